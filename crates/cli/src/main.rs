@@ -1,0 +1,3 @@
+//! The `larkspur` command.
+
+fn main() {}

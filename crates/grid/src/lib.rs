@@ -1,0 +1,1 @@
+//! The blob, its erasure codes, its commitment and its fingerprints.

@@ -1,0 +1,1 @@
+//! Scenarios, links, adversaries, the simulator, the devnet, checks and reports.

@@ -1,0 +1,1 @@
+//! The data-availability protocol, free of I/O.

@@ -1,0 +1,1 @@
+//! The verdict log and an hour of custody.
