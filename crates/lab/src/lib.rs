@@ -1,1 +1,3 @@
 //! Scenarios, links, adversaries, the simulator, the devnet, checks and reports.
+
+pub mod records;

@@ -1,0 +1,23 @@
+//! The subcommands, one to a file. Each has an `Arguments` type and a `run` function.
+
+mod check;
+
+use clap::Subcommand;
+
+use crate::exit::Outcome;
+
+/// Everything that `larkspur` can do.
+#[derive(Debug, Subcommand)]
+pub enum Command {
+    /// Judge a finished run from its records alone
+    Check(check::Arguments),
+}
+
+impl Command {
+    /// Runs the chosen subcommand.
+    pub fn run(self) -> Outcome {
+        match self {
+            Self::Check(arguments) => check::run(arguments),
+        }
+    }
+}

@@ -1,0 +1,41 @@
+//! How a command ends: one clear line on standard error, and an exit status.
+
+use std::fmt::Display;
+use std::process::ExitCode;
+
+/// What every subcommand returns.
+pub type Outcome<T = ()> = Result<T, Failure>;
+
+/// Why a command did not succeed.
+#[derive(Debug)]
+pub enum Failure {
+    /// A wrong option, file or scenario. Exit status 2.
+    BadInput(String),
+    /// The input was fine, but the work could not be done. Exit status 1.
+    Failed(String),
+    /// A check or an expectation does not hold, and standard output has said which. Exit status 1.
+    ChecksFailed,
+}
+
+impl Failure {
+    /// Blames the input, as in `.map_err(Failure::bad_input)?`.
+    pub fn bad_input(problem: impl Display) -> Self {
+        Self::BadInput(problem.to_string())
+    }
+
+    /// Blames the circumstances, as in `.map_err(Failure::failed)?`.
+    pub fn failed(problem: impl Display) -> Self {
+        Self::Failed(problem.to_string())
+    }
+
+    /// Tells the user, and gives the exit status.
+    pub fn announce(self) -> ExitCode {
+        let (problem, status) = match self {
+            Self::BadInput(problem) => (problem, 2),
+            Self::Failed(problem) => (problem, 1),
+            Self::ChecksFailed => return ExitCode::FAILURE,
+        };
+        eprintln!("larkspur: {}", problem.split_whitespace().collect::<Vec<_>>().join(" "));
+        ExitCode::from(status)
+    }
+}

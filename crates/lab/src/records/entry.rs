@@ -1,0 +1,232 @@
+//! One line of a history: who did what, and when.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::evidence::{CellSet, Cells, Digest, GridTags};
+use super::roster::Roster;
+
+/// Something that happened, filed under the slot that it is about.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Entry {
+    /// The slot, counted from the run's first.
+    pub slot: u64,
+    /// Whom it is about.
+    pub by: Actor,
+    /// Microseconds since that slot's start, on the true clock.
+    pub at_us: i64,
+    /// What happened.
+    #[serde(flatten)]
+    pub fact: Fact,
+}
+
+/// Whom an entry is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Actor {
+    /// The node with this number.
+    Node(u32),
+    /// A builder.
+    Builder,
+    /// The reading client with this number.
+    Reader(u32),
+    /// The lab itself.
+    Lab,
+}
+
+/// What can happen. The entries of one actor keep the order in which it did.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Fact {
+    /// The scenario's word on every node. Each host writes all of it, so that the nodes of a lost
+    /// host are still known.
+    Roster(Roster),
+    /// A builder committed to a grid.
+    Committed(Committed),
+    /// A node drew its samples.
+    Drew(CellSet),
+    /// The samples that a node had when it began to write "available".
+    Sampled(Sampled),
+    /// A node began to write its verdict.
+    Writing {
+        /// What it wrote.
+        verdict: Verdict,
+        /// Microseconds since the slot's start, on the node's own clock.
+        own_us: i64,
+    },
+    /// The sync of a verdict ended well.
+    Synced {
+        /// What is now durable.
+        verdict: Verdict,
+        /// Microseconds since the slot's start, on the node's own clock.
+        own_us: i64,
+    },
+    /// A vote left a node.
+    Voted(Verdict),
+    /// A node showed a verdict other than in a vote.
+    Shown {
+        /// What it showed.
+        verdict: Verdict,
+        /// Where it was seen.
+        place: Place,
+    },
+    /// Cells that a node served, or that a reader accepted, since the last such entry.
+    Served {
+        /// The commitment that they were passed off under.
+        commitment: Digest,
+        /// The cells.
+        cells: Cells,
+    },
+    /// The first column of the band that a node has custody of.
+    Custodian {
+        /// That column.
+        column: u32,
+    },
+    /// When a node or builder first reached each phase, in milliseconds since the slot's start.
+    Reached(BTreeMap<Phase, i32>),
+    /// What crossed an actor's link during the slot, since the last such entry.
+    Traffic(Traffic),
+    /// The custodians that the scenario says must pass an audit. Each host writes all of them.
+    AuditDue {
+        /// The slot's age at the audit.
+        age_ms: u64,
+        /// Their numbers.
+        custodians: Vec<u32>,
+    },
+    /// What a custodian, which is the entry's actor, served in an audit.
+    Audited(Audited),
+    /// An attempt to rebuild a blob from honest nodes alone.
+    Rebuilt(Rebuilt),
+    /// A client's call, with its answer. The entry's time is that of the call.
+    Read(Read),
+}
+
+/// "Available" or not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Answer {
+    /// The blob can be had.
+    Available,
+    /// It cannot, as far as this node could tell in time.
+    Unavailable,
+}
+
+/// A node's word on a slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verdict {
+    /// What it says.
+    pub answer: Answer,
+    /// The commitment that it names, if the node saw a header.
+    pub commitment: Option<Digest>,
+}
+
+impl Verdict {
+    /// Whether it says "available".
+    pub fn is_available(&self) -> bool {
+        self.answer == Answer::Available
+    }
+}
+
+/// Where a verdict was seen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Place {
+    /// In the node's verdict log.
+    Disk,
+    /// In its reply when asked.
+    Reply,
+}
+
+/// The truth about a commitment, taken from the builder.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Committed {
+    /// The name by which verdicts know it.
+    pub commitment: Digest,
+    /// The blob that the builder was given.
+    pub blob: Digest,
+    /// Every cell as it was committed to, whether or not it fits the code.
+    pub grid: GridTags,
+}
+
+/// What a node had to show for its samples.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sampled {
+    /// Drawn cells that had neither arrived nor been rebuilt since the draw.
+    pub missing: CellSet,
+    /// The [`Cells::checksum`] of the others.
+    pub checksum: u32,
+    /// Whether any of the slot's data had reached the node before the draw.
+    pub drew_late: bool,
+}
+
+/// The milestones of a slot, in the order in which they usually pass.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// The node holds the header and every line root.
+    Manifest,
+    /// It has rebuilt its column band, and the band has passed.
+    ColumnRebuilt,
+    /// That band is on its disk.
+    ColumnSynced,
+    /// All of its samples have arrived.
+    SamplesComplete,
+    /// Its roll call has passed.
+    RollCallPassed,
+    /// Its row band is on its disk.
+    RowSynced,
+}
+
+/// Bytes at a link, with IP and UDP headers.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Traffic {
+    /// Bytes sent, by purpose.
+    pub up: BTreeMap<String, u64>,
+    /// Bytes received.
+    pub down: u64,
+    /// Packets dropped, by the queue that dropped them.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub drops: BTreeMap<String, u64>,
+}
+
+/// One custodian's audit.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Audited {
+    /// The slot's age at the audit.
+    pub age_ms: u64,
+    /// The rows that are assigned to it.
+    pub rows: Vec<u32>,
+    /// The columns that are assigned to it.
+    pub columns: Vec<u32>,
+    /// How many cells of those lines it did not serve.
+    pub missing: u32,
+    /// The [`Cells::checksum`] of the cells that it served, each position counted once.
+    pub checksum: u32,
+}
+
+/// The outcome of rebuilding a blob from honest nodes alone.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rebuilt {
+    /// The audit that this is part of, if any.
+    pub age_ms: Option<u64>,
+    /// The commitment whose blob was sought.
+    pub commitment: Digest,
+    /// The digest of the blob, or why there is none.
+    pub blob: Result<Digest, String>,
+}
+
+/// A client's read of old data.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Read {
+    /// Where in the blob it starts.
+    pub offset: u64,
+    /// How many bytes it asks for.
+    pub length: u64,
+    /// The digest of those bytes of the blob that the builder was given.
+    pub wanted: Digest,
+    /// The digest of what the client got, or why it got nothing.
+    pub got: Result<Digest, String>,
+    /// How long the call took.
+    pub took_us: i64,
+}

@@ -1,0 +1,116 @@
+//! The history: one compressed file of JSON lines for each slot.
+//!
+//! A file is a series of gzip members, so it can be appended to an hour later and `zcat` still
+//! reads it as one.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, BufRead, BufReader, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use flate2::Compression;
+use flate2::read::MultiGzDecoder;
+use flate2::write::GzEncoder;
+
+use super::setup::{SETUP_FILE, write_json};
+use super::{Entry, Host, RecordsError, Setup, journal};
+
+const FOLDER: &str = "history";
+/// How much text may wait in memory. Longer members would compress no better.
+const PENDING_BYTES_MAX: usize = 8 << 20;
+
+/// Writes a host's history.
+#[derive(Debug)]
+pub struct History {
+    folder: PathBuf,
+    pending: BTreeMap<u64, Vec<u8>>,
+    pending_bytes: usize,
+}
+
+impl History {
+    /// Starts a run in `folder`, and removes the records of any earlier run there.
+    pub fn create(folder: &Path, setup: &Setup, host: &Host) -> Result<Self, RecordsError> {
+        if folder.join(SETUP_FILE).exists() {
+            remove_run(folder).map_err(RecordsError::at(folder))?;
+        }
+        fs::create_dir_all(folder.join(FOLDER)).map_err(RecordsError::at(folder))?;
+        write_json(&folder.join(SETUP_FILE), setup)?;
+        host.write(folder)?;
+        Ok(Self { folder: folder.to_owned(), pending: BTreeMap::new(), pending_bytes: 0 })
+    }
+
+    /// Adds an entry. It reaches the disk by the next [`flush`](Self::flush) at the latest.
+    pub fn append(&mut self, entry: &Entry) -> Result<(), RecordsError> {
+        let text = self.pending.entry(entry.slot).or_default();
+        let before = text.len();
+        write_line(text, entry);
+        self.pending_bytes += text.len() - before;
+        if self.pending_bytes > PENDING_BYTES_MAX { self.flush() } else { Ok(()) }
+    }
+
+    /// Writes out everything that was appended.
+    pub fn flush(&mut self) -> Result<(), RecordsError> {
+        self.pending_bytes = 0;
+        for (slot, text) in std::mem::take(&mut self.pending) {
+            let path = slot_path(&self.folder, slot);
+            append_member(&path, &text).map_err(RecordsError::at(&path))?;
+        }
+        Ok(())
+    }
+
+    /// Ends the run: moves every journal into the history, and writes `host.json` again. The
+    /// processes that wrote the journals must have ended.
+    pub fn close(mut self, host: &Host) -> Result<(), RecordsError> {
+        let journals = journal::paths(&self.folder)?;
+        for path in &journals {
+            journal::read(path)?.iter().try_for_each(|entry| self.append(entry))?;
+        }
+        self.flush()?;
+        for path in &journals {
+            fs::remove_file(path).map_err(RecordsError::at(path))?;
+        }
+        host.write(&self.folder)
+    }
+}
+
+fn remove_run(folder: &Path) -> io::Result<()> {
+    let folders = [FOLDER, journal::FOLDER].map(|name| fs::remove_dir_all(folder.join(name)));
+    let files =
+        ["nodes.csv", "summary.json", "report.html"].map(|name| fs::remove_file(folder.join(name)));
+    let failures = folders.into_iter().chain(files).filter_map(Result::err);
+    failures.into_iter().find(|error| error.kind() != ErrorKind::NotFound).map_or(Ok(()), Err)
+}
+
+fn append_member(path: &Path, text: &[u8]) -> io::Result<()> {
+    let mut member = GzEncoder::new(Vec::new(), Compression::default());
+    member.write_all(text)?;
+    OpenOptions::new().create(true).append(true).open(path)?.write_all(&member.finish()?)
+}
+
+fn slot_path(folder: &Path, slot: u64) -> PathBuf {
+    folder.join(FOLDER).join(format!("slot-{slot:05}.jsonl.gz"))
+}
+
+pub(super) fn write_line(text: &mut Vec<u8>, entry: &Entry) {
+    serde_json::to_writer(&mut *text, entry).expect("an entry's maps all have string keys");
+    text.push(b'\n');
+}
+
+/// Whether `folder` has any history of `slot`.
+pub(super) fn has(folder: &Path, slot: u64) -> bool {
+    slot_path(folder, slot).exists()
+}
+
+/// Reads what `folder` has about `slot`.
+pub(super) fn read(folder: &Path, slot: u64) -> Result<Vec<Entry>, RecordsError> {
+    let path = slot_path(folder, slot);
+    let file = match File::open(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+        opened => opened.map_err(RecordsError::at(&path))?,
+    };
+    let parse = |line: io::Result<String>| {
+        let line = line.map_err(RecordsError::at(&path))?;
+        serde_json::from_str(&line).map_err(RecordsError::damaged(&path))
+    };
+    BufReader::new(MultiGzDecoder::new(file)).lines().map(parse).collect()
+}

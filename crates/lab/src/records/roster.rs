@@ -1,0 +1,48 @@
+//! The scenario's word on every node in one slot.
+
+use serde::{Deserialize, Serialize};
+
+/// What the scenario says about one node in one slot. The outcome never changes it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Standing {
+    /// It belongs to no malicious group.
+    pub honest: bool,
+    /// It votes in this slot.
+    pub committee: bool,
+    /// No fault touches it from 12 s before the start to 4 s after.
+    pub steady: bool,
+    /// The builder has singled it out.
+    pub victim: bool,
+}
+
+impl Standing {
+    fn to_digit(self) -> char {
+        let flags = [self.victim, self.steady, self.committee, self.honest];
+        let bits = flags.into_iter().fold(0, |bits, flag| bits << 1 | usize::from(flag));
+        char::from(b"0123456789abcdef"[bits])
+    }
+
+    fn from_digit(digit: u8) -> Option<Self> {
+        let bits = char::from(digit).to_digit(16)?;
+        let [honest, committee, steady, victim] = [1, 2, 4, 8].map(|bit| bits & bit != 0);
+        Some(Self { honest, committee, steady, victim })
+    }
+}
+
+/// Every node's [`Standing`], by number. It is written as one hex digit for each node: 1 for
+/// honest, plus 2 for committee, 4 for steady and 8 for victim.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roster(String);
+
+impl Roster {
+    /// The standing of each node in turn, or `None` if the roster is damaged.
+    pub fn standings(&self) -> Option<Vec<Standing>> {
+        self.0.bytes().map(Standing::from_digit).collect()
+    }
+}
+
+impl FromIterator<Standing> for Roster {
+    fn from_iter<I: IntoIterator<Item = Standing>>(standings: I) -> Self {
+        Self(standings.into_iter().map(Standing::to_digit).collect())
+    }
+}

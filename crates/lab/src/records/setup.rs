@@ -1,0 +1,119 @@
+//! `run.json` and `host.json`: what was run, and on what.
+
+use std::fs;
+use std::path::Path;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::RecordsError;
+
+pub(super) const SETUP_FILE: &str = "run.json";
+pub(super) const HOST_FILE: &str = "host.json";
+
+/// What drove the nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Mode {
+    /// The simulator, in virtual time.
+    Sim,
+    /// Real processes, in real time.
+    Devnet,
+}
+
+/// What was run, after scaling. It is the same on every host.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Setup {
+    /// What drove the nodes.
+    pub mode: Mode,
+    /// The scenario's name.
+    pub scenario: String,
+    /// The world's name.
+    pub world: String,
+    /// The seed.
+    pub seed: u64,
+    /// How many slots were asked for, or 0 for "until stopped".
+    pub slots: u64,
+    /// How many nodes there are, on all hosts together.
+    pub nodes: u32,
+    /// The side of the extended grid.
+    pub grid: u32,
+    /// How many cells each node must sample.
+    pub samples: u32,
+    /// The `on_denial` setting.
+    pub on_denial: String,
+    /// How many hosts share the run.
+    pub hosts: u32,
+    /// The scenario's `[expect]` table.
+    pub expect: Expectations,
+}
+
+/// A scenario's `[expect]` table.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Expectations {
+    /// Slots in which steady honest committee nodes must say "available" on time.
+    pub available: Slots,
+    /// The share of them that must.
+    pub min_share: f64,
+    /// Slots in which no honest node may say "available".
+    pub none_available: Slots,
+    /// Slots in which no honest node but a victim may.
+    pub only_victims: Slots,
+    /// Slots that are audited.
+    pub audit: Slots,
+    /// The ages at which they are.
+    pub audit_ages_ms: Vec<u64>,
+    /// Whether every read must return its bytes in time.
+    pub reads_succeed: bool,
+}
+
+/// A set of slots, as inclusive ranges. "All" is `(0, u64::MAX)`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slots(pub Vec<(u64, u64)>);
+
+impl Slots {
+    /// Whether `slot` is in the set.
+    pub fn contains(&self, slot: u64) -> bool {
+        self.0.iter().any(|&(first, last)| (first..=last).contains(&slot))
+    }
+}
+
+/// How one host fared. It is written at the start, and again at the end.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Host {
+    /// Its place in the list of hosts.
+    pub index: u32,
+    /// The numbers of the nodes that it runs.
+    pub nodes: Vec<u32>,
+    /// Whether it saw the run to its end.
+    pub finished: bool,
+    /// How long after they were due its nodes were up.
+    pub late_ms: u64,
+    /// The longest that it kept a task waiting that was ready to run.
+    pub lag_ms_max: u64,
+    /// The simulator's hash of everything that happened.
+    pub trace_hash: Option<String>,
+    /// CPU time for each slot, as a mean over its honest nodes.
+    pub node_cpu_ms_per_slot: Option<f64>,
+    /// Proportional set size, as a mean over its honest nodes.
+    pub node_pss_mib: Option<f64>,
+}
+
+impl Host {
+    /// Writes `host.json`, replacing any earlier one.
+    pub fn write(&self, folder: &Path) -> Result<(), RecordsError> {
+        write_json(&folder.join(HOST_FILE), self)
+    }
+}
+
+/// Writes a file whole or not at all, as far as a killed process is concerned.
+pub(crate) fn write_json(path: &Path, value: &impl Serialize) -> Result<(), RecordsError> {
+    let text = serde_json::to_string_pretty(value).map_err(RecordsError::damaged(path))? + "\n";
+    let draft = path.with_extension("draft");
+    fs::write(&draft, text).and_then(|()| fs::rename(&draft, path)).map_err(RecordsError::at(path))
+}
+
+pub(super) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, RecordsError> {
+    let text = fs::read(path).map_err(RecordsError::at(path))?;
+    serde_json::from_slice(&text).map_err(RecordsError::damaged(path))
+}
