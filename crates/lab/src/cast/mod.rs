@@ -1,0 +1,257 @@
+//! Who is who in a run: everything that follows from a scenario, its seed and a world.
+//!
+//! The simulator and every process of a devnet work out the same cast on their own, so no host
+//! ever has to tell another anything. That takes about a millisecond for 10,000 nodes; faults,
+//! blobs and reads are worked out only when asked for.
+//!
+//! Lab time is a [`Duration`] since *boot*, when every node comes up, one slot before slot 0.
+
+mod faults;
+mod places;
+mod reads;
+mod setup;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Mutex;
+use std::time::Duration;
+
+pub use faults::Strike;
+pub use reads::Read;
+
+use crate::dice::{self, Dice};
+use crate::records::{Roster, Standing};
+use crate::scenario::{BuilderBehaviour, Group, LinkClass, Scenario, ScenarioError};
+use crate::world::World;
+
+/// The length of a slot.
+pub const SLOT: Duration = Duration::from_secs(12);
+/// How long after a slot's start its verdict must be durable.
+pub const DEADLINE: Duration = Duration::from_secs(4);
+/// How long before a slot's start its randomness and committee become known.
+pub const NOTICE: Duration = Duration::from_secs(8);
+
+const CELL_BYTES: usize = 512;
+
+/// When `slot` starts, in lab time.
+pub fn slot_start(slot: u64) -> Duration {
+    Duration::from_secs(SLOT.as_secs() * (slot + 1))
+}
+
+/// The slot that is running at lab time `at`. The time before slot 0 counts as part of it.
+pub fn slot_at(at: Duration) -> u64 {
+    (at.as_secs() / SLOT.as_secs()).saturating_sub(1)
+}
+
+/// Somebody with a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub enum Who {
+    /// A node. Numbers from [`Cast::nodes`] up to [`Cast::members`] are nodes that have left.
+    Node(u32),
+    /// A builder.
+    Builder(u32),
+    /// A reading client.
+    Reader(u32),
+}
+
+impl Who {
+    /// A number that nobody else has, for seeding.
+    pub fn code(self) -> u64 {
+        match self {
+            Self::Node(number) => u64::from(number),
+            Self::Builder(number) => 1 << 32 | u64::from(number),
+            Self::Reader(number) => 2 << 32 | u64::from(number),
+        }
+    }
+}
+
+/// The people, places and misfortunes of one run.
+#[derive(Debug)]
+pub struct Cast {
+    scenario: Scenario,
+    world: World,
+    places: places::Places,
+    /// Each node's place in `scenario.malicious`.
+    groups: Vec<Option<u16>>,
+    timeline: Mutex<faults::Timeline>,
+}
+
+impl Cast {
+    /// Casts a validated scenario. It fails if the world lacks a city or region that is named.
+    pub fn new(scenario: Scenario, world: World) -> Result<Self, ScenarioError> {
+        let places = places::Places::new(&scenario, &world)?;
+        let groups = vec![None; scenario.network.nodes];
+        let timeline = Mutex::new(faults::Timeline::new(&scenario));
+        let mut cast = Self { scenario, world, places, groups, timeline };
+        cast.recruit_groups();
+        Ok(cast)
+    }
+
+    fn recruit_groups(&mut self) {
+        for (index, group) in self.scenario.malicious.iter().enumerate() {
+            let mut dice = self.dice("group", index as u64);
+            let free = self.honest_nodes().collect();
+            for node in self.place(free, group.placement, group.share, 0, &mut dice) {
+                self.groups[node as usize] = Some(index as u16);
+            }
+        }
+    }
+
+    /// The scenario, after any scaling.
+    pub fn scenario(&self) -> &Scenario {
+        &self.scenario
+    }
+
+    /// The world.
+    pub fn world(&self) -> &World {
+        &self.world
+    }
+
+    /// This run's stream of draws for `purpose` and `index`.
+    pub fn dice(&self, purpose: &str, index: u64) -> Dice {
+        Dice::new(self.scenario.seed, purpose, index)
+    }
+
+    /// How many nodes run.
+    pub fn nodes(&self) -> u32 {
+        self.scenario.network.nodes as u32
+    }
+
+    /// How many nodes views can name: those that run, and after them those that have left.
+    pub fn members(&self) -> u32 {
+        self.nodes() + (f64::from(self.nodes()) * self.scenario.views.stale).round() as u32
+    }
+
+    /// The seed of somebody's keys.
+    pub fn key_seed(&self, who: Who) -> [u8; 32] {
+        dice::secret(self.scenario.seed, "key", who.code())
+    }
+
+    /// The seed of somebody's secret choices, which is fresh in each `life` (0 until a restart).
+    pub fn secret_seed(&self, who: Who, life: u32) -> [u8; 32] {
+        dice::secret(self.scenario.seed, &format!("secret {life}"), who.code())
+    }
+
+    /// Somebody's link rates. Readers are unshaped, and have none.
+    pub fn rates(&self, who: Who) -> Option<LinkClass> {
+        let links = &self.scenario.links;
+        let builder = links.builder_up_mbit;
+        match who {
+            Who::Node(node) => Some(links.classes[self.places.class(node)]),
+            Who::Builder(_) => Some(LinkClass { share: 0.0, up_mbit: builder, down_mbit: builder }),
+            Who::Reader(_) => None,
+        }
+    }
+
+    /// What somebody's clock shows minus the true time, in nanoseconds. Only nodes are off.
+    pub fn clock_offset_ns(&self, who: Who) -> i64 {
+        let Who::Node(node) = who else { return 0 };
+        let either_way = 2.0 * self.dice("clock", node.into()).unit() - 1.0;
+        (either_way * self.scenario.links.clock_skew_ms * 1e3) as i64 * 1000
+    }
+
+    /// The malicious group that `node` belongs to, if any.
+    pub fn group(&self, node: u32) -> Option<&Group> {
+        let index = (*self.groups.get(node as usize)?)?;
+        Some(&self.scenario.malicious[usize::from(index)])
+    }
+
+    /// Whether `node` belongs to no malicious group.
+    pub fn is_honest(&self, node: u32) -> bool {
+        self.group(node).is_none()
+    }
+
+    /// The honest nodes, in order.
+    pub fn honest_nodes(&self) -> impl Iterator<Item = u32> {
+        (0..self.nodes()).filter(|&node| self.is_honest(node))
+    }
+
+    /// The members that `viewer` is told of, in order. A node's own number is among them.
+    pub fn view(&self, viewer: Who) -> impl Iterator<Item = u32> {
+        let views = self.scenario.views;
+        let known = if let Who::Builder(_) = viewer { views.builder_known } else { views.known };
+        let mut dice = self.dice("view", viewer.code());
+        (0..self.members()).filter(move |&member| {
+            dice.chance(known)
+                || member >= self.nodes()
+                || viewer == Who::Node(member)
+                || views.malicious_always_known && !self.is_honest(member)
+        })
+    }
+
+    /// The nodes that vote in `slot`, in order.
+    pub fn committee(&self, slot: u64) -> Vec<u32> {
+        let everybody = (0..self.nodes()).collect();
+        let size = self.scenario.network.committee;
+        let mut committee = self.dice("committee", slot).choose(everybody, size);
+        committee.sort_unstable();
+        committee
+    }
+
+    /// The honest committee members that the builder of `slot` singles out, in order.
+    pub fn victims(&self, slot: u64) -> Vec<u32> {
+        let plan = self.scenario.builder_plan(slot);
+        if plan.behaviour != BuilderBehaviour::Victims {
+            return Vec::new();
+        }
+        let mut candidates = self.committee(slot);
+        candidates.retain(|&node| self.is_honest(node));
+        let mut victims = self.dice("victims", slot).choose(candidates, usize::MAX);
+        // An adversary that wants to win wastes no effort on a node that is down.
+        victims.sort_by_key(|&node| !self.is_steady(node, slot));
+        victims.truncate(plan.victims);
+        victims.sort_unstable();
+        victims
+    }
+
+    /// The scenario's word on every node in `slot`, for the records.
+    pub fn roster(&self, slot: u64) -> Roster {
+        let (committee, victims) = (self.committee(slot), self.victims(slot));
+        let standing = |node| Standing {
+            honest: self.is_honest(node),
+            committee: committee.binary_search(&node).is_ok(),
+            steady: self.is_steady(node, slot),
+            victim: victims.binary_search(&node).is_ok(),
+        };
+        (0..self.nodes()).map(standing).collect()
+    }
+
+    /// How many bytes the blob of `slot` has.
+    pub fn blob_len(&self, slot: u64) -> usize {
+        let fill = &self.scenario.blob.fill;
+        let capacity = (self.scenario.network.grid / 2).pow(2) * CELL_BYTES;
+        ((capacity as f64 * fill[(slot % fill.len() as u64) as usize]).round() as usize).max(1)
+    }
+
+    /// The blob that the builder of `slot` is given.
+    pub fn blob(&self, slot: u64) -> Vec<u8> {
+        self.blob_range(slot, 0, self.blob_len(slot))
+    }
+
+    /// `length` bytes of that blob from `offset`, at the cost of those bytes alone.
+    pub fn blob_range(&self, slot: u64, offset: usize, length: usize) -> Vec<u8> {
+        let key = dice::secret(self.scenario.seed, "blob", slot);
+        let mut stream = blake3::Hasher::new_keyed(&key).finalize_xof();
+        let mut bytes = vec![0; length];
+        stream.set_position(offset as u64);
+        stream.fill(&mut bytes);
+        bytes
+    }
+
+    /// The audits of `slot`, as ages since its start.
+    pub fn audit_ages(&self, slot: u64) -> impl Iterator<Item = Duration> {
+        let expect = &self.scenario.expect;
+        let audited = expect.audit.contains(slot) && self.scenario.has_slot(slot);
+        expect.audit_ages.iter().filter(move |_| audited).map(|age| age.0)
+    }
+
+    /// When the last slot ends or the last audit is due, whichever is later; `None` if the run
+    /// goes on until it is stopped. No fault starts after this.
+    pub fn end(&self) -> Option<Duration> {
+        let slots = Some(self.scenario.slots).filter(|&slots| slots > 0)?;
+        let last_audited = self.scenario.expect.audit.below(slots).next_back();
+        let last_audit =
+            last_audited.and_then(|at| Some(slot_start(at) + self.audit_ages(at).max()?));
+        Some(slot_start(slots).max(last_audit.unwrap_or_default()))
+    }
+}

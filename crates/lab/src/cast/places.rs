@@ -1,0 +1,140 @@
+//! Where everybody is, what link they have, and which nodes a placement takes.
+
+use std::time::Duration;
+
+use super::{Cast, Who};
+use crate::dice::{Dice, apportion};
+use crate::scenario::{Latency, Placement, Scenario, ScenarioError};
+use crate::world::World;
+
+#[derive(Debug)]
+pub(super) struct Places {
+    /// Each node's city.
+    cities: Vec<u16>,
+    /// Each node's place in `links.classes`.
+    classes: Vec<u16>,
+    /// Each builder's city.
+    builders: Vec<u16>,
+    /// The builder for each entry of `links.builder_city`.
+    turns: Vec<u32>,
+}
+
+impl Places {
+    pub(super) fn new(scenario: &Scenario, world: &World) -> Result<Self, ScenarioError> {
+        let deal = |purpose, weights: &[f64]| {
+            let counts = apportion(scenario.network.nodes, weights).into_iter().enumerate();
+            let deck = counts.flat_map(|(index, count)| std::iter::repeat_n(index as u16, count));
+            Dice::new(scenario.seed, purpose, 0).choose(deck.collect(), usize::MAX)
+        };
+        let shares: Vec<f64> = scenario.links.classes.iter().map(|class| class.share).collect();
+        let mut places = Self {
+            cities: deal("cities", &city_weights(scenario, world)?),
+            classes: deal("classes", &shares),
+            builders: Vec::new(),
+            turns: Vec::new(),
+        };
+        for name in &scenario.links.builder_city {
+            places.add_turn(world.find(name).ok_or_else(|| ScenarioError::Invalid {
+                key: "links.builder_city".into(),
+                rule: format!("name a city of the world ({}), not \"{name}\"", world.name()),
+            })? as u16);
+        }
+        Ok(places)
+    }
+
+    fn add_turn(&mut self, city: u16) {
+        let builder = self.builders.iter().position(|&other| other == city).unwrap_or_else(|| {
+            self.builders.push(city);
+            self.builders.len() - 1
+        });
+        self.turns.push(builder as u32);
+    }
+
+    pub(super) fn class(&self, node: u32) -> usize {
+        self.classes[node as usize % self.classes.len()].into()
+    }
+}
+
+/// The world's weights, stretched so that each region has the share that the scenario asks for.
+fn city_weights(scenario: &Scenario, world: &World) -> Result<Vec<f64>, ScenarioError> {
+    let mut weights: Vec<f64> = world.cities().iter().map(|city| city.weight).collect();
+    let shares = &scenario.links.regions;
+    if shares.is_empty() {
+        return Ok(weights);
+    }
+    let total = |region| -> f64 {
+        world.cities().iter().filter(|city| city.region == region).map(|city| city.weight).sum()
+    };
+    if let Some((region, _)) = shares.iter().find(|&(&at, &share)| share > 0.0 && total(at) == 0.0)
+    {
+        let rule =
+            format!("give {region} no share: the world ({}) has no nodes there", world.name());
+        return Err(ScenarioError::Invalid { key: "links.regions".into(), rule });
+    }
+    for (weight, city) in
+        weights.iter_mut().zip(world.cities()).filter(|(weight, _)| **weight > 0.0)
+    {
+        *weight *= shares.get(&city.region).unwrap_or(&0.0) / total(city.region);
+    }
+    Ok(weights)
+}
+
+impl Cast {
+    /// How many builders there are.
+    pub fn builders(&self) -> u32 {
+        self.places.builders.len() as u32
+    }
+
+    /// The builder of `slot`.
+    pub fn builder_of(&self, slot: u64) -> u32 {
+        self.places.turns[(slot % self.places.turns.len() as u64) as usize]
+    }
+
+    /// Somebody's city, as an index into the world's.
+    pub fn city(&self, who: Who) -> usize {
+        let cities = &self.places.cities;
+        usize::from(match who {
+            Who::Builder(builder) => self.places.builders[builder as usize],
+            // The nodes' cities are shuffled, so going round them places others alike.
+            Who::Node(number) | Who::Reader(number) => cities[number as usize % cities.len()],
+        })
+    }
+
+    /// How long a packet takes from one city to another, before jitter and queues.
+    pub fn one_way(&self, from: usize, to: usize) -> Duration {
+        match self.scenario.links.latency {
+            Latency::World => self.world.one_way(from, to),
+            Latency::RoundTrip(round_trip) => round_trip / 2,
+        }
+    }
+
+    /// Takes `share` of all nodes out of `candidates`, or as many as the placement holds.
+    pub(super) fn place(
+        &self,
+        mut candidates: Vec<u32>,
+        placement: Placement,
+        share: f64,
+        slot: u64,
+        dice: &mut Dice,
+    ) -> Vec<u32> {
+        let count = (share * f64::from(self.nodes())).round() as usize;
+        let city = |node| self.city(Who::Node(node));
+        match placement {
+            Placement::Random => {}
+            Placement::Region(region) => {
+                candidates.retain(|&node| self.world.cities()[city(node)].region == region);
+            }
+            Placement::Committee => {
+                let committee = self.committee(slot);
+                candidates.retain(|node| committee.binary_search(node).is_ok());
+            }
+            Placement::NearestBuilder => {
+                let builder = self.city(Who::Builder(self.builder_of(0)));
+                candidates = dice.choose(candidates, usize::MAX);
+                candidates.sort_by_cached_key(|&node| self.one_way(builder, city(node)));
+                candidates.truncate(count);
+            }
+        }
+        dice.choose(candidates, count)
+    }
+}

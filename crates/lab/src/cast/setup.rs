@@ -1,0 +1,38 @@
+//! What the records say about a run before it starts.
+
+use super::Cast;
+use crate::records::{Expectations, Mode, Setup, Slots};
+use crate::scenario::SlotSet;
+
+impl Cast {
+    /// The description of this run, of the scenario called `name`, for its records.
+    pub fn setup(&self, mode: Mode, name: &str, on_denial: &str, hosts: u32) -> Setup {
+        let (network, expect) = (self.scenario.network, &self.scenario.expect);
+        let slots = |set: &SlotSet| Slots(set.bounds());
+        Setup {
+            mode,
+            scenario: name.into(),
+            world: self.world.name().into(),
+            seed: self.scenario.seed,
+            slots: self.scenario.slots,
+            nodes: self.nodes(),
+            grid: network.grid as u32,
+            samples: network.samples as u32,
+            on_denial: on_denial.into(),
+            hosts,
+            expect: Expectations {
+                available: slots(&expect.available),
+                min_share: expect.min_share,
+                none_available: slots(&expect.none_available),
+                only_victims: slots(&expect.only_victims),
+                audit: slots(&expect.audit),
+                audit_ages_ms: expect
+                    .audit_ages
+                    .iter()
+                    .map(|age| age.0.as_millis() as u64)
+                    .collect(),
+                reads_succeed: expect.reads_succeed,
+            },
+        }
+    }
+}

@@ -1,0 +1,355 @@
+//! Scenario files: a world and an adversary, never the protocol.
+//!
+//! The types here mirror the TOML key for key, with the defaults that `docs/lab.md` shows. A
+//! [`Scenario`] that came from [`Scenario::load`] or [`Scenario::parse`] has been validated, and
+//! it serialises back to a file that describes the same run.
+
+mod adversary;
+mod scale;
+#[cfg(test)]
+mod tests;
+mod validate;
+mod values;
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+pub use adversary::{
+    Behaviour, BuilderBehaviour, BuilderPlan, Claims, Delays, Fault, FaultKind, Group, Pattern,
+    Target, Trigger,
+};
+pub use values::{Latency, Placement, Region, SlotSet, Span, ValueError};
+
+/// Why a scenario was refused. Each prints as one line.
+#[derive(Debug, thiserror::Error)]
+pub enum ScenarioError {
+    /// The file could not be read.
+    #[error("cannot read {}: {cause}", path.display())]
+    Unreadable {
+        /// The file.
+        path: PathBuf,
+        /// What the system said.
+        cause: std::io::Error,
+    },
+    /// The text is not TOML, or has an unknown key or a value of the wrong kind.
+    #[error("scenario line {line} (`{text}`): {problem}")]
+    Malformed {
+        /// The line's number, from 1.
+        line: usize,
+        /// The line itself.
+        text: String,
+        /// What is wrong with it.
+        problem: String,
+    },
+    /// A value makes no sense.
+    #[error("`{key}` must {rule}")]
+    Invalid {
+        /// The key, with its table.
+        key: String,
+        /// What would make sense.
+        rule: String,
+    },
+}
+
+/// What the command line changes in a scenario.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Overrides {
+    /// Another seed.
+    pub seed: Option<u64>,
+    /// Another number of slots; 0 runs until stopped.
+    pub slots: Option<u64>,
+    /// A grid size to scale to.
+    pub grid: Option<usize>,
+}
+
+/// A whole scenario file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Scenario {
+    /// Decides keys, placement, roles and blob bytes.
+    pub seed: u64,
+    /// How many slots have a builder; 0 runs until stopped.
+    pub slots: u64,
+    /// What every node is told.
+    pub network: Network,
+    /// Rates, latency and loss.
+    pub links: Links,
+    /// The computers that the simulator pretends to have.
+    pub machines: Machines,
+    /// Who knows of whom.
+    pub views: Views,
+    /// How full the blobs are.
+    pub blob: Blob,
+    /// What builders do; slots that no entry names are honest.
+    pub builder: Vec<BuilderPlan>,
+    /// Disjoint groups of colluding nodes.
+    pub malicious: Vec<Group>,
+    /// What befalls honest nodes.
+    pub fault: Vec<Fault>,
+    /// Clients that fetch old data.
+    pub reads: Reads,
+    /// What must hold, beyond the standing checks.
+    pub expect: Expect,
+}
+
+/// The `[network]` table.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Network {
+    /// How many nodes there are.
+    pub nodes: usize,
+    /// The side of the extended grid.
+    pub grid: usize,
+    /// How many nodes vote in each slot.
+    pub committee: usize,
+    /// How many cells each node samples.
+    pub samples: usize,
+}
+
+/// The `[links]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Links {
+    /// The builder's rate, each way.
+    pub builder_up_mbit: f64,
+    /// The nodes' rates.
+    pub classes: Vec<LinkClass>,
+    /// Where round trips come from.
+    pub latency: Latency,
+    /// The share of the nodes in each region; empty for the world's own weights.
+    pub regions: BTreeMap<Region, f64>,
+    /// The builder's city, slot by slot, repeating. Each city is a different builder.
+    #[serde(deserialize_with = "values::one_or_many")]
+    pub builder_city: Vec<String>,
+    /// Each packet is delayed by up to this much more.
+    pub jitter_ms: f64,
+    /// The share of packets lost on the path, on top of queue drops.
+    pub loss: f64,
+    /// The mean length of a run of lost packets.
+    pub loss_burst: f64,
+    /// Each link, each way, buffers this long at its rate, then drops.
+    pub queue_ms: f64,
+    /// Each node's clock is off by up to this much, either way.
+    pub clock_skew_ms: f64,
+}
+
+/// One kind of link that nodes have.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LinkClass {
+    /// The share of the nodes that have it.
+    pub share: f64,
+    /// The rate from the node.
+    pub up_mbit: f64,
+    /// The rate to the node.
+    pub down_mbit: f64,
+}
+
+/// The `[machines]` table.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Machines {
+    /// Cores in each node.
+    pub node_cores: usize,
+    /// Cores in each builder.
+    pub builder_cores: usize,
+    /// The median and the p99 of one sync, which is log-normal and capped at twice the p99.
+    pub fsync_ms: [f64; 2],
+}
+
+/// The `[views]` table.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Views {
+    /// The share of the members that each node is told of.
+    pub known: f64,
+    /// The same for a builder.
+    pub builder_known: f64,
+    /// Entries for nodes that have left, as a share of the members.
+    pub stale: f64,
+    /// Whether only honest nodes go missing from views.
+    pub malicious_always_known: bool,
+}
+
+/// The `[blob]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Blob {
+    /// The share of the capacity used, slot by slot, repeating.
+    pub fill: Vec<f64>,
+}
+
+/// The `[reads]` table.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Reads {
+    /// The mean rate of the Poisson arrivals.
+    pub per_second: f64,
+    /// The skew towards new slots, and towards the start of a blob.
+    pub zipf: f64,
+    /// The share of reads that fetch a whole blob.
+    pub whole_blob_share: f64,
+}
+
+/// The `[expect]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Expect {
+    /// Slots in which steady honest committee nodes must say "available" on time.
+    pub available: SlotSet,
+    /// The share of them that must.
+    pub min_share: f64,
+    /// Slots in which no honest node may ever say "available".
+    pub none_available: SlotSet,
+    /// Slots in which only victims may.
+    pub only_victims: SlotSet,
+    /// Slots whose custodians are audited.
+    pub audit: SlotSet,
+    /// How long after a slot's start each audit is made.
+    pub audit_ages: Vec<Span>,
+    /// Whether every read must return its bytes within 120 s.
+    pub reads_succeed: bool,
+}
+
+impl Scenario {
+    /// Reads and validates a scenario file.
+    pub fn load(path: &Path) -> Result<Self, ScenarioError> {
+        let text = std::fs::read_to_string(path)
+            .map_err(|cause| ScenarioError::Unreadable { path: path.into(), cause })?;
+        Self::parse(&text)
+    }
+
+    /// Parses and validates the text of a scenario file.
+    pub fn parse(text: &str) -> Result<Self, ScenarioError> {
+        let scenario: Self = toml::from_str(text).map_err(|error| malformed(text, &error))?;
+        scenario.validate()?;
+        Ok(scenario)
+    }
+
+    /// The same scenario with the command line's changes.
+    pub fn with(mut self, overrides: Overrides) -> Result<Self, ScenarioError> {
+        self.seed = overrides.seed.unwrap_or(self.seed);
+        self.slots = overrides.slots.unwrap_or(self.slots);
+        if let Some(grid) = overrides.grid {
+            validate::grid_side("--grid", grid)?;
+            self.scale_to(grid);
+        }
+        self.validate()?;
+        Ok(self)
+    }
+
+    /// The text of a file that describes this scenario, with every default spelled out.
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("every value of a scenario has a TOML form")
+    }
+
+    /// Whether `slot` is one of the run's slots.
+    pub fn has_slot(&self, slot: u64) -> bool {
+        self.slots == 0 || slot < self.slots
+    }
+
+    /// What the builder does in `slot`.
+    pub fn builder_plan(&self, slot: u64) -> &BuilderPlan {
+        static HONEST: BuilderPlan = BuilderPlan::HONEST;
+        self.builder.iter().find(|plan| plan.slots.contains(slot)).unwrap_or(&HONEST)
+    }
+}
+
+fn malformed(text: &str, error: &toml::de::Error) -> ScenarioError {
+    let offset = error.span().map_or(0, |span| span.start);
+    let line = text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
+    ScenarioError::Malformed {
+        line: line + 1,
+        text: text.lines().nth(line).unwrap_or_default().trim().chars().take(60).collect(),
+        problem: error.message().trim().replace('\n', "; "),
+    }
+}
+
+impl Default for Scenario {
+    fn default() -> Self {
+        Self {
+            seed: 0,
+            slots: 5,
+            network: Network::default(),
+            links: Links::default(),
+            machines: Machines::default(),
+            views: Views::default(),
+            blob: Blob::default(),
+            builder: Vec::new(),
+            malicious: Vec::new(),
+            fault: Vec::new(),
+            reads: Reads::default(),
+            expect: Expect::default(),
+        }
+    }
+}
+
+impl Default for Network {
+    fn default() -> Self {
+        Self { nodes: 10_000, grid: 512, committee: 400, samples: 75 }
+    }
+}
+
+impl Default for Links {
+    fn default() -> Self {
+        Self {
+            builder_up_mbit: 500.0,
+            classes: vec![LinkClass::default()],
+            latency: Latency::World,
+            regions: BTreeMap::new(),
+            builder_city: vec!["Frankfurt".into()],
+            jitter_ms: 5.0,
+            loss: 0.01,
+            loss_burst: 1.0,
+            queue_ms: 100.0,
+            clock_skew_ms: 0.0,
+        }
+    }
+}
+
+impl Default for LinkClass {
+    fn default() -> Self {
+        Self { share: 1.0, up_mbit: 25.0, down_mbit: 50.0 }
+    }
+}
+
+impl Default for Machines {
+    fn default() -> Self {
+        Self { node_cores: 4, builder_cores: 16, fsync_ms: [2.0, 20.0] }
+    }
+}
+
+impl Default for Views {
+    fn default() -> Self {
+        Self { known: 1.0, builder_known: 1.0, stale: 0.0, malicious_always_known: false }
+    }
+}
+
+impl Default for Blob {
+    fn default() -> Self {
+        Self { fill: vec![1.0] }
+    }
+}
+
+impl Default for Reads {
+    fn default() -> Self {
+        Self { per_second: 0.0, zipf: 1.1, whole_blob_share: 0.0 }
+    }
+}
+
+impl Default for Expect {
+    fn default() -> Self {
+        Self {
+            available: SlotSet::NONE,
+            min_share: 0.99,
+            none_available: SlotSet::NONE,
+            only_victims: SlotSet::NONE,
+            audit: SlotSet::NONE,
+            audit_ages: vec![Span(Duration::from_secs(12))],
+            reads_succeed: false,
+        }
+    }
+}

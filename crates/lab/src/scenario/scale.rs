@@ -1,0 +1,43 @@
+//! `--grid`: the same scenario on a smaller grid, with its ratios kept.
+
+use super::{Network, Scenario};
+
+impl Scenario {
+    /// Scales everything that depends on the grid's side to `grid`.
+    pub(super) fn scale_to(&mut self, grid: usize) {
+        let before = self.network;
+        let scale = grid as f64 / before.grid as f64;
+        // A line keeps its number of custodians.
+        self.network = Network {
+            nodes: scaled(before.nodes, scale),
+            committee: scaled(before.committee, scale),
+            grid,
+            ..before
+        };
+        self.links.builder_up_mbit *= builder_load(self.network) / builder_load(before);
+
+        // Lines shrink and the samples do not.
+        let node_load = (1.0 + 2.0 * scale) / 3.0;
+        for class in &mut self.links.classes {
+            class.up_mbit *= node_load;
+            class.down_mbit *= node_load;
+        }
+        for group in &mut self.malicious {
+            group.flood_mbit *= node_load;
+        }
+        for plan in &mut self.builder {
+            plan.victims = scaled(plan.victims, scale);
+            plan.cells = scaled(plan.cells, scale * scale);
+        }
+    }
+}
+
+/// Some stay some, and none stay none.
+fn scaled(count: usize, scale: f64) -> usize {
+    ((count as f64 * scale).round() as usize).max(count.min(1))
+}
+
+/// One copy of the grid and a cell's worth of header for each node, in cells.
+fn builder_load(network: Network) -> f64 {
+    (network.grid * network.grid + network.nodes) as f64
+}

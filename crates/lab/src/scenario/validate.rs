@@ -1,0 +1,120 @@
+//! What a well-formed scenario must also satisfy to describe a run.
+
+use std::fmt::Display;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use super::{BuilderPlan, Fault, Group, Links, Network, Placement, Scenario, ScenarioError};
+
+type Checked = Result<(), ScenarioError>;
+
+/// Shares are written with a few decimals, so thirds sum to 1 only roughly.
+const SHARE_SLACK: f64 = 0.011;
+const RATE_MBIT: RangeInclusive<f64> = 0.001..=1e6;
+const DELAY_MS: RangeInclusive<u64> = 0..=3_600_000;
+
+impl Scenario {
+    /// Checks that every value makes sense.
+    pub fn validate(&self) -> Checked {
+        within("slots", self.slots, 0..=10_000_000)?;
+        network(&self.network)?;
+        links(&self.links)?;
+        self.validate_machines()?;
+        share("views.known", self.views.known)?;
+        share("views.builder_known", self.views.builder_known)?;
+        within("views.stale", self.views.stale, 0.0..=10.0)?;
+        require("blob.fill", !self.blob.fill.is_empty(), "list at least one share")?;
+        self.blob.fill.iter().try_for_each(|&fill| share("blob.fill", fill))?;
+        self.builder.iter().try_for_each(|plan| builder(plan, &self.network))?;
+        self.malicious.iter().try_for_each(group)?;
+        let malicious: f64 = self.malicious.iter().map(|group| group.share).sum();
+        require("malicious.share", malicious <= 1.0 + 1e-9, "sum to at most 1 over all groups")?;
+        self.fault.iter().try_for_each(fault)?;
+        within("reads.per_second", self.reads.per_second, 0.0..=100_000.0)?;
+        within("reads.zipf", self.reads.zipf, 0.0..=100.0)?;
+        share("reads.whole_blob_share", self.reads.whole_blob_share)?;
+        share("expect.min_share", self.expect.min_share)
+    }
+
+    fn validate_machines(&self) -> Checked {
+        within("machines.node_cores", self.machines.node_cores, 1..=1024)?;
+        within("machines.builder_cores", self.machines.builder_cores, 1..=1024)?;
+        let [median, p99] = self.machines.fsync_ms;
+        let ordered = 0.0 <= median && median <= p99 && p99 <= 60_000.0;
+        require("machines.fsync_ms", ordered, "be a median and a p99, in order, from 0 to 60000")
+    }
+}
+
+pub(super) fn grid_side(key: &str, side: usize) -> Checked {
+    let fits = side.is_power_of_two() && (16..=512).contains(&side);
+    require(key, fits, format!("be a power of two from 16 to 512, not {side}"))
+}
+
+fn network(network: &Network) -> Checked {
+    grid_side("network.grid", network.grid)?;
+    within("network.nodes", network.nodes, 1..=1_000_000)?;
+    within("network.committee", network.committee, 1..=network.nodes)?;
+    within("network.samples", network.samples, 1..=network.grid * network.grid)
+}
+
+fn links(links: &Links) -> Checked {
+    within("links.builder_up_mbit", links.builder_up_mbit, RATE_MBIT)?;
+    whole("links.classes", links.classes.iter().map(|class| class.share))?;
+    for class in &links.classes {
+        within("links.classes.up_mbit", class.up_mbit, RATE_MBIT)?;
+        within("links.classes.down_mbit", class.down_mbit, RATE_MBIT)?;
+    }
+    if !links.regions.is_empty() {
+        whole("links.regions", links.regions.values().copied())?;
+    }
+    require("links.builder_city", !links.builder_city.is_empty(), "name at least one city")?;
+    within("links.jitter_ms", links.jitter_ms, 0.0..=60_000.0)?;
+    share("links.loss", links.loss)?;
+    within("links.loss_burst", links.loss_burst, 1.0..=1e6)?;
+    within("links.queue_ms", links.queue_ms, 0.0..=60_000.0)?;
+    within("links.clock_skew_ms", links.clock_skew_ms, 0.0..=60_000.0)
+}
+
+fn builder(plan: &BuilderPlan, network: &Network) -> Checked {
+    share("builder.share", plan.share)?;
+    within("builder.cells", plan.cells, 0..=network.grid * network.grid)?;
+    within("builder.delay_ms", plan.delay_ms, DELAY_MS)
+}
+
+fn group(group: &Group) -> Checked {
+    share("malicious.share", group.share)?;
+    share("malicious.serve_share", group.serve_share)?;
+    let rule = "not be \"committee\": groups are chosen before any committee is";
+    require("malicious.placement", group.placement != Placement::Committee, rule)?;
+    let [least, most] = group.delay_ms;
+    within("malicious.delay_ms", most, DELAY_MS)?;
+    require("malicious.delay_ms", least <= most, "give the shorter delay first")?;
+    within("malicious.flood_mbit", group.flood_mbit, 0.0..=*RATE_MBIT.end())
+}
+
+fn fault(fault: &Fault) -> Checked {
+    share("fault.share", fault.share)?;
+    within("fault.rate", fault.rate, 0.0..=1000.0)?;
+    share("fault.loss", fault.loss)?;
+    let sane = fault.every.0.is_zero() || fault.every.0 >= Duration::from_millis(10);
+    require("fault.every", sane, "be \"0s\" or at least \"10ms\"")
+}
+
+fn whole(key: &str, mut shares: impl Iterator<Item = f64> + Clone) -> Checked {
+    let sum: f64 = shares.clone().sum();
+    shares.try_for_each(|part| share(key, part))?;
+    require(key, (sum - 1.0).abs() < SHARE_SLACK, format!("have shares that sum to 1, not {sum}"))
+}
+
+fn share(key: &str, value: f64) -> Checked {
+    within(key, value, 0.0..=1.0)
+}
+
+fn within<T: PartialOrd + Display>(key: &str, value: T, range: RangeInclusive<T>) -> Checked {
+    let rule = format!("be from {} to {}, not {value}", range.start(), range.end());
+    require(key, range.contains(&value), rule)
+}
+
+fn require(key: &str, holds: bool, rule: impl Into<String>) -> Checked {
+    if holds { Ok(()) } else { Err(ScenarioError::Invalid { key: key.into(), rule: rule.into() }) }
+}

@@ -1,0 +1,252 @@
+//! Values that a scenario writes as strings: slot sets, times, placements, regions and latency.
+
+use std::fmt;
+use std::ops::RangeInclusive;
+use std::str::FromStr;
+use std::time::Duration;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+/// A string that is not what its key wants.
+#[derive(Debug, thiserror::Error)]
+#[error("\"{text}\" is not {wanted}")]
+pub struct ValueError {
+    text: String,
+    wanted: &'static str,
+}
+
+fn not(text: &str, wanted: &'static str) -> ValueError {
+    ValueError { text: text.into(), wanted }
+}
+
+macro_rules! written_as_string {
+    ($($value:ty),*) => {$(
+        impl Serialize for $value {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                serializer.collect_str(self)
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $value {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                String::deserialize(deserializer)?.parse().map_err(de::Error::custom)
+            }
+        }
+    )*};
+}
+
+written_as_string!(SlotSet, Span, Region, Placement, Latency);
+
+/// Some slots: `""`, `"all"` or like `"0-3,7"`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SlotSet {
+    /// `None` for all of them.
+    ranges: Option<Vec<RangeInclusive<u64>>>,
+}
+
+impl SlotSet {
+    /// No slot.
+    pub const NONE: Self = Self { ranges: Some(Vec::new()) };
+    /// Every slot.
+    pub const ALL: Self = Self { ranges: None };
+
+    /// Whether `slot` is in the set.
+    pub fn contains(&self, slot: u64) -> bool {
+        self.ranges.as_ref().is_none_or(|ranges| ranges.iter().any(|range| range.contains(&slot)))
+    }
+
+    /// The first and the last slot of each of its ranges.
+    pub fn bounds(&self) -> Vec<(u64, u64)> {
+        let ranges = self.ranges.as_deref().unwrap_or(&[0..=u64::MAX]);
+        ranges.iter().map(|range| (*range.start(), *range.end())).collect()
+    }
+
+    /// The members that are less than `end`, in order.
+    pub fn below(&self, end: u64) -> impl DoubleEndedIterator<Item = u64> {
+        (0..end).filter(|&slot| self.contains(slot))
+    }
+}
+
+impl FromStr for SlotSet {
+    type Err = ValueError;
+
+    fn from_str(text: &str) -> Result<Self, ValueError> {
+        let range = |part: &str| {
+            let (first, last) = part.split_once('-').unwrap_or((part, part));
+            let range = first.trim().parse().ok()?..=last.trim().parse().ok()?;
+            (!range.is_empty()).then_some(range)
+        };
+        match text.trim() {
+            "" => Ok(Self::NONE),
+            "all" => Ok(Self::ALL),
+            list => match list.split(',').map(range).collect() {
+                None => Err(not(text, "a slot set, such as \"\", \"all\" or \"0-3,7\"")),
+                ranges => Ok(Self { ranges }),
+            },
+        }
+    }
+}
+
+impl fmt::Display for SlotSet {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Some(ranges) = &self.ranges else { return f.write_str("all") };
+        let part = |range: &RangeInclusive<u64>| match (range.start(), range.end()) {
+            (first, last) if first == last => first.to_string(),
+            (first, last) => format!("{first}-{last}"),
+        };
+        f.write_str(&ranges.iter().map(part).collect::<Vec<_>>().join(","))
+    }
+}
+
+/// A length of time, written in `ms`, `s` or `m`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Span(pub Duration);
+
+impl Span {
+    /// A year: sums of a few such spans still fit 64 bits of nanoseconds.
+    const NANOS_MAX: f64 = 365.0 * 86_400e9;
+}
+
+impl FromStr for Span {
+    type Err = ValueError;
+
+    fn from_str(text: &str) -> Result<Self, ValueError> {
+        [("ms", 1e6), ("s", 1e9), ("m", 60e9)]
+            .into_iter()
+            .find_map(|(unit, ns)| Some(text.strip_suffix(unit)?.trim().parse::<f64>().ok()? * ns))
+            .filter(|nanos| (0.0..=Self::NANOS_MAX).contains(nanos))
+            .map(|nanos| Self(Duration::from_nanos(nanos.round() as u64)))
+            .ok_or_else(|| not(text, "a time, such as \"200ms\", \"1.5s\" or \"59m\""))
+    }
+}
+
+impl fmt::Display for Span {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.0.subsec_nanos() {
+            0 => write!(f, "{}s", self.0.as_secs()),
+            _ => write!(f, "{}ms", self.0.as_nanos() as f64 / 1e6),
+        }
+    }
+}
+
+/// A part of the world.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[allow(missing_docs, reason = "the names say it all")]
+pub enum Region {
+    Europe,
+    NorthAmerica,
+    Asia,
+    Oceania,
+    SouthAmerica,
+    Africa,
+}
+
+impl Region {
+    const NAMES: [(Self, &str); 6] = [
+        (Self::Europe, "europe"),
+        (Self::NorthAmerica, "north-america"),
+        (Self::Asia, "asia"),
+        (Self::Oceania, "oceania"),
+        (Self::SouthAmerica, "south-america"),
+        (Self::Africa, "africa"),
+    ];
+}
+
+impl FromStr for Region {
+    type Err = ValueError;
+
+    fn from_str(text: &str) -> Result<Self, ValueError> {
+        let found = Self::NAMES.iter().find(|(_, name)| *name == text);
+        found.map(|&(region, _)| region).ok_or_else(|| {
+            not(text, "a region (europe, north-america, asia, oceania, south-america or africa)")
+        })
+    }
+}
+
+impl fmt::Display for Region {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(Self::NAMES[*self as usize].1)
+    }
+}
+
+/// Which nodes a group or a fault takes. If it holds too few, all of them are taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Placement {
+    /// Any.
+    Random,
+    /// Those with the lowest round trip to slot 0's builder.
+    NearestBuilder,
+    /// Those in one region.
+    Region(Region),
+    /// The committee of the slot in which a fault starts.
+    Committee,
+}
+
+impl FromStr for Placement {
+    type Err = ValueError;
+
+    fn from_str(text: &str) -> Result<Self, ValueError> {
+        match (text, text.strip_prefix("region:")) {
+            (_, Some(region)) => region.parse().map(Self::Region),
+            ("random", _) => Ok(Self::Random),
+            ("nearest-builder", _) => Ok(Self::NearestBuilder),
+            ("committee", _) => Ok(Self::Committee),
+            _ => Err(not(text, "a placement (random, nearest-builder, region:NAME or committee)")),
+        }
+    }
+}
+
+impl fmt::Display for Placement {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Random => f.write_str("random"),
+            Self::NearestBuilder => f.write_str("nearest-builder"),
+            Self::Region(region) => write!(f, "region:{region}"),
+            Self::Committee => f.write_str("committee"),
+        }
+    }
+}
+
+/// Where round trips come from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Latency {
+    /// The world's table of cities.
+    World,
+    /// One round trip for all.
+    RoundTrip(Duration),
+}
+
+impl FromStr for Latency {
+    type Err = ValueError;
+
+    fn from_str(text: &str) -> Result<Self, ValueError> {
+        match (text, text.parse()) {
+            ("world", _) => Ok(Self::World),
+            (_, Ok(Span(round_trip))) => Ok(Self::RoundTrip(round_trip)),
+            _ => Err(not(text, "\"world\" or a round trip, such as \"80ms\"")),
+        }
+    }
+}
+
+impl fmt::Display for Latency {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match *self {
+            Self::World => f.write_str("world"),
+            Self::RoundTrip(round_trip) => Span(round_trip).fmt(f),
+        }
+    }
+}
+
+/// Reads a string, or a list of them, as a list.
+pub(super) fn one_or_many<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<String>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged, expecting = "expected a city or a list of cities")]
+    enum Cities {
+        One(String),
+        Many(Vec<String>),
+    }
+    Ok(match Cities::deserialize(from)? {
+        Cities::One(city) => vec![city],
+        Cities::Many(cities) => cities,
+    })
+}
