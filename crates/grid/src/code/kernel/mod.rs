@@ -1,0 +1,159 @@
+//! The inner loops: transforms and linear combinations of shards, 32 symbols at a time.
+//!
+//! Each loop is written once, over [`Lanes`], and compiled for each instruction set. The best one
+//! that the processor has is picked at run time, so one binary serves every machine.
+
+mod portable;
+#[cfg(target_arch = "x86_64")]
+mod x86;
+
+use super::field::Symbol;
+
+/// The size of a [`Block`], of which every shard has a whole number.
+pub const BLOCK_BYTES: usize = 64;
+
+/// The low bytes of 32 symbols, then their high bytes.
+type Block = [u8; BLOCK_BYTES];
+
+/// Arithmetic on a block held in registers. A value of the type shows that the processor has them.
+trait Lanes: Copy {
+    type Vector: Copy;
+    /// A symbol, prepared to multiply many vectors.
+    type Factor: Copy;
+
+    fn load(self, block: &Block) -> Self::Vector;
+    fn store(self, vector: Self::Vector, block: &mut Block);
+    fn add(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
+    fn factor(self, symbol: Symbol) -> Self::Factor;
+    fn multiply(self, vector: Self::Vector, factor: Self::Factor) -> Self::Vector;
+
+    /// The sum of the products of corresponding symbols.
+    #[inline(always)]
+    fn dot(self, a: &[Block], b: &[Block]) -> Symbol {
+        symbols(a).zip(symbols(b)).fold(Symbol(0), |sum, (a, b)| sum ^ (a * b))
+    }
+}
+
+fn symbols(blocks: &[Block]) -> impl Iterator<Item = Symbol> {
+    blocks.iter().flat_map(|block| {
+        (0..32).map(|index| Symbol(u16::from_le_bytes([block[index], block[index + 32]])))
+    })
+}
+
+/// One call of an inner loop.
+pub enum Task<'a> {
+    /// Turns a polynomial's coefficients, a power of two of shards, into its values at as many
+    /// points from `first_point` on, which is a multiple of that number.
+    Evaluate { shards: &'a mut [u8], shard_bytes: usize, first_point: usize },
+    /// The inverse of `Evaluate`.
+    Interpolate { shards: &'a mut [u8], shard_bytes: usize, first_point: usize },
+    /// `target += source`.
+    Add { target: &'a mut [u8], source: &'a [u8] },
+    /// `target = source * factor`.
+    Scale { target: &'a mut [u8], source: &'a [u8], factor: Symbol },
+    /// Combines cells by `down` (little-endian, a symbol for each cell), and the symbols of the
+    /// outcome by those of the cell `across`.
+    Fold { cells: &'a [u8], down: &'a [u8], across: &'a [u8], result: &'a mut Symbol },
+}
+
+impl Task<'_> {
+    /// Does the work with the best instructions at hand.
+    pub fn run(self) {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(lanes) = x86::Gfni::detect() {
+            return lanes.run(self);
+        } else if let Some(lanes) = x86::Avx2::detect() {
+            return lanes.run(self);
+        }
+        self.run_on(portable::Portable);
+    }
+
+    // Everything below is inlined into a caller that has the instruction set enabled.
+    #[inline(always)]
+    fn run_on<L: Lanes>(self, lanes: L) {
+        match self {
+            Task::Evaluate { shards, shard_bytes, first_point } => {
+                evaluate(lanes, blocks_mut(shards), shard_bytes / BLOCK_BYTES, first_point);
+            }
+            Task::Interpolate { shards, shard_bytes, first_point } => {
+                interpolate(lanes, blocks_mut(shards), shard_bytes / BLOCK_BYTES, first_point);
+            }
+            Task::Add { target, source } => {
+                for (target, source) in blocks_mut(target).iter_mut().zip(blocks(source)) {
+                    lanes.store(lanes.add(lanes.load(target), lanes.load(source)), target);
+                }
+            }
+            Task::Scale { target, source, factor } => {
+                let factor = lanes.factor(factor);
+                for (target, source) in blocks_mut(target).iter_mut().zip(blocks(source)) {
+                    lanes.store(lanes.multiply(lanes.load(source), factor), target);
+                }
+            }
+            Task::Fold { cells, down, across, result } => {
+                *result = fold(lanes, blocks(cells), down, blocks(across));
+            }
+        }
+    }
+}
+
+fn blocks(bytes: &[u8]) -> &[Block] {
+    bytes.as_chunks().0
+}
+
+fn blocks_mut(bytes: &mut [u8]) -> &mut [Block] {
+    bytes.as_chunks_mut().0
+}
+
+/// The additive FFT of Lin, Chung and Han, depth first so that small spans stay in the cache.
+#[inline(always)]
+fn evaluate<L: Lanes>(lanes: L, shards: &mut [Block], width: usize, first_point: usize) {
+    let count = shards.len() / width;
+    for start in (0..count).step_by(2) {
+        for level in (0..(start | count).trailing_zeros()).rev() {
+            let factor = lanes.factor(Symbol::point((first_point + start) >> level));
+            let (low, high) = shards[start * width..].split_at_mut(width << level);
+            for (low, high) in low.iter_mut().zip(high) {
+                let b = lanes.load(high);
+                let a = lanes.add(lanes.load(low), lanes.multiply(b, factor));
+                lanes.store(a, low);
+                lanes.store(lanes.add(a, b), high);
+            }
+        }
+    }
+}
+
+/// Undoes the steps of [`evaluate`], smallest spans first.
+#[inline(always)]
+fn interpolate<L: Lanes>(lanes: L, shards: &mut [Block], width: usize, first_point: usize) {
+    let count = shards.len() / width;
+    for end in (2..count + 1).step_by(2) {
+        for level in 0..end.trailing_zeros() {
+            let start = end - (2 << level);
+            let factor = lanes.factor(Symbol::point((first_point + start) >> level));
+            let (low, high) = shards[start * width..].split_at_mut(width << level);
+            for (low, high) in low.iter_mut().zip(high) {
+                let a = lanes.load(low);
+                let b = lanes.add(a, lanes.load(high));
+                lanes.store(lanes.add(a, lanes.multiply(b, factor)), low);
+                lanes.store(b, high);
+            }
+        }
+    }
+}
+
+#[inline(always)]
+fn fold<L: Lanes>(lanes: L, cells: &[Block], down: &[u8], across: &[Block]) -> Symbol {
+    const CELL_BLOCKS: usize = crate::CELL_BYTES / BLOCK_BYTES;
+    let mut combined = [[0; BLOCK_BYTES]; CELL_BLOCKS];
+    let mut sums = [lanes.load(&combined[0]); CELL_BLOCKS];
+    for (cell, &weight) in cells.as_chunks::<CELL_BLOCKS>().0.iter().zip(down.as_chunks().0) {
+        let factor = lanes.factor(Symbol(u16::from_le_bytes(weight)));
+        for (sum, block) in sums.iter_mut().zip(cell) {
+            *sum = lanes.add(*sum, lanes.multiply(lanes.load(block), factor));
+        }
+    }
+    for (sum, block) in sums.into_iter().zip(&mut combined) {
+        lanes.store(sum, block);
+    }
+    lanes.dot(&combined, across)
+}

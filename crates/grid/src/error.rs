@@ -1,0 +1,37 @@
+//! What can be wrong with a parameter or with bytes from outside.
+
+/// The result of an operation on a grid.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why an operation on a grid was refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says what its variant and fields mean")]
+pub enum Error {
+    #[error("the grid side must be a power of two from 16 to 512, not {0}")]
+    BadSide(usize),
+    #[error("a blob of {length} bytes does not fit a grid that holds {capacity}")]
+    BlobTooLong { length: usize, capacity: usize },
+    #[error("cannot weave {used_rows} rows with band width {band_width} and split {split}")]
+    BadWeave { used_rows: usize, band_width: usize, split: usize },
+    #[error("expected {expected} bytes, got {actual}")]
+    WrongLength { expected: usize, actual: usize },
+    #[error("no such line, cell or shard")]
+    OutOfRange,
+    #[error("decoding needs {needed} different shards, got {got}")]
+    TooFewShards { needed: usize, got: usize },
+    #[error("the manifest does not match its commitment")]
+    WrongManifest,
+    #[error("the cells do not match their line's root")]
+    WrongRoot,
+    #[error("the column does not have the expected fingerprint")]
+    WrongFingerprint,
+    #[error("the column has data in rows that the blob does not use")]
+    DataInUnusedRows,
+}
+
+pub(crate) fn expect_length(bytes: &[u8], expected: usize) -> Result<()> {
+    if bytes.len() != expected {
+        return Err(Error::WrongLength { expected, actual: bytes.len() });
+    }
+    Ok(())
+}

@@ -1,0 +1,85 @@
+//! Where a blob's bytes lie in the grid.
+//!
+//! The blob fills the data columns one after another, each down to the last row that it uses. So a
+//! range of bytes needs few columns, which are what can be trusted one at a time, and a short blob
+//! leaves whole rows of zeros, which nobody has to send.
+
+use std::ops::Range;
+
+use crate::line::decode_line;
+use crate::{CELL_BYTES, Column, Line, LineId, Manifest, Result, Side};
+
+/// The placement of a blob of some length in a grid of some size.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Layout {
+    length: usize,
+    used_rows: usize,
+}
+
+impl Layout {
+    /// The layout of `length` bytes, or of as many of them as fit.
+    pub fn new(side: Side, length: usize) -> Self {
+        Self { length: length.min(side.capacity_bytes()), used_rows: side.used_rows(length) }
+    }
+
+    /// The blob's length in bytes.
+    pub fn length(&self) -> usize {
+        self.length
+    }
+
+    /// The number of rows, from the top, that hold the blob.
+    pub fn used_rows(&self) -> usize {
+        self.used_rows
+    }
+
+    /// The number of bytes at the top of each data column that are the blob's, or padding after it.
+    pub fn column_bytes(&self) -> usize {
+        self.used_rows * CELL_BYTES
+    }
+
+    /// The bytes of the blob that a column starts with. Empty for a column after the blob's end.
+    pub fn blob_range(&self, column: Column) -> Range<usize> {
+        let start = usize::from(column.0) * self.column_bytes();
+        start.min(self.length)..(start + self.column_bytes()).min(self.length)
+    }
+
+    /// The columns that hold `bytes` of the blob, in order, each with the range of its
+    /// [`Line::data`] to take. Whatever is beyond the blob's end is left out.
+    pub fn locate(
+        &self,
+        bytes: Range<usize>,
+    ) -> impl Iterator<Item = (Column, Range<usize>)> + use<> {
+        let (size, start, end) = (self.column_bytes(), bytes.start, bytes.end.min(self.length));
+        let columns = if start < end { start / size..end.div_ceil(size) } else { 0..0 };
+        columns.map(move |column| {
+            let base = column * size;
+            (Column(column as u16), start.max(base) - base..(end - base).min(size))
+        })
+    }
+}
+
+/// Rebuilds the blob from any half of the columns that passed under `manifest`. Rows are ignored.
+pub fn rebuild_blob<'a>(
+    manifest: &Manifest,
+    columns: impl IntoIterator<Item = &'a Line>,
+) -> Result<Vec<u8>> {
+    let (side, layout) = (manifest.context().side, manifest.layout());
+    let columns: Vec<&Line> =
+        columns.into_iter().filter(|line| matches!(line.id(), LineId::Column(_))).collect();
+    for column in &columns {
+        if manifest.root(column.id())? != column.root() {
+            return Err(crate::Error::WrongRoot);
+        }
+    }
+    let mut blob = vec![0; side.half() * layout.column_bytes()];
+    for row in 0..layout.used_rows() {
+        let cells = columns.iter().map(|column| (column.id().index(), column.cell(row as u16)));
+        let data = decode_line(side, cells)?;
+        let targets = blob.chunks_exact_mut(layout.column_bytes());
+        for (column, cell) in targets.zip(data.chunks_exact(CELL_BYTES)) {
+            column[row * CELL_BYTES..][..CELL_BYTES].copy_from_slice(cell);
+        }
+    }
+    blob.truncate(layout.length());
+    Ok(blob)
+}

@@ -1,0 +1,122 @@
+//! A whole row or column with its Merkle tree: what a custodian keeps, and proves cells from.
+
+use std::fmt;
+
+use crate::error::expect_length;
+use crate::tree::LineTree;
+use crate::{CELL_BYTES, Error, Hash, LineId, Manifest, Result, Side, code};
+
+/// All the cells of one line, which match its committed root.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Line {
+    id: LineId,
+    side: Side,
+    cells: Vec<u8>,
+    tree: LineTree,
+}
+
+impl Line {
+    /// Extends the first half of a line, and checks it against its root.
+    ///
+    /// A column must also be zero in the rows that the blob does not use, and have the expected
+    /// fingerprint. Then it *passes*, and all columns that pass belong to one blob. A row has no
+    /// such guarantee.
+    pub fn from_data(manifest: &Manifest, id: LineId, first_half: &[u8]) -> Result<Self> {
+        let line = Self::from_data_without_fingerprint(manifest, id, first_half)?;
+        if let LineId::Column(column) = id {
+            manifest.check_fingerprint(column, &first_half[..manifest.layout().column_bytes()])?;
+        }
+        Ok(line)
+    }
+
+    /// [`Self::from_data`] without the check that ties a column to the others.
+    ///
+    /// It is there to show what that check prevents: columns accepted this way can decode to
+    /// different blobs for different readers.
+    pub fn from_data_without_fingerprint(
+        manifest: &Manifest,
+        id: LineId,
+        first_half: &[u8],
+    ) -> Result<Self> {
+        let side = manifest.context().side;
+        let root = manifest.root(id)?;
+        expect_length(first_half, side.half_line_bytes())?;
+        let cells = code::encode(side.half(), CELL_BYTES, first_half, 0..side.get());
+        let line = Self::unchecked(manifest, id, cells);
+        if line.root() != root {
+            return Err(Error::WrongRoot);
+        }
+        let unused = &first_half[manifest.layout().column_bytes()..];
+        if matches!(id, LineId::Column(_)) && unused.iter().fold(0, |bits, byte| bits | byte) != 0 {
+            return Err(Error::DataInUnusedRows);
+        }
+        Ok(line)
+    }
+
+    /// Decodes a line from any half of its cells, and checks it as [`Self::from_data`] does.
+    pub fn rebuild<'a>(
+        manifest: &Manifest,
+        id: LineId,
+        cells: impl IntoIterator<Item = (u16, &'a [u8])>,
+    ) -> Result<Self> {
+        Self::from_data(manifest, id, &decode_line(manifest.context().side, cells)?)
+    }
+
+    pub(crate) fn unchecked(manifest: &Manifest, id: LineId, cells: Vec<u8>) -> Self {
+        let tree = LineTree::new(&manifest.cell_domain().hash_chunks::<CELL_BYTES>(&cells));
+        Self { id, side: manifest.context().side, cells, tree }
+    }
+
+    /// Which line this is.
+    pub fn id(&self) -> LineId {
+        self.id
+    }
+
+    /// One cell.
+    ///
+    /// # Panics
+    /// If `index` is not below the grid's side.
+    pub fn cell(&self, index: u16) -> &[u8] {
+        &self.cells[usize::from(index) * CELL_BYTES..][..CELL_BYTES]
+    }
+
+    /// The first half of the cells, which determines the rest.
+    pub fn data(&self) -> &[u8] {
+        &self.cells[..self.side.half_line_bytes()]
+    }
+
+    /// The root of the line's tree.
+    pub fn root(&self) -> Hash {
+        self.tree.root()
+    }
+
+    /// One cell or an aligned pair, then its path, for [`Manifest::verify`]. Empty unless
+    /// [`Side::is_provable`].
+    pub fn prove(&self, first: u16, count: u16) -> Vec<u8> {
+        if !self.side.is_provable(first, count) {
+            return Vec::new();
+        }
+        let mut proven = Vec::with_capacity(self.side.proven_cells_bytes(count));
+        (first..first + count).for_each(|index| proven.extend_from_slice(self.cell(index)));
+        self.tree.append_path(first.into(), count.into(), &mut proven);
+        proven
+    }
+}
+
+impl fmt::Debug for Line {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Line").field("id", &self.id).finish_non_exhaustive()
+    }
+}
+
+/// The first half of a line, from any half of its cells.
+pub(crate) fn decode_line<'a>(
+    side: Side,
+    cells: impl IntoIterator<Item = (u16, &'a [u8])>,
+) -> Result<Vec<u8>> {
+    let cells: Vec<_> = cells.into_iter().map(|(index, cell)| (usize::from(index), cell)).collect();
+    if cells.iter().any(|&(index, _)| index >= side.get()) {
+        return Err(Error::OutOfRange);
+    }
+    code::decode(side.half(), CELL_BYTES, cells)
+}

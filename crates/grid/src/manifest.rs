@@ -1,0 +1,192 @@
+//! The manifest: every line's root and the data columns' fingerprints.
+//!
+//! Each node holds all of it (54 KB at the full size), so a cell's proof need only reach its
+//! line's root. A manifest exists only once it has been checked against its commitment.
+
+use std::fmt;
+
+use crate::error::expect_length;
+use crate::fingerprint::{self, Challenge, FINGERPRINT_BYTES, Fingerprint};
+use crate::hash::Domain;
+use crate::tree::LineTree;
+use crate::{
+    CELL_BYTES, Column, Commitment, Context, Error, Hash, Layout, LineId, Pages, Result, Side,
+};
+
+/// The roots and fingerprints that a [`Commitment`] commits to.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Manifest {
+    context: Context,
+    commitment: Commitment,
+    cell_domain: Domain,
+    /// The rows' roots, the columns' roots, then the fingerprints.
+    bytes: Vec<u8>,
+}
+
+impl Manifest {
+    /// The size of [`Self::to_bytes`].
+    pub const fn byte_length(side: Side) -> usize {
+        roots_bytes(side) + side.half() * FINGERPRINT_BYTES
+    }
+
+    /// Commits to the rows' and then the columns' roots, and to fingerprints taken after that.
+    pub(crate) fn commit(
+        context: Context,
+        length: u32,
+        roots: &[Hash],
+        take_fingerprints: impl FnOnce(&Challenge) -> Vec<Fingerprint>,
+    ) -> Self {
+        let roots = roots.as_flattened();
+        let challenge = Challenge::new(context.side, &lines_root(&context, length, roots));
+        Self::seal(context, length, [roots, take_fingerprints(&challenge).as_flattened()].concat())
+    }
+
+    /// Works out the commitment that `bytes` have.
+    fn seal(context: Context, length: u32, bytes: Vec<u8>) -> Self {
+        let (roots, fingerprints) = bytes.split_at(roots_bytes(context.side));
+        let commitment = Commitment {
+            length,
+            lines_root: lines_root(&context, length, roots),
+            fingerprints_hash: Domain::FINGERPRINTS.hash(fingerprints),
+            pages_root: Pages::cut(&context, &bytes).root(),
+        };
+        Self { context, commitment, cell_domain: context.bind(Domain::CELL), bytes }
+    }
+
+    /// Checks `bytes` against every part of `commitment`.
+    ///
+    /// That includes the pages' root, so all who accept a manifest can serve all of its pages, and
+    /// badly coded pages are refused whichever of them a node happens to get.
+    pub fn from_bytes(context: Context, commitment: Commitment, bytes: &[u8]) -> Result<Self> {
+        context.side.check_fits(commitment.length as usize)?;
+        expect_length(bytes, Self::byte_length(context.side))?;
+        let manifest = Self::seal(context, commitment.length, bytes.to_vec());
+        if manifest.commitment != commitment {
+            return Err(Error::WrongManifest);
+        }
+        Ok(manifest)
+    }
+
+    /// The rows' roots, the columns' roots, then the fingerprints.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        self.bytes.clone()
+    }
+
+    /// [`Self::to_bytes`] without the copy.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    /// Where and when the grid was published.
+    pub fn context(&self) -> &Context {
+        &self.context
+    }
+
+    /// What this manifest was checked against.
+    pub fn commitment(&self) -> &Commitment {
+        &self.commitment
+    }
+
+    /// Where the blob's bytes are.
+    pub fn layout(&self) -> Layout {
+        Layout::new(self.context.side, self.commitment.length as usize)
+    }
+
+    /// The root of a line, if the grid has that line.
+    pub fn root(&self, line: LineId) -> Result<Hash> {
+        let side = self.context.side;
+        let (rows, columns) = self.bytes[..roots_bytes(side)].as_chunks().0.split_at(side.get());
+        let roots = match line {
+            LineId::Row(_) => rows,
+            LineId::Column(_) => columns,
+        };
+        roots.get(usize::from(line.index())).copied().ok_or(Error::OutOfRange)
+    }
+
+    /// Checks what [`Line::prove`](crate::Line::prove) made: one cell, or a pair that starts at an
+    /// even index, followed by a path.
+    pub fn verify<'a>(
+        &self,
+        line: LineId,
+        first: u16,
+        count: u16,
+        proven: &'a [u8],
+    ) -> Result<VerifiedCells<'a>> {
+        let root = self.root(line)?;
+        if !self.context.side.is_provable(first, count) {
+            return Err(Error::OutOfRange);
+        }
+        expect_length(proven, self.context.side.proven_cells_bytes(count))?;
+        let (bytes, path) = proven.split_at(usize::from(count) * CELL_BYTES);
+        let node = match self.cell_domain.hash_chunks::<CELL_BYTES>(bytes).as_slice() {
+            [left, right] => LineTree::parent(left, right),
+            leaves => leaves[0],
+        };
+        if LineTree::climb(node, usize::from(first / count), path) != root {
+            return Err(Error::WrongRoot);
+        }
+        Ok(VerifiedCells { line, first, bytes })
+    }
+
+    pub(crate) fn cell_domain(&self) -> Domain {
+        self.cell_domain
+    }
+
+    /// `used_cells` are the column's cells in the rows that the blob uses.
+    pub(crate) fn check_fingerprint(&self, column: Column, used_cells: &[u8]) -> Result<()> {
+        let side = self.context.side;
+        let published = self.bytes[roots_bytes(side)..].as_chunks().0;
+        let actual = Challenge::new(side, &self.commitment.lines_root).fingerprint(used_cells);
+        if actual != fingerprint::expected(published, column) {
+            return Err(Error::WrongFingerprint);
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Debug for Manifest {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Manifest")
+            .field("context", &self.context)
+            .field("commitment", &self.commitment)
+            .finish_non_exhaustive()
+    }
+}
+
+const fn roots_bytes(side: Side) -> usize {
+    2 * side.get() * size_of::<Hash>()
+}
+
+fn lines_root(context: &Context, length: u32, roots: &[u8]) -> Hash {
+    context.bind(Domain::LINE_ROOTS).within(&length.to_le_bytes()).hash(roots)
+}
+
+/// One cell or two that are known to be the committed ones. Only [`Manifest::verify`] makes this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct VerifiedCells<'a> {
+    line: LineId,
+    first: u16,
+    bytes: &'a [u8],
+}
+
+impl<'a> VerifiedCells<'a> {
+    /// The line against whose root they were checked.
+    pub fn line(&self) -> LineId {
+        self.line
+    }
+
+    /// The index of the first cell in that line.
+    pub fn first(&self) -> u16 {
+        self.first
+    }
+
+    /// The cells, end to end.
+    pub fn bytes(&self) -> &'a [u8] {
+        self.bytes
+    }
+
+    /// Each cell with its index, as [`Line::rebuild`](crate::Line::rebuild) takes them.
+    pub fn cells(&self) -> impl Iterator<Item = (u16, &'a [u8])> + use<'a> {
+        (self.first..).zip(self.bytes.chunks_exact(CELL_BYTES))
+    }
+}

@@ -1,0 +1,89 @@
+//! The manifest in coded pages, each of which fits a packet and can be checked by itself.
+//!
+//! Any [`pages_needed`] different pages rebuild the manifest, so it spreads without anybody
+//! keeping track of who has which.
+
+use crate::hash::{Domain, shorten};
+use crate::{Commitment, Context, Manifest, Result, ShortHash, ShortTree, Side, code};
+
+/// The size of a page without its path.
+pub const PAGE_SHARD_BYTES: usize = 1024;
+
+/// The number of different pages that rebuild a manifest.
+pub fn pages_needed(side: Side) -> usize {
+    Manifest::byte_length(side).div_ceil(PAGE_SHARD_BYTES)
+}
+
+/// The number of pages: a power of two, and enough when only a third reach honest nodes.
+pub fn page_count(side: Side) -> usize {
+    (pages_needed(side) * 9).div_ceil(2).next_power_of_two().max(64)
+}
+
+/// The size of a page with its path.
+pub fn proven_page_bytes(side: Side) -> usize {
+    PAGE_SHARD_BYTES + ShortTree::path_bytes(page_count(side))
+}
+
+/// All the pages of a manifest, with their tree.
+#[derive(Clone, Debug)]
+pub struct Pages {
+    shards: Vec<u8>,
+    tree: ShortTree,
+}
+
+impl Pages {
+    /// Codes a manifest into its pages.
+    pub fn new(manifest: &Manifest) -> Self {
+        Self::cut(manifest.context(), manifest.as_bytes())
+    }
+
+    pub(crate) fn cut(context: &Context, manifest: &[u8]) -> Self {
+        let side = context.side;
+        let shards =
+            code::encode(pages_needed(side), PAGE_SHARD_BYTES, manifest, 0..page_count(side));
+        let hashes = context.bind(Domain::PAGE).hash_chunks::<PAGE_SHARD_BYTES>(&shards);
+        let leaves: Vec<ShortHash> = hashes.into_iter().map(shorten).collect();
+        Self { shards, tree: ShortTree::new(&leaves) }
+    }
+
+    pub(crate) fn root(&self) -> ShortHash {
+        self.tree.root()
+    }
+
+    /// A page's shard, then its path. Empty if there is no such page.
+    pub fn page(&self, index: u16) -> Vec<u8> {
+        let index = usize::from(index);
+        let shard = self.shards.chunks_exact(PAGE_SHARD_BYTES).nth(index);
+        shard.map_or_else(Vec::new, |shard| self.tree.prove(index, shard))
+    }
+}
+
+/// Whether `proven` is the page with this index under `commitment`.
+pub fn verify_page(context: &Context, commitment: &Commitment, index: u16, proven: &[u8]) -> bool {
+    let index = usize::from(index);
+    if index >= page_count(context.side) || proven.len() != proven_page_bytes(context.side) {
+        return false;
+    }
+    let (shard, path) = proven.split_at(PAGE_SHARD_BYTES);
+    let leaf = shorten(context.bind(Domain::PAGE).hash(shard));
+    ShortTree::climb(leaf, index, path) == commitment.pages_root
+}
+
+impl Manifest {
+    /// Rebuilds and checks a manifest from [`pages_needed`] or more pages, with their indexes.
+    ///
+    /// Their paths are not looked at. If all of them passed [`verify_page`], then
+    /// [`Error::WrongManifest`](crate::Error::WrongManifest) is the builder's fault, and no other
+    /// pages would do better.
+    pub fn from_pages<'a>(
+        context: Context,
+        commitment: Commitment,
+        pages: impl IntoIterator<Item = (u16, &'a [u8])>,
+    ) -> Result<Self> {
+        let shards = pages.into_iter().map(|(index, proven)| {
+            (usize::from(index), proven.get(..PAGE_SHARD_BYTES).unwrap_or(proven))
+        });
+        let padded = code::decode(pages_needed(context.side), PAGE_SHARD_BYTES, shards)?;
+        Self::from_bytes(context, commitment, &padded[..Self::byte_length(context.side)])
+    }
+}

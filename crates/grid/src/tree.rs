@@ -1,0 +1,116 @@
+//! Merkle trees over a power of two of leaves, with hashes of `N` bytes.
+//!
+//! A parent is the hash of its two children, padded to one 64-byte block. A path lists siblings
+//! from the bottom up. Its length must be fixed by the verifier, and then it binds the leaf's index.
+
+use crate::ShortHash;
+use crate::hash::{Domain, Hash, shorten};
+
+/// All the nodes: the root is at 1, and the children of node `i` are at `2i` and `2i + 1`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Tree<const N: usize>(Vec<[u8; N]>);
+
+pub(crate) type LineTree = Tree<{ size_of::<Hash>() }>;
+
+impl<const N: usize> Tree<N> {
+    const DOMAIN: Domain =
+        if N == size_of::<Hash>() { Domain::LINE_NODE } else { Domain::SHORT_NODE };
+
+    pub fn new(leaves: &[[u8; N]]) -> Self {
+        assert!(leaves.len().is_power_of_two(), "a tree needs a power of two of leaves");
+        let mut nodes = vec![[0; N]; leaves.len()];
+        nodes.extend_from_slice(leaves);
+        for width in (0..leaves.len().ilog2()).rev().map(|level| 1 << level) {
+            let children = nodes[2 * width..4 * width].as_chunks().0;
+            let blocks: Vec<_> = children.iter().map(|[a, b]| Self::block(a, b)).collect();
+            let parents = Self::DOMAIN.hash_chunks::<64>(blocks.as_flattened());
+            for (node, parent) in nodes[width..].iter_mut().zip(parents) {
+                *node = shorten(parent);
+            }
+        }
+        Self(nodes)
+    }
+
+    pub fn root(&self) -> [u8; N] {
+        self.0[1]
+    }
+
+    /// Appends the path of the node that covers `count` leaves from `first` on.
+    pub fn append_path(&self, first: usize, count: usize, output: &mut Vec<u8>) {
+        let mut node = (self.0.len() / 2 + first) / count;
+        while node > 1 {
+            output.extend_from_slice(&self.0[node ^ 1]);
+            node /= 2;
+        }
+    }
+
+    /// The root that `path` leads to from the node with this index in its level.
+    pub fn climb(mut node: [u8; N], mut index: usize, path: &[u8]) -> [u8; N] {
+        for sibling in path.as_chunks().0 {
+            let is_left = index.is_multiple_of(2);
+            node =
+                if is_left { Self::parent(&node, sibling) } else { Self::parent(sibling, &node) };
+            index /= 2;
+        }
+        node
+    }
+
+    pub fn parent(left: &[u8; N], right: &[u8; N]) -> [u8; N] {
+        shorten(Self::DOMAIN.hash(&Self::block(left, right)))
+    }
+
+    fn block(left: &[u8; N], right: &[u8; N]) -> [u8; 64] {
+        let mut block = [0; 64];
+        block[..N].copy_from_slice(left);
+        block[N..2 * N].copy_from_slice(right);
+        block
+    }
+}
+
+/// A Merkle tree of [`ShortHash`]es.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ShortTree(Tree<{ size_of::<ShortHash>() }>);
+
+impl ShortTree {
+    /// The tree over these leaves.
+    ///
+    /// # Panics
+    /// If their number is not a power of two.
+    pub fn new(leaves: &[ShortHash]) -> Self {
+        Self(Tree::new(leaves))
+    }
+
+    /// The root, which in a tree of one leaf is that leaf.
+    pub fn root(&self) -> ShortHash {
+        self.0.root()
+    }
+
+    /// The siblings from a leaf up to the root.
+    ///
+    /// # Panics
+    /// If there is no such leaf.
+    pub fn path(&self, index: usize) -> Vec<u8> {
+        let mut path = Vec::new();
+        self.0.append_path(index, 1, &mut path);
+        path
+    }
+
+    /// The root that `path` leads to. The caller checks the path's length, and that `index` is
+    /// within the tree: its higher bits are ignored.
+    pub fn climb(leaf: ShortHash, index: usize, path: &[u8]) -> ShortHash {
+        Tree::climb(leaf, index, path)
+    }
+
+    /// The size of a path in a tree of this many leaves.
+    pub const fn path_bytes(leaves: usize) -> usize {
+        leaves.ilog2() as usize * size_of::<ShortHash>()
+    }
+
+    /// `item`, then the path of its leaf.
+    pub(crate) fn prove(&self, index: usize, item: &[u8]) -> Vec<u8> {
+        let mut proven = Vec::with_capacity(item.len() + Self::path_bytes(self.0.0.len() / 2));
+        proven.extend_from_slice(item);
+        self.0.append_path(index, 1, &mut proven);
+        proven
+    }
+}

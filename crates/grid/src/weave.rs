@@ -1,0 +1,189 @@
+//! Strands and pieces: the form in which columns travel from the builder to their custodians.
+//!
+//! The used rows of each data column are cut into [`Weave::needed`] shards, and coded to many
+//! times that number. Shard `j` of every data column makes *strand* `j`. Both codes are linear, so
+//! extending a strand with the row code gives shard `j` of *every* column, and one node can do that
+//! alone. The part of an extended strand that belongs to one band of columns is a *piece*. Pieces
+//! of any `needed` different strands rebuild the band.
+//!
+//! ```text
+//!             data columns      parity columns
+//!           +---+---+---+---+ - + - + - + - +
+//! strand 0  |   |   |   |   |   :   :   :   :
+//! strand 1  |   |   |###|###|   :   :   :   :    ### a piece, in a band of two columns
+//!    ...    |   |   |   |   |   :   :   :   :
+//! ```
+//!
+//! A tree over each strand's pieces lets a piece be checked by whoever knows the strand's root.
+
+use std::fmt;
+
+use crate::hash::{Domain, shorten};
+use crate::{CELL_BYTES, Error, Hash, Result, ShortHash, ShortTree, Side, code};
+
+/// The largest piece, which with its proof still fits a packet.
+pub const PIECE_BYTES_MAX: usize = 1024;
+
+/// A piece is hashed in parts of this size, side by side, and then the parts' hashes together.
+/// That takes four steps of the hash function for the largest piece, in place of sixteen.
+const PART_BYTES: usize = 128;
+const PARTS_MAX: usize = PIECE_BYTES_MAX / PART_BYTES;
+
+/// How one slot's columns are cut into strands and pieces.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Weave {
+    side: Side,
+    used_rows: usize,
+    band_width: usize,
+    split: usize,
+}
+
+impl Weave {
+    /// A band has `band_width` columns, and a cell is cut into `split` shards. Each is 1, 2 or 4,
+    /// and a piece must not exceed [`PIECE_BYTES_MAX`].
+    pub fn new(side: Side, used_rows: usize, band_width: usize, split: usize) -> Result<Self> {
+        let weave = Self { side, used_rows, band_width, split };
+        let is_valid = (1..=side.half()).contains(&used_rows)
+            && matches!((band_width, split), (1 | 2 | 4, 1 | 2 | 4))
+            && weave.piece_bytes() <= PIECE_BYTES_MAX;
+        is_valid.then_some(weave).ok_or(Error::BadWeave { used_rows, band_width, split })
+    }
+
+    /// The size of the grid.
+    pub fn side(&self) -> Side {
+        self.side
+    }
+
+    /// The number of rows that hold the blob.
+    pub fn used_rows(&self) -> usize {
+        self.used_rows
+    }
+
+    /// The number of columns in a band.
+    pub fn band_width(&self) -> usize {
+        self.band_width
+    }
+
+    /// The number of different pieces that rebuild a band.
+    pub fn needed(&self) -> usize {
+        self.used_rows * self.split
+    }
+
+    /// The number of strands: a power of two, and at least eight times what is needed.
+    pub fn strand_count(&self) -> usize {
+        (8 * self.needed().next_power_of_two()).max(256)
+    }
+
+    /// The number of column bands, and so of pieces in a strand.
+    pub fn bands(&self) -> usize {
+        self.side.get() / self.band_width
+    }
+
+    /// The size of a strand before it is extended.
+    pub fn strand_bytes(&self) -> usize {
+        self.side.half() * self.shard_bytes()
+    }
+
+    /// The size of a piece.
+    pub fn piece_bytes(&self) -> usize {
+        self.band_width * self.shard_bytes()
+    }
+
+    /// The size of a piece with its path to the strand's root.
+    pub fn proven_piece_bytes(&self) -> usize {
+        self.piece_bytes() + ShortTree::path_bytes(self.bands())
+    }
+
+    pub(crate) fn shard_bytes(&self) -> usize {
+        CELL_BYTES / self.split
+    }
+
+    /// The root that a strand must have if `proven_piece` is its piece for `band`. `None` if an
+    /// index or the length is wrong.
+    pub fn strand_root(&self, strand: u16, band: u16, proven_piece: &[u8]) -> Option<ShortHash> {
+        if usize::from(strand) >= self.strand_count()
+            || usize::from(band) >= self.bands()
+            || proven_piece.len() != self.proven_piece_bytes()
+        {
+            return None;
+        }
+        let (piece, path) = proven_piece.split_at(self.piece_bytes());
+        let summary = summarise(&Domain::PIECE_PART.hash_chunks::<PART_BYTES>(piece));
+        let leaf = shorten(Domain::PIECE.numbered(strand).hash(summary.as_flattened()));
+        Some(ShortTree::climb(leaf, band.into(), path))
+    }
+
+    /// Rebuilds the first half of each of a band's columns from [`Self::needed`] or more of its
+    /// pieces, without their paths, each with its strand's index.
+    ///
+    /// The outcome is only a claim until [`Line::from_data`](crate::Line::from_data) accepts it.
+    pub fn unweave<'a>(
+        &self,
+        pieces: impl IntoIterator<Item = (u16, &'a [u8])>,
+    ) -> Result<Vec<Vec<u8>>> {
+        let pieces: Vec<_> = pieces.into_iter().map(|(j, piece)| (usize::from(j), piece)).collect();
+        if pieces.iter().any(|&(strand, _)| strand >= self.strand_count()) {
+            return Err(Error::OutOfRange);
+        }
+        let woven = code::decode(self.needed(), self.piece_bytes(), pieces)?;
+        let column = |offset| {
+            let mut data = Vec::with_capacity(self.side.half_line_bytes());
+            let shards = woven.chunks_exact(self.shard_bytes()).skip(offset);
+            shards.step_by(self.band_width).for_each(|shard| data.extend_from_slice(shard));
+            data.resize(self.side.half_line_bytes(), 0);
+            data
+        };
+        Ok((0..self.band_width).map(column).collect())
+    }
+}
+
+/// The short hashes of a piece's parts, padded with zeros.
+fn summarise(part_hashes: &[Hash]) -> [ShortHash; PARTS_MAX] {
+    std::array::from_fn(|part| part_hashes.get(part).copied().map(shorten).unwrap_or_default())
+}
+
+/// A strand extended to all columns, with the tree over its pieces.
+#[derive(Clone)]
+pub struct Strand {
+    piece_bytes: usize,
+    pieces: Vec<u8>,
+    tree: ShortTree,
+}
+
+impl Strand {
+    /// Extends strand number `index`. Whether `data` was right shows in [`Self::root`].
+    ///
+    /// # Panics
+    /// If `data` is longer than [`Weave::strand_bytes`].
+    pub fn extend(weave: Weave, index: u16, data: &[u8]) -> Self {
+        let (side, piece_bytes) = (weave.side, weave.piece_bytes());
+        let pieces = code::encode(side.half(), weave.shard_bytes(), data, 0..side.get());
+        let part_hashes = Domain::PIECE_PART.hash_chunks::<PART_BYTES>(&pieces);
+        let summaries: Vec<_> =
+            part_hashes.chunks(piece_bytes / PART_BYTES).map(summarise).collect();
+        let hashes =
+            Domain::PIECE.numbered(index).hash_chunks::<{ size_of::<[ShortHash; PARTS_MAX]>() }>(
+                summaries.as_flattened().as_flattened(),
+            );
+        let leaves: Vec<ShortHash> = hashes.into_iter().map(shorten).collect();
+        Self { piece_bytes, pieces, tree: ShortTree::new(&leaves) }
+    }
+
+    /// The root of the tree over the pieces. It also binds the strand's index.
+    pub fn root(&self) -> ShortHash {
+        self.tree.root()
+    }
+
+    /// A band's piece, then its path. Empty if there is no such band.
+    pub fn proven_piece(&self, band: u16) -> Vec<u8> {
+        let band = usize::from(band);
+        let piece = self.pieces.chunks_exact(self.piece_bytes).nth(band);
+        piece.map_or_else(Vec::new, |piece| self.tree.prove(band, piece))
+    }
+}
+
+impl fmt::Debug for Strand {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Strand").field("root", &self.root()).finish_non_exhaustive()
+    }
+}

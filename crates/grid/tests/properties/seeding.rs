@@ -1,0 +1,123 @@
+//! From the builder to a custodian: strands, pieces and pages.
+
+use larkspur_grid::*;
+use proptest::prelude::*;
+
+use crate::{Case, cases, choose, column, context, noise};
+
+const SHAPES: [(usize, usize); 8] =
+    [(1, 1), (1, 2), (1, 4), (2, 1), (2, 2), (2, 4), (4, 2), (4, 4)];
+
+fn weave(case: Case, (band_width, split): (usize, usize)) -> Weave {
+    Weave::new(case.side, case.side.used_rows(case.length), band_width, split).unwrap()
+}
+
+fn strand(loom: &Loom, index: u16) -> Strand {
+    let data = loom.strands(usize::from(index)..usize::from(index) + 1).remove(0);
+    Strand::extend(loom.weave(), index, &data)
+}
+
+/// Sends a band one piece from each of some random strands, and checks the columns it gets.
+fn seed_a_band(case: Case, shape: (usize, usize)) {
+    let (weave, grid) = (weave(case, shape), case.grid());
+    let loom = Loom::new(weave, &case.blob());
+    let band = choose(case.seed, 1, weave.bands())[0];
+    let mut strands = choose(case.seed, weave.needed(), weave.strand_count());
+    strands.sort_unstable();
+    let receive = |index| {
+        let strand = strand(&loom, index);
+        let mut piece = strand.proven_piece(band);
+        assert_eq!(weave.strand_root(index, band, &piece), Some(strand.root()));
+        piece.truncate(weave.piece_bytes());
+        (index, piece)
+    };
+    let pieces: Vec<_> = strands.into_iter().map(receive).collect();
+    let pieces = pieces.iter().map(|(index, piece)| (*index, &piece[..]));
+
+    assert!(matches!(weave.unweave(pieces.clone().skip(1)), Err(Error::TooFewShards { .. })));
+    let columns = weave.unweave(pieces).unwrap();
+    assert_eq!(columns.len(), weave.band_width());
+    for (id, data) in (band * weave.band_width() as u16..).map(column).zip(columns) {
+        assert_eq!(Line::from_data(grid.manifest(), id, &data), Ok(grid.line(id)));
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(96))]
+
+    #[test]
+    fn pieces_of_any_strands_rebuild_columns_that_pass(
+        case in cases(), shape in prop::sample::select(&SHAPES),
+    ) {
+        seed_a_band(case, shape);
+    }
+
+    #[test]
+    fn a_piece_with_a_changed_bit_band_or_strand_leads_to_another_root(
+        case in cases(), shape in prop::sample::select(&SHAPES), bit: prop::sample::Index,
+    ) {
+        let weave = weave(case, shape);
+        let strand = Strand::extend(weave, 9, &noise(case.seed, weave.strand_bytes()));
+        let (mut piece, root) = (strand.proven_piece(2), Some(strand.root()));
+        prop_assert_ne!(weave.strand_root(8, 2, &piece), root);
+        prop_assert_ne!(weave.strand_root(9, 3, &piece), root);
+        prop_assert_eq!(weave.strand_root(9, 2 + weave.bands() as u16, &piece), None);
+        prop_assert_eq!(weave.strand_root(weave.strand_count() as u16, 2, &piece), None);
+        prop_assert_eq!(weave.strand_root(9, 2, &piece[1..]), None);
+        let bit = bit.index(piece.len() * 8);
+        piece[bit / 8] ^= 1 << (bit % 8);
+        prop_assert_ne!(weave.strand_root(9, 2, &piece), root);
+    }
+
+    #[test]
+    fn any_needed_pages_rebuild_the_manifest(case in cases()) {
+        let grid = case.grid();
+        let (context, commitment) = (context(case.side), *grid.manifest().commitment());
+        let all = Pages::new(grid.manifest());
+        let indexes = choose(case.seed, pages_needed(case.side), page_count(case.side));
+        let pages: Vec<_> = indexes.into_iter().map(|index| (index, all.page(index))).collect();
+        let pages = pages.iter().map(|(index, page)| (*index, &page[..]));
+        prop_assert!(pages.clone().all(|(index, page)| verify_page(&context, &commitment, index, page)));
+        prop_assert!(Manifest::from_pages(context, commitment, pages.clone().skip(1)).is_err());
+        prop_assert_eq!(&Manifest::from_pages(context, commitment, pages).unwrap(), &**grid.manifest());
+    }
+
+    #[test]
+    fn a_page_with_a_changed_bit_index_or_slot_fails(case in cases(), bit: prop::sample::Index) {
+        let grid = case.grid();
+        let (context, commitment) = (context(case.side), grid.manifest().commitment());
+        let pages = Pages::new(grid.manifest());
+        let mut page = pages.page(40);
+        // An empty blob's roots are all equal, and so are some of its pages.
+        let is_also_the_next = case.length == 0 && page == pages.page(41);
+        prop_assert_eq!(verify_page(&context, commitment, 41, &page), is_also_the_next);
+        prop_assert!(!verify_page(&context, commitment, 40 + page_count(case.side) as u16, &page));
+        let next_slot = Context { slot: 8, ..context };
+        prop_assert!(!verify_page(&next_slot, commitment, 40, &page));
+        let bit = bit.index(page.len() * 8);
+        page[bit / 8] ^= 1 << (bit % 8);
+        prop_assert!(!verify_page(&context, commitment, 40, &page));
+    }
+}
+
+#[test]
+fn a_band_of_the_full_grid_is_seeded() {
+    seed_a_band(Case::full(Side::MAX), (4, 2));
+}
+
+#[test]
+fn a_loom_makes_the_same_strands_in_any_order() {
+    let case = Case { length: 10_000, ..Case::full(Side::MIN) };
+    let loom = Loom::new(weave(case, (2, 2)), &case.blob());
+    let all = loom.strands(0..loom.weave().strand_count());
+    for index in choose(0, all.len(), all.len()).into_iter().map(usize::from) {
+        assert_eq!(loom.strands(index..index + 1), all[index..index + 1]);
+    }
+}
+
+#[test]
+fn a_weave_whose_pieces_would_not_fit_a_packet_is_refused() {
+    for (used_rows, band_width, split) in [(8, 4, 1), (0, 2, 2), (9, 2, 2), (8, 3, 2), (8, 2, 0)] {
+        assert!(Weave::new(Side::MIN, used_rows, band_width, split).is_err());
+    }
+}
