@@ -1,1 +1,29 @@
 //! The data-availability protocol, free of I/O.
+//!
+//! Start at [`Machine`], the boundary with the world, then read [`wire::Message`] for what is said.
+
+mod assignment;
+mod chain;
+mod disk;
+mod endpoint;
+mod event;
+mod header;
+mod identity;
+mod machine;
+mod time;
+pub mod tuning;
+mod verdict;
+mod view;
+pub mod wire;
+
+pub use assignment::Band;
+pub use chain::{DevChain, Network, SlotInfo, Tally, VoteError};
+pub use disk::{Custody, DiskError, DiskReply, DiskRequest};
+pub use endpoint::{Endpoint, Env, LinkRates, Party, Role, Setup};
+pub use event::{Counters, Dropped, Event, EventKind, Publication, Purpose};
+pub use header::{Header, HeaderId, HeaderTag};
+pub use identity::{Contact, Credential, Keys, PublicKey, SecretKey, Signature, Validator};
+pub use machine::{Computed, Input, Job, Machine, Op, Output, Work};
+pub use time::{DEADLINE, NOTICE, RETENTION, SLOT, Time};
+pub use verdict::{Heard, Reason, SyncedVerdict, Verdict, Vote};
+pub use view::{Book, Custodians, View};

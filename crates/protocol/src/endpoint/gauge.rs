@@ -1,0 +1,99 @@
+//! Both directions of the link: a pacer for what leaves, and a gauge for what arrives.
+
+use std::time::Duration;
+
+use crate::Time;
+use crate::tuning::{DROWNED_BACKLOG, DROWNED_SHARE, PACER_LEAD, PACER_SHARE};
+use crate::wire::HEADERS_BYTES;
+
+/// When a link of a given rate will have carried all that it has been given.
+#[derive(Debug)]
+struct Backlog {
+    ns_per_byte: f64,
+    clear_at_ns: u128,
+    last: Time,
+}
+
+impl Backlog {
+    fn new(bits_per_s: u64, share: f64) -> Self {
+        let ns_per_byte = 8e9 / (bits_per_s.max(1) as f64 * share);
+        Self { ns_per_byte, clear_at_ns: 0, last: Time::default() }
+    }
+
+    fn add(&mut self, now: Time, payload_bytes: usize) {
+        self.follow_clock(now);
+        let cost_ns = (payload_bytes + HEADERS_BYTES) as f64 * self.ns_per_byte;
+        self.clear_at_ns =
+            self.clear_at_ns.max(u128::from(now.0) * 1000) + u128::from(cost_ns as u64);
+    }
+
+    /// A clock that steps back must not look like a backlog.
+    fn follow_clock(&mut self, now: Time) {
+        self.clear_at_ns = self.clear_at_ns.saturating_sub(self.last.since(now).as_nanos());
+        self.last = now;
+    }
+
+    fn clear_at(&self) -> Time {
+        Time((self.clear_at_ns / 1000) as u64)
+    }
+
+    fn ahead_of(&self, now: Time) -> Duration {
+        self.clear_at().since(now)
+    }
+}
+
+/// Keeps the uplink busy and its queue short, so that urgent messages never wait behind bulk.
+#[derive(Debug)]
+pub(super) struct Pacer(Backlog);
+
+impl Pacer {
+    pub fn new(bits_per_s: u64) -> Self {
+        Self(Backlog::new(bits_per_s, PACER_SHARE))
+    }
+
+    pub fn is_ready(&mut self, now: Time) -> bool {
+        self.0.follow_clock(now);
+        self.0.ahead_of(now) < PACER_LEAD
+    }
+
+    pub fn sent(&mut self, now: Time, payload_bytes: usize) {
+        self.0.add(now, payload_bytes);
+    }
+
+    /// Waking when half of the lead is used sends a few datagrams at a time, and never runs dry.
+    pub fn wake_at(&self) -> Time {
+        self.0.clear_at() - PACER_LEAD / 2
+    }
+}
+
+/// Notices when the downlink is so full that it may be dropping datagrams.
+///
+/// It runs the arrivals through a model link that is a little slower than the real one. That model
+/// builds a backlog only while the real link is busy nearly all of the time.
+#[derive(Debug)]
+pub(super) struct Gauge {
+    model: Backlog,
+    drowned_at: Option<Time>,
+}
+
+impl Gauge {
+    pub fn new(bits_per_s: u64) -> Self {
+        Self { model: Backlog::new(bits_per_s, DROWNED_SHARE), drowned_at: None }
+    }
+
+    pub fn received(&mut self, now: Time, payload_bytes: usize) {
+        self.model.add(now, payload_bytes);
+        if self.model.ahead_of(now) > DROWNED_BACKLOG {
+            self.model.clear_at_ns = u128::from((now + DROWNED_BACKLOG).0) * 1000;
+            self.overrun(now);
+        }
+    }
+
+    pub fn overrun(&mut self, now: Time) {
+        self.drowned_at = Some(now);
+    }
+
+    pub fn drowned_at(&self) -> Option<Time> {
+        self.drowned_at
+    }
+}

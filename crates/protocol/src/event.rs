@@ -1,0 +1,160 @@
+//! What a machine tells its driver for the record: milestones, and a count of every drop.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use larkspur_grid::{Grid, Position};
+
+use crate::{Header, HeaderId, Heard};
+
+/// A milestone in one slot.
+#[derive(Debug)]
+pub struct Event {
+    /// The slot.
+    pub slot: u64,
+    /// What happened.
+    pub kind: EventKind,
+}
+
+/// The milestones, roughly in the order in which they come.
+#[derive(Debug)]
+pub enum EventKind {
+    /// A builder has committed to a grid.
+    Published(Box<Publication>),
+    /// A builder has stopped seeding.
+    SeedingEnded {
+        /// How many strands it sent.
+        strands: u32,
+    },
+    /// The node has received a whole strand to spin.
+    Spinning,
+    /// The node has a header and its manifest.
+    ManifestKnown(HeaderId),
+    /// The node has seen a second header for the slot.
+    Equivocation,
+    /// The node has drawn its samples, and has not yet asked for any.
+    SamplesDrawn(HeaderId, Vec<Position>),
+    /// The node has enough pieces to rebuild its column band.
+    PiecesComplete,
+    /// The node's columns, of this band, are rebuilt and pass.
+    ColumnsRebuilt(u16),
+    /// One of the node's columns does not pass.
+    ColumnsRefused,
+    /// The node's columns are on disk.
+    ColumnsSynced,
+    /// A sample has arrived, or was rebuilt here, and has verified. These are its bytes.
+    SampleVerified(Position, Bytes),
+    /// Every sample has verified.
+    SamplesComplete,
+    /// The roll call has passed.
+    RollCallPassed(Heard),
+    /// The node's rows, of this band, are on disk.
+    RowsSynced(u16),
+}
+
+/// A grid and the header that commits to it.
+#[derive(Clone)]
+pub struct Publication {
+    /// The signed header.
+    pub header: Header,
+    /// Every cell, as committed.
+    pub grid: Arc<Grid>,
+}
+
+impl std::fmt::Debug for Publication {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Publication").field("header", &self.header).finish_non_exhaustive()
+    }
+}
+
+/// What a datagram is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Purpose {
+    /// Greetings, introductions, address checks and "done" notices.
+    Greeting,
+    /// Pages of the manifest.
+    Manifest,
+    /// Strands, from the builder.
+    Seed,
+    /// Pieces, from a spinner to a relay.
+    Spin,
+    /// Pieces, from a relay to its mates.
+    Relay,
+    /// Pieces that a mate asked for, and the asking.
+    Mend,
+    /// Samples, and the asking.
+    Sample,
+    /// Polls and their answers.
+    RollCall,
+    /// Lines fetched by other validators, and the asking.
+    Custody,
+    /// Lines fetched by readers, and the asking.
+    Read,
+}
+
+impl Purpose {
+    /// Every purpose, with its name in records and metrics.
+    pub const ALL: [(Purpose, &str); 10] = [
+        (Self::Greeting, "greeting"),
+        (Self::Manifest, "manifest"),
+        (Self::Seed, "seed"),
+        (Self::Spin, "spin"),
+        (Self::Relay, "relay"),
+        (Self::Mend, "mend"),
+        (Self::Sample, "sample"),
+        (Self::RollCall, "roll_call"),
+        (Self::Custody, "custody"),
+        (Self::Read, "read"),
+    ];
+}
+
+/// Why a datagram or a request was dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Dropped {
+    /// It could not be parsed.
+    Malformed,
+    /// Its seal, credential or cookie is wrong, or its sender is unknown.
+    Unauthenticated,
+    /// It has been seen before.
+    Replayed,
+    /// Its signature or Merkle path does not verify.
+    Unverifiable,
+    /// It is for a slot, a band or a role that is not this node's.
+    Misdirected,
+    /// Its sender has used up its budget.
+    OverBudget,
+    /// A queue or a table is full.
+    QueueFull,
+    /// It would have been too much to send to an address that is not validated.
+    Amplification,
+}
+
+impl Dropped {
+    /// Every cause, with its name in records and metrics.
+    pub const ALL: [(Dropped, &str); 8] = [
+        (Self::Malformed, "malformed"),
+        (Self::Unauthenticated, "unauthenticated"),
+        (Self::Replayed, "replayed"),
+        (Self::Unverifiable, "unverifiable"),
+        (Self::Misdirected, "misdirected"),
+        (Self::OverBudget, "over_budget"),
+        (Self::QueueFull, "queue_full"),
+        (Self::Amplification, "amplification"),
+    ];
+}
+
+/// A running count of drops by cause.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counters([u64; Dropped::ALL.len()]);
+
+impl Counters {
+    /// Counts one drop.
+    pub fn count(&mut self, cause: Dropped) {
+        self.0[cause as usize] += 1;
+    }
+
+    /// The drops so far with this cause.
+    pub fn get(&self, cause: Dropped) -> u64 {
+        self.0[cause as usize]
+    }
+}

@@ -1,0 +1,169 @@
+//! Who is who: keys, and the credentials by which the chain vouches for them.
+//!
+//! One Ed25519 key is a node's identity. It signs votes, it is hashed into the assignment, and in
+//! its Montgomery form it agrees on a key with each peer, so no handshake is ever needed.
+
+use std::net::SocketAddr;
+use std::sync::{Mutex, PoisonError};
+
+use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
+use larkspur_grid::Hash;
+use rustc_hash::FxHashMap;
+
+use crate::tuning::PEERS_LEARNED_MAX;
+
+/// An Ed25519 public key, which is also its owner's node ID.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PublicKey(pub [u8; 32]);
+
+/// An Ed25519 signature.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Signature(pub [u8; 64]);
+
+/// A validator's number on the chain: the short name by which packets refer to a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Validator(pub u32);
+
+/// The chain's word that a key belongs to a validator. It is what makes IDs scarce.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Credential {
+    /// The validator's number.
+    pub validator: Validator,
+    /// The validator's key.
+    pub key: PublicKey,
+    /// The signature of the chain's authority over both.
+    pub signature: Signature,
+}
+
+impl Credential {
+    /// Vouches for `key` as `validator` on `chain`.
+    pub fn issue(authority: &dyn Keys, chain: &Hash, validator: Validator, key: PublicKey) -> Self {
+        let signature = authority.sign(&Self::digest(chain, validator, &key));
+        Self { validator, key, signature }
+    }
+
+    /// Whether `authority` issued this credential for `chain`.
+    pub fn is_valid(&self, keys: &dyn Keys, chain: &Hash, authority: &PublicKey) -> bool {
+        keys.verify(authority, &Self::digest(chain, self.validator, &self.key), &self.signature)
+    }
+
+    fn digest(chain: &Hash, validator: Validator, key: &PublicKey) -> Hash {
+        digest("larkspur credential v1", &[chain, &validator.0.to_le_bytes(), &key.0])
+    }
+}
+
+/// A validator, and where to find it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Contact {
+    /// Who it is.
+    pub credential: Credential,
+    /// Its UDP address.
+    pub address: SocketAddr,
+}
+
+/// A secret key and the public-key operations that go with it.
+///
+/// This is a trait so that a simulator of ten thousand nodes can charge for these operations
+/// instead of performing them.
+pub trait Keys: Send + Sync {
+    /// This key's public half.
+    fn public(&self) -> PublicKey;
+    /// Signs a domain-separated digest.
+    fn sign(&self, digest: &Hash) -> Signature;
+    /// Checks anybody's signature.
+    fn verify(&self, signer: &PublicKey, digest: &Hash, signature: &Signature) -> bool;
+    /// The key that only this node and `peer` can compute, or `None` if `peer` is not a sound key.
+    fn shared(&self, peer: &PublicKey) -> Option<Hash>;
+}
+
+/// Real Ed25519 and X25519.
+///
+/// Shared keys are remembered, so a driver takes their cost off the deadline's path by calling
+/// [`Keys::shared`] once for each peer, from any thread, ahead of time.
+pub struct SecretKey {
+    signing: SigningKey,
+    agreed: Mutex<FxHashMap<PublicKey, Hash>>,
+}
+
+impl SecretKey {
+    /// The key with this 32-byte seed.
+    pub fn from_seed(seed: &[u8; 32]) -> Self {
+        Self { signing: SigningKey::from_bytes(seed), agreed: Mutex::default() }
+    }
+
+    fn agree(&self, peer: &PublicKey) -> Option<Hash> {
+        let point = VerifyingKey::from_bytes(&peer.0).ok().filter(|key| !key.is_weak())?;
+        let secret = point.to_montgomery().mul_clamped(self.signing.to_scalar_bytes());
+        let (low, high) = (self.public().min(*peer), self.public().max(*peer));
+        Some(digest("larkspur pairwise key v1", &[secret.as_bytes(), &low.0, &high.0]))
+    }
+}
+
+impl Keys for SecretKey {
+    fn public(&self) -> PublicKey {
+        PublicKey(self.signing.verifying_key().to_bytes())
+    }
+
+    fn sign(&self, digest: &Hash) -> Signature {
+        Signature(self.signing.sign(digest).to_bytes())
+    }
+
+    fn verify(&self, signer: &PublicKey, digest: &Hash, signature: &Signature) -> bool {
+        let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
+        VerifyingKey::from_bytes(&signer.0)
+            .is_ok_and(|key| key.verify_strict(digest, &signature).is_ok())
+    }
+
+    fn shared(&self, peer: &PublicKey) -> Option<Hash> {
+        let remembered = || self.agreed.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(key) = remembered().get(peer) {
+            return Some(*key);
+        }
+        let key = self.agree(peer)?;
+        let mut remembered = remembered();
+        if remembered.len() >= 2 * PEERS_LEARNED_MAX {
+            remembered.clear();
+        }
+        remembered.insert(*peer, key);
+        Some(key)
+    }
+}
+
+/// Hashes fixed-length `parts` in a domain of their own.
+pub(crate) fn digest(domain: &str, parts: &[&[u8]]) -> Hash {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(&[domain.len() as u8]).update(domain.as_bytes());
+    for part in parts {
+        hasher.update(part);
+    }
+    hasher.finalize().into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_nodes_agree_on_a_key_that_a_third_does_not_get() {
+        let [a, b, c] = [1, 2, 3].map(|n| SecretKey::from_seed(&[n; 32]));
+        assert_eq!(a.shared(&b.public()), b.shared(&a.public()));
+        assert_ne!(a.shared(&b.public()), c.shared(&b.public()));
+    }
+
+    #[test]
+    fn a_key_of_small_order_shares_nothing() {
+        let mut identity = [0; 32];
+        identity[0] = 1;
+        assert_eq!(SecretKey::from_seed(&[1; 32]).shared(&PublicKey(identity)), None);
+    }
+
+    #[test]
+    fn a_credential_holds_only_for_its_chain_and_number() {
+        let [authority, node] = [1, 2].map(|n| SecretKey::from_seed(&[n; 32]));
+        let credential = Credential::issue(&authority, &[7; 32], Validator(3), node.public());
+        assert!(credential.is_valid(&node, &[7; 32], &authority.public()));
+        assert!(!credential.is_valid(&node, &[8; 32], &authority.public()));
+        let renumbered = Credential { validator: Validator(4), ..credential };
+        assert!(!renumbered.is_valid(&node, &[7; 32], &authority.public()));
+    }
+}

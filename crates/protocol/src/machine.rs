@@ -1,0 +1,176 @@
+//! The boundary between the protocol and the world.
+//!
+//! A [`Machine`] never reads a clock, a socket, a disk or a random source. Its driver feeds it
+//! [`Input`]s, drains its [`Output`]s, and comes back at [`Machine::wake_at`]. The real node and
+//! the simulator are two such drivers around the same code.
+
+use std::any::Any;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::{Contact, Counters, DiskReply, DiskRequest, Event, Purpose, SlotInfo, Time, Vote};
+
+/// A node, a builder or a reader.
+pub trait Machine: Send {
+    /// Takes in one thing that happened. Call [`Machine::poll`] afterwards.
+    fn handle(&mut self, now: Time, input: Input);
+
+    /// Runs the timers that are due, and gives the next thing to do. Call it until it has none.
+    fn poll(&mut self, now: Time) -> Option<Output>;
+
+    /// When [`Machine::poll`] will next have something, if no input comes first.
+    fn wake_at(&self) -> Option<Time>;
+
+    /// The costly work done since the last call, for a driver that keeps virtual time.
+    fn take_work(&mut self) -> Work;
+
+    /// What has been dropped so far, and why.
+    fn counters(&self) -> &Counters;
+}
+
+/// Something that happened to a machine.
+#[derive(Debug)]
+pub enum Input {
+    /// The chain's first, fresh answer after a start: the slots of the last hour whose randomness
+    /// is already out, oldest first. A node may have voted on these in an earlier life, so it
+    /// decides none of them, and it decides nothing at all before this input.
+    Joined(Vec<Arc<SlotInfo>>),
+    /// The chain has announced a slot.
+    Slot(Arc<SlotInfo>),
+    /// A datagram has arrived.
+    Datagram {
+        /// Its claimed source.
+        from: SocketAddr,
+        /// Its payload.
+        bytes: Bytes,
+    },
+    /// The operating system has dropped incoming datagrams for want of room.
+    Overrun,
+    /// Discovery has found a peer, and has checked its credential and its address.
+    Peer(Box<Contact>),
+    /// The disk has finished a request.
+    Disk(DiskReply),
+    /// A [`Job`] has finished.
+    Computed(Computed),
+    /// For a builder: the blob to publish now.
+    Blob {
+        /// The slot that has just started.
+        slot: u64,
+        /// At most the grid's capacity.
+        bytes: Bytes,
+    },
+}
+
+/// Something that a machine wants done.
+#[derive(Debug)]
+pub enum Output {
+    /// Send a datagram now. The machine has already paced it to its uplink.
+    Send {
+        /// Where to.
+        to: SocketAddr,
+        /// The payload, which with IP and UDP headers fits 1,500 B.
+        bytes: Bytes,
+        /// What it is for.
+        purpose: Purpose,
+    },
+    /// Use the disk, off the packet path, and answer with [`Input::Disk`].
+    Disk(DiskRequest),
+    /// Run a job on worker cores, and answer with [`Input::Computed`]. Jobs may overlap.
+    Compute(Job),
+    /// Hand a vote to the chain.
+    Vote(Box<Vote>),
+    /// Nothing to do; something worth recording happened.
+    Event(Event),
+}
+
+/// A pure computation that is too long for the packet path.
+pub struct Job {
+    /// What it costs, summed over all cores.
+    pub work: Work,
+    run: Box<dyn FnOnce() -> Box<dyn Any + Send> + Send>,
+}
+
+impl Job {
+    /// A job that yields a `T`.
+    pub fn new<T: Any + Send>(work: Work, run: impl FnOnce() -> T + Send + 'static) -> Self {
+        Self { work, run: Box::new(|| Box::new(run())) }
+    }
+
+    /// Does the work, on the current `rayon` pool.
+    pub fn run(self) -> Computed {
+        Computed((self.run)())
+    }
+}
+
+impl std::fmt::Debug for Job {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Job").field("work", &self.work).finish_non_exhaustive()
+    }
+}
+
+/// The result of a [`Job`], which only the machine that asked for it can read.
+#[derive(Debug)]
+pub struct Computed(Box<dyn Any + Send>);
+
+impl Computed {
+    /// The result, if it is a `T`.
+    pub fn take<T: Any>(self) -> Result<T, Self> {
+        self.0.downcast().map(|result| *result).map_err(Self)
+    }
+}
+
+/// A costly operation. Sending and receiving datagrams, seals included, is the driver's to count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Op {
+    /// Making a signature; counted in signatures.
+    Sign,
+    /// Checking a signature; counted in signatures.
+    Verify,
+    /// Agreeing on a key with a stranger; counted in keys.
+    Agree,
+    /// Checking a piece, a page or cells against a Merkle path; counted in proofs.
+    CheckProof,
+    /// Erasure decoding; counted in bytes recovered.
+    Decode,
+    /// Erasure coding alone; counted in bytes made.
+    Encode,
+    /// Extending a strand and hashing its pieces; counted in bytes of the strand.
+    ExtendStrand,
+    /// Extending a line, hashing it and checking it; counted in cells of the full line.
+    BuildLine,
+    /// Extending a blob and committing to it; counted in cells of the full grid.
+    Commit,
+}
+
+impl Op {
+    /// Every operation.
+    pub const ALL: [Op; 9] = [
+        Self::Sign,
+        Self::Verify,
+        Self::Agree,
+        Self::CheckProof,
+        Self::Decode,
+        Self::Encode,
+        Self::ExtendStrand,
+        Self::BuildLine,
+        Self::Commit,
+    ];
+}
+
+/// How much of each [`Op`] was done.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Work([u64; Op::ALL.len()]);
+
+impl Work {
+    /// Counts `amount` more of `op`, in its own unit.
+    pub fn add(&mut self, op: Op, amount: usize) {
+        self.0[op as usize] += amount as u64;
+    }
+
+    /// The amount of `op`.
+    pub fn get(&self, op: Op) -> u64 {
+        self.0[op as usize]
+    }
+}

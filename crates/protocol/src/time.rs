@@ -1,0 +1,47 @@
+//! Time as the protocol sees it: a number that the driver passes in.
+
+use std::ops::{Add, Sub};
+use std::time::Duration;
+
+/// The length of a slot.
+pub const SLOT: Duration = Duration::from_secs(12);
+/// How long after a slot's start a verdict must be on disk.
+pub const DEADLINE: Duration = Duration::from_secs(4);
+/// How long before a slot's start its randomness and committee become known.
+pub const NOTICE: Duration = Duration::from_secs(8);
+/// How long after a slot's start custodians serve its lines.
+pub const RETENTION: Duration = Duration::from_secs(3600);
+
+/// A reading of this machine's own clock, in microseconds since the Unix epoch.
+///
+/// The clock may be wrong, and may step either way, so all arithmetic saturates.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Time(pub u64);
+
+impl Time {
+    /// The time from `earlier` to `self`, or zero if the clock went backwards.
+    pub fn since(self, earlier: Time) -> Duration {
+        Duration::from_micros(self.0.saturating_sub(earlier.0))
+    }
+
+    /// The first of several optional times.
+    pub fn earliest(times: impl IntoIterator<Item = Option<Time>>) -> Option<Time> {
+        times.into_iter().flatten().min()
+    }
+}
+
+impl Add<Duration> for Time {
+    type Output = Time;
+
+    fn add(self, span: Duration) -> Time {
+        Time(self.0.saturating_add(span.as_micros() as u64))
+    }
+}
+
+impl Sub<Duration> for Time {
+    type Output = Time;
+
+    fn sub(self, span: Duration) -> Time {
+        Time(self.0.saturating_sub(span.as_micros() as u64))
+    }
+}

@@ -1,0 +1,189 @@
+//! A node's decision on a slot, and the vote that may follow it.
+//!
+//! The types enforce the order: a [`Verdict`] goes to the disk, the disk answers with a
+//! [`SyncedVerdict`], and only that can be signed into a [`Vote`].
+
+use std::fmt;
+
+use bytes::BufMut;
+use larkspur_grid::{Column, Hash, Position, Row};
+
+use crate::identity::digest;
+use crate::wire::{Cursor, Malformed};
+use crate::{Credential, HeaderId, Keys, Network, Signature};
+
+/// Why a node decided as it did. The first two mean "available".
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reason {
+    /// Every sample verified, and the roll call passed.
+    RollCallPassed,
+    /// Every sample verified, and so did the columns fetched when the roll call was denied.
+    ColumnsDownloaded,
+    /// No header and manifest arrived.
+    NoHeader,
+    /// The builder signed two headers.
+    Equivocation,
+    /// One of this node's own columns failed the encoding check.
+    BadEncoding,
+    /// Some samples did not arrive.
+    SamplesMissing,
+    /// The roll call heard too many noes, or too few peers.
+    RollCallFailed,
+}
+
+impl Reason {
+    const ALL: [Reason; 7] = [
+        Self::RollCallPassed,
+        Self::ColumnsDownloaded,
+        Self::NoHeader,
+        Self::Equivocation,
+        Self::BadEncoding,
+        Self::SamplesMissing,
+        Self::RollCallFailed,
+    ];
+}
+
+/// What a roll call heard.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Heard {
+    /// Peers asked.
+    pub polled: u32,
+    /// Peers that answered.
+    pub answered: u32,
+    /// Noes that counted.
+    pub noes: u32,
+    /// Noes that could have been accepted.
+    pub noes_allowed: u32,
+}
+
+/// A node's decision on a slot.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Verdict {
+    /// The slot.
+    pub slot: u64,
+    /// The header that it is about, if one was seen. "Available" always has one.
+    pub header: Option<HeaderId>,
+    /// The decision, and its ground.
+    pub reason: Reason,
+    /// The samples that had not arrived: at most [`Verdict::MISSING_MAX`] of them.
+    pub missing: Vec<Position>,
+    /// What the roll call heard last.
+    pub heard: Heard,
+}
+
+impl Verdict {
+    /// How many missing samples a verdict lists.
+    pub const MISSING_MAX: usize = 100;
+    /// The largest encoding.
+    pub const BYTES_MAX: usize = 8 + 33 + 1 + 16 + 1 + 4 * Self::MISSING_MAX;
+
+    /// Whether it says "available".
+    pub fn is_available(&self) -> bool {
+        matches!(self.reason, Reason::RollCallPassed | Reason::ColumnsDownloaded)
+    }
+
+    /// The encoding on disk.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut out = Vec::new();
+        out.put_u64_le(self.slot);
+        out.put_u8(self.header.is_some().into());
+        out.put_slice(&self.header.map_or([0; 32], |id| id.0));
+        out.put_u8(self.reason as u8);
+        let Heard { polled, answered, noes, noes_allowed } = self.heard;
+        [polled, answered, noes, noes_allowed].into_iter().for_each(|n| out.put_u32_le(n));
+        let missing = &self.missing[..self.missing.len().min(Self::MISSING_MAX)];
+        out.put_u8(missing.len() as u8);
+        for position in missing {
+            out.put_u16_le(position.row.0);
+            out.put_u16_le(position.column.0);
+        }
+        out
+    }
+
+    /// Reads the encoding.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, Malformed> {
+        let mut input = Cursor::new(bytes);
+        let slot = input.u64()?;
+        let header = input.bool()?.then_some(HeaderId(input.array()?));
+        let reason = *Reason::ALL.get(usize::from(input.u8()?)).ok_or(Malformed)?;
+        let (polled, answered) = (input.u32()?, input.u32()?);
+        let heard = Heard { polled, answered, noes: input.u32()?, noes_allowed: input.u32()? };
+        let missing = (0..input.u8()?)
+            .map(|_| Ok(Position { row: Row(input.u16()?), column: Column(input.u16()?) }))
+            .collect::<Result<_, Malformed>>()?;
+        input.end()?;
+        Ok(Self { slot, header, reason, missing, heard })
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Heard { polled, answered, noes, noes_allowed } = self.heard;
+        let heard = format_args!(
+            "the roll call heard {answered} of {polled} peers, \
+             with {noes} noes against {noes_allowed} allowed"
+        );
+        match self.reason {
+            Reason::RollCallPassed => write!(f, "available: all samples verified, and {heard}"),
+            Reason::ColumnsDownloaded => write!(f, "available: whole columns passed after {heard}"),
+            Reason::NoHeader => write!(f, "unavailable: no header arrived"),
+            Reason::Equivocation => write!(f, "unavailable: the builder signed two headers"),
+            Reason::BadEncoding => write!(f, "unavailable: a column failed the encoding check"),
+            Reason::SamplesMissing => {
+                write!(f, "unavailable: {} samples did not arrive", self.missing.len())
+            }
+            Reason::RollCallFailed => write!(f, "unavailable: {heard}"),
+        }
+    }
+}
+
+/// A verdict that will survive a power cut.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SyncedVerdict(Verdict);
+
+impl SyncedVerdict {
+    /// For the verdict log alone, once its sync has returned without error.
+    pub fn after_sync(verdict: Verdict) -> Self {
+        Self(verdict)
+    }
+
+    /// The verdict.
+    pub fn verdict(&self) -> &Verdict {
+        &self.0
+    }
+}
+
+/// A committee member's signed verdict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Vote {
+    /// The slot.
+    pub slot: u64,
+    /// Who votes.
+    pub voter: Credential,
+    /// The header whose blob is available, or `None` for "unavailable".
+    pub available: Option<HeaderId>,
+    /// The voter's signature.
+    pub signature: Signature,
+}
+
+impl Vote {
+    /// Signs a verdict that is safely on disk.
+    pub fn sign(keys: &dyn Keys, chain: &Hash, voter: Credential, synced: &SyncedVerdict) -> Self {
+        let verdict = synced.verdict();
+        let available = verdict.header.filter(|_| verdict.is_available());
+        let signature = keys.sign(&Self::digest(chain, verdict.slot, available));
+        Self { slot: verdict.slot, voter, available, signature }
+    }
+
+    /// Whether a validator of `network` signed this vote.
+    pub fn is_valid(&self, keys: &dyn Keys, network: &Network) -> bool {
+        let digest = Self::digest(&network.chain, self.slot, self.available);
+        self.voter.is_valid(keys, &network.chain, &network.authority)
+            && keys.verify(&self.voter.key, &digest, &self.signature)
+    }
+
+    fn digest(chain: &Hash, slot: u64, available: Option<HeaderId>) -> Hash {
+        let (flag, header) = available.map_or((0, [0; 32]), |id| (1, id.0));
+        digest("larkspur vote v1", &[chain, &slot.to_le_bytes(), &[flag], &header])
+    }
+}

@@ -1,0 +1,303 @@
+//! The messages: a kind byte, the slot, then the fields in order.
+
+use bytes::{BufMut, Bytes};
+use larkspur_grid::{Axis, Column, LineId, Position, Row};
+
+use super::cursor::put_contact;
+use super::{Cookie, Cursor, Hop, Malformed, Page, Piece};
+use crate::{Contact, HeaderTag, Purpose, Validator};
+
+/// Everything that one party can say to another.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "each variant's comment explains its fields")]
+pub enum Message {
+    /// "Are you really at this address?"
+    Challenge(Cookie),
+    /// "Yes: here is what you sent there."
+    Echo(Cookie),
+    /// "I am your mate (or, to the builder, your custodian) in this slot."
+    Greet { slot: u64, wants_reply: bool },
+    /// "These are the mates that I know; tell me of others."
+    Mates { slot: u64, known: Vec<Validator> },
+    /// "Here are others."
+    Introduce { slot: u64, contacts: Vec<Contact> },
+    /// Part of a strand.
+    Seed(Seed),
+    /// A band's share of a strand.
+    Piece(Piece),
+    /// A page of the manifest.
+    Page(Page),
+    /// "I need no more pieces."
+    Done { slot: u64 },
+    /// "Send me `wanted` pieces of strands that are not in this bitmap."
+    Mend { slot: u64, wanted: u16, have: Bytes },
+    /// "Send me this cell as soon as you have it."
+    Ask { slot: u64, position: Position },
+    /// One or two cells, with their proof.
+    Cells(Cells),
+    /// "Do you hold your column band?"
+    Poll(Poll),
+    /// The answer to that.
+    Status(Status),
+    /// "I have decided; stop repeating your status."
+    Dismiss { slot: u64 },
+    /// "Send me `count` pages of the manifest, from page `first` on."
+    FetchPages { slot: u64, first: u16, count: u16 },
+    /// "Send me these cells if you hold them."
+    Fetch(Fetch),
+}
+
+/// One shard of a strand and its warrant, on the way from the builder to a spinner.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Seed {
+    /// The slot.
+    pub slot: u64,
+    /// How many rows the blob uses.
+    pub used_rows: u16,
+    /// The strand.
+    pub strand: u16,
+    /// Which shard this is. The later ones are parity.
+    pub index: u8,
+    /// The shard.
+    pub shard: Bytes,
+}
+
+/// One cell, or an aligned pair, proven against the root of a line.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Cells {
+    /// The slot.
+    pub slot: u64,
+    /// The line whose tree the proof is in.
+    pub line: LineId,
+    /// The first cell's place in that line.
+    pub first: u16,
+    /// One or two.
+    pub count: u8,
+    /// The cells, then their path.
+    pub proven: Bytes,
+}
+
+/// A request for the same run of cells from each of some adjacent lines, answered in pairs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Fetch {
+    /// The slot.
+    pub slot: u64,
+    /// The first line.
+    pub line: LineId,
+    /// How many lines.
+    pub lines: u8,
+    /// The first cell's place in each line.
+    pub first: u16,
+    /// How many cells of each.
+    pub count: u16,
+}
+
+/// A roll call's question.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Poll {
+    /// The slot.
+    pub slot: u64,
+    /// The header that the asker knows.
+    pub header: HeaderTag,
+    /// A random number that ties the answers to this poll.
+    pub nonce: u32,
+    /// Whether to repeat the answer every beat. Only the committee may ask for that.
+    pub beating: bool,
+}
+
+/// A roll call's answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Status {
+    /// The slot.
+    pub slot: u64,
+    /// The poll's nonce.
+    pub nonce: u32,
+    /// Whether the sender's columns have passed and are on disk, for the poll's header.
+    pub holds: bool,
+    /// How long ago the poll arrived, so that the asker can tell a fresh answer from a stale one.
+    pub age_ms: u16,
+}
+
+impl Message {
+    /// The slot that it is about.
+    pub fn slot(&self) -> Option<u64> {
+        match self {
+            Self::Challenge(_) | Self::Echo(_) => None,
+            Self::Piece(piece) => Some(piece.slot()),
+            Self::Page(page) => Some(page.slot()),
+            Self::Greet { slot, .. }
+            | Self::Mates { slot, .. }
+            | Self::Introduce { slot, .. }
+            | Self::Seed(Seed { slot, .. })
+            | Self::Done { slot }
+            | Self::Mend { slot, .. }
+            | Self::Ask { slot, .. }
+            | Self::Cells(Cells { slot, .. })
+            | Self::Poll(Poll { slot, .. })
+            | Self::Status(Status { slot, .. })
+            | Self::Dismiss { slot }
+            | Self::FetchPages { slot, .. }
+            | Self::Fetch(Fetch { slot, .. }) => Some(*slot),
+        }
+    }
+
+    /// What it is for, between validators.
+    pub fn purpose(&self) -> Purpose {
+        match self {
+            Self::Challenge(_) | Self::Echo(_) | Self::Done { .. } => Purpose::Greeting,
+            Self::Greet { .. } | Self::Mates { .. } | Self::Introduce { .. } => Purpose::Greeting,
+            Self::Seed(_) => Purpose::Seed,
+            Self::Piece(piece) => match piece.hop() {
+                Hop::ToSpinner | Hop::ToFirstRelay | Hop::ToLaterRelay => Purpose::Spin,
+                Hop::ToMate => Purpose::Relay,
+                Hop::ToAsker => Purpose::Mend,
+            },
+            Self::Page(_) | Self::FetchPages { .. } => Purpose::Manifest,
+            Self::Mend { .. } => Purpose::Mend,
+            Self::Ask { .. } | Self::Cells(Cells { count: 1, .. }) => Purpose::Sample,
+            Self::Poll(_) | Self::Status(_) | Self::Dismiss { .. } => Purpose::RollCall,
+            Self::Fetch(_) | Self::Cells(_) => Purpose::Custody,
+        }
+    }
+
+    /// The datagram of a message that is its own: a piece or a page.
+    pub fn datagram(&self) -> Option<&Bytes> {
+        match self {
+            Self::Piece(piece) => Some(piece.datagram()),
+            Self::Page(page) => Some(page.datagram()),
+            _ => None,
+        }
+    }
+
+    fn kind(&self) -> u8 {
+        match self {
+            Self::Challenge(_) => 0,
+            Self::Echo(_) => 1,
+            Self::Greet { .. } => 2,
+            Self::Mates { .. } => 3,
+            Self::Introduce { .. } => 4,
+            Self::Seed(_) => 5,
+            Self::Done { .. } => 6,
+            Self::Mend { .. } => 7,
+            Self::Ask { .. } => 8,
+            Self::Cells(_) => 9,
+            Self::Poll(_) => 10,
+            Self::Status(_) => 11,
+            Self::Dismiss { .. } => 12,
+            Self::FetchPages { .. } => 13,
+            Self::Fetch(_) => 14,
+            Self::Piece(_) | Self::Page(_) => unreachable!("these are datagrams of their own"),
+        }
+    }
+
+    pub(super) fn encode(&self, out: &mut Vec<u8>) {
+        out.put_u8(self.kind());
+        if let Some(slot) = self.slot() {
+            out.put_u32_le(slot as u32);
+        }
+        match self {
+            Self::Challenge(cookie) | Self::Echo(cookie) => out.put_slice(&cookie.0),
+            Self::Greet { wants_reply, .. } => out.put_u8((*wants_reply).into()),
+            Self::Mates { known, .. } => known.iter().for_each(|mate| out.put_u32_le(mate.0)),
+            Self::Introduce { contacts, .. } => contacts.iter().for_each(|it| put_contact(out, it)),
+            Self::Seed(seed) => {
+                put_u16s(out, &[seed.used_rows, seed.strand]);
+                out.put_u8(seed.index);
+                out.put_slice(&seed.shard);
+            }
+            Self::Mend { wanted, have, .. } => {
+                out.put_u16_le(*wanted);
+                out.put_slice(have);
+            }
+            Self::Ask { position, .. } => put_u16s(out, &[position.row.0, position.column.0]),
+            Self::Cells(cells) => {
+                put_u16s(out, &[pack_line(cells.line), cells.first]);
+                out.put_u8(cells.count);
+                out.put_slice(&cells.proven);
+            }
+            Self::Poll(poll) => {
+                out.put_slice(&poll.header);
+                out.put_u32_le(poll.nonce);
+                out.put_u8(poll.beating.into());
+            }
+            Self::Status(status) => {
+                out.put_u32_le(status.nonce);
+                out.put_u8(status.holds.into());
+                out.put_u16_le(status.age_ms);
+            }
+            Self::FetchPages { first, count, .. } => put_u16s(out, &[*first, *count]),
+            Self::Fetch(fetch) => {
+                put_u16s(out, &[pack_line(fetch.line), fetch.first, fetch.count]);
+                out.put_u8(fetch.lines);
+            }
+            Self::Done { .. } | Self::Dismiss { .. } | Self::Piece(_) | Self::Page(_) => {}
+        }
+    }
+
+    /// Decodes `body`, which lies within `datagram`, sharing any bulk data with it.
+    pub(super) fn decode(datagram: &Bytes, body: &[u8]) -> Result<Self, Malformed> {
+        let mut input = Cursor::new(body);
+        let message = match input.u8()? {
+            0 => Self::Challenge(Cookie(input.array()?)),
+            1 => Self::Echo(Cookie(input.array()?)),
+            kind => Self::decode_in_slot(kind, input.slot()?, &mut input, datagram)?,
+        };
+        input.end()?;
+        Ok(message)
+    }
+
+    fn decode_in_slot(
+        kind: u8,
+        slot: u64,
+        input: &mut Cursor,
+        datagram: &Bytes,
+    ) -> Result<Self, Malformed> {
+        let rest = |input: &mut Cursor| datagram.slice_ref(input.rest());
+        Ok(match kind {
+            2 => Self::Greet { slot, wants_reply: input.bool()? },
+            3 => Self::Mates { slot, known: input.list(Cursor::validator)? },
+            4 => Self::Introduce { slot, contacts: input.list(Cursor::contact)? },
+            5 => {
+                let (used_rows, strand, index) = (input.u16()?, input.u16()?, input.u8()?);
+                Self::Seed(Seed { slot, used_rows, strand, index, shard: rest(input) })
+            }
+            6 => Self::Done { slot },
+            7 => Self::Mend { slot, wanted: input.u16()?, have: rest(input) },
+            8 => {
+                let position = Position { row: Row(input.u16()?), column: Column(input.u16()?) };
+                Self::Ask { slot, position }
+            }
+            9 => {
+                let (line, first, count) = (unpack_line(input.u16()?), input.u16()?, input.u8()?);
+                Self::Cells(Cells { slot, line, first, count, proven: rest(input) })
+            }
+            10 => {
+                let (header, nonce) = (input.array()?, input.u32()?);
+                Self::Poll(Poll { slot, header, nonce, beating: input.bool()? })
+            }
+            11 => {
+                let (nonce, holds) = (input.u32()?, input.bool()?);
+                Self::Status(Status { slot, nonce, holds, age_ms: input.u16()? })
+            }
+            12 => Self::Dismiss { slot },
+            13 => Self::FetchPages { slot, first: input.u16()?, count: input.u16()? },
+            14 => {
+                let (line, first, count) = (unpack_line(input.u16()?), input.u16()?, input.u16()?);
+                Self::Fetch(Fetch { slot, line, first, count, lines: input.u8()? })
+            }
+            _ => return Err(Malformed),
+        })
+    }
+}
+
+fn put_u16s(out: &mut Vec<u8>, values: &[u16]) {
+    values.iter().for_each(|&value| out.put_u16_le(value));
+}
+
+fn pack_line(line: LineId) -> u16 {
+    line.index() << 1 | u16::from(line.axis() == Axis::Column)
+}
+
+fn unpack_line(packed: u16) -> LineId {
+    LineId::new(if packed & 1 == 1 { Axis::Column } else { Axis::Row }, packed >> 1)
+}

@@ -1,0 +1,24 @@
+//! The wire format: what is in a datagram.
+//!
+//! A datagram is a [`Datagram`] envelope around at most one [`Message`]. Integers are
+//! little-endian, and nothing is optional or self-describing, so each value has one encoding.
+//! The first byte is the [`VERSION`].
+
+mod cursor;
+mod datagram;
+mod message;
+mod parcel;
+
+pub use cursor::{Cursor, Malformed};
+pub use datagram::{Cookie, Datagram, Seal, Sealed};
+pub use message::{Cells, Fetch, Message, Poll, Seed, Status};
+pub use parcel::{Hop, Page, Piece, Warrant};
+
+/// The version of the format.
+pub const VERSION: u8 = 1;
+
+/// The IPv4 and UDP headers, which count against a link like any other byte.
+pub const HEADERS_BYTES: usize = 28;
+
+/// The largest payload that fits a 1,500 B packet.
+pub const DATAGRAM_BYTES_MAX: usize = 1500 - HEADERS_BYTES;

@@ -1,0 +1,233 @@
+//! Pieces and pages: the two things that are passed from hand to hand.
+//!
+//! Both carry the builder's signature and a Merkle path to it, so they need no seal, and a relay
+//! sends the very same bytes to all its mates. Each therefore keeps its whole datagram.
+
+use bytes::{BufMut, Bytes};
+use larkspur_grid::{Context, Hash, ShortHash};
+
+use super::datagram::{PAGE, PIECE};
+use super::{Cursor, Malformed, VERSION};
+use crate::identity::digest;
+use crate::tuning::BATCH_STRANDS;
+use crate::{Header, Signature};
+
+/// Where a piece or a page is on its way. It is a hint that nobody signs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hop {
+    /// From the builder to a spinner, who sends it on to every band. Pages only.
+    ToSpinner,
+    /// From a spinner, in its first round, to a relay, who sends it on to its mates.
+    ToFirstRelay,
+    /// The same in a later round, when an earlier relay may already have done so.
+    ToLaterRelay,
+    /// From a relay to a mate.
+    ToMate,
+    /// To a node that asked for it.
+    ToAsker,
+}
+
+impl Hop {
+    const ALL: [Hop; 5] =
+        [Self::ToSpinner, Self::ToFirstRelay, Self::ToLaterRelay, Self::ToMate, Self::ToAsker];
+    const OFFSET: usize = 2;
+
+    fn decode(input: &mut Cursor) -> Result<Self, Malformed> {
+        Self::ALL.get(usize::from(input.u8()?)).copied().ok_or(Malformed)
+    }
+
+    fn stamped_on(self, datagram: &[u8]) -> Bytes {
+        let mut copy = datagram.to_vec();
+        copy[Self::OFFSET] = self as u8;
+        copy.into()
+    }
+}
+
+/// The builder's word for one strand: a path from the strand's root to a signed batch of roots.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Warrant {
+    /// The builder's signature over [`Warrant::digest`].
+    pub signature: Signature,
+    /// The path within the batch.
+    pub path: [u8; Self::PATH_BYTES],
+}
+
+impl Warrant {
+    const PATH_BYTES: usize = BATCH_STRANDS.ilog2() as usize * size_of::<ShortHash>();
+    /// The size of the encoding.
+    pub const BYTES: usize = 64 + Self::PATH_BYTES;
+
+    /// What the builder signs for a batch of strands.
+    pub fn digest(context: &Context, used_rows: u16, batch: u16, root: &ShortHash) -> Hash {
+        let (slot, rows, batch) =
+            (context.slot.to_le_bytes(), used_rows.to_le_bytes(), batch.to_le_bytes());
+        let parts: [&[u8]; 6] = [&context.chain, &slot, &context.randomness, &rows, &batch, root];
+        digest("larkspur batch v1", &parts)
+    }
+
+    /// Appends the encoding.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        out.put_slice(&self.signature.0);
+        out.put_slice(&self.path);
+    }
+
+    /// Reads the encoding.
+    pub fn decode(input: &mut Cursor) -> Result<Self, Malformed> {
+        Ok(Self { signature: Signature(input.array()?), path: input.array()? })
+    }
+}
+
+/// One column band's share of one strand.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Piece {
+    datagram: Bytes,
+    hop: Hop,
+    slot: u64,
+    used_rows: u16,
+    strand: u16,
+}
+
+impl Piece {
+    const WARRANT_OFFSET: usize = 11;
+    const PROVEN_OFFSET: usize = Self::WARRANT_OFFSET + Warrant::BYTES;
+
+    /// Wraps `proven`: the piece, then its path within the strand.
+    pub fn new(
+        hop: Hop,
+        slot: u64,
+        used_rows: u16,
+        strand: u16,
+        warrant: &Warrant,
+        proven: &[u8],
+    ) -> Self {
+        let mut out = Vec::with_capacity(Self::PROVEN_OFFSET + proven.len());
+        out.put_slice(&[VERSION, PIECE, hop as u8]);
+        out.put_u32_le(slot as u32);
+        out.put_u16_le(used_rows);
+        out.put_u16_le(strand);
+        warrant.encode(&mut out);
+        out.put_slice(proven);
+        Self { datagram: out.into(), hop, slot, used_rows, strand }
+    }
+
+    pub(super) fn decode(datagram: Bytes) -> Result<Self, Malformed> {
+        let mut input = Cursor::new(&datagram[Hop::OFFSET..]);
+        let (hop, slot) = (Hop::decode(&mut input)?, input.slot()?);
+        let (used_rows, strand) = (input.u16()?, input.u16()?);
+        if datagram.len() < Self::PROVEN_OFFSET {
+            return Err(Malformed);
+        }
+        Ok(Self { datagram, hop, slot, used_rows, strand })
+    }
+
+    /// The same piece, for its next hop.
+    pub fn with_hop(&self, hop: Hop) -> Self {
+        Self { datagram: hop.stamped_on(&self.datagram), hop, ..*self }
+    }
+
+    /// Where it is on its way.
+    pub fn hop(&self) -> Hop {
+        self.hop
+    }
+
+    /// Its slot.
+    pub fn slot(&self) -> u64 {
+        self.slot
+    }
+
+    /// How many rows the blob uses, which fixes how many pieces are needed.
+    pub fn used_rows(&self) -> u16 {
+        self.used_rows
+    }
+
+    /// The strand that it is part of.
+    pub fn strand(&self) -> u16 {
+        self.strand
+    }
+
+    /// The builder's word for that strand.
+    pub fn warrant(&self) -> Warrant {
+        Warrant::decode(&mut Cursor::new(&self.datagram[Self::WARRANT_OFFSET..]))
+            .expect("the length was checked when the piece was decoded")
+    }
+
+    /// The piece, then its path within the strand.
+    pub fn proven(&self) -> &[u8] {
+        &self.datagram[Self::PROVEN_OFFSET..]
+    }
+
+    /// The whole datagram.
+    pub fn datagram(&self) -> &Bytes {
+        &self.datagram
+    }
+}
+
+/// One coded page of a manifest, with the header that vouches for it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Page {
+    datagram: Bytes,
+    hop: Hop,
+    slot: u64,
+    index: u16,
+}
+
+impl Page {
+    const HEADER_OFFSET: usize = 9;
+    const PROVEN_OFFSET: usize = Self::HEADER_OFFSET + Header::BYTES;
+
+    /// Wraps `proven`: the page, then its path.
+    pub fn new(hop: Hop, slot: u64, index: u16, header: &Header, proven: &[u8]) -> Self {
+        let mut out = Vec::with_capacity(Self::PROVEN_OFFSET + proven.len());
+        out.put_slice(&[VERSION, PAGE, hop as u8]);
+        out.put_u32_le(slot as u32);
+        out.put_u16_le(index);
+        out.put_slice(&header.to_bytes());
+        out.put_slice(proven);
+        Self { datagram: out.into(), hop, slot, index }
+    }
+
+    pub(super) fn decode(datagram: Bytes) -> Result<Self, Malformed> {
+        let mut input = Cursor::new(&datagram[Hop::OFFSET..]);
+        let (hop, slot, index) = (Hop::decode(&mut input)?, input.slot()?, input.u16()?);
+        if datagram.len() < Self::PROVEN_OFFSET {
+            return Err(Malformed);
+        }
+        Ok(Self { datagram, hop, slot, index })
+    }
+
+    /// The same page, for its next hop.
+    pub fn with_hop(&self, hop: Hop) -> Self {
+        Self { datagram: hop.stamped_on(&self.datagram), hop, ..*self }
+    }
+
+    /// Where it is on its way.
+    pub fn hop(&self) -> Hop {
+        self.hop
+    }
+
+    /// Its slot.
+    pub fn slot(&self) -> u64 {
+        self.slot
+    }
+
+    /// Which page it is.
+    pub fn index(&self) -> u16 {
+        self.index
+    }
+
+    /// The header that it claims to belong to.
+    pub fn header(&self) -> Header {
+        let bytes = self.datagram[Self::HEADER_OFFSET..].first_chunk();
+        Header::from_bytes(bytes.expect("the length was checked when the page was decoded"))
+    }
+
+    /// The page, then its path.
+    pub fn proven(&self) -> &[u8] {
+        &self.datagram[Self::PROVEN_OFFSET..]
+    }
+
+    /// The whole datagram.
+    pub fn datagram(&self) -> &Bytes {
+        &self.datagram
+    }
+}
