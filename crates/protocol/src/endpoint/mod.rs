@@ -84,7 +84,9 @@ impl<R: Role> Endpoint<R> {
     fn receive(&mut self, from: SocketAddr, bytes: Bytes) -> Result<(), Dropped> {
         let size = bytes.len() + HEADERS_BYTES;
         match Datagram::decode(bytes).map_err(|_| Dropped::Malformed)? {
-            Datagram::Open(message) => self.role.receive(&mut self.env, Party::Guest(from), message),
+            Datagram::Open(message) => {
+                self.role.receive(&mut self.env, Party::Guest(from), message)
+            }
             Datagram::Sealed(sealed) => self.receive_sealed(from, size, sealed)?,
             Datagram::Request(cookie, message) if self.is_cookie(cookie, from) => {
                 self.role.receive(&mut self.env, Party::Guest(from), message);
