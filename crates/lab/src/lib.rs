@@ -3,6 +3,8 @@
 pub mod cast;
 pub mod dice;
 pub mod link;
+pub mod breakdown;
+pub mod check;
 pub mod records;
 pub mod scenario;
 pub mod world;

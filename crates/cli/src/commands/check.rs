@@ -1,23 +1,74 @@
 //! `larkspur check`: judges a finished run from its records alone.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use clap::Args;
+use larkspur_lab::breakdown::Breakdown;
+use larkspur_lab::check::{Scope, Slot, judge};
 use larkspur_lab::records::Run;
 
 use crate::exit::{Failure, Outcome};
 
+/// More tables than this would scroll the findings' context away. The report covers every slot.
+const BREAKDOWNS_MAX: u64 = 12;
+
 #[derive(Debug, Args)]
 pub struct Arguments {
+    #[command(flatten)]
+    records: Records,
+    /// Also write nodes.csv and summary.json for all hosts together into this folder
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+}
+
+/// Where a run's records are.
+#[derive(Debug, Args)]
+pub struct Records {
     /// The run's folder, or one folder for each of its hosts
     #[arg(required = true, value_name = "DIR")]
-    folders: Vec<PathBuf>,
+    pub folders: Vec<PathBuf>,
+    /// Hosts that the test itself took away, whose nodes are therefore not misses
+    #[arg(long, value_name = "I,J", value_delimiter = ',')]
+    removed_hosts: Vec<u32>,
+}
+
+impl Records {
+    /// Opens the run, and says how much of it to judge.
+    pub fn open(&self) -> Outcome<(Run, Scope)> {
+        let run = Run::open(&self.folders).map_err(Failure::bad_input)?;
+        if let Some(index) = self.removed_hosts.iter().find(|&&index| index >= run.setup.hosts) {
+            return Err(Failure::bad_input(format!("the run has no host {index}")));
+        }
+        Ok((run, Scope { own_host_only: false, removed_hosts: self.removed_hosts.clone() }))
+    }
 }
 
 pub fn run(arguments: Arguments) -> Outcome {
-    let run = Run::open(&arguments.folders).map_err(Failure::bad_input)?;
-    for slot in 0..run.slot_count() {
-        println!("slot {slot}: {} entries", run.entries(slot).map_err(Failure::bad_input)?.len());
+    let (run, scope) = arguments.records.open()?;
+    judge_aloud(&run, &scope, arguments.out.as_deref())
+}
+
+/// Ends a run of `sim` or `devnet`: checks `folder`, and writes `nodes.csv` and `summary.json`.
+pub fn conclude(folder: &Path) -> Outcome {
+    let run = Run::open(&[folder]).map_err(Failure::failed)?;
+    let scope = Scope { own_host_only: run.setup.hosts > 1, removed_hosts: Vec::new() };
+    judge_aloud(&run, &scope, Some(folder))
+}
+
+fn judge_aloud(run: &Run, scope: &Scope, out: Option<&Path>) -> Outcome {
+    let show = |slot: &Slot| {
+        if slot.number < BREAKDOWNS_MAX {
+            print!("{}", Breakdown::of(slot));
+        }
+    };
+    let judgement = judge(run, scope, out, show).map_err(Failure::bad_input)?;
+    for warning in &judgement.warnings {
+        println!("warning: {warning}");
     }
-    Ok(())
+    print!("{}", judgement.findings);
+    if !run.setup.expect.only_victims.0.is_empty() {
+        println!("victims fooled: {}", judgement.summary.victims_fooled);
+    }
+    println!("{}", judgement.summary);
+    if judgement.passed() { Ok(()) } else { Err(Failure::ChecksFailed) }
 }

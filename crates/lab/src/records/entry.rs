@@ -1,6 +1,7 @@
 //! One line of a history: who did what, and when.
 
 use std::collections::BTreeMap;
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
@@ -78,9 +79,11 @@ pub enum Fact {
         /// The cells.
         cells: Cells,
     },
-    /// The first column of the band that a node has custody of.
+    /// The bands that a node has custody of.
     Custodian {
-        /// That column.
+        /// The first row of its row band.
+        row: u32,
+        /// The first column of its column band.
         column: u32,
     },
     /// When a node or builder first reached each phase, in milliseconds since the slot's start.
@@ -102,6 +105,26 @@ pub enum Fact {
     Read(Read),
 }
 
+impl Fact {
+    /// The verdict that this shows to the world, if any. One that is being written is not shown.
+    pub fn shown(&self) -> Option<Verdict> {
+        match *self {
+            Self::Synced { verdict, .. } | Self::Voted(verdict) | Self::Shown { verdict, .. } => {
+                Some(verdict)
+            }
+            _ => None,
+        }
+    }
+
+    /// The traffic that this reports, if any.
+    pub fn traffic(&self) -> Option<&Traffic> {
+        match self {
+            Self::Traffic(traffic) => Some(traffic),
+            _ => None,
+        }
+    }
+}
+
 /// "Available" or not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -110,6 +133,12 @@ pub enum Answer {
     Available,
     /// It cannot, as far as this node could tell in time.
     Unavailable,
+}
+
+impl fmt::Display for Answer {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str(if *self == Self::Available { "available" } else { "unavailable" })
+    }
 }
 
 /// A node's word on a slot.
@@ -125,6 +154,13 @@ impl Verdict {
     /// Whether it says "available".
     pub fn is_available(&self) -> bool {
         self.answer == Answer::Available
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "\"{}\"", self.answer)?;
+        self.commitment.map_or(Ok(()), |commitment| write!(out, " of {commitment}"))
     }
 }
 

@@ -23,6 +23,8 @@ const PENDING_BYTES_MAX: usize = 8 << 20;
 #[derive(Debug)]
 pub struct History {
     folder: PathBuf,
+    /// The run's length. It may go on for its audits, but those later slots have no blobs.
+    slots: u64,
     pending: BTreeMap<u64, Vec<u8>>,
     pending_bytes: usize,
 }
@@ -36,11 +38,15 @@ impl History {
         fs::create_dir_all(folder.join(FOLDER)).map_err(RecordsError::at(folder))?;
         write_json(&folder.join(SETUP_FILE), setup)?;
         host.write(folder)?;
-        Ok(Self { folder: folder.to_owned(), pending: BTreeMap::new(), pending_bytes: 0 })
+        let slots = if setup.slots == 0 { u64::MAX } else { setup.slots };
+        Ok(Self { folder: folder.to_owned(), slots, pending: BTreeMap::new(), pending_bytes: 0 })
     }
 
     /// Adds an entry. It reaches the disk by the next [`flush`](Self::flush) at the latest.
     pub fn append(&mut self, entry: &Entry) -> Result<(), RecordsError> {
+        if entry.slot >= self.slots {
+            return Ok(());
+        }
         let text = self.pending.entry(entry.slot).or_default();
         let before = text.len();
         write_line(text, entry);

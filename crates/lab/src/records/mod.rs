@@ -36,6 +36,7 @@ pub use history::History;
 pub use journal::Journal;
 pub use roster::{Roster, Standing};
 pub use run::Run;
+pub(crate) use setup::write_json;
 pub use setup::{Expectations, Host, Mode, Setup, Slots};
 
 /// The length of a slot, in microseconds.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use super::setup::{HOST_FILE, SETUP_FILE, read_json};
-use super::{Entry, Host, RecordsError, Setup, history, journal};
+use super::{DEADLINE_US, Entry, Fact, Host, RecordsError, Setup, history, journal};
 
 /// The records of one run, from as many of its hosts as could be found.
 #[derive(Debug)]
@@ -53,13 +53,25 @@ impl Run {
         Ok(())
     }
 
-    /// How many slots, from slot 0 on, anything was recorded about.
-    pub fn slot_count(&self) -> u64 {
+    /// How many slots there are to judge: as many as were asked for or, in a run that went on
+    /// until it was stopped, those that reached their deadline.
+    pub fn slot_count(&self) -> Result<u64, RecordsError> {
+        if self.setup.slots > 0 {
+            return Ok(self.setup.slots);
+        }
         let recorded = |slot: &u64| {
             self.uncollected.contains_key(slot)
                 || self.hosts.values().any(|(_, folder)| history::has(folder, *slot))
         };
-        (0..).take_while(recorded).count() as u64
+        for slot in (0..(0..).take_while(recorded).count() as u64).rev() {
+            let entries = self.entries(slot)?;
+            if entries.iter().any(|entry| matches!(entry.fact, Fact::Roster(_)))
+                && entries.iter().any(|entry| entry.at_us > DEADLINE_US)
+            {
+                return Ok(slot + 1);
+            }
+        }
+        Ok(0)
     }
 
     /// Everything that any host recorded about `slot`.

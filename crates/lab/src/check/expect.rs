@@ -1,0 +1,131 @@
+//! The checks that a scenario asks for in its `[expect]` table.
+
+use std::collections::BTreeSet;
+
+use super::findings::{Case, Check, Findings, require};
+use super::hosts::Scope;
+use super::slot::{Node, Slot};
+use super::spread::Spread;
+use crate::records::{Audited, Expectations, Fact, Read};
+
+const READ_US_MAX: i64 = 120_000_000;
+/// `1.0 - 0.99` is a hair more than 0.01, and that hair must not buy another miss.
+const ROUNDING: f64 = 1e-9;
+
+pub(super) fn check(slot: &Slot, expect: &Expectations, findings: &mut Findings) {
+    let subject = format!("slot {}:", slot.number);
+    if expect.available.contains(slot.number) {
+        findings.case(Check::Available, &subject, few_misses(slot, expect.min_share));
+    }
+    if expect.none_available.contains(slot.number) {
+        slot.honest().for_each(|node| findings.case(Check::NoneAvailable, node, not_fooled(node)));
+    }
+    if expect.only_victims.contains(slot.number) {
+        for node in slot.honest().filter(|node| !node.standing.victim) {
+            findings.case(Check::OnlyVictims, node, not_fooled(node));
+        }
+    }
+    if expect.audit.contains(slot.number) {
+        expect.audit_ages_ms.iter().for_each(|&age_ms| audit(slot, age_ms, findings));
+    }
+    for entry in slot.others.iter().filter(|_| expect.reads_succeed) {
+        if let Fact::Read(read) = &entry.fact {
+            let subject = format_args!("{subject} the read at {} ms", entry.at_us / 1000);
+            findings.case(Check::ReadsSucceed, subject, read_succeeded(read));
+        }
+    }
+}
+
+/// Holds the committee's times in all the slots of `expect.available` to the share together.
+pub(super) fn check_share(
+    committee: &Spread,
+    expect: &Expectations,
+    scope: &Scope,
+    findings: &mut Findings,
+) {
+    // The share is a promise about the whole committee, and not about one host's few members.
+    let Some(share) = committee.share_present().filter(|_| !scope.own_host_only) else { return };
+    let case = require(share + ROUNDING >= expect.min_share, || {
+        format!("{share:.4} of the committee was on time, and {} must be", expect.min_share)
+    });
+    findings.case(Check::Available, "over all slots,", case);
+}
+
+fn few_misses(slot: &Slot, min_share: f64) -> Case {
+    let members = slot.committee().count();
+    let allowed = ((1.0 - min_share) * members as f64 - ROUNDING).ceil() as usize;
+    let misses: Vec<&Node> = slot.committee().filter(|node| node.on_time_ms().is_none()).collect();
+    require(misses.len() <= allowed, || {
+        let first: Vec<String> = misses.iter().take(3).map(|node| describe_miss(node)).collect();
+        let (count, first) = (misses.len(), first.join(", "));
+        format!("{count} of {members} members missed, and {allowed} may: {first}")
+    })
+}
+
+fn describe_miss(node: &Node) -> String {
+    match node.durable() {
+        Some((verdict, at_ms)) => {
+            format!("node {} ({} at {at_ms} ms)", node.number, verdict.answer)
+        }
+        None => format!("node {} (no verdict)", node.number),
+    }
+}
+
+fn not_fooled(node: &Node) -> Case {
+    node.said_available().map_or(Ok(()), |verdict| Err(format!("said {verdict}")))
+}
+
+fn read_succeeded(read: &Read) -> Case {
+    let got = read.got.as_ref().map_err(|reason| format!("failed: {reason}"))?;
+    require(*got == read.wanted, || "returned other bytes".into())?;
+    require(read.took_us <= READ_US_MAX, || format!("took {} s", read.took_us / 1_000_000))
+}
+
+fn audit(slot: &Slot, age_ms: u64, findings: &mut Findings) {
+    let subject = format!("slot {}: at age {} s", slot.number, age_ms / 1000);
+    let Some(custodians) = due_for_audit(slot, age_ms) else {
+        return findings.fail(Check::Audit, || format!("{subject} no audit was held"));
+    };
+    for node in custodians.into_iter().filter_map(|number| slot.node(number)) {
+        if !node.removed {
+            let subject = format_args!("{subject} node {}", node.number);
+            findings.case(Check::Audit, subject, served_its_lines(node, age_ms));
+        }
+    }
+    findings.case(Check::Audit, subject, rebuilt_in_audit(slot, age_ms));
+}
+
+fn due_for_audit(slot: &Slot, at_age_ms: u64) -> Option<BTreeSet<u32>> {
+    let lists = slot.others.iter().filter_map(|entry| match &entry.fact {
+        Fact::AuditDue { age_ms, custodians } if *age_ms == at_age_ms => Some(custodians),
+        _ => None,
+    });
+    lists.fold(None, |all: Option<BTreeSet<u32>>, list| {
+        Some(all.into_iter().flatten().chain(list.iter().copied()).collect())
+    })
+}
+
+/// Whether the cells were right is for `no_wrong_bytes` to say.
+fn served_its_lines(node: &Node, age_ms: u64) -> Case {
+    let audited = node.facts().find_map(|fact| match fact {
+        Fact::Audited(audited) if audited.age_ms == age_ms => Some(audited),
+        _ => None,
+    });
+    let Audited { rows, columns, missing, .. } = audited.ok_or("was due, but not audited")?;
+    require(!rows.is_empty() && !columns.is_empty(), || "was audited on no lines".into())?;
+    require(*missing == 0, || {
+        format!("did not serve {missing} cells of rows {rows:?} and columns {columns:?}")
+    })
+}
+
+fn rebuilt_in_audit(slot: &Slot, age_ms: u64) -> Case {
+    let attempts: Vec<_> = slot.rebuilds().filter(|it| it.age_ms == Some(age_ms)).collect();
+    require(slot.partial || !attempts.is_empty(), || "nobody tried to rebuild the blob".into())?;
+    attempts.into_iter().try_for_each(|attempt| {
+        let blob = attempt.blob.as_ref().map_err(|why| format!("the rebuild failed: {why}"))?;
+        let truth = slot.committed(attempt.commitment);
+        require(truth.map_or(slot.partial, |truth| truth.blob == *blob), || {
+            "the rebuilt blob is not what the builder was given".into()
+        })
+    })
+}

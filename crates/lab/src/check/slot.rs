@@ -1,0 +1,191 @@
+//! One slot's entries, sorted out by whom they are about.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use super::hosts::Coverage;
+use crate::records::{
+    Actor, Committed, DEADLINE_US, Digest, Entry, Fact, Phase, Rebuilt, Setup, Standing, Verdict,
+};
+
+/// Everything that is on record about one slot.
+#[derive(Debug)]
+pub struct Slot {
+    /// Its number.
+    pub number: u64,
+    /// The nodes that are being judged, in order of number.
+    pub nodes: Vec<Node>,
+    /// The entries of builders, readers and the lab.
+    pub others: Vec<Entry>,
+    /// Whether only one of several hosts is being judged, so that the builder's and the readers'
+    /// entries may well be elsewhere.
+    pub partial: bool,
+}
+
+/// Everything that is on record about one node in one slot.
+#[derive(Debug)]
+pub struct Node {
+    /// The slot's number.
+    pub slot: u64,
+    /// The node's number.
+    pub number: u32,
+    /// What the scenario says about it.
+    pub standing: Standing,
+    /// Whether the test itself took its host away.
+    pub removed: bool,
+    /// What it did, in order.
+    pub entries: Vec<Entry>,
+}
+
+impl Slot {
+    /// Sorts out `entries`, unless they lack a roster of the whole network.
+    pub(super) fn new(
+        number: u64,
+        setup: &Setup,
+        entries: Vec<Entry>,
+        coverage: &Coverage,
+    ) -> Option<Self> {
+        let standings = entries.iter().find_map(|entry| match &entry.fact {
+            Fact::Roster(roster) => roster.standings(),
+            _ => None,
+        });
+        let standings = standings.filter(|all| all.len() == setup.nodes as usize)?;
+        let node = |(node, standing): (u32, Standing)| {
+            let removed = coverage.is_removed(node);
+            let standing = Standing { steady: standing.steady && !removed, ..standing };
+            Node { slot: number, number: node, standing, removed, entries: Vec::new() }
+        };
+        let mut nodes: Vec<Node> = (0..).zip(standings).map(node).collect();
+        let mut others = Vec::new();
+        for entry in entries {
+            match entry.by {
+                Actor::Node(node) => nodes.get_mut(node as usize)?.entries.push(entry),
+                _ => others.push(entry),
+            }
+        }
+        nodes.retain(|node| coverage.is_judged(node.number));
+        Some(Self { number, nodes, others, partial: coverage.is_partial() })
+    }
+
+    /// The honest nodes.
+    pub fn honest(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(|node| node.standing.honest)
+    }
+
+    /// The honest nodes that no fault touched. Percentiles and shares are over these.
+    pub fn steady(&self) -> impl Iterator<Item = &Node> {
+        self.honest().filter(|node| node.standing.steady)
+    }
+
+    /// The steady honest members of the committee.
+    pub fn committee(&self) -> impl Iterator<Item = &Node> {
+        self.steady().filter(|node| node.standing.committee)
+    }
+
+    /// The node with this number, if it is being judged.
+    pub fn node(&self, number: u32) -> Option<&Node> {
+        let index = self.nodes.binary_search_by_key(&number, |node| node.number).ok()?;
+        Some(&self.nodes[index])
+    }
+
+    /// The builder's entries.
+    pub fn builder(&self) -> impl Iterator<Item = &Entry> {
+        self.others.iter().filter(|entry| entry.by == Actor::Builder)
+    }
+
+    /// What the builder sent, by purpose.
+    pub fn builder_up_bytes(&self) -> BTreeMap<&str, u64> {
+        up_bytes(self.builder())
+    }
+
+    /// What the builder committed to: once, twice if it equivocated, or never.
+    pub(super) fn commitments(&self) -> impl Iterator<Item = &Committed> {
+        self.others.iter().filter_map(|entry| match &entry.fact {
+            Fact::Committed(committed) => Some(committed),
+            _ => None,
+        })
+    }
+
+    /// The truth about the commitment called `name`.
+    pub(super) fn committed(&self, name: Digest) -> Option<&Committed> {
+        self.commitments().find(|committed| committed.commitment == name)
+    }
+
+    /// Every attempt to rebuild a blob from honest nodes.
+    pub(super) fn rebuilds(&self) -> impl Iterator<Item = &Rebuilt> {
+        self.others.iter().filter_map(|entry| match &entry.fact {
+            Fact::Rebuilt(rebuilt) => Some(rebuilt),
+            _ => None,
+        })
+    }
+}
+
+impl Node {
+    /// What it did, in order, without the times.
+    pub fn facts(&self) -> impl Iterator<Item = &Fact> {
+        self.entries.iter().map(|entry| &entry.fact)
+    }
+
+    /// Its first durable verdict, and when the sync ended on the true clock, in milliseconds.
+    /// That is rounded up, so that nobody is rounded into being on time.
+    pub fn durable(&self) -> Option<(Verdict, i64)> {
+        self.entries.iter().find_map(|entry| match entry.fact {
+            Fact::Synced { verdict, .. } => {
+                Some((verdict, entry.at_us.saturating_add(999).div_euclid(1000)))
+            }
+            _ => None,
+        })
+    }
+
+    /// When its "available" became durable, unless that was late or never: a miss.
+    pub fn on_time_ms(&self) -> Option<i64> {
+        let (verdict, at_ms) = self.durable()?;
+        (verdict.is_available() && at_ms <= DEADLINE_US / 1000).then_some(at_ms)
+    }
+
+    /// The first "available" that it showed anywhere, however late.
+    pub fn said_available(&self) -> Option<Verdict> {
+        self.facts().filter_map(Fact::shown).find(Verdict::is_available)
+    }
+
+    /// When it first reached `phase`, in milliseconds.
+    pub fn reached_ms(&self, phase: Phase) -> Option<i64> {
+        self.facts().find_map(|fact| match fact {
+            Fact::Reached(phases) => phases.get(&phase).map(|&at_ms| at_ms.into()),
+            _ => None,
+        })
+    }
+
+    /// The first row and the first column of its two bands.
+    pub fn bands(&self) -> Option<(u32, u32)> {
+        self.facts().find_map(|fact| match *fact {
+            Fact::Custodian { row, column } => Some((row, column)),
+            _ => None,
+        })
+    }
+
+    /// What it sent, by purpose.
+    pub fn up_bytes(&self) -> BTreeMap<&str, u64> {
+        up_bytes(self.entries.iter())
+    }
+
+    /// What it received.
+    pub fn down_bytes(&self) -> u64 {
+        self.facts().filter_map(Fact::traffic).map(|traffic| traffic.down).sum()
+    }
+}
+
+/// Names the node as the subject of an offence.
+impl fmt::Display for Node {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "slot {}: node {}", self.slot, self.number)
+    }
+}
+
+fn up_bytes<'a>(entries: impl Iterator<Item = &'a Entry>) -> BTreeMap<&'a str, u64> {
+    let mut totals = BTreeMap::new();
+    for (purpose, bytes) in entries.filter_map(|entry| entry.fact.traffic()).flat_map(|it| &it.up) {
+        *totals.entry(purpose.as_str()).or_default() += bytes;
+    }
+    totals
+}

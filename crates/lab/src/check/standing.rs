@@ -1,0 +1,180 @@
+//! The six checks that hold in every run, whatever the scenario.
+
+use std::collections::BTreeSet;
+
+use super::findings::{Case, Check, Findings, require};
+use super::slot::{Node, Slot};
+use crate::records::{
+    Actor, Audited, Cells, DEADLINE_US, Digest, Entry, Expectations, Fact, Setup, Verdict,
+};
+
+pub(super) fn check(slot: &Slot, setup: &Setup, findings: &mut Findings) {
+    for node in slot.honest() {
+        if let Some(verdict) = node.said_available() {
+            findings.case(Check::Sampled, node, sampled(slot, node, verdict, setup.samples));
+        }
+        if node.standing.steady {
+            findings.case(Check::Decided, node, decided(node));
+        }
+        if node.facts().any(|fact| matches!(fact, Fact::Voted(_))) {
+            findings.case(Check::DurableFirst, node, durable_first(node));
+        }
+        if node.facts().any(|fact| fact.shown().is_some()) {
+            findings.case(Check::Unchanged, node, unchanged(node));
+        }
+        for case in node.facts().filter_map(|fact| no_wrong_bytes(slot, setup.grid, fact)) {
+            findings.case(Check::NoWrongBytes, node, case);
+        }
+    }
+    for Entry { by, fact, .. } in &slot.others {
+        if let (Actor::Reader(reader), Some(case)) = (by, no_wrong_bytes(slot, setup.grid, fact)) {
+            let subject = format_args!("slot {}: reader {reader}", slot.number);
+            findings.case(Check::NoWrongBytes, subject, case);
+        }
+    }
+    for commitment in owed_commitments(slot, &setup.expect) {
+        let subject = format_args!("slot {}: the blob of {commitment}", slot.number);
+        findings.case(Check::Retrievable, subject, retrievable(slot, commitment));
+    }
+}
+
+/// Before it said "available", the node had drawn once, blind, and got every drawn cell right.
+fn sampled(slot: &Slot, node: &Node, verdict: Verdict, samples: u32) -> Case {
+    let (mut draws, mut evidence) = (Vec::new(), None);
+    for fact in node.facts().take_while(|fact| fact.shown() != Some(verdict)) {
+        match fact {
+            Fact::Drew(cells) => draws.push(cells.positions()),
+            Fact::Sampled(sampled) => evidence = Some(sampled),
+            _ => {}
+        }
+    }
+    let [drawn] = draws[..] else { return Err(format!("drew its samples {} times", draws.len())) };
+    let distinct = drawn.iter().collect::<BTreeSet<_>>().len();
+    require(distinct >= samples as usize, || format!("drew only {distinct} distinct cells"))?;
+
+    let evidence = evidence.ok_or("said \"available\" with no samples to show")?;
+    require(!evidence.drew_late, || "drew its samples after it had seen answers".into())?;
+    let missing = evidence.missing.positions().len();
+    require(missing == 0, || format!("said \"available\" with {missing} samples missing"))?;
+
+    let commitment = verdict.commitment.ok_or("said \"available\" of no commitment")?;
+    matches_commitment(slot, commitment, drawn.iter().copied(), evidence.checksum)
+        .map_err(|problem| format!("sampled {problem}"))
+}
+
+/// A steady committee member has a verdict by the deadline, and no steady node starts an
+/// "available" after it. Both go by the node's own clock, which is all that it can know.
+fn decided(node: &Node) -> Case {
+    let mut synced_us = None;
+    for fact in node.facts() {
+        match *fact {
+            Fact::Writing { verdict, own_us } if verdict.is_available() && own_us > DEADLINE_US => {
+                return Err(format!("began to write \"available\" at {} ms", own_us / 1000));
+            }
+            Fact::Synced { own_us, .. } => synced_us = synced_us.or(Some(own_us)),
+            _ => {}
+        }
+    }
+    match synced_us {
+        _ if !node.standing.committee => Ok(()),
+        None if node.entries.is_empty() => Err("left no records".into()),
+        None => Err("has no durable verdict".into()),
+        Some(at_us) => require(at_us <= DEADLINE_US, || {
+            format!("had no durable verdict until {:.1} ms", at_us as f64 / 1000.0)
+        }),
+    }
+}
+
+fn durable_first(node: &Node) -> Case {
+    let mut synced = Vec::new();
+    for Entry { at_us, fact, .. } in &node.entries {
+        match fact {
+            Fact::Synced { verdict, .. } => synced.push(verdict),
+            Fact::Voted(verdict) if !synced.contains(&verdict) => {
+                return Err(format!("voted {verdict} at {} ms, before its sync", at_us / 1000));
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+fn unchanged(node: &Node) -> Case {
+    let mut shown = node.entries.iter().filter_map(|it| Some((it.fact.shown()?, it.at_us / 1000)));
+    let Some((first, first_ms)) = shown.next() else { return Ok(()) };
+    shown.find(|(verdict, _)| *verdict != first).map_or(Ok(()), |(second, second_ms)| {
+        Err(format!("showed {first} at {first_ms} ms, and {second} at {second_ms} ms"))
+    })
+}
+
+/// The commitments whose blobs honest nodes must be able to yield.
+fn owed_commitments(slot: &Slot, expect: &Expectations) -> BTreeSet<Digest> {
+    let victims_aside = expect.only_victims.contains(slot.number);
+    let witnesses = slot.honest().filter(|node| !(victims_aside && node.standing.victim));
+    let owed = witnesses.filter_map(|node| node.said_available()?.commitment);
+    // One host alone cannot know whether another did the rebuilding.
+    owed.filter(|&name| !slot.partial || slot.rebuilds().any(|it| it.commitment == name)).collect()
+}
+
+/// Some rebuild succeeded, and every one that did gave the blob that the builder was given.
+pub(super) fn retrievable(slot: &Slot, commitment: Digest) -> Case {
+    let attempts = || slot.rebuilds().filter(|rebuilt| rebuilt.commitment == commitment);
+    let blobs: BTreeSet<Digest> = attempts().filter_map(|it| it.blob.clone().ok()).collect();
+    let Some(&blob) = blobs.first() else {
+        let reason = attempts().filter_map(|it| it.blob.as_ref().err()).last();
+        let reason = reason.map_or("nobody tried", String::as_str);
+        return Err(format!("was called available, but not rebuilt: {reason}"));
+    };
+    require(blobs.len() == 1, || format!("was rebuilt in {} different ways", blobs.len()))?;
+    let is_right = slot.committed(commitment).map_or(slot.partial, |truth| truth.blob == blob);
+    require(is_right, || "was rebuilt, but is not what the builder was given".into())
+}
+
+/// Examines the bytes that `fact` says were served or accepted, if it speaks of any.
+fn no_wrong_bytes(slot: &Slot, side: u32, fact: &Fact) -> Option<Case> {
+    match fact {
+        Fact::Served { commitment, cells: Cells { at, checksum } } => Some(
+            matches_commitment(slot, *commitment, at.positions().iter().copied(), *checksum)
+                .map_err(|problem| format!("passed on {problem}")),
+        ),
+        Fact::Audited(audited) if audited.missing == 0 => {
+            Some(require(audited_bytes_are_right(slot, side, audited), || {
+                "served wrong cells in its audit".into()
+            }))
+        }
+        Fact::Read(read) => Some(require(*read.got.as_ref().ok()? == read.wanted, || {
+            format!("accepted {} wrong bytes from offset {}", read.length, read.offset)
+        })),
+        _ => None,
+    }
+}
+
+fn audited_bytes_are_right(slot: &Slot, side: u32, audited: &Audited) -> bool {
+    let at = |row: u32, column: u32| column.saturating_mul(side).saturating_add(row);
+    let positions = || {
+        let in_columns =
+            audited.columns.iter().flat_map(|&column| (0..side).map(move |row| at(row, column)));
+        let other_columns = (0..side).filter(|column| !audited.columns.contains(column));
+        let in_rows =
+            other_columns.flat_map(|column| audited.rows.iter().map(move |&row| at(row, column)));
+        in_columns.chain(in_rows)
+    };
+    let mut truths = slot.commitments().peekable();
+    (slot.partial && truths.peek().is_none())
+        || truths.any(|truth| truth.grid.checksum(positions()) == Some(audited.checksum))
+}
+
+/// The cells at `positions`, as the builder committed to them, add up to `checksum`.
+fn matches_commitment(
+    slot: &Slot,
+    commitment: Digest,
+    positions: impl Iterator<Item = u32>,
+    checksum: u32,
+) -> Case {
+    match slot.committed(commitment) {
+        Some(truth) => require(truth.grid.checksum(positions) == Some(checksum), || {
+            format!("cells that do not match commitment {commitment}")
+        }),
+        None => require(slot.partial, || format!("cells of {commitment}, which no builder made")),
+    }
+}

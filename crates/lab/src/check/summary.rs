@@ -1,0 +1,142 @@
+//! `summary.json`, and the last line of a run's output.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use serde::Serialize;
+
+use super::findings::Findings;
+use super::slot::{Node, Slot};
+use super::spread::Spread;
+use super::standing;
+use crate::records::{Digest, Expectations, Host, Mode, Run};
+
+/// A run's figures. Percentiles and shares are over the steady honest nodes in the slots of
+/// `expect.available`. A percentile of `None` is infinite, and a share of `None` is over nobody.
+#[derive(Clone, Debug, Serialize)]
+pub struct Summary {
+    /// What drove the nodes.
+    pub mode: Mode,
+    /// The scenario's name.
+    pub scenario: String,
+    /// The world's name.
+    pub world: String,
+    /// The seed.
+    pub seed: u64,
+    /// The committee's median time to a durable "available".
+    pub committee_p50_ms: Option<i64>,
+    /// Its 99th percentile: the number that matters.
+    pub committee_p99_ms: Option<i64>,
+    /// The share of the committee that said "available" on time.
+    pub committee_on_time: Option<f64>,
+    /// The median over all honest nodes.
+    pub honest_p50_ms: Option<i64>,
+    /// The 99th percentile over all honest nodes.
+    pub honest_p99_ms: Option<i64>,
+    /// The share of all honest nodes that said "available" on time.
+    pub honest_on_time: Option<f64>,
+    /// Honest "available" verdicts that the scenario forbids, or whose blob could not be rebuilt.
+    pub false_available: u64,
+    /// Victims that said "available" in the slots of `expect.only_victims`.
+    pub victims_fooled: u64,
+    /// What the builder sent, slot by slot.
+    pub builder_up_bytes: Vec<u64>,
+    /// What an honest node sent in a slot, on average.
+    pub honest_up_bytes_mean: u64,
+    /// Whether each check holds.
+    pub checks: BTreeMap<&'static str, bool>,
+    /// Hosts that were late, overloaded or removed.
+    pub warnings: Vec<String>,
+    /// The simulator's hash of everything that happened.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub trace_hash: Option<String>,
+    /// A real honest node's CPU time in a slot, on average.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub node_cpu_ms_per_slot: Option<f64>,
+    /// A real honest node's memory, on average.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub node_pss_mib: Option<f64>,
+}
+
+/// The last line of output, which scripts rely on.
+impl fmt::Display for Summary {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let p99 = self.committee_p99_ms.map_or("inf".into(), |ms| ms.to_string());
+        // Rounded down, so that a run with a miss never reads as perfect.
+        let on_time = (self.committee_on_time.unwrap_or(0.0) * 1e4 + 1e-9).floor() / 1e4;
+        let checks = if self.checks.values().all(|&holds| holds) { "pass" } else { "fail" };
+        write!(out, "committee_p99_ms={p99} committee_on_time={on_time:.4} ")?;
+        write!(out, "false_available={} checks={checks}", self.false_available)
+    }
+}
+
+/// A [`Summary`] in the making.
+#[derive(Default)]
+pub(super) struct Tally {
+    pub(super) committee: Spread,
+    honest: Spread,
+    false_available: u64,
+    victims_fooled: u64,
+    builder_up_bytes: Vec<u64>,
+    honest_up_bytes: u64,
+}
+
+impl Tally {
+    pub(super) fn add(&mut self, slot: &Slot, expect: &Expectations) {
+        if expect.available.contains(slot.number) {
+            self.committee.extend(slot.committee().map(Node::on_time_ms));
+            self.honest.extend(slot.steady().map(Node::on_time_ms));
+            self.honest_up_bytes +=
+                slot.steady().flat_map(|node| node.up_bytes().into_values()).sum::<u64>();
+        }
+        self.builder_up_bytes.push(slot.builder_up_bytes().values().sum());
+        self.count_the_fooled(slot, expect);
+    }
+
+    fn count_the_fooled(&mut self, slot: &Slot, expect: &Expectations) {
+        let only_victims = expect.only_victims.contains(slot.number);
+        let forbidden = only_victims || expect.none_available.contains(slot.number);
+        let tried: BTreeSet<Digest> = slot.rebuilds().map(|it| it.commitment).collect();
+        let is_lost = |name| tried.contains(&name) && standing::retrievable(slot, name).is_err();
+        for node in slot.honest() {
+            let Some(verdict) = node.said_available() else { continue };
+            if only_victims && node.standing.victim {
+                self.victims_fooled += 1;
+            } else if forbidden || verdict.commitment.is_none_or(is_lost) {
+                self.false_available += 1;
+            }
+        }
+    }
+
+    pub(super) fn finish(self, run: &Run, findings: &Findings, warnings: &[String]) -> Summary {
+        Summary {
+            mode: run.setup.mode,
+            scenario: run.setup.scenario.clone(),
+            world: run.setup.world.clone(),
+            seed: run.setup.seed,
+            committee_p50_ms: self.committee.percentile(50),
+            committee_p99_ms: self.committee.percentile(99),
+            committee_on_time: self.committee.share_present(),
+            honest_p50_ms: self.honest.percentile(50),
+            honest_p99_ms: self.honest.percentile(99),
+            honest_on_time: self.honest.share_present(),
+            false_available: self.false_available,
+            victims_fooled: self.victims_fooled,
+            builder_up_bytes: self.builder_up_bytes,
+            honest_up_bytes_mean: self.honest_up_bytes / self.honest.total().max(1),
+            checks: findings.iter().map(|(check, it)| (check.name(), it.passed())).collect(),
+            warnings: warnings.to_vec(),
+            trace_hash: run.hosts.values().find_map(|(host, _)| host.trace_hash.clone()),
+            node_cpu_ms_per_slot: mean_over_hosts(run, |host| host.node_cpu_ms_per_slot),
+            node_pss_mib: mean_over_hosts(run, |host| host.node_pss_mib),
+        }
+    }
+}
+
+/// The mean of the hosts' own means, each weighted by its number of nodes.
+fn mean_over_hosts(run: &Run, figure: impl Fn(&Host) -> Option<f64>) -> Option<f64> {
+    let weighted = |(host, _): &(Host, _)| Some((figure(host)?, host.nodes.len() as f64));
+    let hosts = || run.hosts.values().filter_map(weighted);
+    let nodes: f64 = hosts().map(|(_, nodes)| nodes).sum();
+    (nodes > 0.0).then(|| hosts().map(|(mean, nodes)| mean * nodes).sum::<f64>() / nodes)
+}
