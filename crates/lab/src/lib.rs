@@ -1,10 +1,11 @@
 //! Scenarios, links, adversaries, the simulator, the devnet, checks and reports.
 
+pub mod breakdown;
 pub mod cast;
+pub mod check;
 pub mod dice;
 pub mod link;
-pub mod breakdown;
-pub mod check;
 pub mod records;
+pub mod report;
 pub mod scenario;
 pub mod world;

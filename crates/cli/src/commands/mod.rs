@@ -1,6 +1,7 @@
 //! The subcommands, one to a file. Each has an `Arguments` type and a `run` function.
 
 mod check;
+mod report;
 
 use clap::Subcommand;
 
@@ -11,6 +12,8 @@ use crate::exit::Outcome;
 pub enum Command {
     /// Judge a finished run from its records alone
     Check(check::Arguments),
+    /// Write report.html, one page that explains a finished run
+    Report(report::Arguments),
 }
 
 impl Command {
@@ -18,6 +21,7 @@ impl Command {
     pub fn run(self) -> Outcome {
         match self {
             Self::Check(arguments) => check::run(arguments),
+            Self::Report(arguments) => report::run(arguments),
         }
     }
 }

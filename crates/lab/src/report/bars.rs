@@ -1,0 +1,78 @@
+//! Bar charts: where the time went, and where the bytes did.
+
+use super::svg::{bytes, count, escape, legend, seconds};
+use crate::breakdown::{Breakdown, WAITS};
+use crate::records::DEADLINE_US;
+
+const WAIT_CLASSES: [&str; WAITS.len()] = ["c0", "c1", "c2", "c3", "c4"];
+/// A narrower part of a bar has no room for its figure, which its tooltip still gives.
+const LABELLED_PERCENT_MIN: f64 = 5.0;
+
+/// What the nodes waited for on their way to "available". The track ends at the deadline.
+pub(super) fn waits(slot: &Breakdown) -> String {
+    let groups = [
+        ("All honest nodes", slot.waits_of_honest_ms),
+        ("Committee", slot.waits_of_committee_ms),
+        ("Slowest 1% of the committee", slot.waits_of_slowest_ms),
+    ];
+    let bars: String =
+        groups.into_iter().filter_map(|(name, waits)| Some(wait_bar(name, waits?))).collect();
+    if bars.is_empty() {
+        return r#"<p class="note">Nobody said “available” in this slot.</p>"#.into();
+    }
+    bars + &legend(WAIT_CLASSES.into_iter().zip(WAITS))
+}
+
+fn wait_bar(group: &str, waits_ms: [i64; WAITS.len()]) -> String {
+    let part = |((wait_ms, class), name): ((i64, &str), &str)| {
+        let percent = wait_ms as f64 * 1e5 / DEADLINE_US as f64;
+        let label =
+            if percent < LABELLED_PERCENT_MIN { String::new() } else { count(wait_ms as u64) };
+        format!(
+            r#"<i class="{class}" style="width:{percent:.2}%" title="{name}: {wait_ms} ms">{label}</i>"#
+        )
+    };
+    let parts: String = waits_ms.into_iter().zip(WAIT_CLASSES).zip(WAITS).map(part).collect();
+    let total = seconds(Some(waits_ms.iter().sum()));
+    format!(r#"<div class="wait"><p>{group}<b>{total}</b></p><div>{parts}</div></div>"#)
+}
+
+/// What an honest node sent, by purpose.
+pub(super) fn node_bytes(slot: &Breakdown) -> String {
+    let rows = slot.upload.iter().map(|(purpose, it)| (purpose.as_str(), it.mean, Some(it.max)));
+    let (up, down) = (slot.upload_total, slot.download);
+    format!(
+        r#"<p class="note">An honest node sent <b>{}</b> (at most {}) and received <b>{}</b>.</p>{}"#,
+        bytes(up.mean),
+        bytes(up.max),
+        bytes(down.mean),
+        byte_bars(rows.collect())
+    )
+}
+
+/// What the builder sent, by purpose, and what the queues dropped.
+pub(super) fn builder_bytes(slot: &Breakdown) -> String {
+    let rows = slot.builder_upload.iter().map(|(purpose, sent)| (purpose.as_str(), *sent, None));
+    let total = bytes(slot.builder_upload.iter().map(|(_, sent)| sent).sum());
+    let drops = slot.drops.iter().map(|(queue, &it)| format!("{} at {}", count(it), escape(queue)));
+    let drops = drops.reduce(|list, next| format!("{list}, {next}")).unwrap_or("none".into());
+    format!(
+        r#"<p class="note">The builder sent <b>{total}</b>.</p>{}<p class="note">Packets dropped: {drops}.</p>"#,
+        byte_bars(rows.collect())
+    )
+}
+
+/// A bar for each purpose and its mean, with a paler one behind it up to the maximum.
+fn byte_bars(mut rows: Vec<(&str, u64, Option<u64>)>) -> String {
+    rows.sort_by_key(|&(_, mean, _)| std::cmp::Reverse(mean));
+    let widest = rows.iter().map(|&(_, mean, max)| max.unwrap_or(mean)).fold(1, u64::max);
+    let row = |(purpose, mean, max): (&str, u64, Option<u64>)| {
+        let [solid, pale] = [mean, max.unwrap_or(0)].map(|it| it as f64 * 100.0 / widest as f64);
+        format!(
+            r#"<span>{}</span><div><i class="pale" style="width:{pale:.1}%"></i><i style="width:{solid:.1}%"></i></div><b>{}</b>"#,
+            escape(purpose),
+            bytes(mean)
+        )
+    };
+    format!(r#"<div class="bytes">{}</div>"#, rows.into_iter().map(row).collect::<String>())
+}
