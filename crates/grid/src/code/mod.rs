@@ -89,3 +89,16 @@ impl Shape {
         if shard < self.k { shard } else { shard - self.k + self.n }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parity_shards_are_values_of_the_polynomial_through_the_data() {
+        let cubic = |x: Symbol| (x * x * x * Symbol(0x1234)) ^ (x * Symbol(0xfedc)) ^ Symbol(7);
+        let shard = |point| cubic(Symbol::point(point)).0.to_le_bytes().map(|byte| [byte; 32]);
+        let values: Vec<u8> = (0..1000).flat_map(shard).flatten().collect();
+        assert_eq!(encode(4, 64, &values[..4 * 64], 0..1000), values);
+    }
+}

@@ -1,6 +1,8 @@
 //! What the crate promises, tried through its public interface on random grids.
 
 mod code;
+mod forgery;
+mod lines;
 mod seeding;
 
 use larkspur_grid::{Axis, Context, Grid, LineId, Side};
@@ -30,6 +32,10 @@ fn column(index: u16) -> LineId {
     LineId::new(Axis::Column, index)
 }
 
+fn row(index: u16) -> LineId {
+    LineId::new(Axis::Row, index)
+}
+
 /// A blob of some length in a grid of some size, and a seed for further choices.
 #[derive(Clone, Copy, Debug)]
 struct Case {
@@ -52,7 +58,6 @@ impl Case {
     }
 
     /// A random half of a line's indexes.
-    #[allow(dead_code)]
     fn any_half(self) -> Vec<u16> {
         choose(self.seed, self.side.half(), self.side.get())
     }

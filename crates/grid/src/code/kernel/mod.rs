@@ -157,3 +157,34 @@ fn fold<L: Lanes>(lanes: L, cells: &[Block], down: &[u8], across: &[Block]) -> S
     }
     lanes.dot(&combined, across)
 }
+
+#[cfg(all(test, target_arch = "x86_64"))]
+mod tests {
+    use super::*;
+    use crate::hash::Domain;
+
+    /// Runs every kind of task, each on what the one before left.
+    fn exercise(run: impl Fn(Task<'_>)) -> (Vec<u8>, Symbol) {
+        let mut source = vec![0; 16 * 512];
+        Domain::CHALLENGE.expand(&[], &mut source);
+        let (mut shards, mut result) = (vec![0; source.len()], Symbol(0));
+        run(Task::Scale { target: &mut shards, source: &source, factor: Symbol(0xbeef) });
+        run(Task::Interpolate { shards: &mut shards, shard_bytes: 128, first_point: 0x1240 });
+        run(Task::Add { target: &mut shards, source: &source });
+        run(Task::Evaluate { shards: &mut shards, shard_bytes: 512, first_point: 0xfff0 });
+        let (across, down) = source.split_at(512);
+        run(Task::Fold { cells: &shards, down, across, result: &mut result });
+        (shards, result)
+    }
+
+    #[test]
+    fn every_instruction_set_of_this_processor_agrees_with_the_portable_code() {
+        let expected = exercise(|task| task.run_on(portable::Portable));
+        if let Some(lanes) = x86::Avx2::detect() {
+            assert_eq!(exercise(|task| lanes.run(task)), expected);
+        }
+        if let Some(lanes) = x86::Gfni::detect() {
+            assert_eq!(exercise(|task| lanes.run(task)), expected);
+        }
+    }
+}
