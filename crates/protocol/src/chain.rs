@@ -94,18 +94,23 @@ impl DevChain {
 
     /// Everything about `slot`.
     pub fn slot(&self, slot: u64) -> Arc<SlotInfo> {
-        let randomness = digest("larkspur dev randomness v1", &[&self.seed, &slot.to_le_bytes()]);
+        let randomness = Self::randomness(&self.seed, slot);
         Arc::new(SlotInfo {
             slot,
             start: self.start_of(slot),
             randomness,
-            committee: self.committee(randomness),
+            committee: Self::committee(randomness, self.network.nodes, self.network.committee),
             builder: self.builders[slot as usize % self.builders.len()],
         })
     }
 
-    fn committee(&self, randomness: Hash) -> Vec<Validator> {
-        let Network { nodes, committee, .. } = self.network;
+    /// The randomness of `slot` on the chain with this `seed`.
+    pub fn randomness(seed: &Hash, slot: u64) -> Hash {
+        digest("larkspur dev randomness v1", &[seed, &slot.to_le_bytes()])
+    }
+
+    /// The `committee` members that `randomness` draws from `nodes` validators, in order.
+    pub fn committee(randomness: Hash, nodes: u32, committee: u32) -> Vec<Validator> {
         let mut rng = ChaCha8Rng::from_seed(randomness);
         let drawn = rand::seq::index::sample(&mut rng, nodes as _, committee.min(nodes) as _);
         let mut members: Vec<_> = drawn.iter().map(|index| Validator(index as u32)).collect();

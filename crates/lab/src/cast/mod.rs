@@ -16,6 +16,10 @@ mod tests;
 use std::sync::Mutex;
 use std::time::Duration;
 
+use larkspur_grid::CELL_BYTES;
+use larkspur_protocol::DevChain;
+pub use larkspur_protocol::{DEADLINE, NOTICE, SLOT};
+
 pub use faults::Strike;
 pub use reads::Read;
 
@@ -23,15 +27,6 @@ use crate::dice::{self, Dice};
 use crate::records::{Roster, Standing};
 use crate::scenario::{BuilderBehaviour, Group, LinkClass, Scenario, ScenarioError};
 use crate::world::World;
-
-/// The length of a slot.
-pub const SLOT: Duration = Duration::from_secs(12);
-/// How long after a slot's start its verdict must be durable.
-pub const DEADLINE: Duration = Duration::from_secs(4);
-/// How long before a slot's start its randomness and committee become known.
-pub const NOTICE: Duration = Duration::from_secs(8);
-
-const CELL_BYTES: usize = 512;
 
 /// When `slot` starts, in lab time.
 pub fn slot_start(slot: u64) -> Duration {
@@ -181,11 +176,15 @@ impl Cast {
 
     /// The nodes that vote in `slot`, in order.
     pub fn committee(&self, slot: u64) -> Vec<u32> {
-        let everybody = (0..self.nodes()).collect();
-        let size = self.scenario.network.committee;
-        let mut committee = self.dice("committee", slot).choose(everybody, size);
-        committee.sort_unstable();
-        committee
+        let randomness = DevChain::randomness(&self.chain_seed(), slot);
+        let size = self.scenario.network.committee as u32;
+        let members = DevChain::committee(randomness, self.nodes(), size);
+        members.into_iter().map(|member| member.0).collect()
+    }
+
+    /// The seed of the development chain, which draws the committees.
+    pub fn chain_seed(&self) -> [u8; 32] {
+        dice::secret(self.scenario.seed, "randomness", 0)
     }
 
     /// The honest committee members that the builder of `slot` singles out, in order.

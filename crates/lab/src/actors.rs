@@ -1,0 +1,141 @@
+//! From the cast to running code: keys, credentials, views, the chain, and each one's machine.
+//!
+//! The simulator and the devnet both come here, so they cannot differ in what a node is told or in
+//! what it runs. They differ only in their addresses and in their kind of [`Keys`].
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use larkspur_grid::Side;
+use larkspur_protocol::{
+    Book, Contact, Credential, DevChain, Keys, LinkRates, Network, SecretKey, Setup, Time,
+    Validator, View,
+};
+
+use crate::cast::{Cast, Who};
+use crate::dice::secret;
+
+/// Makes keys from their seed.
+pub type MakeKeys = fn(&[u8; 32]) -> Arc<dyn Keys>;
+
+/// Real Ed25519 and X25519.
+pub fn real_keys(seed: &[u8; 32]) -> Arc<dyn Keys> {
+    Arc::new(SecretKey::from_seed(seed))
+}
+
+/// Everybody's credential and address.
+///
+/// With real keys this takes a signature for each member, so a devnet makes it once on each host.
+#[derive(Clone, Debug)]
+pub struct Directory {
+    /// The nodes by number, and then those that have left.
+    pub members: Vec<Contact>,
+    /// The builders by number. As validators they are numbered after the members.
+    pub builders: Vec<Contact>,
+}
+
+impl Directory {
+    /// Issues everybody's credential.
+    pub fn new(cast: &Cast, make_keys: MakeKeys, address: impl Fn(Who) -> SocketAddr) -> Self {
+        let (authority, chain) = (authority(cast, make_keys), chain_id(cast));
+        let contact = |who, number| {
+            let key = make_keys(&cast.key_seed(who)).public();
+            let credential = Credential::issue(&*authority, &chain, Validator(number), key);
+            Contact { credential, address: address(who) }
+        };
+        let builder = |builder| contact(Who::Builder(builder), cast.members() + builder);
+        Self {
+            members: (0..cast.members()).map(|node| contact(Who::Node(node), node)).collect(),
+            builders: (0..cast.builders()).map(builder).collect(),
+        }
+    }
+}
+
+/// The key that issues this run's credentials.
+pub fn authority(cast: &Cast, make_keys: MakeKeys) -> Arc<dyn Keys> {
+    make_keys(&secret(cast.scenario().seed, "authority", 0))
+}
+
+fn chain_id(cast: &Cast) -> [u8; 32] {
+    secret(cast.scenario().seed, "chain", 0)
+}
+
+/// Makes the machines of one run.
+#[derive(Debug)]
+pub struct Actors {
+    cast: Arc<Cast>,
+    chain: DevChain,
+    book: Arc<Book>,
+    builders: Vec<Contact>,
+    make_keys: MakeKeys,
+}
+
+impl Actors {
+    /// The actors of a run whose slot 0 starts at `genesis` on the true clock.
+    pub fn new(cast: Arc<Cast>, directory: Directory, genesis: Time, make_keys: MakeKeys) -> Self {
+        let (sizes, turns) = (cast.scenario().network, cast.scenario().links.builder_city.len());
+        let network = Network {
+            chain: chain_id(&cast),
+            authority: authority(&cast, make_keys).public(),
+            nodes: cast.nodes(),
+            side: Side::new(sizes.grid).expect("a valid scenario has a valid side"),
+            committee: sizes.committee as u32,
+            samples: sizes.samples as u32,
+        };
+        let Directory { members, builders } = directory;
+        let turns = (0..turns as u64).map(|slot| builders[cast.builder_of(slot) as usize]);
+        let chain =
+            DevChain { seed: cast.chain_seed(), network, genesis, builders: turns.collect() };
+        Self { cast, chain, book: Arc::new(Book::new(members)), builders, make_keys }
+    }
+
+    /// The cast.
+    pub fn cast(&self) -> &Arc<Cast> {
+        &self.cast
+    }
+
+    /// The chain.
+    pub fn chain(&self) -> &DevChain {
+        &self.chain
+    }
+
+    /// The contact of a node or a builder. A reader has none.
+    pub fn contact(&self, who: Who) -> Option<&Contact> {
+        match who {
+            Who::Node(node) => self.book.contacts().get(node as usize),
+            Who::Builder(builder) => self.builders.get(builder as usize),
+            Who::Reader(_) => None,
+        }
+    }
+
+    /// The members that `who` is told of.
+    pub fn view(&self, who: Who) -> View {
+        let mut known = self.cast.view(who).peekable();
+        View::new(self.book.clone(), |place| known.next_if_eq(&(place as u32)).is_some())
+    }
+
+    /// A view of the honest nodes alone, with which the lab rebuilds a blob.
+    pub fn honest_view(&self) -> View {
+        let is_honest = |node| node < self.cast.nodes() && self.cast.is_honest(node);
+        View::new(self.book.clone(), |place| is_honest(place as u32))
+    }
+
+    /// All that a node or a builder is given when it starts its `life` (0 until a restart).
+    ///
+    /// # Panics
+    /// If `who` is not a node or a builder of this run.
+    pub fn setup(&self, who: Who, life: u32) -> Setup {
+        let (contact, rates) = self.contact(who).zip(self.cast.rates(who)).expect("a validator");
+        Setup {
+            network: self.chain.network,
+            keys: (self.make_keys)(&self.cast.key_seed(who)),
+            credential: contact.credential,
+            view: self.view(who),
+            link: LinkRates {
+                up_bits_per_s: (rates.up_mbit * 1e6) as u64,
+                down_bits_per_s: (rates.down_mbit * 1e6) as u64,
+            },
+            secret: self.cast.secret_seed(who, life),
+        }
+    }
+}

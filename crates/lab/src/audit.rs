@@ -1,0 +1,189 @@
+//! The audit of one custodian: ask it, as any stranger could, for all that it should keep.
+//!
+//! An [`Audit`] does no I/O, so that the simulator and the devnet share it. It fetches the manifest
+//! from the custodian itself, then every pair of cells of its rows and columns, and counts a pair
+//! as served only if its proof holds. It asks in small rounds, and asks again for what goes
+//! unanswered, so neither loss nor a node's budget for strangers can fail an honest custodian.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use larkspur_grid::{Axis, Context, LineId, Manifest, pages_needed};
+use larkspur_protocol::wire::{Cells, Cookie, Datagram, Fetch, Message, Page};
+use larkspur_protocol::{Band, PublicKey};
+
+use crate::records::{Audited, Tag, evidence};
+
+/// Pairs of cells asked for at a time: 50 ms of a usual uplink.
+const ROUND_PAIRS: usize = 128;
+/// A round ends when all of it has come, or after this much silence.
+const ROUND_SILENCE: Duration = Duration::from_millis(500);
+/// The audit ends when the custodian has served nothing new for this long.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// An audit in progress. Times are on any one clock.
+#[derive(Debug)]
+pub struct Audit {
+    context: Context,
+    age: Duration,
+    /// The custodian's rows, then its columns.
+    lines: Vec<LineId>,
+    cookie: Cookie,
+    pages: BTreeMap<u16, Page>,
+    manifest: Option<Manifest>,
+    /// For each pair of each line in turn, whether it has been served.
+    served: Vec<bool>,
+    /// Where in `served` the next round starts, so that one missing line cannot hide the others.
+    cursor: usize,
+    checksum: u32,
+    requests: VecDeque<Message>,
+    awaited: usize,
+    next_round: Duration,
+    gives_up: Duration,
+}
+
+impl Audit {
+    /// Starts to audit the node with the key `custodian`, when the slot of `context` is `age` old.
+    pub fn new(now: Duration, context: Context, custodian: &PublicKey, age: Duration) -> Self {
+        let bands = [Axis::Row, Axis::Column].map(|axis| Band::assigned(&context, custodian, axis));
+        let lines: Vec<LineId> = bands.into_iter().flat_map(Band::lines).collect();
+        Self {
+            context,
+            age,
+            served: vec![false; lines.len() * context.side.half()],
+            lines,
+            cookie: Cookie::default(),
+            pages: BTreeMap::new(),
+            manifest: None,
+            cursor: 0,
+            checksum: 0,
+            requests: VecDeque::new(),
+            awaited: 0,
+            next_round: now,
+            gives_up: now + PATIENCE,
+        }
+    }
+
+    /// The slot that is audited.
+    pub fn slot(&self) -> u64 {
+        self.context.slot
+    }
+
+    /// Takes in a datagram from the custodian.
+    pub fn receive(&mut self, now: Duration, datagram: Bytes) {
+        let is_new = match Datagram::decode(datagram) {
+            Ok(Datagram::Cookie(cookie)) if cookie != self.cookie => {
+                (self.cookie, self.next_round) = (cookie, now);
+                false
+            }
+            Ok(Datagram::Open(Message::Page(page))) => self.take_page(page),
+            Ok(Datagram::Open(Message::Cells(cells))) => self.take_cells(&cells),
+            _ => false,
+        };
+        if is_new {
+            self.awaited = self.awaited.saturating_sub(1);
+            self.gives_up = now + PATIENCE;
+            self.next_round = if self.awaited == 0 { now } else { now + ROUND_SILENCE };
+        }
+    }
+
+    /// The next datagram for the custodian. Call it until it has none.
+    pub fn poll(&mut self, now: Duration) -> Option<Bytes> {
+        if self.requests.is_empty() && now >= self.next_round {
+            self.next_round = now + ROUND_SILENCE;
+            if self.manifest.is_some() { self.ask_for_cells() } else { self.ask_for_pages() }
+        }
+        self.requests.pop_front().map(|request| Datagram::Request(self.cookie, request).encode())
+    }
+
+    /// When to call [`Audit::poll`] and [`Audit::outcome`] again, if no datagram comes first.
+    pub fn wake_at(&self) -> Duration {
+        self.next_round.min(self.gives_up)
+    }
+
+    /// The result, once everything was served or patience has run out.
+    pub fn outcome(&self, now: Duration) -> Option<Audited> {
+        if now < self.gives_up && (self.awaited > 0 || self.served.contains(&false)) {
+            return None;
+        }
+        let indexes = |axis| {
+            let lines = self.lines.iter().filter(|line| line.axis() == axis);
+            lines.map(|line| u32::from(line.index())).collect()
+        };
+        Some(Audited {
+            age_ms: self.age.as_millis() as u64,
+            rows: indexes(Axis::Row),
+            columns: indexes(Axis::Column),
+            missing: 2 * self.served.iter().filter(|&&served| !served).count() as u32,
+            checksum: self.checksum,
+        })
+    }
+
+    fn ask_for_pages(&mut self) {
+        let needed = pages_needed(self.context.side) as u16;
+        let first = (0..needed).find(|index| !self.pages.contains_key(index)).unwrap_or(0);
+        self.awaited = usize::from(needed).saturating_sub(self.pages.len());
+        let (slot, count) = (self.slot(), needed - first);
+        self.requests.push_back(Message::FetchPages { slot, first, count });
+    }
+
+    fn ask_for_cells(&mut self) {
+        let (slot, pairs, total) = (self.slot(), self.context.side.half(), self.served.len());
+        let in_turn = (self.cursor..total).chain(0..self.cursor);
+        let wanted: Vec<usize> = in_turn.filter(|&at| !self.served[at]).take(ROUND_PAIRS).collect();
+        for run in wanted.chunk_by(|&at, &next| next == at + 1 && next % pairs != 0) {
+            let (line, first) = (self.lines[run[0] / pairs], 2 * (run[0] % pairs) as u16);
+            let count = 2 * run.len() as u16;
+            self.requests.push_back(Message::Fetch(Fetch { slot, line, lines: 1, first, count }));
+        }
+        self.awaited = wanted.len();
+        self.cursor = wanted.last().map_or(0, |last| last + 1);
+    }
+
+    fn take_page(&mut self, page: Page) -> bool {
+        let commitment = page.header().commitment;
+        if page.slot() != self.slot()
+            || self.manifest.is_some()
+            || self.pages.insert(page.index(), page).is_some()
+        {
+            return false;
+        }
+        if self.pages.len() == pages_needed(self.context.side) {
+            let pages = self.pages.iter().map(|(&index, page)| (index, page.proven()));
+            self.manifest = Manifest::from_pages(self.context, commitment, pages).ok();
+        }
+        if self.manifest.is_some() {
+            self.pages.clear();
+        }
+        true
+    }
+
+    fn take_cells(&mut self, cells: &Cells) -> bool {
+        let Some((place, checksum)) = self.verify(cells) else { return false };
+        self.served[place] = true;
+        self.checksum = self.checksum.wrapping_add(checksum);
+        true
+    }
+
+    /// The place in `served` of a pair that is new and right, and its part of the checksum.
+    fn verify(&self, cells: &Cells) -> Option<(usize, u32)> {
+        let side = self.context.side;
+        let line = self.lines.iter().position(|&line| line == cells.line)?;
+        let pair =
+            self.manifest.as_ref()?.verify(cells.line, cells.first, 2, &cells.proven).ok()?;
+        let place = line * side.half() + usize::from(cells.first / 2);
+        // Where a row crosses one of the custodian's columns, the cell counts with the column.
+        let crosses = |index| {
+            cells.line.axis() == Axis::Row && self.lines.contains(&LineId::new(Axis::Column, index))
+        };
+        let tagged = pair.cells().filter(|&(index, _)| !crosses(index)).map(|(index, cell)| {
+            let position = cells.line.position(index);
+            (
+                u32::from(position.column.0) * side.get() as u32 + u32::from(position.row.0),
+                Tag::of(cell),
+            )
+        });
+        (!self.served[place]).then(|| (place, evidence::checksum(tagged)))
+    }
+}
