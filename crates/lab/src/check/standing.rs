@@ -58,8 +58,12 @@ fn sampled(slot: &Slot, node: &Node, verdict: Verdict, samples: u32) -> Case {
     require(missing == 0, || format!("said \"available\" with {missing} samples missing"))?;
 
     let commitment = verdict.commitment.ok_or("said \"available\" of no commitment")?;
-    matches_commitment(slot, commitment, drawn.iter().copied(), evidence.checksum)
-        .map_err(|problem| format!("sampled {problem}"))
+    let Some(truth) = slot.committed(commitment) else {
+        return require(slot.partial, || format!("said {verdict}, which no builder committed to"));
+    };
+    require(truth.grid.checksum(drawn.iter().copied()) == Some(evidence.checksum), || {
+        format!("said {verdict} on samples that do not match it")
+    })
 }
 
 /// A steady committee member has a verdict by the deadline, and no steady node starts an
@@ -133,14 +137,13 @@ pub(super) fn retrievable(slot: &Slot, commitment: Digest) -> Case {
 /// Examines the bytes that `fact` says were served or accepted, if it speaks of any.
 fn no_wrong_bytes(slot: &Slot, side: u32, fact: &Fact) -> Option<Case> {
     match fact {
-        Fact::Served { commitment, cells: Cells { at, checksum } } => Some(
-            matches_commitment(slot, *commitment, at.positions().iter().copied(), *checksum)
-                .map_err(|problem| format!("passed on {problem}")),
-        ),
+        Fact::Served(Cells { at, checksum }) => {
+            let holds = matches_a_commitment(slot, at.positions().iter().copied(), *checksum);
+            Some(require(holds, || "served cells that fail the commitment".into()))
+        }
         Fact::Audited(audited) if audited.missing == 0 => {
-            Some(require(audited_bytes_are_right(slot, side, audited), || {
-                "served wrong cells in its audit".into()
-            }))
+            let holds = matches_a_commitment(slot, audited_cells(side, audited), audited.checksum);
+            Some(require(holds, || "served cells that fail the commitment in its audit".into()))
         }
         Fact::Read(read) => Some(require(*read.got.as_ref().ok()? == read.wanted, || {
             format!("accepted {} wrong bytes from offset {}", read.length, read.offset)
@@ -149,32 +152,22 @@ fn no_wrong_bytes(slot: &Slot, side: u32, fact: &Fact) -> Option<Case> {
     }
 }
 
-fn audited_bytes_are_right(slot: &Slot, side: u32, audited: &Audited) -> bool {
-    let at = |row: u32, column: u32| column.saturating_mul(side).saturating_add(row);
-    let positions = || {
-        let in_columns =
-            audited.columns.iter().flat_map(|&column| (0..side).map(move |row| at(row, column)));
-        let other_columns = (0..side).filter(|column| !audited.columns.contains(column));
-        let in_rows =
-            other_columns.flat_map(|column| audited.rows.iter().map(move |&row| at(row, column)));
-        in_columns.chain(in_rows)
-    };
-    let mut truths = slot.commitments().peekable();
-    (slot.partial && truths.peek().is_none())
-        || truths.any(|truth| truth.grid.checksum(positions()) == Some(audited.checksum))
+/// Every position in the audited lines, once.
+fn audited_cells(side: u32, audited: &Audited) -> impl Iterator<Item = u32> + Clone {
+    let at = move |row: u32, column: u32| column.saturating_mul(side).saturating_add(row);
+    let Audited { rows, columns, .. } = audited;
+    let in_columns = columns.iter().flat_map(move |&it| (0..side).map(move |row| at(row, it)));
+    let other_columns = (0..side).filter(|column| !columns.contains(column));
+    in_columns.chain(other_columns.flat_map(move |it| rows.iter().map(move |&row| at(row, it))))
 }
 
-/// The cells at `positions`, as the builder committed to them, add up to `checksum`.
-fn matches_commitment(
+/// Cells do not name their commitment, so where a builder made two, either will do, but no mix.
+fn matches_a_commitment(
     slot: &Slot,
-    commitment: Digest,
-    positions: impl Iterator<Item = u32>,
+    positions: impl Iterator<Item = u32> + Clone,
     checksum: u32,
-) -> Case {
-    match slot.committed(commitment) {
-        Some(truth) => require(truth.grid.checksum(positions) == Some(checksum), || {
-            format!("cells that do not match commitment {commitment}")
-        }),
-        None => require(slot.partial, || format!("cells of {commitment}, which no builder made")),
-    }
+) -> bool {
+    let mut truths = slot.commitments().peekable();
+    (slot.partial && truths.peek().is_none())
+        || truths.any(|truth| truth.grid.checksum(positions.clone()) == Some(checksum))
 }

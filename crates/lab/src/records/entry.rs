@@ -72,13 +72,8 @@ pub enum Fact {
         /// Where it was seen.
         place: Place,
     },
-    /// Cells that a node served, or that a reader accepted, since the last such entry.
-    Served {
-        /// The commitment that they were passed off under.
-        commitment: Digest,
-        /// The cells.
-        cells: Cells,
-    },
+    /// Cells that a node sent since the last such entry.
+    Served(Cells),
     /// The bands that a node has custody of.
     Custodian {
         /// The first row of its row band.
@@ -86,7 +81,7 @@ pub enum Fact {
         /// The first column of its column band.
         column: u32,
     },
-    /// When a node or builder first reached each phase, in milliseconds since the slot's start.
+    /// When a node first reached each phase, in milliseconds since the slot's start.
     Reached(BTreeMap<Phase, i32>),
     /// What crossed an actor's link during the slot, since the last such entry.
     Traffic(Traffic),
@@ -146,7 +141,7 @@ impl fmt::Display for Answer {
 pub struct Verdict {
     /// What it says.
     pub answer: Answer,
-    /// The commitment that it names, if the node saw a header.
+    /// The commitment that an "available" names.
     pub commitment: Option<Digest>,
 }
 
@@ -192,7 +187,7 @@ pub struct Sampled {
     pub missing: CellSet,
     /// The [`Cells::checksum`] of the others.
     pub checksum: u32,
-    /// Whether any of the slot's data had reached the node before the draw.
+    /// Whether the node had asked for or verified any sample before the draw.
     pub drew_late: bool,
 }
 

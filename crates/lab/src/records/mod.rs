@@ -15,15 +15,20 @@
 //! simulator appends to the [`History`] directly. A real process may be killed at any moment, so it
 //! writes each entry through to its own [`Journal`], and its host collects those afterwards.
 //!
+//! Either way, a [`Recorder`] beside each machine makes the entries.
+//!
 //! Cells are far too large to keep. [`evidence`] shrinks them to what the checks need.
 
 mod entry;
 pub mod evidence;
 mod history;
 mod journal;
+mod meter;
+mod recorder;
 mod roster;
 mod run;
 mod setup;
+mod truth;
 
 use std::path::{Path, PathBuf};
 
@@ -34,10 +39,12 @@ pub use entry::{
 pub use evidence::{CellSet, Cells, Digest, Tag};
 pub use history::History;
 pub use journal::Journal;
+pub use recorder::Recorder;
 pub use roster::{Roster, Standing};
 pub use run::Run;
 pub(crate) use setup::write_json;
 pub use setup::{Expectations, Host, Mode, Setup, Slots};
+pub use truth::position;
 
 /// The length of a slot, in microseconds.
 pub const SLOT_US: i64 = 12_000_000;

@@ -1,0 +1,57 @@
+//! Adds up one machine's bytes and drops between two entries.
+
+use std::collections::BTreeMap;
+
+use larkspur_protocol::{Counters, Dropped, Purpose};
+
+use super::Traffic;
+
+#[derive(Debug, Default)]
+pub(super) struct Meter {
+    up: [u64; Purpose::ALL.len()],
+    down: u64,
+    drops: BTreeMap<&'static str, u64>,
+    /// The machine's own running counts, as last read.
+    counters: Counters,
+}
+
+impl Meter {
+    pub(super) fn sent(&mut self, purpose: Purpose, bytes: usize) {
+        self.up[purpose as usize] += bytes as u64;
+    }
+
+    pub(super) fn received(&mut self, bytes: usize) {
+        self.down += bytes as u64;
+    }
+
+    pub(super) fn dropped(&mut self, queue: &'static str, packets: u64) {
+        if packets > 0 {
+            *self.drops.entry(queue).or_default() += packets;
+        }
+    }
+
+    pub(super) fn read(&mut self, counters: &Counters) {
+        if *counters != self.counters {
+            for (cause, name) in Dropped::ALL {
+                let count = counters.get(cause);
+                // A count that has gone down belongs to a machine that was restarted.
+                self.dropped(name, count.checked_sub(self.counters.get(cause)).unwrap_or(count));
+            }
+            self.counters = *counters;
+        }
+    }
+
+    /// What has been counted since the last call, if anything has.
+    pub(super) fn take(&mut self) -> Option<Traffic> {
+        let Self { up, down, drops, .. } =
+            std::mem::replace(self, Self { counters: self.counters, ..Self::default() });
+        let up = Purpose::ALL.map(|(purpose, name)| (name, up[purpose as usize]));
+        let owned = |(name, amount): (&str, u64)| (amount > 0).then(|| (name.to_owned(), amount));
+        let traffic = Traffic {
+            up: up.into_iter().filter_map(owned).collect(),
+            down,
+            drops: drops.into_iter().filter_map(owned).collect(),
+        };
+        (traffic != Traffic::default()).then_some(traffic)
+    }
+}

@@ -1,0 +1,274 @@
+//! Turns what goes into and comes out of one machine into [`Entry`]s.
+//!
+//! The recorder stands at the boundary, in the simulator and in a real process alike. Writes, syncs,
+//! votes and served cells are seen there at first hand. Samples are taken from the node's events,
+//! but with their bytes, which a node cannot make up.
+//!
+//! What the safety checks turn on is an entry at once. Traffic, served cells and milestones are
+//! added up, and become entries twice in a slot, so a packet costs only a few additions.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use larkspur_grid::{Axis, CELL_BYTES, Side};
+use larkspur_protocol::wire::{self, Datagram, HEADERS_BYTES, Message};
+use larkspur_protocol::{
+    self as protocol, Band, Counters, DiskReply, DiskRequest, Event, EventKind, Input, Network,
+    Output, PublicKey, Publication, Purpose, SlotInfo, Time,
+};
+
+use super::evidence::{Cells, Tag, checksum};
+use super::meter::Meter;
+use super::truth::position;
+use super::{Actor, Committed, Entry, Fact, Phase, SLOT_US, Sampled, Verdict};
+
+/// When in a slot the sums first become entries: soon, because a killed process loses them, but
+/// safely after the deadline, because writing them takes time.
+const FIRST_FLUSH_US: i64 = 5_000_000;
+/// How many served cells of one slot may wait for a flush.
+const SERVED_MAX: usize = 1 << 14;
+
+/// Observes one machine, through any number of its lives.
+///
+/// Every `now` is a reading of the machine's own clock, as given to the machine itself.
+#[derive(Debug)]
+pub struct Recorder {
+    by: Actor,
+    network: Network,
+    genesis: Time,
+    clock_offset_us: i64,
+    /// An honest node's key. Nobody else's samples, cells and milestones are of interest.
+    honest: Option<PublicKey>,
+    /// The slot that the meter is counting, and when it must next be read, in run time.
+    metered_slot: u64,
+    flush_us: i64,
+    meter: Meter,
+    notes: BTreeMap<u64, Notes>,
+    entries: Vec<Entry>,
+}
+
+/// What is being added up about one slot.
+#[derive(Debug, Default)]
+struct Notes {
+    /// Whether the node has asked for or verified a sample.
+    has_sampled: bool,
+    drew_late: bool,
+    /// Each drawn position, with its cell once that has verified.
+    samples: BTreeMap<u32, Option<Tag>>,
+    served: Vec<(u32, Tag)>,
+    reached: BTreeMap<Phase, i32>,
+    blob: Option<Bytes>,
+    /// Tagging a grid takes long enough to disturb a real builder, so it waits for seeding to end.
+    published: Vec<Publication>,
+}
+
+impl Recorder {
+    /// Records `by`, in a run whose slot 0 starts at `genesis` on the true clock. The machine's own
+    /// clock is `clock_offset_us` ahead of that.
+    pub fn new(by: Actor, network: Network, genesis: Time, clock_offset_us: i64) -> Self {
+        Self {
+            by,
+            network,
+            genesis,
+            clock_offset_us,
+            honest: None,
+            metered_slot: 0,
+            flush_us: FIRST_FLUSH_US,
+            meter: Meter::default(),
+            notes: BTreeMap::new(),
+            entries: Vec::new(),
+        }
+    }
+
+    /// Also keeps the evidence that the checks demand of an honest node, whose key this is.
+    pub fn honest(self, key: PublicKey) -> Self {
+        Self { honest: Some(key), ..self }
+    }
+
+    /// Sees an input, before the machine does.
+    pub fn input(&mut self, now: Time, input: &Input) {
+        self.tick(now);
+        match input {
+            Input::Datagram { bytes, .. } => self.meter.received(bytes.len() + HEADERS_BYTES),
+            Input::Slot(info) => self.assigned(now, info),
+            Input::Blob { slot, bytes } => self.notes(*slot).blob = Some(bytes.clone()),
+            Input::Disk(DiskReply::VerdictRecorded { slot, result: Ok(synced) }) => {
+                let (verdict, own_us) = (synced.verdict().into(), self.own_us(now, *slot));
+                self.note(now, *slot, Fact::Synced { verdict, own_us });
+            }
+            _ => {}
+        }
+    }
+
+    /// Sees an output. A real process must journal what it [`drain`](Self::drain)s before it acts
+    /// on the output, or a kill could hide a vote.
+    pub fn output(&mut self, now: Time, output: &Output) {
+        self.tick(now);
+        match output {
+            Output::Send { bytes, purpose, .. } => {
+                self.meter.sent(*purpose, bytes.len() + HEADERS_BYTES);
+                let may_hold_cells =
+                    matches!(purpose, Purpose::Sample | Purpose::Custody | Purpose::Read);
+                if may_hold_cells && self.honest.is_some() {
+                    self.sent(now, bytes);
+                }
+            }
+            Output::Disk(DiskRequest::RecordVerdict(verdict)) => self.writing(now, verdict),
+            Output::Vote(vote) => self.note(now, vote.slot, Fact::Voted(vote.as_ref().into())),
+            Output::Event(event) => self.event(now, event),
+            _ => {}
+        }
+    }
+
+    /// Counts packets that the driver's own `queue` dropped.
+    pub fn dropped(&mut self, now: Time, queue: &'static str, packets: u64) {
+        self.tick(now);
+        self.meter.dropped(queue, packets);
+    }
+
+    /// Takes a reading of the machine's own counts of drops. Call it after each round of polls.
+    pub fn counters(&mut self, counters: &Counters) {
+        self.meter.read(counters);
+    }
+
+    /// Adds an entry about `slot` that the driver has observed itself.
+    pub fn note(&mut self, now: Time, slot: u64, fact: Fact) {
+        let at_us = self.own_us(now, slot).saturating_sub(self.clock_offset_us);
+        self.entries.push(Entry { slot, by: self.by, at_us, fact });
+    }
+
+    /// Turns all sums into entries. Call it when the machine stops, however it does.
+    pub fn flush(&mut self, now: Time) {
+        if let Some(traffic) = self.meter.take() {
+            self.note(now, self.metered_slot, Fact::Traffic(traffic));
+        }
+        for slot in self.notes.keys().copied().collect::<Vec<_>>() {
+            self.flush_notes(now, slot);
+        }
+        // A draw is kept for one more slot, in case a paused node wakes and says "available".
+        self.notes.retain(|&slot, _| slot.saturating_add(1) >= self.metered_slot);
+    }
+
+    /// Hands over the entries so far. Usually there are none.
+    pub fn drain(&mut self) -> std::vec::Drain<'_, Entry> {
+        self.entries.drain(..)
+    }
+
+    fn own_us(&self, now: Time, slot: u64) -> i64 {
+        (now.0 as i64 - self.genesis.0 as i64).saturating_sub(SLOT_US.saturating_mul(slot as i64))
+    }
+
+    /// Flushes if it is time to. What is sent before slot 0 counts towards slot 0.
+    fn tick(&mut self, now: Time) {
+        let run_us = self.own_us(now, 0) - self.clock_offset_us;
+        if run_us >= self.flush_us {
+            self.flush(now);
+            let (slot, into_slot_us) = (run_us / SLOT_US, run_us % SLOT_US);
+            let next_us = if into_slot_us < FIRST_FLUSH_US { FIRST_FLUSH_US } else { SLOT_US };
+            (self.metered_slot, self.flush_us) = (slot as u64, slot * SLOT_US + next_us);
+        }
+    }
+
+    fn notes(&mut self, slot: u64) -> &mut Notes {
+        self.notes.entry(slot).or_default()
+    }
+
+    fn flush_notes(&mut self, now: Time, slot: u64) {
+        let Notes { served, reached, blob, published, .. } = self.notes(slot);
+        let served = (!served.is_empty()).then(|| Fact::Served(Cells::new(std::mem::take(served))));
+        let reached = (!reached.is_empty()).then(|| Fact::Reached(std::mem::take(reached)));
+        // A builder that signs two blobs was given only the first.
+        let committed = published.drain(..).map(|it| Committed::of(&it, blob.take().as_deref()));
+        let facts: Vec<Fact> =
+            committed.map(Fact::Committed).chain(served).chain(reached).collect();
+        facts.into_iter().for_each(|fact| self.note(now, slot, fact));
+    }
+
+    fn assigned(&mut self, now: Time, info: &SlotInfo) {
+        let Some(key) = self.honest else { return };
+        let [row, column] = [Axis::Row, Axis::Column].map(|axis| {
+            let band = Band::assigned(&info.context(&self.network), &key, axis);
+            band.lines().next().map_or(0, |line| line.index().into())
+        });
+        self.note(now, info.slot, Fact::Custodian { row, column });
+    }
+
+    fn sent(&mut self, now: Time, bytes: &Bytes) {
+        let message = match Datagram::decode(bytes.clone()) {
+            Ok(Datagram::Open(message)) => message,
+            Ok(Datagram::Sealed(sealed)) => sealed.message,
+            _ => return,
+        };
+        match message {
+            Message::Ask { slot, .. } => self.notes(slot).has_sampled = true,
+            Message::Cells(cells) => {
+                let side = self.network.side;
+                let served = &mut self.notes(cells.slot).served;
+                served.extend(tagged(side, &cells));
+                if served.len() >= SERVED_MAX {
+                    self.flush_notes(now, cells.slot);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn writing(&mut self, now: Time, verdict: &protocol::Verdict) {
+        let (slot, verdict) = (verdict.slot, Verdict::from(verdict));
+        if verdict.is_available() && self.honest.is_some() {
+            let Notes { samples, drew_late, .. } = self.notes(slot);
+            let sampled = Sampled {
+                missing: samples.iter().filter(|(_, tag)| tag.is_none()).map(|it| *it.0).collect(),
+                checksum: checksum(samples.iter().filter_map(|(&at, &tag)| Some((at, tag?)))),
+                drew_late: *drew_late,
+            };
+            self.note(now, slot, Fact::Sampled(sampled));
+        }
+        self.note(now, slot, Fact::Writing { verdict, own_us: self.own_us(now, slot) });
+    }
+
+    fn event(&mut self, now: Time, &Event { slot, ref kind }: &Event) {
+        let side = self.network.side;
+        match kind {
+            EventKind::Published(it) => self.notes(slot).published.push(it.as_ref().clone()),
+            EventKind::SeedingEnded { .. } => self.flush_notes(now, slot),
+            _ if self.honest.is_none() => {}
+            EventKind::SamplesDrawn(_, drawn) => {
+                let drawn = || drawn.iter().map(|&at| position(side, at));
+                let notes = self.notes(slot);
+                notes.drew_late |= notes.has_sampled;
+                notes.samples = drawn().map(|at| (at, None)).collect();
+                self.note(now, slot, Fact::Drew(drawn().collect()));
+            }
+            EventKind::SampleVerified(at, cell) => {
+                let notes = self.notes(slot);
+                notes.has_sampled = true;
+                notes.samples.entry(position(side, *at)).and_modify(|it| *it = Some(Tag::of(cell)));
+            }
+            kind => {
+                let Some(phase) = phase(kind) else { return };
+                let at_ms = (self.own_us(now, slot) - self.clock_offset_us) / 1000;
+                self.notes(slot).reached.entry(phase).or_insert(at_ms as i32);
+            }
+        }
+    }
+}
+
+fn phase(kind: &EventKind) -> Option<Phase> {
+    Some(match kind {
+        EventKind::ManifestKnown(_) => Phase::Manifest,
+        EventKind::ColumnsRebuilt(_) => Phase::ColumnRebuilt,
+        EventKind::ColumnsSynced => Phase::ColumnSynced,
+        EventKind::SamplesComplete => Phase::SamplesComplete,
+        EventKind::RollCallPassed(_) => Phase::RollCallPassed,
+        EventKind::RowsSynced(_) => Phase::RowSynced,
+        _ => return None,
+    })
+}
+
+/// The position and tag of each cell in a message.
+fn tagged(side: Side, cells: &wire::Cells) -> impl Iterator<Item = (u32, Tag)> {
+    let bytes = cells.proven.chunks(CELL_BYTES).take(cells.count.into());
+    let places = (cells.first..=u16::MAX).map(move |at| position(side, cells.line.position(at)));
+    places.zip(bytes.map(Tag::of))
+}

@@ -1,0 +1,61 @@
+//! The protocol's values, as the records name them.
+
+use larkspur_grid::{Column, Grid, Position, Row, Side};
+use larkspur_protocol::{self as protocol, HeaderId, Publication, Vote};
+
+use super::{Answer, Committed, Digest, Tag, Verdict};
+
+/// The number by which the records know a cell's position.
+pub fn position(side: Side, Position { row, column }: Position) -> u32 {
+    u32::from(column.0) * side.get() as u32 + u32::from(row.0)
+}
+
+impl From<HeaderId> for Digest {
+    fn from(id: HeaderId) -> Self {
+        Self::from_hash(&id.0)
+    }
+}
+
+impl From<&protocol::Verdict> for Verdict {
+    fn from(verdict: &protocol::Verdict) -> Self {
+        if verdict.is_available() {
+            Self { answer: Answer::Available, commitment: verdict.header.map(Digest::from) }
+        } else {
+            Self { answer: Answer::Unavailable, commitment: None }
+        }
+    }
+}
+
+impl From<&Vote> for Verdict {
+    fn from(vote: &Vote) -> Self {
+        let answer = vote.available.map_or(Answer::Unavailable, |_| Answer::Available);
+        Self { answer, commitment: vote.available.map(Digest::from) }
+    }
+}
+
+impl Committed {
+    /// The truth about a publication. A blob that the builder was not `given` is read off its grid.
+    pub fn of(Publication { header, grid }: &Publication, given: Option<&[u8]>) -> Self {
+        let context = grid.manifest().context();
+        let side = context.side.get() as u16;
+        Self {
+            commitment: header.id(context).into(),
+            blob: given.map_or_else(|| Digest::of(&blob_in(grid)), Digest::of),
+            grid: (0..side).flat_map(|column| cells(grid, column)).map(Tag::of).collect(),
+        }
+    }
+}
+
+fn cells(grid: &Grid, column: u16) -> impl Iterator<Item = &[u8]> {
+    let rows = 0..grid.manifest().context().side.get() as u16;
+    rows.map(move |row| grid.cell(Position { row: Row(row), column: Column(column) }))
+}
+
+fn blob_in(grid: &Grid) -> Vec<u8> {
+    let (layout, side) = (grid.manifest().layout(), grid.manifest().context().side);
+    let mut blob = Vec::with_capacity(layout.length());
+    for column in 0..side.half() as u16 {
+        blob.extend(cells(grid, column).flatten().take(layout.blob_range(Column(column)).len()));
+    }
+    blob
+}
