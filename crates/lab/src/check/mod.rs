@@ -16,6 +16,8 @@ mod spread;
 mod standing;
 mod summary;
 mod table;
+#[cfg(test)]
+mod tests;
 
 use std::path::Path;
 

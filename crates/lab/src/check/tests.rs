@@ -1,0 +1,205 @@
+//! Hand-written records, for the edges of the arithmetic and for hosts that fail. Real bugs in
+//! real runs are planted in `tests/planted_bugs.rs`.
+
+use std::fs;
+use std::io::Write;
+use std::path::PathBuf;
+
+use tempfile::TempDir;
+
+use super::*;
+use crate::records::*;
+
+const NODES: u32 = 200;
+const CELLS: u32 = 16 * 16;
+
+fn tag(position: u32) -> Tag {
+    Tag::of(&position.to_le_bytes())
+}
+
+/// One slot in which everybody is an honest, steady voter. Node `n` is on host `n % hosts`.
+struct Story {
+    root: TempDir,
+    setup: Setup,
+    durable_us: Vec<i64>,
+}
+
+impl Story {
+    fn new(hosts: u32) -> Self {
+        let expect =
+            Expectations { available: Slots(vec![(0, 0)]), min_share: 0.99, ..Default::default() };
+        let setup = Setup {
+            mode: Mode::Devnet,
+            scenario: "<story>".into(),
+            world: "flat".into(),
+            seed: 0,
+            slots: 1,
+            nodes: NODES,
+            grid: 16,
+            samples: 3,
+            on_denial: "refuse".into(),
+            hosts,
+            expect,
+        };
+        Self { root: TempDir::new().unwrap(), setup, durable_us: vec![2_000_000; NODES as usize] }
+    }
+
+    /// Node `node`, whose clock is a second slow, says "available" by the book.
+    fn entries_of(&self, node: u32) -> Vec<Entry> {
+        let verdict =
+            Verdict { answer: Answer::Available, commitment: Some(Digest::of(b"header")) };
+        let at_us = self.durable_us[node as usize];
+        let (own_us, drawn) = (at_us - 1_000_000, [node, node + 1, node + 2]);
+        let checksum = evidence::checksum(drawn.map(|at| (at, tag(at))));
+        let facts = [
+            Fact::Drew(drawn.into_iter().collect()),
+            Fact::Sampled(Sampled { missing: CellSet::default(), checksum, drew_late: false }),
+            Fact::Writing { verdict, own_us },
+            Fact::Synced { verdict, own_us },
+            Fact::Voted(verdict),
+        ];
+        facts.map(|fact| Entry { slot: 0, by: Actor::Node(node), at_us, fact }).into()
+    }
+
+    /// Runs a host up to the moment at which it would collect its nodes' journals.
+    fn start_host(&self, index: u32) -> (PathBuf, History, Host) {
+        let folder = self.root.path().join(index.to_string());
+        let nodes = (0..NODES).filter(|node| node % self.setup.hosts == index).collect();
+        let host = Host { index, nodes, ..Host::default() };
+        let mut history = History::create(&folder, &self.setup, &host).unwrap();
+
+        let voter = Standing { honest: true, committee: true, steady: true, victim: false };
+        let (commitment, blob) = (Digest::of(b"header"), Digest::of(b"blob"));
+        let facts = [
+            Fact::Roster((0..NODES).map(|_| voter).collect()),
+            Fact::Committed(Committed { commitment, blob, grid: (0..CELLS).map(tag).collect() }),
+            Fact::Rebuilt(Rebuilt { age_ms: None, commitment, blob: Ok(blob) }),
+        ];
+        for fact in facts.into_iter().take(if index == 0 { 3 } else { 1 }) {
+            history.append(&Entry { slot: 0, by: Actor::Lab, at_us: 0, fact }).unwrap();
+        }
+        history.flush().unwrap();
+        for &node in &host.nodes {
+            let mut journal = Journal::open(&folder, &format!("node-{node}")).unwrap();
+            journal.append(self.entries_of(node)).unwrap();
+        }
+        (folder, history, Host { finished: true, ..host })
+    }
+
+    fn run_host(&self, index: u32) -> PathBuf {
+        let (folder, history, host) = self.start_host(index);
+        history.close(&host).unwrap();
+        folder
+    }
+}
+
+fn judged(folders: &[&PathBuf], scope: &Scope) -> Judgement {
+    judge(&Run::open(folders).unwrap(), scope, None, |_| {}).unwrap()
+}
+
+fn last_line(folders: &[&PathBuf]) -> String {
+    judged(folders, &Scope::default()).summary.to_string()
+}
+
+#[test]
+fn one_miss_in_a_hundred_is_allowed_and_a_microsecond_late_is_a_miss() {
+    let mut story = Story::new(1);
+    story.durable_us[..3].copy_from_slice(&[4_000_001, 4_000_001, 4_000_000]);
+    assert_eq!(
+        last_line(&[&story.run_host(0)]),
+        "committee_p99_ms=4000 committee_on_time=0.9900 false_available=0 checks=pass"
+    );
+
+    story.durable_us[2] += 1;
+    assert_eq!(
+        last_line(&[&story.run_host(0)]),
+        "committee_p99_ms=inf committee_on_time=0.9850 false_available=0 checks=fail"
+    );
+}
+
+#[test]
+fn hosts_pass_alone_on_what_they_know_and_together_on_everything() {
+    let story = Story::new(2);
+    let [first, second] = [0, 1].map(|index| story.run_host(index));
+    let alone = Scope { own_host_only: true, ..Scope::default() };
+    for folder in [&first, &second] {
+        let run = Run::open(&[folder]).unwrap();
+        assert!(judge(&run, &alone, Some(folder), |_| {}).unwrap().passed());
+    }
+    assert!(judged(&[&second, &first], &Scope::default()).passed());
+    assert!(matches!(Run::open(&[&first, &first]), Err(RecordsError::HostTwice(0))));
+}
+
+#[test]
+fn a_lost_host_makes_misses_unless_the_test_removed_it() {
+    let story = Story::new(2);
+    let survivor = story.run_host(0);
+
+    let judgement = judged(&[&survivor], &Scope::default());
+    assert_eq!(judgement.findings.failed(), [Check::Decided, Check::Complete, Check::Available]);
+    assert_eq!(judgement.summary.committee_on_time, Some(0.5));
+    assert!(judgement.findings.to_string().contains("host 1 is lost"));
+
+    assert!(judged(&[&survivor], &Scope { removed_hosts: vec![1], ..Scope::default() }).passed());
+}
+
+#[test]
+fn a_late_and_overloaded_host_is_named_and_excuses_nobody() {
+    let mut story = Story::new(1);
+    story.durable_us[..10].fill(4_500_000);
+    let (folder, history, host) = story.start_host(0);
+    history.close(&Host { late_ms: 700, lag_ms_max: 900, ..host }).unwrap();
+
+    let judgement = judged(&[&folder], &Scope::default());
+    assert_eq!(judgement.findings.failed(), [Check::Available]);
+    assert_eq!(
+        judgement.warnings,
+        ["host 0 was late by 700 ms", "host 0 was overloaded: it lagged by 900 ms"]
+    );
+}
+
+#[test]
+fn a_journal_outlives_its_host_and_a_kill_at_any_byte() {
+    let story = Story::new(1);
+    let (folder, ..) = story.start_host(0);
+    let path = folder.join("journals/node-7.jsonl");
+    let line = serde_json::to_vec(&story.entries_of(7)[3]).unwrap();
+    for length in 0..line.len() {
+        let mut file = fs::OpenOptions::new().append(true).open(&path).unwrap();
+        file.write_all(&line[..length]).unwrap();
+        Journal::open(&folder, "node-7").unwrap();
+    }
+    let verdict = Verdict { answer: Answer::Unavailable, commitment: None };
+    let second_thoughts = Entry { fact: Fact::Voted(verdict), ..story.entries_of(7).remove(0) };
+    Journal::open(&folder, "node-7").unwrap().append([second_thoughts]).unwrap();
+
+    let failed = judged(&[&folder], &Scope::default()).findings.failed();
+    assert_eq!(failed, [Check::DurableFirst, Check::Unchanged, Check::Complete]);
+}
+
+#[test]
+fn the_table_follows_the_contract_and_cannot_be_improved_by_hand() {
+    let story = Story::new(1);
+    let folder = story.run_host(0);
+    judge(&Run::open(&[&folder]).unwrap(), &Scope::default(), Some(&folder), |_| {}).unwrap();
+
+    let table = fs::read_to_string(folder.join("nodes.csv")).unwrap();
+    assert_eq!(table.lines().count(), 1 + story.setup.nodes as usize);
+    assert!(table.starts_with(
+        "slot,node,role,committee,steady,victim,verdict,durable_ms,up_bytes,down_bytes\n\
+         0,0,honest,1,1,0,available,2000,0,0\n"
+    ));
+
+    fs::write(folder.join("nodes.csv"), table.replacen(",2000,", ",1000,", 1)).unwrap();
+    assert_eq!(judged(&[&folder], &Scope::default()).findings.failed(), [Check::Complete]);
+}
+
+#[test]
+fn a_run_that_ends_early_fails_and_its_report_says_so() {
+    let mut story = Story::new(1);
+    story.setup.slots = 2;
+    let run = Run::open(&[story.run_host(0)]).unwrap();
+    let page = crate::report::render(&run, &Scope::default()).unwrap();
+    assert!(page.contains("slot 1 was not run to its deadline"));
+    assert!(page.contains("&lt;story&gt;") && !page.contains("<story>"));
+}
