@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use larkspur_grid::{Line, Manifest};
+use larkspur_grid::{Axis, Context, Line, Manifest};
 
 use crate::{Header, SyncedVerdict, Verdict};
 
@@ -39,15 +39,36 @@ impl std::fmt::Debug for Custody {
 pub enum DiskRequest {
     /// Append this verdict unless the slot has one, and sync.
     RecordVerdict(Verdict),
-    /// Add these lines to the slot's custody, and sync.
+    /// Mend and trim the verdict log now, so that the next verdict takes one sync. No reply.
+    PrepareVerdict,
+    /// Keep these lines as the slot's band of their axis, and sync.
     SaveCustody(Custody),
-    /// Keep proof that a builder signed two headers.
+    /// Get ready for a slot, so that its columns take one sync. No reply.
+    PrepareCustody {
+        /// The slot that has been announced.
+        slot: u64,
+    },
+    /// Read a slot's band of this axis back, and check it against the header beside it.
+    LoadCustody(Context, Axis),
+    /// Delete old custody. No reply.
+    ExpireCustody {
+        /// The oldest slot to keep.
+        before: u64,
+    },
+    /// Keep proof that a builder signed two headers. No reply.
     SaveEvidence {
         /// The slot.
         slot: u64,
         /// Both headers.
         headers: Box<[Header; 2]>,
     },
+}
+
+impl DiskRequest {
+    /// Whether it is for the verdict log. All others are for the custody store.
+    pub fn is_for_verdicts(&self) -> bool {
+        matches!(self, Self::RecordVerdict(_) | Self::PrepareVerdict)
+    }
 }
 
 /// The disk's answer.
@@ -67,6 +88,15 @@ pub enum DiskReply {
         /// Whether it is now durable.
         result: Result<(), DiskError>,
     },
+    /// The outcome of [`DiskRequest::LoadCustody`].
+    CustodyLoaded {
+        /// The slot.
+        slot: u64,
+        /// Which of its two bands.
+        axis: Axis,
+        /// Checked but for the header's signature. The driver may swap in equal copies.
+        result: Result<Custody, DiskError>,
+    },
 }
 
 /// Why the disk could not do as asked.
@@ -75,7 +105,31 @@ pub enum DiskError {
     /// There is no room.
     #[error("the disk is full")]
     Full,
+    /// What was asked for is not there.
+    #[error("nothing is stored for that slot")]
+    Missing,
+    /// What was read is not what was written.
+    #[error("a stored file is damaged")]
+    Damaged,
+    /// The log has moved on, and cannot rule out that it once had a verdict for this slot.
+    #[error("a later slot already has a verdict")]
+    Superseded,
+    /// Another process has the verdict log.
+    #[error("another process is using this folder")]
+    Locked,
     /// Any other failure.
     #[error("the disk failed: {0}")]
     Failed(std::io::ErrorKind),
+}
+
+impl From<std::io::Error> for DiskError {
+    fn from(error: std::io::Error) -> Self {
+        use std::io::ErrorKind::{NotFound, QuotaExceeded, StorageFull, WouldBlock};
+        match error.kind() {
+            StorageFull | QuotaExceeded => Self::Full,
+            NotFound => Self::Missing,
+            WouldBlock => Self::Locked,
+            kind => Self::Failed(kind),
+        }
+    }
 }

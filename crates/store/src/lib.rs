@@ -1,1 +1,61 @@
 //! The verdict log and an hour of custody.
+//!
+//! A node keeps one flat [`Folder`]:
+//!
+//! | File | Holds |
+//! |---|---|
+//! | `lock` | nothing; whoever locks it owns the folder |
+//! | `verdicts` | the [`VerdictLog`] |
+//! | `SLOT.columns`, `SLOT.rows` | one band of the [`CustodyStore`] |
+//! | `SLOT.evidence` | two headers that one builder signed |
+//!
+//! The two stores share nothing but the folder and its [`Health`]. Each turns a request of the
+//! protocol into its reply, and blocks meanwhile, so a driver gives each a thread.
+
+mod band_file;
+mod custody;
+mod folder;
+mod health;
+mod verdicts;
+
+use std::sync::Arc;
+
+use larkspur_protocol::{DiskError, DiskReply, DiskRequest};
+
+pub use custody::CustodyStore;
+pub use folder::{FakeFolder, Fault, File, Folder, Lock, Pool, RealFolder};
+pub use health::Health;
+pub use verdicts::VerdictLog;
+
+/// Everything that a node keeps on disk.
+pub struct Store {
+    /// Runs the requests for which [`DiskRequest::is_for_verdicts`].
+    pub verdicts: VerdictLog,
+    /// Runs all others.
+    pub custody: CustodyStore,
+    /// Whether either is failing.
+    pub health: Health,
+}
+
+impl Store {
+    /// Takes `folder` for this process, or fails with [`DiskError::Locked`].
+    ///
+    /// A full disk or a damaged file does not stop it: that shows in [`Store::health`].
+    pub fn open(folder: Arc<dyn Folder>) -> Result<Self, DiskError> {
+        let (lock, health) = (Arc::new(folder.lock()?), Health::default());
+        Ok(Self {
+            verdicts: VerdictLog::open(folder.clone(), lock.clone(), health.clone()),
+            custody: CustodyStore::new(folder, lock, health.clone()),
+            health,
+        })
+    }
+
+    /// Runs any request on the caller's thread.
+    pub fn execute(&mut self, request: DiskRequest) -> Option<DiskReply> {
+        if request.is_for_verdicts() {
+            self.verdicts.execute(request)
+        } else {
+            self.custody.execute(request)
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! One band on disk: the magic, the header, the manifest, then each line's index and first half.
+//!
+//! There is no checksum, because the commitment is one. Reading a file extends every line again
+//! and checks it as if it had come from a stranger.
+
+use std::sync::Arc;
+
+use larkspur_grid::{Axis, CELL_BYTES, Context, Line, LineId, Manifest, Side};
+use larkspur_protocol::{Band, Custody, Header};
+
+/// Its last byte is the format's version.
+const MAGIC: [u8; 4] = *b"LkB1";
+
+/// The size of a file with a whole band.
+pub(crate) fn length(side: Side, axis: Axis) -> usize {
+    let lines = usize::from(Band::width(axis)) * line_bytes(side);
+    MAGIC.len() + Header::BYTES + Manifest::byte_length(side) + lines
+}
+
+fn line_bytes(side: Side) -> usize {
+    size_of::<u16>() + side.half() * CELL_BYTES
+}
+
+/// The file for those of `custody`'s lines that run along `axis`, if there are any.
+pub(crate) fn encode(custody: &Custody, axis: Axis) -> Option<Vec<u8>> {
+    let mut lines = custody.lines.iter().filter(|line| line.id().axis() == axis).peekable();
+    lines.peek()?;
+    let mut bytes = Vec::with_capacity(length(custody.manifest.context().side, axis));
+    bytes.extend_from_slice(&MAGIC);
+    bytes.extend_from_slice(&custody.header.to_bytes());
+    bytes.extend_from_slice(custody.manifest.as_bytes());
+    for line in lines {
+        bytes.extend_from_slice(&line.id().index().to_le_bytes());
+        bytes.extend_from_slice(line.data());
+    }
+    Some(bytes)
+}
+
+/// The band in `bytes`, if it is whole and every line passes.
+pub(crate) fn decode(context: Context, axis: Axis, bytes: &[u8]) -> Option<Custody> {
+    if bytes.len() != length(context.side, axis) {
+        return None;
+    }
+    let (header, rest) = bytes.strip_prefix(&MAGIC)?.split_first_chunk()?;
+    let header = Header::from_bytes(header);
+    let (manifest, rest) = rest.split_at(Manifest::byte_length(context.side));
+    let manifest = Manifest::from_bytes(context, header.commitment, manifest).ok()?;
+    let lines = rest.chunks_exact(line_bytes(context.side)).map(|bytes| {
+        let (index, data) = bytes.split_first_chunk()?;
+        let id = LineId::new(axis, u16::from_le_bytes(*index));
+        Line::from_data(&manifest, id, data).ok().map(Arc::new)
+    });
+    let lines = lines.collect::<Option<_>>()?;
+    Some(Custody { header, manifest: Arc::new(manifest), lines })
+}

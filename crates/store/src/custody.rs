@@ -1,0 +1,161 @@
+//! An hour of custody: two files a slot, each written once and complete in itself.
+//!
+//! A slot's columns must be synced before the node may say that it holds them, so they are on the
+//! deadline's path. Their file is created, and its name synced, when the slot is announced. That
+//! leaves one write and one sync. Everything else goes through a draft and a rename.
+
+use std::collections::VecDeque;
+use std::io::ErrorKind;
+use std::sync::Arc;
+
+use larkspur_grid::{Axis, Context};
+use larkspur_protocol::{Custody, DiskError, DiskReply, DiskRequest, Header};
+
+use crate::health::Part;
+use crate::{File, Folder, Health, Lock, band_file};
+
+const DRAFT: &str = "custody.draft";
+const EVIDENCE: &str = "evidence";
+/// Files that wait for their columns: the live slot's, and the one announced during it.
+const PREPARED_MAX: usize = 2;
+/// What a disk that has failed must take to count as mended.
+const PROBE_BYTES: usize = 64 << 10;
+/// Evidence outlives custody, and takes a few hundred bytes a slot.
+const EVIDENCE_FILES_MAX: usize = 1024;
+
+/// A node's rows and columns, and any evidence against a builder.
+pub struct CustodyStore {
+    folder: Arc<dyn Folder>,
+    health: Health,
+    /// Empty column files whose names are durable, with their slots.
+    prepared: VecDeque<(u64, Box<dyn File>)>,
+    _lock: Arc<Lock>,
+}
+
+impl CustodyStore {
+    pub(crate) fn new(folder: Arc<dyn Folder>, lock: Arc<Lock>, health: Health) -> Self {
+        Self { folder, health, prepared: VecDeque::new(), _lock: lock }
+    }
+
+    /// Runs a request, unless [`DiskRequest::is_for_verdicts`].
+    pub fn execute(&mut self, request: DiskRequest) -> Option<DiskReply> {
+        let outcome = match request {
+            DiskRequest::SaveCustody(custody) => {
+                let result = self.save(&custody);
+                return Some(DiskReply::CustodySaved { custody, result });
+            }
+            DiskRequest::LoadCustody(context, axis) => {
+                let result = Self::load(&*self.folder, context, axis);
+                return Some(DiskReply::CustodyLoaded { slot: context.slot, axis, result });
+            }
+            DiskRequest::PrepareCustody { slot } => self.prepare(slot),
+            DiskRequest::ExpireCustody { before } => self.expire(before),
+            DiskRequest::SaveEvidence { slot, headers } => self.save_evidence(slot, &headers),
+            DiskRequest::RecordVerdict(_) | DiskRequest::PrepareVerdict => Ok(()),
+        };
+        if outcome.is_err() {
+            self.health.note(Part::Custody, outcome).ok();
+        }
+        None
+    }
+
+    /// Reads a band from a folder, and checks all but its header's signature. It needs no lock.
+    pub fn load(folder: &dyn Folder, context: Context, axis: Axis) -> Result<Custody, DiskError> {
+        let name = band_name(context.slot, axis);
+        let bytes = folder.read(&name, band_file::length(context.side, axis))?;
+        if bytes.is_empty() {
+            return Err(DiskError::Missing);
+        }
+        band_file::decode(context, axis, &bytes).ok_or_else(|| {
+            tracing::warn!("{name} is torn or damaged, and will not be served");
+            DiskError::Damaged
+        })
+    }
+
+    /// The two headers that the builder of `slot` was seen to sign. Their signatures are unchecked.
+    pub fn evidence(folder: &dyn Folder, slot: u64) -> Result<[Header; 2], DiskError> {
+        match folder.read(&file_name(slot, EVIDENCE), 2 * Header::BYTES)?.as_chunks().0 {
+            [first, second] => Ok([first, second].map(Header::from_bytes)),
+            _ => Err(DiskError::Damaged),
+        }
+    }
+
+    fn save(&mut self, custody: &Custody) -> Result<(), DiskError> {
+        let outcome = [Axis::Column, Axis::Row].into_iter().try_for_each(|axis| {
+            let bytes = band_file::encode(custody, axis);
+            bytes.map_or(Ok(()), |bytes| self.write_band(custody.slot(), axis, &bytes))
+        });
+        self.health.note(Part::Custody, outcome)
+    }
+
+    fn write_band(&mut self, slot: u64, axis: Axis, bytes: &[u8]) -> Result<(), DiskError> {
+        let place = self.prepared.iter().position(|it| (it.0, Axis::Column) == (slot, axis));
+        if let Some((_, mut file)) = place.and_then(|place| self.prepared.remove(place)) {
+            file.append(bytes)?;
+            file.sync()?;
+        } else {
+            self.folder.replace(&band_name(slot, axis), DRAFT, bytes)?;
+        }
+        Ok(())
+    }
+
+    fn prepare(&mut self, slot: u64) -> Result<(), DiskError> {
+        if self.health.is_failing(Part::Custody) {
+            self.health.note(Part::Custody, self.probe())?;
+        }
+        let file = match self.folder.create(&band_name(slot, Axis::Column)) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => return Ok(()),
+            outcome => outcome?,
+        };
+        self.folder.sync()?;
+        self.prepared.truncate(PREPARED_MAX - 1);
+        self.prepared.push_front((slot, file));
+        Ok(())
+    }
+
+    fn probe(&self) -> Result<(), DiskError> {
+        self.folder.remove(DRAFT)?;
+        let mut file = self.folder.create(DRAFT)?;
+        file.append(&vec![0xff; PROBE_BYTES])?;
+        file.sync()?;
+        Ok(self.folder.remove(DRAFT)?)
+    }
+
+    /// The deletions are not synced: any that a crash undoes are done again.
+    fn expire(&mut self, before: u64) -> Result<(), DiskError> {
+        self.prepared.retain(|(slot, _)| *slot >= before);
+        let mut evidence = Vec::new();
+        for name in self.folder.list()? {
+            match parse_name(&name) {
+                Some((slot, EVIDENCE)) => evidence.push(slot),
+                Some((slot, "rows" | "columns")) if slot < before => self.folder.remove(&name)?,
+                _ => {}
+            }
+        }
+        evidence.sort_unstable();
+        for &slot in evidence.iter().rev().skip(EVIDENCE_FILES_MAX) {
+            self.folder.remove(&file_name(slot, EVIDENCE))?;
+        }
+        Ok(())
+    }
+
+    fn save_evidence(&self, slot: u64, headers: &[Header; 2]) -> Result<(), DiskError> {
+        tracing::warn!("the builder of slot {slot} signed two headers; keeping both as evidence");
+        let bytes = headers.map(|header| header.to_bytes());
+        self.folder.replace(&file_name(slot, EVIDENCE), DRAFT, bytes.as_flattened())?;
+        Ok(())
+    }
+}
+
+fn band_name(slot: u64, axis: Axis) -> String {
+    file_name(slot, if axis == Axis::Row { "rows" } else { "columns" })
+}
+
+fn file_name(slot: u64, kind: &str) -> String {
+    format!("{slot:010}.{kind}")
+}
+
+fn parse_name(name: &str) -> Option<(u64, &str)> {
+    let (slot, kind) = name.split_once('.')?;
+    Some((slot.parse().ok()?, kind))
+}

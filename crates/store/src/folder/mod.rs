@@ -1,0 +1,63 @@
+//! The little that the stores ask of a file system.
+//!
+//! It promises no more than POSIX does. Appended bytes are durable once their file is synced, and
+//! a name once its folder is. A sync that fails may have dropped the bytes for good, although they
+//! can still be read and although the next sync succeeds.
+
+mod fake;
+mod pool;
+mod real;
+
+use std::any::Any;
+use std::io;
+
+pub use fake::{FakeFolder, Fault};
+pub use pool::Pool;
+pub use real::RealFolder;
+
+/// Keeps a folder locked until it is dropped, or its process dies.
+pub type Lock = Box<dyn Any + Send + Sync>;
+
+/// A directory of files.
+pub trait Folder: Send + Sync {
+    /// Shuts out everybody else, or fails with [`io::ErrorKind::WouldBlock`].
+    fn lock(&self) -> io::Result<Lock>;
+
+    /// The names of its files.
+    fn list(&self) -> io::Result<Vec<String>>;
+
+    /// The first `bytes_max` bytes of a file, or all of a shorter one.
+    fn read(&self, name: &str, bytes_max: usize) -> io::Result<Vec<u8>>;
+
+    /// Makes an empty file, or fails with [`io::ErrorKind::AlreadyExists`].
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>>;
+
+    /// Gives a file a new name, in one step, in place of any file that had it.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+
+    /// Deletes a file, if it is there.
+    fn remove(&self, name: &str) -> io::Result<()>;
+
+    /// Makes every change of names durable.
+    fn sync(&self) -> io::Result<()>;
+
+    /// Durably makes `bytes` the contents of `name`. A crash leaves the old file or the new one.
+    fn replace(&self, name: &str, draft: &str, bytes: &[u8]) -> io::Result<Box<dyn File>> {
+        self.remove(draft)?;
+        let mut file = self.create(draft)?;
+        file.append(bytes)?;
+        file.sync()?;
+        self.rename(draft, name)?;
+        self.sync()?;
+        Ok(file)
+    }
+}
+
+/// A file that is open for writing.
+pub trait File: Send {
+    /// Adds `bytes` at the end. After an error, any part of them may be there.
+    fn append(&mut self, bytes: &[u8]) -> io::Result<()>;
+
+    /// Makes the contents durable.
+    fn sync(&mut self) -> io::Result<()>;
+}

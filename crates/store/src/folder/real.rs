@@ -1,0 +1,76 @@
+//! A folder of the operating system.
+
+use std::fs;
+use std::io::{self, Read, Write};
+use std::path::PathBuf;
+
+use super::{File, Folder, Lock};
+
+/// A directory on a real disk.
+#[derive(Clone, Debug)]
+pub struct RealFolder {
+    path: PathBuf,
+}
+
+impl RealFolder {
+    /// Opens the directory at `path`, and durably creates whatever part of it is not there.
+    pub fn open(path: impl Into<PathBuf>) -> io::Result<Self> {
+        let path = std::path::absolute(path.into())?;
+        let new_levels = path.ancestors().take_while(|level| !level.exists()).count();
+        fs::create_dir_all(&path)?;
+        for parent in path.ancestors().skip(1).take(new_levels) {
+            fs::File::open(parent)?.sync_all()?;
+        }
+        Ok(Self { path })
+    }
+}
+
+impl Folder for RealFolder {
+    fn lock(&self) -> io::Result<Lock> {
+        let file = fs::File::options().create(true).append(true).open(self.path.join("lock"))?;
+        file.try_lock()?;
+        Ok(Box::new(file))
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        let entries = fs::read_dir(&self.path)?;
+        entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
+    fn read(&self, name: &str, bytes_max: usize) -> io::Result<Vec<u8>> {
+        let file = fs::File::open(self.path.join(name))?;
+        let length = file.metadata()?.len().min(bytes_max as u64);
+        let mut bytes = Vec::with_capacity(length as usize);
+        file.take(length).read_to_end(&mut bytes)?;
+        Ok(bytes)
+    }
+
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
+        Ok(Box::new(fs::File::create_new(self.path.join(name))?))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path.join(from), self.path.join(to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        match fs::remove_file(self.path.join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        fs::File::open(&self.path)?.sync_all()
+    }
+}
+
+impl File for fs::File {
+    fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.write_all(bytes)
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        self.sync_data()
+    }
+}
