@@ -89,7 +89,8 @@ impl<'a> Cursor<'a> {
     }
 }
 
-pub(super) fn put_contact(out: &mut Vec<u8>, Contact { credential, address }: &Contact) {
+/// Writes what [`Cursor::contact`] reads.
+pub fn put_contact(out: &mut Vec<u8>, Contact { credential, address }: &Contact) {
     out.put_u32_le(credential.validator.0);
     out.put_slice(&credential.key.0);
     out.put_slice(&credential.signature.0);

@@ -1,0 +1,108 @@
+//! A node's side of the chain service.
+
+use std::io;
+use std::net::{SocketAddr, TcpStream};
+use std::thread;
+use std::time::Duration;
+
+use larkspur_protocol::wire::{Cursor, Malformed};
+use larkspur_protocol::{Contact, Credential, Input, Network, Output, PublicKey, Time, Vote};
+
+use super::frames::{self, Request};
+use crate::runtime::{Observer, Stopped};
+
+/// How long the service may take over a request.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long the service may announce nothing before it is taken for lost: well over a slot.
+const SILENCE_MAX: Duration = Duration::from_secs(30);
+/// How long to wait before trying a lost service again.
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+
+/// Talks to a [`ChainServer`](super::ChainServer). As an [`Observer`], it hands in every vote.
+#[derive(Clone, Copy, Debug)]
+pub struct ChainClient(pub SocketAddr);
+
+impl ChainClient {
+    /// The network's parameters.
+    pub fn network(&self) -> io::Result<Network> {
+        self.ask(&Request::Network, frames::network)
+    }
+
+    /// The peers that the chain knows of.
+    pub fn peers(&self) -> io::Result<Vec<Contact>> {
+        self.ask(&Request::Peers, frames::contacts)
+    }
+
+    /// A credential for `key`, which is the same every time.
+    pub fn enrol(&self, key: PublicKey) -> io::Result<Credential> {
+        self.ask(&Request::Enrol(key), frames::credential)
+    }
+
+    /// Hands in a vote, and waits until it is counted.
+    pub fn vote(&self, vote: &Vote) -> io::Result<()> {
+        self.ask(&Request::Vote(Box::new(*vote)), |_| Ok(()))
+    }
+
+    /// Starts a thread that gives `deliver` one [`Input::Joined`] and then an [`Input::Slot`] for
+    /// each later slot, until it refuses one. The thread outlasts any outage of the service.
+    pub fn follow(
+        self,
+        mut deliver: impl FnMut(Input) -> Result<(), Stopped> + Send + 'static,
+    ) -> io::Result<()> {
+        let follow = move || {
+            let mut next = None;
+            while let Err(error) = self.relay(&mut next, &mut deliver) {
+                tracing::warn!(chain = %self.0, %error, "the chain cannot be heard");
+                thread::sleep(RETRY_AFTER);
+            }
+        };
+        thread::Builder::new().name("chain".into()).spawn(follow).map(drop)
+    }
+
+    /// Passes on one connection's slots from `next` on, which is `None` until the first answer.
+    fn relay(
+        &self,
+        next: &mut Option<u64>,
+        deliver: &mut impl FnMut(Input) -> Result<(), Stopped>,
+    ) -> io::Result<()> {
+        let stream = self.open(&Request::Follow, SILENCE_MAX)?;
+        loop {
+            let mut slots = frames::read_answer(&stream, frames::slots)?;
+            slots.retain(|info| Some(info.slot) >= *next);
+            let after = slots.last().map_or(next.unwrap_or(0), |info| info.slot.saturating_add(1));
+            let delivered = match next.replace(after) {
+                None => deliver(Input::Joined(slots)),
+                Some(_) => slots.into_iter().map(Input::Slot).try_for_each(&mut *deliver),
+            };
+            if delivered.is_err() {
+                return Ok(());
+            }
+        }
+    }
+
+    fn ask<T>(
+        &self,
+        request: &Request,
+        decode: impl FnOnce(&mut Cursor) -> Result<T, Malformed>,
+    ) -> io::Result<T> {
+        frames::read_answer(self.open(request, ANSWER_TIMEOUT)?, decode)
+    }
+
+    fn open(&self, request: &Request, timeout: Duration) -> io::Result<TcpStream> {
+        let stream = TcpStream::connect_timeout(&self.0, ANSWER_TIMEOUT)?;
+        stream.set_read_timeout(Some(timeout))?;
+        frames::write(&stream, &request.encode())?;
+        Ok(stream)
+    }
+}
+
+impl Observer for ChainClient {
+    fn output(&mut self, _: Time, output: &Output) {
+        let Output::Vote(vote) = output else { return };
+        let (client, vote) = (*self, **vote);
+        let complain = move |error| tracing::warn!(slot = vote.slot, %error, "a vote was lost");
+        // There is one vote in a slot at most, so each can have a thread.
+        let hand_in = move || client.vote(&vote).map_err(complain);
+        _ = thread::Builder::new().name("vote".into()).spawn(hand_in).map_err(complain);
+    }
+}

@@ -1,0 +1,17 @@
+//! The development chain as a service, which announces slots and tallies votes.
+//!
+//! A node could work out a [`DevChain`](larkspur_protocol::DevChain) from its own clock, but must
+//! not: with an old disk and a clock that has stepped back, it would decide a slot twice. So it
+//! asks a [`ChainServer`], through a [`ChainClient`], which slots are already out.
+//!
+//! Each TCP connection carries one request. Nothing is authenticated and anybody may enrol, so the
+//! service is for development only.
+
+mod client;
+mod frames;
+mod server;
+#[cfg(test)]
+mod tests;
+
+pub use client::ChainClient;
+pub use server::{ChainServer, ChainSetup, Votes};

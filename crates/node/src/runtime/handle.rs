@@ -1,0 +1,128 @@
+//! How other threads reach a running machine: a bounded queue, and a bell that wakes the loop.
+
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::time::Duration;
+
+use larkspur_protocol::{Input, Time};
+use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
+use rustix::io::Errno;
+
+/// Commands that may wait for the loop. Beyond that, their senders wait.
+const COMMANDS_MAX: usize = 64;
+/// The longest sleep, and so the longest that a step of the clock goes unnoticed.
+const SLEEP_MAX: Duration = Duration::from_secs(1);
+
+type Call<M> = Box<dyn FnOnce(&mut M, Time) + Send>;
+
+pub(super) enum Command<M: ?Sized> {
+    Input(Input),
+    Call(Call<M>),
+    Stop,
+}
+
+/// The machine is no longer running.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the node has stopped")]
+pub struct Stopped;
+
+/// Reaches a running machine from any thread but its own.
+pub struct Handle<M: ?Sized> {
+    commands: SyncSender<Command<M>>,
+    bell: Arc<Bell>,
+}
+
+impl<M: ?Sized> Clone for Handle<M> {
+    fn clone(&self) -> Self {
+        Self { commands: self.commands.clone(), bell: self.bell.clone() }
+    }
+}
+
+impl<M: ?Sized> Handle<M> {
+    /// Gives the machine an input.
+    pub fn input(&self, input: Input) -> Result<(), Stopped> {
+        self.send(Command::Input(input))
+    }
+
+    /// Has `call` run on the machine's thread, with its clock's reading. It must not block.
+    pub fn call(&self, call: impl FnOnce(&mut M, Time) + Send + 'static) -> Result<(), Stopped> {
+        self.send(Command::Call(Box::new(call)))
+    }
+
+    /// Like [`Handle::call`], but waits for the result.
+    pub fn ask<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&mut M, Time) -> T + Send + 'static,
+    ) -> Result<T, Stopped> {
+        let (answer, answered) = mpsc::sync_channel(1);
+        self.call(move |machine, now| _ = answer.send(call(machine, now)))?;
+        answered.recv().map_err(|_| Stopped)
+    }
+
+    /// Ends the loop, if it is still running.
+    pub fn stop(&self) {
+        _ = self.send(Command::Stop);
+    }
+
+    fn send(&self, command: Command<M>) -> Result<(), Stopped> {
+        self.commands.send(command).map_err(|_| Stopped)?;
+        self.bell.ring();
+        Ok(())
+    }
+}
+
+/// What an event loop sleeps on, so that a [`Handle`] can wake it.
+#[derive(Debug)]
+pub struct Bell(OwnedFd);
+
+impl Bell {
+    fn ring(&self) {
+        // This fails only if the bell is ringing already.
+        _ = rustix::io::write(&self.0, &1u64.to_ne_bytes());
+    }
+
+    /// Sleeps until the bell rings, `socket` can be read, or `timeout` or a second has passed.
+    pub fn wait(&self, socket: Option<BorrowedFd>, timeout: Option<Duration>) -> io::Result<()> {
+        let timeout = timeout.map_or(SLEEP_MAX, |timeout| timeout.min(SLEEP_MAX));
+        let timeout = Timespec::try_from(timeout).map_err(io::Error::other)?;
+        let bell = self.0.as_fd();
+        let mut watched =
+            [bell, socket.unwrap_or(bell)].map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
+        match poll(&mut watched, Some(&timeout)) {
+            Ok(_) | Err(Errno::INTR) => {}
+            Err(error) => return Err(error.into()),
+        }
+        if !watched[0].revents().is_empty() {
+            rustix::io::read(&self.0, &mut [0; 8])?;
+        }
+        Ok(())
+    }
+}
+
+/// The loop's end of the queue.
+pub(super) struct Inbox<M: ?Sized> {
+    commands: Receiver<Command<M>>,
+    handle: Handle<M>,
+}
+
+impl<M: ?Sized> Inbox<M> {
+    pub(super) fn new() -> io::Result<Self> {
+        let bell = Arc::new(Bell(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?));
+        let (sender, commands) = mpsc::sync_channel(COMMANDS_MAX);
+        Ok(Self { commands, handle: Handle { commands: sender, bell } })
+    }
+
+    pub(super) fn handle(&self) -> Handle<M> {
+        self.handle.clone()
+    }
+
+    pub(super) fn bell(&self) -> &Bell {
+        &self.handle.bell
+    }
+
+    pub(super) fn commands(&self) -> impl Iterator<Item = Command<M>> {
+        self.commands.try_iter()
+    }
+}

@@ -1,0 +1,170 @@
+//! The driver of a real [`Machine`]: one thread that owns it, and helpers for all that may block.
+//!
+//! ```text
+//!  Transport  <-- datagrams -->  event loop  -- requests -->  verdict disk, custody disk, pool
+//!                                  |     ^                                  |
+//!                            Observer   Handle  <-- answers ----------------+
+//! ```
+//!
+//! Each turn of the loop takes in everything that has arrived before it runs any timer. After a
+//! stall, a machine therefore never mistakes its own absence for its peers' silence.
+//!
+//! The runtime does nothing with votes and events but show them to its [`Observer`].
+
+mod handle;
+mod socket;
+#[cfg(test)]
+mod tests;
+mod transport;
+mod workers;
+
+use std::io;
+use std::time::Duration;
+
+use larkspur_protocol::{Counters, Input, Machine, Output, Time};
+
+pub use self::handle::{Bell, Handle, Stopped};
+use self::handle::{Command, Inbox};
+pub use self::socket::{Received, Socket};
+pub use self::transport::{Transport, Udp, system_time};
+use self::workers::Workers;
+pub use self::workers::{Disk, Disks, warm_keys};
+
+/// Inputs of one kind in a turn. It is more than a socket's buffer holds, so only a flood that
+/// outruns the loop ever reaches it, and then timers still run.
+const TURN_INPUTS_MAX: usize = 8192;
+/// If taking in datagrams took longer than this, more may have come since the socket was read.
+const STALL: Duration = Duration::from_millis(2);
+
+/// Watches a machine from its own thread. It must not block.
+pub trait Observer {
+    /// The machine is about to take in `input`.
+    fn input(&mut self, _now: Time, _input: &Input) {}
+
+    /// The runtime is about to act on `output`.
+    fn output(&mut self, _now: Time, _output: &Output) {}
+
+    /// The machine has nothing more to do for now. This comes at least once a second.
+    fn rest(&mut self, _now: Time, _counters: &Counters) {}
+}
+
+impl Observer for () {}
+
+impl<A: Observer, B: Observer> Observer for (A, B) {
+    fn input(&mut self, now: Time, input: &Input) {
+        self.0.input(now, input);
+        self.1.input(now, input);
+    }
+
+    fn output(&mut self, now: Time, output: &Output) {
+        self.0.output(now, output);
+        self.1.output(now, output);
+    }
+
+    fn rest(&mut self, now: Time, counters: &Counters) {
+        self.0.rest(now, counters);
+        self.1.rest(now, counters);
+    }
+}
+
+/// An event loop for a machine of type `M`, which may be `dyn Machine`.
+pub struct Runtime<M: ?Sized> {
+    inbox: Inbox<M>,
+    workers: Workers<M>,
+}
+
+impl<M: Machine + ?Sized + 'static> Runtime<M> {
+    /// A runtime whose machine has no disk, as a builder and a reader have none.
+    pub fn new() -> io::Result<Self> {
+        let inbox = Inbox::new()?;
+        Ok(Self { workers: Workers::new(inbox.handle()), inbox })
+    }
+
+    /// A runtime whose machine has these disks.
+    pub fn with_disks(disks: Disks) -> io::Result<Self> {
+        let mut runtime = Self::new()?;
+        runtime.workers.attach(disks)?;
+        Ok(runtime)
+    }
+
+    /// The way in for other threads.
+    pub fn handle(&self) -> Handle<M> {
+        self.inbox.handle()
+    }
+
+    /// Drives `machine` on this thread until [`Handle::stop`], then lets the disks finish.
+    pub fn run(
+        mut self,
+        machine: &mut M,
+        transport: &mut impl Transport,
+        observer: &mut impl Observer,
+    ) -> io::Result<()> {
+        let outcome = self.turn_until_stopped(&mut Turn { machine, transport, observer });
+        // A disk that is waiting for room in the inbox has to be let go first.
+        drop(self.inbox);
+        self.workers.finish();
+        outcome
+    }
+
+    fn turn_until_stopped<T: Transport, O: Observer>(
+        &mut self,
+        turn: &mut Turn<M, T, O>,
+    ) -> io::Result<()> {
+        loop {
+            for command in self.inbox.commands().take(TURN_INPUTS_MAX) {
+                match command {
+                    Command::Input(input) => turn.feed(input),
+                    Command::Call(call) => call(turn.machine, turn.transport.now()),
+                    Command::Stop => return Ok(()),
+                }
+            }
+            let now = turn.catch_up()?;
+            turn.act(now, &self.workers);
+            turn.transport.wait(self.inbox.bell(), turn.machine.wake_at())?;
+        }
+    }
+}
+
+/// What every turn of the loop works with.
+struct Turn<'a, M: ?Sized, T, O> {
+    machine: &'a mut M,
+    transport: &'a mut T,
+    observer: &'a mut O,
+}
+
+impl<M: Machine + ?Sized + 'static, T: Transport, O: Observer> Turn<'_, M, T, O> {
+    /// Takes in datagrams until none is left, and gives a time by which that was so.
+    fn catch_up(&mut self) -> io::Result<Time> {
+        let mut began = self.transport.now();
+        for _ in 0..TURN_INPUTS_MAX {
+            if let Some(input) = self.transport.receive()? {
+                self.feed(input);
+                continue;
+            }
+            let now = self.transport.now();
+            if now.since(std::mem::replace(&mut began, now)) < STALL {
+                return Ok(now);
+            }
+        }
+        Ok(self.transport.now())
+    }
+
+    fn feed(&mut self, input: Input) {
+        let now = self.transport.now();
+        self.observer.input(now, &input);
+        self.machine.handle(now, input);
+    }
+
+    fn act(&mut self, now: Time, workers: &Workers<M>) {
+        while let Some(output) = self.machine.poll(now) {
+            self.observer.output(now, &output);
+            match output {
+                Output::Send { to, bytes, .. } => self.transport.send(to, bytes),
+                Output::Disk(request) => workers.ask_disk(request),
+                Output::Compute(job) => workers.compute(job),
+                _ => {}
+            }
+        }
+        self.observer.rest(now, self.machine.counters());
+    }
+}

@@ -1,0 +1,126 @@
+//! A UDP socket that moves datagrams in batches, and knows when each arrived and when any was lost.
+
+#[allow(unsafe_code)]
+mod sys;
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+use std::net::{SocketAddr, UdpSocket};
+use std::os::fd::{AsFd, BorrowedFd};
+
+use bytes::Bytes;
+use larkspur_protocol::Time;
+use socket2::{SockAddr, SockRef};
+
+use self::sys::BATCH;
+
+/// The kernel buffers to ask for: 300 ms of a node's downlink. It grants `net.core.rmem_max`.
+const BUFFER_BYTES: usize = 4 << 20;
+
+/// A datagram that has arrived.
+#[derive(Debug)]
+pub struct Received {
+    /// Its claimed source.
+    pub from: SocketAddr,
+    /// Its payload.
+    pub bytes: Bytes,
+    /// When the kernel got it, on the system's clock.
+    pub at: Time,
+}
+
+/// A UDP socket that never blocks.
+#[derive(Debug)]
+pub struct Socket {
+    socket: UdpSocket,
+    buffers: sys::Buffers,
+    unread: VecDeque<Received>,
+    /// Whether the last batch emptied the kernel's queue, so that asking again can be saved.
+    drained: bool,
+    unsent: Vec<(SockAddr, Bytes)>,
+    drops_seen: u32,
+    drops_reported: u32,
+}
+
+impl Socket {
+    /// Listens on `address`.
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        let socket = UdpSocket::bind(address)?;
+        socket.set_nonblocking(true)?;
+        SockRef::from(&socket).set_recv_buffer_size(BUFFER_BYTES)?;
+        SockRef::from(&socket).set_send_buffer_size(BUFFER_BYTES)?;
+        sys::enable_timestamps(socket.as_fd())?;
+        Ok(Self {
+            socket,
+            buffers: sys::Buffers::new(),
+            unread: VecDeque::new(),
+            drained: false,
+            unsent: Vec::new(),
+            drops_seen: 0,
+            drops_reported: 0,
+        })
+    }
+
+    /// Where it listens.
+    pub fn address(&self) -> io::Result<SocketAddr> {
+        self.socket.local_addr()
+    }
+
+    /// The next datagram, if one is waiting.
+    pub fn receive(&mut self) -> io::Result<Option<Received>> {
+        if self.unread.is_empty() && !std::mem::take(&mut self.drained) {
+            self.read_batch()?;
+        }
+        Ok(self.unread.pop_front())
+    }
+
+    /// Whether datagrams have been taken from the kernel, and not yet from this socket.
+    pub fn has_unread(&self) -> bool {
+        !self.unread.is_empty()
+    }
+
+    /// How many datagrams the kernel has dropped for want of room, since the last call.
+    pub fn take_drops(&mut self) -> u32 {
+        self.drops_seen.wrapping_sub(std::mem::replace(&mut self.drops_reported, self.drops_seen))
+    }
+
+    fn read_batch(&mut self) -> io::Result<()> {
+        match self.buffers.receive(self.socket.as_fd(), &mut self.unread) {
+            // The kernel drops only from a queue that is far longer than a batch.
+            Ok(BATCH) => self.drops_seen = sys::drops(self.socket.as_fd())?,
+            Ok(_) => self.drained = !self.unread.is_empty(),
+            Err(error) if is_passing(&error) => {}
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    /// Sends a datagram, by the next [`Socket::flush`] at the latest.
+    pub fn send(&mut self, to: SocketAddr, bytes: Bytes) {
+        self.unsent.push((to.into(), bytes));
+        if self.unsent.len() == BATCH {
+            self.flush();
+        }
+    }
+
+    /// Hands every datagram to the kernel. One that it refuses is lost, as it might be later on.
+    pub fn flush(&mut self) {
+        let mut done = 0;
+        while done < self.unsent.len() {
+            done += sys::send(self.socket.as_fd(), &self.unsent[done..]).unwrap_or_else(|error| {
+                tracing::debug!(to = ?self.unsent[done].0.as_socket(), %error, "datagram refused");
+                1
+            });
+        }
+        self.unsent.clear();
+    }
+}
+
+impl AsFd for Socket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}
+
+fn is_passing(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted | ErrorKind::OutOfMemory)
+}

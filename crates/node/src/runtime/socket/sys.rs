@@ -1,0 +1,151 @@
+//! The Linux calls that no safe wrapper offers together: `recvmmsg` with timestamps, `sendmmsg`,
+//! and the count of dropped datagrams.
+
+use std::collections::VecDeque;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::{array, io, mem, ptr};
+
+use bytes::Bytes;
+use larkspur_protocol::Time;
+use socket2::SockAddr;
+
+use super::Received;
+use crate::runtime::system_time;
+
+/// Datagrams in one system call.
+pub(super) const BATCH: usize = 16;
+/// More than any valid datagram, so that a longer one is cut short and fails to parse.
+const DATAGRAM_BYTES_MAX: usize = 1536;
+
+/// The one control message that the socket asks for.
+#[repr(C)]
+struct Stamp {
+    header: libc::cmsghdr,
+    time: libc::timespec,
+}
+
+/// Room for one datagram, and for what the kernel says about it.
+#[repr(C)]
+struct Buffer {
+    source: libc::sockaddr_in6,
+    stamp: Stamp,
+    payload: [u8; DATAGRAM_BYTES_MAX],
+}
+
+/// Room for one batch.
+pub(super) struct Buffers(Box<[Buffer; BATCH]>);
+
+impl Buffers {
+    pub(super) fn new() -> Self {
+        // SAFETY: a buffer holds only integers, for which zero is valid.
+        Self(Box::new(unsafe { mem::zeroed() }))
+    }
+
+    /// Moves up to a batch of datagrams from the kernel into `unread`, and says how many.
+    pub(super) fn receive(
+        &mut self,
+        socket: BorrowedFd,
+        unread: &mut VecDeque<Received>,
+    ) -> io::Result<usize> {
+        let (mut vectors, mut headers) = blank_batch();
+        for ((buffer, vector), header) in self.0.iter_mut().zip(&mut vectors).zip(&mut headers) {
+            vector.iov_base = buffer.payload.as_mut_ptr().cast();
+            vector.iov_len = DATAGRAM_BYTES_MAX;
+            header.msg_hdr.msg_iov = vector;
+            header.msg_hdr.msg_name = (&raw mut buffer.source).cast();
+            header.msg_hdr.msg_namelen = size_of::<libc::sockaddr_in6>() as _;
+            header.msg_hdr.msg_control = (&raw mut buffer.stamp).cast();
+            header.msg_hdr.msg_controllen = size_of::<Stamp>() as _;
+        }
+        // SAFETY: every header points at live buffers of the lengths that it states.
+        let count = checked(unsafe {
+            libc::recvmmsg(socket.as_raw_fd(), headers.as_mut_ptr(), BATCH as _, 0, ptr::null_mut())
+        })?;
+        let filled = self.0.iter().zip(&headers).take(count);
+        unread.extend(filled.map(|(buffer, header)| buffer.read(header)));
+        Ok(count)
+    }
+}
+
+impl std::fmt::Debug for Buffers {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Buffers")
+    }
+}
+
+impl Buffer {
+    fn read(&self, header: &libc::mmsghdr) -> Received {
+        let Stamp { header: control, time } = &self.stamp;
+        let stamped =
+            header.msg_hdr.msg_controllen != 0 && control.cmsg_type == libc::SCM_TIMESTAMPNS;
+        let stamp = Time(time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1000);
+        Received {
+            from: self.source(),
+            bytes: Bytes::copy_from_slice(&self.payload[..header.msg_len as usize]),
+            at: if stamped { stamp } else { system_time() },
+        }
+    }
+
+    fn source(&self) -> SocketAddr {
+        let libc::sockaddr_in6 { sin6_family, sin6_port, sin6_flowinfo, sin6_addr, .. } =
+            self.source;
+        // An IPv4 address has its family and port in the same places, and its octets next.
+        let ip = match i32::from(sin6_family) {
+            libc::AF_INET => Ipv4Addr::from(sin6_flowinfo.to_ne_bytes()).into(),
+            _ => std::net::IpAddr::from(sin6_addr.s6_addr).to_canonical(),
+        };
+        SocketAddr::new(ip, u16::from_be(sin6_port))
+    }
+}
+
+/// Sends some of `datagrams` from the first on, and says how many. An error is about the first.
+pub(super) fn send(socket: BorrowedFd, datagrams: &[(SockAddr, Bytes)]) -> io::Result<usize> {
+    let (mut vectors, mut headers) = blank_batch();
+    for (((to, bytes), vector), header) in datagrams.iter().zip(&mut vectors).zip(&mut headers) {
+        vector.iov_base = bytes.as_ptr().cast_mut().cast();
+        vector.iov_len = bytes.len();
+        header.msg_hdr.msg_iov = vector;
+        header.msg_hdr.msg_name = to.as_ptr().cast_mut().cast();
+        header.msg_hdr.msg_namelen = to.len();
+    }
+    let count = datagrams.len().min(BATCH);
+    // SAFETY: the first `count` headers point at live buffers, which the kernel only reads.
+    checked(unsafe { libc::sendmmsg(socket.as_raw_fd(), headers.as_mut_ptr(), count as _, 0) })
+}
+
+/// Has the kernel note when each datagram arrives.
+pub(super) fn enable_timestamps(socket: BorrowedFd) -> io::Result<()> {
+    let (fd, on) = (socket.as_raw_fd(), 1 as libc::c_int);
+    let (value, length) = ((&raw const on).cast(), size_of_val(&on) as _);
+    // SAFETY: `value` points at an integer of that length.
+    checked(unsafe { libc::setsockopt(fd, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, value, length) })
+        .map(drop)
+}
+
+/// How many incoming datagrams the kernel has dropped since the socket was made. It wraps.
+pub(super) fn drops(socket: BorrowedFd) -> io::Result<u32> {
+    let mut figures = [0u32; libc::SK_MEMINFO_DROPS as usize + 1];
+    let mut length = size_of_val(&figures) as _;
+    let (fd, value) = (socket.as_raw_fd(), figures.as_mut_ptr().cast());
+    // SAFETY: `value` points at an array of that length.
+    checked(unsafe {
+        libc::getsockopt(fd, libc::SOL_SOCKET, libc::SO_MEMINFO, value, &mut length)
+    })?;
+    Ok(figures[libc::SK_MEMINFO_DROPS as usize])
+}
+
+/// Headers for one vector each, which point nowhere yet.
+fn blank_batch() -> ([libc::iovec; BATCH], [libc::mmsghdr; BATCH]) {
+    let header = |_| {
+        // SAFETY: a header holds only integers and raw pointers, for which zero is valid.
+        let mut header: libc::mmsghdr = unsafe { mem::zeroed() };
+        header.msg_hdr.msg_iovlen = 1;
+        header
+    };
+    ([libc::iovec { iov_base: ptr::null_mut(), iov_len: 0 }; BATCH], array::from_fn(header))
+}
+
+fn checked(result: libc::c_int) -> io::Result<usize> {
+    usize::try_from(result).map_err(|_| io::Error::last_os_error())
+}

@@ -1,0 +1,124 @@
+use std::collections::VecDeque;
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::mpsc;
+use std::thread;
+use std::time::Duration;
+
+use bytes::Bytes;
+use larkspur_protocol::{Job, Purpose, Work};
+
+use super::*;
+
+/// Echoes datagrams, and tells of everything else that happens to it.
+struct Echo {
+    outputs: VecDeque<Output>,
+    alarm: Option<Time>,
+    counters: Counters,
+    told: mpsc::Sender<&'static str>,
+}
+
+impl Machine for Echo {
+    fn handle(&mut self, _: Time, input: Input) {
+        let news = match input {
+            Input::Datagram { from, bytes } => {
+                self.outputs.push_back(Output::Send { to: from, bytes, purpose: Purpose::Read });
+                "datagram"
+            }
+            Input::Computed(result) => result.take().unwrap(),
+            Input::Overrun => "overrun",
+            _ => "other",
+        };
+        _ = self.told.send(news);
+    }
+
+    fn poll(&mut self, now: Time) -> Option<Output> {
+        if self.alarm.take_if(|at| *at <= now).is_some() {
+            _ = self.told.send("alarm");
+        }
+        self.outputs.pop_front()
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        self.alarm
+    }
+
+    fn take_work(&mut self) -> Work {
+        Work::default()
+    }
+
+    fn counters(&self) -> &Counters {
+        &self.counters
+    }
+}
+
+/// Starts an echo, once `before` has had its way with it and with its address.
+fn start(
+    listen: &str,
+    before: impl FnOnce(&mut Echo, SocketAddr),
+) -> (Handle<Echo>, mpsc::Receiver<&'static str>) {
+    let (told, news) = mpsc::channel();
+    let mut echo = Echo { outputs: [].into(), alarm: None, counters: Counters::default(), told };
+    let mut udp = Udp::bind(listen.parse().unwrap()).unwrap();
+    before(&mut echo, udp.address().unwrap());
+    let runtime = Runtime::new().unwrap();
+    let handle = runtime.handle();
+    thread::spawn(move || runtime.run(&mut echo, &mut udp, &mut ()).unwrap());
+    (handle, news)
+}
+
+fn client() -> UdpSocket {
+    UdpSocket::bind("127.0.0.1:0").unwrap()
+}
+
+#[test]
+fn datagrams_come_back_in_order_across_batches() {
+    let client = client();
+    let (handle, _news) = start("127.0.0.1:0", |_, echo| {
+        (0..50).for_each(|number| _ = client.send_to(&[number; 100], echo).unwrap());
+    });
+    for number in 0..50 {
+        let mut reply = [0; 200];
+        let length = client.recv(&mut reply).unwrap();
+        assert_eq!(reply[..length], [number; 100]);
+    }
+    handle.stop();
+}
+
+#[test]
+fn a_refused_datagram_does_not_hold_up_the_rest() {
+    let client = client();
+    let (handle, _news) = start("127.0.0.1:0", |echo, _| {
+        for to in ["[::1]:9".parse().unwrap(), client.local_addr().unwrap()] {
+            let bytes = Bytes::from_static(b"hello");
+            echo.outputs.push_back(Output::Send { to, bytes, purpose: Purpose::Read });
+        }
+    });
+    assert_eq!(client.recv(&mut [0; 16]).unwrap(), 5);
+    handle.stop();
+}
+
+#[test]
+fn after_a_stall_the_loss_and_the_backlog_come_before_any_timer() {
+    let (handle, news) = start("127.0.0.1:0", |echo, address| {
+        echo.alarm = Some(Time(0));
+        let client = client();
+        (0..20_000).for_each(|_| _ = client.send_to(&[0; 1400], address).unwrap());
+    });
+    let before_alarm: Vec<_> = news.iter().take_while(|&news| news != "alarm").collect();
+    assert!(before_alarm.contains(&"overrun") && before_alarm.contains(&"datagram"));
+    handle.stop();
+    assert_eq!(news.iter().count(), 0);
+}
+
+#[test]
+fn timers_jobs_and_calls_all_wake_the_loop() {
+    let (handle, news) = start("127.0.0.1:0", |_, _| {});
+    handle.call(|echo, now| echo.alarm = Some(now + Duration::from_millis(2))).unwrap();
+    assert_eq!(news.recv(), Ok("alarm"));
+    let job = Job::new(Work::default(), || "computed");
+    handle.call(|echo, _| echo.outputs.push_back(Output::Compute(job))).unwrap();
+    assert_eq!(news.recv(), Ok("computed"));
+    assert_eq!(handle.ask(|echo, _| echo.alarm), Ok(None));
+    handle.stop();
+    assert_eq!(handle.ask(|_, _| ()), Err(Stopped));
+}

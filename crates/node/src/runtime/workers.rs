@@ -1,0 +1,93 @@
+//! The threads that keep syncs, long computations and key agreement off the packet path.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Sender};
+use std::thread::{self, JoinHandle};
+
+use larkspur_protocol::{DiskReply, DiskRequest, Input, Job, Keys, PublicKey};
+
+use super::Handle;
+
+/// The niceness of a thread that should get only the time that nobody else wants.
+const LOWEST_PRIORITY: i32 = 19;
+
+/// Carries out a request, however long it takes, and gives the reply if it has one.
+pub type Disk = Box<dyn FnMut(DiskRequest) -> Option<DiskReply> + Send>;
+
+/// A node's two stores. Each gets a thread, so that a verdict never waits behind lines.
+pub struct Disks {
+    /// Takes [`DiskRequest::RecordVerdict`].
+    pub verdicts: Disk,
+    /// Takes every other request.
+    pub custody: Disk,
+}
+
+pub(super) struct Workers<M: ?Sized> {
+    handle: Handle<M>,
+    /// The verdicts' and custody's. The machine limits the requests that it has outstanding.
+    disks: Option<[DiskThread; 2]>,
+}
+
+impl<M: ?Sized + 'static> Workers<M> {
+    pub(super) fn new(handle: Handle<M>) -> Self {
+        Self { handle, disks: None }
+    }
+
+    pub(super) fn attach(&mut self, disks: Disks) -> io::Result<()> {
+        let verdicts = DiskThread::spawn("verdicts", disks.verdicts, self.handle.clone())?;
+        let custody = DiskThread::spawn("custody", disks.custody, self.handle.clone())?;
+        self.disks = Some([verdicts, custody]);
+        Ok(())
+    }
+
+    pub(super) fn ask_disk(&self, request: DiskRequest) {
+        let Some([verdicts, custody]) = &self.disks else { return };
+        let is_verdict = matches!(request, DiskRequest::RecordVerdict(_));
+        let disk = if is_verdict { verdicts } else { custody };
+        disk.requests.send(request).expect("a disk's thread ends only by a panic");
+    }
+
+    /// Runs `job` on rayon's global pool, whose threads are started by the first job.
+    pub(super) fn compute(&self, job: Job) {
+        let handle = self.handle.clone();
+        rayon::spawn(move || _ = handle.input(Input::Computed(job.run())));
+    }
+
+    /// Waits for the requests that the disks have been given.
+    pub(super) fn finish(self) {
+        for DiskThread { requests, thread } in self.disks.into_iter().flatten() {
+            drop(requests);
+            _ = thread.join();
+        }
+    }
+}
+
+struct DiskThread {
+    requests: Sender<DiskRequest>,
+    thread: JoinHandle<()>,
+}
+
+impl DiskThread {
+    fn spawn<M: ?Sized + 'static>(name: &str, disk: Disk, to: Handle<M>) -> io::Result<Self> {
+        let (requests, asked) = mpsc::channel();
+        let serve = move || {
+            for reply in asked.into_iter().filter_map(disk) {
+                _ = to.input(Input::Disk(reply));
+            }
+        };
+        Ok(Self { requests, thread: thread::Builder::new().name(name.into()).spawn(serve)? })
+    }
+}
+
+/// Agrees on a key with each of `peers`, on a thread of the lowest priority, so that none has to
+/// be worked out while a slot runs. A node can start meanwhile: what it needs first, it computes.
+pub fn warm_keys(keys: Arc<dyn Keys>, peers: Vec<PublicKey>) -> io::Result<JoinHandle<()>> {
+    thread::Builder::new().name("keys".into()).spawn(move || {
+        // On Linux a priority belongs to one thread. The keys are as good if this is refused.
+        _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), LOWEST_PRIORITY);
+        for peer in &peers {
+            keys.shared(peer);
+        }
+    })
+}
