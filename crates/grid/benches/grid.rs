@@ -37,7 +37,9 @@ fn builder(criterion: &mut Criterion) {
             bencher.iter_batched(|| (), commit, BatchSize::PerIteration);
         });
         let new_loom = || pool.install(|| Loom::new(weave(4), &blob));
-        group.bench_function(format!("new loom/{threads} cores"), |bencher| bencher.iter(new_loom));
+        group.bench_function(format!("new loom/{threads} cores"), |bencher| {
+            bencher.iter_batched(|| (), |()| new_loom(), BatchSize::PerIteration);
+        });
         group.bench_function(format!("512 parity strands/{threads} cores"), |bencher| {
             let strands = |loom: &mut Loom| pool.install(|| loom.strands(512..1024));
             bencher.iter_batched_ref(new_loom, strands, BatchSize::PerIteration);

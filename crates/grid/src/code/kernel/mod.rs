@@ -4,10 +4,12 @@
 //! that the processor has is picked at run time, so one binary serves every machine.
 
 mod portable;
+mod transform;
 #[cfg(target_arch = "x86_64")]
 mod x86;
 
 use super::field::Symbol;
+use transform::Transform;
 
 /// The size of a [`Block`], of which every shard has a whole number.
 pub const BLOCK_BYTES: usize = 64;
@@ -73,10 +75,10 @@ impl Task<'_> {
     fn run_on<L: Lanes>(self, lanes: L) {
         match self {
             Task::Evaluate { shards, shard_bytes, first_point } => {
-                evaluate(lanes, blocks_mut(shards), shard_bytes / BLOCK_BYTES, first_point);
+                Transform::new(lanes, shards, shard_bytes, first_point).evaluate();
             }
             Task::Interpolate { shards, shard_bytes, first_point } => {
-                interpolate(lanes, blocks_mut(shards), shard_bytes / BLOCK_BYTES, first_point);
+                Transform::new(lanes, shards, shard_bytes, first_point).interpolate();
             }
             Task::Add { target, source } => {
                 for (target, source) in blocks_mut(target).iter_mut().zip(blocks(source)) {
@@ -102,43 +104,6 @@ fn blocks(bytes: &[u8]) -> &[Block] {
 
 fn blocks_mut(bytes: &mut [u8]) -> &mut [Block] {
     bytes.as_chunks_mut().0
-}
-
-/// The additive FFT of Lin, Chung and Han, depth first so that small spans stay in the cache.
-#[inline(always)]
-fn evaluate<L: Lanes>(lanes: L, shards: &mut [Block], width: usize, first_point: usize) {
-    let count = shards.len() / width;
-    for start in (0..count).step_by(2) {
-        for level in (0..(start | count).trailing_zeros()).rev() {
-            let factor = lanes.factor(Symbol::point((first_point + start) >> level));
-            let (low, high) = shards[start * width..].split_at_mut(width << level);
-            for (low, high) in low.iter_mut().zip(high) {
-                let b = lanes.load(high);
-                let a = lanes.add(lanes.load(low), lanes.multiply(b, factor));
-                lanes.store(a, low);
-                lanes.store(lanes.add(a, b), high);
-            }
-        }
-    }
-}
-
-/// Undoes the steps of [`evaluate`], smallest spans first.
-#[inline(always)]
-fn interpolate<L: Lanes>(lanes: L, shards: &mut [Block], width: usize, first_point: usize) {
-    let count = shards.len() / width;
-    for end in (2..count + 1).step_by(2) {
-        for level in 0..end.trailing_zeros() {
-            let start = end - (2 << level);
-            let factor = lanes.factor(Symbol::point((first_point + start) >> level));
-            let (low, high) = shards[start * width..].split_at_mut(width << level);
-            for (low, high) in low.iter_mut().zip(high) {
-                let a = lanes.load(low);
-                let b = lanes.add(a, lanes.load(high));
-                lanes.store(lanes.add(a, lanes.multiply(b, factor)), low);
-                lanes.store(b, high);
-            }
-        }
-    }
 }
 
 #[inline(always)]
