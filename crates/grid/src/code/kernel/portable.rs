@@ -1,36 +1,54 @@
-//! The inner loops' arithmetic for any processor, a byte at a time.
+//! The inner loops' arithmetic for any processor.
+//!
+//! It multiplies a bit at a time, with masks, because compilers turn that into whatever vector
+//! instructions the target has. Looking bytes up in tables would stay one byte at a time.
+
+use std::array::from_fn;
 
 use super::{Block, Lanes};
-use crate::code::field::{Symbol, byte_product};
+use crate::code::field::Symbol;
 
 #[derive(Clone, Copy)]
 pub struct Portable;
 
 impl Lanes for Portable {
     type Vector = Block;
-    type Factor = [[u8; 2]; 2];
+    /// The symbol's product with each single bit, as low and high bytes.
+    type Factor = [[u8; 2]; 16];
 
+    #[inline(always)]
     fn load(self, block: &Block) -> Block {
         *block
     }
 
+    #[inline(always)]
     fn store(self, vector: Block, block: &mut Block) {
         *block = vector;
     }
 
+    #[inline(always)]
     fn add(self, a: Block, b: Block) -> Block {
-        std::array::from_fn(|index| a[index] ^ b[index])
+        from_fn(|index| a[index] ^ b[index])
     }
 
     fn factor(self, symbol: Symbol) -> Self::Factor {
-        symbol.matrix()
+        from_fn(|bit| (symbol * Symbol(1 << bit)).0.to_le_bytes())
     }
 
-    fn multiply(self, vector: Block, matrix: Self::Factor) -> Block {
-        std::array::from_fn(|index| {
-            let [of_low, of_high] = matrix[index / 32];
-            byte_product(of_low, vector[index % 32])
-                ^ byte_product(of_high, vector[index % 32 + 32])
-        })
+    #[inline(always)]
+    fn multiply(self, vector: Block, factor: Self::Factor) -> Block {
+        let mut product = [0; 64];
+        for (half, factor) in vector.as_chunks::<32>().0.iter().zip(factor.as_chunks::<8>().0) {
+            let mut bytes = *half;
+            for &[low, high] in factor.iter().rev() {
+                for index in 0..32 {
+                    let top_bit = (bytes[index].cast_signed() >> 7).cast_unsigned();
+                    product[index] ^= top_bit & low;
+                    product[index + 32] ^= top_bit & high;
+                    bytes[index] <<= 1;
+                }
+            }
+        }
+        product
     }
 }
