@@ -18,7 +18,7 @@ fn blob() -> Vec<u8> {
 }
 
 fn weave(band_width: usize) -> Weave {
-    Weave::new(SIDE, SIDE.half(), band_width, 2).unwrap()
+    Weave::new(&CONTEXT, SIDE.half(), band_width, 2).unwrap()
 }
 
 /// `count` different indexes, spread over the power of two `limit`.

@@ -8,8 +8,9 @@ pub type Hash = [u8; 32];
 
 /// The first half of a BLAKE3 hash, for proofs that ride in every packet.
 ///
-/// Nobody can match a given one, but its maker could find a collision with 2^64 work. That is the
-/// builder, who gains nothing: it could as well send bad data, which the full hashes then refuse.
+/// Nobody can match a given one, but 2^64 work finds a collision. So leaves are keyed by the slot's
+/// randomness, which leaves seconds for that work, and only liveness rests on them: bad data that
+/// got past would still be refused by the full hashes.
 pub type ShortHash = [u8; 16];
 
 /// A key that keeps one use of the hash function apart from all others.

@@ -19,7 +19,7 @@
 use std::fmt;
 
 use crate::hash::{Domain, shorten};
-use crate::{CELL_BYTES, Error, Hash, Result, ShortHash, ShortTree, Side, code};
+use crate::{CELL_BYTES, Context, Error, Hash, Result, ShortHash, ShortTree, Side, code};
 
 /// The largest piece, which with its proof still fits a packet.
 pub const PIECE_BYTES_MAX: usize = 1024;
@@ -36,13 +36,22 @@ pub struct Weave {
     used_rows: usize,
     band_width: usize,
     split: usize,
+    /// Differs from slot to slot, or whoever has a say in a blob could plant in it one half of a
+    /// collision of short hashes, found at leisure, and pass the other half off as a piece.
+    part_domain: Domain,
 }
 
 impl Weave {
     /// A band has `band_width` columns, and a cell is cut into `split` shards. Each is 1, 2 or 4,
     /// and a piece must not exceed [`PIECE_BYTES_MAX`].
-    pub fn new(side: Side, used_rows: usize, band_width: usize, split: usize) -> Result<Self> {
-        let weave = Self { side, used_rows, band_width, split };
+    pub fn new(
+        context: &Context,
+        used_rows: usize,
+        band_width: usize,
+        split: usize,
+    ) -> Result<Self> {
+        let (side, part_domain) = (context.side, context.bind(Domain::PIECE_PART));
+        let weave = Self { side, used_rows, band_width, split, part_domain };
         let is_valid = (1..=side.half()).contains(&used_rows)
             && matches!((band_width, split), (1 | 2 | 4, 1 | 2 | 4))
             && weave.piece_bytes() <= PIECE_BYTES_MAX;
@@ -108,7 +117,7 @@ impl Weave {
             return None;
         }
         let (piece, path) = proven_piece.split_at(self.piece_bytes());
-        let summary = summarise(&Domain::PIECE_PART.hash_chunks::<PART_BYTES>(piece));
+        let summary = summarise(&self.part_domain.hash_chunks::<PART_BYTES>(piece));
         let leaf = shorten(Domain::PIECE.numbered(strand).hash(summary.as_flattened()));
         Some(ShortTree::climb(leaf, band.into(), path))
     }
@@ -158,7 +167,7 @@ impl Strand {
     pub fn extend(weave: Weave, index: u16, data: &[u8]) -> Self {
         let (side, piece_bytes) = (weave.side, weave.piece_bytes());
         let pieces = code::encode(side.half(), weave.shard_bytes(), data, 0..side.get());
-        let part_hashes = Domain::PIECE_PART.hash_chunks::<PART_BYTES>(&pieces);
+        let part_hashes = weave.part_domain.hash_chunks::<PART_BYTES>(&pieces);
         let summaries: Vec<_> =
             part_hashes.chunks(piece_bytes / PART_BYTES).map(summarise).collect();
         let hashes =
@@ -169,7 +178,7 @@ impl Strand {
         Self { piece_bytes, pieces, tree: ShortTree::new(&leaves) }
     }
 
-    /// The root of the tree over the pieces. It also binds the strand's index.
+    /// The root of the tree over the pieces. It also binds the strand's index and the context.
     pub fn root(&self) -> ShortHash {
         self.tree.root()
     }

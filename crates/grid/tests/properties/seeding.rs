@@ -9,7 +9,7 @@ const SHAPES: [(usize, usize); 8] =
     [(1, 1), (1, 2), (1, 4), (2, 1), (2, 2), (2, 4), (4, 2), (4, 4)];
 
 fn weave(case: Case, (band_width, split): (usize, usize)) -> Weave {
-    Weave::new(case.side, case.side.used_rows(case.length), band_width, split).unwrap()
+    Weave::new(&context(case.side), case.side.used_rows(case.length), band_width, split).unwrap()
 }
 
 fn strand(loom: &Loom, index: u16) -> Strand {
@@ -106,6 +106,15 @@ fn a_band_of_the_full_grid_is_seeded() {
 }
 
 #[test]
+fn the_same_strand_has_another_root_under_other_randomness() {
+    let root = |randomness| {
+        let weave = Weave::new(&Context { randomness, ..context(Side::MIN) }, 8, 2, 2).unwrap();
+        Strand::extend(weave, 9, &noise(0, weave.strand_bytes())).root()
+    };
+    assert_ne!(root([0; 32]), root([1; 32]));
+}
+
+#[test]
 fn a_loom_makes_the_same_strands_in_any_order() {
     let case = Case { length: 10_000, ..Case::full(Side::MIN) };
     let loom = Loom::new(weave(case, (2, 2)), &case.blob());
@@ -118,6 +127,6 @@ fn a_loom_makes_the_same_strands_in_any_order() {
 #[test]
 fn a_weave_whose_pieces_would_not_fit_a_packet_is_refused() {
     for (used_rows, band_width, split) in [(8, 4, 1), (0, 2, 2), (9, 2, 2), (8, 3, 2), (8, 2, 0)] {
-        assert!(Weave::new(Side::MIN, used_rows, band_width, split).is_err());
+        assert!(Weave::new(&context(Side::MIN), used_rows, band_width, split).is_err());
     }
 }
