@@ -30,7 +30,7 @@ it is the same additive FFT (Lin, Chung and Han) with two differences.
   A band costs 0.28, 0.40 and 0.64 ms when its pieces come from the first 2, 4 and 8 such runs
   (medians of `cargo bench -p larkspur-grid`), so a healthy slot is also a cheap one.
 
-The price is about 900 lines, one file of them unsafe, and shards that no other library can read.
+The price is 980 lines, one file of them unsafe, and shards that no other library can read.
 Tests hold each instruction set to the portable code, and the code to a plain polynomial.
 
 ## What was tried
