@@ -42,3 +42,179 @@ pub const REPLAY_TAGS_MAX: usize = 28_000;
 pub const PEERS_LEARNED_MAX: usize = 32_768;
 /// Slots for which a book remembers who keeps what. Working it out again takes a hash per peer.
 pub const ROSTERS_KEPT: usize = 4;
+
+// The builder.
+
+/// The most of a strand that one datagram carries. The erasure code wants a multiple of 64.
+pub const SEED_SHARD_BYTES_MAX: usize = 1408;
+/// The loss for which a strand's parity is sized. At twice as much, one strand in 16 is lost.
+pub const SEED_LOSS: f64 = 0.015;
+/// Batches kept ready: enough to keep the link busy while the grid is being committed.
+pub const BATCHES_AHEAD: usize = 8;
+/// The least time between strands. A faster builder would only fill the nodes' downlinks.
+pub const STRAND_GAP_MIN: Duration = Duration::from_micros(400);
+/// The share of its greeters that must say "done" for the builder to stop. Liars alone are too few.
+pub const DONE_SHARE: f64 = 0.92;
+/// A strand that leaves later than this before the deadline cannot lead to a verdict in time.
+pub const SEEDING_ENDS_BEFORE: Duration = ms(300);
+/// Manifests' worth of pages that go out at once: enough if nearly everybody is honest.
+pub const PAGES_AT_ONCE: f64 = 1.4;
+/// The time over which each further manifest's worth goes out.
+pub const PAGE_GAP: Duration = ms(130);
+/// How many spinners each page is given to, at most, while seeding lasts.
+pub const PAGE_ROUNDS: usize = 2;
+
+// A live slot.
+
+/// Slots in progress at once: the current one, the next, and one to spare for a wrong clock.
+pub const SLOTS_LIVE_MAX: usize = 3;
+/// How long after the deadline a slot is kept, for peers whose clocks are behind.
+pub const AFTERMATH: Duration = ms(400);
+/// How long before the deadline a node gives up: several slow syncs.
+pub const VERDICT_MARGIN_MIN: Duration = ms(200);
+/// The same, on a disk that has been seen to be slow.
+pub const VERDICT_MARGIN_MAX: Duration = ms(1000);
+/// When a node acts as if the data were out, even if its own band has seen little of it.
+pub const RIPE_AT_LATEST: Duration = ms(2600);
+
+// Greetings.
+
+/// The time between rounds of greetings: several round trips, and all rounds fit the notice.
+pub const GREETING_GAP: Duration = ms(1400);
+/// Rounds of greetings. Lists are compared in the second and third.
+pub const GREETING_ROUNDS: u32 = 5;
+/// Mates with which a list is compared in one round.
+pub const MATES_COMPARED: usize = 4;
+/// Contacts that fit one datagram.
+pub const INTRODUCTIONS_MAX: usize = 11;
+/// Mates that a node keeps track of, which is as many as fit one list.
+pub const MATES_MAX: usize = 320;
+/// Greetings and introductions with which one mate is answered in a slot.
+pub const MATE_REPLIES_MAX: u8 = 8;
+
+// Spinning and relaying.
+
+/// How long a strand is given to arrive before it counts against the supply.
+pub const SUPPLY_LAG: Duration = ms(300);
+/// The fewest strands from which the supply is judged.
+pub const SUPPLY_STRANDS_MIN: u16 = 12;
+/// Below this supply a slot is *lean*, and nodes spend their uplinks freely. Otherwise it is *easy*.
+pub const SUPPLY_LEAN: f64 = 0.6;
+/// Strands and pages that one node spins in a slot. More than one is rare but in tiny networks.
+pub const SPINS_MAX: usize = 128;
+/// Rounds that go before the spinner's own relaying.
+pub const SPIN_ROUNDS_URGENT: usize = 2;
+/// Rounds in a lean slot. They leave a band that is a fifth honest without 3% of the pieces.
+pub const SPIN_ROUNDS_LEAN: usize = 14;
+/// Rounds in an easy slot.
+pub const SPIN_ROUNDS_EASY: usize = 4;
+/// Rounds once the spinner's own band has long been done.
+pub const SPIN_ROUNDS_LATE: usize = 2;
+/// The time between rounds in an easy slot: long enough for most relays to have heard the last.
+pub const SPIN_GAP_EASY: Duration = ms(180);
+/// How long after its own band is done a spinner keeps going in a lean slot, for weaker bands.
+pub const SPIN_LINGER: Duration = ms(500);
+/// How long a later relay waits to see whether an earlier one has done the job.
+pub const RELAY_HOLD: Duration = ms(0);
+/// How long after it has enough pieces a node still relays new ones, for mates that lost some.
+pub const RELAY_LINGER_PIECES: Duration = ms(200);
+/// The same for pages.
+pub const RELAY_LINGER_PAGES: Duration = ms(60);
+/// Parcels waiting to be relayed.
+pub const RELAY_QUEUE_MAX: usize = 256;
+
+// Mending.
+
+/// The time between requests for pieces or pages: a round trip to most mates.
+pub const MEND_GAP: Duration = ms(240);
+/// Mates asked for pieces at the least. Where a third are honest, one usually is.
+pub const MEND_MATES: usize = 4;
+/// Pieces asked of one mate at once.
+pub const MEND_PIECES_MAX: usize = 32;
+/// Pieces that one mate may have in a slot.
+pub const MATE_PIECES_MAX: u16 = 96;
+/// Pieces waiting to go to mates that asked.
+pub const MEND_QUEUE_MAX: usize = 192;
+/// The share of mates saying "done" at which a node that is far from done asks them.
+pub const MEND_DONE_SHARE: f64 = 0.15;
+/// When a node that still lacks the manifest starts to ask for it.
+pub const PAGES_OVERDUE: Duration = ms(1400);
+/// Mates asked for pages at once.
+pub const PAGES_ASKED_OF: usize = 6;
+/// Pages asked of each.
+pub const PAGES_ASKED_MAX: usize = 24;
+
+// Sampling.
+
+/// How eagerly a node asks for its samples.
+#[derive(Clone, Copy, Debug)]
+pub struct Asking {
+    /// Custodians asked for each sample as soon as it is drawn.
+    pub at_once: usize,
+    /// The chance that none of those asked ahead of time for a sample is working.
+    pub miss_chance: f64,
+    /// The time between further rounds, once the data is out.
+    pub patience: Duration,
+    /// How many times more custodians a further round asks than all rounds before it.
+    pub growth: usize,
+    /// The most requests in a further round, so that the answers fit the downlink's queue.
+    pub retry_requests: usize,
+}
+
+/// A committee member spends bytes to save a round trip.
+pub const ASKING_COMMITTEE: Asking =
+    Asking { at_once: 3, miss_chance: 0.004, patience: ms(100), growth: 2, retry_requests: 400 };
+/// Anybody else spends round trips to save bytes.
+pub const ASKING_OTHERS: Asking =
+    Asking { at_once: 0, miss_chance: 0.2, patience: ms(350), growth: 3, retry_requests: 300 };
+/// How long before its own band is done a node asks, so that its requests are there in time.
+pub const ASK_AHEAD: Duration = ms(400);
+/// Requests that a custodian takes from one asker on top of its expected share.
+pub const ASKS_SPARE: usize = 6;
+/// Requests from outside the committee that a custodian holds: several times the honest load.
+pub const ASKS_HELD_MAX: usize = 4096;
+
+// The roll call. Its error bound rests on the first seven.
+
+/// The chance, for one node and slot, that the roll call passes though the blob is lost.
+pub const FALSE_ACCEPT_MAX: f64 = 1e-9;
+/// The largest share of all nodes that collude.
+pub const MALICIOUS_SHARE_MAX: f64 = 0.6;
+/// The smallest share that is honest and stays up.
+pub const HONEST_SHARE_MIN: f64 = 0.35;
+/// The smallest share of the honest nodes that a view holds.
+pub const VIEW_HONEST_SHARE_MIN: f64 = 0.7;
+/// The most loss, each way, that honest answers suffer and colluders' do not.
+pub const LOSS_MAX: f64 = 0.03;
+/// The slowest round trip to an honest peer: the far side of the world, and some queueing.
+pub const ROUND_TRIP_MAX: Duration = ms(400);
+/// The tallies among which the error budget is shared: two rules for two looks, at every gap.
+pub const TALLIES_MAX: u128 = 4 * crate::DEADLINE.as_micros() / TALLY_GAP.as_micros();
+/// The time between a committee member's tallies.
+pub const TALLY_GAP: Duration = ms(10);
+/// The time between repeated answers. A "no" that is not repeated lapses after two.
+pub const BEAT: Duration = ms(40);
+/// What jitter may add to that.
+pub const BEAT_SLACK: Duration = ms(10);
+/// How long a beating look is used.
+pub const BEATS_LAST: Duration = ms(1300);
+/// How long before its own band is done a member polls: the wait for slow answers, and the sending.
+pub const LOOK_AHEAD: Duration = ms(450);
+/// Peers that a member polls in a lean slot, where a third may answer.
+pub const LOOK_COMMITTEE: usize = 1500;
+/// Peers that a member polls in an easy slot.
+pub const LOOK_COMMITTEE_EASY: usize = 1000;
+/// How long an easy look is given before a beating one replaces it.
+pub const LOOK_GAP: Duration = ms(800);
+/// How long a member with all its samples waits for the narrow look before it polls everybody.
+pub const WIDE_LOOK_DELAY: Duration = ms(300);
+/// Answers that a node outside the committee aims for.
+pub const LOOK_OTHERS_ANSWERS: usize = 440;
+/// Peers that it polls at most.
+pub const LOOK_OTHERS_MAX: usize = 1500;
+/// How long after its own band is done it polls, by when the weakest bands are done too.
+pub const LOOK_OTHERS_DELAY: Duration = ms(400);
+/// Looks that a node takes in a slot, and so polls that it answers for one peer.
+pub const LOOKS_MAX: usize = 6;
+/// Polls from outside the committee that a node remembers in order to follow "no" with "yes".
+pub const POLLS_HELD_MAX: usize = 2048;

@@ -1,0 +1,93 @@
+//! The counter at which other nodes ask for their samples.
+//!
+//! A request is held until the columns are rebuilt, so a sample costs one hop after the data exists
+//! and nobody has to guess a time-out. The committee is served first. Within a class, everybody's
+//! first request comes before anybody's second, so asking for more only delays the asker.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::sync::Arc;
+
+use larkspur_grid::{Axis, Line, LineId, Position};
+use rand::RngExt;
+use rustc_hash::FxHashMap;
+
+use super::slot::{Addressed, Facts};
+use crate::tuning::{ASKS_HELD_MAX, ASKS_SPARE};
+use crate::wire::{Cells, Message};
+use crate::{Band, Dropped, Env, Time, Validator};
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Request {
+    /// How many this asker had made before.
+    turn: u16,
+    /// A random order, so that the custodians of a band do not all serve the same asker last.
+    lot: u16,
+    asker: Validator,
+    position: Position,
+}
+
+type Queue = BinaryHeap<Reverse<Request>>;
+
+#[derive(Default)]
+pub(super) struct Counter {
+    committee: Queue,
+    others: Queue,
+    asked: FxHashMap<Validator, u16>,
+}
+
+impl Counter {
+    pub fn hold(
+        &mut self,
+        env: &mut Env,
+        facts: &Facts,
+        asker: Validator,
+        position: Position,
+    ) -> Result<(), Dropped> {
+        let (side, samples) = (env.network.side, env.network.samples as usize);
+        let band = Band::of_line(LineId::Column(position.column));
+        if band != facts.band || usize::from(position.row.0) >= side.get() {
+            return Err(Dropped::Misdirected);
+        }
+        // Four times an asker's mean number of samples in one band covers bad luck and retries.
+        let budget = ASKS_SPARE + 4 * samples.div_ceil(Band::count(side, Axis::Column).into());
+        let asked = self.asked.entry(asker).or_default();
+        if usize::from(*asked) >= budget {
+            return Err(Dropped::OverBudget);
+        }
+        let queue = match facts.info.in_committee(asker) {
+            true => &mut self.committee,
+            false if self.others.len() < ASKS_HELD_MAX => &mut self.others,
+            false => return Err(Dropped::QueueFull),
+        };
+        queue.push(Reverse(Request { turn: *asked, lot: env.rng.random(), asker, position }));
+        *asked = asked.saturating_add(1);
+        Ok(())
+    }
+
+    /// `lines` is the band's columns, or empty until they have passed.
+    pub fn next_for_committee(&mut self, facts: &Facts, lines: &[Arc<Line>]) -> Option<Addressed> {
+        answer(&mut self.committee, facts, lines)
+    }
+
+    pub fn next_for_anybody(
+        &mut self,
+        now: Time,
+        facts: &Facts,
+        lines: &[Arc<Line>],
+    ) -> Option<Addressed> {
+        if now < facts.info.deadline() { answer(&mut self.others, facts, lines) } else { None }
+    }
+}
+
+fn answer(queue: &mut Queue, facts: &Facts, lines: &[Arc<Line>]) -> Option<Addressed> {
+    if lines.is_empty() {
+        return None;
+    }
+    let Reverse(Request { asker, position, .. }) = queue.pop()?;
+    let line = &lines[usize::from(position.column.0) % lines.len()];
+    let (slot, first) = (facts.info.slot, position.row.0);
+    let cells =
+        Cells { slot, line: line.id(), first, count: 1, proven: line.prove(first, 1).into() };
+    Some((asker, Message::Cells(cells)))
+}

@@ -1,0 +1,213 @@
+//! Greetings: finding the other custodians of our column band, before the clock starts.
+//!
+//! The assignment is known eight seconds early. In that time a node greets the builder and its
+//! mates, and compares its list of mates with a few of them. That mends differing views where they
+//! matter, and weeds out the dead. A greeting proves nothing about honesty.
+
+use std::collections::VecDeque;
+
+use larkspur_grid::Axis;
+use rand::RngExt;
+use rand::seq::IteratorRandom;
+
+use super::slot::{Addressed, Facts};
+use crate::tuning::{GREETING_GAP, GREETING_ROUNDS, INTRODUCTIONS_MAX, MATE_PIECES_MAX};
+use crate::tuning::{MATE_REPLIES_MAX, MATES_COMPARED, MATES_MAX};
+use crate::wire::Message;
+use crate::{Band, Contact, Dropped, Env, Time, Validator};
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Mate {
+    pub peer: Validator,
+    /// It has greeted us.
+    pub present: bool,
+    /// It says that it needs no more pieces.
+    pub done: bool,
+    we_greeted: bool,
+    may_introduce: bool,
+    replies_left: u8,
+    pieces_left: u16,
+}
+
+pub(super) struct Mates {
+    mates: Vec<Mate>,
+    builder_replied: bool,
+    rounds_done: u32,
+    next_round: Option<Time>,
+    outbox: VecDeque<Addressed>,
+}
+
+impl Mates {
+    pub fn new(env: &mut Env, facts: &Facts) -> Self {
+        env.view.add_validated(facts.info.builder);
+        // Spread out, so that ten thousand greetings do not reach the builder at once.
+        let next_round = Some(env.now + GREETING_GAP.mul_f32(env.rng.random()));
+        Self {
+            mates: Vec::new(),
+            builder_replied: false,
+            rounds_done: 0,
+            next_round,
+            outbox: [].into(),
+        }
+    }
+
+    /// Every mate. The list only grows, so places in it stay valid.
+    pub fn all(&self) -> &[Mate] {
+        &self.mates
+    }
+
+    /// Up to `count` of the mates that have greeted us, at random.
+    pub fn pick(&self, env: &mut Env, count: usize) -> Vec<Validator> {
+        let present = self.mates.iter().filter(|mate| mate.present);
+        present.map(|mate| mate.peer).sample(&mut env.rng, count)
+    }
+
+    pub fn tick(&mut self, env: &mut Env, facts: &mut Facts) {
+        if self.next_round.is_none_or(|at| at > env.now) {
+            return;
+        }
+        facts.custodians = env.view.custodians(&facts.context);
+        for peer in facts.custodians.of(&env.view, facts.band) {
+            self.find_or_add(peer);
+        }
+        self.greet(facts);
+        if matches!(self.rounds_done, 1 | 2) {
+            self.offer_list(env, facts);
+        }
+        self.rounds_done += 1;
+        self.next_round = (self.rounds_done < GREETING_ROUNDS).then(|| env.now + GREETING_GAP);
+    }
+
+    /// The first greeting needs no reply, for a mate that knows us is about to send its own.
+    fn greet(&mut self, facts: &Facts) {
+        let greeting = Message::Greet { slot: facts.info.slot, wants_reply: self.rounds_done > 0 };
+        if !self.builder_replied {
+            self.outbox.push_back((facts.info.builder.credential.validator, greeting.clone()));
+        }
+        for mate in self.mates.iter_mut().filter(|mate| !mate.present) {
+            mate.we_greeted = true;
+            self.outbox.push_back((mate.peer, greeting.clone()));
+        }
+    }
+
+    fn offer_list(&mut self, env: &mut Env, facts: &Facts) {
+        let known: Vec<_> = self.mates.iter().map(|mate| mate.peer).collect();
+        for peer in self.pick(env, MATES_COMPARED) {
+            self.find(peer).expect("it was picked from the list").may_introduce = true;
+            let list = Message::Mates { slot: facts.info.slot, known: known.clone() };
+            self.outbox.push_back((peer, list));
+        }
+    }
+
+    pub fn greeted(
+        &mut self,
+        env: &Env,
+        facts: &Facts,
+        peer: Validator,
+        wants_reply: bool,
+    ) -> Result<(), Dropped> {
+        if peer == facts.info.builder.credential.validator {
+            self.builder_replied = true;
+            return Ok(());
+        }
+        if !env.view.contact(peer).is_some_and(|contact| is_mate(facts, contact)) {
+            return Err(Dropped::Misdirected);
+        }
+        let mate = self.find_or_add(peer).ok_or(Dropped::QueueFull)?;
+        mate.present = true;
+        if wants_reply || !mate.we_greeted {
+            mate.we_greeted = true;
+            self.reply(peer, Message::Greet { slot: facts.info.slot, wants_reply: false })?;
+        }
+        Ok(())
+    }
+
+    /// Tells `peer` of the mates that its list lacks.
+    pub fn compare(
+        &mut self,
+        env: &Env,
+        facts: &Facts,
+        peer: Validator,
+        known: &[Validator],
+    ) -> Result<(), Dropped> {
+        self.find(peer).ok_or(Dropped::Misdirected)?;
+        let news = self.mates.iter().filter(|it| it.present && it.peer != peer);
+        let news = news.filter(|it| !known.contains(&it.peer) && env.view.is_validated(it.peer));
+        let contacts = news.filter_map(|mate| env.view.contact(mate.peer).copied());
+        let contacts: Vec<_> = contacts.take(INTRODUCTIONS_MAX).collect();
+        if contacts.is_empty() {
+            return Ok(());
+        }
+        self.reply(peer, Message::Introduce { slot: facts.info.slot, contacts })
+    }
+
+    /// Those that turn out to be real join the view, and so the list, by the next round.
+    pub fn introduced(
+        &mut self,
+        env: &mut Env,
+        facts: &Facts,
+        peer: Validator,
+        contacts: Vec<Contact>,
+    ) -> Result<(), Dropped> {
+        if !self.find(peer).is_some_and(|mate| std::mem::take(&mut mate.may_introduce)) {
+            return Err(Dropped::Misdirected);
+        }
+        contacts.into_iter().filter(|it| is_mate(facts, it)).for_each(|it| env.follow_up(it));
+        Ok(())
+    }
+
+    pub fn done(&mut self, peer: Validator) -> Result<(), Dropped> {
+        self.find(peer).ok_or(Dropped::Misdirected)?.done = true;
+        Ok(())
+    }
+
+    pub fn announce_done(&mut self, facts: &Facts) {
+        let mates = self.mates.iter().filter(|mate| mate.present).map(|mate| mate.peer);
+        let listeners = [facts.info.builder.credential.validator].into_iter().chain(mates);
+        self.outbox.extend(listeners.map(|peer| (peer, Message::Done { slot: facts.info.slot })));
+    }
+
+    /// The budget of pieces that `peer` may still ask for, if it has any left.
+    pub fn piece_budget(&mut self, peer: Validator) -> Result<&mut u16, Dropped> {
+        let budget = &mut self.find(peer).ok_or(Dropped::Misdirected)?.pieces_left;
+        if *budget == 0 { Err(Dropped::OverBudget) } else { Ok(budget) }
+    }
+
+    pub fn next_message(&mut self) -> Option<Addressed> {
+        self.outbox.pop_front()
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        self.next_round
+    }
+
+    fn reply(&mut self, peer: Validator, message: Message) -> Result<(), Dropped> {
+        let left = &mut self.find(peer).ok_or(Dropped::Misdirected)?.replies_left;
+        *left = left.checked_sub(1).ok_or(Dropped::OverBudget)?;
+        self.outbox.push_back((peer, message));
+        Ok(())
+    }
+
+    fn find(&mut self, peer: Validator) -> Option<&mut Mate> {
+        self.mates.iter_mut().find(|mate| mate.peer == peer)
+    }
+
+    fn find_or_add(&mut self, peer: Validator) -> Option<&mut Mate> {
+        if self.find(peer).is_none() && self.mates.len() < MATES_MAX {
+            self.mates.push(Mate {
+                peer,
+                present: false,
+                done: false,
+                we_greeted: false,
+                may_introduce: false,
+                replies_left: MATE_REPLIES_MAX,
+                pieces_left: MATE_PIECES_MAX,
+            });
+        }
+        self.find(peer)
+    }
+}
+
+fn is_mate(facts: &Facts, contact: &Contact) -> bool {
+    Band::assigned(&facts.context, &contact.credential.key, Axis::Column) == facts.band
+}

@@ -1,0 +1,167 @@
+//! A node: custodian, sampler and, when the chain says so, voter.
+//!
+//! Each announced slot gets a `LiveSlot`, which races to a verdict and is dropped just after the
+//! deadline. What it has won by then lives on in the archive. The parts of a live slot, in the
+//! order in which a cell meets them:
+//!
+//! | Module | What it does |
+//! |---|---|
+//! | `mates` | greets the builder and the other custodians of this node's column band |
+//! | `spinner` | extends a strand from the builder, and deals its pieces to every band |
+//! | `relay` | passes a piece from a spinner on to the mates |
+//! | `pieces`, `pages` | check and collect what rebuilds the columns and the manifest |
+//! | `mend` | trades missing pieces with mates |
+//! | `counter` | holds requests for samples, and answers them |
+//! | `sampler` | draws this node's samples, and asks for them |
+//! | `roll_call` | asks whether the columns are held, and answers that question |
+
+mod counter;
+mod mates;
+mod mend;
+mod pages;
+mod pieces;
+mod relay;
+pub mod roll_call;
+mod sampler;
+mod slot;
+mod spinner;
+
+use std::collections::VecDeque;
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use self::slot::LiveSlot;
+use crate::archive::Archive;
+use crate::tuning::{SLOTS_LIVE_MAX, VERDICT_MARGIN_MAX, VERDICT_MARGIN_MIN};
+use crate::wire::Message;
+use crate::{DiskReply, Dropped, Env, Input, Party, Role, SlotInfo, Time};
+
+/// What a committee member does when its samples verify but too many peers say "no".
+///
+/// It cannot tell false deniers from the honest victims of a withholding builder, so it has to
+/// choose which promise to keep.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum OnDenial {
+    /// Say "unavailable". Nobody is ever fooled, but enough false deniers can stall the chain.
+    #[default]
+    Refuse,
+    /// Fetch some whole columns, and say "available" if they pass. False denial stalls nothing,
+    /// but a coalition with the builder can fool a few members.
+    Download,
+}
+
+impl fmt::Display for OnDenial {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(if *self == Self::Refuse { "refuse" } else { "download" })
+    }
+}
+
+/// A node's own choices.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct NodeSettings {
+    /// See [`OnDenial`].
+    pub on_denial: OnDenial,
+    /// Unsafe: decide on samples alone. It exists to show what the roll call prevents.
+    pub skip_roll_call: bool,
+    /// Unsafe: accept columns without their fingerprints. It exists to show what they prevent.
+    pub skip_encoding_check: bool,
+}
+
+/// The role of an ordinary node.
+pub struct Node {
+    settings: NodeSettings,
+    /// The first slot that this run of the node may still take on; `None` before it has joined.
+    next_slot: Option<u64>,
+    live: VecDeque<LiveSlot>,
+    /// How long before the deadline to give up, so that "unavailable" is on disk in time.
+    margin: Duration,
+    archive: Archive,
+}
+
+impl Node {
+    /// A node that has yet to hear from the chain.
+    pub fn new(settings: NodeSettings) -> Self {
+        let (live, archive) = (VecDeque::new(), Archive::new());
+        Self { settings, next_slot: None, live, margin: VERDICT_MARGIN_MIN, archive }
+    }
+
+    fn announced(&mut self, env: &mut Env, info: Arc<SlotInfo>) {
+        if self.next_slot.is_none_or(|next| info.slot < next) {
+            return;
+        }
+        self.next_slot = Some(info.slot.saturating_add(1));
+        if self.live.len() == SLOTS_LIVE_MAX {
+            self.live.pop_front();
+        }
+        self.live.push_back(LiveSlot::new(env, info, self.settings, self.margin));
+    }
+
+    /// Lets the margin follow the disk: up at once, and down slowly.
+    fn retire(&mut self, slot: &LiveSlot) {
+        let wanted = (2 * slot.slowest_sync()).max(self.margin.mul_f32(0.9));
+        self.margin = wanted.clamp(VERDICT_MARGIN_MIN, VERDICT_MARGIN_MAX);
+    }
+}
+
+impl Role for Node {
+    fn receive(&mut self, env: &mut Env, from: Party, message: Message) {
+        let unused = match self.live.iter_mut().find(|live| Some(live.number()) == message.slot()) {
+            Some(live) => live.receive(env, &mut self.archive, from, message),
+            None => Some(message),
+        };
+        match unused {
+            Some(
+                message @ (Message::Fetch(_)
+                | Message::FetchPages { .. }
+                | Message::Cells(_)
+                | Message::Page(_)),
+            ) => self.archive.receive(env, from, message),
+            Some(_) => env.counters.count(Dropped::Misdirected),
+            None => {}
+        }
+    }
+
+    fn handle(&mut self, env: &mut Env, input: Input) {
+        self.archive.handle(env, &input);
+        match input {
+            Input::Joined(announced) => {
+                let after = announced.iter().map(|info| info.slot.saturating_add(1)).max();
+                self.next_slot = self.next_slot.max(Some(after.unwrap_or(0)));
+            }
+            Input::Slot(info) => self.announced(env, info),
+            Input::Disk(DiskReply::VerdictRecorded { slot, result }) => {
+                let live = self.live.iter_mut().find(|live| live.number() == slot);
+                live.into_iter().for_each(|live| live.verdict_recorded(env, &result));
+            }
+            Input::Disk(DiskReply::CustodySaved { custody, result }) => {
+                let live = self.live.iter_mut().find(|live| live.number() == custody.slot());
+                live.into_iter().for_each(|live| live.custody_saved(env, &custody, &result));
+            }
+            _ => {}
+        }
+    }
+
+    fn tick(&mut self, env: &mut Env) {
+        for live in &mut self.live {
+            live.tick(env, &mut self.archive);
+        }
+        while let Some(over) = self.live.pop_front_if(|live| live.is_over(env.now)) {
+            self.retire(&over);
+        }
+        if self.archive.wake_at().is_some_and(|at| at <= env.now) {
+            self.archive.tick(env);
+        }
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        Time::earliest(self.live.iter().map(LiveSlot::wake_at).chain([self.archive.wake_at()]))
+    }
+
+    fn next_message(&mut self, env: &mut Env) -> Option<(Party, Message)> {
+        match self.live.iter_mut().find_map(|live| live.next_message(env)) {
+            Some((to, message)) => Some((Party::Peer(to), message)),
+            None => self.archive.next_message(env),
+        }
+    }
+}

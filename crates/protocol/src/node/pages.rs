@@ -1,0 +1,142 @@
+//! The slot's header and manifest, put together from pages.
+//!
+//! The first header that verifies is the one that this node stays with. A second is proof that the
+//! builder equivocated, and is kept.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use larkspur_grid::{Manifest, page_count, pages_needed, verify_page};
+use rand::RngExt;
+use rustc_hash::FxHashMap;
+
+use super::mates::Mates;
+use super::slot::{Addressed, Facts};
+use crate::tuning::{MEND_GAP, PAGES_ASKED_MAX, PAGES_ASKED_OF, PAGES_OVERDUE};
+use crate::wire::{Message, Page};
+use crate::{Custody, DiskRequest, Dropped, Env, EventKind, Header, Op, Output, Time};
+
+/// What a page that verified turned out to be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Seen {
+    New,
+    Again,
+    /// A page of a second header.
+    Rival,
+}
+
+pub(super) struct PageStock {
+    header: Option<Header>,
+    rival: Option<Header>,
+    pages: FxHashMap<u16, Page>,
+    completed_at: Option<Time>,
+    /// The header and manifest, with no lines. If the pages are not a manifest it never comes.
+    custody: Option<Custody>,
+    ask_at: Option<Time>,
+    outbox: VecDeque<Addressed>,
+}
+
+impl PageStock {
+    pub fn new(facts: &Facts) -> Self {
+        Self {
+            header: None,
+            rival: None,
+            pages: FxHashMap::default(),
+            completed_at: None,
+            custody: None,
+            ask_at: Some(facts.info.start + PAGES_OVERDUE),
+            outbox: VecDeque::new(),
+        }
+    }
+
+    pub fn insert(&mut self, env: &mut Env, facts: &Facts, page: &Page) -> Result<Seen, Dropped> {
+        if !self.accept_header(env, facts, page.header())? {
+            return Ok(Seen::Rival);
+        }
+        if let Some(ours) = self.pages.get(&page.index()) {
+            let same = ours.proven() == page.proven();
+            return if same { Ok(Seen::Again) } else { Err(Dropped::Unverifiable) };
+        }
+        env.work.add(Op::CheckProof, 1);
+        if !verify_page(&facts.context, &page.header().commitment, page.index(), page.proven()) {
+            return Err(Dropped::Unverifiable);
+        }
+        self.pages.insert(page.index(), page.clone());
+        if self.completed_at.is_none() && self.pages.len() >= pages_needed(env.network.side) {
+            self.assemble(env, facts, page.header());
+        }
+        Ok(Seen::New)
+    }
+
+    /// Checks `header`, and says whether it is the one that this node stays with.
+    fn accept_header(
+        &mut self,
+        env: &mut Env,
+        facts: &Facts,
+        header: Header,
+    ) -> Result<bool, Dropped> {
+        if self.header == Some(header) || self.rival == Some(header) {
+            return Ok(self.header == Some(header));
+        }
+        env.work.add(Op::Verify, 1);
+        if !header.is_valid(&*env.keys, &facts.context, &facts.info.builder.credential.key) {
+            return Err(Dropped::Unverifiable);
+        }
+        let first = *self.header.get_or_insert(header);
+        if first.commitment == header.commitment {
+            return Ok(true);
+        }
+        if self.rival.is_none() {
+            self.rival = Some(header);
+            let (slot, headers) = (facts.info.slot, Box::new([first, header]));
+            env.note(slot, EventKind::Equivocation);
+            env.outputs.push_back(Output::Disk(DiskRequest::SaveEvidence { slot, headers }));
+        }
+        Ok(false)
+    }
+
+    fn assemble(&mut self, env: &mut Env, facts: &Facts, header: Header) {
+        (self.completed_at, self.ask_at) = (Some(env.now), None);
+        self.outbox.clear();
+        env.work.add(Op::Decode, self.pages.values().map(|page| page.proven().len()).sum());
+        let pages = self.pages.values().map(|page| (page.index(), page.proven()));
+        let manifest = Manifest::from_pages(facts.context, header.commitment, pages).map(Arc::new);
+        let header = self.header.unwrap_or(header);
+        self.custody =
+            manifest.ok().map(|manifest| Custody { header, manifest, lines: Vec::new() });
+    }
+
+    /// Asks a few mates for pages, if they are overdue.
+    pub fn tick(&mut self, env: &mut Env, facts: &Facts, mates: &Mates) {
+        if self.ask_at.is_none_or(|at| at > env.now) {
+            return;
+        }
+        self.ask_at = Some(env.now + MEND_GAP);
+        let (slot, side) = (facts.info.slot, env.network.side);
+        let count = (pages_needed(side) + 1 - self.pages.len()).min(PAGES_ASKED_MAX);
+        for mate in mates.pick(env, PAGES_ASKED_OF) {
+            let first = env.rng.random_range(0..=page_count(side) - count) as u16;
+            self.outbox.push_back((mate, Message::FetchPages { slot, first, count: count as u16 }));
+        }
+    }
+
+    pub fn header(&self) -> Option<&Header> {
+        self.header.as_ref()
+    }
+
+    pub fn custody(&self) -> Option<&Custody> {
+        self.custody.as_ref()
+    }
+
+    pub fn completed_at(&self) -> Option<Time> {
+        self.completed_at
+    }
+
+    pub fn next_message(&mut self) -> Option<Addressed> {
+        self.outbox.pop_front()
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        self.ask_at
+    }
+}

@@ -1,0 +1,168 @@
+//! The roll call: "do you hold your column band?"
+//!
+//! Samples alone prove nothing to a node that colluders have chosen, for they can answer its 75
+//! requests and nobody else's. But if the blob cannot be rebuilt, more than half of the column
+//! bands have no honest holder, and their honest custodians say "no" to whoever asks. So a node
+//! asks secretly chosen peers, and goes on only if it hears too few noes for that to be the case.
+//!
+//! This module decides when to take a [`Look`] and how wide. [`Threshold`] says how few is too few,
+//! and `answers` is the other side of the conversation.
+
+mod answers;
+mod look;
+mod threshold;
+
+pub(super) use self::answers::Answers;
+use self::look::Look;
+pub use self::threshold::Threshold;
+use super::slot::{Addressed, Facts, Outlook};
+use crate::tuning::{BEATS_LAST, LOOK_AHEAD, LOOK_COMMITTEE, LOOK_COMMITTEE_EASY, LOOK_GAP};
+use crate::tuning::{LOOK_OTHERS_ANSWERS, LOOK_OTHERS_DELAY, LOOK_OTHERS_MAX, LOOKS_MAX};
+use crate::tuning::{ROUND_TRIP_MAX, SUPPLY_LEAN, TALLY_GAP, WIDE_LOOK_DELAY};
+use crate::wire::{Message, Status};
+use crate::{Dropped, Env, EventKind, HeaderId, Heard, Time, Validator};
+
+#[derive(Default)]
+pub(super) struct RollCall {
+    threshold: Option<Threshold>,
+    narrow: Option<Look>,
+    /// A committee member's look at everybody, for when the narrow one hears false deniers.
+    wide: Option<Look>,
+    looks_taken: usize,
+    heard: Heard,
+    passed: bool,
+    tally_at: Option<Time>,
+    dismissals: Vec<Validator>,
+}
+
+impl RollCall {
+    /// `sampled_at` is when this node's last sample verified.
+    pub fn advance(
+        &mut self,
+        env: &mut Env,
+        facts: &Facts,
+        header: HeaderId,
+        outlook: &Outlook,
+        sampled_at: Option<Time>,
+    ) {
+        if self.passed || self.tally_at.is_some_and(|at| at > env.now) {
+            return;
+        }
+        self.tally(env, facts);
+        if self.passed {
+            return;
+        }
+        if self.looks_taken < LOOKS_MAX {
+            match facts.in_committee {
+                true => self.look_as_member(env, header, outlook, sampled_at),
+                false => self.look_as_bystander(env, header, outlook),
+            }
+        }
+        let gap = if facts.in_committee { TALLY_GAP } else { 10 * TALLY_GAP };
+        let has_begun = self.narrow.is_some() || outlook.ripe_since.is_some();
+        self.tally_at = has_begun.then(|| env.now + gap);
+    }
+
+    fn tally(&mut self, env: &mut Env, facts: &Facts) {
+        for look in self.narrow.iter().chain(&self.wide) {
+            let threshold = self.threshold.get_or_insert_with(|| Threshold::new(&env.network));
+            let Some((heard, passed)) = look.tally(env, threshold) else { continue };
+            (self.heard, self.passed) = (heard, passed);
+            if passed {
+                self.tally_at = None;
+                return env.note(facts.info.slot, EventKind::RollCallPassed(heard));
+            }
+        }
+    }
+
+    /// A member asks ahead, so that the wait for slow answers is over when the columns are done.
+    fn look_as_member(
+        &mut self,
+        env: &mut Env,
+        header: HeaderId,
+        outlook: &Outlook,
+        sampled_at: Option<Time>,
+    ) {
+        let is_near =
+            outlook.ripe_since.is_some() || outlook.remaining.is_some_and(|it| it <= LOOK_AHEAD);
+        let is_easy = outlook.supply.is_none_or(|supply| supply >= SUPPLY_LEAN);
+        let next = match &self.narrow {
+            // Where nearly all say "yes", that settles it, and beats would be wasted.
+            None if is_near && is_easy => Some((LOOK_COMMITTEE_EASY, false)),
+            None if is_near => Some((LOOK_COMMITTEE, true)),
+            Some(look) if look.is_beating() => {
+                look.is_older(env.now, BEATS_LAST).then_some((LOOK_COMMITTEE, true))
+            }
+            Some(look) => (look.is_older(env.now, LOOK_GAP) && sampled_at.is_some())
+                .then_some((LOOK_COMMITTEE, true)),
+            None => None,
+        };
+        if let Some((size, beating)) = next {
+            self.narrow = Some(self.take_look(env, header, size, beating));
+        }
+        let is_held_up = sampled_at.is_some_and(|at| env.now >= at + WIDE_LOOK_DELAY)
+            && self.narrow.as_ref().is_some_and(|look| look.is_older(env.now, ROUND_TRIP_MAX));
+        if is_held_up && self.wide.as_ref().is_none_or(|look| look.is_spent(env.now)) {
+            self.wide = Some(self.take_look(env, header, usize::MAX, false));
+        }
+    }
+
+    /// Anybody else has time, and asks once, when the answer should be "yes" everywhere.
+    fn look_as_bystander(&mut self, env: &mut Env, header: HeaderId, outlook: &Outlook) {
+        let answering = match &self.narrow {
+            None if outlook.ripe_since.is_some_and(|at| env.now >= at + LOOK_OTHERS_DELAY) => {
+                outlook.supply.unwrap_or(1.0)
+            }
+            Some(look) if look.is_spent(env.now) => {
+                f64::from(self.heard.answered) / f64::from(self.heard.polled.max(1)) / 1.5
+            }
+            _ => return,
+        };
+        let size = (LOOK_OTHERS_ANSWERS as f64 / answering).min(LOOK_OTHERS_MAX as f64);
+        self.narrow = Some(self.take_look(env, header, size as usize, false));
+    }
+
+    fn take_look(&mut self, env: &mut Env, header: HeaderId, size: usize, beating: bool) -> Look {
+        self.looks_taken += 1;
+        Look::new(env, header, size, beating)
+    }
+
+    pub fn answered(
+        &mut self,
+        env: &Env,
+        facts: &Facts,
+        peer: Validator,
+        status: Status,
+    ) -> Result<(), Dropped> {
+        let mut looks = self.narrow.iter_mut().chain(&mut self.wide);
+        match looks.find(|look| look.nonce() == status.nonce) {
+            Some(look) => look.answered(env, facts, peer, status),
+            // Answers go on arriving for a while after their look is over.
+            None => Ok(()),
+        }
+    }
+
+    pub fn has_passed(&self) -> bool {
+        self.passed
+    }
+
+    /// Ends the roll call, and says what it heard last.
+    pub fn close(&mut self) -> Heard {
+        (self.wide, self.tally_at) = (None, None);
+        if let Some(look) = self.narrow.take().filter(Look::is_beating) {
+            self.dismissals = look.answerers().collect();
+        }
+        self.heard
+    }
+
+    pub fn next_message(&mut self, env: &Env, facts: &Facts) -> Option<Addressed> {
+        let slot = facts.info.slot;
+        let mut looks = self.narrow.iter_mut().chain(&mut self.wide).filter(|_| !self.passed);
+        let poll = looks.find_map(|look| look.next_poll(env.now, slot));
+        poll.or_else(|| Some((self.dismissals.pop()?, Message::Dismiss { slot })))
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        self.tally_at
+    }
+}

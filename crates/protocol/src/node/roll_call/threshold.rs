@@ -1,0 +1,112 @@
+//! How many noes are too few to have come from a withheld blob.
+//!
+//! Suppose that the blob cannot be rebuilt. Then more than half of the column bands have no honest
+//! holder, and at worst those are the bands with the fewest honest custodians. Two things can hide
+//! them from a node, and each gets half of the error budget:
+//!
+//! 1. The assignment may leave very few honest custodians in those bands.
+//! 2. The node's poll may happen to miss most of them.
+//!
+//! Both bounds come from the network's parameters alone. `docs/promises.md` has the derivation.
+
+use larkspur_grid::Axis;
+
+use crate::tuning::{FALSE_ACCEPT_MAX, HONEST_SHARE_MIN, LOSS_MAX, MALICIOUS_SHARE_MAX};
+use crate::tuning::{TALLIES_MAX, VIEW_HONEST_SHARE_MIN};
+use crate::{Band, Network};
+
+/// The roll call's rule for one network.
+#[derive(Clone, Debug)]
+pub struct Threshold {
+    nodes: u32,
+    /// The fewest bands that must lack an honest holder for the blob to be lost.
+    bands_unheld: usize,
+    /// The fewest honest custodians that so many bands have, even in a very unlucky slot.
+    deniers: u32,
+}
+
+impl Threshold {
+    /// The rule for `network`.
+    pub fn new(network: &Network) -> Self {
+        let bands = usize::from(Band::count(network.side, Axis::Column));
+        let bands_unheld = bands / 2 + 1;
+        let honest = (f64::from(network.nodes) * HONEST_SHARE_MIN) as u32;
+        Self {
+            nodes: network.nodes,
+            bands_unheld,
+            deniers: fewest_deniers(honest, bands, bands_unheld),
+        }
+    }
+
+    /// The fewest honest nodes that say "no" when the blob cannot be rebuilt.
+    pub fn deniers(&self) -> u32 {
+        self.deniers
+    }
+
+    /// Whether a poll of everybody is enough to keep the error bound. A network of a hundred nodes
+    /// is too small for that; there a look passes when a third answer and none says "no".
+    pub fn is_sound(&self) -> bool {
+        self.sampled_bound(f64::from(self.nodes) * HONEST_SHARE_MIN * 0.75).is_some()
+    }
+
+    /// The noes from the bands that have the most of them. Withholding would put all its noes in
+    /// so many bands, while false deniers are scattered over all of them by the assignment.
+    pub fn telling_noes(&self, mut noes_by_band: Vec<u32>) -> u32 {
+        noes_by_band.sort_unstable();
+        noes_by_band.iter().rev().take(self.bands_unheld).sum()
+    }
+
+    /// The most noes that may be among `answers` answers, or `None` if those are too few to tell.
+    pub fn noes_allowed(&self, answers: u32) -> Option<u32> {
+        // With nearly everybody heard, there is no room for the deniers among the rest.
+        let counted = self.deniers.checked_sub(self.nodes.saturating_sub(answers) + 1);
+        let small = (answers >= self.nodes / 4 && answers > 0 && !self.is_sound()).then_some(0);
+        self.sampled_bound(f64::from(answers)).max(counted).max(small)
+    }
+
+    /// The lower tail of the number of deniers among `answers` answers, in the worst view: one that
+    /// holds every colluder, who all get through, and only some of the honest nodes.
+    fn sampled_bound(&self, answers: f64) -> Option<u32> {
+        let view = MALICIOUS_SHARE_MAX + (1.0 - MALICIOUS_SHARE_MAX) * VIEW_HONEST_SHARE_MIN;
+        let polled_share = (answers / (view * f64::from(self.nodes))).min(1.0);
+        let heard = VIEW_HONEST_SHARE_MIN * polled_share * (1.0 - LOSS_MAX).powi(2);
+        let budget = FALSE_ACCEPT_MAX / 2.0 / TALLIES_MAX as f64;
+        let mut tail = 0.0;
+        let too_likely = binomial(self.deniers, heard).position(|chance| {
+            tail += chance;
+            tail > budget
+        });
+        (too_likely? as u32).checked_sub(1)
+    }
+}
+
+/// A bound on the honest custodians of the `unheld` emptiest of `bands` bands.
+///
+/// Count each band's honest custodians only up to a cap. The emptiest bands have at least that
+/// total, less the cap for each other band. The capped counts are negatively associated, so a
+/// Chernoff bound holds for their total as if they were independent.
+fn fewest_deniers(honest: u32, bands: usize, unheld: usize) -> u32 {
+    let cap = honest as usize / bands + 1;
+    let below_cap: Vec<f64> = binomial(honest, 1.0 / bands as f64).take(cap).collect();
+    let at_cap = (1.0 - below_cap.iter().sum::<f64>()).max(0.0);
+    let bound_for = |lambda: f64| {
+        // In terms of the shortfall from the cap, which keeps the exponentials in range.
+        let shortfalls =
+            below_cap.iter().rev().zip(1..).map(|(p, gap)| p * (lambda * f64::from(gap)).exp());
+        let log_moment = (at_cap + shortfalls.sum::<f64>()).ln();
+        let shortfall = (bands as f64 * log_moment - (FALSE_ACCEPT_MAX / 2.0).ln()) / lambda;
+        (cap * unheld) as f64 - shortfall
+    };
+    (0..24).map(|step| bound_for(0.01 * 1.25f64.powi(step))).fold(0.0, f64::max) as u32
+}
+
+/// The chances of 0, 1, 2, ... successes in `trials` trials.
+fn binomial(trials: u32, chance: f64) -> impl Iterator<Item = f64> {
+    let log_odds = (chance / (1.0 - chance)).ln();
+    let none = f64::from(trials) * (-chance).ln_1p();
+    (0..=trials).scan(none, move |log_chance, count| {
+        let this = log_chance.exp();
+        *log_chance += log_odds + (f64::from(trials - count) / f64::from(count + 1)).ln();
+        Some(this)
+    })
+}

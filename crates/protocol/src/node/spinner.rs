@@ -1,0 +1,188 @@
+//! Spinning: turning one strand into a piece for every column band.
+//!
+//! A spinner cannot reach ten thousand nodes in time, and cannot tell who would pass a piece on.
+//! So it sends each band's piece to one custodian, then to another, round after round, and the
+//! first honest one relays it. Where a third are honest that takes three rounds on average.
+//!
+//! The effort follows the supply. When nearly every strand gets through, later rounds would only
+//! make duplicates, so they are few and slow. Liars can raise the supply only by doing real work.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use larkspur_grid::{Axis, Strand};
+use rand::RngExt;
+use rand::seq::SliceRandom;
+use rustc_hash::FxHashMap;
+
+use super::pages::PageStock;
+use super::pieces::PieceStock;
+use super::slot::{Addressed, Facts};
+use crate::seeding::{self, SeedShape};
+use crate::tuning::{SPIN_GAP_EASY, SPIN_LINGER, SPIN_ROUNDS_EASY, SPIN_ROUNDS_LATE};
+use crate::tuning::{SPIN_ROUNDS_LEAN, SPIN_ROUNDS_URGENT, SPINS_MAX, SUPPLY_LEAN};
+use crate::wire::{Hop, Message, Page, Piece, Seed, Warrant};
+use crate::{Band, Dropped, Env, EventKind, Op, Time, Validator};
+
+enum Yarn {
+    Strand { slot: u64, used_rows: u16, index: u16, warrant: Box<Warrant>, strand: Strand },
+    Page(Page),
+}
+
+struct Spin {
+    yarn: Yarn,
+    /// Where in each band's list of custodians the first round goes, and which band goes first.
+    offset: usize,
+    round: usize,
+    round_began: Time,
+    bands_done: usize,
+}
+
+/// How hard to work just now.
+#[derive(Clone, Copy)]
+pub(super) struct Pace {
+    strand_rounds: usize,
+    page_rounds: usize,
+    gap: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Spinner {
+    /// The seeds of each strand so far, or `None` once it is whole.
+    arriving: FxHashMap<u16, Option<Vec<(u8, Bytes)>>>,
+    spins: Vec<Spin>,
+    /// Each band's custodians, in a secret order.
+    relays: Vec<Vec<Validator>>,
+    wake_at: Option<Time>,
+}
+
+impl Spinner {
+    /// Takes a seed that the builder has sealed.
+    pub fn seed(&mut self, env: &mut Env, facts: &Facts, seed: Seed) -> Result<(), Dropped> {
+        let Seed { slot, used_rows, strand: index, .. } = seed;
+        let weave = seeding::weave(&facts.context, used_rows.into()).ok_or(Dropped::Malformed)?;
+        let shape = SeedShape::of(&weave);
+        if seed.shard.len() != shape.shard_bytes || usize::from(seed.index) >= shape.count {
+            return Err(Dropped::Malformed);
+        }
+        if self.arriving.len() >= SPINS_MAX && !self.arriving.contains_key(&index) {
+            return Err(Dropped::OverBudget);
+        }
+        let arriving = self.arriving.entry(index).or_insert(Some(Vec::new()));
+        if let Some(shards) = arriving.as_mut().filter(|it| it.iter().all(|it| it.0 != seed.index))
+        {
+            shards.push((seed.index, seed.shard));
+        }
+        let Some(shards) = arriving.take_if(|shards| shards.len() >= shape.needed) else {
+            return Ok(());
+        };
+        env.work.add(Op::Decode, weave.strand_bytes());
+        env.work.add(Op::ExtendStrand, weave.strand_bytes());
+        let (warrant, data) = shape.join(&weave, &shards).ok_or(Dropped::Malformed)?;
+        let (warrant, strand) = (Box::new(warrant), Strand::extend(weave, index, &data));
+        env.note(slot, EventKind::Spinning);
+        self.start(env, facts, Yarn::Strand { slot, used_rows, index, warrant, strand });
+        Ok(())
+    }
+
+    /// Takes a page that has verified.
+    pub fn page(&mut self, env: &mut Env, facts: &Facts, page: Page) {
+        if self.spins.len() < SPINS_MAX {
+            self.start(env, facts, Yarn::Page(page));
+        }
+    }
+
+    fn start(&mut self, env: &mut Env, facts: &Facts, yarn: Yarn) {
+        if self.relays.is_empty() {
+            for band in Band::all(env.network.side, Axis::Column) {
+                let mut custodians = facts.custodians.of(&env.view, band);
+                custodians.shuffle(&mut env.rng);
+                self.relays.push(custodians);
+            }
+        }
+        let offset = usize::from(env.rng.random::<u16>());
+        self.spins.push(Spin { yarn, offset, round: 0, round_began: env.now, bands_done: 0 });
+    }
+
+    pub fn pace(&self, pieces: &PieceStock, pages: &PageStock, now: Time) -> Pace {
+        let is_lean = pieces.supply().is_some_and(|supply| supply < SUPPLY_LEAN);
+        let (rounds, gap) = match is_lean {
+            true => (SPIN_ROUNDS_LEAN, Duration::ZERO),
+            false => (SPIN_ROUNDS_EASY, SPIN_GAP_EASY),
+        };
+        let until = |completed_at: Option<Time>, linger| {
+            if completed_at.is_some_and(|at| now >= at + linger) {
+                SPIN_ROUNDS_LATE
+            } else {
+                rounds
+            }
+        };
+        let strand_rounds =
+            until(pieces.completed_at(), if is_lean { SPIN_LINGER } else { Duration::ZERO });
+        Pace { strand_rounds, page_rounds: until(pages.completed_at(), Duration::ZERO), gap }
+    }
+
+    /// The first rounds, which are worth more to the network than this node's own relaying.
+    pub fn next_urgent(&mut self, env: &Env, pace: Pace) -> Option<Addressed> {
+        self.next_within(env.now, pace, SPIN_ROUNDS_URGENT)
+    }
+
+    pub fn next_message(&mut self, env: &Env, pace: Pace) -> Option<Addressed> {
+        self.next_within(env.now, pace, usize::MAX)
+    }
+
+    fn next_within(&mut self, now: Time, pace: Pace, rounds: usize) -> Option<Addressed> {
+        loop {
+            let open =
+                self.spins.iter_mut().filter(|spin| spin.round < rounds.min(spin.rounds(pace)));
+            let spin = open.min_by_key(|spin| (spin.due(pace).max(now), spin.round))?;
+            if spin.due(pace) > now {
+                self.wake_at = Time::earliest([self.wake_at, Some(spin.due(pace))]);
+                return None;
+            }
+            if let Some(addressed) = spin.step(now, &self.relays) {
+                return Some(addressed);
+            }
+        }
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        self.wake_at.take_if(|at| *at <= now);
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        self.wake_at
+    }
+}
+
+impl Spin {
+    fn rounds(&self, pace: Pace) -> usize {
+        if matches!(self.yarn, Yarn::Page(_)) { pace.page_rounds } else { pace.strand_rounds }
+    }
+
+    fn due(&self, pace: Pace) -> Time {
+        let is_between_rounds = self.round > 0 && self.bands_done == 0;
+        if is_between_rounds { self.round_began + pace.gap } else { Time::default() }
+    }
+
+    /// Moves on by one band, which may have nobody left to send to.
+    fn step(&mut self, now: Time, relays: &[Vec<Validator>]) -> Option<Addressed> {
+        let (round, band) = (self.round, (self.offset + self.bands_done) % relays.len());
+        if self.bands_done == 0 {
+            self.round_began = now;
+        }
+        self.bands_done = (self.bands_done + 1) % relays.len();
+        self.round += usize::from(self.bands_done == 0);
+
+        let custodians = Some(&relays[band]).filter(|custodians| round < custodians.len())?;
+        let hop = if round == 0 { Hop::ToFirstRelay } else { Hop::ToLaterRelay };
+        let message = match &self.yarn {
+            Yarn::Page(page) => Message::Page(page.with_hop(hop)),
+            Yarn::Strand { slot, used_rows, index, warrant, strand } => {
+                let proven = strand.proven_piece(band as u16);
+                Message::Piece(Piece::new(hop, *slot, *used_rows, *index, warrant, &proven))
+            }
+        };
+        Some((custodians[(self.offset + round) % custodians.len()], message))
+    }
+}
