@@ -1,8 +1,14 @@
 //! The options that `sim` and `devnet` share.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use clap::{Args, ValueEnum};
+use larkspur_lab::cast::Cast;
+use larkspur_lab::scenario::{Overrides, Scenario};
+use larkspur_lab::world::World;
+use larkspur_protocol::NodeSettings;
+
+use crate::exit::{Failure, Outcome};
 
 /// How to run a scenario.
 #[derive(Clone, Debug, Args)]
@@ -37,6 +43,28 @@ pub enum OnDenial {
 }
 
 impl RunOptions {
+    /// Casts the scenario in the file `scenario`, as these options change it.
+    pub fn cast(&self, scenario: &Path) -> Outcome<Cast> {
+        self.cast_of(Scenario::load(scenario).map_err(Failure::bad_input)?)
+    }
+
+    /// Casts `scenario`, as these options change it.
+    pub fn cast_of(&self, scenario: Scenario) -> Outcome<Cast> {
+        let grid = self.grid.map(|grid| grid as usize);
+        let scenario = scenario.with(Overrides { seed: self.seed, slots: self.slots, grid });
+        let world = World::open(self.world.as_deref()).map_err(Failure::bad_input)?;
+        scenario.and_then(|scenario| Cast::new(scenario, world)).map_err(Failure::bad_input)
+    }
+
+    /// What every node is set to.
+    pub fn settings(&self) -> NodeSettings {
+        let on_denial = match self.on_denial {
+            OnDenial::Refuse => larkspur_protocol::OnDenial::Refuse,
+            OnDenial::Download => larkspur_protocol::OnDenial::Download,
+        };
+        NodeSettings { on_denial, ..NodeSettings::default() }
+    }
+
     /// The folder for the records of a run called `name`.
     pub fn out_dir(&self, name: &str) -> PathBuf {
         self.out.clone().unwrap_or_else(|| PathBuf::from("runs").join(name))

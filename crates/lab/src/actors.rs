@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use larkspur_grid::Side;
 use larkspur_protocol::{
-    Book, Contact, Credential, DevChain, Keys, LinkRates, Network, SecretKey, Setup, Time,
-    Validator, View,
+    Book, Builder, Contact, Credential, DevChain, Endpoint, Keys, LinkRates, Machine, Network,
+    Node, NodeSettings, SecretKey, Setup, Time, Validator, View,
 };
 
 use crate::cast::{Cast, Who};
@@ -108,6 +108,11 @@ impl Actors {
         }
     }
 
+    /// Somebody's keys.
+    pub fn keys(&self, who: Who) -> Arc<dyn Keys> {
+        (self.make_keys)(&self.cast.key_seed(who))
+    }
+
     /// The members that `who` is told of.
     pub fn view(&self, who: Who) -> View {
         let mut known = self.cast.view(who).peekable();
@@ -120,6 +125,18 @@ impl Actors {
         View::new(self.book.clone(), |place| is_honest(place as u32))
     }
 
+    /// What a node or a builder runs in its `life` (0 until a restart).
+    ///
+    /// # Panics
+    /// If `who` is not a node or a builder of this run.
+    pub fn machine(&self, who: Who, life: u32, settings: &NodeSettings) -> Box<dyn Machine> {
+        let setup = self.setup(who, life);
+        match who {
+            Who::Builder(_) => Box::new(Endpoint::new(setup, Builder::new())),
+            _ => Box::new(Endpoint::new(setup, Node::new(*settings))),
+        }
+    }
+
     /// All that a node or a builder is given when it starts its `life` (0 until a restart).
     ///
     /// # Panics
@@ -128,7 +145,7 @@ impl Actors {
         let (contact, rates) = self.contact(who).zip(self.cast.rates(who)).expect("a validator");
         Setup {
             network: self.chain.network,
-            keys: (self.make_keys)(&self.cast.key_seed(who)),
+            keys: self.keys(who),
             credential: contact.credential,
             view: self.view(who),
             link: LinkRates {

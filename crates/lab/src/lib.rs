@@ -10,4 +10,6 @@ pub mod link;
 pub mod records;
 pub mod report;
 pub mod scenario;
+pub mod sim;
+pub mod swarm;
 pub mod world;

@@ -2,6 +2,8 @@
 
 mod check;
 mod report;
+mod sim;
+mod swarm;
 
 use clap::Subcommand;
 
@@ -10,6 +12,10 @@ use crate::exit::Outcome;
 /// Everything that `larkspur` can do.
 #[derive(Debug, Subcommand)]
 pub enum Command {
+    /// Run a scenario with the real protocol code in virtual time
+    Sim(sim::Arguments),
+    /// Simulate many small networks, with faults and adversaries drawn at random
+    Swarm(swarm::Arguments),
     /// Judge a finished run from its records alone
     Check(check::Arguments),
     /// Write report.html, one page that explains a finished run
@@ -20,6 +26,8 @@ impl Command {
     /// Runs the chosen subcommand.
     pub fn run(self) -> Outcome {
         match self {
+            Self::Sim(arguments) => sim::run(arguments),
+            Self::Swarm(arguments) => swarm::run(arguments),
             Self::Check(arguments) => check::run(arguments),
             Self::Report(arguments) => report::run(arguments),
         }

@@ -117,6 +117,11 @@ impl Cast {
         self.nodes() + (f64::from(self.nodes()) * self.scenario.views.stale).round() as u32
     }
 
+    /// The nodes that run, and then the builders.
+    pub fn validators(&self) -> impl Iterator<Item = Who> {
+        (0..self.nodes()).map(Who::Node).chain((0..self.builders()).map(Who::Builder))
+    }
+
     /// The seed of somebody's keys.
     pub fn key_seed(&self, who: Who) -> [u8; 32] {
         dice::secret(self.scenario.seed, "key", who.code())
@@ -247,10 +252,14 @@ impl Cast {
     /// When the last slot ends or the last audit is due, whichever is later; `None` if the run
     /// goes on until it is stopped. No fault starts after this.
     pub fn end(&self) -> Option<Duration> {
-        let slots = Some(self.scenario.slots).filter(|&slots| slots > 0)?;
-        let last_audited = self.scenario.expect.audit.below(slots).next_back();
+        (self.scenario.slots > 0).then(|| self.end_after(self.scenario.slots))
+    }
+
+    /// The same for a run that is stopped after this many `slots`.
+    pub fn end_after(&self, slots: u64) -> Duration {
+        let last_audited = self.scenario.expect.audit.last_below(slots);
         let last_audit =
             last_audited.and_then(|at| Some(slot_start(at) + self.audit_ages(at).max()?));
-        Some(slot_start(slots).max(last_audit.unwrap_or_default()))
+        slot_start(slots).max(last_audit.unwrap_or_default())
     }
 }

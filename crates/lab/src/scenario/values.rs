@@ -61,6 +61,13 @@ impl SlotSet {
         ranges.iter().map(|range| (*range.start(), *range.end())).collect()
     }
 
+    /// The greatest member that is less than `end`.
+    pub fn last_below(&self, end: u64) -> Option<u64> {
+        let ranges = self.ranges.as_deref().unwrap_or(&[0..=u64::MAX]);
+        let begun = ranges.iter().filter(|range| *range.start() < end);
+        begun.map(|range| (*range.end()).min(end - 1)).max()
+    }
+
     /// The members that are less than `end`, in order.
     pub fn below(&self, end: u64) -> impl DoubleEndedIterator<Item = u64> {
         (0..end).filter(|&slot| self.contains(slot))

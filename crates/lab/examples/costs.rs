@@ -1,0 +1,80 @@
+//! Measures the table in `src/sim/costs.rs`: `cargo run --release -p larkspur-lab --example costs`.
+//!
+//! Each figure is the median of several runs on one core, at the full grid size.
+
+use std::hint::black_box;
+use std::net::UdpSocket;
+use std::time::Instant;
+
+use larkspur_grid::{Column, Context, Grid, Line, LineId, Loom, Side, Strand, Weave};
+use larkspur_protocol::tuning::{COLUMN_BAND_WIDTH, SPLIT};
+use larkspur_protocol::{Keys, SecretKey};
+
+const SIDE: Side = Side::MAX;
+const CONTEXT: Context = Context { chain: [1; 32], slot: 7, randomness: [2; 32], side: SIDE };
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let mut blob = vec![0; SIDE.capacity_bytes()];
+    blake3::Hasher::new().finalize_xof().fill(&mut blob);
+    keys();
+    datagrams()?;
+    let pool = |cores| rayon::ThreadPoolBuilder::new().num_threads(cores).build();
+    pool(1)?.install(|| coding(&blob))?;
+    for cores in [1, 4, 8, 16] {
+        let name = format!("commit on {cores} cores, per cell");
+        pool(cores)?.install(|| show(&name, 7, SIDE.get().pow(2), || Grid::commit(CONTEXT, &blob)));
+    }
+    Ok(())
+}
+
+fn show<T>(name: &str, runs: usize, units: usize, mut work: impl FnMut() -> T) {
+    let time = |_| {
+        let began = Instant::now();
+        black_box(work());
+        began.elapsed()
+    };
+    let mut times: Vec<_> = (0..runs).map(time).collect();
+    times.sort_unstable();
+    println!("{name:<36}{:>12.2} ns", times[runs / 2].as_nanos() as f64 / units as f64);
+}
+
+fn keys() {
+    let [me, peer] = [1, 2].map(|seed| SecretKey::from_seed(&[seed; 32]));
+    let (public, signature) = (me.public(), me.sign(&[3; 32]));
+    show("sign", 999, 1, || me.sign(&[3; 32]));
+    show("verify", 999, 1, || peer.verify(&public, &[3; 32], &signature));
+    let mut strangers: Vec<_> =
+        (0..=255).map(|n| SecretKey::from_seed(&[n; 32]).public()).collect();
+    show("agree", 255, 1, || me.shared(&strangers.pop()?));
+}
+
+fn datagrams() -> std::io::Result<()> {
+    let (sender, receiver) = (UdpSocket::bind("127.0.0.1:0")?, UdpSocket::bind("127.0.0.1:0")?);
+    let (to, mut buffer) = (receiver.local_addr()?, [0; 1400]);
+    show("send a datagram", 63, 1, || sender.send_to(&buffer, to));
+    show("receive a datagram", 63, 1, || receiver.recv_from(&mut buffer));
+    show("seal 64 B", 999, 1, || blake3::keyed_hash(&[1; 32], &buffer[..64]));
+    show("seal 1,400 B, per byte", 999, 1400, || blake3::keyed_hash(&[1; 32], &buffer));
+    Ok(())
+}
+
+fn coding(blob: &[u8]) -> larkspur_grid::Result<()> {
+    let weave = Weave::new(&CONTEXT, SIDE.half(), COLUMN_BAND_WIDTH.into(), SPLIT)?;
+    let (needed, data) = (weave.needed(), &blob[..weave.strand_bytes()]);
+    show("extend a strand, per byte", 99, data.len(), || Strand::extend(weave, 9, data));
+    let piece = Strand::extend(weave, 9, data).proven_piece(5);
+    show("check a proof", 999, 1, || weave.strand_root(9, 5, &piece));
+
+    // A hostile slot leaves a band with pieces scattered over four times the data's strands.
+    let strands = (0..needed).map(|step| (step * 1237 % (4 * needed)) as u16);
+    let pieces = strands.zip(blob.chunks(weave.piece_bytes()));
+    show("decode, per byte", 31, needed * weave.piece_bytes(), || weave.unweave(pieces.clone()));
+    show("encode, per byte", 7, blob.len(), || Loom::new(weave, blob).strands(needed..2 * needed));
+
+    let (grid, id) = (Grid::commit(CONTEXT, blob)?, LineId::Column(Column(300)));
+    let line = grid.line(id);
+    show("build a line, per cell", 99, SIDE.get(), || {
+        Line::from_data(grid.manifest(), id, line.data())
+    });
+    Ok(())
+}

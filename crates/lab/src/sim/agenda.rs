@@ -1,0 +1,33 @@
+//! A short list of things to do, in order of time.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// Later than anything that happens.
+pub(super) const NEVER: Duration = Duration::from_nanos(u64::MAX);
+
+/// Items that are due at the same time keep the order in which they were added.
+#[derive(Debug)]
+pub(super) struct Agenda<T>(VecDeque<(Duration, T)>);
+
+impl<T> Agenda<T> {
+    pub(super) fn new() -> Self {
+        Self(VecDeque::new())
+    }
+
+    pub(super) fn add(&mut self, at: Duration, item: T) {
+        if self.0.back().is_none_or(|(last, _)| *last <= at) {
+            self.0.push_back((at, item));
+        } else {
+            self.0.insert(self.0.partition_point(|(other, _)| *other <= at), (at, item));
+        }
+    }
+
+    pub(super) fn next_at(&self) -> Duration {
+        self.0.front().map_or(NEVER, |(at, _)| *at)
+    }
+
+    pub(super) fn pop(&mut self) -> Option<T> {
+        self.0.pop_front().map(|(_, item)| item)
+    }
+}

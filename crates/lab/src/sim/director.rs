@@ -1,0 +1,146 @@
+//! The scenario, acted out: the chain, the blobs, the faults, the reads and the lab's own probes.
+//!
+//! The director plans one *period* at a time, from one slot's start to the next, and then lets the
+//! hosts run through it. So a run of any length needs no more memory than a period does.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use larkspur_protocol::{HeaderId, RETENTION};
+
+use super::engine::Engine;
+use super::host::Cue;
+use crate::cast::{NOTICE, SLOT, Who, slot_at, slot_start};
+use crate::records::{Actor, Entry, Fact};
+use crate::scenario::FaultKind;
+
+/// How old the disk is that an `old-disk` fault brings back.
+const OLD_DISK_AGE: Duration = Duration::from_secs(60);
+/// A custodian is audited only if the scenario leaves it up for this long, which is how long a
+/// busy one may need to serve 2 MB.
+const AUDIT_SPAN: Duration = Duration::from_secs(5);
+/// A blob is rebuilt once the faults have passed, or at this age if they go on.
+const REBUILD_AGE_MAX: Duration = RETENTION.saturating_sub(Duration::from_secs(180));
+/// Rebuilds begin this far apart, since each holds a few copies of a blob.
+const REBUILD_GAP: Duration = Duration::from_secs(1);
+
+pub(super) struct Director {
+    /// How many slots the run has. `None` until a run without an end is stopped.
+    slots: Option<u64>,
+    /// The headers that honest nodes vouched for and that are still to be rebuilt, by slot.
+    owed: BTreeSet<(u64, HeaderId)>,
+    readers: u32,
+    /// The lab's own entries, for the period just planned.
+    pub(super) entries: Vec<Entry>,
+}
+
+impl Director {
+    pub(super) fn new(slots: u64) -> Self {
+        let slots = (slots > 0).then_some(slots);
+        Self { slots, owed: BTreeSet::new(), readers: 0, entries: Vec::new() }
+    }
+
+    /// Makes the slot that starts at `now`, which has been announced already, the last.
+    pub(super) fn stop(&mut self, now: Duration) {
+        let slots = slot_at(now) + 1;
+        self.slots = Some(self.slots.map_or(slots, |planned| planned.min(slots)));
+    }
+
+    pub(super) fn owe(&mut self, vouched: impl IntoIterator<Item = (u64, HeaderId)>) {
+        self.owed.extend(vouched);
+    }
+
+    /// When the last slot ends or the last audit is due.
+    pub(super) fn end(&self, engine: &Engine) -> Option<Duration> {
+        Some(engine.stage.cast().end_after(self.slots?))
+    }
+
+    /// Whether anything is left to begin at `now` or later.
+    pub(super) fn has_plans(&self, engine: &Engine, now: Duration) -> bool {
+        !self.owed.is_empty() || self.end(engine).is_none_or(|end| now <= end)
+    }
+
+    /// Cues everything that begins in `period`.
+    pub(super) fn plan(&mut self, engine: &mut Engine, period: &Range<Duration>) {
+        let next = period.start.as_secs() / SLOT.as_secs();
+        if self.has_slot(next) {
+            announce(engine, next);
+        }
+        if let Some(slot) = next.checked_sub(1).filter(|&slot| self.has_slot(slot)) {
+            self.run_slot(engine, slot);
+        }
+        strike(engine, period);
+        self.audit(engine, period);
+        self.rebuild(engine, period);
+    }
+
+    fn has_slot(&self, slot: u64) -> bool {
+        self.slots.is_none_or(|slots| slot < slots)
+    }
+
+    fn run_slot(&mut self, engine: &mut Engine, slot: u64) {
+        let cast = engine.stage.cast().clone();
+        self.note(slot, Duration::ZERO, Fact::Roster(cast.roster(slot)));
+        engine.cue(Who::Builder(cast.builder_of(slot)), slot_start(slot), Cue::Blob(slot));
+    }
+
+    fn audit(&mut self, engine: &mut Engine, period: &Range<Duration>) {
+        let cast = engine.stage.cast().clone();
+        let begun = (0..=slot_at(period.start)).filter(|&slot| self.has_slot(slot));
+        let audits = begun.flat_map(|slot| cast.audit_ages(slot).map(move |age| (slot, age)));
+        let due = audits.filter(|&(slot, age)| period.contains(&(slot_start(slot) + age)));
+        for (slot, age) in due.collect::<BTreeSet<_>>() {
+            let (at, info) = (slot_start(slot) + age, engine.stage.actors.chain().slot(slot));
+            let is_audited = |&node: &u32| cast.is_audited(node, slot, at..at + AUDIT_SPAN);
+            let custodians: Vec<u32> = (0..cast.nodes()).filter(is_audited).collect();
+            for &node in &custodians {
+                engine.cue(Who::Node(node), at, Cue::Audit(info.clone(), age));
+            }
+            self.note(slot, age, Fact::AuditDue { age_ms: age.as_millis() as u64, custodians });
+        }
+    }
+
+    /// Rebuilds what honest nodes vouched for, oldest first.
+    fn rebuild(&mut self, engine: &mut Engine, period: &Range<Duration>) {
+        let faults_passed = engine.stage.cast().faults_passed().unwrap_or_default();
+        let settled =
+            self.slots.map_or(Duration::MAX, |slots| slot_start(slots).max(faults_passed));
+        let mut at = period.start;
+        while let Some(&(slot, _)) = self.owed.first() {
+            at = at.max(settled.min(slot_start(slot) + REBUILD_AGE_MAX));
+            if at >= period.end {
+                return;
+            }
+            self.owed.pop_first();
+            at += REBUILD_GAP;
+        }
+    }
+
+    fn note(&mut self, slot: u64, age: Duration, fact: Fact) {
+        self.entries.push(Entry { slot, by: Actor::Lab, at_us: age.as_micros() as i64, fact });
+    }
+}
+
+fn announce(engine: &mut Engine, slot: u64) {
+    let (cast, info) = (engine.stage.cast().clone(), engine.stage.announce(slot));
+    for who in cast.validators() {
+        engine.cue(who, slot_start(slot) - NOTICE, Cue::Announce(info.clone()));
+    }
+}
+
+fn strike(engine: &mut Engine, period: &Range<Duration>) {
+    let cast = engine.stage.cast().clone();
+    for strike in cast.strikes(period.start + OLD_DISK_AGE..period.end + OLD_DISK_AGE) {
+        if strike.fault.kind == FaultKind::OldDisk {
+            engine.cue(
+                Who::Node(strike.node),
+                strike.at - OLD_DISK_AGE,
+                Cue::Snapshot(strike.draw),
+            );
+        }
+    }
+    for strike in cast.strikes(period.clone()) {
+        engine.cue(Who::Node(strike.node), strike.at, Cue::Strike(Box::new(strike)));
+    }
+}

@@ -1,0 +1,165 @@
+//! A node's disk: the real store, on a fake folder, in virtual time.
+//!
+//! Verdicts and custody each have a lane, as each has a thread in a real node. A request takes
+//! effect when its first sync ends, and is answered when its last one does. If the power fails
+//! before then, it is cut off at a random step, and the folder tears what was not synced.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use larkspur_protocol::{Custody, DiskReply, DiskRequest, Op, Verdict, Work};
+use larkspur_store::{FakeFolder, Fault, Pool, Store, VerdictLog};
+
+use super::agenda::NEVER;
+use super::costs;
+use crate::dice::Dice;
+
+/// Not measured: allowances for reaching the disk's thread, and for copying at 1 GB/s.
+const REQUEST: Duration = Duration::from_micros(50);
+const NS_PER_BYTE: u64 = 1;
+/// No request takes more steps than this: remove, create, append, sync, rename, sync.
+const STEPS_MAX: u64 = 6;
+/// How many deviations of a normal distribution its 99th percentile lies above its median.
+const P99_DEVIATIONS: f64 = 2.326;
+
+/// A disk, with the store that a running node has on it.
+pub(super) struct Disk {
+    folder: FakeFolder,
+    store: Option<Store>,
+    lanes: [Lane; 2],
+    full_until: Duration,
+    fsync_ms: [f64; 2],
+    dice: Dice,
+}
+
+#[derive(Default)]
+struct Lane {
+    /// Each with when it was made.
+    requests: VecDeque<(Duration, DiskRequest)>,
+    /// When the first of them takes effect.
+    next_at: Option<Duration>,
+    free_at: Duration,
+}
+
+impl Disk {
+    pub(super) fn new(pool: &Pool, fsync_ms: [f64; 2], dice: Dice) -> Self {
+        let (folder, lanes) = (FakeFolder::new(pool), Default::default());
+        Self { folder, store: None, lanes, full_until: Duration::ZERO, fsync_ms, dice }
+    }
+
+    /// Opens the store for a node that is starting, and says when that is done.
+    pub(super) fn open(&mut self, now: Duration) -> Duration {
+        self.check_room(now);
+        let store = Store::open(Arc::new(self.folder.clone()));
+        self.store = Some(store.expect("losing power frees the lock, and nothing else can fail"));
+        now + self.syncs(self.folder.take_syncs())
+    }
+
+    pub(super) fn submit(&mut self, now: Duration, request: DiskRequest) {
+        let lane = usize::from(!request.is_for_verdicts());
+        self.lanes[lane].requests.push_back((now, request));
+        self.begin(lane);
+    }
+
+    pub(super) fn next_at(&self) -> Duration {
+        self.lanes[0].next_at.unwrap_or(NEVER).min(self.lanes[1].next_at.unwrap_or(NEVER))
+    }
+
+    /// Carries out the request that is due at `now`. Gives any reply, and when it is ready.
+    pub(super) fn advance(&mut self, now: Duration) -> Option<(Duration, DiskReply)> {
+        let lane = self.lanes.iter().position(|lane| lane.next_at == Some(now))?;
+        let (_, request) = self.lanes[lane].requests.pop_front()?;
+        let paid_syncs = usize::from(syncs_for_sure(&request));
+        self.check_room(now);
+        let reply = self.store.as_mut()?.execute(request);
+        let syncs = self.syncs(self.folder.take_syncs().saturating_sub(paid_syncs));
+        let done = now + syncs + reply.as_ref().map_or(Duration::ZERO, loading);
+        (self.lanes[lane].next_at, self.lanes[lane].free_at) = (None, done);
+        self.begin(lane);
+        Some((done, reply?))
+    }
+
+    /// Cuts the power, in the middle of whatever the lanes are doing.
+    pub(super) fn lose_power(&mut self, now: Duration) {
+        let Some(mut store) = self.store.take() else { return };
+        for mut lane in std::mem::take(&mut self.lanes) {
+            let begun = lane.requests.pop_front().filter(|(at, _)| lane.free_at.max(*at) <= now);
+            if let Some((_, request)) = begun.filter(|_| now >= self.full_until) {
+                self.folder.fail_after(self.dice.below(STEPS_MAX) as usize);
+                store.execute(request);
+            }
+        }
+        drop(store);
+        self.folder.lose_power(self.dice.bits());
+        self.folder.take_syncs();
+    }
+
+    /// Makes writes fail until `end`.
+    pub(super) fn fill_until(&mut self, end: Duration) {
+        self.full_until = self.full_until.max(end);
+    }
+
+    /// A copy of what is durable now.
+    pub(super) fn snapshot(&mut self) -> FakeFolder {
+        self.folder.snapshot(self.dice.bits())
+    }
+
+    /// Swaps in another folder, while the power is off.
+    pub(super) fn replace(&mut self, folder: FakeFolder) {
+        self.folder = folder;
+    }
+
+    /// The verdicts that the running node would give if it were asked.
+    pub(super) fn replies(&mut self) -> Vec<Verdict> {
+        let synced = self.store.as_mut().and_then(|store| store.verdicts.all().ok());
+        self.folder.take_syncs();
+        synced.into_iter().flatten().map(|synced| synced.verdict().clone()).collect()
+    }
+
+    /// The verdicts that can be read from the disk.
+    pub(super) fn logged(&self) -> Vec<Verdict> {
+        VerdictLog::inspect(&self.folder).unwrap_or_default()
+    }
+
+    fn check_room(&self, now: Duration) {
+        self.folder.set_fault((now < self.full_until).then_some(Fault::Full));
+    }
+
+    /// Starts on a lane's first request, unless the lane is busy.
+    fn begin(&mut self, lane: usize) {
+        let Lane { requests, next_at: None, free_at } = &self.lanes[lane] else { return };
+        let Some((at, request)) = requests.front() else { return };
+        let written = match request {
+            DiskRequest::SaveCustody(custody) => copying(custody),
+            _ => Duration::ZERO,
+        };
+        let (began, syncs) = (*free_at.max(at), syncs_for_sure(request).into());
+        self.lanes[lane].next_at = Some(began + REQUEST + written + self.syncs(syncs));
+    }
+
+    /// The time for `count` syncs, each log-normal and capped at twice its p99.
+    fn syncs(&mut self, count: usize) -> Duration {
+        let [median, p99] = self.fsync_ms;
+        let deviation = if median > 0.0 { (p99 / median).ln() / P99_DEVIATIONS } else { 0.0 };
+        let one = |_| (median * (deviation * self.dice.normal()).exp()).min(2.0 * p99);
+        Duration::from_micros(((0..count).map(one).sum::<f64>() * 1e3) as u64)
+    }
+}
+
+fn syncs_for_sure(request: &DiskRequest) -> bool {
+    matches!(request, DiskRequest::RecordVerdict(_) | DiskRequest::SaveCustody(_))
+}
+
+fn copying(custody: &Custody) -> Duration {
+    let lines: usize = custody.lines.iter().map(|line| line.data().len()).sum();
+    Duration::from_nanos((lines + custody.manifest.as_bytes().len()) as u64 * NS_PER_BYTE)
+}
+
+/// What reading and checking the lines in `reply` took.
+fn loading(reply: &DiskReply) -> Duration {
+    let DiskReply::CustodyLoaded { result: Ok(custody), .. } = reply else { return Duration::ZERO };
+    let mut work = Work::default();
+    work.add(Op::BuildLine, custody.lines.len() * custody.manifest.context().side.get());
+    copying(custody) + costs::of(work)
+}

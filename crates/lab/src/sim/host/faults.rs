@@ -1,0 +1,60 @@
+//! What each kind of fault does to a host.
+
+use std::time::Duration;
+
+use larkspur_store::FakeFolder;
+
+use super::{Cue, Host};
+use crate::cast::Strike;
+use crate::records::Place;
+use crate::scenario::FaultKind;
+use crate::sim::Stage;
+use crate::sim::agenda::NEVER;
+
+impl Host {
+    /// Sets off the faults that were waiting for the vote that has just left.
+    pub(super) fn spring_traps(&mut self, stage: &Stage, now: Duration) {
+        for strike in std::mem::take(&mut self.armed) {
+            if strike.armed_until.is_some_and(|until| now <= until) {
+                self.suffer(stage, now, &strike);
+            }
+        }
+    }
+
+    pub(super) fn suffer(&mut self, stage: &Stage, now: Duration, strike: &Strike) {
+        let ends = strike.ends(now).unwrap_or(NEVER);
+        let Some(disk) = &mut self.disk else { return };
+        match strike.fault.kind {
+            FaultKind::Partition | FaultKind::Degrade => self.link.impair(strike, now),
+            FaultKind::DiskFull => disk.fill_until(ends),
+            FaultKind::Pause => {
+                if let Some(process) = &mut self.process {
+                    process.cpu.free_at = process.cpu.free_at.max(ends);
+                }
+            }
+            FaultKind::Crash | FaultKind::Restart => self.lose_power(now, ends, None),
+            FaultKind::WipeDisk | FaultKind::OldDisk => {
+                // With no snapshot, the disk is from before the node first started.
+                let old = self.snapshots.extract_if(.., |(draw, _)| *draw == strike.draw).next();
+                let folder = old.map_or_else(|| FakeFolder::new(&stage.pool), |(_, folder)| folder);
+                self.lose_power(now, ends, Some(folder));
+            }
+        }
+    }
+
+    fn lose_power(&mut self, now: Duration, until: Duration, other_disk: Option<FakeFolder>) {
+        self.process = None;
+        self.recorder.flush(self.clock(now));
+        self.off_until = self.off_until.max(until);
+        if until != NEVER {
+            self.cue(until, Cue::Boot);
+        }
+        let Some(disk) = &mut self.disk else { return };
+        disk.lose_power(now);
+        let survivors = disk.logged();
+        if let Some(folder) = other_disk {
+            disk.replace(folder);
+        }
+        self.note_shown(now, survivors, Place::Disk);
+    }
+}

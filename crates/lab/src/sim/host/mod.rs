@@ -1,0 +1,271 @@
+//! One simulated computer: its link, its clock, its disk, and the process that runs on it.
+//!
+//! A host touches nothing but itself and other hosts' mailboxes. It does whatever is due first:
+//! a [`Cue`] from the director, a packet reaching its downlink, a disk request taking effect, or
+//! a turn of its machine. A turn takes virtual time, and inputs wait meanwhile.
+
+mod audits;
+mod faults;
+mod process;
+mod turn;
+
+use std::collections::BinaryHeap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use larkspur_protocol::{HeaderId, Input, SlotInfo, Time, Verdict};
+use larkspur_store::FakeFolder;
+
+use self::audits::Audits;
+use self::process::{Process, Program};
+use super::agenda::{Agenda, NEVER};
+use super::costs::Cpu;
+use super::disk::Disk;
+use super::post::Packet;
+use super::{GENESIS, Stage};
+use crate::cast::{Strike, Who, slot_start};
+use crate::link::Link;
+use crate::records::{Actor, Entry, Fact, Place, Recorder};
+
+/// Something that the world does to a host.
+#[derive(Debug)]
+pub(super) enum Cue {
+    /// The power comes on, unless a fault still keeps it off.
+    Boot,
+    /// The chain announces a slot.
+    Announce(Arc<SlotInfo>),
+    /// A builder is given the blob of this slot.
+    Blob(u64),
+    /// A fault happens, or is armed.
+    Strike(Box<Strike>),
+    /// The disk is copied, for the `old-disk` fault with this draw.
+    Snapshot(u64),
+    /// The node is asked for its lines of a slot of this age.
+    Audit(Arc<SlotInfo>, Duration),
+}
+
+/// What the director needs to know of a host, since it was last asked.
+pub(super) struct Probes {
+    /// The headers that its node, if honest, began to write "available" for, with their slots.
+    pub(super) vouched: Vec<(u64, HeaderId)>,
+    /// Whether a read or an audit is unfinished.
+    pub(super) is_busy: bool,
+}
+
+/// What a host has for the records, since it was last asked.
+pub(super) struct News {
+    pub(super) entries: Vec<Entry>,
+    /// How many packets it sent.
+    pub(super) packets: u64,
+    /// A hash of all that it has ever done.
+    pub(super) trace: u64,
+}
+
+pub(super) struct Host {
+    pub(super) who: Who,
+    /// What its clock shows at lab time zero.
+    clock_origin: Time,
+    link: Link,
+    inbox: BinaryHeap<Packet>,
+    cues: Agenda<Cue>,
+    process: Option<Box<Process>>,
+    /// Only a node has one.
+    disk: Option<Box<Disk>>,
+    recorder: Recorder,
+    audits: Audits,
+    /// A reader's reason for being, until it is done.
+    errand: Option<()>,
+    /// How many times it has booted.
+    lives: u32,
+    /// The latest slot that the chain has announced, whether or not the host was up to hear it.
+    announced: Option<u64>,
+    off_until: Duration,
+    /// Faults that wait for a vote.
+    armed: Vec<Strike>,
+    snapshots: Vec<(u64, FakeFolder)>,
+    vouched: Vec<(u64, HeaderId)>,
+    packets: u64,
+    packets_told: u64,
+    trace: u64,
+}
+
+impl Host {
+    /// A node or a builder that boots at time zero.
+    pub(super) fn validator(stage: &Stage, who: Who) -> Self {
+        let (cast, mut host) = (stage.cast(), Self::new(stage, who));
+        if let Who::Node(node) = who {
+            let (fsync_ms, dice) =
+                (cast.scenario().machines.fsync_ms, cast.dice("disk", who.code()));
+            host.disk = Some(Box::new(Disk::new(&stage.pool, fsync_ms, dice)));
+            if let Some(contact) = stage.actors.contact(who).filter(|_| cast.is_honest(node)) {
+                host.recorder = host.recorder.honest(contact.credential.key);
+            }
+        }
+        host.cue(Duration::ZERO, Cue::Boot);
+        host
+    }
+
+    fn new(stage: &Stage, who: Who) -> Self {
+        let offset_us = stage.cast().clock_offset_ns(who) / 1000;
+        let actor = match who {
+            Who::Node(node) => Actor::Node(node),
+            Who::Builder(_) => Actor::Builder,
+            Who::Reader(reader) => Actor::Reader(reader),
+        };
+        Self {
+            who,
+            clock_origin: Time((GENESIS - slot_start(0)).0.saturating_add_signed(offset_us)),
+            link: Link::new(stage.cast(), who),
+            inbox: BinaryHeap::new(),
+            cues: Agenda::new(),
+            process: None,
+            disk: None,
+            recorder: Recorder::new(actor, stage.actors.chain().network, GENESIS, offset_us),
+            audits: Audits::default(),
+            errand: None,
+            lives: 0,
+            announced: None,
+            off_until: Duration::ZERO,
+            armed: Vec::new(),
+            snapshots: Vec::new(),
+            vouched: Vec::new(),
+            packets: 0,
+            packets_told: 0,
+            trace: who.code(),
+        }
+    }
+
+    pub(super) fn cue(&mut self, at: Duration, cue: Cue) {
+        self.cues.add(at, cue);
+    }
+
+    /// Whether it is a reader that has finished.
+    pub(super) fn has_left(&self) -> bool {
+        matches!(self.who, Who::Reader(_)) && self.errand.is_none()
+    }
+
+    /// When it next has something to do, apart from what is in its mailbox.
+    pub(super) fn next_at(&self) -> Duration {
+        self.due().into_iter().min().unwrap_or(NEVER)
+    }
+
+    /// Does all that is due before `until`, and says when it next has something to do.
+    pub(super) fn run(&mut self, stage: &Stage, place: usize, until: Duration) -> Duration {
+        stage.post.collect(place, &mut self.inbox);
+        loop {
+            let [cue, packet, disk, audit, turn] = self.due();
+            match cue.min(packet).min(disk).min(audit).min(turn) {
+                now if now >= until => return now,
+                now if now == cue => self.take_cue(stage, now),
+                now if now == packet => self.take_packet(now),
+                now if now == disk => self.run_disk(stage, now),
+                now if now == audit => self.run_audits(now),
+                now => self.take_turn(stage, now),
+            }
+        }
+    }
+
+    pub(super) fn probes(&mut self) -> Probes {
+        let is_busy = self.errand.is_some() || self.audits.next_at() != NEVER;
+        Probes { vouched: std::mem::take(&mut self.vouched), is_busy }
+    }
+
+    pub(super) fn news(&mut self) -> News {
+        // A slot's burst should not decide how much memory an idle host keeps.
+        self.inbox.shrink_to_fit();
+        News {
+            entries: self.recorder.drain().collect(),
+            packets: self.packets - std::mem::replace(&mut self.packets_told, self.packets),
+            trace: self.trace,
+        }
+    }
+
+    /// Ends the run, with a last look at what the disk holds.
+    pub(super) fn finish(&mut self, now: Duration) {
+        self.recorder.flush(self.clock(now));
+        let logged = self.disk.as_ref().map(|disk| disk.logged());
+        self.note_shown(now, logged.unwrap_or_default(), Place::Disk);
+    }
+
+    fn due(&self) -> [Duration; 5] {
+        [
+            self.cues.next_at(),
+            self.inbox.peek().map_or(NEVER, |packet| packet.flight().arrives),
+            self.disk.as_ref().map_or(NEVER, |disk| disk.next_at()),
+            self.audits.next_at(),
+            self.process.as_deref().map_or(NEVER, Process::next_at),
+        ]
+    }
+
+    /// What the host's own clock shows at lab time `now`.
+    fn clock(&self, now: Duration) -> Time {
+        self.clock_origin + now
+    }
+
+    fn take_cue(&mut self, stage: &Stage, now: Duration) {
+        match self.cues.pop().expect("a cue is due") {
+            Cue::Boot if self.process.is_none() && now >= self.off_until => self.boot(stage, now),
+            Cue::Boot => {}
+            Cue::Announce(info) => {
+                self.announced = Some(info.slot);
+                self.give(now, Input::Slot(info));
+            }
+            Cue::Blob(slot) => {
+                self.give(now, Input::Blob { slot, bytes: stage.cast().blob(slot).into() });
+            }
+            Cue::Strike(strike) if strike.armed_until.is_some() => self.armed.push(*strike),
+            Cue::Strike(strike) => self.suffer(stage, now, &strike),
+            Cue::Snapshot(draw) => {
+                self.snapshots.extend(self.disk.as_mut().map(|disk| (draw, disk.snapshot())));
+            }
+            Cue::Audit(info, age) => self.begin_audit(stage, now, &info, age),
+        }
+    }
+
+    fn boot(&mut self, stage: &Stage, now: Duration) {
+        let machines = stage.cast().scenario().machines;
+        let ready = self.disk.as_mut().map_or(now, |disk| disk.open(now));
+        let cpu = match self.who {
+            Who::Builder(_) => Cpu::new(ready, machines.builder_cores, true),
+            _ => Cpu::new(ready, machines.node_cores, false),
+        };
+        let machine = stage.machine(self.who, self.lives);
+        self.process = Some(Process::new(Program::Validator(machine), cpu).into());
+        self.lives += 1;
+        self.give(now, Input::Joined(stage.last_hour(now, self.announced)));
+        let replies = self.disk.as_mut().map(|disk| disk.replies());
+        self.note_shown(ready, replies.unwrap_or_default(), Place::Reply);
+    }
+
+    fn take_packet(&mut self, now: Duration) {
+        let packet = self.inbox.pop().expect("a packet is due");
+        let Some(process) = &mut self.process else { return };
+        let queue = match self.link.receive(packet.flight(), packet.bytes.len()) {
+            Ok(through) if process.offer(through, packet.from, packet.bytes) => return,
+            Ok(_) => "socket",
+            Err(dropped) => dropped.name(),
+        };
+        self.recorder.dropped(self.clock(now), queue, 1);
+    }
+
+    fn run_disk(&mut self, stage: &Stage, now: Duration) {
+        if let Some((ready, mut reply)) = self.disk.as_mut().and_then(|disk| disk.advance(now)) {
+            stage.shelf.share(&mut reply);
+            self.give(ready, Input::Disk(reply));
+        }
+    }
+
+    /// Gives the process an input, if it is up.
+    fn give(&mut self, at: Duration, input: Input) {
+        if let Some(process) = &mut self.process {
+            process.inputs.add(at, input);
+        }
+    }
+
+    fn note_shown(&mut self, now: Duration, verdicts: Vec<Verdict>, place: Place) {
+        for verdict in &verdicts {
+            let shown = Fact::Shown { verdict: verdict.into(), place };
+            self.recorder.note(self.clock(now), verdict.slot, shown);
+        }
+    }
+}

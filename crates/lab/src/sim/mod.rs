@@ -1,0 +1,222 @@
+//! The simulator: the real protocol code and real bytes, in virtual time.
+//!
+//! | Part | Job |
+//! |---|---|
+//! | `director` | acts out the scenario: the chain, blobs, faults, reads, audits and rebuilds |
+//! | `engine`, `post` | run the hosts in parallel, window by window, and carry their packets |
+//! | `host` | drives one machine, with its link, clock, cores and `disk` |
+//! | `costs`, `keys` | charge for work, and stand in for signatures and key agreement |
+//! | `shelf` | keeps one copy of each line, so that 10,000 nodes fit in memory |
+//!
+//! Nothing that a host does depends on which thread runs it or on real time, so a scenario and a
+//! seed give the same records and the same trace hash on any number of cores.
+
+mod agenda;
+mod costs;
+mod director;
+mod disk;
+mod engine;
+mod host;
+mod keys;
+mod post;
+mod shelf;
+
+use std::collections::VecDeque;
+use std::ops::ControlFlow;
+use std::path::Path;
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use larkspur_protocol::{Machine, NodeSettings, RETENTION, SlotInfo, Time};
+use larkspur_store::Pool;
+
+use self::director::Director;
+use self::engine::Engine;
+use self::host::Host;
+pub use self::keys::stand_in_keys;
+use self::post::Post;
+use self::shelf::Shelf;
+use crate::actors::{Actors, Directory};
+use crate::cast::{Cast, SLOT, Who, slot_start};
+use crate::records::{self, Entry, History, Mode, RecordsError};
+
+/// When slot 0 starts on the true clock. Any time would do that leaves room for skew.
+const GENESIS: Time = Time(1_800_000_000_000_000);
+/// No packet is faster than this, even in a scenario with no latency, or time could not advance.
+const LOOKAHEAD_MIN: Duration = Duration::from_micros(100);
+
+/// Gets each machine as it is made, and gives the one to run: how a test plants a bug.
+pub type Tamper = Arc<dyn Fn(Who, Box<dyn Machine>) -> Box<dyn Machine> + Send + Sync>;
+
+/// How to simulate a cast.
+#[derive(Clone, Default)]
+pub struct Options {
+    /// The scenario's name, for the records.
+    pub name: String,
+    /// What every node is set to.
+    pub settings: NodeSettings,
+    /// How many threads to use; 0 for one on each core.
+    pub threads: usize,
+    /// For tests.
+    pub tamper: Option<Tamper>,
+}
+
+/// How far a run has come.
+#[derive(Clone, Copy, Debug)]
+pub struct Progress {
+    /// The lab time reached.
+    pub now: Duration,
+    /// When the last slot ends or the last audit is due, if that is known. Rebuilds come after.
+    pub end: Option<Duration>,
+}
+
+/// What is left of a run, apart from its records.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Finished {
+    /// A hash of every datagram, verdict and vote, with their times.
+    pub trace_hash: String,
+    /// How many packets were sent.
+    pub packets: u64,
+}
+
+/// Why a run could not be simulated.
+#[derive(Debug, thiserror::Error)]
+pub enum SimError {
+    /// Its records could not be written.
+    #[error(transparent)]
+    Records(#[from] RecordsError),
+    /// The system would not give it threads.
+    #[error("cannot start the simulator's threads: {0}")]
+    Threads(#[from] rayon::ThreadPoolBuildError),
+}
+
+/// Simulates `cast`, and writes the records into `folder`.
+///
+/// If `progress` asks to break, the slot that has been announced by then is the last.
+pub fn run(
+    cast: Cast,
+    options: &Options,
+    folder: &Path,
+    progress: impl FnMut(Progress) -> ControlFlow<()> + Send,
+) -> Result<Finished, SimError> {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(options.threads).build()?;
+    let setup = cast.setup(Mode::Sim, &options.name, &options.settings.on_denial.to_string(), 1);
+    let host = records::Host { nodes: (0..cast.nodes()).collect(), ..records::Host::default() };
+    let mut history = History::create(folder, &setup, &host)?;
+
+    // Compressing a period's records takes seconds, so it overlaps with the next period.
+    let (sender, periods) = sync_channel::<Vec<Entry>>(1);
+    let finished = std::thread::scope(|scope| {
+        let engine = move || Engine::new(Stage::new(cast, options));
+        let playing = scope.spawn(|| pool.install(move || play(engine(), &sender, progress)));
+        let written = periods.into_iter().flatten().try_for_each(|entry| history.append(&entry));
+        let finished = playing.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+        written.map(|()| finished)
+    })?;
+    let trace_hash = Some(finished.trace_hash.clone());
+    history.close(&records::Host { finished: true, trace_hash, ..host })?;
+    Ok(finished)
+}
+
+/// Plays period after period, until nothing is left to do or nobody takes the records.
+fn play(
+    mut engine: Engine,
+    records: &SyncSender<Vec<Entry>>,
+    mut progress: impl FnMut(Progress) -> ControlFlow<()>,
+) -> Finished {
+    let mut director = Director::new(engine.stage.cast().scenario().slots);
+    let (mut trace, mut packets) = (blake3::Hasher::new(), 0);
+    let mut period = Duration::ZERO..SLOT;
+    let mut is_over = false;
+    while !is_over {
+        director.plan(&mut engine, &period);
+        let (end, mut stop) = (director.end(&engine), false);
+        engine.run_until(period.end, |now| stop |= progress(Progress { now, end }).is_break());
+        period = period.end..period.end + SLOT;
+        if stop {
+            director.stop(period.start);
+        }
+        let probes = engine.visit(Host::probes);
+        let is_busy = probes.iter().any(|probes| probes.is_busy);
+        director.owe(probes.into_iter().flat_map(|probes| probes.vouched));
+        is_over = !is_busy && !director.has_plans(&engine, period.start);
+        if is_over {
+            engine.visit(|host| host.finish(period.start));
+        }
+        let mut entries = std::mem::take(&mut director.entries);
+        for mut news in engine.visit(Host::news) {
+            trace.update(&news.trace.to_le_bytes());
+            packets += news.packets;
+            entries.append(&mut news.entries);
+        }
+        is_over |= records.send(entries).is_err();
+        engine.dismiss_finished();
+        engine.stage.shelf.tidy();
+    }
+    Finished { trace_hash: trace.finalize().to_hex()[..32].into(), packets }
+}
+
+/// What all hosts share. It changes only between periods, but for the mailboxes.
+struct Stage {
+    actors: Actors,
+    settings: NodeSettings,
+    tamper: Option<Tamper>,
+    post: Post,
+    /// The least time in which one host can affect another.
+    lookahead: Duration,
+    /// The slots of the last hour, up to the one that is announced in this period.
+    announced: VecDeque<Arc<SlotInfo>>,
+    pool: Pool,
+    shelf: Shelf,
+}
+
+impl Stage {
+    fn new(cast: Cast, options: &Options) -> Self {
+        let cities = 0..cast.world().cities().len();
+        let paths = cities.clone().flat_map(|from| cities.clone().map(move |to| (from, to)));
+        let fastest = paths.map(|(from, to)| cast.one_way(from, to)).min().unwrap_or_default();
+        let directory = Directory::new(&cast, stand_in_keys, post::address);
+        Self {
+            post: Post::new(&cast),
+            actors: Actors::new(Arc::new(cast), directory, GENESIS, stand_in_keys),
+            settings: options.settings,
+            tamper: options.tamper.clone(),
+            lookahead: fastest.max(LOOKAHEAD_MIN),
+            announced: VecDeque::new(),
+            // With no room for temporary files, the disks' contents stay in memory.
+            pool: Pool::spilling().unwrap_or_default(),
+            shelf: Shelf::default(),
+        }
+    }
+
+    fn cast(&self) -> &Arc<Cast> {
+        self.actors.cast()
+    }
+
+    fn machine(&self, who: Who, life: u32) -> Box<dyn Machine> {
+        let machine = self.actors.machine(who, life, &self.settings);
+        match &self.tamper {
+            Some(tamper) => tamper(who, machine),
+            None => machine,
+        }
+    }
+
+    fn announce(&mut self, slot: u64) -> Arc<SlotInfo> {
+        let info = self.actors.chain().slot(slot);
+        self.announced.retain(|old| old.start + RETENTION + 2 * SLOT >= info.start);
+        self.announced.push_back(info.clone());
+        info
+    }
+
+    /// What the chain tells a node that starts at `now`, when `latest` has been announced.
+    fn last_hour(&self, now: Duration, latest: Option<u64>) -> Vec<Arc<SlotInfo>> {
+        let is_kept = |slot| Some(slot) <= latest && slot_start(slot) + RETENTION >= now;
+        self.announced.iter().filter(|info| is_kept(info.slot)).cloned().collect()
+    }
+}
+
+/// A panic in one thread ends the run, so the others need not care that it poisoned a lock.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,0 +1,164 @@
+//! Many small runs with faults and adversaries drawn at random, to find what nobody thought of.
+//!
+//! A seed makes a scenario, and the scenario makes a run, so the seed replays a failure exactly.
+//! The draws stay within what the promises assume (at most 60% malicious and 5% gone for good),
+//! and then ask only for safety: the standing checks, and no "available" for a withheld blob.
+
+use std::any::Any;
+use std::ops::ControlFlow;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::Path;
+use std::time::Duration;
+
+use crate::cast::Cast;
+use crate::check::{Scope, judge};
+use crate::dice::Dice;
+use crate::records::Run;
+use crate::scenario::*;
+use crate::sim::{self, Options, SimError};
+use crate::world::World;
+
+const MALICIOUS_SHARE_MAX: f64 = 0.6;
+const LOST_SHARE_MAX: f64 = 0.05;
+
+/// Runs the scenario of `seed` on one thread, with its records in `folder`, and judges it.
+///
+/// It gives `None` if every check holds, and otherwise what went wrong.
+pub fn trial(seed: u64, folder: &Path) -> Result<Option<String>, SimError> {
+    let cast = Cast::new(scenario(seed), World::built_in()).expect("the built-in world will do");
+    let options = Options { name: format!("swarm-{seed}"), threads: 1, ..Options::default() };
+    let run = || sim::run(cast, &options, folder, |_| ControlFlow::Continue(()));
+    match catch_unwind(AssertUnwindSafe(run)) {
+        Ok(finished) => finished?,
+        Err(panic) => return Ok(Some(format!("panicked: {}", message(&*panic)))),
+    };
+    let judgement = judge(&Run::open(&[folder])?, &Scope::default(), Some(folder), |_| {})?;
+    let failed = judgement.findings.iter().filter(|(_, finding)| !finding.passed());
+    let lines = failed.map(|(check, it)| format!("{}: {}", check.name(), it.first_offences[0]));
+    Ok((!judgement.passed()).then(|| lines.collect::<Vec<_>>().join("; ")))
+}
+
+fn message(panic: &(dyn Any + Send)) -> &str {
+    let formatted = panic.downcast_ref::<String>().map(String::as_str);
+    formatted.or(panic.downcast_ref::<&str>().copied()).unwrap_or("no message")
+}
+
+/// The scenario that `seed` stands for.
+pub fn scenario(seed: u64) -> Scenario {
+    let dice = &mut Dice::new(seed, "swarm", 0);
+    let grid = *dice.pick(&[16, 16, 16, 32]);
+    // An `old-disk` fault has something to bring back only in a run of over a minute.
+    let slots = *dice.pick(&[2, 2, 3, 3, 4, 7]);
+    let small = Overrides { seed: Some(seed), slots: Some(slots), grid: Some(grid) };
+    let mut scenario = Scenario::default().with(small).expect("the defaults scale");
+    scenario.network.nodes = grid * dice.within(4..9) as usize;
+    scenario.network.committee = scenario.network.nodes / *dice.pick(&[2, 4, 8]);
+    roughen(&mut scenario, dice);
+    scenario.builder = (0..slots).map(|slot| builder(slot, grid, dice)).collect();
+    scenario.malicious = groups(slots, dice);
+    scenario.fault = faults(slots, dice);
+    scenario.reads =
+        Reads { per_second: *dice.pick(&[0.0, 1.0]), zipf: 1.1, whole_blob_share: 0.2 };
+
+    let withholds = |plan: &&BuilderPlan| {
+        use BuilderBehaviour::{Absent, Victims, Withhold};
+        matches!(plan.behaviour, Withhold | Victims | Absent)
+    };
+    let withheld = scenario.builder.iter().filter(withholds).map(|plan| plan.slots.to_string());
+    scenario.expect.none_available = slot_set(withheld.collect::<Vec<_>>().join(","));
+    scenario
+}
+
+fn roughen(scenario: &mut Scenario, dice: &mut Dice) {
+    let links = &mut scenario.links;
+    links.builder_up_mbit *= dice.pick(&[0.5, 1.0, 4.0]);
+    links.latency = *dice.pick(&[Latency::World, Latency::World, Latency::RoundTrip(ms(30))]);
+    links.builder_city.extend(dice.chance(0.3).then(|| "Sydney".into()));
+    links.jitter_ms = *dice.pick(&[0.0, 5.0, 40.0]);
+    links.loss = *dice.pick(&[0.0, 0.01, 0.03]);
+    links.loss_burst = *dice.pick(&[1.0, 4.0]);
+    links.queue_ms = *dice.pick(&[20.0, 100.0, 500.0]);
+    links.clock_skew_ms = *dice.pick(&[0.0, 50.0, 500.0]);
+    scenario.machines.node_cores = *dice.pick(&[1, 2, 4]);
+    scenario.views = Views {
+        known: *dice.pick(&[1.0, 0.9, 0.75]),
+        builder_known: *dice.pick(&[1.0, 0.8]),
+        stale: *dice.pick(&[0.0, 0.2]),
+        malicious_always_known: dice.chance(0.5),
+    };
+    scenario.blob.fill = (0..3).map(|_| *dice.pick(&[1.0, 1.0, 0.6, 0.1, 0.001])).collect();
+}
+
+fn builder(slot: u64, grid: usize, dice: &mut Dice) -> BuilderPlan {
+    use BuilderBehaviour::*;
+    let dishonest = *dice.pick(&[Withhold, Victims, BadEncoding, Equivocate, Late, Absent]);
+    BuilderPlan {
+        slots: slot_set(slot.to_string()),
+        behaviour: if dice.chance(0.6) { Honest } else { dishonest },
+        pattern: *dice.pick(&[Pattern::Square, Pattern::Rows, Pattern::Random]),
+        share: *dice.pick(&[0.0, 0.0, 0.9, 1.0]),
+        victims: dice.within(1..4) as usize,
+        cells: *dice.pick(&[1, 3, grid, grid * grid / 4]),
+        delay_ms: dice.within(0..5000),
+    }
+}
+
+fn groups(slots: u64, dice: &mut Dice) -> Vec<Group> {
+    use Behaviour::*;
+    let count = dice.below(4);
+    let share = MALICIOUS_SHARE_MAX * dice.pick(&[0.2, 0.6, 1.0]) / count.max(1) as f64;
+    let group = |_| Group {
+        share,
+        behaviour: *dice.pick(&[Silent, Slow, Corrupt, Liar, Turncoat, Flood, Victims, Deny]),
+        claims: *dice.pick(&[Claims::True, Claims::Early, Claims::Never]),
+        from_slot: dice.below(slots) * dice.below(2),
+        placement: *dice.pick(&[Placement::Random, Placement::NearestBuilder]),
+        target: *dice.pick(&[Target::All, Target::All, Target::Committee]),
+        serve_share: *dice.pick(&[0.0, 0.0, 0.3]),
+        delays: *dice.pick(&[Delays::Cells, Delays::All]),
+        flood_mbit: 0.1,
+        ..Group::default()
+    };
+    (0..count).map(group).collect()
+}
+
+fn faults(slots: u64, dice: &mut Dice) -> Vec<Fault> {
+    use FaultKind::*;
+    let passing = [Restart, Restart, Pause, Partition, DiskFull, Degrade];
+    let mut faults = Vec::new();
+    for _ in 0..dice.within(1..5) {
+        let (kind, share) = (*dice.pick(&passing), *dice.pick(&[0.02, 0.1, 0.3]));
+        let every = Span(ms(*dice.pick(&[0, 0, 5000, 12_000])));
+        faults.push(Fault { every, ..fault(kind, share, slots, dice) });
+    }
+    for kind in [Crash, WipeDisk, OldDisk] {
+        let fault = fault(kind, LOST_SHARE_MAX, slots, dice);
+        faults.extend(dice.chance(0.5).then_some(fault));
+    }
+    faults
+}
+
+fn fault(kind: FaultKind, share: f64, slots: u64, dice: &mut Dice) -> Fault {
+    // Most of what can go wrong does so between a slot's start and its deadline.
+    let span_ms = *dice.pick(&[2000, 4200, 12_000]);
+    let regional = Placement::Region(Region::Europe);
+    Fault {
+        kind,
+        share,
+        placement: *dice.pick(&[Placement::Random, Placement::Committee, regional]),
+        at: Span(ms(12_000 * dice.below(slots) + dice.below(span_ms))),
+        lasts: Span(ms(*dice.pick(&[0, 200, 1500, 5000, 15_000]))),
+        every: Span(Duration::ZERO),
+        on: *dice.pick(&[Trigger::Time, Trigger::Time, Trigger::Vote]),
+        rate: *dice.pick(&[0.0, 0.05, 0.5]),
+        loss: *dice.pick(&[0.0, 0.3]),
+    }
+}
+
+fn slot_set(text: String) -> SlotSet {
+    text.parse().expect("a list of numbers is a slot set")
+}
+
+fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
