@@ -22,7 +22,7 @@ pub struct Arguments {
     scenario: PathBuf,
     #[command(flatten)]
     run: RunOptions,
-    /// How many threads to use, which changes nothing but the wait [default: one for each core]
+    /// How many threads to use, which changes nothing but the wait [default: as many as help]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     threads: Option<u16>,
 }

@@ -72,18 +72,21 @@ impl Cpu {
 
     /// Queues a job, and says when it will be done.
     pub(super) fn start_job(&mut self, work: Work) -> Duration {
-        let (now, mut takes) = (self.free_at, of(work));
-        let workers = self.workers_free_at.len() as f64;
-        let core = match &mut self.workers_free_at[..] {
-            [] => &mut self.free_at,
-            [pool, ..] if self.spreads => {
-                takes = takes.mul_f64(SERIAL_SHARE + (1.0 - SERIAL_SHARE) / workers);
-                pool
-            }
-            cores => cores.iter_mut().min().expect("there is a worker"),
+        let (now, takes) = (self.free_at, of(work));
+        let queue = |core: &mut Duration, takes| {
+            *core = now.max(*core) + takes;
+            *core
         };
-        *core = now.max(*core) + takes;
-        *core
+        let workers = self.workers_free_at.len() as u32;
+        match &mut self.workers_free_at[..] {
+            [] => queue(&mut self.free_at, takes),
+            // Jobs that overlap take turns only for the part that needs all the workers.
+            [all, _, ..] if self.spreads => {
+                let serial = takes.mul_f64(SERIAL_SHARE);
+                queue(all, (takes - serial) / workers) + serial
+            }
+            cores => queue(cores.iter_mut().min().expect("there is a worker"), takes),
+        }
     }
 }
 

@@ -46,6 +46,9 @@ const GENESIS: Time = Time(1_800_000_000_000_000);
 /// No packet is faster than this, even in a scenario with no latency, or time could not advance.
 const LOOKAHEAD_MIN: Duration = Duration::from_micros(100);
 
+/// With fewer nodes than this, a thread spends more time waiting for a window than in it.
+const NODES_PER_THREAD_MIN: u32 = 128;
+
 /// Gets each machine as it is made, and gives the one to run: how a test plants a bug.
 pub type Tamper = Arc<dyn Fn(Who, Box<dyn Machine>) -> Box<dyn Machine> + Send + Sync>;
 
@@ -56,7 +59,7 @@ pub struct Options {
     pub name: String,
     /// What every node is set to.
     pub settings: NodeSettings,
-    /// How many threads to use; 0 for one on each core.
+    /// How many threads to use; 0 for as many as will help.
     pub threads: usize,
     /// For tests.
     pub tamper: Option<Tamper>,
@@ -100,7 +103,8 @@ pub fn run(
     folder: &Path,
     progress: impl FnMut(Progress) -> ControlFlow<()> + Send,
 ) -> Result<Finished, SimError> {
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(options.threads).build()?;
+    let threads = if options.threads > 0 { options.threads } else { useful_threads(&cast) };
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build()?;
     let setup = cast.setup(Mode::Sim, &options.name, &options.settings.on_denial.to_string(), 1);
     let host = records::Host { nodes: (0..cast.nodes()).collect(), ..records::Host::default() };
     let mut history = History::create(folder, &setup, &host)?;
@@ -117,6 +121,11 @@ pub fn run(
     let trace_hash = Some(finished.trace_hash.clone());
     history.close(&records::Host { finished: true, trace_hash, ..host })?;
     Ok(finished)
+}
+
+fn useful_threads(cast: &Cast) -> usize {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    cores.min(cast.nodes().div_ceil(NODES_PER_THREAD_MIN) as usize)
 }
 
 /// Plays period after period, until nothing is left to do or nobody takes the records.
