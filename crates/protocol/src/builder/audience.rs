@@ -30,8 +30,11 @@ impl Audience {
         }
     }
 
+    /// Until the seats are fixed a peer can greet again, and could then be counted again.
     pub fn done(&mut self, peer: Validator) {
-        if let Some(done @ false) = self.present.get_mut(&peer) {
+        if self.is_seated()
+            && let Some(done @ false) = self.present.get_mut(&peer)
+        {
             *done = true;
             self.done_count += 1;
         }
