@@ -139,8 +139,12 @@ impl LiveSlot {
         from: Party,
         message: Message,
     ) -> Option<Message> {
+        let builder = Party::Peer(self.facts.info.builder.credential.validator);
         let outcome = match (from, message) {
             (_, Message::Piece(piece)) => self.piece(env, piece),
+            (_, Message::Page(page)) if page.hop() == Hop::ToSpinner && from != builder => {
+                Err(Dropped::Misdirected)
+            }
             (_, Message::Page(page)) => self.page(env, archive, page),
             (_, Message::Cells(cells)) if self.is_sample(&cells) => self.sample(env, &cells),
             (_, other @ (Message::Cells(_) | Message::Fetch(_) | Message::FetchPages { .. }))

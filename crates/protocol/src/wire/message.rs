@@ -5,7 +5,7 @@ use larkspur_grid::{Axis, Column, LineId, Position, Row};
 
 use super::cursor::put_contact;
 use super::{Cookie, Cursor, Hop, Malformed, Page, Piece};
-use crate::{Contact, HeaderTag, Purpose, Validator};
+use crate::{Contact, Header, HeaderTag, Purpose, Validator};
 
 /// Everything that one party can say to another.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -160,11 +160,12 @@ impl Message {
         }
     }
 
-    /// The datagram of a message that is its own: a piece or a page.
+    /// The datagram of a message that is its own: a piece or a page. A page for a spinner is not,
+    /// because it asks for hundreds of datagrams, which only the builder may do.
     pub fn datagram(&self) -> Option<&Bytes> {
         match self {
             Self::Piece(piece) => Some(piece.datagram()),
-            Self::Page(page) => Some(page.datagram()),
+            Self::Page(page) if page.hop() != Hop::ToSpinner => Some(page.datagram()),
             _ => None,
         }
     }
@@ -186,7 +187,8 @@ impl Message {
             Self::Dismiss { .. } => 12,
             Self::FetchPages { .. } => 13,
             Self::Fetch(_) => 14,
-            Self::Piece(_) | Self::Page(_) => unreachable!("these are datagrams of their own"),
+            Self::Page(_) => 15,
+            Self::Piece(_) => unreachable!("a piece is a datagram of its own"),
         }
     }
 
@@ -230,7 +232,12 @@ impl Message {
                 put_u16s(out, &[pack_line(fetch.line), fetch.first, fetch.count]);
                 out.put_u8(fetch.lines);
             }
-            Self::Done { .. } | Self::Dismiss { .. } | Self::Piece(_) | Self::Page(_) => {}
+            Self::Page(page) => {
+                out.put_u16_le(page.index());
+                out.put_slice(&page.header().to_bytes());
+                out.put_slice(page.proven());
+            }
+            Self::Done { .. } | Self::Dismiss { .. } | Self::Piece(_) => {}
         }
     }
 
@@ -284,6 +291,10 @@ impl Message {
             14 => {
                 let (line, first, count) = (unpack_line(input.u16()?), input.u16()?, input.u16()?);
                 Self::Fetch(Fetch { slot, line, first, count, lines: input.u8()? })
+            }
+            15 => {
+                let (index, header) = (input.u16()?, Header::from_bytes(&input.array()?));
+                Self::Page(Page::new(Hop::ToSpinner, slot, index, &header, input.rest()))
             }
             _ => return Err(Malformed),
         })

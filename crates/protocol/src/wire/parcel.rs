@@ -15,7 +15,7 @@ use crate::{Header, Signature};
 /// Where a piece or a page is on its way. It is a hint that nobody signs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hop {
-    /// From the builder to a spinner, who sends it on to every band. Pages only.
+    /// From the builder to a spinner, who sends it on to every band. Pages only, and sealed.
     ToSpinner,
     /// From a spinner, in its first round, to a relay, who sends it on to its mates.
     ToFirstRelay,
@@ -28,12 +28,13 @@ pub enum Hop {
 }
 
 impl Hop {
-    const ALL: [Hop; 5] =
-        [Self::ToSpinner, Self::ToFirstRelay, Self::ToLaterRelay, Self::ToMate, Self::ToAsker];
+    const UNSEALED: [Hop; 4] =
+        [Self::ToFirstRelay, Self::ToLaterRelay, Self::ToMate, Self::ToAsker];
     const OFFSET: usize = 2;
 
     fn decode(input: &mut Cursor) -> Result<Self, Malformed> {
-        Self::ALL.get(usize::from(input.u8()?)).copied().ok_or(Malformed)
+        let byte = input.u8()?;
+        Self::UNSEALED.into_iter().find(|&hop| hop as u8 == byte).ok_or(Malformed)
     }
 
     fn stamped_on(self, datagram: &[u8]) -> Bytes {
