@@ -102,6 +102,8 @@ pub const SUPPLY_STRANDS_MIN: u16 = 12;
 pub const SUPPLY_LEAN: f64 = 0.6;
 /// Strands and pages that one node spins in a slot. More than one is rare but in tiny networks.
 pub const SPINS_MAX: usize = 128;
+/// How many times its even share of a slot's strands a node spins: enough if most nodes are down.
+pub const SPIN_SHARES_MAX: usize = 6;
 /// Rounds that go before the spinner's own relaying.
 pub const SPIN_ROUNDS_URGENT: usize = 2;
 /// Rounds in a lean slot. They leave a band that is a fifth honest without 3% of the pieces.

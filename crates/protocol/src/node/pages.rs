@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use larkspur_grid::{Manifest, page_count, pages_needed, verify_page};
+use larkspur_grid::{Manifest, page_count, pages_needed, proven_page_bytes, verify_page};
 use rand::RngExt;
 use rustc_hash::FxHashMap;
 
@@ -50,6 +50,10 @@ impl PageStock {
     }
 
     pub fn insert(&mut self, env: &mut Env, facts: &Facts, page: &Page) -> Result<Seen, Dropped> {
+        // Otherwise a flood of very short pages would cost a signature check each.
+        if page.proven().len() != proven_page_bytes(env.network.side) {
+            return Err(Dropped::Malformed);
+        }
         if !self.accept_header(env, facts, page.header())? {
             return Ok(Seen::Rival);
         }

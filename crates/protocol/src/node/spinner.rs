@@ -19,7 +19,9 @@ use super::pages::PageStock;
 use super::pieces::PieceStock;
 use super::slot::{Addressed, Facts};
 use crate::seeding::{self, SeedShape};
-use crate::tuning::{SPIN_GAP_EASY, SPIN_LINGER, SPIN_ROUNDS_EASY, SPIN_ROUNDS_LATE};
+use crate::tuning::{
+    SPIN_GAP_EASY, SPIN_LINGER, SPIN_ROUNDS_EASY, SPIN_ROUNDS_LATE, SPIN_SHARES_MAX,
+};
 use crate::tuning::{SPIN_ROUNDS_LEAN, SPIN_ROUNDS_URGENT, SPINS_MAX, SUPPLY_LEAN};
 use crate::wire::{Hop, Message, Page, Piece, Seed, Warrant};
 use crate::{Band, Dropped, Env, EventKind, Op, Time, Validator};
@@ -65,7 +67,10 @@ impl Spinner {
         if seed.shard.len() != shape.shard_bytes || usize::from(seed.index) >= shape.count {
             return Err(Dropped::Malformed);
         }
-        if self.arriving.len() >= SPINS_MAX && !self.arriving.contains_key(&index) {
+        // A builder must not be able to spend a node's uplink on many times its share of strands.
+        let share = weave.strand_count().div_ceil(env.network.nodes.max(1) as usize);
+        let allowed = (SPIN_SHARES_MAX * share).min(SPINS_MAX);
+        if self.arriving.len() >= allowed && !self.arriving.contains_key(&index) {
             return Err(Dropped::OverBudget);
         }
         let arriving = self.arriving.entry(index).or_insert(Some(Vec::new()));
