@@ -132,9 +132,11 @@ impl Sampler {
         }
     }
 
-    /// Whether `cells` starts at one of our samples.
+    /// Whether `cells` starts at one of our samples, in its column. Nothing ties a row's tree to
+    /// the blob, so a proof in one does not count.
     pub fn drew(&self, cells: &Cells) -> bool {
-        self.place_of(cells.line.position(cells.first)).is_some()
+        matches!(cells.line, LineId::Column(_))
+            && self.place_of(cells.line.position(cells.first)).is_some()
     }
 
     pub fn arrived(&mut self, env: &mut Env, cells: &Cells) -> Result<(), Dropped> {
