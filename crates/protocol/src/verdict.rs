@@ -100,7 +100,7 @@ impl Verdict {
         out
     }
 
-    /// Reads the encoding.
+    /// Reads the encoding, of which a verdict has only one.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, Malformed> {
         let mut input = Cursor::new(bytes);
         let slot = input.u64()?;
@@ -111,8 +111,9 @@ impl Verdict {
         let missing = (0..input.u8()?)
             .map(|_| Ok(Position { row: Row(input.u16()?), column: Column(input.u16()?) }))
             .collect::<Result<_, Malformed>>()?;
-        input.end()?;
-        Ok(Self { slot, header, reason, missing, heard })
+        let verdict = Self { slot, header, reason, missing, heard };
+        let names_its_blob = header.is_some() || !verdict.is_available();
+        (names_its_blob && verdict.to_bytes() == bytes).then_some(verdict).ok_or(Malformed)
     }
 }
 

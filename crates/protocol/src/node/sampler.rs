@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 use super::slot::{Addressed, Facts, Outlook};
 use crate::tuning::{ASK_AHEAD, ASKING_COMMITTEE, ASKING_OTHERS, Asking};
 use crate::wire::{Cells, Message};
-use crate::{Band, Dropped, Env, EventKind, HeaderId, Op, Time, Validator};
+use crate::{Band, Dropped, Env, EventKind, HeaderId, Op, Time, Validator, Verdict};
 
 struct Sample {
     position: Position,
@@ -175,7 +175,12 @@ impl Sampler {
     /// Stops asking, and lists what never came.
     pub fn give_up(&mut self) -> Vec<Position> {
         self.queue = VecDeque::new();
-        self.samples.iter().filter(|it| !it.verified).map(|it| it.position).collect()
+        self.samples
+            .iter()
+            .filter(|it| !it.verified)
+            .map(|it| it.position)
+            .take(Verdict::MISSING_MAX)
+            .collect()
     }
 
     pub fn header(&self) -> HeaderId {
