@@ -146,7 +146,9 @@ impl Role for Node {
         for live in &mut self.live {
             live.tick(env, &mut self.archive);
         }
-        while let Some(over) = self.live.pop_front_if(|live| live.is_over(env.now)) {
+        // Nothing but the chain's good sense puts the slots' start times in order.
+        while let Some(place) = self.live.iter().position(|live| live.is_over(env.now)) {
+            let over = self.live.remove(place).expect("it has just been found");
             self.retire(&over);
         }
         if self.archive.wake_at().is_some_and(|at| at <= env.now) {
