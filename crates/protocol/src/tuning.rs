@@ -194,6 +194,8 @@ pub const ROUND_TRIP_MAX: Duration = ms(400);
 pub const TALLIES_MAX: u128 = 4 * crate::DEADLINE.as_micros() / TALLY_GAP.as_micros();
 /// The time between a committee member's tallies.
 pub const TALLY_GAP: Duration = ms(10);
+/// How late a tally may be before the node assumes that it was not listening meanwhile.
+pub const STALL_MAX: Duration = ms(100);
 /// The time between repeated answers. A "no" that is not repeated lapses after two.
 pub const BEAT: Duration = ms(40);
 /// What jitter may add to that.

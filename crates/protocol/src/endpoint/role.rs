@@ -122,6 +122,11 @@ impl Env {
         self.downlink.drowned_at().is_some_and(|at| at >= since)
     }
 
+    /// Notes that this machine has been paused, or its clock has leapt, which is as bad as drowning.
+    pub(crate) fn note_stall(&mut self) {
+        self.downlink.overrun(self.now);
+    }
+
     /// Has the endpoint check a contact that a peer passed on, and add it to the view if it holds.
     pub fn follow_up(&mut self, contact: Contact) {
         self.hearsay.push(contact);

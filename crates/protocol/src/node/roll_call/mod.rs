@@ -18,7 +18,7 @@ pub use self::threshold::Threshold;
 use super::slot::{Addressed, Facts, Outlook};
 use crate::tuning::{BEATS_LAST, LOOK_AHEAD, LOOK_COMMITTEE, LOOK_COMMITTEE_EASY, LOOK_GAP};
 use crate::tuning::{LOOK_OTHERS_ANSWERS, LOOK_OTHERS_DELAY, LOOK_OTHERS_MAX, LOOKS_MAX};
-use crate::tuning::{ROUND_TRIP_MAX, SUPPLY_LEAN, TALLY_GAP, WIDE_LOOK_DELAY};
+use crate::tuning::{ROUND_TRIP_MAX, STALL_MAX, SUPPLY_LEAN, TALLY_GAP, WIDE_LOOK_DELAY};
 use crate::wire::{Message, Status};
 use crate::{Dropped, Env, EventKind, HeaderId, Heard, Time, Validator};
 
@@ -47,6 +47,10 @@ impl RollCall {
     ) {
         if self.passed || self.tally_at.is_some_and(|at| at > env.now) {
             return;
+        }
+        // After a pause the quick answers are in, and the slow ones are stale or lost.
+        if self.tally_at.is_some_and(|at| env.now.since(at) > STALL_MAX) {
+            env.note_stall();
         }
         self.tally(env, facts);
         if self.passed {
