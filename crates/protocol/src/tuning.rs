@@ -36,6 +36,8 @@ pub const DROWNED_BACKLOG: Duration = ms(15);
 pub const AMPLIFICATION_MAX: usize = 3;
 /// Datagrams in each of the door's own queues.
 pub const DOOR_QUEUE_MAX: usize = 256;
+/// The share of the uplink in which challenges and echoes go ahead of everything else.
+pub const DOOR_SHARE: f64 = 0.1;
 /// Tags in a generation of the replay filter: several slots' worth of honest traffic.
 pub const REPLAY_TAGS_MAX: usize = 28_000;
 /// Peers that a view learns on top of its book before it forgets the oldest.

@@ -20,7 +20,7 @@ use rand::RngExt;
 use self::gauge::Pacer;
 use self::replay::ReplayFilter;
 pub use self::role::{Env, LinkRates, Party, Role, Setup};
-use crate::tuning::{AMPLIFICATION_MAX, DOOR_QUEUE_MAX};
+use crate::tuning::{AMPLIFICATION_MAX, DOOR_QUEUE_MAX, DOOR_SHARE};
 use crate::wire::{Cookie, Datagram, HEADERS_BYTES, Message, Seal, Sealed};
 use crate::{Contact, Counters, Credential, Dropped, Input, Machine, Op, Output, Purpose};
 use crate::{SlotInfo, Time, Validator, Work};
@@ -39,6 +39,8 @@ pub struct Endpoint<R> {
     cookie_key: Hash,
     /// Challenges and echoes, and messages that an echo has just released.
     urgent: VecDeque<(SocketAddr, Bytes, Purpose)>,
+    /// Lets those go first only within a share of the uplink, for any validator can cause them.
+    urgent_pacer: Pacer,
     /// Replies to parties that are not authenticated, sent only when the role has nothing to say.
     courtesies: VecDeque<(SocketAddr, Bytes, Purpose)>,
     /// Messages too large for an address that is not yet validated.
@@ -58,6 +60,7 @@ impl<R: Role> Endpoint<R> {
             nonce: env.rng.random(),
             cookie_key: env.rng.random(),
             urgent: VecDeque::new(),
+            urgent_pacer: Pacer::new((env.link.up_bits_per_s as f64 * DOOR_SHARE) as u64),
             courtesies: VecDeque::new(),
             parked: VecDeque::new(),
             env,
@@ -122,7 +125,7 @@ impl<R: Role> Endpoint<R> {
                 return Ok(());
             }
             Message::Echo(_) => return Err(Dropped::Unauthenticated),
-            Message::Challenge(cookie) => self.send_now(peer, Message::Echo(cookie)),
+            Message::Challenge(cookie) => self.send_to(contact, size, Message::Echo(cookie)),
             message => self.role.receive(&mut self.env, Party::Peer(peer), message),
         }
         if !validated {
@@ -171,12 +174,16 @@ impl<R: Role> Endpoint<R> {
 
     /// Asks `contact` to prove its address, having had `size` bytes on its behalf.
     fn challenge(&mut self, contact: Contact, size: usize) {
+        self.send_to(contact, size, Message::Challenge(self.cookie(contact.address, self.epoch)));
+    }
+
+    /// Sends a challenge or an echo to where `size` bytes came from. One datagram can earn both.
+    fn send_to(&mut self, contact: Contact, size: usize, message: Message) {
         let peer = contact.credential.validator;
-        let challenge = Message::Challenge(self.cookie(contact.address, self.epoch));
-        if !self.env.view.is_validated(peer) {
-            self.send_now(peer, challenge);
-        } else if let Some((_, bytes)) = self.seal(peer, &challenge)
-            && bytes.len() + HEADERS_BYTES <= AMPLIFICATION_MAX * size
+        if self.env.view.address(peer) == Some(contact.address) {
+            self.send_now(peer, message);
+        } else if let Some((_, bytes)) = self.seal(peer, &message)
+            && 2 * (bytes.len() + HEADERS_BYTES) <= AMPLIFICATION_MAX * size
         {
             // A known peer may have moved. All else goes to its old address until it proves this.
             self.enqueue((contact.address, bytes, Purpose::Greeting));
@@ -264,7 +271,9 @@ impl<R: Role> Endpoint<R> {
     }
 
     fn next_datagram(&mut self) -> Option<(SocketAddr, Bytes, Purpose)> {
-        if let Some(datagram) = self.urgent.pop_front() {
+        let may_go_first = self.urgent_pacer.is_ready(self.env.now);
+        if let Some(datagram) = self.urgent.pop_front_if(|_| may_go_first) {
+            self.urgent_pacer.sent(self.env.now, datagram.1.len());
             return Some(datagram);
         }
         while let Some((to, message)) = self.role.next_message(&mut self.env) {
@@ -272,7 +281,7 @@ impl<R: Role> Endpoint<R> {
                 return Some(datagram);
             }
         }
-        self.courtesies.pop_front()
+        self.urgent.pop_front().or_else(|| self.courtesies.pop_front())
     }
 }
 
