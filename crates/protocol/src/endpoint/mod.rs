@@ -150,7 +150,11 @@ impl<R: Role> Endpoint<R> {
         };
         let key = self.env.keys.shared(&credential.key).ok_or(Dropped::Unauthenticated)?;
         let tag = sealed.open(&key, self.epoch).ok_or(Dropped::Unauthenticated)?;
-        if self.replays.admit(tag) { Ok(credential) } else { Err(Dropped::Replayed) }
+        if self.replays.admit(tag, sealed.is_after(self.epoch)) {
+            Ok(credential)
+        } else {
+            Err(Dropped::Replayed)
+        }
     }
 
     fn check_credential(&mut self, credential: &Credential) -> bool {

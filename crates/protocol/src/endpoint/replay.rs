@@ -1,7 +1,9 @@
 //! Recognising a sealed datagram that has been seen before.
 //!
-//! A seal expires with its epoch, so only recent tags need remembering. They are kept in two
-//! generations of bounded size, and the older is dropped whole.
+//! A seal expires with its epoch, so only recent tags need remembering. They are kept in
+//! generations of bounded size, and the oldest is dropped whole. A validator can hurry that along
+//! with a flood of its own, so no rule relies on this filter alone: a message that comes twice
+//! costs its sender's budget, and changes nothing else.
 
 use rustc_hash::FxHashSet;
 
@@ -9,22 +11,29 @@ use crate::tuning::REPLAY_TAGS_MAX;
 
 #[derive(Debug, Default)]
 pub(super) struct ReplayFilter {
+    /// From peers that heard of the next slot before we did.
+    early: FxHashSet<u32>,
     young: FxHashSet<u32>,
     old: FxHashSet<u32>,
 }
 
 impl ReplayFilter {
-    /// Whether `tag` is new. Keeping 32 bits of it mistakes one datagram in 100,000 for a replay
+    /// Whether `tag` is new. Keeping 32 bits of it mistakes one datagram in 75,000 for a replay
     /// at worst, which is far below any network's own loss.
-    pub fn admit(&mut self, tag: u64) -> bool {
-        if self.young.len() >= REPLAY_TAGS_MAX {
+    pub fn admit(&mut self, tag: u64, is_early: bool) -> bool {
+        if self.young.len() + self.early.len() >= REPLAY_TAGS_MAX {
             self.age();
         }
-        !self.old.contains(&(tag as u32)) && self.young.insert(tag as u32)
+        let tag = tag as u32;
+        match is_early {
+            _ if self.old.contains(&tag) => false,
+            true => !self.young.contains(&tag) && self.early.insert(tag),
+            false => self.young.insert(tag),
+        }
     }
 
     /// Starts a new generation.
     pub fn age(&mut self) {
-        self.old = std::mem::take(&mut self.young);
+        self.old = std::mem::replace(&mut self.young, std::mem::take(&mut self.early));
     }
 }

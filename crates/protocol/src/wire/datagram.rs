@@ -183,6 +183,11 @@ impl Sealed {
         let difference = expected.iter().zip(claimed).fold(0, |bits, (a, b)| bits | (a ^ b));
         (difference == 0).then(|| u64::from_le_bytes(std::array::from_fn(|index| claimed[index])))
     }
+
+    /// Whether its sender already knew of the slot after `epoch`, so that the seal lasts longer.
+    pub fn is_after(&self, epoch: u64) -> bool {
+        self.epoch_low == epoch.wrapping_add(1) as u8
+    }
 }
 
 fn tag(key: &Hash, epoch: u64, covered: &[u8]) -> [u8; TAG_BYTES] {
