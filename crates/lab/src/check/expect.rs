@@ -63,12 +63,11 @@ fn few_misses(slot: &Slot, min_share: f64) -> Case {
 }
 
 fn describe_miss(node: &Node) -> String {
-    match node.durable() {
-        Some((verdict, at_ms)) => {
-            format!("node {} ({} at {at_ms} ms)", node.number, verdict.answer)
-        }
-        None => format!("node {} (no verdict)", node.number),
-    }
+    let Some((verdict, at_ms)) = node.durable() else {
+        return format!("node {} (no verdict)", node.number);
+    };
+    let said = node.excuse().map_or_else(|| verdict.answer.to_string(), str::to_owned);
+    format!("node {} (at {at_ms} ms, {said})", node.number)
 }
 
 fn not_fooled(node: &Node) -> Case {

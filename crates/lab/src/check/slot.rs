@@ -98,6 +98,11 @@ impl Slot {
         up_bytes(self.builder())
     }
 
+    /// When the builder reached `phase`, in milliseconds.
+    pub fn builder_reached_ms(&self, phase: Phase) -> Option<i64> {
+        reached_ms(self.builder(), phase)
+    }
+
     /// What the builder committed to: once, twice if it equivocated, or never.
     pub(super) fn commitments(&self) -> impl Iterator<Item = &Committed> {
         self.others.iter().filter_map(|entry| match &entry.fact {
@@ -148,12 +153,17 @@ impl Node {
         self.facts().filter_map(Fact::shown).find(Verdict::is_available)
     }
 
-    /// When it first reached `phase`, in milliseconds.
-    pub fn reached_ms(&self, phase: Phase) -> Option<i64> {
+    /// Why it said "unavailable", if it did.
+    pub fn excuse(&self) -> Option<&str> {
         self.facts().find_map(|fact| match fact {
-            Fact::Reached(phases) => phases.get(&phase).map(|&at_ms| at_ms.into()),
+            Fact::Writing { excuse, .. } => excuse.as_deref(),
             _ => None,
         })
+    }
+
+    /// When it first reached `phase`, in milliseconds.
+    pub fn reached_ms(&self, phase: Phase) -> Option<i64> {
+        reached_ms(self.entries.iter(), phase)
     }
 
     /// The first row and the first column of its two bands.
@@ -180,6 +190,13 @@ impl fmt::Display for Node {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(out, "slot {}: node {}", self.slot, self.number)
     }
+}
+
+fn reached_ms<'a>(mut entries: impl Iterator<Item = &'a Entry>, phase: Phase) -> Option<i64> {
+    entries.find_map(|entry| match &entry.fact {
+        Fact::Reached(phases) => phases.get(&phase).map(|&at_ms| at_ms.into()),
+        _ => None,
+    })
 }
 
 fn up_bytes<'a>(entries: impl Iterator<Item = &'a Entry>) -> BTreeMap<&'a str, u64> {

@@ -72,7 +72,9 @@ fn decided(node: &Node) -> Case {
     let mut synced_us = None;
     for fact in node.facts() {
         match *fact {
-            Fact::Writing { verdict, own_us } if verdict.is_available() && own_us > DEADLINE_US => {
+            Fact::Writing { verdict, own_us, .. }
+                if verdict.is_available() && own_us > DEADLINE_US =>
+            {
                 return Err(format!("began to write \"available\" at {} ms", own_us / 1000));
             }
             Fact::Synced { own_us, .. } => synced_us = synced_us.or(Some(own_us)),

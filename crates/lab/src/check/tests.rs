@@ -54,7 +54,7 @@ impl Story {
         let facts = [
             Fact::Drew(drawn.into_iter().collect()),
             Fact::Sampled(Sampled { missing: CellSet::default(), checksum, drew_late: false }),
-            Fact::Writing { verdict, own_us },
+            Fact::Writing { verdict, own_us, excuse: None },
             Fact::Synced { verdict, own_us },
             Fact::Voted(verdict),
         ];

@@ -55,6 +55,9 @@ pub enum Fact {
         verdict: Verdict,
         /// Microseconds since the slot's start, on the node's own clock.
         own_us: i64,
+        /// For "unavailable", why.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        excuse: Option<String>,
     },
     /// The sync of a verdict ended well.
     Synced {
@@ -81,7 +84,7 @@ pub enum Fact {
         /// The first column of its column band.
         column: u32,
     },
-    /// When a node first reached each phase, in milliseconds since the slot's start.
+    /// When a node or a builder first reached each phase, in milliseconds since the slot's start.
     Reached(BTreeMap<Phase, i32>),
     /// What crossed an actor's link during the slot, since the last such entry.
     Traffic(Traffic),
@@ -195,6 +198,10 @@ pub struct Sampled {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Phase {
+    /// The builder has committed to its grid.
+    Committed,
+    /// The builder has stopped seeding.
+    Seeded,
     /// The node holds the header and every line root.
     Manifest,
     /// It has rebuilt its column band, and the band has passed.

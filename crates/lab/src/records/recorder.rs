@@ -37,7 +37,7 @@ pub struct Recorder {
     network: Network,
     genesis: Time,
     clock_offset_us: i64,
-    /// An honest node's key. Nobody else's samples, cells and milestones are of interest.
+    /// An honest node's key. Nobody else's samples and cells are of interest.
     honest: Option<PublicKey>,
     /// The slot that the meter is counting, and when it must next be read, in run time.
     metered_slot: u64,
@@ -214,6 +214,7 @@ impl Recorder {
     }
 
     fn writing(&mut self, now: Time, verdict: &protocol::Verdict) {
+        let excuse = (!verdict.is_available()).then(|| verdict.to_string());
         let (slot, verdict) = (verdict.slot, Verdict::from(verdict));
         if verdict.is_available() && self.honest.is_some() {
             let Notes { samples, drew_late, .. } = self.notes(slot);
@@ -224,11 +225,15 @@ impl Recorder {
             };
             self.note(now, slot, Fact::Sampled(sampled));
         }
-        self.note(now, slot, Fact::Writing { verdict, own_us: self.own_us(now, slot) });
+        self.note(now, slot, Fact::Writing { verdict, own_us: self.own_us(now, slot), excuse });
     }
 
     fn event(&mut self, now: Time, &Event { slot, ref kind }: &Event) {
         let side = self.network.side;
+        if let Some(phase) = phase(kind) {
+            let at_ms = (self.own_us(now, slot) - self.clock_offset_us) / 1000;
+            self.notes(slot).reached.entry(phase).or_insert(at_ms as i32);
+        }
         match kind {
             EventKind::Published(it) => self.notes(slot).published.push(it.as_ref().clone()),
             EventKind::SeedingEnded { .. } => self.flush_notes(now, slot),
@@ -245,17 +250,15 @@ impl Recorder {
                 notes.has_sampled = true;
                 notes.samples.entry(position(side, *at)).and_modify(|it| *it = Some(Tag::of(cell)));
             }
-            kind => {
-                let Some(phase) = phase(kind) else { return };
-                let at_ms = (self.own_us(now, slot) - self.clock_offset_us) / 1000;
-                self.notes(slot).reached.entry(phase).or_insert(at_ms as i32);
-            }
+            _ => {}
         }
     }
 }
 
 fn phase(kind: &EventKind) -> Option<Phase> {
     Some(match kind {
+        EventKind::Published(_) => Phase::Committed,
+        EventKind::SeedingEnded { .. } => Phase::Seeded,
         EventKind::ManifestKnown(_) => Phase::Manifest,
         EventKind::ColumnsRebuilt(_) => Phase::ColumnRebuilt,
         EventKind::ColumnsSynced => Phase::ColumnSynced,

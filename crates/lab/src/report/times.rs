@@ -21,7 +21,7 @@ fn milestone_class(phase: Option<Phase>) -> Option<&'static str> {
         Some(Phase::SamplesComplete) => Some("c2"),
         Some(Phase::RollCallPassed) => Some("c3"),
         None => Some("c4"),
-        Some(Phase::ColumnSynced | Phase::RowSynced) => None,
+        Some(_) => None,
     }
 }
 
@@ -44,6 +44,15 @@ pub(super) fn curves(slot: &Breakdown) -> String {
         );
     }
     svg.path("late", &format!("M{:.1} {top}H{right}V{bottom}H{0:.1}Z", x(DEADLINE_MS)));
+
+    if let Some(seeded_ms) = slot.seeded_ms {
+        svg.path("seeding", &format!("M{left} {top}H{:.1}V{bottom}H{left}Z", x(seeded_ms)));
+        svg.text(
+            "tick",
+            (left + 2.0, top - 11.0),
+            format!("the builder seeds until {}", seconds(Some(seeded_ms))),
+        );
+    }
 
     let steps = |times: &Spread| {
         let step = |(time_ms, within)| {

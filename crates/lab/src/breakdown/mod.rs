@@ -1,7 +1,8 @@
 //! Where a slot's time and bytes went. This steers the work on speed, and judges nothing.
 
+mod text;
+
 use std::collections::BTreeMap;
-use std::fmt;
 
 use crate::check::{Node, Slot, Spread};
 use crate::records::{Entry, Fact, Phase};
@@ -45,6 +46,10 @@ pub struct Breakdown {
     pub upload_total: Bytes,
     /// What a node received.
     pub download: Bytes,
+    /// When the builder had committed to its grid.
+    pub committed_ms: Option<i64>,
+    /// When it stopped seeding.
+    pub seeded_ms: Option<i64>,
     /// What the builder sent, by purpose.
     pub builder_upload: Vec<(String, u64)>,
     /// Packets dropped at honest nodes and the builder, by queue.
@@ -79,6 +84,8 @@ impl Breakdown {
             upload: by_purpose(&uploads),
             upload_total: uploads.iter().map(|upload| upload.values().sum()).collect(),
             download: honest.iter().map(|node| node.down_bytes()).collect(),
+            committed_ms: slot.builder_reached_ms(Phase::Committed),
+            seeded_ms: slot.builder_reached_ms(Phase::Seeded),
             builder_upload: builder_upload.map(|(name, bytes)| (name.to_owned(), bytes)).collect(),
             drops: drops(honest.iter().flat_map(|node| &node.entries).chain(slot.builder())),
         }
@@ -92,11 +99,6 @@ impl Breakdown {
     /// When those of all honest nodes did.
     pub fn honest_verdicts(&self) -> &Spread {
         &self.honest[verdict_index()]
-    }
-
-    /// The column band whose first custodian was the last to rebuild it.
-    fn slowest_band(&self) -> Option<(&u32, &Spread)> {
-        self.columns.iter().max_by_key(|(_, times)| times.percentile(0).unwrap_or(i64::MAX))
     }
 }
 
@@ -179,80 +181,4 @@ impl FromIterator<u64> for Bytes {
         let (count, sum, max) = amounts.into_iter().fold((0, 0, 0), add);
         Self { mean: sum / count.max(1), max }
     }
-}
-
-/// Mean and maximum, in kilobytes.
-impl fmt::Display for Bytes {
-    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(out, "{}/{}", self.mean / 1000, self.max / 1000)
-    }
-}
-
-/// A compact table for the terminal.
-impl fmt::Display for Breakdown {
-    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let heading = |group: &str, times: &Spread| {
-            format!(
-                "{:>16}{:>6}{:>6}{:>6}",
-                format!("{} {group} p1", times.total()),
-                "p50",
-                "p99",
-                "max"
-            )
-        };
-        let committee = heading("voters", self.committee_verdicts());
-        let honest = heading("honest", self.honest_verdicts());
-        writeln!(out, "{:<18}{committee}  {honest}", format!("slot {} (ms)", self.slot))?;
-        for (((name, _), committee), honest) in
-            MILESTONES.iter().zip(&self.committee).zip(&self.honest)
-        {
-            let never = match honest.misses() {
-                0 => String::new(),
-                misses => format!("  never: {} voters, {misses} honest", committee.misses()),
-            };
-            writeln!(out, "  {name:<16}{}  {}{never}", quantiles(committee), quantiles(honest))?;
-        }
-        if let Some(waits_ms) = self.waits_of_slowest_ms {
-            writeln!(
-                out,
-                "  slowest 1% of voters waited for: {}",
-                list(WAITS.iter().zip(waits_ms))
-            )?;
-        }
-        if let Some((column, times)) = self.slowest_band() {
-            let [first, last] = [0, 100].map(|percent| milliseconds(times, percent));
-            let custodians = times.total();
-            writeln!(
-                out,
-                "  slowest band: column {column}, {custodians} honest custodians, rebuilt from {first} to {last}"
-            )?;
-        }
-        let upload = list(self.upload.iter().map(|(purpose, bytes)| (purpose, bytes)));
-        writeln!(
-            out,
-            "  node kB, mean/max: down {}, up {} ({upload})",
-            self.download, self.upload_total
-        )?;
-        let builder = self.builder_upload.iter().map(|(purpose, bytes)| (purpose, bytes / 1000));
-        writeln!(
-            out,
-            "  builder kB: {}; packets dropped: {}",
-            list(builder),
-            list(self.drops.iter())
-        )
-    }
-}
-
-fn milliseconds(times: &Spread, percent: u64) -> String {
-    times.percentile(percent).map_or("inf".into(), |time_ms| time_ms.to_string())
-}
-
-fn quantiles(times: &Spread) -> String {
-    let [p1, p50, p99, max] = [1, 50, 99, 100].map(|percent| milliseconds(times, percent));
-    format!("{p1:>16}{p50:>6}{p99:>6}{max:>6}")
-}
-
-fn list(items: impl Iterator<Item = (impl fmt::Display, impl fmt::Display)>) -> String {
-    let items: Vec<String> = items.map(|(name, value)| format!("{name} {value}")).collect();
-    if items.is_empty() { "none".into() } else { items.join(", ") }
 }

@@ -1,0 +1,87 @@
+//! A [`Breakdown`] as a compact table for the terminal.
+
+use std::fmt::{self, Display, Formatter};
+
+use super::{Breakdown, Bytes, MILESTONES, WAITS};
+use crate::check::Spread;
+
+impl Display for Breakdown {
+    fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        self.write_milestones(out)?;
+        self.write_slowest(out)?;
+        self.write_bytes(out)
+    }
+}
+
+impl Breakdown {
+    fn write_milestones(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let heading = |group: &str, times: &Spread| {
+            columns([&format!("{} {group} p1", times.total()), "p50", "p99", "max"])
+        };
+        let committee = heading("voters", self.committee_verdicts());
+        let honest = heading("honest", self.honest_verdicts());
+        writeln!(out, "{:<18}{committee}{honest}", format!("slot {} (ms)", self.slot))?;
+
+        let groups = self.committee.iter().zip(&self.honest);
+        for ((name, _), (committee, honest)) in MILESTONES.iter().zip(groups) {
+            write!(out, "  {name:<16}{}{}", percentiles(committee), percentiles(honest))?;
+            if honest.misses() > 0 {
+                write!(out, "  never: {} voters, {} honest", committee.misses(), honest.misses())?;
+            }
+            writeln!(out)?;
+        }
+        Ok(())
+    }
+
+    fn write_slowest(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        if let Some(waits_ms) = self.waits_of_slowest_ms {
+            let waits = list(WAITS.iter().zip(waits_ms));
+            writeln!(out, "  the slowest 1% of voters waited for: {waits}")?;
+        }
+        let median = |times: &Spread| times.percentile(50).unwrap_or(i64::MAX);
+        if let Some((column, times)) = self.columns.iter().max_by_key(|(_, times)| median(times)) {
+            let [first, median, last] = [0, 50, 100].map(|it| milliseconds(times.percentile(it)));
+            write!(out, "  the slowest band, at column {column} ({} honest): ", times.total())?;
+            writeln!(out, "rebuilt first at {first}, median {median}, last {last}")?;
+        }
+        Ok(())
+    }
+
+    fn write_bytes(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let (down, up) = (self.download, self.upload_total);
+        let purposes = list(self.upload.iter().map(|(purpose, bytes)| (purpose, bytes)));
+        writeln!(out, "  a node's kB, mean/max: down {down}, up {up} ({purposes})")?;
+
+        let [committed, seeded] = [self.committed_ms, self.seeded_ms].map(milliseconds);
+        let sent = list(self.builder_upload.iter().map(|(purpose, sent)| (purpose, sent / 1000)));
+        writeln!(
+            out,
+            "  the builder: committed at {committed}, seeded until {seeded}; kB: {sent}"
+        )?;
+        writeln!(out, "  packets dropped: {}", list(self.drops.iter()))
+    }
+}
+
+/// Mean and maximum, in kilobytes.
+impl Display for Bytes {
+    fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        write!(out, "{}/{}", self.mean / 1000, self.max / 1000)
+    }
+}
+
+fn milliseconds(time_ms: Option<i64>) -> String {
+    time_ms.map_or("inf".into(), |time_ms| time_ms.to_string())
+}
+
+fn percentiles(times: &Spread) -> String {
+    columns([1, 50, 99, 100].map(|percent| milliseconds(times.percentile(percent))))
+}
+
+fn columns([first, second, third, fourth]: [impl Display; 4]) -> String {
+    format!("{first:>16}{second:>6}{third:>6}{fourth:>6}")
+}
+
+fn list(items: impl Iterator<Item = (impl Display, impl Display)>) -> String {
+    let items: Vec<String> = items.map(|(name, value)| format!("{name} {value}")).collect();
+    if items.is_empty() { "none".into() } else { items.join(", ") }
+}
