@@ -54,12 +54,17 @@ pub(super) fn node_bytes(slot: &Breakdown) -> String {
 pub(super) fn builder_bytes(slot: &Breakdown) -> String {
     let rows = slot.builder_upload.iter().map(|(purpose, sent)| (purpose.as_str(), *sent, None));
     let total = bytes(slot.builder_upload.iter().map(|(_, sent)| sent).sum());
-    let drops = slot.drops.iter().map(|(queue, &it)| format!("{} at {}", count(it), escape(queue)));
+    let drops = slot.drops.iter().map(|(queue, &it)| format!("{} {}", words(queue), count(it)));
     let drops = drops.reduce(|list, next| format!("{list}, {next}")).unwrap_or("none".into());
     format!(
         r#"<p class="note">The builder sent <b>{total}</b>.</p>{}<p class="note">Packets dropped: {drops}.</p>"#,
         byte_bars(rows.collect())
     )
+}
+
+/// A name from the records, as a reader would write it.
+fn words(name: &str) -> String {
+    escape(&name.replace('_', " "))
 }
 
 /// A bar for each purpose and its mean, with a paler one behind it up to the maximum.
@@ -70,7 +75,7 @@ fn byte_bars(mut rows: Vec<(&str, u64, Option<u64>)>) -> String {
         let [solid, pale] = [mean, max.unwrap_or(0)].map(|it| it as f64 * 100.0 / widest as f64);
         format!(
             r#"<span>{}</span><div><i class="pale" style="width:{pale:.1}%"></i><i style="width:{solid:.1}%"></i></div><b>{}</b>"#,
-            escape(purpose),
+            words(purpose),
             bytes(mean)
         )
     };

@@ -24,7 +24,8 @@ pub fn render(run: &Run, scope: &Scope) -> Result<String, RecordsError> {
     let mut shown: Vec<Breakdown> = Vec::new();
     let judgement = judge(run, scope, None, |slot| {
         let breakdown = Breakdown::of(slot);
-        overview.push(times::Range::of(&breakdown));
+        overview
+            .push(times::Range::of(&breakdown, run.setup.expect.available.contains(slot.number)));
         match shown.get_mut(FIRST_SLOTS_SHOWN) {
             None => shown.push(breakdown),
             Some(slowest) if slowness(&breakdown) > slowness(slowest) => *slowest = breakdown,

@@ -39,7 +39,7 @@ pub(super) fn render(
 <title>{title} · Larkspur</title><link rel="icon" href="data:,"><style>{style}</style>
 <main><header><div><h1><small>Larkspur</small>{title}</h1><p>{facts}</p></div>{outcome}</header>
 {warnings}<div class="tiles">{tiles}</div><nav><span>Slot</span>{tabs}</nav>{panels}
-<div class="pair" id="checks">{overview}{checks}</div></main><script>{script}</script></html>
+{overview}<div id="checks">{checks}</div></main><script>{script}</script></html>
 "#
     )
 }

@@ -85,32 +85,38 @@ pub(super) fn curves(slot: &Breakdown) -> String {
 /// The committee's times in one slot: all that the overview keeps of it.
 pub(super) struct Range {
     slot: u64,
+    /// Whether the scenario expects "available". If not, a miss is nothing to be alarmed at.
+    expected: bool,
     /// The 1st, 50th and 99th percentiles.
     times_ms: [Option<i64>; 3],
 }
 
 impl Range {
-    pub(super) fn of(slot: &Breakdown) -> Self {
+    pub(super) fn of(slot: &Breakdown, expected: bool) -> Self {
         let times_ms = [1, 50, 99].map(|percent| slot.committee_verdicts().percentile(percent));
-        Self { slot: slot.slot, times_ms }
+        Self { slot: slot.slot, expected, times_ms }
     }
 }
 
 /// The committee's times in every slot, side by side.
 pub(super) fn overview(slots: &[Range]) -> String {
-    let (left, right, top, bottom) = (34.0, 516.0, 14.0, 300.0);
+    let (left, right, top, bottom) = (44.0, 1090.0, 22.0, 196.0);
     let y = |time_ms| along(time_ms, bottom, top);
-    let mut svg = Svg::new(520.0, 324.0, "The committee's verdict times in each slot");
+    let mut svg = Svg::new(1100.0, 220.0, "The committee's verdict times in each slot");
     for second in 0..=DEADLINE_MS / 1000 {
         let (y, is_deadline) = (y(Some(second * 1000)), second * 1000 == DEADLINE_MS);
         svg.line(if is_deadline { "deadline" } else { "rule" }, (left, y), (right, y));
         svg.text("tick end", (left - 8.0, y + 4.0), format_args!("{second} s"));
     }
     let pitch = (right - left) / slots.len() as f64;
-    let half = (pitch * 0.35).min(9.0);
-    for (index, Range { slot, times_ms: [p1, p50, p99] }) in slots.iter().enumerate() {
+    let half = (pitch * 0.35).min(14.0);
+    for (index, Range { slot, expected, times_ms: [p1, p50, p99] }) in slots.iter().enumerate() {
         let x = left + pitch * (index as f64 + 0.5);
-        let class = if p99.is_some_and(|ms| ms <= DEADLINE_MS) { "voters" } else { "missed" };
+        let class = match (p99.is_some_and(|ms| ms <= DEADLINE_MS), expected) {
+            (true, _) => "voters",
+            (false, true) => "missed",
+            (false, false) => "c0",
+        };
         let bar =
             format!("M{:.2} {:.1}V{:.1}h{:.2}V{1:.1}Z", x - half, y(*p1), y(*p99), 2.0 * half);
         svg.path(&format!("range {class}"), &bar);
@@ -118,7 +124,7 @@ pub(super) fn overview(slots: &[Range]) -> String {
         if pitch > 44.0 {
             svg.text(&format!("label middle {class}"), (x, y(*p99) - 5.0), seconds(*p99));
         }
-        if index % slots.len().div_ceil(12) == 0 {
+        if index % slots.len().div_ceil(24) == 0 {
             svg.text("tick middle", (x, bottom + 18.0), slot);
         }
     }
