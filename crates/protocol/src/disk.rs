@@ -41,7 +41,7 @@ pub enum DiskRequest {
     RecordVerdict(Verdict),
     /// Mend and trim the verdict log now, so that the next verdict takes one sync. No reply.
     PrepareVerdict,
-    /// Keep these lines as the slot's band of their axis, and sync.
+    /// Add these lines, all of one band, to the slot's custody, and sync.
     SaveCustody(Custody),
     /// Get ready for a slot, so that its columns take one sync. No reply.
     PrepareCustody {

@@ -224,3 +224,129 @@ pub const LOOK_OTHERS_DELAY: Duration = ms(400);
 pub const LOOKS_MAX: usize = 6;
 /// Polls from outside the committee that a node remembers in order to follow "no" with "yes".
 pub const POLLS_HELD_MAX: usize = 2048;
+
+/// Fetching from custodians. A *unit* is one datagram: a page, or a pair of cells.
+pub mod fetch {
+    use super::{Duration, ms};
+
+    /// Unproven peers that are tried at once. Where a third serve, all fail once in 170 times.
+    pub const TRIALS_MAX: usize = 12;
+    /// Units asked of an unproven peer: all that a corrupt one can make us receive.
+    pub const TRIAL_UNITS: u16 = 2;
+    /// The share of trials that the downlink is held free for.
+    pub const TRIAL_ODDS: f32 = 0.5;
+    /// Units in one request, which come in a burst: 20 KB.
+    pub const REQUEST_UNITS: u16 = 16;
+    /// Units that a peer may owe once it has delivered one: 20 ms of a usual uplink.
+    pub const WINDOW_UNITS_MIN: u16 = 48;
+    /// Units that it may owe at most, so that no fetch leans on one custodian.
+    pub const WINDOW_UNITS_MAX: u16 = 96;
+    /// One unit in this many is asked for twice over, so that a loss costs no round trip.
+    pub const SPARE_SHARE: usize = 12;
+    /// Spare units when fetching across lines, where the last round is then rarely in vain.
+    pub const ACROSS_SPARE_UNITS: usize = 6;
+    /// The lowest odds that are put on a trial across lines, which bounds the surplus.
+    pub const ACROSS_ODDS_MIN: f32 = 0.25;
+    /// The longest round trip that is waited for, and what an unknown one is taken to be.
+    pub const ROUND_TRIP_MAX: Duration = super::ROUND_TRIP_MAX;
+    /// What a request is given on top of its round trip, for jitter and a load from disk.
+    pub const LAPSE_SLACK: Duration = ms(45);
+    /// What it is given for each unit that the peer owes: a datagram at 10 Mbit/s.
+    pub const LAPSE_PER_UNIT: Duration = ms(1);
+    /// How long a peer is left alone after it has let a request lapse.
+    pub const REST: Duration = ms(200);
+    /// How often that doubles with further lapses.
+    pub const REST_DOUBLINGS_MAX: u8 = 4;
+    /// The least time between calls for more peers of one band.
+    pub const REFILL_GAP: Duration = ms(250);
+    /// The least time between rounds of planning, which then serve many datagrams each.
+    pub const PLAN_GAP: Duration = ms(2);
+    /// The most, by when a peer may have rested.
+    pub const PLAN_GAP_MAX: Duration = ms(250);
+}
+
+/// Keeping the hour.
+pub mod archive {
+    use super::{Duration, ms};
+    use crate::{RETENTION, SLOT};
+
+    /// Slots kept before the newest that is announced: the hour, the notice, and one to spare.
+    pub const SLOTS_KEPT: u64 = RETENTION.as_secs() / SLOT.as_secs() + 2;
+    /// Bands in memory. At the full size, one of columns takes 1.2 MB.
+    pub const SHELF_BANDS: usize = 4;
+    /// How long a band that nobody asks for stays in memory.
+    pub const SHELF_IDLE: Duration = ms(6000);
+    /// The same for a manifest's coded pages, which are quick to make again.
+    pub const PAGES_IDLE: Duration = ms(500);
+
+    /// What one class of askers may take.
+    #[derive(Clone, Copy, Debug)]
+    pub struct ClassBudget {
+        /// Its share of the uplink, in the long run.
+        pub uplink_share: f64,
+        /// Datagrams that it may have on top of that after a lull.
+        pub burst_datagrams: f64,
+        /// Parties that may be waiting at once.
+        pub parties_max: usize,
+    }
+
+    /// Peers that claim their dues, which the assignment bounds already.
+    pub const OWED: ClassBudget =
+        ClassBudget { uplink_share: 1.0, burst_datagrams: 1024.0, parties_max: 1024 };
+    /// Other requests of validators. The burst covers an honest slot, and a flood gets a trickle.
+    pub const VALIDATORS: ClassBudget =
+        ClassBudget { uplink_share: 0.03, burst_datagrams: 768.0, parties_max: 64 };
+    /// Readers.
+    pub const GUESTS: ClassBudget =
+        ClassBudget { uplink_share: 0.5, burst_datagrams: 1024.0, parties_max: 64 };
+    /// Requests that one party may have waiting.
+    pub const ORDERS_PER_PARTY_MAX: usize = 64;
+    /// How long a request is kept. By then its sender has asked somebody else.
+    pub const ORDER_LIFE: Duration = ms(1000);
+    /// The credit at which a class that has run out goes on, so that timers are few.
+    pub const RESUME_DATAGRAMS: f64 = 8.0;
+    /// Requests of one class that may wait for the disk.
+    pub const WAITING_MAX: usize = 64;
+    /// What a class is charged for a load. It keeps guests to 36 a second on a usual uplink.
+    pub const LOAD_COST_DATAGRAMS: u16 = 32;
+    /// Custodians of each column band that owe one asker its cells. Where a quarter are honest and
+    /// known, four bands in five have one who is, and half would do.
+    pub const PATRONS_PER_BAND: u64 = 6;
+    /// Pairs that a mate is owed. A dozen honest mates then owe a whole band between them.
+    pub const MATE_DUE_DATAGRAMS: u16 = 50;
+
+    /// How long before a slot's start the archive stops fetching: one round trip to most peers.
+    pub const QUIET_LEAD: Duration = ms(200);
+    /// The time over which nodes start on their rows, once the live slot is over.
+    pub const COMPLETION_SPREAD: Duration = ms(1500);
+    /// Slots that are fetched at once. Each holds up to 2 MB meanwhile.
+    pub const ERRANDS_MAX: usize = 3;
+    /// The share of the downlink for each of them.
+    pub const DOWNLINK_SHARE: f64 = 0.2;
+    /// How long a fetch may bring nothing before it tries the other way, or ends: three rounds.
+    pub const STALL: Duration = ms(1500);
+    /// The same for a slot that may never have had a header: one round.
+    pub const RUMOUR_PATIENCE: Duration = ms(480);
+    /// The wait before a slot's second attempt.
+    pub const RETRY: Duration = ms(2000);
+    /// How much longer each wait is than the last.
+    pub const RETRY_GROWTH: u32 = 7;
+    /// The time between checks of what an earlier life left on disk. An hour's take under a minute.
+    pub const CHECK_GAP: Duration = ms(40);
+}
+
+/// Reading.
+pub mod reader {
+    use super::{Duration, ms};
+
+    /// Custodians of a band that are asked for a cookie at once, so that the nearest can be used.
+    pub const KNOCKS: usize = 48;
+    /// How long until one that has not answered is asked again.
+    pub const KNOCK_AGAIN: Duration = ms(1000);
+    /// How long a read may bring nothing before it tries a wider way.
+    pub const STALL: Duration = ms(1200);
+    /// How long a header is sought. A hundred nodes or more have been tried by then.
+    pub const HEADER_PATIENCE: Duration = ms(5000);
+    /// Up to this many missing columns are sought in the rows before other columns stand in.
+    pub const ACROSS_FIRST_COLUMNS_MAX: usize = 16;
+}

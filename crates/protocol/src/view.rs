@@ -4,12 +4,14 @@
 //! can share, and grows as strangers show their credentials and prove their addresses.
 
 use std::collections::VecDeque;
+use std::hash::BuildHasher;
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use fixedbitset::FixedBitSet;
 use larkspur_grid::Context;
-use rustc_hash::FxHashMap;
+use rand::{Rng, RngExt};
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::tuning::{AMPLIFICATION_MAX, PEERS_LEARNED_MAX, ROSTERS_KEPT};
 use crate::{Band, Contact, Validator};
@@ -19,6 +21,8 @@ use crate::{Band, Contact, Validator};
 pub struct Book {
     contacts: Vec<Contact>,
     places: FxHashMap<Validator, u32>,
+    /// Sorted short hashes of the contacts' addresses.
+    addresses: OnceLock<Vec<u32>>,
     rosters: Mutex<VecDeque<(Context, Arc<Roster>)>>,
 }
 
@@ -29,7 +33,7 @@ impl Book {
     /// A book of these contacts, in this order.
     pub fn new(contacts: Vec<Contact>) -> Self {
         let places = contacts.iter().map(|contact| contact.credential.validator).zip(0..).collect();
-        Self { contacts, places, rosters: Mutex::default() }
+        Self { contacts, places, ..Self::default() }
     }
 
     /// Its contacts.
@@ -111,6 +115,29 @@ impl View {
     pub fn is_validated(&self, peer: Validator) -> bool {
         self.listed_place(peer).is_some()
             || self.learned.get(&peer).is_some_and(|learned| learned.credit_bytes.is_none())
+    }
+
+    /// A random peer whose address is validated, without going through them all.
+    pub fn draw(&self, rng: &mut impl Rng) -> Option<Validator> {
+        let listed = self.book.contacts.len();
+        let start = rng.random_range(0..(listed + self.learned_order.len()).max(1));
+        let places = (start..listed + self.learned_order.len()).chain(0..start);
+        let mut peers = places.map(|place| match self.book.contacts.get(place) {
+            Some(contact) => contact.credential.validator,
+            None => self.learned_order[place - listed],
+        });
+        peers.find(|&peer| self.is_validated(peer))
+    }
+
+    /// Whether the book has a validator at `address`. A false "yes" is as rare as one in 400,000.
+    pub fn lists_address(&self, address: SocketAddr) -> bool {
+        let short = |address| FxBuildHasher.hash_one(address) as u32;
+        let addresses = self.book.addresses.get_or_init(|| {
+            let mut all: Vec<_> = self.book.contacts.iter().map(|it| short(it.address)).collect();
+            all.sort_unstable();
+            all
+        });
+        addresses.binary_search(&short(address)).is_ok()
     }
 
     /// Who keeps which band in the slot of `context`.

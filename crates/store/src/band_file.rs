@@ -36,16 +36,13 @@ pub(crate) fn encode(custody: &Custody, axis: Axis) -> Option<Vec<u8>> {
     Some(bytes)
 }
 
-/// The band in `bytes`, if it is whole and every line passes.
+/// The lines in `bytes`, if every one of them passes.
 pub(crate) fn decode(context: Context, axis: Axis, bytes: &[u8]) -> Option<Custody> {
-    if bytes.len() != length(context.side, axis) {
-        return None;
-    }
     let (header, rest) = bytes.strip_prefix(&MAGIC)?.split_first_chunk()?;
     let header = Header::from_bytes(header);
-    let (manifest, rest) = rest.split_at(Manifest::byte_length(context.side));
+    let (manifest, rest) = rest.split_at_checked(Manifest::byte_length(context.side))?;
     let manifest = Manifest::from_bytes(context, header.commitment, manifest).ok()?;
-    let lines = rest.chunks_exact(line_bytes(context.side)).map(|bytes| {
+    let lines = rest.chunks(line_bytes(context.side)).map(|bytes| {
         let (index, data) = bytes.split_first_chunk()?;
         let id = LineId::new(axis, u16::from_le_bytes(*index));
         Line::from_data(&manifest, id, data).ok().map(Arc::new)

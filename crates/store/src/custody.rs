@@ -1,4 +1,4 @@
-//! An hour of custody: two files a slot, each written once and complete in itself.
+//! An hour of custody: two files a slot, each with all that it takes to check and serve it.
 //!
 //! A slot's columns must be synced before the node may say that it holds them, so they are on the
 //! deadline's path. Their file is created, and its name synced, when the slot is announced. That
@@ -9,7 +9,7 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 
 use larkspur_grid::{Axis, Context};
-use larkspur_protocol::{Custody, DiskError, DiskReply, DiskRequest, Header};
+use larkspur_protocol::{Band, Custody, DiskError, DiskReply, DiskRequest, Header};
 
 use crate::health::Part;
 use crate::{File, Folder, Health, Lock, band_file};
@@ -82,10 +82,25 @@ impl CustodyStore {
 
     fn save(&mut self, custody: &Custody) -> Result<(), DiskError> {
         let outcome = [Axis::Column, Axis::Row].into_iter().try_for_each(|axis| {
-            let bytes = band_file::encode(custody, axis);
+            let bytes = band_file::encode(&self.with_stored_lines(custody, axis), axis);
             bytes.map_or(Ok(()), |bytes| self.write_band(custody.slot(), axis, &bytes))
         });
         self.health.note(Part::Custody, outcome)
+    }
+
+    /// Part of a band is added to whatever part is there, so that nothing saved is ever lost.
+    fn with_stored_lines(&self, custody: &Custody, axis: Axis) -> Custody {
+        let mut all = custody.clone();
+        let count = custody.lines.iter().filter(|line| line.id().axis() == axis).count();
+        if (1..Band::width(axis).into()).contains(&count)
+            && let Ok(stored) = Self::load(&*self.folder, *custody.manifest.context(), axis)
+            && stored.header == custody.header
+        {
+            all.lines.extend(stored.lines);
+            all.lines.sort_by_key(|line| line.id());
+            all.lines.dedup_by_key(|line| line.id());
+        }
+        all
     }
 
     fn write_band(&mut self, slot: u64, axis: Axis, bytes: &[u8]) -> Result<(), DiskError> {

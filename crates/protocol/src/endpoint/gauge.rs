@@ -44,7 +44,7 @@ impl Backlog {
 
 /// Keeps the uplink busy and its queue short, so that urgent messages never wait behind bulk.
 #[derive(Debug)]
-pub(super) struct Pacer(Backlog);
+pub(crate) struct Pacer(Backlog);
 
 impl Pacer {
     pub fn new(bits_per_s: u64) -> Self {

@@ -17,7 +17,7 @@ use bytes::Bytes;
 use larkspur_grid::Hash;
 use rand::RngExt;
 
-use self::gauge::Pacer;
+pub(crate) use self::gauge::Pacer;
 use self::replay::ReplayFilter;
 pub use self::role::{Env, LinkRates, Party, Role, Setup};
 use crate::tuning::{AMPLIFICATION_MAX, DOOR_QUEUE_MAX, DOOR_SHARE};

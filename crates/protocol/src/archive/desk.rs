@@ -1,0 +1,147 @@
+//! Serving: who gets which share of the uplink that the live slot leaves, and of the disk.
+//!
+//! A flood comes from thousands of parties that each ask for little, so a budget per party does not
+//! stop it. Askers are put in three classes instead, each with a queue and a rate of its own.
+
+use std::collections::VecDeque;
+
+use larkspur_grid::Axis;
+
+use super::dues::Dues;
+use super::ledger::{AXES, Entry, Ledger};
+use super::order::Order;
+use super::queue::Queue;
+use super::shelf::Shelf;
+use crate::tuning::archive::{GUESTS, LOAD_COST_DATAGRAMS, OWED, VALIDATORS, WAITING_MAX};
+use crate::wire::Message;
+use crate::{Band, Dropped, Env, Party, Time};
+
+/// The classes, most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Class {
+    /// Peers that claim their [`Dues`].
+    Owed,
+    /// Any other request of a validator.
+    Validators,
+    /// Readers.
+    Guests,
+}
+
+/// An order whose band is on disk.
+#[derive(Debug)]
+struct Waiting {
+    axis: Axis,
+    class: Class,
+    party: Party,
+    order: Order,
+}
+
+#[derive(Debug)]
+pub(super) struct Desk {
+    queues: [Queue; 3],
+    dues: Dues,
+    waiting: VecDeque<Waiting>,
+}
+
+impl Desk {
+    pub fn new() -> Self {
+        let queues = [OWED, VALIDATORS, GUESTS].map(Queue::new);
+        Self { queues, dues: Dues::default(), waiting: VecDeque::new() }
+    }
+
+    /// Takes an order, if the node has what it is for.
+    pub fn take(
+        &mut self,
+        env: &Env,
+        (ledger, shelf): (&Ledger, &mut Shelf),
+        party: Party,
+        order: Order,
+    ) -> Result<(), Dropped> {
+        let entry = ledger.entries.get(&order.slot).ok_or(Dropped::Misdirected)?;
+        let is_on_shelf = match order.cells {
+            Some(fetch) => shelf.line(env.now, order.slot, fetch.line).is_some(),
+            None => shelf.any(order.slot).is_some(),
+        };
+        let load = if is_on_shelf { None } else { Some(axis_on_disk(entry, &order)?) };
+        let is_current = ledger.current(env.now).is_some_and(|it| it.info.slot == order.slot);
+        let class = match party {
+            Party::Peer(peer) if is_current && self.dues.claim(env, entry, peer, &order) => {
+                Class::Owed
+            }
+            Party::Guest(address) if !env.view.lists_address(address) => Class::Guests,
+            Party::Peer(_) | Party::Guest(_) => Class::Validators,
+        };
+        match load {
+            None => self.queues[class as usize].push(env.now, party, order),
+            Some(axis) => self.wait(env, Waiting { axis, class, party, order }),
+        }
+    }
+
+    fn wait(&mut self, env: &Env, new: Waiting) -> Result<(), Dropped> {
+        if self.waiting.iter().filter(|it| it.class == new.class).count() >= WAITING_MAX {
+            return Err(Dropped::QueueFull);
+        }
+        let is_coming = self.waiting.iter().any(|it| it.band() == new.band());
+        if !is_coming && !self.queues[new.class as usize].charge(env, LOAD_COST_DATAGRAMS) {
+            return Err(Dropped::OverBudget);
+        }
+        self.waiting.push_back(new);
+        Ok(())
+    }
+
+    /// The band that has been waited for longest.
+    pub fn next_load(&self) -> Option<(u64, Axis)> {
+        self.waiting.front().map(Waiting::band)
+    }
+
+    pub fn waits_for(&self, slot: u64, axis: Axis) -> bool {
+        self.waiting.iter().any(|waiting| waiting.band() == (slot, axis))
+    }
+
+    /// Queues the orders that waited for a band. If it did not come, they end without an answer.
+    pub fn loaded(&mut self, env: &mut Env, slot: u64, axis: Axis) {
+        for waiting in std::mem::take(&mut self.waiting) {
+            if waiting.band() != (slot, axis) {
+                self.waiting.push_back(waiting);
+                continue;
+            }
+            let Waiting { class, party, order, .. } = waiting;
+            if let Err(cause) = self.queues[class as usize].push(env.now, party, order) {
+                env.counters.count(cause);
+            }
+        }
+    }
+
+    pub fn next_answer(&mut self, env: &mut Env, shelf: &mut Shelf) -> Option<(Party, Message)> {
+        self.queues.iter_mut().find_map(|queue| queue.next_answer(env, shelf))
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        Time::earliest(self.queues.iter().map(|queue| queue.resume_at))
+    }
+
+    /// Lets every class try again. One that is still over its rate says so anew.
+    pub fn resume(&mut self) {
+        self.queues.iter_mut().for_each(|queue| queue.resume_at = None);
+    }
+}
+
+impl Waiting {
+    fn band(&self) -> (u64, Axis) {
+        (self.order.slot, self.axis)
+    }
+}
+
+/// Which of the slot's two files may have what `order` is for.
+fn axis_on_disk(entry: &Entry, order: &Order) -> Result<Axis, Dropped> {
+    let axis = match order.cells {
+        Some(fetch) => Some(fetch.line.axis()).filter(|&axis| {
+            let holding = entry.holding(axis);
+            holding.band == Band::of_line(fetch.line)
+                && (holding.is_unchecked || holding.has(fetch.line))
+        }),
+        // Whoever wants the manifest is likely to want columns next.
+        None => AXES.into_iter().rfind(|&axis| entry.holding(axis).may_have_any()),
+    };
+    axis.ok_or(Dropped::Misdirected)
+}

@@ -1,0 +1,134 @@
+//! One attempt to fetch what a slot lacks: the manifest if need be, and then the lines.
+//!
+//! Rows are first sought in the columns, which is how every slot is completed, and columns first
+//! among mates. Whatever that leaves is sought the other way.
+
+use std::sync::Arc;
+
+use larkspur_grid::{Axis, Line, LineId};
+
+use super::dues::is_patron;
+use super::ledger::Entry;
+use crate::fetch::{Found, Goal, Holders, NodeFetcher};
+use crate::tuning::archive::{DOWNLINK_SHARE, RUMOUR_PATIENCE, STALL};
+use crate::wire::Message;
+use crate::{Custody, Env, Party, Time, Validator};
+
+#[derive(Debug)]
+pub(super) struct Errand {
+    pub slot: u64,
+    fetcher: NodeFetcher,
+    /// The lines that are still sought.
+    lacking: Vec<LineId>,
+    /// Lines that wait for the rest of their band, so that it is written once.
+    found: Vec<Arc<Line>>,
+    has_turned: bool,
+    is_over: bool,
+}
+
+impl Errand {
+    /// `known` is anything of the slot's that has its manifest.
+    pub fn new(env: &mut Env, entry: &Entry, known: Option<&Custody>) -> Self {
+        let mut errand = Self {
+            slot: entry.info.slot,
+            fetcher: NodeFetcher::new(env, entry.subject(env), DOWNLINK_SHARE),
+            lacking: entry.holdings.iter().flat_map(|holding| holding.lacking()).collect(),
+            found: Vec::new(),
+            has_turned: false,
+            is_over: false,
+        };
+        match known {
+            Some(known) => {
+                errand.fetcher.set_manifest(known.header, known.manifest.clone());
+                errand.seek_lines(env);
+            }
+            None => errand.fetcher.want(env.now, Goal::Manifest, &mut env.work),
+        }
+        errand.collect(env);
+        errand
+    }
+
+    pub fn receive(&mut self, env: &mut Env, message: &Message) {
+        if let Err(cause) = self.fetcher.receive(env.now, message, &*env.keys, &mut env.work) {
+            env.counters.count(cause);
+        }
+        self.collect(env);
+    }
+
+    pub fn tick(&mut self, env: &mut Env, entry: &Entry) {
+        if self.stalls_at() <= env.now {
+            if self.has_turned || self.fetcher.manifest().is_none() {
+                return self.stop();
+            }
+            self.has_turned = true;
+            self.seek_lines(env);
+        }
+        let (network, me) = (env.network, env.me.validator);
+        self.fetcher.tick_among_peers(env, |holders, peer: Validator| {
+            matches!(holders, Holders::Of(band) if band.axis == Axis::Column)
+                && is_patron(&network, &entry.info, peer, me)
+        });
+    }
+
+    pub fn wake_at(&self) -> Time {
+        self.fetcher.wake_at().map_or(self.stalls_at(), |at| at.min(self.stalls_at()))
+    }
+
+    pub fn next_request(&mut self) -> Option<(Party, Message)> {
+        self.fetcher.next_request().map(|(peer, request)| (Party::Peer(peer), request))
+    }
+
+    pub fn stop(&mut self) {
+        self.is_over = true;
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.is_over || self.lacking.is_empty()
+    }
+
+    /// The lines along `axis` that have been found, once no more are to be expected.
+    pub fn take_band(&mut self, axis: Axis) -> Option<Custody> {
+        let is_settled = self.is_over || self.lacking.iter().all(|line| line.axis() != axis);
+        let (header, manifest) = self.fetcher.manifest().filter(|_| is_settled)?;
+        let mut lines: Vec<_> = self.found.extract_if(.., |it| it.id().axis() == axis).collect();
+        lines.sort_by_key(|line| line.id());
+        (!lines.is_empty()).then(|| Custody { header, manifest: manifest.clone(), lines })
+    }
+
+    fn stalls_at(&self) -> Time {
+        let patience = if self.fetcher.header().is_some() { STALL } else { RUMOUR_PATIENCE };
+        self.fetcher.progressed_at() + patience
+    }
+
+    fn seek_lines(&mut self, env: &mut Env) {
+        for &line in &self.lacking {
+            let is_across = (line.axis() == Axis::Row) != self.has_turned;
+            let goal = if is_across { Goal::across(line) } else { Goal::Line(line) };
+            self.fetcher.want(env.now, goal, &mut env.work);
+        }
+    }
+
+    fn collect(&mut self, env: &mut Env) {
+        while let Some(found) = self.fetcher.next_found() {
+            match found {
+                Found::Manifest => self.seek_lines(env),
+                Found::Line(line) if self.lacking.contains(&line.id()) => {
+                    self.strike_off(line.id());
+                    self.found.push(line);
+                }
+                Found::Refused(Goal::Manifest) => self.stop(),
+                // A line that fails by its own cells would fail whoever sent them.
+                Found::Refused(Goal::Line(line)) => self.strike_off(line),
+                Found::Line(_) | Found::Refused(Goal::Across(_)) => {}
+            }
+        }
+    }
+
+    fn strike_off(&mut self, line: LineId) {
+        self.lacking.retain(|&other| other != line);
+        self.fetcher.cancel(Goal::Line(line));
+        if self.lacking.iter().all(|&other| Goal::across(other) != Goal::across(line)) {
+            self.fetcher.cancel(Goal::across(line));
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! What a node should hold for each slot of the last hour, and how much of it is on its disk.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use larkspur_grid::{Axis, Context, LineId};
+
+use crate::fetch::Subject;
+use crate::tuning::AFTERMATH;
+use crate::tuning::archive::{QUIET_LEAD, RETRY, RETRY_GROWTH, SLOTS_KEPT};
+use crate::{Band, Custody, Env, HeaderId, SlotInfo, Time};
+
+pub(super) const AXES: [Axis; 2] = [Axis::Row, Axis::Column];
+
+/// When the live slot is over, and whatever it has not won is the archive's to fetch.
+pub(super) fn handed_over_at(info: &SlotInfo) -> Time {
+    info.deadline() + AFTERMATH
+}
+
+/// A node's duty along one axis in one slot.
+#[derive(Debug)]
+pub(super) struct Holding {
+    pub band: Band,
+    /// Whether the disk has yet to be asked what an earlier life left there.
+    pub is_unchecked: bool,
+    /// A bit for each line that is on disk, or on its way there.
+    lines: u8,
+    /// Saves that have not been answered. Until they are, a load may be out of date.
+    pub saves: u8,
+}
+
+impl Holding {
+    fn bit(&self, line: LineId) -> u8 {
+        let is_ours = Band::of_line(line) == self.band;
+        u8::from(is_ours) << (line.index() % Band::width(line.axis()))
+    }
+
+    /// Those of `custody`'s lines that belong here, as bits.
+    fn bits(&self, custody: &Custody) -> u8 {
+        custody.lines.iter().fold(0, |bits, line| bits | self.bit(line.id()))
+    }
+
+    pub fn has(&self, line: LineId) -> bool {
+        self.lines & self.bit(line) != 0
+    }
+
+    /// Whether the disk may have any line at all.
+    pub fn may_have_any(&self) -> bool {
+        self.is_unchecked || self.lines != 0
+    }
+
+    pub fn lacking(&self) -> impl Iterator<Item = LineId> {
+        self.band.lines().filter(|&line| !self.has(line))
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.lacking().next().is_none()
+    }
+
+    pub fn is_touched_by(&self, custody: &Custody) -> bool {
+        self.bits(custody) != 0
+    }
+
+    pub fn add(&mut self, custody: &Custody) {
+        self.lines |= self.bits(custody);
+    }
+
+    pub fn remove(&mut self, custody: &Custody) {
+        self.lines &= !self.bits(custody);
+    }
+
+    pub fn clear(&mut self) {
+        self.lines = 0;
+    }
+}
+
+/// One slot.
+#[derive(Debug)]
+pub(super) struct Entry {
+    pub info: Arc<SlotInfo>,
+    /// The header whose lines the node keeps, once it has verified one.
+    pub header: Option<HeaderId>,
+    pub holdings: [Holding; 2],
+    /// When next to fetch what is lacking.
+    pub due_at: Time,
+    pub failures: u8,
+}
+
+impl Entry {
+    pub fn holding(&self, axis: Axis) -> &Holding {
+        &self.holdings[axis as usize]
+    }
+
+    pub fn holding_mut(&mut self, axis: Axis) -> &mut Holding {
+        &mut self.holdings[axis as usize]
+    }
+
+    pub fn context(&self, env: &Env) -> Context {
+        self.info.context(&env.network)
+    }
+
+    pub fn subject(&self, env: &Env) -> Subject {
+        let builder = self.info.builder.credential.key;
+        Subject { context: self.context(env), builder, header: self.header }
+    }
+
+    pub fn needs_work(&self) -> bool {
+        self.holdings.iter().any(|holding| holding.is_unchecked || !holding.is_whole())
+    }
+
+    /// Puts off the next attempt. A slot that never had a blob gets only a handful in its hour.
+    pub fn back_off(&mut self, now: Time) {
+        self.due_at = now + RETRY * RETRY_GROWTH.saturating_pow(self.failures.into());
+        self.failures = self.failures.saturating_add(1);
+    }
+
+    /// Makes the next attempt soon, because something has changed.
+    pub fn hasten(&mut self, now: Time) {
+        (self.due_at, self.failures) = (self.due_at.min(now.max(handed_over_at(&self.info))), 0);
+    }
+}
+
+/// The slots that the chain has announced, and that are not yet too old.
+#[derive(Debug, Default)]
+pub(super) struct Ledger {
+    pub entries: BTreeMap<u64, Entry>,
+}
+
+impl Ledger {
+    /// Adds a slot, with its first attempt at `due_at`.
+    pub fn announce(&mut self, env: &Env, info: &Arc<SlotInfo>, due_at: Time, is_unchecked: bool) {
+        let bands = Band::both_assigned(&info.context(&env.network), &env.me.key);
+        let holdings = bands.map(|band| Holding { band, is_unchecked, lines: 0, saves: 0 });
+        let entry = Entry { info: info.clone(), header: None, holdings, due_at, failures: 0 };
+        self.entries.entry(info.slot).or_insert(entry);
+    }
+
+    /// Forgets the slots that are too old, and says which is the oldest to keep. Age is counted in
+    /// the chain's slots, so that a wrong clock deletes nothing.
+    pub fn expire(&mut self) -> u64 {
+        let oldest = self.newest().saturating_sub(SLOTS_KEPT);
+        self.entries = self.entries.split_off(&oldest);
+        oldest
+    }
+
+    pub fn newest(&self) -> u64 {
+        self.entries.last_key_value().map_or(0, |(&slot, _)| slot)
+    }
+
+    /// The latest slot that has started, or is about to.
+    pub fn current(&self, now: Time) -> Option<&Entry> {
+        self.entries.values().rev().find(|entry| entry.info.start - QUIET_LEAD <= now)
+    }
+
+    /// The end of the live slot, while there is one to keep out of the way of.
+    pub fn quiet_until(&self, now: Time) -> Option<Time> {
+        self.current(now).map(|entry| handed_over_at(&entry.info)).filter(|&end| now < end)
+    }
+
+    /// When the next quiet time begins, if its slot has been announced.
+    pub fn next_quiet(&self, now: Time) -> Option<Time> {
+        let starts = self.entries.values().rev().map(|entry| entry.info.start - QUIET_LEAD);
+        starts.take_while(|&start| now < start).last()
+    }
+}

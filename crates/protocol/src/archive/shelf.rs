@@ -1,0 +1,91 @@
+//! The few bands that are in memory, ready to be served. Everything here has been checked.
+
+use std::sync::Arc;
+
+use larkspur_grid::{Axis, Line, LineId, PAGE_SHARD_BYTES, Pages, page_count};
+
+use crate::tuning::archive::{PAGES_IDLE, SHELF_BANDS, SHELF_IDLE};
+use crate::wire::{Hop, Page};
+use crate::{Custody, Env, Op, Time};
+
+#[derive(Debug)]
+struct Item {
+    axis: Axis,
+    custody: Custody,
+    used_at: Time,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Shelf {
+    items: Vec<Item>,
+    /// One slot's manifest, coded into pages, and when one was last asked for.
+    pages: Option<(u64, Pages, Time)>,
+    /// The slot whose columns stay, because every row custodian is about to ask for them.
+    pinned: u64,
+}
+
+impl Shelf {
+    pub fn pin(&mut self, slot: u64) {
+        self.pinned = self.pinned.max(slot);
+    }
+
+    /// Adds the manifest, and the lines along `axis`, in place of any copies that are here.
+    pub fn put(&mut self, now: Time, axis: Axis, mut custody: Custody) {
+        custody.lines.retain(|line| line.id().axis() == axis);
+        let is_same = |item: &mut Item| (item.custody.slot(), item.axis) == (custody.slot(), axis);
+        let earlier = self.items.extract_if(.., is_same).next();
+        if let Some(earlier) = earlier.filter(|it| it.custody.header == custody.header) {
+            for line in earlier.custody.lines {
+                if custody.lines.iter().all(|other| other.id() != line.id()) {
+                    custody.lines.push(line);
+                }
+            }
+        }
+        if self.items.len() >= SHELF_BANDS {
+            let loose = self.items.iter().enumerate().filter(|(_, it)| !it.is_pinned(self.pinned));
+            let (stalest, _) = loose.min_by_key(|(_, it)| it.used_at).expect("only one is pinned");
+            self.items.remove(stalest);
+        }
+        self.items.push(Item { axis, custody, used_at: now });
+    }
+
+    /// Anything of `slot`'s, for its header and manifest.
+    pub fn any(&self, slot: u64) -> Option<&Custody> {
+        self.items.iter().map(|item| &item.custody).find(|custody| custody.slot() == slot)
+    }
+
+    pub fn line(&mut self, now: Time, slot: u64, id: LineId) -> Option<&Arc<Line>> {
+        let mut items = self.items.iter_mut();
+        let item = items.find(|item| (item.custody.slot(), item.axis) == (slot, id.axis()))?;
+        item.used_at = now;
+        item.custody.lines.iter().find(|line| line.id() == id)
+    }
+
+    /// A page, whose index must be in range.
+    pub fn page(&mut self, env: &mut Env, slot: u64, index: u16) -> Option<Page> {
+        let Custody { header, manifest, .. } =
+            self.items.iter().map(|item| &item.custody).find(|custody| custody.slot() == slot)?;
+        self.pages.take_if(|(coded, ..)| *coded != slot);
+        let (_, pages, used_at) = self.pages.get_or_insert_with(|| {
+            env.work.add(Op::Encode, page_count(env.network.side) * PAGE_SHARD_BYTES);
+            (slot, Pages::new(manifest), env.now)
+        });
+        *used_at = env.now;
+        Some(Page::new(Hop::ToAsker, slot, index, header, &pages.page(index)))
+    }
+
+    /// Frees what nobody has asked for lately, and the slots before `oldest`.
+    pub fn tidy(&mut self, now: Time, oldest: u64) {
+        self.pages.take_if(|(.., used_at)| now.since(*used_at) >= PAGES_IDLE);
+        self.items.retain(|item| {
+            let is_in_use = item.is_pinned(self.pinned) || now.since(item.used_at) < SHELF_IDLE;
+            is_in_use && item.custody.slot() >= oldest
+        });
+    }
+}
+
+impl Item {
+    fn is_pinned(&self, pinned: u64) -> bool {
+        (self.custody.slot(), self.axis) == (pinned, Axis::Column)
+    }
+}

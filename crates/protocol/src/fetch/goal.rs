@@ -1,0 +1,122 @@
+//! What can be fetched, seen as *units*: datagrams of which any large enough subset will do.
+
+use std::ops::Range;
+
+use larkspur_grid::{Axis, CELL_BYTES, Context, Line, LineId, Manifest, page_count, pages_needed};
+
+use crate::wire::{Cells, Fetch, Message};
+use crate::{Band, Op, Work};
+
+/// One thing to fetch, and the way to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Goal {
+    /// The manifest, from anybody. A unit is a page.
+    Manifest,
+    /// A line, from its own custodians. A unit is a pair of its cells.
+    Line(LineId),
+    /// An even line and the next, from the custodians of the lines that cross them. A unit is the
+    /// pair of cells where one of those does.
+    Across(LineId),
+}
+
+/// Those who can be asked for a unit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Holders {
+    Anybody,
+    Of(Band),
+}
+
+fn crossing(line: LineId, index: u16) -> LineId {
+    LineId::new(if line.axis() == Axis::Row { Axis::Column } else { Axis::Row }, index)
+}
+
+impl Goal {
+    /// The goal that gets `line`, and its neighbour, from the lines that cross it.
+    pub fn across(line: LineId) -> Self {
+        Self::Across(LineId::new(line.axis(), line.index() & !1))
+    }
+
+    /// The two goals that a pair of cells can be a unit of, each with the unit's number.
+    pub fn served_by(cells: &Cells) -> [(Self, u16); 2] {
+        let across = Self::Across(crossing(cells.line, cells.first));
+        [(Self::Line(cells.line), cells.first / 2), (across, cells.line.index())]
+    }
+
+    /// How many units there are, and how many are enough.
+    pub fn units(self, context: &Context) -> (usize, usize) {
+        let side = context.side;
+        match self {
+            Self::Manifest => (page_count(side), pages_needed(side)),
+            Self::Line(_) => (side.half(), side.half() / 2),
+            Self::Across(_) => (side.get(), side.half()),
+        }
+    }
+
+    /// The units that nobody need send, because they lie in rows that the blob leaves empty.
+    pub fn zero_units(self, manifest: &Manifest) -> Range<usize> {
+        let (used, half) = (manifest.layout().used_rows(), manifest.context().side.half());
+        let is_empty = |row: LineId| (used..half).contains(&row.index().into());
+        match self {
+            Self::Line(LineId::Column(_)) => used.div_ceil(2)..half / 2,
+            Self::Across(LineId::Column(_)) => used..half,
+            Self::Line(row) if is_empty(row) => 0..half / 2,
+            Self::Across(row) if is_empty(row) => 0..half,
+            _ => 0..0,
+        }
+    }
+
+    /// Who has `unit`.
+    pub fn holders(self, unit: u16) -> Holders {
+        match self {
+            Self::Manifest => Holders::Anybody,
+            Self::Line(line) => Holders::Of(Band::of_line(line)),
+            Self::Across(line) => Holders::Of(Band::of_line(crossing(line, unit))),
+        }
+    }
+
+    /// The request for some units that have the same holders.
+    pub fn request(self, slot: u64, units: Range<u16>) -> Message {
+        let (first, count) = (units.start, units.end - units.start);
+        match self {
+            Self::Manifest => Message::FetchPages { slot, first, count },
+            Self::Line(line) => {
+                Message::Fetch(Fetch { slot, line, lines: 1, first: 2 * first, count: 2 * count })
+            }
+            Self::Across(target) => {
+                let (line, lines) = (crossing(target, first), count as u8);
+                Message::Fetch(Fetch { slot, line, lines, first: target.index(), count: 2 })
+            }
+        }
+    }
+
+    /// The lines that it yields.
+    pub fn lines(self) -> Vec<LineId> {
+        match self {
+            Self::Manifest => Vec::new(),
+            Self::Line(line) => vec![line],
+            Self::Across(line) => vec![line, LineId::new(line.axis(), line.index() + 1)],
+        }
+    }
+
+    /// Decodes and checks one of its lines from enough units.
+    pub fn rebuild<'a>(
+        self,
+        manifest: &Manifest,
+        line: LineId,
+        units: impl Iterator<Item = (u16, &'a [u8])>,
+        work: &mut Work,
+    ) -> larkspur_grid::Result<Line> {
+        let side = manifest.context().side;
+        work.add(Op::Decode, side.half() * CELL_BYTES);
+        work.add(Op::BuildLine, side.get());
+        let pairs = units.map(|(unit, pair)| (unit, pair.split_at(CELL_BYTES)));
+        if matches!(self, Self::Across(_)) {
+            let is_first = line.index().is_multiple_of(2);
+            let cells = pairs.map(|(unit, (a, b))| (unit, if is_first { a } else { b }));
+            Line::rebuild(manifest, line, cells)
+        } else {
+            let cells = pairs.flat_map(|(unit, (a, b))| [(2 * unit, a), (2 * unit + 1, b)]);
+            Line::rebuild(manifest, line, cells)
+        }
+    }
+}

@@ -1,0 +1,307 @@
+//! Getting a slot's manifest and lines out of custodians, most of whom may be useless.
+//!
+//! One engine serves readers, row completion, repair and the download after a denial. Its owner
+//! names [`Goal`]s, supplies peers when it runs out of them, and carries its messages. The engine
+//! decides whom to ask for what, paces its requests so that the answers fit the downlink, checks
+//! every datagram against the builder's signed header, and hands back what it has [`Found`].
+//!
+//! It never gives up. The owner watches [`Fetcher::progressed_at`] and decides when to try another
+//! way, or to stop.
+
+mod among_peers;
+mod goal;
+mod source;
+mod want;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use larkspur_grid::{Context, Line, Manifest, verify_page};
+
+pub(crate) use self::among_peers::NodeFetcher;
+pub(crate) use self::goal::{Goal, Holders};
+use self::source::Sources;
+use self::want::Want;
+use crate::endpoint::Pacer;
+use crate::tuning::fetch::{PLAN_GAP, PLAN_GAP_MAX};
+use crate::wire::{Cells, HEADERS_BYTES, Message, Page};
+use crate::{Dropped, Header, HeaderId, Keys, Op, PublicKey, Time, Validator, Work};
+
+/// What surrounds a pair of cells and its path in a packet, at most.
+const UNIT_OVERHEAD_BYTES: usize = HEADERS_BYTES + 12;
+
+/// The slot that a fetch is about, and whose word it takes for it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Subject {
+    pub context: Context,
+    pub builder: PublicKey,
+    /// The only header to accept. Without one, it is the first that the builder has signed.
+    pub header: Option<HeaderId>,
+}
+
+/// A goal's end.
+#[derive(Debug)]
+pub(crate) enum Found {
+    /// The manifest, which [`Fetcher::manifest`] now has.
+    Manifest,
+    /// A line that matches its root. If it is a column, it passes.
+    Line(Arc<Line>),
+    /// Every unit verified, and yet together they do not: the builder has cheated.
+    Refused(Goal),
+}
+
+/// One slot's fetching.
+#[derive(Debug)]
+pub(crate) struct Fetcher {
+    subject: Subject,
+    header: Option<Header>,
+    manifest: Option<Arc<Manifest>>,
+    saw_other_header: bool,
+    wants: BTreeMap<Goal, Want>,
+    sources: Sources,
+    /// Charged with the answers that are expected, at the time that they are asked for.
+    downlink: Pacer,
+    offset: u16,
+    planned_at: Time,
+    plan_at: Option<Time>,
+    progressed_at: Time,
+    requests: VecDeque<(Validator, Message)>,
+    found: VecDeque<Found>,
+}
+
+impl Fetcher {
+    /// An engine with no goals that draws at most `down_bits_per_s`. `offset` should be random.
+    pub fn new(subject: Subject, down_bits_per_s: u64, offset: u16) -> Self {
+        Self {
+            subject,
+            header: None,
+            manifest: None,
+            saw_other_header: false,
+            wants: BTreeMap::new(),
+            sources: Sources::default(),
+            downlink: Pacer::new(down_bits_per_s),
+            offset,
+            planned_at: Time::default(),
+            plan_at: None,
+            progressed_at: Time::default(),
+            requests: VecDeque::new(),
+            found: VecDeque::new(),
+        }
+    }
+
+    /// Supplies a manifest that has been checked elsewhere, with its header.
+    pub fn set_manifest(&mut self, header: Header, manifest: Arc<Manifest>) {
+        self.cancel(Goal::Manifest);
+        (self.header, self.manifest) = (Some(header), Some(manifest));
+    }
+
+    /// The manifest and its header, once known.
+    pub fn manifest(&self) -> Option<(Header, &Arc<Manifest>)> {
+        self.header.zip(self.manifest.as_ref())
+    }
+
+    /// The header, which the first page brings.
+    pub fn header(&self) -> Option<&Header> {
+        self.header.as_ref()
+    }
+
+    /// Whether the builder was seen to have signed a header other than the one in use.
+    pub fn saw_other_header(&self) -> bool {
+        self.saw_other_header
+    }
+
+    /// Adds a goal. Any but [`Goal::Manifest`] needs the manifest to be known.
+    pub fn want(&mut self, now: Time, goal: Goal, work: &mut Work) {
+        let (context, manifest) = (&self.subject.context, self.manifest.as_deref());
+        self.wants.entry(goal).or_insert_with(|| Want::new(goal, context, manifest, self.offset));
+        self.progressed_at = now;
+        self.conclude(goal, work);
+        self.plan_soon();
+    }
+
+    /// Drops a goal, with whatever has come for it.
+    pub fn cancel(&mut self, goal: Goal) {
+        if let Some(mut want) = self.wants.remove(&goal) {
+            want.excuse_all(&mut self.sources);
+        }
+    }
+
+    /// The goals that have not ended, each with how much of it is here, from 0 to 1.
+    pub fn goals(&self) -> impl Iterator<Item = (Goal, f64)> {
+        self.wants.iter().map(|(&goal, want)| (goal, want.share_done()))
+    }
+
+    /// When a goal was last added, or a unit last came.
+    pub fn progressed_at(&self) -> Time {
+        self.progressed_at
+    }
+
+    /// Offers a peer to ask, after those offered before. False if it was known already.
+    pub fn add_source(
+        &mut self,
+        holders: Holders,
+        peer: Validator,
+        trip: Option<Duration>,
+    ) -> bool {
+        let is_new = self.sources.add(holders, peer, trip);
+        if is_new {
+            self.plan_soon();
+        }
+        is_new
+    }
+
+    /// A group of which it would like more peers.
+    pub fn next_shortage(&mut self) -> Option<Holders> {
+        self.sources.run_out.pop()
+    }
+
+    /// The next request to send.
+    pub fn next_request(&mut self) -> Option<(Validator, Message)> {
+        self.requests.pop_front()
+    }
+
+    /// The next goal that has ended.
+    pub fn next_found(&mut self) -> Option<Found> {
+        self.found.pop_front()
+    }
+
+    /// When to call [`Self::tick`].
+    pub fn wake_at(&self) -> Option<Time> {
+        self.plan_at
+    }
+
+    /// Gives up on overdue requests, and makes new ones.
+    pub fn tick(&mut self, now: Time) {
+        if self.plan_at.is_none_or(|at| at > now) {
+            return;
+        }
+        self.wants.values_mut().for_each(|want| want.lapse(now, &mut self.sources));
+        // Requests that have not left by now would only be late.
+        if self.requests.is_empty() {
+            // Spare units are worth asking for only with a downlink that has nothing better to do.
+            self.ask(now, false);
+            self.ask(now, true);
+        }
+        let lapses = self.wants.values().filter_map(Want::next_lapse);
+        let paced = (!self.downlink.is_ready(now)).then(|| self.downlink.wake_at());
+        let next = lapses.chain(paced).fold(now + PLAN_GAP_MAX, Time::min).max(now + PLAN_GAP);
+        (self.planned_at, self.plan_at) = (now, (!self.wants.is_empty()).then_some(next));
+    }
+
+    /// Takes in a page or cells. What it has no use for is ignored without being checked.
+    pub fn receive(
+        &mut self,
+        now: Time,
+        message: &Message,
+        keys: &dyn Keys,
+        work: &mut Work,
+    ) -> Result<(), Dropped> {
+        match message {
+            _ if message.slot() != Some(self.subject.context.slot) => Err(Dropped::Misdirected),
+            Message::Page(page) => self.receive_page(now, page, keys, work),
+            Message::Cells(cells) => self.receive_cells(now, cells, work),
+            _ => Err(Dropped::Misdirected),
+        }
+    }
+
+    fn ask(&mut self, now: Time, with_spare: bool) {
+        let Context { slot, side, .. } = self.subject.context;
+        let unit_bytes = (side.proven_cells_bytes(2) + UNIT_OVERHEAD_BYTES) as f32;
+        for (goal, want) in &mut self.wants {
+            while self.downlink.is_ready(now)
+                && let Some(request) = want.ask(now, &mut self.sources, with_spare)
+            {
+                self.downlink.sent(now, (request.expected_units * unit_bytes) as usize);
+                self.requests.push_back((request.to, goal.request(slot, request.units)));
+            }
+        }
+    }
+
+    fn plan_soon(&mut self) {
+        self.plan_at = Some(self.planned_at + PLAN_GAP);
+    }
+
+    fn lacks(&self, goal: Goal, unit: u16) -> bool {
+        self.wants.get(&goal).is_some_and(|want| want.lacks(unit))
+    }
+
+    fn receive_page(
+        &mut self,
+        now: Time,
+        page: &Page,
+        keys: &dyn Keys,
+        work: &mut Work,
+    ) -> Result<(), Dropped> {
+        if !self.lacks(Goal::Manifest, page.index()) {
+            return Ok(());
+        }
+        let (header, context) = (page.header(), &self.subject.context);
+        work.add(Op::CheckProof, 1);
+        if !verify_page(context, &header.commitment, page.index(), page.proven()) {
+            return Err(Dropped::Unverifiable);
+        }
+        if self.header != Some(header) {
+            self.adopt(header, keys, work)?;
+        }
+        self.add(now, Goal::Manifest, page.index(), page.proven(), work);
+        Ok(())
+    }
+
+    fn adopt(&mut self, header: Header, keys: &dyn Keys, work: &mut Work) -> Result<(), Dropped> {
+        let Subject { context, builder, .. } = &self.subject;
+        work.add(Op::Verify, 1);
+        if !header.is_valid(keys, context, builder) {
+            return Err(Dropped::Unverifiable);
+        }
+        let id = header.id(context);
+        if *self.subject.header.get_or_insert(id) != id {
+            self.saw_other_header = true;
+            return Err(Dropped::Misdirected);
+        }
+        self.header = Some(header);
+        Ok(())
+    }
+
+    fn receive_cells(&mut self, now: Time, cells: &Cells, work: &mut Work) -> Result<(), Dropped> {
+        let uses = Goal::served_by(cells).map(|it| Some(it).filter(|it| self.lacks(it.0, it.1)));
+        let Some(manifest) = self.manifest.as_ref().filter(|_| uses != [None, None]) else {
+            return Ok(());
+        };
+        work.add(Op::CheckProof, 1);
+        let pair = manifest.verify(cells.line, cells.first, 2, &cells.proven);
+        let pair = pair.map_err(|_| Dropped::Unverifiable)?;
+        for (goal, unit) in uses.into_iter().flatten() {
+            self.add(now, goal, unit, pair.bytes(), work);
+        }
+        Ok(())
+    }
+
+    fn add(&mut self, now: Time, goal: Goal, unit: u16, bytes: &[u8], work: &mut Work) {
+        let want = self.wants.get_mut(&goal).expect("only a goal in progress lacks a unit");
+        want.add(now, &mut self.sources, unit, bytes);
+        self.progressed_at = now;
+        // Across lines, an answer opens no window that is of any further use.
+        if !matches!(goal, Goal::Across(_)) {
+            self.plan_soon();
+        }
+        self.conclude(goal, work);
+    }
+
+    /// Ends `goal` if enough of it is here.
+    fn conclude(&mut self, goal: Goal, work: &mut Work) {
+        let Some(want) = self.wants.get(&goal).filter(|want| want.is_complete()) else { return };
+        let (context, refused) = (self.subject.context, |_| Found::Refused(goal));
+        if let Some(manifest) = &self.manifest {
+            let rebuild = |line| goal.rebuild(manifest, line, want.units(), work).map(Arc::new);
+            let lines = goal.lines().into_iter().map(rebuild);
+            self.found.extend(lines.map(|line| line.map_or_else(refused, Found::Line)));
+        } else if let Some(header) = self.header {
+            work.add(Op::Decode, Manifest::byte_length(context.side));
+            let manifest = Manifest::from_pages(context, header.commitment, want.units());
+            self.manifest = manifest.as_ref().ok().cloned().map(Arc::new);
+            self.found.push_back(manifest.map_or_else(refused, |_| Found::Manifest));
+        }
+        self.cancel(goal);
+    }
+}

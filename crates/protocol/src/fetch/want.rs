@@ -1,0 +1,219 @@
+//! One goal in progress: which units have come, which are owed, and what to ask for next.
+//!
+//! No unit is ever asked of two sources at once. There are twice as many as it takes, so a unit
+//! that does not come is replaced by another, and counts all the same if it turns up late.
+
+use std::ops::Range;
+
+use larkspur_grid::{CELL_BYTES, Context, Manifest};
+
+use super::Goal;
+use super::source::{SourceId, Sources};
+use crate::tuning::fetch::{
+    ACROSS_ODDS_MIN, ACROSS_SPARE_UNITS, REQUEST_UNITS, SPARE_SHARE, TRIAL_ODDS, TRIAL_UNITS,
+};
+use crate::{Time, Validator};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum Unit {
+    Wanted,
+    Owed,
+    Zero,
+    Here(Box<[u8]>),
+}
+
+/// A request that is still being waited for.
+#[derive(Debug)]
+struct Ask {
+    source: SourceId,
+    units: Range<u16>,
+    owed: u16,
+    /// Whether its source was unproven.
+    is_trial: bool,
+    sent_at: Time,
+    lapses_at: Time,
+}
+
+/// A request to send.
+pub(super) struct Request {
+    pub to: Validator,
+    pub units: Range<u16>,
+    /// How many of them are likely to come.
+    pub expected_units: f32,
+}
+
+#[derive(Debug)]
+pub(super) struct Want {
+    goal: Goal,
+    units: Vec<Unit>,
+    needed: usize,
+    lacking: usize,
+    asks: Vec<Ask>,
+    /// Where the search for units to ask for goes on.
+    cursor: u16,
+    trials_passed: u32,
+    trials_failed: u32,
+}
+
+impl Want {
+    /// `offset` spreads different askers over the lines that cross a goal.
+    pub fn new(goal: Goal, context: &Context, manifest: Option<&Manifest>, offset: u16) -> Self {
+        let (count, enough) = goal.units(context);
+        let zeros = manifest.map_or(0..0, |manifest| goal.zero_units(manifest));
+        let needed = enough - zeros.len();
+        let mut units = vec![Unit::Wanted; count];
+        units[zeros].fill(Unit::Zero);
+        let cursor = if matches!(goal, Goal::Across(_)) { offset % count as u16 } else { 0 };
+        let asks = Vec::new();
+        Self {
+            goal,
+            units,
+            needed,
+            lacking: needed,
+            asks,
+            cursor,
+            trials_passed: 0,
+            trials_failed: 0,
+        }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.lacking == 0
+    }
+
+    /// How much of it is here, from 0 to 1.
+    pub fn share_done(&self) -> f64 {
+        1.0 - self.lacking as f64 / self.needed.max(1) as f64
+    }
+
+    pub fn lacks(&self, unit: u16) -> bool {
+        matches!(self.units.get(usize::from(unit)), Some(Unit::Wanted | Unit::Owed))
+    }
+
+    pub fn units(&self) -> impl Iterator<Item = (u16, &[u8])> {
+        (0..).zip(&self.units).filter_map(|(index, unit)| match unit {
+            Unit::Here(bytes) => Some((index, &bytes[..])),
+            Unit::Zero => Some((index, &[0; 2 * CELL_BYTES][..])),
+            Unit::Wanted | Unit::Owed => None,
+        })
+    }
+
+    /// Takes in a verified unit that it lacks. The credit goes to whoever was asked for it, since
+    /// the sender of a page or of a reader's cells cannot be known.
+    pub fn add(&mut self, now: Time, sources: &mut Sources, unit: u16, bytes: &[u8]) {
+        self.units[usize::from(unit)] = Unit::Here(bytes.into());
+        self.lacking -= 1;
+        let Some(place) = self.asks.iter().position(|ask| ask.units.contains(&unit)) else {
+            return;
+        };
+        let ask = &mut self.asks[place];
+        sources.get(ask.source).delivered(now.since(ask.sent_at));
+        self.trials_passed += u32::from(std::mem::take(&mut ask.is_trial));
+        ask.owed -= 1;
+        if ask.owed == 0 {
+            self.asks.swap_remove(place);
+        }
+    }
+
+    /// Gives up on the requests that are overdue.
+    pub fn lapse(&mut self, now: Time, sources: &mut Sources) {
+        for ask in self.asks.extract_if(.., |ask| ask.lapses_at <= now) {
+            let units = &mut self.units[ask.units.start.into()..ask.units.end.into()];
+            units.iter_mut().filter(|unit| **unit == Unit::Owed).for_each(|it| *it = Unit::Wanted);
+            self.trials_failed += u32::from(ask.is_trial);
+            // Half is more than loss explains.
+            if 2 * usize::from(ask.owed) > units.len() {
+                sources.get(ask.source).lapsed(now, ask.owed);
+            } else {
+                sources.get(ask.source).excused(ask.owed);
+            }
+        }
+    }
+
+    pub fn next_lapse(&self) -> Option<Time> {
+        self.asks.iter().map(|ask| ask.lapses_at).min()
+    }
+
+    pub fn excuse_all(&mut self, sources: &mut Sources) {
+        self.asks.drain(..).for_each(|ask| sources.get(ask.source).excused(ask.owed));
+    }
+
+    /// The next request, if what is owed falls short. `with_spare` asks for enough to cover loss.
+    pub fn ask(&mut self, now: Time, sources: &mut Sources, with_spare: bool) -> Option<Request> {
+        let (source, units, odds) = match self.goal {
+            Goal::Across(_) => self.choose_across(now, sources)?,
+            _ => self.choose_along(now, sources, with_spare)?,
+        };
+        self.units[units.start.into()..units.end.into()].fill(Unit::Owed);
+        self.cursor = units.end % self.units.len() as u16;
+        let (owed, asked) = (units.len() as u16, sources.get(source));
+        let (is_trial, lapses_at) = (!asked.is_proven(), asked.asked(now, owed));
+        self.asks.push(Ask {
+            source,
+            units: units.clone(),
+            owed,
+            is_trial,
+            sent_at: now,
+            lapses_at,
+        });
+        let expected_units = f32::from(owed) * if is_trial { odds } else { 1.0 };
+        Some(Request { to: asked.peer, units, expected_units })
+    }
+
+    /// All units have the same holders. Small trials find some that serve, and only those are
+    /// counted on, so a useless source costs no time.
+    fn choose_along(&self, now: Time, sources: &mut Sources, with_spare: bool) -> Option<Choice> {
+        let spare = if with_spare { 2 + self.needed / SPARE_SHARE } else { 0 };
+        let short = (self.lacking + spare).checked_sub(self.expected(0.0) as usize)?;
+        let size = short.min(REQUEST_UNITS.into()) as u16;
+        let first = self.wanted_from_cursor().next().filter(|_| size > 0)?;
+        let holders = self.goal.holders(first);
+        match sources.proven(holders, size) {
+            Some(source) => Some((source, self.run(first, size), 1.0)),
+            None => {
+                let source = sources.unproven(now, holders)?;
+                Some((source, self.run(first, TRIAL_UNITS), TRIAL_ODDS))
+            }
+        }
+    }
+
+    /// Each group of holders has only a few units, so nearly every request is a trial. As many are
+    /// made as should be enough, going by how the earlier ones went.
+    fn choose_across(&self, now: Time, sources: &mut Sources) -> Option<Choice> {
+        let trials = self.trials_passed + self.trials_failed;
+        let odds = ((self.trials_passed + 1) as f32 / (trials + 1) as f32).max(ACROSS_ODDS_MIN);
+        if self.expected(odds) >= (self.lacking + ACROSS_SPARE_UNITS) as f32 {
+            return None;
+        }
+        self.wanted_from_cursor().find_map(|first| {
+            let holders = self.goal.holders(first);
+            let source = sources.proven(holders, 1);
+            let source = source.or_else(|| sources.unproven(now, holders))?;
+            Some((source, self.run(first, REQUEST_UNITS), odds))
+        })
+    }
+
+    /// The units that are likely to come, if a trial succeeds with these odds.
+    fn expected(&self, odds: f32) -> f32 {
+        let likely = |ask: &Ask| f32::from(ask.owed) * if ask.is_trial { odds } else { 1.0 };
+        self.asks.iter().map(likely).sum()
+    }
+
+    fn wanted_from_cursor(&self) -> impl Iterator<Item = u16> {
+        let in_turn = (self.cursor..self.units.len() as u16).chain(0..self.cursor);
+        in_turn.filter(|&unit| self.units[usize::from(unit)] == Unit::Wanted)
+    }
+
+    /// Up to `length_max` wanted units from `first` on that have the same holders.
+    fn run(&self, first: u16, length_max: u16) -> Range<u16> {
+        let holders = self.goal.holders(first);
+        let fits = |&unit: &u16| {
+            self.units.get(usize::from(unit)) == Some(&Unit::Wanted)
+                && self.goal.holders(unit) == holders
+        };
+        first..first + (first..first + length_max).take_while(fits).count() as u16
+    }
+}
+
+/// Whom to ask, for which units, and the odds that an unproven source answers.
+type Choice = (SourceId, Range<u16>, f32);

@@ -1,0 +1,105 @@
+//! Which columns a read needs, and ever wider ways of getting them.
+//!
+//! Only columns that pass define the blob. Cells of rows are used only to rebuild a column, which
+//! must then pass like any other.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use larkspur_grid::{Column, Line, LineId, Manifest, rebuild_blob};
+
+use super::Progress;
+use crate::fetch::Goal;
+use crate::tuning::reader::ACROSS_FIRST_COLUMNS_MAX;
+use crate::{Op, Work};
+
+pub(super) struct Gathering {
+    manifest: Arc<Manifest>,
+    bytes: Range<usize>,
+    /// The columns that hold those bytes, each with its part of them.
+    parts: BTreeMap<Column, Range<usize>>,
+    passed: BTreeMap<Column, Arc<Line>>,
+    refused: Vec<Column>,
+    has_tried_rows: bool,
+    has_tried_other_columns: bool,
+}
+
+impl Gathering {
+    pub fn new(manifest: Arc<Manifest>, bytes: &Range<usize>) -> Self {
+        let end = bytes.end.min(manifest.layout().length());
+        Self {
+            bytes: bytes.start.min(end)..end,
+            parts: manifest.layout().locate(bytes.clone()).collect(),
+            manifest,
+            passed: BTreeMap::new(),
+            refused: Vec::new(),
+            has_tried_rows: false,
+            has_tried_other_columns: false,
+        }
+    }
+
+    /// The cheapest way: each column from its own custodians.
+    pub fn first_goals(&self) -> Vec<Goal> {
+        self.lacking().map(Goal::Line).collect()
+    }
+
+    /// The goals of the cheapest way that has not been tried, if there is one.
+    pub fn further_goals(&mut self) -> Vec<Goal> {
+        let is_few = self.lacking().count() <= ACROSS_FIRST_COLUMNS_MAX;
+        if !self.has_tried_rows && (is_few || self.has_tried_other_columns) {
+            self.has_tried_rows = true;
+            return self.lacking().map(Goal::across).collect();
+        }
+        if std::mem::replace(&mut self.has_tried_other_columns, true) {
+            return Vec::new();
+        }
+        let all = (0..self.manifest.context().side.get() as u16).map(Column);
+        let open = all.filter(|it| !self.passed.contains_key(it) && !self.refused.contains(it));
+        open.map(|column| Goal::Line(LineId::Column(column))).collect()
+    }
+
+    pub fn add(&mut self, line: Arc<Line>) {
+        self.passed.insert(Column(line.id().index()), line);
+    }
+
+    pub fn refuse(&mut self, line: LineId) {
+        self.refused.push(Column(line.index()));
+    }
+
+    /// Whether so many columns have failed that the rest define no blob.
+    pub fn is_hopeless(&self) -> bool {
+        self.refused.len() > self.manifest.context().side.half()
+    }
+
+    /// The bytes, if the columns that have passed are enough.
+    pub fn assemble(&self, work: &mut Work) -> Option<Vec<u8>> {
+        if self.lacking().next().is_none() {
+            let part =
+                |(column, part): (_, &Range<usize>)| &self.passed[column].data()[part.clone()];
+            return Some(self.parts.iter().map(part).collect::<Vec<_>>().concat());
+        }
+        if self.passed.len() < self.manifest.context().side.half() {
+            return None;
+        }
+        work.add(Op::Decode, self.manifest.layout().length());
+        let blob = rebuild_blob(&self.manifest, self.passed.values().map(|line| &**line)).ok()?;
+        Some(blob[self.bytes.clone()].to_vec())
+    }
+
+    /// `goals` are those in progress, each with how much of it is here.
+    pub fn progress(&self, goals: impl Iterator<Item = (Goal, f64)>) -> Progress {
+        let size = |column: Column| self.parts.get(&column).map_or(0, Range::len);
+        let underway = goals.map(|(goal, share)| match goal {
+            Goal::Line(LineId::Column(column)) => (share * size(column) as f64) as usize,
+            _ => 0,
+        });
+        let done_bytes = self.passed.keys().copied().map(size).chain(underway).sum();
+        Progress { done_bytes, total_bytes: self.bytes.len() }
+    }
+
+    fn lacking(&self) -> impl Iterator<Item = LineId> {
+        let lacking = self.parts.keys().filter(|column| !self.passed.contains_key(column));
+        lacking.map(|&column| LineId::Column(column))
+    }
+}

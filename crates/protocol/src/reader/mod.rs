@@ -1,0 +1,234 @@
+//! Reading a blob, or part of one, straight from its custodians.
+//!
+//! A reader is a guest: it has no credential, and needs no special node. It trusts the chain's word
+//! on who built the slot, and nothing else. It gets the builder's signed header and the manifest
+//! from whoever is nearest, and then the columns that hold its bytes. If their custodians do not
+//! deliver, it rebuilds them from the rows, or the blob from any half of the columns.
+
+mod doors;
+mod gathering;
+mod terms;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use larkspur_grid::{Layout, LineId};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha12Rng;
+
+use self::doors::Doors;
+use self::gathering::Gathering;
+pub use self::terms::{Progress, Read, ReadError, ReaderSetup, Retrieved};
+use crate::endpoint::Pacer;
+use crate::fetch::{Fetcher, Found, Goal, Holders, Subject};
+use crate::tuning::reader::{HEADER_PATIENCE, STALL};
+use crate::wire::Datagram;
+use crate::{Band, Counters, Dropped, Input, Keys, Machine, Network, Output, Purpose, Time, Work};
+
+/// One read. It needs only [`Input::Datagram`], and gives only [`Output::Send`].
+pub struct Reader {
+    read: Read,
+    network: Network,
+    keys: Arc<dyn Keys>,
+    fetcher: Fetcher,
+    doors: Doors,
+    gathering: Option<Gathering>,
+    uplink: Pacer,
+    /// Whether the last poll stopped for the pacer, and not for want of requests.
+    is_paced: bool,
+    started_at: Option<Time>,
+    /// When the search last widened, or would have if there had been a way left.
+    widened_at: Time,
+    is_finished: bool,
+    outcome: Option<Result<Retrieved, ReadError>>,
+    work: Work,
+    counters: Counters,
+}
+
+impl Reader {
+    /// A read that starts with the first poll.
+    pub fn new(setup: ReaderSetup, read: Read) -> Self {
+        let ReaderSetup { network, keys, view, link, secret } = setup;
+        let (context, builder) = (read.slot.context(&network), read.slot.builder.credential.key);
+        let (custodians, mut rng) = (view.custodians(&context), ChaCha12Rng::from_seed(secret));
+        let subject = Subject { context, builder, header: read.header };
+        Self {
+            fetcher: Fetcher::new(subject, link.down_bits_per_s, rng.random()),
+            doors: Doors::new(context.slot, view, custodians, rng),
+            gathering: None,
+            uplink: Pacer::new(link.up_bits_per_s),
+            is_paced: false,
+            started_at: None,
+            widened_at: Time::default(),
+            is_finished: false,
+            outcome: None,
+            work: Work::default(),
+            counters: Counters::default(),
+            read,
+            network,
+            keys,
+        }
+    }
+
+    /// How far it has come.
+    pub fn progress(&self) -> Progress {
+        let gathering = self.gathering.as_ref();
+        gathering.map(|gathering| gathering.progress(self.fetcher.goals())).unwrap_or_default()
+    }
+
+    /// Whether it has ended, which it does within its patience.
+    pub fn is_finished(&self) -> bool {
+        self.is_finished
+    }
+
+    /// The outcome, once.
+    pub fn take_outcome(&mut self) -> Option<Result<Retrieved, ReadError>> {
+        self.outcome.take()
+    }
+
+    /// Most blobs are full, so the custodians that a full one would have can be greeted at once.
+    fn start(&mut self, now: Time) {
+        self.started_at = Some(now);
+        self.fetcher.want(now, Goal::Manifest, &mut self.work);
+        let side = self.network.side;
+        let columns = Layout::new(side, side.capacity_bytes()).locate(self.read.bytes.clone());
+        let mut bands: Vec<_> = columns.map(|it| Band::of_line(LineId::Column(it.0))).collect();
+        bands.dedup();
+        bands.into_iter().for_each(|it| self.doors.seek(now, Holders::Of(it), &mut self.fetcher));
+    }
+
+    fn receive(&mut self, now: Time, from: SocketAddr, bytes: Bytes) -> Result<(), Dropped> {
+        match Datagram::decode(bytes).map_err(|_| Dropped::Malformed)? {
+            Datagram::Open(message) => {
+                self.fetcher.receive(now, &message, &*self.keys, &mut self.work)
+            }
+            Datagram::Cookie(cookie) if self.doors.open(now, from, cookie, &mut self.fetcher) => {
+                Ok(())
+            }
+            _ => Err(Dropped::Misdirected),
+        }
+    }
+
+    fn advance(&mut self, now: Time) {
+        if self.started_at.is_none() {
+            self.start(now);
+        }
+        if self.stalls_at() <= now {
+            self.widened_at = now;
+            let goals = self.gathering.as_mut().map(Gathering::further_goals);
+            self.pursue(now, goals.unwrap_or_default());
+        }
+        while let Some(found) = self.fetcher.next_found().filter(|_| !self.is_finished) {
+            self.take_in(now, found);
+        }
+        if !self.is_finished && self.gives_up_at() <= now {
+            self.finish(Err(self.excuse()));
+        }
+        self.fetcher.tick(now);
+        while let Some(holders) = self.fetcher.next_shortage() {
+            self.doors.seek(now, holders, &mut self.fetcher);
+        }
+    }
+
+    fn pursue(&mut self, now: Time, goals: Vec<Goal>) {
+        goals.into_iter().for_each(|goal| self.fetcher.want(now, goal, &mut self.work));
+    }
+
+    fn take_in(&mut self, now: Time, found: Found) {
+        let Some((header, manifest)) = self.fetcher.manifest() else {
+            return self.finish(Err(ReadError::BadEncoding));
+        };
+        let (header, blob_length) = (header.id(manifest.context()), manifest.layout().length());
+        let new = || Gathering::new(manifest.clone(), &self.read.bytes);
+        let gathering = self.gathering.get_or_insert_with(new);
+        let mut goals = Vec::new();
+        match found {
+            Found::Manifest => goals = gathering.first_goals(),
+            Found::Line(line) => {
+                self.fetcher.cancel(Goal::Line(line.id()));
+                gathering.add(line);
+            }
+            Found::Refused(Goal::Line(line)) => gathering.refuse(line),
+            Found::Refused(_) => {}
+        }
+        match gathering.assemble(&mut self.work) {
+            Some(bytes) => self.finish(Ok(Retrieved { header, blob_length, bytes })),
+            None if gathering.is_hopeless() => self.finish(Err(ReadError::BadEncoding)),
+            None => self.pursue(now, goals),
+        }
+    }
+
+    fn finish(&mut self, outcome: Result<Retrieved, ReadError>) {
+        (self.is_finished, self.outcome) = (true, Some(outcome));
+    }
+
+    fn excuse(&self) -> ReadError {
+        let Progress { done_bytes, total_bytes } = self.progress();
+        match self.fetcher.header() {
+            Some(_) => ReadError::TimedOut { done_bytes, total_bytes },
+            None if self.fetcher.saw_other_header() => ReadError::OtherHeader,
+            None => ReadError::NoManifest { asked: self.doors.asked(), alive: self.doors.alive() },
+        }
+    }
+
+    fn stalls_at(&self) -> Time {
+        self.fetcher.progressed_at().max(self.widened_at) + STALL
+    }
+
+    fn gives_up_at(&self) -> Time {
+        let patience = match self.fetcher.header() {
+            Some(_) => self.read.patience,
+            None => self.read.patience.min(HEADER_PATIENCE),
+        };
+        self.started_at.unwrap_or_default() + patience
+    }
+
+    fn next_datagram(&mut self, now: Time) -> Option<(SocketAddr, Datagram)> {
+        let mut requests = std::iter::from_fn(|| self.fetcher.next_request());
+        let request = requests.find_map(|(peer, request)| self.doors.wrap(peer, request));
+        request.or_else(|| self.doors.next_knock(now))
+    }
+}
+
+impl Machine for Reader {
+    fn handle(&mut self, now: Time, input: Input) {
+        if let Input::Datagram { from, bytes } = input
+            && !self.is_finished
+            && let Err(cause) = self.receive(now, from, bytes)
+        {
+            self.counters.count(cause);
+        }
+    }
+
+    fn poll(&mut self, now: Time) -> Option<Output> {
+        if !self.is_finished {
+            self.advance(now);
+        }
+        self.is_paced = !self.uplink.is_ready(now);
+        if self.is_finished || self.is_paced {
+            return None;
+        }
+        let (to, datagram) = self.next_datagram(now)?;
+        let bytes = datagram.encode();
+        self.uplink.sent(now, bytes.len());
+        Some(Output::Send { to, bytes, purpose: Purpose::Read })
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        if self.is_finished || self.started_at.is_none() {
+            return (!self.is_finished).then(Time::default);
+        }
+        let paced = self.is_paced.then(|| self.uplink.wake_at());
+        let patience = self.stalls_at().min(self.gives_up_at());
+        Time::earliest([self.fetcher.wake_at(), paced, Some(patience)])
+    }
+
+    fn take_work(&mut self) -> Work {
+        std::mem::take(&mut self.work)
+    }
+
+    fn counters(&self) -> &Counters {
+        &self.counters
+    }
+}

@@ -1,0 +1,81 @@
+//! What a reader is given, and what it gives back.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::{HeaderId, Keys, LinkRates, Network, SlotInfo, View};
+
+/// What a reader is given.
+pub struct ReaderSetup {
+    /// The network's parameters.
+    pub network: Network,
+    /// Any keys. They are used only to check the builder's signature.
+    pub keys: Arc<dyn Keys>,
+    /// The nodes that it may ask.
+    pub view: View,
+    /// Its link, which it fills.
+    pub link: LinkRates,
+    /// The source of its choices.
+    pub secret: [u8; 32],
+}
+
+/// What to read.
+#[derive(Clone, Debug)]
+pub struct Read {
+    /// The slot, as the chain tells it.
+    pub slot: Arc<SlotInfo>,
+    /// The header that the chain accepted. Without it, any that the builder signed will do.
+    pub header: Option<HeaderId>,
+    /// The bytes of the blob. Whatever lies beyond its end is left out.
+    pub bytes: Range<usize>,
+    /// How long to try.
+    pub patience: Duration,
+}
+
+/// Bytes that have been verified.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Retrieved {
+    /// The header that commits to them.
+    pub header: HeaderId,
+    /// The length of the whole blob.
+    pub blob_length: usize,
+    /// The bytes that were asked for.
+    pub bytes: Vec<u8>,
+}
+
+/// How far a read has come. Both numbers are zero until the manifest is known.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    /// The bytes that have arrived.
+    pub done_bytes: usize,
+    /// The bytes to be read.
+    pub total_bytes: usize,
+}
+
+/// Why a read ended without its bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    /// Nobody had a header: the slot had no blob or has expired, or the network is out of reach.
+    #[error("no node has a blob for this slot: {asked} were asked, and {alive} answered")]
+    NoManifest {
+        /// The nodes that were asked.
+        asked: usize,
+        /// Those of them that showed that they are up.
+        alive: usize,
+    },
+    /// The builder's signature was found only on a header other than the one asked for.
+    #[error("the blob of this slot has another header")]
+    OtherHeader,
+    /// The builder committed to something that is not the encoding of a blob.
+    #[error("the builder's encoding is wrong, so this slot has no blob")]
+    BadEncoding,
+    /// The slot has a header, but too little of its blob came in time.
+    #[error("custodians served only {done_bytes} of {total_bytes} bytes in time")]
+    TimedOut {
+        /// The bytes that had arrived.
+        done_bytes: usize,
+        /// The bytes to be read, or zero if not even the manifest came.
+        total_bytes: usize,
+    },
+}
