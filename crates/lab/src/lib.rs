@@ -6,6 +6,7 @@ pub mod breakdown;
 pub mod cast;
 pub mod check;
 pub mod dice;
+pub mod errand;
 pub mod link;
 pub mod records;
 pub mod report;

@@ -10,8 +10,9 @@ use std::time::Duration;
 use larkspur_protocol::{HeaderId, RETENTION};
 
 use super::engine::Engine;
-use super::host::Cue;
+use super::host::{Cue, Host};
 use crate::cast::{NOTICE, SLOT, Who, slot_at, slot_start};
+use crate::errand::{Aim, Errand};
 use crate::records::{Actor, Entry, Fact};
 use crate::scenario::FaultKind;
 
@@ -83,6 +84,9 @@ impl Director {
         let cast = engine.stage.cast().clone();
         self.note(slot, Duration::ZERO, Fact::Roster(cast.roster(slot)));
         engine.cue(Who::Builder(cast.builder_of(slot)), slot_start(slot), Cue::Blob(slot));
+        for read in cast.reads(slot) {
+            self.send_reader(engine, read.into());
+        }
     }
 
     fn audit(&mut self, engine: &mut Engine, period: &Range<Duration>) {
@@ -98,6 +102,8 @@ impl Director {
                 engine.cue(Who::Node(node), at, Cue::Audit(info.clone(), age));
             }
             self.note(slot, age, Fact::AuditDue { age_ms: age.as_millis() as u64, custodians });
+            let aim = Aim::Rebuild { header: None, age: Some(age) };
+            self.send_reader(engine, Errand { at, slot, aim });
         }
     }
 
@@ -107,14 +113,21 @@ impl Director {
         let settled =
             self.slots.map_or(Duration::MAX, |slots| slot_start(slots).max(faults_passed));
         let mut at = period.start;
-        while let Some(&(slot, _)) = self.owed.first() {
+        while let Some(&(slot, header)) = self.owed.first() {
             at = at.max(settled.min(slot_start(slot) + REBUILD_AGE_MAX));
             if at >= period.end {
                 return;
             }
             self.owed.pop_first();
+            let aim = Aim::Rebuild { header: Some(header), age: None };
+            self.send_reader(engine, Errand { at, slot, aim });
             at += REBUILD_GAP;
         }
+    }
+
+    fn send_reader(&mut self, engine: &mut Engine, errand: Errand) {
+        engine.admit(self.readers, Host::reader(&engine.stage, self.readers, errand));
+        self.readers = self.readers.wrapping_add(1);
     }
 
     fn note(&mut self, slot: u64, age: Duration, fact: Fact) {

@@ -24,6 +24,7 @@ use super::disk::Disk;
 use super::post::Packet;
 use super::{GENESIS, Stage};
 use crate::cast::{Strike, Who, slot_start};
+use crate::errand::Errand;
 use crate::link::Link;
 use crate::records::{Actor, Entry, Fact, Place, Recorder};
 
@@ -74,7 +75,7 @@ pub(super) struct Host {
     recorder: Recorder,
     audits: Audits,
     /// A reader's reason for being, until it is done.
-    errand: Option<()>,
+    errand: Option<Box<Errand>>,
     /// How many times it has booted.
     lives: u32,
     /// The latest slot that the chain has announced, whether or not the host was up to hear it.
@@ -102,6 +103,14 @@ impl Host {
             }
         }
         host.cue(Duration::ZERO, Cue::Boot);
+        host
+    }
+
+    /// A client that comes for one errand.
+    pub(super) fn reader(stage: &Stage, number: u32, errand: Errand) -> Self {
+        let mut host = Self::new(stage, Who::Reader(number));
+        host.cue(errand.at, Cue::Boot);
+        host.errand = Some(Box::new(errand));
         host
     }
 
@@ -229,6 +238,11 @@ impl Host {
             Who::Builder(_) => Cpu::new(ready, machines.builder_cores, true),
             _ => Cpu::new(ready, machines.node_cores, false),
         };
+        if let Some(errand) = &self.errand {
+            let reader = errand.reader(&stage.actors, self.who);
+            self.process = Some(Process::new(Program::Reader(Box::new(reader)), cpu).into());
+            return;
+        }
         let machine = stage.machine(self.who, self.lives);
         self.process = Some(Process::new(Program::Validator(machine), cpu).into());
         self.lives += 1;

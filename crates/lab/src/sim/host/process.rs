@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use larkspur_protocol::{Input, Machine};
+use larkspur_protocol::{Input, Machine, Reader};
 
 use crate::cast::Who;
 use crate::sim::agenda::{Agenda, NEVER};
@@ -17,12 +17,14 @@ const SOCKET_DATAGRAMS_MAX: usize = 1024;
 /// What a process runs.
 pub(super) enum Program {
     Validator(Box<dyn Machine>),
+    Reader(Box<Reader>),
 }
 
 impl Program {
     pub(super) fn machine(&mut self) -> &mut dyn Machine {
         match self {
             Self::Validator(machine) => &mut **machine,
+            Self::Reader(reader) => &mut **reader,
         }
     }
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use larkspur_protocol::{DiskRequest, Input, Output};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::process::Process;
+use super::process::{Process, Program};
 use super::{Host, audits};
 use crate::cast::Who;
 use crate::dice::mix;
@@ -44,6 +44,14 @@ impl Host {
             (End::Idle, Some(at)) => at.since(self.clock_origin).clamp(now, NEVER),
             (End::Cut | End::Voted, _) => now,
         };
+        if let Program::Reader(reader) = &mut process.program
+            && let Some(outcome) = reader.take_outcome()
+        {
+            let errand = self.errand.take().expect("a reader has an errand");
+            let fact = errand.fact(stage.cast(), outcome, now);
+            self.recorder.note(self.clock(errand.at), errand.slot, fact);
+            return self.recorder.flush(self.clock(now));
+        }
         self.process = Some(owned);
         if let End::Voted = end {
             self.spring_traps(stage, now);

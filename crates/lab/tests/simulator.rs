@@ -1,0 +1,122 @@
+//! Whole runs in the simulator, judged by the checks.
+
+use std::ops::ControlFlow;
+use std::path::Path;
+
+use larkspur_lab::cast::{Cast, slot_start};
+use larkspur_lab::check::{Check, Judgement, Scope, judge};
+use larkspur_lab::records::{Entry, Fact, Place, Run};
+use larkspur_lab::scenario::{Overrides, Scenario};
+use larkspur_lab::sim::{self, Finished, Options, Progress};
+use larkspur_lab::swarm;
+use larkspur_lab::world::World;
+use rayon::prelude::*;
+
+/// The seeds of `larkspur swarm` that every test run repeats.
+const SWARM_SEEDS: std::ops::Range<u64> = 0..96;
+
+struct Outcome {
+    finished: Finished,
+    judgement: Judgement,
+    run: Run,
+    _folder: tempfile::TempDir,
+}
+
+impl Outcome {
+    fn passed(self) -> Self {
+        assert!(self.judgement.passed(), "{}", self.judgement.findings);
+        self
+    }
+
+    fn cases(&self, check: Check) -> u64 {
+        self.judgement.findings.iter().find(|(it, _)| *it == check).map_or(0, |(_, it)| it.cases)
+    }
+
+    fn entries(&self, slot: u64) -> Vec<Entry> {
+        self.run.entries(slot).unwrap()
+    }
+}
+
+fn public(name: &str, overrides: Overrides) -> Scenario {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{name}.toml"));
+    Scenario::load(&path).unwrap().with(overrides).unwrap()
+}
+
+fn small(text: &str) -> Scenario {
+    Scenario::parse(text)
+        .unwrap()
+        .with(Overrides { grid: Some(16), ..Overrides::default() })
+        .unwrap()
+}
+
+fn simulate_until(scenario: Scenario, threads: usize, stops: fn(Progress) -> bool) -> Outcome {
+    let (cast, folder) = (Cast::new(scenario, World::built_in()), tempfile::tempdir().unwrap());
+    let options = Options { threads, ..Options::default() };
+    let progress = |at| if stops(at) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
+    let finished = sim::run(cast.unwrap(), &options, folder.path(), progress).unwrap();
+    let run = Run::open(&[folder.path()]).unwrap();
+    let judgement = judge(&run, &Scope::default(), None, |_| {}).unwrap();
+    Outcome { finished, judgement, run, _folder: folder }
+}
+
+fn simulate(scenario: Scenario) -> Outcome {
+    simulate_until(scenario, 4, |_| false)
+}
+
+#[test]
+fn a_seed_gives_the_same_run_on_any_number_of_threads() {
+    let run = |seed, threads| {
+        let overrides = Overrides { seed: Some(seed), slots: Some(2), grid: Some(16) };
+        let outcome = simulate_until(public("faults", overrides), threads, |_| false);
+        (outcome.entries(0), outcome.entries(1), outcome.finished)
+    };
+    let alone = run(1, 1);
+    assert!(run(1, 3) == alone && run(1, 16) == alone);
+    assert_ne!(run(2, 3).2.trace_hash, alone.2.trace_hash);
+}
+
+#[test]
+fn the_deadline_holds_at_full_scale_against_liars() {
+    let scenario = public("hostile-liar", Overrides { slots: Some(1), ..Overrides::default() });
+    let outcome = simulate_until(scenario, 0, |_| false).passed();
+    assert!(outcome.cases(Check::Audit) > 3500);
+}
+
+#[test]
+fn every_kind_of_fault_costs_time_but_no_right_answer_for_an_hour() {
+    let scenario = public("faults", Overrides { grid: Some(32), ..Overrides::default() });
+    let outcome = simulate(scenario).passed();
+    assert!(outcome.cases(Check::ReadsSucceed) > 4000);
+}
+
+#[test]
+fn a_node_that_loses_power_as_it_votes_repeats_its_verdict_unless_its_disk_is_gone() {
+    let replies = |kind| {
+        let fault = format!("kind = '{kind}', share = 1.0, placement = 'committee', on = 'vote'");
+        let entries =
+            simulate(small(&format!("slots = 1\nfault = [{{ {fault} }}]"))).passed().entries(0);
+        let count =
+            |wanted: fn(&Fact) -> bool| entries.iter().filter(|it| wanted(&it.fact)).count();
+        assert_eq!(count(|fact| matches!(fact, Fact::Voted(_))), 13);
+        count(|fact| matches!(fact, Fact::Shown { place: Place::Reply, .. }))
+    };
+    assert_eq!([replies("restart"), replies("wipe-disk"), replies("old-disk")], [13, 0, 0]);
+}
+
+#[test]
+fn a_run_without_an_end_finishes_the_announced_slot_when_it_is_stopped() {
+    let scenario = small("slots = 0\nexpect.available = 'all'");
+    let outcome = simulate_until(scenario, 4, |at| at.now > slot_start(1)).passed();
+    assert_eq!(outcome.run.slot_count().unwrap(), 3);
+    assert_eq!(outcome.cases(Check::Retrievable), 3);
+}
+
+#[test]
+fn random_faults_and_adversaries_break_no_promise() {
+    let failure = |seed| {
+        let problem = swarm::trial(seed, tempfile::tempdir().unwrap().path()).unwrap()?;
+        Some(format!("larkspur swarm --runs 1 --seed {seed}: {problem}"))
+    };
+    let failures: Vec<String> = SWARM_SEEDS.into_par_iter().filter_map(failure).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
