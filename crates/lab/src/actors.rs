@@ -8,10 +8,11 @@ use std::sync::Arc;
 
 use larkspur_grid::Side;
 use larkspur_protocol::{
-    Book, Builder, Contact, Credential, DevChain, Endpoint, Keys, LinkRates, Machine, Network,
-    Node, NodeSettings, SecretKey, Setup, Time, Validator, View,
+    Book, Contact, Credential, DevChain, Keys, LinkRates, Machine, Network, NodeSettings,
+    SecretKey, Setup, Time, Validator, View,
 };
 
+use crate::adversary;
 use crate::cast::{Cast, Who};
 use crate::dice::secret;
 
@@ -130,11 +131,7 @@ impl Actors {
     /// # Panics
     /// If `who` is not a node or a builder of this run.
     pub fn machine(&self, who: Who, life: u32, settings: &NodeSettings) -> Box<dyn Machine> {
-        let setup = self.setup(who, life);
-        match who {
-            Who::Builder(_) => Box::new(Endpoint::new(setup, Builder::new())),
-            _ => Box::new(Endpoint::new(setup, Node::new(*settings))),
-        }
+        adversary::machine(&self.cast, who, self.setup(who, life), settings)
     }
 
     /// All that a node or a builder is given when it starts its `life` (0 until a restart).

@@ -1,6 +1,7 @@
 //! Scenarios, links, adversaries, the simulator, the devnet, checks and reports.
 
 pub mod actors;
+pub mod adversary;
 pub mod audit;
 pub mod breakdown;
 pub mod cast;

@@ -191,7 +191,7 @@ impl View {
     }
 
     /// Whether `peer` is known to have our credential.
-    pub(crate) fn is_acquainted(&self, peer: Validator) -> bool {
+    pub fn is_acquainted(&self, peer: Validator) -> bool {
         match self.listed_place(peer) {
             Some(place) => self.acquainted[place],
             None => self.learned.get(&peer).is_some_and(|learned| learned.acquainted),

@@ -1,0 +1,147 @@
+//! A node whose data is always first, and always wrong.
+//!
+//! Every fake is well-formed and of the right size, so it takes its room on the downlink and its
+//! check. Half are garbage and half are genuine, but of another place or slot. A fake piece goes
+//! out under the index of the real one, in the hope of being taken for it.
+
+use bytes::Bytes;
+use larkspur_grid::{LineId, page_count};
+use larkspur_protocol::wire::{Cells, Fetch, Hop, Message, Page, Piece};
+use larkspur_protocol::{Custody, Party};
+
+use super::Conduct;
+use super::stage::{Stage, is_unasked_data};
+use crate::dice::Dice;
+
+/// Fakes in answer to one request. More would only crowd out this node's other answers.
+const ANSWERS_MAX: u16 = 8;
+
+#[derive(Default)]
+pub(super) struct Corrupt {
+    /// The latest that it has been sent, to pass off as others.
+    piece: Option<Piece>,
+    page: Option<Page>,
+    /// Its columns of this slot, and until it has those, of the last.
+    columns: Option<Custody>,
+}
+
+impl Conduct for Corrupt {
+    fn hear(&mut self, stage: &mut Stage, from: Party, message: Message) -> Option<Message> {
+        let fakes: Vec<_> = match message {
+            Message::Ask { slot, position } => {
+                vec![self.cells(stage, slot, LineId::Column(position.column), position.row.0, 1)]
+            }
+            Message::Fetch(Fetch { slot, line, first, count, .. }) => {
+                let pairs = (first & !1..first.saturating_add(count)).step_by(2);
+                let pairs = pairs.take(ANSWERS_MAX.into());
+                pairs.map(|first| self.cells(stage, slot, line, first, 2)).collect()
+            }
+            Message::Mend { wanted, .. } => self.pieces(stage, wanted.min(ANSWERS_MAX)),
+            Message::FetchPages { count, .. } => self.pages(stage, count.min(ANSWERS_MAX)),
+            Message::Poll(_) => Vec::new(),
+            message => {
+                self.remember(&message);
+                return Some(message);
+            }
+        };
+        fakes.into_iter().for_each(|fake| stage.send(from, fake));
+        None
+    }
+
+    fn say(&mut self, stage: &mut Stage, _: Party, message: Message) -> Option<Message> {
+        let dice = &mut stage.plot.dice;
+        match &message {
+            Message::Piece(real) if is_unasked_data(&message) => {
+                Some(fake_piece(dice, real, real.strand(), self.piece.as_ref()))
+            }
+            Message::Page(real) if is_unasked_data(&message) => {
+                Some(fake_page(dice, real, real.index()))
+            }
+            Message::Done { .. } => None,
+            _ => Some(message),
+        }
+    }
+
+    fn uses_strands(&self) -> bool {
+        true
+    }
+}
+
+impl Corrupt {
+    fn remember(&mut self, message: &Message) {
+        match message {
+            Message::Piece(piece) => self.piece = Some(piece.clone()),
+            Message::Page(page) => self.page = Some(page.clone()),
+            _ => {}
+        }
+    }
+
+    fn cells(
+        &mut self,
+        stage: &mut Stage,
+        slot: u64,
+        line: LineId,
+        first: u16,
+        count: u8,
+    ) -> Message {
+        self.columns = stage.scene.columns.clone().or(self.columns.take());
+        let (side, dice) = (stage.env.network.side, &mut stage.plot.dice);
+        let proven = match self.columns.as_ref().filter(|_| dice.chance(0.5)) {
+            Some(held) => dice.pick(&held.lines).prove(first ^ 2, count.into()),
+            None => vec![dice.bits() as u8; side.proven_cells_bytes(count.into())],
+        };
+        Message::Cells(Cells { slot, line, first, count, proven: Bytes::from(proven) })
+    }
+
+    /// These claim strands that are yet to come, whose signature the asker has to check.
+    fn pieces(&self, stage: &mut Stage, count: u16) -> Vec<Message> {
+        let Some(real) = self.piece.as_ref().map(|it| it.with_hop(Hop::ToAsker)) else {
+            return Vec::new();
+        };
+        let dice = &mut stage.plot.dice;
+        let fake = |_| {
+            let strand = real.strand().wrapping_add(dice.within(1..256) as u16);
+            fake_piece(dice, &real, strand, None)
+        };
+        (0..count).map(fake).collect()
+    }
+
+    fn pages(&self, stage: &mut Stage, count: u16) -> Vec<Message> {
+        let Some(real) = self.page.as_ref().map(|it| it.with_hop(Hop::ToAsker)) else {
+            return Vec::new();
+        };
+        let (pages, dice) = (page_count(stage.env.network.side), &mut stage.plot.dice);
+        let fake = |_| {
+            let index = dice.below(pages as u64) as u16;
+            fake_page(dice, &real, index)
+        };
+        (0..count).map(fake).collect()
+    }
+}
+
+/// A piece that goes where `real` would, with a flipped bit, or with the contents of `other`.
+fn fake_piece(dice: &mut Dice, real: &Piece, strand: u16, other: Option<&Piece>) -> Message {
+    let other = other.filter(|other| other.strand() != strand && dice.chance(0.5));
+    let (warrant, proven) = match other {
+        Some(other) => (other.warrant(), other.proven().to_vec()),
+        None => (real.warrant(), flipped(dice, real.proven())),
+    };
+    Message::Piece(Piece::new(real.hop(), real.slot(), real.used_rows(), strand, &warrant, &proven))
+}
+
+/// A page with a flipped bit, or one whose header would be an equivocation if it were signed.
+fn fake_page(dice: &mut Dice, real: &Page, index: u16) -> Message {
+    let (mut header, mut proven) = (real.header(), real.proven().to_vec());
+    match dice.chance(0.5) {
+        true => header.commitment.lines_root[0] ^= dice.within(1..256) as u8,
+        false => proven = flipped(dice, &proven),
+    }
+    Message::Page(Page::new(real.hop(), real.slot(), index, &header, &proven))
+}
+
+fn flipped(dice: &mut Dice, bytes: &[u8]) -> Vec<u8> {
+    let mut bytes = bytes.to_vec();
+    let place = dice.below(bytes.len() as u64) as usize;
+    bytes.get_mut(place).into_iter().for_each(|byte| *byte ^= 1);
+    bytes
+}

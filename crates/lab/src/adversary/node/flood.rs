@@ -1,0 +1,151 @@
+//! A node that serves nothing, and asks honest nodes for whatever costs them most.
+//!
+//! Until the deadline it goes for the uplink's most urgent queues: polls, which are answered before
+//! anything else; samples, which a flooder in the committee gets first; pieces from its mates; and
+//! whole manifests. After the deadline it fetches whole
+//! bands, against the custodians that are completing their rows. It never answers a poll, for its
+//! own downlink may be too full to give it the columns that it would otherwise have had.
+
+use std::time::Duration;
+
+use larkspur_grid::{Axis, Position, Row, page_count};
+use larkspur_protocol::wire::{Fetch, HEADERS_BYTES, Message, Poll};
+use larkspur_protocol::{Band, Credential, Party, Time, Validator};
+
+use super::Conduct;
+use super::stage::Stage;
+use crate::scenario::Target;
+
+/// How much of its rate a flooder sends in one go.
+const BURST: Duration = Duration::from_millis(10);
+/// A sealed request without its fields.
+const REQUEST_BYTES: usize = 26;
+/// Draws in which to find an honest peer that is in the view.
+const DRAWS_MAX: usize = 64;
+
+/// Holds a flooder to its `flood_mbit`.
+#[derive(Default)]
+pub(super) struct Throttle {
+    clear_at: Time,
+}
+
+impl Throttle {
+    pub fn is_open(&self, stage: &Stage) -> bool {
+        stage.plot.group.flood_mbit > 0.0 && self.clear_at < stage.env.now + BURST
+    }
+
+    pub fn charge(&mut self, stage: &Stage, to: Validator, message: &Message) {
+        let credential = if stage.env.view.is_acquainted(to) { 0 } else { size_of::<Credential>() };
+        let payload = match message {
+            Message::Mates { known, .. } => REQUEST_BYTES + credential + size_of_val(&known[..]),
+            Message::Poll(_) => REQUEST_BYTES + credential + size_of::<Poll>() - size_of::<u64>(),
+            _ => REQUEST_BYTES + credential + size_of::<Position>(),
+        };
+        let micros = (8 * (HEADERS_BYTES + payload)) as f64 / stage.plot.group.flood_mbit;
+        self.clear_at = self.clear_at.max(stage.env.now) + Duration::from_micros(micros as u64);
+    }
+
+    pub fn wake_at(&self) -> Time {
+        self.clear_at
+    }
+}
+
+/// The longest well-formed request: a list of mates to compare.
+pub(super) fn bulk(slot: u64) -> Message {
+    Message::Mates { slot, known: (0..330).map(Validator).collect() }
+}
+
+#[derive(Default)]
+pub(super) struct Flood {
+    throttle: Throttle,
+    /// The slot, and its honest mates in it.
+    mates: Option<(u64, Vec<Validator>)>,
+}
+
+impl Conduct for Flood {
+    fn volunteer(&mut self, stage: &mut Stage) -> Option<(Party, Message)> {
+        if !self.throttle.is_open(stage) || stage.env.now < stage.scene.info.start {
+            return None;
+        }
+        let peer = draw_target(stage)?;
+        let (to, request) = match stage.env.now < stage.scene.info.deadline() {
+            true => self.during_the_race(stage, peer)?,
+            false if stage.plot.dice.chance(0.5) => (peer, fetch(stage, peer)?),
+            false => (peer, bulk(stage.slot())),
+        };
+        self.throttle.charge(stage, to, &request);
+        Some((Party::Peer(to), request))
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        Some(self.throttle.wake_at())
+    }
+}
+
+impl Flood {
+    fn during_the_race(
+        &mut self,
+        stage: &mut Stage,
+        peer: Validator,
+    ) -> Option<(Validator, Message)> {
+        let slot = stage.slot();
+        let is_member = stage.scene.info.in_committee(stage.env.me.validator);
+        let special = match stage.plot.dice.below(100) {
+            // A member's polls beat and its samples go first, so it asks for nothing else.
+            _ if is_member => None,
+            0..2 => self.mend(stage),
+            2..8 => Some((peer, fetch(stage, peer)?)),
+            8..14 => {
+                let count = page_count(stage.env.network.side) as u16;
+                Some((peer, Message::FetchPages { slot, first: 0, count }))
+            }
+            _ => None,
+        };
+        special.or_else(|| match stage.plot.dice.chance(0.5) {
+            true => Some((peer, ask(stage, peer)?)),
+            false => Some((peer, poll(stage))),
+        })
+    }
+
+    fn mend(&mut self, stage: &mut Stage) -> Option<(Validator, Message)> {
+        let slot = stage.slot();
+        self.mates.take_if(|(of, _)| *of != slot);
+        let (_, mates) = self.mates.get_or_insert_with(|| (slot, stage.honest_mates()));
+        let mate = (!mates.is_empty()).then(|| *stage.plot.dice.pick(mates))?;
+        Some((mate, Message::Mend { slot, wanted: u16::MAX, have: Default::default() }))
+    }
+}
+
+fn draw_target(stage: &mut Stage) -> Option<Validator> {
+    (0..DRAWS_MAX).find_map(|_| {
+        let dice = &mut stage.plot.dice;
+        let peer = match stage.plot.group.target {
+            Target::All => Validator(dice.below(stage.env.network.nodes.into()) as u32),
+            Target::Committee => *dice.pick(&stage.scene.info.committee),
+        };
+        (stage.is_honest(peer) && stage.env.view.is_validated(peer)).then_some(peer)
+    })
+}
+
+fn ask(stage: &mut Stage, peer: Validator) -> Option<Message> {
+    let row = Row(stage.plot.dice.below(stage.env.network.side.get() as u64) as u16);
+    let column = stage.band_of(peer)?.lines().next()?.position(0).column;
+    Some(Message::Ask { slot: stage.slot(), position: Position { row, column } })
+}
+
+/// Nobody holds columns for this header, and a "no" is the most urgent message of all.
+fn poll(stage: &mut Stage) -> Message {
+    let nonce = stage.plot.dice.bits() as u32;
+    Message::Poll(Poll { slot: stage.slot(), header: Default::default(), nonce, beating: true })
+}
+
+/// A whole band, of this slot or of one that has to be read from disk.
+fn fetch(stage: &mut Stage, peer: Validator) -> Option<Message> {
+    let line = stage.band_of(peer)?.lines().next()?;
+    let slot = match stage.plot.dice.chance(0.75) {
+        true => stage.slot(),
+        false => stage.plot.dice.below(stage.slot()),
+    };
+    let (lines, count) = (Band::width(Axis::Column) as u8, stage.env.network.side.get() as u16);
+    Some(Message::Fetch(Fetch { slot, line, lines, first: 0, count }))
+}

@@ -1,0 +1,35 @@
+//! A node that does everything, late.
+//!
+//! Its late pieces still fill downlinks and set honest relays to work, long after they could help.
+
+use std::time::Duration;
+
+use larkspur_protocol::Party;
+use larkspur_protocol::wire::Message;
+
+use super::Conduct;
+use super::stage::Stage;
+use crate::scenario::Delays;
+
+pub(super) struct Slow;
+
+impl Conduct for Slow {
+    fn hear(&mut self, _: &mut Stage, _: Party, message: Message) -> Option<Message> {
+        Some(message)
+    }
+
+    fn say(&mut self, stage: &mut Stage, to: Party, message: Message) -> Option<Message> {
+        let is_data = matches!(message, Message::Piece(_) | Message::Page(_) | Message::Cells(_));
+        if stage.plot.group.delays == Delays::Cells && !is_data {
+            return Some(message);
+        }
+        let [least_us, most_us] = stage.plot.group.delay_ms.map(|ms| ms * 1000);
+        let delay = Duration::from_micros(stage.plot.dice.within(least_us..most_us));
+        stage.send_at(stage.env.now + delay, to, message);
+        None
+    }
+
+    fn uses_strands(&self) -> bool {
+        true
+    }
+}

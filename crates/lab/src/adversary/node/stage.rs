@@ -1,0 +1,138 @@
+//! What a conduct knows, and the means that it has.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use larkspur_grid::{Axis, Context};
+use larkspur_protocol::wire::{Hop, Message};
+use larkspur_protocol::{Band, Custody, DiskReply, Env, Input, Party, SlotInfo, Time, Validator};
+
+use crate::cast::Cast;
+use crate::dice::Dice;
+use crate::scenario::{Group, Target};
+
+/// Messages that wait for their time: several seconds of a node's uplink.
+const WAITING_MAX: usize = 8192;
+
+/// One slot, as a malicious node has seen it so far.
+pub(super) struct Scene {
+    pub info: Arc<SlotInfo>,
+    pub context: Context,
+    /// The node's column band.
+    pub band: Band,
+    /// Its columns, once they are on disk. From then on only `deny` may say that it lacks them.
+    pub columns: Option<Custody>,
+}
+
+impl Scene {
+    pub fn new(env: &Env, info: Arc<SlotInfo>) -> Self {
+        let context = info.context(&env.network);
+        let band = Band::assigned(&context, &env.me.key, Axis::Column);
+        Self { info, context, band, columns: None }
+    }
+
+    pub fn observe(&mut self, input: &Input) {
+        if let Input::Disk(DiskReply::CustodySaved { custody, .. }) = input
+            && custody.slot() == self.info.slot
+            && custody.lines.iter().map(|line| line.id()).eq(self.band.lines())
+        {
+            self.columns = Some(custody.clone());
+        }
+    }
+}
+
+/// What a malicious node keeps from slot to slot.
+pub(super) struct Plot {
+    pub cast: Arc<Cast>,
+    pub group: Group,
+    pub dice: Dice,
+    /// Its own messages, by the time from which they may leave and then in order.
+    waiting: BTreeMap<(Time, u64), (Party, Message)>,
+    queued: u64,
+}
+
+impl Plot {
+    pub fn new(cast: Arc<Cast>, number: u32, group: Group) -> Self {
+        let dice = cast.dice("malice", number.into());
+        Self { cast, group, dice, waiting: BTreeMap::new(), queued: 0 }
+    }
+
+    pub fn next_due(&self) -> Option<Time> {
+        self.waiting.keys().next().map(|&(at, _)| at)
+    }
+
+    pub fn take_due(&mut self, now: Time) -> Option<(Party, Message)> {
+        self.waiting.first_entry().filter(|first| first.key().0 <= now).map(|first| first.remove())
+    }
+}
+
+/// All that a conduct works with.
+pub(super) struct Stage<'a> {
+    pub env: &'a mut Env,
+    pub scene: &'a Scene,
+    pub plot: &'a mut Plot,
+}
+
+impl Stage<'_> {
+    pub fn slot(&self) -> u64 {
+        self.scene.info.slot
+    }
+
+    pub fn builder(&self) -> Party {
+        Party::Peer(self.scene.info.builder.credential.validator)
+    }
+
+    /// Whether the group's `target` includes `party`.
+    pub fn mistreats(&self, party: Party) -> bool {
+        match (self.plot.group.target, party) {
+            (Target::All, _) => true,
+            (Target::Committee, Party::Peer(peer)) => self.scene.info.in_committee(peer),
+            (Target::Committee, Party::Guest(_)) => false,
+        }
+    }
+
+    pub fn is_honest(&self, peer: Validator) -> bool {
+        peer.0 < self.plot.cast.nodes() && self.plot.cast.is_honest(peer.0)
+    }
+
+    /// The column band of a peer in the view.
+    pub fn band_of(&self, peer: Validator) -> Option<Band> {
+        let key = &self.env.view.contact(peer)?.credential.key;
+        Some(Band::assigned(&self.scene.context, key, Axis::Column))
+    }
+
+    /// The honest custodians of the node's own column band that it mistreats.
+    pub fn honest_mates(&self) -> Vec<Validator> {
+        let view = &self.env.view;
+        let mut mates = view.custodians(&self.scene.context).of(view, self.scene.band);
+        mates.retain(|&mate| self.is_honest(mate) && self.mistreats(Party::Peer(mate)));
+        mates
+    }
+
+    /// Sends `message` ahead of anything that the honest node has to say.
+    pub fn send(&mut self, to: Party, message: Message) {
+        self.send_at(self.env.now, to, message);
+    }
+
+    pub fn send_at(&mut self, at: Time, to: Party, message: Message) {
+        if self.plot.waiting.len() < WAITING_MAX {
+            self.plot.queued += 1;
+            self.plot.waiting.insert((at, self.plot.queued), (to, message));
+        }
+    }
+}
+
+/// Whether the honest answer to `message` is cells, pieces or pages.
+pub(super) fn is_request_for_data(message: &Message) -> bool {
+    use Message::{Ask, Fetch, FetchPages, Mend};
+    matches!(message, Ask { .. } | Mend { .. } | Fetch(_) | FetchPages { .. })
+}
+
+/// Whether `message` is a piece or a page that is being spun or relayed.
+pub(super) fn is_unasked_data(message: &Message) -> bool {
+    match message {
+        Message::Piece(piece) => piece.hop() != Hop::ToAsker,
+        Message::Page(page) => page.hop() != Hop::ToAsker,
+        _ => false,
+    }
+}
