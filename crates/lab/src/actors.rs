@@ -62,13 +62,20 @@ fn chain_id(cast: &Cast) -> [u8; 32] {
 }
 
 /// Makes the machines of one run.
-#[derive(Debug)]
 pub struct Actors {
     cast: Arc<Cast>,
     chain: DevChain,
     book: Arc<Book>,
     builders: Vec<Contact>,
     make_keys: MakeKeys,
+    /// One actor's keys that were made ahead of time.
+    prepared: Option<(Who, Arc<dyn Keys>)>,
+}
+
+impl std::fmt::Debug for Actors {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Actors").field("chain", &self.chain).finish_non_exhaustive()
+    }
 }
 
 impl Actors {
@@ -87,7 +94,24 @@ impl Actors {
         let turns = (0..turns as u64).map(|slot| builders[cast.builder_of(slot) as usize]);
         let chain =
             DevChain { seed: cast.chain_seed(), network, genesis, builders: turns.collect() };
-        Self { cast, chain, book: Arc::new(Book::new(members)), builders, make_keys }
+        Self {
+            cast,
+            chain,
+            book: Arc::new(Book::new(members)),
+            builders,
+            make_keys,
+            prepared: None,
+        }
+    }
+
+    /// Gives `who` this very copy of its keys, with all that they have agreed on already.
+    pub fn with_keys(self, who: Who, keys: Arc<dyn Keys>) -> Self {
+        Self { prepared: Some((who, keys)), ..self }
+    }
+
+    /// The contacts of all members.
+    pub fn book(&self) -> &Arc<Book> {
+        &self.book
     }
 
     /// The cast.
@@ -111,7 +135,10 @@ impl Actors {
 
     /// Somebody's keys.
     pub fn keys(&self, who: Who) -> Arc<dyn Keys> {
-        (self.make_keys)(&self.cast.key_seed(who))
+        match &self.prepared {
+            Some((owner, keys)) if *owner == who => keys.clone(),
+            _ => (self.make_keys)(&self.cast.key_seed(who)),
+        }
     }
 
     /// The members that `who` is told of.

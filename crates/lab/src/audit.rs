@@ -15,6 +15,9 @@ use larkspur_protocol::{Band, PublicKey};
 
 use crate::records::{Audited, Tag, evidence};
 
+/// A custodian is audited only if the scenario leaves it up for this long, which is how long a
+/// busy one may need to serve 2 MB.
+pub const AUDIT_SPAN: Duration = Duration::from_secs(5);
 /// Pairs of cells asked for at a time: 50 ms of a usual uplink.
 const ROUND_PAIRS: usize = 128;
 /// A round ends when all of it has come, or after this much silence.

@@ -6,13 +6,15 @@
 use std::time::Duration;
 
 use larkspur_protocol::{
-    self as protocol, HeaderId, LinkRates, ReadError, Reader, ReaderSetup, Retrieved,
+    self as protocol, HeaderId, LinkRates, RETENTION, ReadError, Reader, ReaderSetup, Retrieved,
 };
 
 use crate::actors::Actors;
 use crate::cast::{self, Cast, Who};
 use crate::records::{Digest, Fact, Read, Rebuilt};
 
+/// A blob is rebuilt once the faults have passed, or at this age if they go on.
+pub const REBUILD_AGE_MAX: Duration = RETENTION.saturating_sub(Duration::from_secs(180));
 /// How long a reader tries: just under the 120 s that `reads_succeed` allows.
 const PATIENCE: Duration = Duration::from_secs(115);
 /// A reader's link is not shaped, but it paces itself as if it had this one.

@@ -6,6 +6,7 @@ pub mod audit;
 pub mod breakdown;
 pub mod cast;
 pub mod check;
+pub mod devnet;
 pub mod dice;
 pub mod errand;
 pub mod link;

@@ -90,6 +90,13 @@ impl Link {
         }
     }
 
+    /// The same link with no queues, delay or loss, for a real network that has its own.
+    pub fn unshaped(mut self) -> Self {
+        (self.up.ns_per_byte, self.down.ns_per_byte, self.jitter_ns) = (0.0, 0.0, 0);
+        self.one_way.fill(Duration::ZERO);
+        Self { loss: BurstLoss::new(0.0, 1.0), ..self }
+    }
+
     /// Applies a `partition` or `degrade` that begins at `began`, which may lie ahead. Other kinds
     /// of fault leave the link alone.
     pub fn impair(&mut self, strike: &Strike, began: Duration) {
@@ -105,6 +112,12 @@ impl Link {
 
     /// Sends a UDP payload of `len` bytes towards `city`. Calls must come in order of `now`.
     pub fn send(&mut self, now: Duration, len: usize, city: usize) -> Result<Flight, Dropped> {
+        let flight = self.depart(now, len)?;
+        Ok(Flight { arrives: flight.arrives + self.travel(city), ..flight })
+    }
+
+    /// The first half of [`Link::send`]: a flight that ends where the uplink does.
+    pub fn depart(&mut self, now: Duration, len: usize) -> Result<Flight, Dropped> {
         if len + HEADER_BYTES > PACKET_BYTES_MAX {
             return Err(Dropped::Oversize);
         }
@@ -113,8 +126,12 @@ impl Link {
         if self.loss.strikes(&mut self.dice) || effect.loses(&mut self.dice) {
             return Err(Dropped::Path);
         }
-        let jitter = Duration::from_nanos(self.dice.below(self.jitter_ns));
-        Ok(Flight { arrives: left + self.one_way[city] + jitter, side: effect.side })
+        Ok(Flight { arrives: left, side: effect.side })
+    }
+
+    /// The second half, which either end can work out: one packet's time to or from `city`.
+    pub fn travel(&mut self, city: usize) -> Duration {
+        self.one_way[city] + Duration::from_nanos(self.dice.below(self.jitter_ns))
     }
 
     /// Takes in a UDP payload of `len` bytes, and says when its last bit is through. Calls must

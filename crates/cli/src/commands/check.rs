@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use clap::Args;
 use larkspur_lab::breakdown::Breakdown;
-use larkspur_lab::check::{Scope, Slot, judge};
+use larkspur_lab::check::{Removal, Scope, Slot, judge};
 use larkspur_lab::records::Run;
 
 use crate::exit::{Failure, Outcome};
@@ -27,16 +27,19 @@ pub struct Records {
     /// The run's folder, or one folder for each of its hosts
     #[arg(required = true, value_name = "DIR")]
     pub folders: Vec<PathBuf>,
-    /// Hosts that the test itself took away, whose nodes are therefore not misses
+    /// Hosts that the test itself took away, whose nodes are therefore not misses: I for the
+    /// whole run, or I@FROM or I@FROM-TO, as in 3@20s-35s, counting from the start of slot 0
     #[arg(long, value_name = "I,J", value_delimiter = ',')]
-    removed_hosts: Vec<u32>,
+    removed_hosts: Vec<Removal>,
 }
 
 impl Records {
     /// Opens the run, and says how much of it to judge.
     pub fn open(&self) -> Outcome<(Run, Scope)> {
         let run = Run::open(&self.folders).map_err(Failure::bad_input)?;
-        if let Some(index) = self.removed_hosts.iter().find(|&&index| index >= run.setup.hosts) {
+        if let Some(index) =
+            self.removed_hosts.iter().map(|it| it.host).find(|&index| index >= run.setup.hosts)
+        {
             return Err(Failure::bad_input(format!("the run has no host {index}")));
         }
         Ok((run, Scope { own_host_only: false, removed_hosts: self.removed_hosts.clone() }))

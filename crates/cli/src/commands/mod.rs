@@ -1,6 +1,7 @@
 //! The subcommands, one to a file. Each has an `Arguments` type and a `run` function.
 
 mod check;
+mod devnet;
 mod report;
 mod sim;
 mod swarm;
@@ -12,6 +13,11 @@ use crate::exit::Outcome;
 /// Everything that `larkspur` can do.
 #[derive(Debug, Subcommand)]
 pub enum Command {
+    /// Run every node as its own process, with real sockets and disks
+    Devnet(devnet::Arguments),
+    /// Be one process of a devnet
+    #[command(name = larkspur_lab::devnet::SUBCOMMAND, hide = true)]
+    DevnetMember(devnet::MemberArguments),
     /// Run a scenario with the real protocol code in virtual time
     Sim(sim::Arguments),
     /// Simulate many small networks, with faults and adversaries drawn at random
@@ -26,6 +32,8 @@ impl Command {
     /// Runs the chosen subcommand.
     pub fn run(self) -> Outcome {
         match self {
+            Self::Devnet(arguments) => devnet::run(arguments),
+            Self::DevnetMember(arguments) => devnet::run_member(arguments),
             Self::Sim(arguments) => sim::run(arguments),
             Self::Swarm(arguments) => swarm::run(arguments),
             Self::Check(arguments) => check::run(arguments),

@@ -57,7 +57,7 @@ pub fn run(Arguments { scenario, run, threads }: Arguments) -> Outcome {
 }
 
 /// The first signal ends the run in good order, and a second one at once.
-fn stop_on_signal() -> Outcome<Arc<AtomicBool>> {
+pub fn stop_on_signal() -> Outcome<Arc<AtomicBool>> {
     let stop = Arc::new(AtomicBool::new(false));
     for signal in [SIGINT, SIGTERM] {
         signal_hook::flag::register_conditional_default(signal, stop.clone())

@@ -13,6 +13,7 @@ mod setup;
 #[cfg(test)]
 mod tests;
 
+use std::fmt;
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -22,6 +23,7 @@ pub use larkspur_protocol::{DEADLINE, NOTICE, SLOT};
 
 pub use faults::Strike;
 pub use reads::Read;
+use serde::{Deserialize, Serialize};
 
 use crate::dice::{self, Dice};
 use crate::records::{Roster, Standing};
@@ -39,7 +41,7 @@ pub fn slot_at(at: Duration) -> u64 {
 }
 
 /// Somebody with a link.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Who {
     /// A node. Numbers from [`Cast::nodes`] up to [`Cast::members`] are nodes that have left.
     Node(u32),
@@ -49,7 +51,22 @@ pub enum Who {
     Reader(u32),
 }
 
+impl fmt::Display for Who {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Node(number) => write!(out, "node {number}"),
+            Self::Builder(number) => write!(out, "builder {number}"),
+            Self::Reader(number) => write!(out, "reader {number}"),
+        }
+    }
+}
+
 impl Who {
+    /// Its number, if it is a node.
+    pub fn node(self) -> Option<u32> {
+        if let Self::Node(node) = self { Some(node) } else { None }
+    }
+
     /// A number that nobody else has, for seeding.
     pub fn code(self) -> u64 {
         match self {

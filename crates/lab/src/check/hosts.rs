@@ -3,10 +3,14 @@
 //! A host that is lost, late or overloaded excuses nobody: its nodes stay steady, so whatever they
 //! missed is a miss. Only the person who ran the test can say that they removed a host on purpose.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::str::FromStr;
+use std::time::Duration;
 
 use super::findings::{Check, Findings, require};
-use crate::records::Run;
+use crate::records::{DEADLINE_US, Run, SLOT_US};
+use crate::scenario::Span;
 
 /// A host that keeps a ready task waiting for this long distorts a slot of 4 s visibly.
 const OVERLOADED_LAG_MS: u64 = 250;
@@ -17,15 +21,64 @@ pub struct Scope {
     /// Judge only the nodes of the hosts at hand, and let pass what needs the others' records.
     /// This is how each of several hosts ends its part of a run.
     pub own_host_only: bool,
-    /// Hosts that the test itself took away. Their nodes are not steady, and are not audited.
-    pub removed_hosts: Vec<u32>,
+    /// Hosts that the test itself took away.
+    pub removed_hosts: Vec<Removal>,
+}
+
+impl Scope {
+    fn removals(&self, host: u32) -> impl Iterator<Item = &Removal> {
+        self.removed_hosts.iter().filter(move |removal| removal.host == host)
+    }
+
+    fn is_never_back(&self, host: u32) -> bool {
+        self.removals(host).any(|removal| removal.during.end == Duration::MAX)
+    }
+}
+
+/// A host that the test itself cut off, froze or switched off, written `I`, `I@FROM` or `I@FROM-TO`.
+///
+/// As under any other fault, its nodes are not steady in the slots that this touches. Nor are they
+/// audited on those or earlier slots, since they may have lost their disks.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Removal {
+    /// The host's index.
+    pub host: u32,
+    /// When it was away, since the start of slot 0.
+    pub during: Range<Duration>,
+}
+
+impl Removal {
+    fn is_over_before(&self, slot: u64) -> bool {
+        self.during.end < Duration::from_micros(slot.saturating_sub(1) * SLOT_US as u64)
+    }
+
+    fn touches(&self, slot: u64) -> bool {
+        let deadline = Duration::from_micros(slot * SLOT_US as u64 + DEADLINE_US as u64);
+        self.during.start <= deadline && !self.is_over_before(slot)
+    }
+}
+
+impl FromStr for Removal {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let time = |text: &str| text.parse::<Span>().ok().map(|span| span.0);
+        let (host, times) = text.split_once('@').unwrap_or((text, "0s"));
+        let (from, to) = match times.split_once('-') {
+            Some((from, to)) => (time(from), time(to)),
+            None => (time(times), Some(Duration::MAX)),
+        };
+        let parts = host.parse().ok().zip(from.zip(to).filter(|(from, to)| from <= to));
+        let (host, (from, to)) = parts.ok_or("not like 3, 3@20s or 3@20s-35s")?;
+        Ok(Self { host, during: from..to })
+    }
 }
 
 /// A [`Scope`], worked out node by node.
 pub(super) struct Coverage {
     /// The nodes to judge, if not all.
     judged: Option<BTreeSet<u32>>,
-    removed: BTreeSet<u32>,
+    removed: BTreeMap<u32, Vec<Removal>>,
 }
 
 impl Coverage {
@@ -33,12 +86,17 @@ impl Coverage {
         let nodes_of = |index| run.hosts.get(&index).into_iter().flat_map(|(host, _)| &host.nodes);
         let at_hand: BTreeSet<u32> =
             run.hosts.keys().copied().flat_map(nodes_of).copied().collect();
-        let mut removed: BTreeSet<u32> =
-            scope.removed_hosts.iter().copied().flat_map(nodes_of).copied().collect();
+        let mut removed = BTreeMap::<u32, Vec<Removal>>::new();
+        for removal in &scope.removed_hosts {
+            nodes_of(removal.host)
+                .for_each(|&it| removed.entry(it).or_default().push(removal.clone()));
+        }
         // The nodes of hosts that left nothing cannot be told apart, so all are excused or none.
         let lost = lost_hosts(run);
-        if !lost.is_empty() && lost.iter().all(|index| scope.removed_hosts.contains(index)) {
-            removed.extend((0..run.setup.nodes).filter(|node| !at_hand.contains(node)));
+        if !lost.is_empty() && lost.iter().all(|&host| scope.is_never_back(host)) {
+            let always = Removal { host: lost[0], during: Duration::ZERO..Duration::MAX };
+            let unknown = (0..run.setup.nodes).filter(|node| !at_hand.contains(node));
+            removed.extend(unknown.map(|node| (node, vec![always.clone()])));
         }
         Self { judged: scope.own_host_only.then_some(at_hand), removed }
     }
@@ -51,8 +109,14 @@ impl Coverage {
         self.judged.as_ref().is_none_or(|judged| judged.contains(&node))
     }
 
-    pub(super) fn is_removed(&self, node: u32) -> bool {
-        self.removed.contains(&node)
+    /// Whether the test took the host of `node` away in time to touch `slot`, or at any time after.
+    pub(super) fn is_removed(&self, node: u32, slot: u64) -> bool {
+        self.removed.get(&node).is_some_and(|all| all.iter().any(|it| !it.is_over_before(slot)))
+    }
+
+    /// Whether it was away between 12 s before the start of `slot` and 4 s after.
+    pub(super) fn is_touched(&self, node: u32, slot: u64) -> bool {
+        self.removed.get(&node).is_some_and(|all| all.iter().any(|it| it.touches(slot)))
     }
 }
 
@@ -71,10 +135,11 @@ pub(super) fn check(run: &Run, scope: &Scope, findings: &mut Findings) -> Vec<St
     }
     for index in 0..run.setup.hosts {
         let subject = format!("host {index}");
+        if scope.removals(index).next().is_some() {
+            warnings.push(format!("{subject} was removed by the test"));
+        }
         match run.hosts.get(&index) {
-            _ if scope.removed_hosts.contains(&index) => {
-                warnings.push(format!("{subject} was removed by the test"));
-            }
+            _ if scope.is_never_back(index) => {}
             None if scope.own_host_only => {}
             None => findings.fail(Check::Complete, || {
                 format!("{subject} is lost: it left no records, and its nodes count as misses")

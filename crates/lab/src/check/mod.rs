@@ -22,7 +22,7 @@ mod tests;
 use std::path::Path;
 
 pub use findings::{Check, Finding, Findings};
-pub use hosts::Scope;
+pub use hosts::{Removal, Scope};
 pub use slot::{Node, Slot};
 pub use spread::Spread;
 pub use summary::Summary;

@@ -31,7 +31,7 @@ pub struct Node {
     pub number: u32,
     /// What the scenario says about it.
     pub standing: Standing,
-    /// Whether the test itself took its host away.
+    /// Whether the test itself took its host away, during this slot or later.
     pub removed: bool,
     /// What it did, in order.
     pub entries: Vec<Entry>,
@@ -51,8 +51,9 @@ impl Slot {
         });
         let standings = standings.filter(|all| all.len() == setup.nodes as usize)?;
         let node = |(node, standing): (u32, Standing)| {
-            let removed = coverage.is_removed(node);
-            let standing = Standing { steady: standing.steady && !removed, ..standing };
+            let removed = coverage.is_removed(node, number);
+            let steady = standing.steady && !coverage.is_touched(node, number);
+            let standing = Standing { steady, ..standing };
             Node { slot: number, number: node, standing, removed, entries: Vec::new() }
         };
         let mut nodes: Vec<Node> = (0..).zip(standings).map(node).collect();

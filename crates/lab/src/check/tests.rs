@@ -140,7 +140,13 @@ fn a_lost_host_makes_misses_unless_the_test_removed_it() {
     assert_eq!(judgement.summary.committee_on_time, Some(0.5));
     assert!(judgement.findings.to_string().contains("host 1 is lost"));
 
-    assert!(judged(&[&survivor], &Scope { removed_hosts: vec![1], ..Scope::default() }).passed());
+    assert!(
+        judged(
+            &[&survivor],
+            &Scope { removed_hosts: vec!["1".parse().unwrap()], ..Scope::default() }
+        )
+        .passed()
+    );
 }
 
 #[test]

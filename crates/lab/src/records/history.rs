@@ -35,6 +35,11 @@ impl History {
         if folder.join(SETUP_FILE).exists() {
             remove_run(folder).map_err(RecordsError::at(folder))?;
         }
+        Self::resume(folder, setup, host)
+    }
+
+    /// Carries on with the run in `folder`, after its host was interrupted.
+    pub fn resume(folder: &Path, setup: &Setup, host: &Host) -> Result<Self, RecordsError> {
         fs::create_dir_all(folder.join(FOLDER)).map_err(RecordsError::at(folder))?;
         write_json(&folder.join(SETUP_FILE), setup)?;
         host.write(folder)?;

@@ -85,6 +85,11 @@ impl Recorder {
         Self { honest: Some(key), ..self }
     }
 
+    /// Takes note that the machine's own clock has been stepped.
+    pub fn set_clock_offset(&mut self, clock_offset_us: i64) {
+        self.clock_offset_us = clock_offset_us;
+    }
+
     /// Sees an input, before the machine does.
     pub fn input(&mut self, now: Time, input: &Input) {
         self.tick(now);

@@ -7,22 +7,18 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use larkspur_protocol::{HeaderId, RETENTION};
+use larkspur_protocol::HeaderId;
 
 use super::engine::Engine;
 use super::host::{Cue, Host};
+use crate::audit::AUDIT_SPAN;
 use crate::cast::{NOTICE, SLOT, Who, slot_at, slot_start};
-use crate::errand::{Aim, Errand};
+use crate::errand::{Aim, Errand, REBUILD_AGE_MAX};
 use crate::records::{Actor, Entry, Fact};
 use crate::scenario::FaultKind;
 
 /// How old the disk is that an `old-disk` fault brings back.
 const OLD_DISK_AGE: Duration = Duration::from_secs(60);
-/// A custodian is audited only if the scenario leaves it up for this long, which is how long a
-/// busy one may need to serve 2 MB.
-const AUDIT_SPAN: Duration = Duration::from_secs(5);
-/// A blob is rebuilt once the faults have passed, or at this age if they go on.
-const REBUILD_AGE_MAX: Duration = RETENTION.saturating_sub(Duration::from_secs(180));
 /// Rebuilds begin this far apart, since each holds a few copies of a blob.
 const REBUILD_GAP: Duration = Duration::from_secs(1);
 

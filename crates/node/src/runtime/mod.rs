@@ -94,21 +94,33 @@ impl<M: Machine + ?Sized + 'static> Runtime<M> {
 
     /// Drives `machine` on this thread until [`Handle::stop`], then lets the disks finish.
     pub fn run(
-        mut self,
+        self,
         machine: &mut M,
         transport: &mut impl Transport,
         observer: &mut impl Observer,
     ) -> io::Result<()> {
-        let outcome = self.turn_until_stopped(&mut Turn { machine, transport, observer });
+        self.run_until(machine, transport, observer, |_| false)
+    }
+
+    /// Like [`Runtime::run`], but also ends after the first turn that leaves the machine `done`.
+    pub fn run_until(
+        mut self,
+        machine: &mut M,
+        transport: &mut impl Transport,
+        observer: &mut impl Observer,
+        done: impl Fn(&M) -> bool,
+    ) -> io::Result<()> {
+        let outcome = self.turn_until(&mut Turn { machine, transport, observer }, done);
         // A disk that is waiting for room in the inbox has to be let go first.
         drop(self.inbox);
         self.workers.finish();
         outcome
     }
 
-    fn turn_until_stopped<T: Transport, O: Observer>(
+    fn turn_until<T: Transport, O: Observer>(
         &mut self,
         turn: &mut Turn<M, T, O>,
+        done: impl Fn(&M) -> bool,
     ) -> io::Result<()> {
         loop {
             for command in self.inbox.commands().take(TURN_INPUTS_MAX) {
@@ -120,6 +132,9 @@ impl<M: Machine + ?Sized + 'static> Runtime<M> {
             }
             let now = turn.catch_up()?;
             turn.act(now, &self.workers);
+            if done(turn.machine) {
+                return Ok(());
+            }
             turn.transport.wait(self.inbox.bell(), turn.machine.wake_at())?;
         }
     }

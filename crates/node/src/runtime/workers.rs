@@ -6,6 +6,7 @@ use std::sync::mpsc::{self, Sender};
 use std::thread::{self, JoinHandle};
 
 use larkspur_protocol::{DiskReply, DiskRequest, Input, Job, Keys, PublicKey};
+use larkspur_store::Store;
 
 use super::Handle;
 
@@ -17,10 +18,19 @@ pub type Disk = Box<dyn FnMut(DiskRequest) -> Option<DiskReply> + Send>;
 
 /// A node's two stores. Each gets a thread, so that a verdict never waits behind lines.
 pub struct Disks {
-    /// Takes [`DiskRequest::RecordVerdict`].
+    /// Takes the requests for which [`DiskRequest::is_for_verdicts`].
     pub verdicts: Disk,
     /// Takes every other request.
     pub custody: Disk,
+}
+
+impl From<Store> for Disks {
+    fn from(Store { mut verdicts, mut custody, .. }: Store) -> Self {
+        Self {
+            verdicts: Box::new(move |request| verdicts.execute(request)),
+            custody: Box::new(move |request| custody.execute(request)),
+        }
+    }
 }
 
 pub(super) struct Workers<M: ?Sized> {
@@ -43,8 +53,7 @@ impl<M: ?Sized + 'static> Workers<M> {
 
     pub(super) fn ask_disk(&self, request: DiskRequest) {
         let Some([verdicts, custody]) = &self.disks else { return };
-        let is_verdict = matches!(request, DiskRequest::RecordVerdict(_));
-        let disk = if is_verdict { verdicts } else { custody };
+        let disk = if request.is_for_verdicts() { verdicts } else { custody };
         disk.requests.send(request).expect("a disk's thread ends only by a panic");
     }
 

@@ -1,0 +1,157 @@
+//! `larkspur devnet`: runs every node as its own process.
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::Args;
+use indicatif::{ProgressBar, ProgressStyle};
+use larkspur_lab::check::Spread;
+use larkspur_lab::devnet::{self, DevnetError, Hosts, Options, Part, Progress};
+use larkspur_lab::scenario::Scenario;
+
+use super::check::conclude;
+use super::sim::stop_on_signal;
+use crate::exit::{Failure, Outcome};
+use crate::run_options::RunOptions;
+
+/// What runs when no scenario is named.
+const DEFAULT_SCENARIO: &str = "slots = 3\nexpect.available = 'all'\nexpect.audit = '0'";
+
+#[derive(Debug, Args)]
+pub struct Arguments {
+    /// The scenario file [default: an honest network of a size that suits this machine]
+    scenario: Option<PathBuf>,
+    #[command(flatten)]
+    run: RunOptions,
+    /// Folder for the nodes' disks [default: data/ in the records' folder]
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+    /// Leaves bandwidth, delay and loss to the real network
+    #[arg(long)]
+    no_shaping: bool,
+    /// File with one line, NAME[:PORT] [WEIGHT], for each host of a run on several
+    #[arg(long, value_name = "FILE", requires_all = ["scenario", "host_index", "start_at"])]
+    hosts: Option<PathBuf>,
+    /// This host's line in that file, counted from 0
+    #[arg(long, value_name = "I", requires = "hosts")]
+    host_index: Option<usize>,
+    /// When every node is to be up; slot 0 starts 12 s later. Give it again to resume a host
+    #[arg(long, value_name = "UNIX_SECONDS", requires = "hosts", value_parser = seconds)]
+    start_at: Option<Duration>,
+}
+
+#[derive(Debug, Args)]
+pub struct MemberArguments {
+    orders: String,
+}
+
+pub fn run(arguments: Arguments) -> Outcome {
+    let options = arguments.into_options()?;
+    let (network, out) = (options.scenario.network, options.out.display());
+    println!("{} nodes, a grid of {1}x{1}; records in {out}", network.nodes, network.grid);
+    let (stop, display) = (stop_on_signal()?, Display::new());
+    let outcome = devnet::run(&options, &stop, &mut |progress| display.show(progress));
+    display.0.finish_and_clear();
+    outcome.map_err(blame)?;
+    conclude(&options.out)
+}
+
+pub fn run_member(arguments: MemberArguments) -> Outcome {
+    devnet::run_member(&arguments.orders).map_err(blame)
+}
+
+impl Arguments {
+    fn into_options(mut self) -> Outcome<Options> {
+        let (name, cast) = if let Some(path) = &self.scenario {
+            (path.file_stem().unwrap_or_default().display().to_string(), self.run.cast(path)?)
+        } else {
+            self.run.grid.get_or_insert_with(|| devnet::grid_for_this_machine() as u32);
+            let scenario = Scenario::parse(DEFAULT_SCENARIO).map_err(Failure::failed)?;
+            ("devnet".into(), self.run.cast_of(scenario)?)
+        };
+        let out = self.run.out_dir(&name);
+        Ok(Options {
+            name,
+            scenario: cast.scenario().clone(),
+            on_denial: self.run.settings().on_denial,
+            shaping: !self.no_shaping,
+            part: self.part()?,
+            world: self.run.world,
+            data: self.data.unwrap_or_else(|| out.join("data")),
+            out,
+        })
+    }
+
+    fn part(&self) -> Outcome<Option<Part>> {
+        let (Some(path), Some(index), Some(start_at)) =
+            (&self.hosts, self.host_index, self.start_at)
+        else {
+            return Ok(None);
+        };
+        let text = fs::read_to_string(path)
+            .map_err(|error| Failure::bad_input(format!("{}: {error}", path.display())))?;
+        Ok(Some(Part { hosts: Hosts::parse(&text).map_err(Failure::bad_input)?, index, start_at }))
+    }
+}
+
+fn seconds(text: &str) -> Result<Duration, &'static str> {
+    let seconds = text.parse().ok().filter(|seconds| (0.0..1e11).contains(seconds));
+    seconds.map(Duration::from_secs_f64).ok_or("not a number of seconds since 1970")
+}
+
+fn blame(error: DevnetError) -> Failure {
+    if error.is_bad_input() { Failure::bad_input(error) } else { Failure::failed(error) }
+}
+
+/// A progress bar on a terminal, and a line for each slot anywhere.
+struct Display(ProgressBar);
+
+impl Display {
+    fn new() -> Self {
+        let style = ProgressStyle::with_template("{msg:36} {wide_bar} {pos:>5}/{len}");
+        Self(ProgressBar::new(0).with_style(style.expect("the template is sound")))
+    }
+
+    fn show(&self, progress: Progress) {
+        match progress {
+            Progress::Starting { ready, total } => self.bar("starting nodes".into(), ready, total),
+            Progress::Up { chain, slot_0_in } => {
+                let seconds = slot_0_in.as_secs_f64().round();
+                self.say(&format!("the chain is on {chain}; slot 0 starts in {seconds} s"));
+                self.0.set_message("nodes are greeting each other");
+            }
+            Progress::Deciding { slot, decided, total } => {
+                self.bar(format!("slot {slot}: verdicts"), decided, total);
+            }
+            Progress::Decided { slot, committee, honest, votes } => {
+                let (committee, honest) = (figures(&committee), figures(&honest));
+                self.say(&format!(
+                    "slot {slot}: committee {committee}, {votes} votes | all {honest}"
+                ));
+                self.0.set_message(format!("slot {slot}: completing rows"));
+            }
+            Progress::Finishing { left } => {
+                self.0.set_message(format!("audits and reads, {} s to go", left.as_secs()));
+            }
+            Progress::Died(who, status) => self.say(&format!("warning: {who} has died ({status})")),
+        }
+    }
+
+    fn bar(&self, message: String, done: usize, total: usize) {
+        self.0.set_length(total as u64);
+        self.0.set_position(done as u64);
+        self.0.set_message(message);
+    }
+
+    fn say(&self, line: &str) {
+        self.0.suspend(|| println!("{line}"));
+    }
+}
+
+fn figures(times: &Spread) -> String {
+    let Some(share) = times.share_present() else { return "none here".into() };
+    let [p50, p99] =
+        [50, 99].map(|it| times.percentile(it).map_or("inf".into(), |ms| ms.to_string()));
+    format!("{:.1}% available, p50 {p50} ms, p99 {p99} ms", 100.0 * share)
+}

@@ -1,0 +1,125 @@
+//! Small devnets of real processes. None of these tests depends on a deadline being met, because
+//! the machine that runs them may be busy.
+
+use std::fs;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::thread;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use serde_json::Value;
+
+const SMALL: &str = "slots = 2
+network = { nodes = 48, grid = 16, committee = 16, samples = 20 }
+";
+
+/// The checks that must hold however slow the machine is.
+const TIMELESS: [&str; 5] = ["sampled", "durable_first", "unchanged", "no_wrong_bytes", "complete"];
+
+fn larkspur(folder: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_larkspur"));
+    command.current_dir(folder).args(arguments.split(' ')).stdout(Stdio::null());
+    command
+}
+
+fn folder_with(scenario: &str) -> tempfile::TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("s.toml"), scenario).unwrap();
+    folder
+}
+
+fn json(path: &Path) -> Option<Value> {
+    serde_json::from_slice(&fs::read(path).ok()?).ok()
+}
+
+fn wait_for<T>(mut found: impl FnMut() -> Option<T>) -> T {
+    let tries = (0..1200).map(|_| found().ok_or_else(|| thread::sleep(Duration::from_millis(100))));
+    tries.flatten().next().expect("it should have happened by now")
+}
+
+fn pids(out: &Path) -> Vec<u64> {
+    let signpost = wait_for(|| json(&out.join("devnet.json")));
+    signpost["pids"].as_object().unwrap().values().map(|pid| pid.as_u64().unwrap()).collect()
+}
+
+/// An orphan that nobody has waited for has an entry, but no command line.
+fn runs(pid: &u64) -> bool {
+    fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|line| !line.is_empty())
+}
+
+fn assert_safe(out: &Path) {
+    let summary = json(&out.join("summary.json")).unwrap();
+    for check in TIMELESS {
+        assert_eq!(summary["checks"][check], true, "{check} in {summary:#}");
+    }
+}
+
+fn verdicts(out: &Path) -> usize {
+    let table = fs::read_to_string(out.join("nodes.csv")).unwrap();
+    table.lines().filter(|row| row.contains("available")).count()
+}
+
+#[test]
+fn nodes_that_lose_power_as_they_vote_never_change_their_verdicts() {
+    let fault = |kind| {
+        format!(
+            "[[fault]]\nkind = '{kind}'\nshare = 0.05\non = 'vote'\nplacement = 'committee'\nfor = '200ms'\n"
+        )
+    };
+    let kinds = ["restart", "wipe-disk", "old-disk", "pause", "partition", "disk-full"];
+    let folder = folder_with(&(SMALL.to_owned() + &kinds.map(fault).concat()));
+    larkspur(folder.path(), "devnet s.toml --out out").status().unwrap();
+    let out = folder.path().join("out");
+    assert_safe(&out);
+    assert!(verdicts(&out) > 48);
+    assert!(!pids(&out).iter().any(runs));
+}
+
+#[test]
+fn no_process_outlives_its_supervisor() {
+    for signal in ["-INT", "-KILL"] {
+        let folder = folder_with(SMALL);
+        let mut devnet =
+            larkspur(folder.path(), "devnet s.toml --out out --slots 0").spawn().unwrap();
+        let pids = pids(&folder.path().join("out"));
+        assert!(pids.len() >= 49 && pids.iter().all(runs));
+        let kill = format!("kill {signal} {}", devnet.id());
+        Command::new("sh").args(["-c", &kill]).status().unwrap();
+        devnet.wait().unwrap();
+        wait_for(|| (!pids.iter().any(runs)).then_some(()));
+    }
+}
+
+#[test]
+fn a_host_that_is_started_again_carries_on_from_its_disks() {
+    let folder = folder_with(SMALL);
+    let [_, _, high, low] = std::process::id().to_be_bytes();
+    let hosts = format!("127.{high}.{low}.200 3\n127.{high}.{low}.201\n");
+    fs::write(folder.path().join("hosts"), hosts).unwrap();
+    let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 2;
+    let host = |index| -> Child {
+        let part = format!("--hosts hosts --host-index {index} --start-at {start}");
+        larkspur(folder.path(), &format!("devnet s.toml --out {index} {part}")).spawn().unwrap()
+    };
+    let (mut first, mut second) = (host(0), host(1));
+    let lab_journal = folder.path().join("1/journals/lab.jsonl");
+    wait_for(|| fs::read_to_string(&lab_journal).ok().filter(|text| text.contains("roster")));
+    second.kill().and_then(|()| second.wait()).unwrap();
+    let before = pids(&folder.path().join("1"));
+    wait_for(|| (!before.iter().any(runs)).then_some(()));
+    host(1).wait().and_then(|_| first.wait()).unwrap();
+
+    larkspur(folder.path(), "check 0 1 --removed-hosts 1@5s-30s --out .").status().unwrap();
+    assert_safe(folder.path());
+    assert!(verdicts(&folder.path().join("1")) >= 12);
+}
+
+#[test]
+fn a_wrong_list_of_hosts_is_bad_input() {
+    let folder = folder_with(SMALL);
+    fs::write(folder.path().join("hosts"), "127.0.0.1\n").unwrap();
+    let arguments = "devnet s.toml --hosts hosts --host-index 1 --start-at 0";
+    let output = larkspur(folder.path(), arguments).output().unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("there is no host 1"));
+}

@@ -1,0 +1,209 @@
+//! Which host runs whom, and on which port.
+//!
+//! A hosts file has a line for each host: `NAME[:PORT] [WEIGHT]`. Nodes are dealt out in proportion
+//! to the weights, which are 1 unless given, and each host gets its share of every kind of node.
+//! The builders run on the first host. They need it to themselves in a large run, so with eight
+//! hosts or more its weight is 0 unless given.
+//!
+//! A host takes a block of ports, from 10000 unless `PORT` is given: one for its chain service,
+//! and then one for each of its processes. Lines that name one address get blocks in a row.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, TcpListener, ToSocketAddrs};
+
+use crate::cast::{Cast, Who};
+
+/// Clear of the well-known services, with room for 6,000 nodes below the ports that systems and
+/// firewalls tend to keep for outgoing connections.
+const FIRST_PORT: u16 = 10_000;
+/// From this many hosts on, one can be spared for the builders.
+const BUILDERS_APART_HOSTS_MIN: usize = 8;
+
+/// What is wrong with a list of hosts.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum HostsError {
+    /// A line cannot be read.
+    #[error("line {0} of the hosts file is not NAME[:PORT] [WEIGHT]")]
+    Syntax(usize),
+    /// A name cannot be resolved.
+    #[error("the host {0} has no IPv4 address")]
+    Unknown(String),
+    /// No host takes any nodes.
+    #[error("the hosts file has no host with a weight above 0")]
+    Empty,
+    /// This host is not in the list.
+    #[error("there is no host {index}: the hosts file has {count}, numbered from 0")]
+    Index {
+        /// The place asked for.
+        index: usize,
+        /// The length of the list.
+        count: usize,
+    },
+    /// A block of ports does not fit.
+    #[error("the host {0} has too few ports for its nodes")]
+    Ports(Ipv4Addr),
+}
+
+/// The hosts of a run.
+#[derive(Clone, Debug)]
+pub struct Hosts(Vec<Line>);
+
+#[derive(Clone, Copy, Debug)]
+struct Line {
+    ip: Ipv4Addr,
+    port: Option<u16>,
+    weight: Option<u16>,
+}
+
+impl Hosts {
+    /// Reads the text of a hosts file, and resolves its names. `#` starts a comment.
+    pub fn parse(text: &str) -> Result<Self, HostsError> {
+        let lines = text.lines().map(|line| line.split('#').next().unwrap_or_default().trim());
+        let lines = (1..).zip(lines).filter(|(_, line)| !line.is_empty());
+        lines.map(|(number, line)| Line::parse(number, line)).collect::<Result<_, _>>().map(Self)
+    }
+
+    /// One host, at a loopback address that no other devnet has. The listener holds the claim.
+    pub(super) fn claim_loopback() -> io::Result<(Self, TcpListener)> {
+        let [_, _, high, low] = std::process::id().to_be_bytes();
+        let claim = |attempt: u8| {
+            let ip = Ipv4Addr::new(127, high, low, 2 + attempt);
+            let port = FIRST_PORT + u16::from(attempt);
+            let line = Line { ip, port: Some(port), weight: None };
+            TcpListener::bind((ip, port)).map(|listener| (Self(vec![line]), listener))
+        };
+        (1..32).fold(claim(0), |claimed, attempt| claimed.or_else(|_| claim(attempt)))
+    }
+
+    /// How many there are.
+    pub(super) fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    fn weight(&self, host: usize) -> u64 {
+        let for_builders = host == 0 && self.count() >= BUILDERS_APART_HOSTS_MIN;
+        self.0[host].weight.map_or(u64::from(!for_builders), u64::from)
+    }
+
+    /// Everybody, host by host.
+    fn deal(&self, cast: &Cast) -> Result<Vec<Vec<Who>>, HostsError> {
+        let mut hands = vec![Vec::new(); self.count()];
+        // The next node goes to the host that will then be least loaded.
+        let load = |host, nodes: usize| Reverse((((nodes as u64) << 20) / self.weight(host), host));
+        let takers = (0..self.count()).filter(|&host| self.weight(host) > 0);
+        let mut next: BinaryHeap<_> = takers.map(|host| load(host, 1)).collect();
+        let mut nodes: Vec<u32> = (0..cast.members()).collect();
+        nodes.sort_by_key(|&node| (node >= cast.nodes(), !cast.is_honest(node)));
+        for node in nodes {
+            let Reverse((_, host)) = next.pop().ok_or(HostsError::Empty)?;
+            hands[host].push(Who::Node(node));
+            next.push(load(host, hands[host].len() + 1));
+        }
+        hands[0].splice(..0, (0..cast.builders()).map(Who::Builder));
+        Ok(hands)
+    }
+}
+
+impl Line {
+    fn parse(number: usize, line: &str) -> Result<Self, HostsError> {
+        let whole = |text: Option<&str>| {
+            text.map(str::parse).transpose().map_err(|_| HostsError::Syntax(number))
+        };
+        let (host, weight) = match line.split_once(char::is_whitespace) {
+            Some((host, weight)) => (host, Some(weight.trim())),
+            None => (line, None),
+        };
+        let (name, port) = host.split_once(':').map_or((host, None), |(a, b)| (a, Some(b)));
+        let (port, weight) = (whole(port)?, whole(weight)?);
+        let ipv4 = |address| if let SocketAddr::V4(v4) = address { Some(*v4.ip()) } else { None };
+        // A system often lists its own name under a loopback address too, which others cannot use.
+        let found = (name, 0).to_socket_addrs().into_iter().flatten().filter_map(ipv4);
+        let ip = found.min_by_key(Ipv4Addr::is_loopback);
+        Ok(Self { ip: ip.ok_or_else(|| HostsError::Unknown(name.into()))?, port, weight })
+    }
+}
+
+/// Where everybody is, as one host sees it.
+#[derive(Debug)]
+pub(super) struct Layout {
+    addresses: BTreeMap<Who, SocketAddrV4>,
+    /// The nodes and builders that this host runs.
+    pub(super) here: Vec<Who>,
+    /// Where this host's chain service listens. That is always on loopback.
+    pub(super) chain: SocketAddrV4,
+}
+
+impl Layout {
+    pub(super) fn new(hosts: &Hosts, index: usize, cast: &Cast) -> Result<Self, HostsError> {
+        let (mut addresses, mut free_ports, mut own) = (BTreeMap::new(), BTreeMap::new(), None);
+        for (host, (line, mut hand)) in hosts.0.iter().zip(hosts.deal(cast)?).enumerate() {
+            let free = free_ports.entry(line.ip).or_insert(FIRST_PORT);
+            let first = line.port.unwrap_or(*free);
+            let end = usize::from(first) + 1 + hand.len();
+            *free = end.try_into().map_err(|_| HostsError::Ports(line.ip))?;
+            let block = (first + 1..*free).map(|port| SocketAddrV4::new(line.ip, port));
+            addresses.extend(hand.iter().copied().zip(block));
+            if host == index {
+                hand.retain(|&who| !matches!(who, Who::Node(node) if node >= cast.nodes()));
+                let ip = if line.ip.is_loopback() { line.ip } else { Ipv4Addr::LOCALHOST };
+                own = Some((hand, SocketAddrV4::new(ip, first)));
+            }
+        }
+        let (here, chain) = own.ok_or(HostsError::Index { index, count: hosts.count() })?;
+        Ok(Self { addresses, here, chain })
+    }
+
+    /// The address of a member or a builder.
+    pub(super) fn address(&self, who: Who) -> SocketAddr {
+        self.addresses[&who].into()
+    }
+
+    /// The nodes that this host runs.
+    pub(super) fn nodes(&self) -> impl Iterator<Item = u32> {
+        self.here.iter().filter_map(|who| who.node())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+    use crate::scenario::Scenario;
+    use crate::world::World;
+
+    fn layouts(hosts: &str) -> (Cast, Vec<Layout>) {
+        let text = "network.nodes = 1000\nviews.stale = 0.1\n[[malicious]]\nshare = 0.6";
+        let cast = Cast::new(Scenario::parse(text).unwrap(), World::built_in()).unwrap();
+        let hosts = Hosts::parse(hosts).unwrap();
+        let layouts =
+            (0..hosts.count()).map(|it| Layout::new(&hosts, it, &cast).unwrap()).collect();
+        (cast, layouts)
+    }
+
+    #[test]
+    fn each_host_gets_its_weight_of_nodes_and_of_honest_ones() {
+        let (cast, layouts) = layouts("10.0.0.1 0\n\n10.0.0.2 # small\n10.0.0.3:4000 3");
+        let honest = |layout: &Layout| layout.nodes().filter(|&it| cast.is_honest(it)).count();
+        let shares: Vec<_> = layouts.iter().map(|it| (it.nodes().count(), honest(it))).collect();
+        assert_eq!(shares, [(0, 0), (250, 100), (750, 300)]);
+        assert_eq!(layouts[0].here, [Who::Builder(0)]);
+        assert_eq!(layouts[0].address(layouts[2].here[0]).to_string(), "10.0.0.3:4001");
+    }
+
+    #[test]
+    fn hosts_on_one_address_never_share_a_port_and_the_first_of_many_has_only_builders() {
+        let (_, layouts) = layouts(&"127.0.0.1\n".repeat(8));
+        let chains = layouts.iter().map(|layout| &layout.chain);
+        let all: BTreeSet<_> = layouts[3].addresses.values().chain(chains).collect();
+        assert_eq!(all.len(), 1100 + 1 + 8);
+        assert_eq!(layouts[0].nodes().count(), 0);
+    }
+
+    #[test]
+    fn a_wrong_line_is_named() {
+        assert_eq!(Hosts::parse("10.0.0.1\n10.0.0.2 many").unwrap_err(), HostsError::Syntax(2));
+    }
+}

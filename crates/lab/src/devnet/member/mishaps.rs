@@ -1,0 +1,95 @@
+//! The faults that a member brings upon itself: those of its link and its disk, and those that
+//! wait for its vote. Its supervisor sees to the rest.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustix::process::{Signal, getpid, kill_process};
+
+use super::disk::FullSpans;
+use super::{Notice, Orders};
+use crate::cast::{Cast, SLOT, Strike, Who};
+use crate::devnet::clock::Clock;
+use crate::devnet::shaper::Tap;
+use crate::scenario::{Fault, FaultKind, Trigger};
+
+pub(super) struct Mishaps {
+    cast: Arc<Cast>,
+    /// The node, unless no fault of the scenario's could be its own business.
+    node: Option<u32>,
+    clock: Clock,
+    tap: Rc<RefCell<Tap>>,
+    full: FullSpans,
+    /// How many of the node's strikes have been looked at.
+    seen: usize,
+    /// When to look for more.
+    next_look: Duration,
+    armed: Vec<Strike>,
+    spent: Vec<u64>,
+}
+
+impl Mishaps {
+    pub(super) fn new(
+        cast: Arc<Cast>,
+        orders: &Orders,
+        clock: Clock,
+        tap: Rc<RefCell<Tap>>,
+        full: FullSpans,
+    ) -> Self {
+        let is_own = |fault: &Fault| fault.on == Trigger::Vote || !fault.kind.stops_node();
+        let node = match orders.who {
+            Who::Node(node) if cast.scenario().fault.iter().any(is_own) => Some(node),
+            _ => None,
+        };
+        let (armed, spent, next_look) = (Vec::new(), orders.spent.clone(), Duration::ZERO);
+        let mut mishaps = Self { cast, node, clock, tap, full, seen: 0, next_look, armed, spent };
+        mishaps.look_ahead();
+        mishaps
+    }
+
+    /// Gets ready for the strikes of the next slots. Call it at least once a slot.
+    pub(super) fn look_ahead(&mut self) {
+        let Some(node) = self.node else { return };
+        let now = self.clock.now();
+        if now < self.next_look {
+            return;
+        }
+        self.next_look = now + SLOT;
+        for strike in self.cast.strikes_on(node, now + 3 * SLOT).into_iter().skip(self.seen) {
+            self.seen += 1;
+            match strike.armed_until {
+                None => self.impair(&strike, strike.at),
+                Some(_) if self.spent.contains(&strike.draw) => {}
+                Some(_) => self.armed.push(strike),
+            }
+        }
+    }
+
+    /// Takes the strikes that a vote sets off now.
+    pub(super) fn take_armed(&mut self) -> Vec<Strike> {
+        let now = self.clock.now();
+        self.armed.retain(|strike| strike.armed_until >= Some(now));
+        self.armed.extract_if(.., |strike| strike.at <= now).collect()
+    }
+
+    /// Lets `strikes` begin. If one of them cuts the power, this does not return.
+    pub(super) fn suffer(&mut self, strikes: &[Strike]) {
+        let began = self.clock.now();
+        for strike in strikes {
+            self.impair(strike, began);
+            Notice::Struck { node: strike.node, draw: strike.draw, began }.send();
+        }
+        if strikes.iter().any(|strike| strike.fault.kind.cuts_power()) {
+            kill_process(getpid(), Signal::KILL).expect("a process may always kill itself");
+        }
+    }
+
+    fn impair(&self, strike: &Strike, began: Duration) {
+        self.tap.borrow_mut().link.impair(strike, began);
+        if strike.fault.kind == FaultKind::DiskFull {
+            self.full.add(began..began + strike.fault.lasts.0);
+        }
+    }
+}

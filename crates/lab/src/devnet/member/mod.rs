@@ -1,0 +1,148 @@
+//! One node's or builder's process: the ordinary runtime, with the lab around it.
+//!
+//! It starts by agreeing on its keys, and waits for its standard input to close, which tells it
+//! that the clock is set. It reports to its supervisor in [`Notice`]s on standard output.
+
+mod disk;
+mod mishaps;
+mod witness;
+
+use std::io::{self, Read, Write};
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use larkspur_node::devchain::ChainClient;
+use larkspur_node::runtime::{Disks, Handle, Runtime, warm_keys};
+use larkspur_protocol::{Input, Keys, Machine};
+use larkspur_store::{RealFolder, Store};
+use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
+use serde::{Deserialize, Serialize};
+
+use self::disk::{FullSpans, VolatileFolder};
+use self::mishaps::Mishaps;
+use self::witness::Witness;
+use super::clock::Clock;
+use super::plan::Data;
+use super::shaper::{Cities, Shaper};
+use super::{DevnetError, Result, at, doing};
+use crate::actors::{Directory, real_keys};
+use crate::cast::{Cast, NOTICE, Who, slot_at, slot_start};
+
+/// The hidden subcommand under which a program that calls [`run`](super::run) must pass its one
+/// argument to [`run_member`].
+pub const SUBCOMMAND: &str = "devnet-member";
+
+/// What a member is told on its command line.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Orders {
+    pub(super) who: Who,
+    /// Differs each time that this member is started.
+    pub(super) life: u32,
+    /// The draws whose faults waited for its vote, and have struck.
+    pub(super) spent: Vec<u64>,
+    pub(super) supervisor: u32,
+    pub(super) data: Data,
+}
+
+/// What a member tells its supervisor.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Notice {
+    /// It has a key for every peer.
+    Ready(Who),
+    /// An honest node's verdict is durable.
+    Decided(Decision),
+    /// A fault that waited for this node's vote has struck.
+    Struck { node: u32, draw: u64, began: Duration },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Decision {
+    pub(super) node: u32,
+    pub(super) slot: u64,
+    /// The header that it found available.
+    pub(super) available: Option<[u8; 32]>,
+    /// In lab time.
+    pub(super) at: Duration,
+    /// The longest that a datagram waited for the process since the slot was announced.
+    pub(super) lag_max: Duration,
+}
+
+impl Notice {
+    /// All members share one pipe, which never tears a write as short as this.
+    fn send(&self) {
+        let line = serde_json::to_string(self).expect("a notice has no maps") + "\n";
+        _ = io::stdout().write_all(line.as_bytes());
+    }
+}
+
+/// Runs one process of a devnet until its supervisor ends it.
+pub fn run_member(orders: &str) -> Result<()> {
+    let orders: Orders = serde_json::from_str(orders).map_err(doing("reading the orders"))?;
+    die_with(orders.supervisor)?;
+    let (who, data) = (orders.who, &orders.data);
+    let plan = data.plan()?;
+    let cast = Arc::new(plan.cast()?);
+    let directory = data.directory(&cast)?;
+    let keys = agree_on_keys(&cast, &directory, who).map_err(doing("starting a thread"))?;
+    io::stdin().read_to_end(&mut Vec::new()).map_err(doing("waiting for the start"))?;
+    let clock = data.clock()?;
+    let actors = plan.actors(cast.clone(), directory, &clock).with_keys(who, keys);
+    clock.sleep_until(Duration::ZERO);
+
+    let cities = Cities::new(&actors);
+    let mut shaper = Shaper::new(&actors, who, plan.shaping, &cities, clock)
+        .map_err(doing(format_args!("opening the socket of {who}")))?;
+    let full = FullSpans::new(clock);
+    let runtime = runtime(who, data, full.clone())?;
+    let mishaps = Mishaps::new(cast.clone(), &orders, clock, shaper.tap(), full);
+    let mut witness = Witness::new(&plan, &actors, who, clock, shaper.tap(), mishaps)?;
+    let mut machine = actors.machine(who, orders.life, &plan.settings());
+
+    let handle = runtime.handle();
+    if let Who::Builder(builder) = who {
+        let handle = handle.clone();
+        thread::spawn(move || supply_blobs(&cast, builder, clock, &handle));
+    }
+    let following = ChainClient(plan.chain).follow(move |input| handle.input(input));
+    following.map_err(doing("starting a thread"))?;
+    runtime.run(&mut *machine, &mut shaper, &mut witness).map_err(doing("using the network"))
+}
+
+/// Has the kernel kill this process when the supervisor dies, which may have happened already.
+fn die_with(supervisor: u32) -> Result<()> {
+    set_parent_process_death_signal(Some(Signal::KILL)).map_err(doing("tying two processes"))?;
+    let is_alive = getppid() == Pid::from_raw(supervisor as i32);
+    if is_alive { Ok(()) } else { Err(DevnetError::Interrupted) }
+}
+
+/// The keys of `who`, which go on to meet every peer in the background.
+fn agree_on_keys(cast: &Cast, directory: &Directory, who: Who) -> io::Result<Arc<dyn Keys>> {
+    let keys = real_keys(&cast.key_seed(who));
+    let peers = directory.builders.iter().chain(&directory.members);
+    let warming = warm_keys(keys.clone(), peers.map(|peer| peer.credential.key).collect())?;
+    thread::Builder::new().spawn(move || warming.join().map(|()| Notice::Ready(who).send()))?;
+    Ok(keys)
+}
+
+fn runtime(who: Who, data: &Data, full: FullSpans) -> Result<Runtime<dyn Machine>> {
+    let Who::Node(node) = who else { return Runtime::new().map_err(doing("starting a runtime")) };
+    let path = data.disk(node);
+    let folder = VolatileFolder::new(RealFolder::open(&path).map_err(at(&path))?, full);
+    let store = Store::open(Arc::new(folder)).map_err(io::Error::other).map_err(at(&path))?;
+    Runtime::with_disks(Disks::from(store)).map_err(doing("starting a runtime"))
+}
+
+/// Gives a builder the blob of each of its slots, as that slot starts.
+fn supply_blobs(cast: &Cast, builder: u32, clock: Clock, handle: &Handle<dyn Machine>) {
+    let now = clock.now();
+    let slots = (slot_at(now)..).take_while(|&slot| cast.scenario().has_slot(slot));
+    for slot in slots.filter(|&slot| cast.builder_of(slot) == builder && slot_start(slot) > now) {
+        clock.sleep_until(slot_start(slot) - NOTICE / 4);
+        let bytes = cast.blob(slot).into();
+        clock.sleep_until(slot_start(slot));
+        if handle.input(Input::Blob { slot, bytes }).is_err() {
+            return;
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! The lab's eye inside a member: it writes the journal, and hands votes to the chain.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use larkspur_node::devchain::ChainClient;
+use larkspur_node::runtime::Observer;
+use larkspur_protocol::{Counters, DiskReply, Input, Output, Time, Verdict};
+use signal_hook::consts::SIGTERM;
+
+use super::mishaps::Mishaps;
+use super::{Decision, Notice};
+use crate::actors::Actors;
+use crate::cast::{Cast, Who};
+use crate::devnet::clock::Clock;
+use crate::devnet::plan::Plan;
+use crate::devnet::shaper::Tap;
+use crate::devnet::{Result, doing};
+use crate::records::{Actor, Journal, Recorder};
+
+pub(super) struct Witness {
+    cast: Arc<Cast>,
+    /// The node's number, if it is an honest node.
+    honest: Option<u32>,
+    recorder: Recorder,
+    journal: Journal,
+    chain: ChainClient,
+    clock: Clock,
+    skew_us: i64,
+    tap: Rc<RefCell<Tap>>,
+    mishaps: Mishaps,
+    told_to_end: Arc<AtomicBool>,
+}
+
+impl Witness {
+    pub(super) fn new(
+        plan: &Plan,
+        actors: &Actors,
+        who: Who,
+        clock: Clock,
+        tap: Rc<RefCell<Tap>>,
+        mishaps: Mishaps,
+    ) -> Result<Self> {
+        let (cast, network) = (actors.cast().clone(), actors.chain().network);
+        let skew_us = cast.clock_offset_ns(who) / 1000;
+        let (actor, honest) = match who {
+            Who::Node(node) => (Actor::Node(node), cast.is_honest(node).then_some(node)),
+            _ => (Actor::Builder, None),
+        };
+        let mut recorder = Recorder::new(actor, network, clock.genesis(), skew_us);
+        if let Some(contact) = honest.and(actors.contact(who)) {
+            recorder = recorder.honest(contact.credential.key);
+        }
+        let told_to_end = Arc::default();
+        signal_hook::flag::register(SIGTERM, Arc::clone(&told_to_end))
+            .map_err(doing("catching signals"))?;
+        let journal = Journal::open(&plan.out, &who.to_string().replace(' ', "-"))?;
+        let chain = ChainClient(plan.chain);
+        Ok(Self {
+            cast,
+            honest,
+            recorder,
+            journal,
+            chain,
+            clock,
+            skew_us,
+            tap,
+            mishaps,
+            told_to_end,
+        })
+    }
+
+    /// A member that cannot keep its records has no business running.
+    fn write_journal(&mut self) {
+        let scenario = self.cast.scenario();
+        let entries = self.recorder.drain().filter(|entry| scenario.has_slot(entry.slot));
+        if let Err(error) = self.journal.append(entries) {
+            eprintln!("the journal cannot be written: {error}");
+            std::process::exit(1);
+        }
+    }
+
+    /// Keeps the records on the true clock if somebody has stepped the system's.
+    fn allow_for_steps(&mut self) {
+        if let Some(step_us) = self.clock.step_us() {
+            self.recorder.set_clock_offset(self.skew_us + step_us);
+        }
+    }
+
+    fn decided(&self, verdict: &Verdict) {
+        let Some(node) = self.honest else { return };
+        let available = verdict.header.filter(|_| verdict.is_available()).map(|header| header.0);
+        let (slot, at, lag_max) = (verdict.slot, self.clock.now(), self.tap.borrow().lag_max);
+        Notice::Decided(Decision { node, slot, available, at, lag_max }).send();
+    }
+}
+
+impl Observer for Witness {
+    fn input(&mut self, now: Time, input: &Input) {
+        match input {
+            Input::Slot(_) => self.tap.borrow_mut().lag_max = Duration::ZERO,
+            Input::Disk(DiskReply::VerdictRecorded { result: Ok(synced), .. }) => {
+                self.allow_for_steps();
+                self.decided(synced.verdict());
+            }
+            _ => {}
+        }
+        self.recorder.input(now, input);
+    }
+
+    fn output(&mut self, now: Time, output: &Output) {
+        self.recorder.output(now, output);
+        if matches!(output, Output::Disk(_) | Output::Vote(_)) {
+            self.write_journal();
+        }
+        let Output::Vote(vote) = output else { return };
+        let strikes = self.mishaps.take_armed();
+        if strikes.is_empty() {
+            return self.chain.output(now, output);
+        }
+        // The vote has to be out before the power goes.
+        _ = self.chain.vote(vote);
+        self.recorder.flush(now);
+        self.write_journal();
+        self.mishaps.suffer(&strikes);
+    }
+
+    fn rest(&mut self, now: Time, counters: &Counters) {
+        self.allow_for_steps();
+        self.mishaps.look_ahead();
+        self.recorder.counters(counters);
+        for (place, count) in std::mem::take(&mut self.tap.borrow_mut().drops) {
+            self.recorder.dropped(now, place, count);
+        }
+        if self.told_to_end.load(Ordering::Relaxed) {
+            self.recorder.flush(now);
+            self.write_journal();
+            std::process::exit(0);
+        }
+        self.write_journal();
+    }
+}

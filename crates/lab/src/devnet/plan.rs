@@ -1,0 +1,155 @@
+//! What a supervisor leaves in the data folder for its members, so that each starts in moments.
+//!
+//! ```text
+//! plan.json     the scenario and the settings
+//! directory     everybody's credential and address
+//! clock.json    the true clock, once it is set
+//! node-N/       a node's disk
+//! ```
+
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use larkspur_protocol::wire::{Cursor, put_contact};
+use larkspur_protocol::{NodeSettings, OnDenial, Time};
+use larkspur_store::{Folder, Lock, RealFolder};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::clock::Clock;
+use super::{DevnetError, Result, at};
+use crate::actors::{Actors, Directory, real_keys};
+use crate::cast::Cast;
+use crate::scenario::Scenario;
+use crate::world::World;
+
+const PLAN: &str = "plan.json";
+const DIRECTORY: &str = "directory";
+const CLOCK: &str = "clock.json";
+const DISK_PREFIX: &str = "node-";
+
+/// What every process of one host must know.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Plan {
+    pub(super) scenario: Scenario,
+    pub(super) world: Option<PathBuf>,
+    pub(super) downloads_on_denial: bool,
+    pub(super) shaping: bool,
+    /// The folder of the records.
+    pub(super) out: PathBuf,
+    /// Where the host's chain service listens.
+    pub(super) chain: SocketAddr,
+}
+
+impl Plan {
+    pub(super) fn cast(&self) -> Result<Cast> {
+        Ok(Cast::new(self.scenario.clone(), World::open(self.world.as_deref())?)?)
+    }
+
+    pub(super) fn settings(&self) -> NodeSettings {
+        let on_denial =
+            if self.downloads_on_denial { OnDenial::Download } else { OnDenial::Refuse };
+        NodeSettings { on_denial, ..NodeSettings::default() }
+    }
+
+    pub(super) fn actors(&self, cast: Arc<Cast>, directory: Directory, clock: &Clock) -> Actors {
+        Actors::new(cast, directory, clock.genesis(), real_keys)
+    }
+}
+
+/// A clock is good only until the machine is booted again.
+#[derive(Serialize, Deserialize)]
+struct SavedClock {
+    clock: Clock,
+    boot_id: String,
+}
+
+/// A host's data folder.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Data(pub(super) PathBuf);
+
+impl Data {
+    /// Takes the folder for this supervisor, and makes it if need be.
+    pub(super) fn lock(&self) -> Result<Lock> {
+        RealFolder::open(&self.0).and_then(|it| it.lock()).map_err(|error| match error.kind() {
+            ErrorKind::WouldBlock => DevnetError::InUse(self.0.clone()),
+            _ => at(&self.0)(error),
+        })
+    }
+
+    /// The folder that is the disk of `node`.
+    pub(super) fn disk(&self, node: u32) -> PathBuf {
+        self.0.join(format!("{DISK_PREFIX}{node}"))
+    }
+
+    /// Removes the disks of an earlier run, and any copies of them.
+    pub(super) fn remove_disks(&self) -> Result<()> {
+        let remove = |entry: io::Result<fs::DirEntry>| match entry? {
+            it if is_disk(&it.file_name().to_string_lossy()) => fs::remove_dir_all(it.path()),
+            _ => Ok(()),
+        };
+        fs::read_dir(&self.0).and_then(|mut all| all.try_for_each(remove)).map_err(at(&self.0))
+    }
+
+    pub(super) fn write_plan(&self, plan: &Plan, directory: &Directory) -> Result<()> {
+        let mut contacts = Vec::new();
+        for contact in directory.members.iter().chain(&directory.builders) {
+            put_contact(&mut contacts, contact);
+        }
+        self.write(DIRECTORY, &contacts)?;
+        self.write(PLAN, &serde_json::to_vec(plan).map_err(at(&self.0))?)
+    }
+
+    pub(super) fn plan(&self) -> Result<Plan> {
+        read_json(&self.0.join(PLAN))
+    }
+
+    pub(super) fn directory(&self, cast: &Cast) -> Result<Directory> {
+        let path = self.0.join(DIRECTORY);
+        let bytes = fs::read(&path).map_err(at(&path))?;
+        let mut input = Cursor::new(&bytes);
+        let mut take = |count| {
+            let contacts = (0..count).map(|_| input.contact()).collect::<Result<_, _>>();
+            contacts.map_err(io::Error::other).map_err(at(&path))
+        };
+        Ok(Directory { members: take(cast.members())?, builders: take(cast.builders())? })
+    }
+
+    pub(super) fn write_clock(&self, clock: Clock) -> Result<()> {
+        let saved = SavedClock { clock, boot_id: boot_id() };
+        self.write(CLOCK, &serde_json::to_vec(&saved).map_err(at(&self.0))?)
+    }
+
+    pub(super) fn clock(&self) -> Result<Clock> {
+        read_json(&self.0.join(CLOCK)).map(|saved: SavedClock| saved.clock)
+    }
+
+    /// The clock of the run that started at `boot`, if the disks here are that run's.
+    pub(super) fn resumed_clock(&self, boot: Time) -> Option<Clock> {
+        let saved: SavedClock = read_json(&self.0.join(CLOCK)).ok()?;
+        let is_good = saved.boot_id == boot_id();
+        (saved.clock.boot() == boot).then(|| if is_good { saved.clock } else { Clock::new(boot) })
+    }
+
+    /// Writes a file that outlasts a real power cut.
+    fn write(&self, name: &str, bytes: &[u8]) -> Result<()> {
+        let written = RealFolder::open(&self.0).and_then(|it| it.replace(name, "draft", bytes));
+        written.map(drop).map_err(at(&self.0.join(name)))
+    }
+}
+
+fn is_disk(name: &str) -> bool {
+    let number = name.strip_prefix(DISK_PREFIX).and_then(|rest| rest.split('.').next());
+    number.is_some_and(|number| number.parse::<u32>().is_ok())
+}
+
+pub(super) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    serde_json::from_slice(&fs::read(path).map_err(at(path))?).map_err(at(path))
+}
+
+fn boot_id() -> String {
+    fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default()
+}

@@ -1,0 +1,236 @@
+//! A real socket behind a modelled [`Link`], which needs neither root nor a relay process.
+//!
+//! The sender holds a datagram until it has crossed the uplink, or loses it. The receiver holds it
+//! for the path and the downlink, counting from the kernel's timestamp. So a datagram carries
+//! nothing extra and still fits a real 1,500 B packet, hosts need not agree on the time, and a
+//! receiver may read its socket late without adding to the delay.
+//!
+//! That lets a busy process wake only once a [`TICK`], however many datagrams pass. The price is
+//! up to a tick of extra delay on each hop.
+//!
+//! Only a sender that is in a partition says so, in a trailer. To anybody outside the lab, its
+//! datagrams are then malformed, which cuts it off from them as well.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::os::fd::AsFd;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use larkspur_node::runtime::{Bell, Received, Socket, Transport, system_time};
+use larkspur_protocol::{Input, Time};
+
+use super::clock::Clock;
+use crate::actors::Actors;
+use crate::cast::Who;
+use crate::link::{Flight, Link};
+
+/// The least time between two wake-ups for datagrams or timers. It is well within the lead by
+/// which a machine paces its uplink, so the link never idles for it.
+const TICK: Duration = Duration::from_millis(2);
+/// Datagrams that may be on the path to one receiver: more than 300 ms of a builder's link.
+const FLYING_MAX: usize = 1 << 14;
+/// Ends the trailer, after the sender's side.
+const PARTITIONED: [u8; 8] = *b"\xffcut off";
+
+/// The city at each address of the run.
+#[derive(Debug)]
+pub(super) struct Cities(Vec<(SocketAddrV4, u16)>);
+
+impl Cities {
+    pub(super) fn new(actors: &Actors) -> Self {
+        let cast = actors.cast();
+        let all = (0..cast.nodes()).map(Who::Node).chain((0..cast.builders()).map(Who::Builder));
+        let place = |who| match actors.contact(who)?.address {
+            SocketAddr::V4(address) => Some((address, cast.city(who) as u16)),
+            SocketAddr::V6(_) => None,
+        };
+        let mut cities: Vec<_> = all.filter_map(place).collect();
+        cities.sort_unstable();
+        Self(cities)
+    }
+
+    fn of(&self, address: SocketAddr) -> Option<usize> {
+        let SocketAddr::V4(address) = address else { return None };
+        let place = self.0.binary_search_by_key(&address, |entry| entry.0).ok()?;
+        Some(self.0[place].1.into())
+    }
+}
+
+/// What a [`Shaper`] shares with the observer of the same machine.
+#[derive(Debug)]
+pub(super) struct Tap {
+    pub(super) link: Link,
+    /// Datagrams dropped since this was last emptied, by where.
+    pub(super) drops: BTreeMap<&'static str, u64>,
+    /// The longest that a datagram has waited for the process, since this was last reset.
+    pub(super) lag_max: Duration,
+}
+
+impl Tap {
+    fn dropped(&mut self, place: &'static str, count: u32) {
+        *self.drops.entry(place).or_default() += u64::from(count);
+    }
+}
+
+/// A [`Transport`] over a shaped link, with a skewed clock.
+pub(super) struct Shaper<'a> {
+    socket: Socket,
+    clock: Clock,
+    skew_us: i64,
+    cities: &'a Cities,
+    /// Nodes know no reader's city, so a reader takes the path in both directions upon itself.
+    paths: u32,
+    tap: Rc<RefCell<Tap>>,
+    /// In the uplink, with when each is through.
+    leaving: VecDeque<(Duration, SocketAddr, Bytes)>,
+    /// On the path, by time of arrival and then of reading, with the sender's side.
+    flying: BTreeMap<(Duration, u64), (u64, Received)>,
+    read_count: u64,
+    /// In the downlink, with when each is through.
+    landing: VecDeque<(Duration, Received)>,
+    /// When the socket was read, for as long as what was due by then is being handed over.
+    round: Option<Duration>,
+    woke: Duration,
+}
+
+impl<'a> Shaper<'a> {
+    /// Puts `who` on the network. If `shaping` is off, only faults impair its link.
+    pub(super) fn new(
+        actors: &Actors,
+        who: Who,
+        shaping: bool,
+        cities: &'a Cities,
+        clock: Clock,
+    ) -> io::Result<Self> {
+        let link = Link::new(actors.cast(), who);
+        let link = if shaping { link } else { link.unshaped() };
+        let any = SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0));
+        let mut address = actors.contact(who).map_or(any, |contact| contact.address);
+        if !address.ip().is_loopback() {
+            address.set_ip(any.ip());
+        }
+        let tap = Tap { link, drops: BTreeMap::new(), lag_max: Duration::ZERO };
+        Ok(Self {
+            socket: Socket::bind(address)?,
+            clock,
+            skew_us: actors.cast().clock_offset_ns(who) / 1000,
+            cities,
+            paths: if matches!(who, Who::Reader(_)) { 2 } else { 1 },
+            tap: Rc::new(tap.into()),
+            leaving: VecDeque::new(),
+            flying: BTreeMap::new(),
+            read_count: 0,
+            landing: VecDeque::new(),
+            round: None,
+            woke: Duration::ZERO,
+        })
+    }
+
+    pub(super) fn tap(&self) -> Rc<RefCell<Tap>> {
+        self.tap.clone()
+    }
+
+    /// Puts what the kernel has on the path, and what has come to its end into the downlink.
+    fn advance(&mut self, now: Duration) -> io::Result<()> {
+        let (system_now, tap) = (system_time(), &mut *self.tap.borrow_mut());
+        for _ in 0..FLYING_MAX {
+            let Some(mut datagram) = self.socket.receive()? else { break };
+            if self.flying.len() == FLYING_MAX {
+                tap.dropped("path", 1);
+                continue;
+            }
+            let left = now.saturating_sub(system_now.since(datagram.at));
+            let path = self.cities.of(datagram.from).map(|city| tap.link.travel(city));
+            let side = take_side(&mut datagram.bytes);
+            self.read_count += 1;
+            let arrives = left + path.unwrap_or_default() * self.paths;
+            self.flying.insert((arrives, self.read_count), (side, datagram));
+        }
+        while let Some(first) = self.flying.first_entry().filter(|first| first.key().0 <= now) {
+            let ((arrives, _), (side, datagram)) = first.remove_entry();
+            match tap.link.receive(Flight { arrives, side }, datagram.bytes.len()) {
+                Ok(through) => self.landing.push_back((through, datagram)),
+                Err(dropped) => tap.dropped(dropped.name(), 1),
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends what is through the uplink by the middle of the coming tick.
+    fn release(&mut self, now: Duration) {
+        while let Some((_, to, bytes)) = self.leaving.pop_front_if(|it| it.0 <= now + TICK / 2) {
+            self.socket.send(to, bytes);
+        }
+        self.socket.flush();
+    }
+
+    fn next_due(&self) -> Option<Duration> {
+        let flying = self.flying.first_key_value().map(|(key, _)| key.0);
+        let queued = [self.leaving.front().map(|it| it.0), self.landing.front().map(|it| it.0)];
+        queued.into_iter().chain([flying]).flatten().min()
+    }
+}
+
+impl Transport for Shaper<'_> {
+    fn now(&self) -> Time {
+        Time(system_time().0.saturating_add_signed(self.skew_us))
+    }
+
+    fn receive(&mut self) -> io::Result<Option<Input>> {
+        let now = self.round.unwrap_or_else(|| self.clock.now());
+        if self.round.replace(now).is_none() {
+            self.advance(now)?;
+        }
+        let tap = &mut *self.tap.borrow_mut();
+        if let count @ 1.. = self.socket.take_drops() {
+            tap.dropped("socket", count);
+            return Ok(Some(Input::Overrun));
+        }
+        let Some((through, datagram)) = self.landing.pop_front_if(|it| it.0 <= now) else {
+            self.round = None;
+            return Ok(None);
+        };
+        tap.lag_max = tap.lag_max.max(now - through);
+        Ok(Some(Input::Datagram { from: datagram.from, bytes: datagram.bytes }))
+    }
+
+    fn send(&mut self, to: SocketAddr, bytes: Bytes) {
+        let tap = &mut *self.tap.borrow_mut();
+        match tap.link.depart(self.clock.now(), bytes.len()) {
+            Ok(Flight { arrives, side }) => {
+                self.leaving.push_back((arrives, to, with_side(bytes, side)));
+            }
+            Err(dropped) => tap.dropped(dropped.name(), 1),
+        }
+    }
+
+    fn wait(&mut self, bell: &Bell, until: Option<Time>) -> io::Result<()> {
+        self.release(self.clock.now());
+        let now = self.clock.now();
+        let timer = until.map(|until| now + until.since(self.now()));
+        let due = self.next_due().into_iter().chain(timer).min();
+        let wait = due.map(|due| due.max(self.woke + TICK).saturating_sub(now));
+        // What arrives now is rarely due within two ticks, so it can wait in the kernel till then.
+        let watches = wait.is_none_or(|wait| wait > 2 * TICK);
+        if !self.socket.has_unread() {
+            bell.wait(watches.then(|| self.socket.as_fd()), wait)?;
+        }
+        self.woke = self.clock.now();
+        Ok(())
+    }
+}
+
+fn with_side(bytes: Bytes, side: u64) -> Bytes {
+    if side == 0 { bytes } else { [&bytes[..], &side.to_le_bytes(), &PARTITIONED].concat().into() }
+}
+
+fn take_side(bytes: &mut Bytes) -> u64 {
+    let trailer = bytes.strip_suffix(&PARTITIONED).and_then(<[u8]>::split_last_chunk);
+    let Some((payload, &side)) = trailer else { return 0 };
+    bytes.truncate(payload.len());
+    u64::from_le_bytes(side)
+}

@@ -1,0 +1,187 @@
+//! One host's supervisor: it starts the members, acts out the scenario, and keeps the records.
+//!
+//! This file is the outline of a run. `fleet` holds the processes, `show` is the loop that runs
+//! between start and end, and the rest are its helpers.
+//!
+//! A host that is started again with the same start time *resumes*: its nodes come back from their
+//! disks, its records go on, and whatever fell due while it was away is skipped.
+
+mod faults;
+mod fleet;
+mod probes;
+mod scoreboard;
+mod show;
+mod usage;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::net::{SocketAddr, TcpListener};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{self, Receiver};
+use std::time::Duration;
+
+use larkspur_node::devchain::{ChainServer, ChainSetup};
+use larkspur_node::runtime::system_time;
+use larkspur_protocol::{OnDenial, Time};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde::{Deserialize, Serialize};
+
+use self::fleet::Fleet;
+use self::show::Show;
+pub use self::usage::grid_for_this_machine;
+use super::clock::Clock;
+use super::hosts::Layout;
+use super::member::Notice;
+use super::plan::{Data, Plan, read_json};
+use super::{DevnetError, Hosts, Options, Progress, Result, at, doing};
+use crate::actors::{Actors, Directory, authority, real_keys};
+use crate::cast::{Cast, slot_start};
+use crate::records::{Entry, History, Host, Mode, write_json};
+
+/// How often a supervisor with nothing to do looks for signals and dead members.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// News that may wait for the supervisor. Beyond that, members wait.
+const NEWS_MAX: usize = 1 << 14;
+
+/// What other threads tell the supervisor.
+enum News {
+    Notice(Notice),
+    Entry(Box<Entry>),
+}
+
+/// `devnet.json`, in the records' folder: how to find this host's part of a running devnet.
+#[derive(Serialize, Deserialize)]
+struct Signpost {
+    /// When every node was due to be up, in microseconds since the Unix epoch.
+    start_us: u64,
+    /// Where the development chain listens.
+    chain: SocketAddr,
+    /// Each process as it was first started, by name.
+    pids: BTreeMap<String, u32>,
+}
+
+const SIGNPOST: &str = "devnet.json";
+
+/// Runs this host's part of a devnet to its end, or until `stop` is set, and writes its records.
+///
+/// Members are started as this very program, with [`SUBCOMMAND`](super::SUBCOMMAND). They die with
+/// the calling thread.
+pub fn run(options: &Options, stop: &AtomicBool, tell: &mut dyn FnMut(Progress)) -> Result<()> {
+    let (layout, listener, plan, cast) = lay_out(options)?;
+    let data = Data(std::path::absolute(&options.data).map_err(at(&options.data))?);
+    let _lock = data.lock()?;
+    let boot = options.part.as_ref().map(|part| Time(0) + part.start_at);
+    let resumed_clock = boot.and_then(|boot| data.resumed_clock(boot));
+    if resumed_clock.is_none() {
+        data.remove_disks()?;
+    }
+    let (history, mut host) = open_records(options, &cast, &layout, boot)?;
+    let directory = Directory::new(&cast, real_keys, |who| layout.address(who));
+    data.write_plan(&plan, &directory)?;
+
+    let (tell_news, news) = mpsc::sync_channel(NEWS_MAX);
+    let mut fleet = Fleet::new(&plan, &cast, &layout.here, data.clone(), tell_news.clone())?;
+    let clock = match boot {
+        Some(boot) => resumed_clock.unwrap_or_else(|| Clock::new(boot)),
+        None => gather(&mut fleet, &news, stop, tell).map(|()| Clock::new(system_time()))?,
+    };
+    data.write_clock(clock)?;
+    let actors = Arc::new(plan.actors(cast, directory, &clock));
+    let chain = serve_chain(listener, &actors, clock)?;
+    fleet.open_gate();
+
+    let mut show = Show::new(options, actors, clock, fleet, chain, tell_news)?;
+    let signpost = Signpost { start_us: clock.boot().0, chain: plan.chain, pids: show.pids() };
+    write_json(&options.out.join(SIGNPOST), &signpost)?;
+    tell(Progress::Up { chain: plan.chain, slot_0_in: clock.until(slot_start(0)) });
+    show.run(&news, stop, tell)?;
+    show.close(&mut host)?;
+    Ok(history.close(&host)?)
+}
+
+/// Works out who runs where, and claims this host's addresses.
+fn lay_out(options: &Options) -> Result<(Layout, TcpListener, Plan, Arc<Cast>)> {
+    // The chain service holds a connection for each member, which a usual soft limit forbids.
+    let most = getrlimit(Resource::Nofile).maximum;
+    _ = setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
+    let mut plan = Plan {
+        scenario: options.scenario.clone(),
+        world: options.world.clone(),
+        downloads_on_denial: options.on_denial == OnDenial::Download,
+        shaping: options.shaping,
+        out: options.out.clone(),
+        chain: SocketAddr::from(([0; 4], 0)),
+    };
+    let cast = Arc::new(plan.cast()?);
+    let (layout, listener) = if let Some(part) = &options.part {
+        let layout = Layout::new(&part.hosts, part.index, &cast)?;
+        let listener = TcpListener::bind(layout.chain).map_err(doing(layout.chain))?;
+        (layout, listener)
+    } else {
+        let (hosts, listener) = Hosts::claim_loopback().map_err(doing("claiming an address"))?;
+        (Layout::new(&hosts, 0, &cast)?, listener)
+    };
+    usage::check_room(&cast, layout.nodes().count())?;
+    plan.chain = layout.chain.into();
+    Ok((layout, listener, plan, cast))
+}
+
+/// Starts the records, unless they are those of the run that started at `boot`.
+fn open_records(
+    options: &Options,
+    cast: &Cast,
+    layout: &Layout,
+    boot: Option<Time>,
+) -> Result<(History, Host)> {
+    let (index, hosts) = options.part.as_ref().map_or((0, 1), |it| (it.index, it.hosts.count()));
+    let mut setup =
+        cast.setup(Mode::Devnet, &options.name, &options.on_denial.to_string(), hosts as u32);
+    // Hosts may well keep one world in different places.
+    setup.world = Path::new(&setup.world).file_name().unwrap_or_default().display().to_string();
+    let host = Host { index: index as u32, nodes: layout.nodes().collect(), ..Host::default() };
+    let earlier = read_json::<Signpost>(&options.out.join(SIGNPOST)).ok();
+    if earlier.is_some_and(|earlier| Some(Time(earlier.start_us)) == boot) {
+        return Ok((History::resume(&options.out, &setup, &host)?, host));
+    }
+    for name in [SIGNPOST, fleet::LOG, usage::TABLE] {
+        _ = fs::remove_file(options.out.join(name));
+    }
+    Ok((History::create(&options.out, &setup, &host)?, host))
+}
+
+/// Starts every member and waits until all are ready, as a host can that sets the start itself.
+fn gather(
+    fleet: &mut Fleet,
+    news: &Receiver<News>,
+    stop: &AtomicBool,
+    tell: &mut dyn FnMut(Progress),
+) -> Result<()> {
+    fleet.start_all(Duration::ZERO)?;
+    loop {
+        let (ready, total) = fleet.readiness();
+        tell(Progress::Starting { ready, total });
+        if ready == total {
+            return Ok(());
+        }
+        if stop.load(Ordering::Relaxed) {
+            return Err(DevnetError::Interrupted);
+        }
+        if let Ok(News::Notice(Notice::Ready(who))) = news.recv_timeout(LOOK_EVERY) {
+            fleet.note_ready(who);
+        } else if let Some(&(who, status)) = fleet.bury_dead().first() {
+            return Err(DevnetError::NoStart { who, status, log: fleet.log_path() });
+        }
+    }
+}
+
+fn serve_chain(listener: TcpListener, actors: &Actors, clock: Clock) -> Result<ChainServer> {
+    let setup = ChainSetup {
+        chain: actors.chain().clone(),
+        authority: authority(actors.cast(), real_keys),
+        book: actors.book().clone(),
+        clock: Box::new(move || clock.time()),
+    };
+    ChainServer::start(listener, setup).map_err(doing("starting the chain"))
+}

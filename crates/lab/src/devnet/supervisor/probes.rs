@@ -1,0 +1,209 @@
+//! Reads, rebuilds and audits: the lab as a stranger on the network, each on a thread and a socket
+//! of its own.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::sync::mpsc::SyncSender;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use larkspur_node::runtime::{Runtime, Udp};
+use larkspur_protocol::{Counters, Input, Machine, Output, Purpose, Reader, Time, Work};
+
+use super::News;
+use crate::actors::Actors;
+use crate::audit::Audit;
+use crate::cast::{Who, slot_start};
+use crate::devnet::clock::Clock;
+use crate::devnet::shaper::{Cities, Shaper};
+use crate::devnet::{Result, doing};
+use crate::errand::{Aim, Errand};
+use crate::records::{Actor, Entry, Fact};
+
+/// Threads at once. Further probes wait, and a read's time goes on running while it does.
+const THREADS_MAX: usize = 1024;
+/// Custodians that one thread audits at once. More would overflow its socket.
+const AUDITS_PER_THREAD: usize = 32;
+
+/// What every probe works with.
+struct Kit {
+    actors: Arc<Actors>,
+    cities: Cities,
+    clock: Clock,
+    shaping: bool,
+    news: SyncSender<News>,
+}
+
+type Probe = Box<dyn FnOnce(&Kit) -> io::Result<()> + Send>;
+
+/// The probes of one host that are under way, or waiting for their time.
+pub(super) struct Probes {
+    kit: Arc<Kit>,
+    /// By time, and then by number.
+    waiting: BTreeMap<(Duration, u32), Probe>,
+    count: u32,
+    /// Hosts take turns at numbers, so that no two readers have the same.
+    host: (u32, u32),
+    running: Vec<JoinHandle<io::Result<()>>>,
+}
+
+impl Probes {
+    /// Probes for the host with this `(index, count of hosts)`, whose entries go to `news`.
+    pub(super) fn new(
+        actors: Arc<Actors>,
+        clock: Clock,
+        shaping: bool,
+        host: (u32, u32),
+        news: SyncSender<News>,
+    ) -> Self {
+        let kit = Arc::new(Kit { cities: Cities::new(&actors), actors, clock, shaping, news });
+        Self { kit, waiting: BTreeMap::new(), count: 0, host, running: Vec::new() }
+    }
+
+    pub(super) fn send_reader(&mut self, errand: Errand) {
+        let reader = self.count.wrapping_mul(self.host.1).wrapping_add(self.host.0);
+        self.add(errand.at, Box::new(move |kit| kit.read(reader, errand)));
+    }
+
+    /// Audits `custodians` when `slot` is `age` old.
+    pub(super) fn send_auditors(&mut self, slot: u64, age: Duration, custodians: &[u32]) {
+        for nodes in custodians.chunks(AUDITS_PER_THREAD).map(<[u32]>::to_vec) {
+            self.add(slot_start(slot) + age, Box::new(move |kit| kit.audit(slot, age, &nodes)));
+        }
+    }
+
+    fn add(&mut self, due: Duration, probe: Probe) {
+        self.count = self.count.wrapping_add(1);
+        self.waiting.insert((due, self.count), probe);
+    }
+
+    /// When the next probe is due, if there is room for it.
+    pub(super) fn next_due(&self) -> Option<Duration> {
+        let first = self.waiting.first_key_value().map(|(key, _)| key.0);
+        first.filter(|_| self.running.len() < THREADS_MAX)
+    }
+
+    pub(super) fn last_due(&self) -> Option<Duration> {
+        self.waiting.last_key_value().map(|(key, _)| key.0)
+    }
+
+    pub(super) fn is_running(&self) -> bool {
+        !self.running.is_empty()
+    }
+
+    /// Starts the probes that are due, and fails if one could not use the network.
+    pub(super) fn act(&mut self, now: Duration) -> Result<()> {
+        for ended in self.running.extract_if(.., |thread| thread.is_finished()) {
+            let outcome = ended.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+            outcome.map_err(doing("probing the network"))?;
+        }
+        while self.next_due().is_some_and(|due| due <= now) {
+            let (_, probe) = self.waiting.pop_first().expect("one is due");
+            let kit = self.kit.clone();
+            let thread = thread::Builder::new().name("probe".into()).spawn(move || probe(&kit));
+            self.running.push(thread.map_err(doing("starting a thread"))?);
+        }
+        Ok(())
+    }
+}
+
+impl Kit {
+    fn read(&self, number: u32, errand: Errand) -> io::Result<()> {
+        let (who, actors) = (Who::Reader(number), &*self.actors);
+        let mut shaper = Shaper::new(actors, who, self.shaping, &self.cities, self.clock)?;
+        let mut reader = errand.reader(actors, who);
+        Runtime::new()?.run_until(&mut reader, &mut shaper, &mut (), Reader::is_finished)?;
+        let outcome = reader.take_outcome().expect("the reader has finished");
+        let fact = errand.fact(actors.cast(), outcome, self.clock.now());
+        let is_client = matches!(errand.aim, Aim::Read { .. });
+        let by = if is_client { Actor::Reader(number) } else { Actor::Lab };
+        self.note(errand.slot, by, errand.at, fact);
+        Ok(())
+    }
+
+    fn audit(&self, slot: u64, age: Duration, nodes: &[u32]) -> io::Result<()> {
+        let (chain, now) = (self.actors.chain(), self.clock.now());
+        let context = chain.slot(slot).context(&chain.network);
+        let begin = |&node: &u32| {
+            let contact = self.actors.contact(Who::Node(node))?;
+            Some((contact.address, (node, Audit::new(now, context, &contact.credential.key, age))))
+        };
+        let audits = nodes.iter().filter_map(begin).collect();
+        let mut auditor = Auditor::new(self.clock, audits);
+        let mut udp = Udp::bind((Ipv4Addr::UNSPECIFIED, 0).into())?;
+        Runtime::new()?.run_until(&mut auditor, &mut udp, &mut (), |it| it.audits.is_empty())?;
+        for (node, fact) in auditor.results {
+            self.note(slot, Actor::Node(node), now, fact);
+        }
+        Ok(())
+    }
+
+    fn note(&self, slot: u64, by: Actor, at: Duration, fact: Fact) {
+        let at_us = at.saturating_sub(slot_start(slot)).as_micros() as i64;
+        _ = self.news.send(News::Entry(Box::new(Entry { slot, by, at_us, fact })));
+    }
+}
+
+/// Several audits behind one socket. They go by the true clock.
+struct Auditor {
+    clock: Clock,
+    audits: BTreeMap<SocketAddr, (u32, Audit)>,
+    results: Vec<(u32, Fact)>,
+    outputs: VecDeque<Output>,
+    wake_at: Option<Time>,
+    counters: Counters,
+}
+
+impl Auditor {
+    fn new(clock: Clock, audits: BTreeMap<SocketAddr, (u32, Audit)>) -> Self {
+        let (results, outputs, counters) = Default::default();
+        Self { clock, audits, results, outputs, wake_at: None, counters }
+    }
+
+    fn advance(&mut self, lab_now: Duration) {
+        self.audits.retain(|&to, (node, audit)| {
+            if let Some(audited) = audit.outcome(lab_now) {
+                self.results.push((*node, Fact::Audited(audited)));
+                return false;
+            }
+            while let Some(bytes) = audit.poll(lab_now) {
+                self.outputs.push_back(Output::Send { to, bytes, purpose: Purpose::Read });
+            }
+            true
+        });
+    }
+}
+
+impl Machine for Auditor {
+    fn handle(&mut self, _: Time, input: Input) {
+        if let Input::Datagram { from, bytes } = input
+            && let Some((_, audit)) = self.audits.get_mut(&from)
+        {
+            audit.receive(self.clock.now(), bytes);
+        }
+    }
+
+    fn poll(&mut self, now: Time) -> Option<Output> {
+        if self.outputs.is_empty() {
+            let lab_now = self.clock.now();
+            self.advance(lab_now);
+            let due = self.audits.values().map(|(_, audit)| audit.wake_at()).min();
+            self.wake_at = due.map(|due| now + due.saturating_sub(lab_now));
+        }
+        self.outputs.pop_front()
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        self.wake_at
+    }
+
+    fn take_work(&mut self) -> Work {
+        Work::default()
+    }
+
+    fn counters(&self) -> &Counters {
+        &self.counters
+    }
+}

@@ -1,0 +1,50 @@
+//! One slot's verdicts as they come in, for whoever is watching. The checks never look at it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::cast::{Cast, DEADLINE, slot_start};
+use crate::devnet::Progress;
+use crate::devnet::member::Decision;
+
+pub(super) struct Scoreboard {
+    slot: u64,
+    committee: Vec<u32>,
+    /// The steady honest nodes of this host, with when each said "available", if that was on time.
+    times_ms: BTreeMap<u32, Option<i64>>,
+    decided: usize,
+    /// The longest that one of them kept a datagram waiting.
+    pub(super) lag_max: Duration,
+}
+
+impl Scoreboard {
+    pub(super) fn new(cast: &Cast, slot: u64, nodes: impl Iterator<Item = u32>) -> Self {
+        let steady = nodes.filter(|&node| cast.is_honest(node) && cast.is_steady(node, slot));
+        let times_ms = steady.map(|node| (node, None)).collect();
+        let committee = cast.committee(slot);
+        Self { slot, committee, times_ms, decided: 0, lag_max: Duration::ZERO }
+    }
+
+    /// Counts `decision` if it belongs here, and then says how far the slot has come.
+    pub(super) fn add(&mut self, decision: &Decision) -> Option<Progress> {
+        let time_ms =
+            self.times_ms.get_mut(&decision.node).filter(|_| decision.slot == self.slot)?;
+        let took = decision.at.saturating_sub(slot_start(self.slot));
+        let is_on_time = decision.available.is_some() && took <= DEADLINE;
+        *time_ms = is_on_time.then_some(took.as_millis() as i64);
+        self.decided += 1;
+        self.lag_max = self.lag_max.max(decision.lag_max);
+        Some(self.so_far())
+    }
+
+    pub(super) fn so_far(&self) -> Progress {
+        Progress::Deciding { slot: self.slot, decided: self.decided, total: self.times_ms.len() }
+    }
+
+    pub(super) fn result(&self, votes: usize) -> Progress {
+        let committee = self.committee.iter().filter_map(|node| self.times_ms.get(node));
+        let (committee, honest) =
+            (committee.copied().collect(), self.times_ms.values().copied().collect());
+        Progress::Decided { slot: self.slot, committee, honest, votes }
+    }
+}

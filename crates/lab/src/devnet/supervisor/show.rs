@@ -1,0 +1,317 @@
+//! The supervisor's loop, from the moment that the clock is set.
+//!
+//! Each host audits its own nodes and makes its share of the reads. The first host rebuilds the
+//! blob of every honest builder. Any host rebuilds another blob if one of its own honest nodes
+//! vouches for it, which should be rare. So no blob is fetched once for each host.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{Receiver, SyncSender};
+use std::time::Duration;
+
+use larkspur_node::devchain::ChainServer;
+use larkspur_protocol::HeaderId;
+
+use super::faults::{Faults, verdicts_on_disk};
+use super::fleet::Fleet;
+use super::probes::Probes;
+use super::scoreboard::Scoreboard;
+use super::usage::Meter;
+use super::{LOOK_EVERY, News};
+use crate::actors::Actors;
+use crate::audit::AUDIT_SPAN;
+use crate::cast::{Cast, DEADLINE, SLOT, Who, slot_start};
+use crate::devnet::clock::Clock;
+use crate::devnet::member::{Decision, Notice};
+use crate::devnet::{Options, Progress, Result, doing};
+use crate::errand::{Aim, Errand, REBUILD_AGE_MAX};
+use crate::records::{Actor, Entry, Fact, Host, Journal};
+use crate::scenario::BuilderBehaviour;
+
+/// How long before a slot it is planned, and usage is read: at the quietest time.
+const OPENS_BEFORE: Duration = Duration::from_secs(2);
+/// How long after its start a slot is counted as run: when the last verdicts have been heard of.
+const CLOSES_AFTER: Duration = DEADLINE.saturating_add(Duration::from_millis(300));
+/// How long a run that is told to stop waits for the probes that are under way.
+const STOP_GRACE: Duration = Duration::from_secs(5);
+/// How often to look for members that have died, which takes a system call for each.
+const BURY_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Chore {
+    Open(u64),
+    Start(u64),
+    Close(u64),
+    Audit { slot: u64, age: Duration },
+}
+
+pub(super) struct Show {
+    cast: Arc<Cast>,
+    clock: Clock,
+    /// This host's index, and the count of hosts.
+    host: (u32, u32),
+    fleet: Fleet,
+    chain: ChainServer,
+    faults: Faults,
+    probes: Probes,
+    meter: Meter,
+    journal: Journal,
+    chores: BTreeSet<(Duration, Chore)>,
+    /// The lab time at which this supervisor came in, which is zero unless it is late or resumes.
+    joined: Duration,
+    board: Option<Scoreboard>,
+    /// The headers of dishonest builders that are to be rebuilt, or have been.
+    vouched: BTreeSet<(u64, HeaderId)>,
+    late: Duration,
+    lag_max: Duration,
+    next_burial: Duration,
+}
+
+impl Show {
+    /// Takes over `fleet`, and starts whoever is not running yet and is not struck down.
+    pub(super) fn new(
+        options: &Options,
+        actors: Arc<Actors>,
+        clock: Clock,
+        fleet: Fleet,
+        chain: ChainServer,
+        news: SyncSender<News>,
+    ) -> Result<Self> {
+        let part = options.part.as_ref();
+        let host = part.map_or((0, 1), |part| (part.index as u32, part.hosts.count() as u32));
+        let mut show = Self {
+            cast: actors.cast().clone(),
+            clock,
+            host,
+            fleet,
+            chain,
+            faults: Faults::default(),
+            probes: Probes::new(actors, clock, options.shaping, host, news),
+            meter: Meter::start(&options.out)?,
+            journal: Journal::open(&options.out, "lab")?,
+            chores: [(slot_start(0) - OPENS_BEFORE, Chore::Open(0))].into(),
+            joined: clock.now(),
+            board: None,
+            vouched: BTreeSet::new(),
+            late: Duration::ZERO,
+            lag_max: Duration::ZERO,
+            next_burial: Duration::ZERO,
+        };
+        show.inspect_disks()?;
+        show.strike(show.joined)?;
+        show.fleet.start_all(show.joined)?;
+        Ok(show)
+    }
+
+    pub(super) fn pids(&self) -> BTreeMap<String, u32> {
+        self.fleet.pids().map(|(who, pid)| (who.to_string(), pid)).collect()
+    }
+
+    /// Runs to the scenario's end, or until `stop` is set.
+    pub(super) fn run(
+        &mut self,
+        news: &Receiver<News>,
+        stop: &AtomicBool,
+        tell: &mut dyn FnMut(Progress),
+    ) -> Result<()> {
+        while !stop.load(Ordering::Relaxed) && !self.is_over() {
+            let now = self.clock.now();
+            self.strike(now)?;
+            self.do_chores(now, tell)?;
+            self.probes.act(now)?;
+            self.look_around(now, tell);
+            let next_chore = self.chores.first().map(|chore| chore.0);
+            let due = [next_chore, self.faults.next_due(), self.probes.next_due()];
+            let wait = due.into_iter().flatten().map(|due| self.clock.until(due));
+            if let Ok(news) = news.recv_timeout(wait.fold(LOOK_EVERY, Duration::min)) {
+                self.hear(news, tell)?;
+            }
+        }
+        let stopped = self.clock.now();
+        while self.probes.is_running() && self.clock.now() < stopped + STOP_GRACE {
+            news.recv_timeout(LOOK_EVERY).map_or(Ok(()), |news| self.hear(news, tell))?;
+            self.probes.act(stopped)?;
+        }
+        news.try_iter().try_for_each(|news| self.hear(news, tell))
+    }
+
+    /// Ends the members, and says how this host fared.
+    pub(super) fn close(mut self, host: &mut Host) -> Result<()> {
+        host.finished = self.cast.end().is_none() || self.is_over();
+        self.fleet.end();
+        self.inspect_disks()?;
+        let usage = self.meter.finish();
+        (host.node_cpu_ms_per_slot, host.node_pss_mib) = (usage.cpu_ms_per_slot, usage.pss_mib);
+        host.late_ms = self.late.as_millis() as u64;
+        host.lag_ms_max = self.lag_max.as_millis() as u64;
+        Ok(())
+    }
+
+    fn is_over(&self) -> bool {
+        let is_idle = self.chores.is_empty() && self.probes.last_due().is_none();
+        is_idle
+            && !self.probes.is_running()
+            && self.end().is_some_and(|end| end <= self.clock.now())
+    }
+
+    /// When the nodes may go. Several hosts cannot tell when the others' readers are done, so they
+    /// allow them a slot's time.
+    fn end(&self) -> Option<Duration> {
+        let end = self.cast.end()?;
+        Some(if self.host.1 > 1 { end.max(self.cast.faults_passed()?) + SLOT } else { end })
+    }
+
+    fn strike(&mut self, now: Duration) -> Result<()> {
+        let shown = self.faults.act(&self.cast, &mut self.fleet, now)?;
+        self.note(shown)
+    }
+
+    fn inspect_disks(&mut self) -> Result<()> {
+        let honest: Vec<u32> = self.fleet.nodes().filter(|&it| self.cast.is_honest(it)).collect();
+        let now = self.clock.now();
+        honest.into_iter().try_for_each(|node| self.note(verdicts_on_disk(&self.fleet, node, now)))
+    }
+
+    fn look_around(&mut self, now: Duration, tell: &mut dyn FnMut(Progress)) {
+        if now < self.next_burial {
+            return;
+        }
+        self.next_burial = now + BURY_EVERY;
+        for (who, status) in self.fleet.bury_dead() {
+            if !who.node().is_some_and(|node| self.faults.is_armed(node)) {
+                tell(Progress::Died(who, status));
+            }
+        }
+        if let Some(end) = self.end().filter(|_| now >= slot_start(self.cast.scenario().slots)) {
+            tell(Progress::Finishing { left: end.saturating_sub(now) });
+        }
+    }
+
+    fn hear(&mut self, news: News, tell: &mut dyn FnMut(Progress)) -> Result<()> {
+        match news {
+            News::Entry(entry) => self.note([*entry])?,
+            News::Notice(Notice::Ready(who)) => {
+                if self.fleet.note_ready(who) {
+                    self.late = self.clock.now();
+                }
+            }
+            News::Notice(Notice::Struck { node, draw, began }) => {
+                self.fleet.note_spent(node, draw);
+                self.faults.struck(node, draw, began);
+            }
+            News::Notice(Notice::Decided(decision)) => {
+                self.board.iter_mut().filter_map(|board| board.add(&decision)).for_each(tell);
+                self.hold_to_account(&decision);
+            }
+        }
+        Ok(())
+    }
+
+    fn do_chores(&mut self, now: Duration, tell: &mut dyn FnMut(Progress)) -> Result<()> {
+        while let Some(&(due, chore)) = self.chores.first().filter(|(due, _)| *due <= now) {
+            self.chores.pop_first();
+            match chore {
+                Chore::Open(slot) => self.open(slot, due),
+                Chore::Start(_) => self.board.iter().for_each(|board| tell(board.so_far())),
+                Chore::Close(slot) => self.close_slot(slot, tell)?,
+                Chore::Audit { slot, age } => self.audit(slot, age)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Plans `slot`. The one after the last is opened too, for the last reading of usage.
+    fn open(&mut self, slot: u64, due: Duration) {
+        let (cast, start) = (self.cast.clone(), slot_start(slot));
+        if due >= self.joined {
+            let is_honest = |who: Who| who.node().is_some_and(|node| cast.is_honest(node));
+            let honest = self.fleet.pids().filter(|&(who, _)| is_honest(who));
+            self.meter.read(slot, honest.map(|(_, pid)| pid).collect());
+        }
+        if !cast.scenario().has_slot(slot) {
+            return;
+        }
+        self.board =
+            (start >= self.joined).then(|| Scoreboard::new(&cast, slot, self.fleet.nodes()));
+        self.chores.extend([
+            (start, Chore::Start(slot)),
+            (start + CLOSES_AFTER, Chore::Close(slot)),
+            (due + SLOT, Chore::Open(slot + 1)),
+        ]);
+        self.chores
+            .extend(cast.audit_ages(slot).map(|age| (start + age, Chore::Audit { slot, age })));
+        // The turn moves on with each slot, or few reads would never reach the last hosts.
+        let (index, hosts) = (u64::from(self.host.0), u64::from(self.host.1));
+        for (turn, read) in (slot * hosts / 7..).zip(cast.reads(slot)) {
+            if turn % hosts == index && read.at >= self.joined {
+                self.probes.send_reader(read.into());
+            }
+        }
+    }
+
+    fn close_slot(&mut self, slot: u64, tell: &mut dyn FnMut(Progress)) -> Result<()> {
+        if let Some(board) = self.board.take() {
+            self.lag_max = self.lag_max.max(board.lag_max);
+            tell(board.result(self.chain.votes(slot).available));
+        }
+        if self.host.0 == 0 && self.is_honest(slot) {
+            self.rebuild(slot, None);
+        }
+        let roster = Fact::Roster(self.cast.roster(slot));
+        self.note([Entry {
+            slot,
+            by: Actor::Lab,
+            at_us: CLOSES_AFTER.as_micros() as i64,
+            fact: roster,
+        }])
+    }
+
+    fn audit(&mut self, slot: u64, age: Duration) -> Result<()> {
+        let at = slot_start(slot) + age;
+        let is_audited = |&node: &u32| self.cast.is_audited(node, slot, at..at + AUDIT_SPAN);
+        let custodians: Vec<u32> = (0..self.cast.nodes()).filter(is_audited).collect();
+        if at >= self.joined {
+            let own: Vec<u32> =
+                custodians.iter().copied().filter(|&it| self.fleet.has(it)).collect();
+            self.probes.send_auditors(slot, age, &own);
+            if self.host.0 == 0 {
+                let aim = Aim::Rebuild { header: None, age: Some(age) };
+                self.probes.send_reader(Errand { at, slot, aim });
+            }
+        }
+        let fact = Fact::AuditDue { age_ms: age.as_millis() as u64, custodians };
+        self.note([Entry { slot, by: Actor::Lab, at_us: age.as_micros() as i64, fact }])
+    }
+
+    /// Has a dishonest builder's blob rebuilt if an honest node has called it available.
+    fn hold_to_account(&mut self, &Decision { node, slot, available, .. }: &Decision) {
+        let Some(header) = available.map(HeaderId).filter(|_| !self.is_honest(slot)) else {
+            return;
+        };
+        let is_excused = self.cast.scenario().expect.only_victims.contains(slot)
+            && self.cast.victims(slot).contains(&node);
+        if !is_excused && self.vouched.insert((slot, header)) {
+            self.rebuild(slot, Some(header));
+        }
+    }
+
+    /// Rebuilds a blob once its deadline and the faults have passed, or while it is still kept.
+    fn rebuild(&mut self, slot: u64, header: Option<HeaderId>) {
+        let (start, faults_passed) = (slot_start(slot), self.cast.faults_passed());
+        let at =
+            faults_passed.unwrap_or_default().clamp(start + CLOSES_AFTER, start + REBUILD_AGE_MAX);
+        if self.joined <= start + REBUILD_AGE_MAX {
+            self.probes.send_reader(Errand { at, slot, aim: Aim::Rebuild { header, age: None } });
+        }
+    }
+
+    fn is_honest(&self, slot: u64) -> bool {
+        self.cast.scenario().builder_plan(slot).behaviour == BuilderBehaviour::Honest
+    }
+
+    fn note(&mut self, entries: impl IntoIterator<Item = Entry>) -> Result<()> {
+        let entries = entries.into_iter().filter(|it| self.cast.scenario().has_slot(it.slot));
+        self.journal.append(entries).map_err(doing("writing the lab's journal"))
+    }
+}

@@ -1,0 +1,116 @@
+//! What a machine has room for, and what its nodes really use.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::Path;
+use std::sync::mpsc::{self, Sender};
+use std::thread::{self, JoinHandle};
+
+use crate::cast::Cast;
+use crate::devnet::{DevnetError, Result, at};
+
+/// The file in the records' folder that has each slot's figures, to show any drift.
+pub(super) const TABLE: &str = "usage.csv";
+
+/// The largest grid, of those that suit one machine, that this one can run in real time.
+pub fn grid_for_this_machine() -> usize {
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    let fits = |&(grid, cores_min): &(usize, usize)| {
+        let nodes = 10_000 * grid / 512;
+        cores >= cores_min && free_mib() >= 2 * needed_mib(grid, nodes)
+    };
+    [(64, 24), (32, 8)].into_iter().find(fits).map_or(16, |(grid, _)| grid)
+}
+
+/// Refuses more nodes than there is memory for, sooner than bring the machine to its knees.
+pub(super) fn check_room(cast: &Cast, nodes: usize) -> Result<()> {
+    let (needed_mib, free_mib) = (needed_mib(cast.scenario().network.grid, nodes), free_mib());
+    if needed_mib > free_mib {
+        return Err(DevnetError::TooLarge { nodes, needed_mib, free_mib });
+    }
+    Ok(())
+}
+
+/// A node takes about 3 MiB in the smallest network and 20 in the largest.
+fn needed_mib(grid: usize, nodes: usize) -> u64 {
+    (nodes * (3 + grid / 30)) as u64
+}
+
+fn free_mib() -> u64 {
+    kib("/proc/meminfo", "MemAvailable:").map_or(u64::MAX, |kib| kib / 1024)
+}
+
+fn kib(path: &str, key: &str) -> Option<u64> {
+    let text = fs::read_to_string(path).ok()?;
+    text.lines().find_map(|line| line.strip_prefix(key))?.split_whitespace().next()?.parse().ok()
+}
+
+/// A process's time on a processor so far, in and out of the kernel.
+fn cpu_ms(pid: u32) -> Option<f64> {
+    let text = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    let ticks = text.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+    let ticks: u64 = ticks.map(|ticks| ticks.parse::<u64>().ok()).sum::<Option<_>>()?;
+    Some(ticks as f64 * 1e3 / rustix::param::clock_ticks_per_second() as f64)
+}
+
+fn pss_mib(pid: u32) -> Option<f64> {
+    Some(kib(&format!("/proc/{pid}/smaps_rollup"), "Pss:")? as f64 / 1024.0)
+}
+
+fn mean(values: impl IntoIterator<Item = f64>) -> Option<f64> {
+    let (sum, count) = values.into_iter().fold((0.0, 0), |(sum, count), it| (sum + it, count + 1));
+    (count > 0).then(|| sum / f64::from(count))
+}
+
+/// Means over honest nodes and over slots.
+#[derive(Default)]
+pub(super) struct Usage {
+    pub(super) cpu_ms_per_slot: Option<f64>,
+    pub(super) pss_mib: Option<f64>,
+}
+
+/// Takes readings on a thread of its own, because one of a thousand processes takes a while.
+pub(super) struct Meter {
+    orders: Sender<(u64, Vec<u32>)>,
+    thread: JoinHandle<Usage>,
+}
+
+impl Meter {
+    pub(super) fn start(out: &Path) -> Result<Self> {
+        let path = out.join(TABLE);
+        let is_new = !path.exists();
+        let mut table = File::options().create(true).append(true).open(&path).map_err(at(&path))?;
+        if is_new {
+            writeln!(table, "slot,node_cpu_ms,node_pss_mib").map_err(at(&path))?;
+        }
+        let (orders, ordered) = mpsc::channel();
+        Ok(Self { orders, thread: thread::spawn(move || measure(ordered, table)) })
+    }
+
+    /// Reads the processes `pids`, shortly before `next_slot` starts.
+    pub(super) fn read(&self, next_slot: u64, pids: Vec<u32>) {
+        _ = self.orders.send((next_slot, pids));
+    }
+
+    pub(super) fn finish(self) -> Usage {
+        drop(self.orders);
+        self.thread.join().unwrap_or_default()
+    }
+}
+
+fn measure(orders: impl IntoIterator<Item = (u64, Vec<u32>)>, mut table: File) -> Usage {
+    let (mut before, mut slots) = (BTreeMap::new(), Vec::new());
+    for (next_slot, pids) in orders {
+        let after: BTreeMap<u32, f64> =
+            pids.iter().filter_map(|&pid| Some((pid, cpu_ms(pid)?))).collect();
+        let cpu_ms = mean(after.iter().filter_map(|(pid, ms)| Some(ms - before.get(pid)?)));
+        if let Some((cpu_ms, pss_mib)) = cpu_ms.zip(mean(pids.into_iter().filter_map(pss_mib))) {
+            _ = writeln!(table, "{},{cpu_ms:.1},{pss_mib:.2}", next_slot - 1);
+            slots.push((cpu_ms, pss_mib));
+        }
+        before = after;
+    }
+    let cpu_ms_per_slot = mean(slots.iter().map(|slot| slot.0));
+    Usage { cpu_ms_per_slot, pss_mib: mean(slots.iter().map(|slot| slot.1)) }
+}
