@@ -102,7 +102,7 @@ fn a_host_that_is_started_again_carries_on_from_its_disks() {
         larkspur(folder.path(), &format!("devnet s.toml --out {index} {part}")).spawn().unwrap()
     };
     let (mut first, mut second) = (host(0), host(1));
-    let lab_journal = folder.path().join("1/journals/lab.jsonl");
+    let lab_journal = folder.path().join("1/journals/supervisor.jsonl");
     wait_for(|| fs::read_to_string(&lab_journal).ok().filter(|text| text.contains("roster")));
     second.kill().and_then(|()| second.wait()).unwrap();
     let before = pids(&folder.path().join("1"));

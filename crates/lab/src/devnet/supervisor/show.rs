@@ -29,6 +29,8 @@ use crate::errand::{Aim, Errand, REBUILD_AGE_MAX};
 use crate::records::{Actor, Entry, Fact, Host, Journal};
 use crate::scenario::BuilderBehaviour;
 
+/// Journals are collected in order of name, and what a disk showed comes after what its node did.
+const JOURNAL: &str = "supervisor";
 /// How long before a slot it is planned, and usage is read: at the quietest time.
 const OPENS_BEFORE: Duration = Duration::from_secs(2);
 /// How long after its start a slot is counted as run: when the last verdicts have been heard of.
@@ -89,7 +91,7 @@ impl Show {
             faults: Faults::default(),
             probes: Probes::new(actors, clock, options.shaping, host, news),
             meter: Meter::start(&options.out)?,
-            journal: Journal::open(&options.out, "lab")?,
+            journal: Journal::open(&options.out, JOURNAL)?,
             chores: [(slot_start(0) - OPENS_BEFORE, Chore::Open(0))].into(),
             joined: clock.now(),
             board: None,
@@ -312,6 +314,6 @@ impl Show {
 
     fn note(&mut self, entries: impl IntoIterator<Item = Entry>) -> Result<()> {
         let entries = entries.into_iter().filter(|it| self.cast.scenario().has_slot(it.slot));
-        self.journal.append(entries).map_err(doing("writing the lab's journal"))
+        self.journal.append(entries).map_err(doing("writing the supervisor's journal"))
     }
 }
