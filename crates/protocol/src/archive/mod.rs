@@ -14,6 +14,7 @@
 mod desk;
 mod dues;
 mod errand;
+mod handover;
 mod ledger;
 mod order;
 mod queue;
@@ -26,13 +27,14 @@ use rand::RngExt;
 
 use self::desk::Desk;
 use self::errand::Errand;
-use self::ledger::{AXES, Ledger};
+use self::handover::Handover;
+use self::ledger::{AXES, Ledger, handed_over_at};
 use self::order::Order;
 use self::shelf::Shelf;
 use crate::tuning::archive::{CHECK_GAP, COMPLETION_SPREAD, ERRANDS_MAX, STALL};
 use crate::wire::{Cells, Message};
 use crate::{Custody, DiskError, DiskReply, DiskRequest, Dropped, Env, EventKind, Input, Op};
-use crate::{Output, Party, SlotInfo, Time};
+use crate::{Output, Party, SlotInfo, Time, Validator};
 
 /// A node's custody of the last hour's slots.
 #[derive(Debug)]
@@ -41,6 +43,7 @@ pub struct Archive {
     shelf: Shelf,
     desk: Desk,
     errands: Vec<Errand>,
+    handover: Option<Handover>,
     /// Only one load is with the disk at a time, so the live slot's columns wait for at most one.
     is_loading: bool,
     is_disk_failing: bool,
@@ -62,6 +65,7 @@ impl Archive {
             shelf: Shelf::default(),
             desk: Desk::new(),
             errands: Vec::new(),
+            handover: None,
             is_loading: false,
             is_disk_failing: false,
             review_at: None,
@@ -89,6 +93,12 @@ impl Archive {
         self.keep(env, Axis::Column, custody);
     }
 
+    /// Takes columns that the live slot has downloaded, to send them to their custodians after it.
+    pub fn hand_on(&mut self, env: &mut Env, columns: &Custody) {
+        let entry = self.ledger.entries.get(&columns.slot());
+        self.handover = entry.map(|it| Handover::new(env, columns, handed_over_at(&it.info)));
+    }
+
     /// Takes in a request for cells or pages, or an answer that the live slot has no use for.
     pub fn receive(&mut self, env: &mut Env, from: Party, message: Message) {
         let side = env.network.side;
@@ -96,7 +106,7 @@ impl Archive {
             Message::Fetch(fetch) => Order::cells(side, fetch),
             Message::FetchPages { slot, first, count } => Order::pages(side, slot, first, count),
             Message::Cells(Cells { count: 2, .. }) | Message::Page(_) => {
-                return self.receive_answer(env, &message);
+                return self.receive_answer(env, from, &message);
             }
             // A sample that came too late, or twice.
             Message::Cells(_) => return,
@@ -112,6 +122,9 @@ impl Archive {
     /// Runs the timers that are due.
     pub fn tick(&mut self, env: &mut Env) {
         self.desk.resume();
+        if let Some(handover) = &mut self.handover {
+            handover.starts_at.take_if(|at| *at <= env.now);
+        }
         if self.review_at.is_some_and(|at| at <= env.now) {
             self.review(env);
         }
@@ -127,19 +140,22 @@ impl Archive {
     /// When the next timer is due.
     pub fn wake_at(&self) -> Option<Time> {
         let errands = self.errands.iter().map(Errand::wake_at).min();
-        Time::earliest([self.review_at, errands, self.desk.wake_at()])
+        let handover = self.handover.as_ref().and_then(|handover| handover.starts_at);
+        Time::earliest([self.review_at, errands, handover, self.desk.wake_at()])
     }
 
-    /// The next message: its own small requests first, then answers.
+    /// The next message: its own small requests first, then answers, then gifts.
     pub fn next_message(&mut self, env: &mut Env) -> Option<(Party, Message)> {
         let request = self.errands.iter_mut().find_map(Errand::next_request);
-        request.or_else(|| self.desk.next_answer(env, &mut self.shelf))
+        request
+            .or_else(|| self.desk.next_answer(env, &mut self.shelf))
+            .or_else(|| self.handover.as_mut()?.next_message())
     }
 
     fn announce(&mut self, env: &mut Env, slots: &[Arc<SlotInfo>], may_be_on_disk: bool) {
         for info in slots {
             // Ten thousand nodes do not all ask for their rows in the same instant.
-            let due_at = ledger::handed_over_at(info) + COMPLETION_SPREAD.mul_f64(env.rng.random());
+            let due_at = handed_over_at(info) + COMPLETION_SPREAD.mul_f64(env.rng.random());
             self.ledger.announce(env, info, due_at, may_be_on_disk);
         }
         let before = self.ledger.expire();
@@ -231,10 +247,27 @@ impl Archive {
         }
     }
 
-    fn receive_answer(&mut self, env: &mut Env, message: &Message) {
+    fn receive_answer(&mut self, env: &mut Env, from: Party, message: &Message) {
+        if let (Party::Peer(peer), Message::Cells(cells)) = (from, message) {
+            self.make_way_for_gift(env, peer, cells);
+        }
         if let Some(errand) = self.errands.iter_mut().find(|it| Some(it.slot) == message.slot()) {
             errand.receive(env, message);
             self.settle_errands(env);
+        }
+    }
+
+    /// Starts an errand, out of turn, to catch a column that a member is handing on.
+    fn make_way_for_gift(&mut self, env: &mut Env, from: Validator, cells: &Cells) {
+        if self.errands.iter().all(|errand| errand.slot != cells.slot)
+            && self.errands.len() < ERRANDS_MAX
+            && let Some(entry) = self.ledger.current(env.now)
+            && (entry.info.slot == cells.slot && handed_over_at(&entry.info) <= env.now)
+            && entry.holding(Axis::Column).lacking().any(|line| line == cells.line)
+            && entry.info.in_committee(from)
+            && let Some(known) = self.shelf.any(cells.slot)
+        {
+            self.errands.push(Errand::new(env, entry, Some(known)));
         }
     }
 
@@ -248,6 +281,7 @@ impl Archive {
         self.shelf.tidy(now, 0);
         if let Some(end) = self.ledger.quiet_until(now) {
             self.errands.iter_mut().for_each(Errand::stop);
+            self.handover.take_if(|handover| handover.starts_at.is_none());
             self.review_at = Some(end);
             return;
         }

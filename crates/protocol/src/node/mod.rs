@@ -14,8 +14,10 @@
 //! | `counter` | holds requests for samples, and answers them |
 //! | `sampler` | draws this node's samples, and asks for them |
 //! | `roll_call` | asks whether the columns are held, and answers that question |
+//! | `download` | fetches whole columns instead, if denials stand and the setting says so |
 
 mod counter;
+mod download;
 mod mates;
 mod mend;
 mod pages;

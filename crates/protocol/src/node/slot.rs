@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use larkspur_grid::{Axis, Context, Line};
 
-use super::NodeSettings;
 use super::counter::Counter;
+use super::download::Download;
 use super::mates::Mates;
 use super::mend::Mend;
 use super::pages::{PageStock, Seen};
@@ -18,8 +18,9 @@ use super::relay::{Parcel, Relay};
 use super::roll_call::{Answers, RollCall};
 use super::sampler::Sampler;
 use super::spinner::Spinner;
+use super::{NodeSettings, OnDenial};
 use crate::archive::Archive;
-use crate::tuning::{AFTERMATH, RIPE_AT_LATEST};
+use crate::tuning::{AFTERMATH, RIPE_AT_LATEST, download};
 use crate::wire::{Cells, Hop, Message, Page, Piece};
 use crate::{Band, Custodians, Custody, DiskError, DiskRequest, Dropped, Env, EventKind};
 use crate::{HeaderId, Op, Output, Party, Reason, SlotInfo, SyncedVerdict, Time, Validator};
@@ -69,6 +70,7 @@ pub(super) struct LiveSlot {
     sampler: Option<Sampler>,
     answers: Answers,
     roll_call: RollCall,
+    download: Option<Download>,
     ripe_since: Option<Time>,
     give_up_at: Time,
     decided: bool,
@@ -107,6 +109,7 @@ impl LiveSlot {
             sampler: None,
             answers: Answers::default(),
             roll_call: RollCall::default(),
+            download: None,
             ripe_since: None,
             give_up_at: facts.info.deadline() - margin,
             decided: false,
@@ -147,6 +150,11 @@ impl LiveSlot {
             }
             (_, Message::Page(page)) => self.page(env, archive, page),
             (_, Message::Cells(cells)) if self.is_sample(&cells) => self.sample(env, &cells),
+            (_, pair @ Message::Cells(Cells { count: 2, .. }))
+                if let Some(download) = &mut self.download =>
+            {
+                download.receive(env, &pair)
+            }
             (_, other @ (Message::Cells(_) | Message::Fetch(_) | Message::FetchPages { .. }))
             | (Party::Guest(_), other) => return Some(other),
             (Party::Peer(peer), message) => self.hear(env, peer, message),
@@ -248,7 +256,7 @@ impl LiveSlot {
             self.rebuild_columns(env, archive);
         }
         if !self.decided {
-            self.seek_verdict(env);
+            self.seek_verdict(env, archive);
         }
         self.set_timer();
     }
@@ -279,7 +287,7 @@ impl LiveSlot {
         self.columns = Columns::Passed(lines);
     }
 
-    fn seek_verdict(&mut self, env: &mut Env) {
+    fn seek_verdict(&mut self, env: &mut Env, archive: &mut Archive) {
         // This comes first: a node that wakes from a pause must not find "available" in its queue.
         if env.now >= self.give_up_at {
             let reason = match &self.sampler {
@@ -298,6 +306,20 @@ impl LiveSlot {
         }
         if sampled_at.is_some() && (self.roll_call.has_passed() || self.settings.skip_roll_call) {
             self.decide(env, Reason::RollCallPassed);
+        } else if sampled_at.is_some_and(|at| env.now >= at + download::DELAY) {
+            self.download_if_denied(env, archive);
+        }
+    }
+
+    fn download_if_denied(&mut self, env: &mut Env, archive: &mut Archive) {
+        let may_download = self.settings.on_denial == OnDenial::Download && self.facts.in_committee;
+        let Some(known) = self.pages.custody().filter(|_| may_download) else { return };
+        if self.download.is_none() && self.roll_call.is_denied() {
+            self.download = Some(Download::new(env, &self.facts, known, self.give_up_at));
+        }
+        if let Some(download) = self.download.take_if(|download| download.advance(env)) {
+            archive.hand_on(env, &Custody { lines: download.into_columns(), ..known.clone() });
+            self.decide(env, Reason::ColumnsDownloaded);
         }
     }
 
@@ -314,6 +336,7 @@ impl LiveSlot {
         if std::mem::replace(&mut self.decided, true) {
             return;
         }
+        self.download = None;
         let verdict = Verdict {
             slot: self.number(),
             header: self.header(),
@@ -373,7 +396,8 @@ impl LiveSlot {
         let lines = if let Columns::Passed(lines) = &self.columns { &lines[..] } else { &[] };
         let mut own_questions = |env: &mut Env| {
             let ask = self.sampler.as_mut().and_then(Sampler::next_message);
-            ask.or_else(|| self.roll_call.next_message(env, facts))
+            ask.or_else(|| self.download.as_mut()?.next_message())
+                .or_else(|| self.roll_call.next_message(env, facts))
         };
         let pace = spinner.pace(&self.pieces, &self.pages, env.now);
         let message = (answers.next_urgent(env.now))
@@ -399,6 +423,7 @@ impl LiveSlot {
             self.ripe_since.is_none().then(|| info.start + RIPE_AT_LATEST),
             self.sampler.as_ref().and_then(Sampler::wake_at),
             self.roll_call.wake_at(),
+            self.download.as_ref().and_then(Download::wake_at),
         ];
         let helping = [
             Time::earliest(seeking).filter(|_| !self.decided),

@@ -150,6 +150,11 @@ impl RollCall {
         self.passed
     }
 
+    /// Whether the last tally failed for its noes, and not merely for want of answers.
+    pub fn is_denied(&self) -> bool {
+        self.heard.noes > self.heard.noes_allowed
+    }
+
     /// Ends the roll call, and says what it heard last.
     pub fn close(&mut self) -> Heard {
         (self.wide, self.tally_at) = (None, None);

@@ -1,0 +1,59 @@
+//! Columns that a committee member has downloaded, on their way to their custodians.
+//!
+//! They are pushed, unasked, to a few custodians each. Offering them would not do: false deniers
+//! would take up every offer, and leave no uplink for those in need. A custodian that has the
+//! column ignores it, and one that lacks it keeps it, and passes it to its mates as they repair.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use larkspur_grid::Line;
+use rand::seq::SliceRandom;
+
+use crate::tuning::download::{HANDOVER_COPIES, HANDOVER_SPARE_SHARE};
+use crate::wire::{Cells, Message};
+use crate::{Band, Custody, Env, Party, Time, Validator};
+
+#[derive(Debug)]
+pub(super) struct Handover {
+    slot: u64,
+    /// When the live slot is over, until then.
+    pub starts_at: Option<Time>,
+    /// Where each pair to be sent of a column starts.
+    pairs: Vec<u16>,
+    /// Every column's first copy comes before any second one.
+    copies: VecDeque<(Validator, Arc<Line>)>,
+    pairs_sent: usize,
+}
+
+impl Handover {
+    pub fn new(env: &mut Env, columns: &Custody, starts_at: Time) -> Self {
+        let (context, used_rows) =
+            (columns.manifest.context(), columns.manifest.layout().used_rows());
+        let spare = (context.side.half()..context.side.get()).step_by(2);
+        let spare = spare.take(2 + used_rows / 2 / HANDOVER_SPARE_SHARE);
+        let pairs = (0..used_rows).step_by(2).chain(spare).map(|first| first as u16).collect();
+
+        let (custodians, mut copies) = (env.view.custodians(context), Vec::new());
+        for line in &columns.lines {
+            let mut peers = custodians.of(&env.view, Band::of_line(line.id()));
+            peers.shuffle(&mut env.rng);
+            copies.extend((0..HANDOVER_COPIES).zip(peers).map(|(turn, to)| (turn, to, line)));
+        }
+        copies.sort_by_key(|&(turn, ..)| turn);
+        let copies = copies.into_iter().map(|(_, to, line)| (to, line.clone())).collect();
+        Self { slot: context.slot, starts_at: Some(starts_at), pairs, copies, pairs_sent: 0 }
+    }
+
+    pub fn next_message(&mut self) -> Option<(Party, Message)> {
+        let (to, line) = self.copies.front().filter(|_| self.starts_at.is_none())?;
+        let (to, first) = (Party::Peer(*to), self.pairs[self.pairs_sent]);
+        let proven = line.prove(first, 2).into();
+        let cells = Cells { slot: self.slot, line: line.id(), first, count: 2, proven };
+        self.pairs_sent = (self.pairs_sent + 1) % self.pairs.len();
+        if self.pairs_sent == 0 {
+            self.copies.pop_front();
+        }
+        Some((to, Message::Cells(cells)))
+    }
+}
