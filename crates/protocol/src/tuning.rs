@@ -290,6 +290,9 @@ pub mod archive {
         pub parties_max: usize,
     }
 
+    /// Members that download. An honest slot takes about a hundred datagrams from each custodian.
+    pub const MEMBERS: ClassBudget =
+        ClassBudget { uplink_share: 0.6, burst_datagrams: 256.0, parties_max: 512 };
     /// Peers that claim their dues, which the assignment bounds already.
     pub const OWED: ClassBudget =
         ClassBudget { uplink_share: 1.0, burst_datagrams: 1024.0, parties_max: 1024 };

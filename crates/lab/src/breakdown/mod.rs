@@ -54,6 +54,8 @@ pub struct Breakdown {
     pub builder_upload: Vec<(String, u64)>,
     /// Packets dropped at honest nodes and the builder, by queue.
     pub drops: BTreeMap<String, u64>,
+    /// How long reads of this slot's blob took, by their length in bytes.
+    pub reads: BTreeMap<u64, Spread>,
 }
 
 /// An amount of bytes that differs from node to node.
@@ -88,6 +90,7 @@ impl Breakdown {
             seeded_ms: slot.builder_reached_ms(Phase::Seeded),
             builder_upload: builder_upload.map(|(name, bytes)| (name.to_owned(), bytes)).collect(),
             drops: drops(honest.iter().flat_map(|node| &node.entries).chain(slot.builder())),
+            reads: reads(&slot.others),
         }
     }
 
@@ -173,6 +176,17 @@ fn drops<'a>(entries: impl Iterator<Item = &'a Entry>) -> BTreeMap<String, u64> 
         *totals.entry(queue.clone()).or_default() += packets;
     }
     totals
+}
+
+fn reads(entries: &[Entry]) -> BTreeMap<u64, Spread> {
+    let mut by_length = BTreeMap::<u64, Spread>::new();
+    for entry in entries {
+        if let Fact::Read(read) = &entry.fact {
+            let took_ms = read.got.is_ok().then_some(read.took_us / 1000);
+            by_length.entry(read.length).or_default().extend([took_ms]);
+        }
+    }
+    by_length
 }
 
 impl FromIterator<u64> for Bytes {

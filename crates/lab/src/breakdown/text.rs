@@ -8,6 +8,7 @@ use crate::check::Spread;
 impl Display for Breakdown {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
         self.write_milestones(out)?;
+        self.write_reads(out)?;
         self.write_slowest(out)?;
         self.write_bytes(out)
     }
@@ -31,6 +32,13 @@ impl Breakdown {
             writeln!(out)?;
         }
         Ok(())
+    }
+
+    fn write_reads(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        self.reads.iter().try_for_each(|(length, times)| {
+            let name = format!("read {} KiB", length.div_ceil(1024));
+            writeln!(out, "  {name:<16}{}  over {} reads", percentiles(times), times.total())
+        })
     }
 
     fn write_slowest(&self, out: &mut Formatter<'_>) -> fmt::Result {

@@ -1,7 +1,7 @@
 //! Serving: who gets which share of the uplink that the live slot leaves, and of the disk.
 //!
 //! A flood comes from thousands of parties that each ask for little, so a budget per party does not
-//! stop it. Askers are put in three classes instead, each with a queue and a rate of its own.
+//! stop it. Askers are put in classes instead, each with a queue and a rate of its own.
 
 use std::collections::VecDeque;
 
@@ -12,13 +12,15 @@ use super::ledger::{AXES, Entry, Ledger};
 use super::order::Order;
 use super::queue::Queue;
 use super::shelf::Shelf;
-use crate::tuning::archive::{GUESTS, LOAD_COST_DATAGRAMS, OWED, VALIDATORS, WAITING_MAX};
+use crate::tuning::archive::{GUESTS, LOAD_COST_DATAGRAMS, MEMBERS, OWED, VALIDATORS, WAITING_MAX};
 use crate::wire::Message;
-use crate::{Band, Dropped, Env, Party, Time};
+use crate::{Band, Dropped, Env, OnDenial, Party, Time};
 
 /// The classes, most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Class {
+    /// Committee members before their deadline, on a network where they may have to download.
+    Members,
     /// Peers that claim their [`Dues`].
     Owed,
     /// Any other request of a validator.
@@ -38,15 +40,16 @@ struct Waiting {
 
 #[derive(Debug)]
 pub(super) struct Desk {
-    queues: [Queue; 3],
+    queues: [Queue; 4],
+    on_denial: OnDenial,
     dues: Dues,
     waiting: VecDeque<Waiting>,
 }
 
 impl Desk {
-    pub fn new() -> Self {
-        let queues = [OWED, VALIDATORS, GUESTS].map(Queue::new);
-        Self { queues, dues: Dues::default(), waiting: VecDeque::new() }
+    pub fn new(on_denial: OnDenial) -> Self {
+        let queues = [MEMBERS, OWED, VALIDATORS, GUESTS].map(Queue::new);
+        Self { queues, on_denial, dues: Dues::default(), waiting: VecDeque::new() }
     }
 
     /// Takes an order, if the node has what it is for.
@@ -64,7 +67,9 @@ impl Desk {
         };
         let load = if is_on_shelf { None } else { Some(axis_on_disk(entry, &order)?) };
         let is_current = ledger.current(env.now).is_some_and(|it| it.info.slot == order.slot);
+        let may_download = self.on_denial == OnDenial::Download && env.now < entry.info.deadline();
         let class = match party {
+            Party::Peer(peer) if may_download && entry.info.in_committee(peer) => Class::Members,
             Party::Peer(peer) if is_current && self.dues.claim(env, entry, peer, &order) => {
                 Class::Owed
             }
@@ -114,6 +119,14 @@ impl Desk {
 
     pub fn next_answer(&mut self, env: &mut Env, shelf: &mut Shelf) -> Option<(Party, Message)> {
         self.queues.iter_mut().find_map(|queue| queue.next_answer(env, shelf))
+    }
+
+    pub fn next_for_committee(
+        &mut self,
+        env: &mut Env,
+        shelf: &mut Shelf,
+    ) -> Option<(Party, Message)> {
+        self.queues[Class::Members as usize].next_answer(env, shelf)
     }
 
     pub fn wake_at(&self) -> Option<Time> {

@@ -34,7 +34,7 @@ use self::shelf::Shelf;
 use crate::tuning::archive::{CHECK_GAP, COMPLETION_SPREAD, ERRANDS_MAX, STALL};
 use crate::wire::{Cells, Message};
 use crate::{Custody, DiskError, DiskReply, DiskRequest, Dropped, Env, EventKind, Input, Op};
-use crate::{Output, Party, SlotInfo, Time, Validator};
+use crate::{OnDenial, Output, Party, SlotInfo, Time, Validator};
 
 /// A node's custody of the last hour's slots.
 #[derive(Debug)]
@@ -51,19 +51,13 @@ pub struct Archive {
     review_at: Option<Time>,
 }
 
-impl Default for Archive {
-    fn default() -> Self {
-        Self::new()
-    }
-}
-
 impl Archive {
     /// An archive that knows of no slot yet.
-    pub fn new() -> Self {
+    pub fn new(on_denial: OnDenial) -> Self {
         Self {
             ledger: Ledger::default(),
             shelf: Shelf::default(),
-            desk: Desk::new(),
+            desk: Desk::new(on_denial),
             errands: Vec::new(),
             handover: None,
             is_loading: false,
@@ -142,6 +136,14 @@ impl Archive {
         let errands = self.errands.iter().map(Errand::wake_at).min();
         let handover = self.handover.as_ref().and_then(|handover| handover.starts_at);
         Time::earliest([self.review_at, errands, handover, self.desk.wake_at()])
+    }
+
+    /// The next cells for a committee member that downloads against the deadline.
+    pub fn next_for_committee(&mut self, env: &mut Env) -> Option<(Validator, Message)> {
+        match self.desk.next_for_committee(env, &mut self.shelf)? {
+            (Party::Peer(member), cells) => Some((member, cells)),
+            (Party::Guest(_), _) => None,
+        }
     }
 
     /// The next message: its own small requests first, then answers, then gifts.

@@ -84,7 +84,7 @@ pub struct Node {
 impl Node {
     /// A node that has yet to hear from the chain.
     pub fn new(settings: NodeSettings) -> Self {
-        let (live, archive) = (VecDeque::new(), Archive::new());
+        let (live, archive) = (VecDeque::new(), Archive::new(settings.on_denial));
         Self { settings, next_slot: None, live, margin: VERDICT_MARGIN_MIN, archive }
     }
 
@@ -163,7 +163,7 @@ impl Role for Node {
     }
 
     fn next_message(&mut self, env: &mut Env) -> Option<(Party, Message)> {
-        match self.live.iter_mut().find_map(|live| live.next_message(env)) {
+        match self.live.iter_mut().find_map(|live| live.next_message(env, &mut self.archive)) {
             Some((to, message)) => Some((Party::Peer(to), message)),
             None => self.archive.next_message(env),
         }

@@ -391,7 +391,7 @@ impl LiveSlot {
     }
 
     /// The order of priority on the uplink.
-    pub fn next_message(&mut self, env: &mut Env) -> Option<Addressed> {
+    pub fn next_message(&mut self, env: &mut Env, archive: &mut Archive) -> Option<Addressed> {
         let Self { facts, mates, spinner, relay, counter, answers, .. } = self;
         let lines = if let Columns::Passed(lines) = &self.columns { &lines[..] } else { &[] };
         let mut own_questions = |env: &mut Env| {
@@ -408,6 +408,7 @@ impl LiveSlot {
             .or_else(|| spinner.next_urgent(env, pace))
             .or_else(|| relay.next_message(env, mates))
             .or_else(|| spinner.next_message(env, pace))
+            .or_else(|| archive.next_for_committee(env))
             .or_else(|| answers.next_message(env.now))
             .or_else(|| own_questions(env))
             .or_else(|| self.mend.next_message())
