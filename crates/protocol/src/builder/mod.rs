@@ -22,6 +22,8 @@ use crate::{Computed, Dropped, Env, Input, Party, Role, SlotInfo, Time, Validato
 /// The role that publishes blobs, in the slots that the chain gives it.
 #[derive(Default)]
 pub struct Builder {
+    /// The first slot that has not been announced yet.
+    next_slot: u64,
     audiences: VecDeque<Audience>,
     outflow: Option<Outflow>,
     replies: VecDeque<(Validator, Message)>,
@@ -56,13 +58,18 @@ impl Builder {
     }
 
     fn announced(&mut self, env: &Env, info: Arc<SlotInfo>) {
-        let is_new = self.audiences.back().is_none_or(|last| last.info.slot < info.slot);
-        if is_new && info.builder.credential == env.me {
+        if self.is_news(&info) && info.builder.credential == env.me {
             if self.audiences.len() == SLOTS_LIVE_MAX {
                 self.audiences.pop_front();
             }
             self.audiences.push_back(Audience::new(info));
         }
+    }
+
+    fn is_news(&mut self, info: &SlotInfo) -> bool {
+        let is_news = info.slot >= self.next_slot;
+        self.next_slot = self.next_slot.max(info.slot.saturating_add(1));
+        is_news
     }
 
     fn computed(&mut self, env: &mut Env, result: Computed) {
@@ -97,9 +104,12 @@ impl Role for Builder {
             Input::Computed(result) => self.computed(env, result),
             // A slot announced before a restart may already have a header, so it gets no other.
             Input::Joined(slots) => {
-                let now = env.now;
-                for info in slots.into_iter().filter(|info| info.start > now) {
-                    self.announced(env, info);
+                for info in slots {
+                    if info.start > env.now {
+                        self.announced(env, info);
+                    } else {
+                        self.is_news(&info);
+                    }
                 }
             }
             _ => {}
