@@ -1,0 +1,182 @@
+//! What one peer can make a node or a builder do, however often it asks.
+
+use bytes::Bytes;
+use larkspur_grid::{Axis, Column, Position, Row};
+use larkspur_protocol::tuning::{LOOKS_MAX, MATE_PIECES_MAX, MATE_REPLIES_MAX};
+use larkspur_protocol::wire::{Hop, Message, Poll};
+use larkspur_protocol::{Band, Dropped, EventKind, Input};
+
+use crate::support::{Cast, Net, Wares, Who, blob, ms};
+
+const NODES: usize = 40;
+const NODE: Who = 0;
+const BUILDER: Who = NODES;
+
+/// One node among puppets, at the start of slot 0.
+fn lone_node() -> (Net, Wares) {
+    let mut net = Net::new(Cast::new(NODES));
+    let wares = Wares::new(&net.cast, 0, &blob(0));
+    net.start_node(NODE, |_| true);
+    net.begin(0);
+    net.sent.clear();
+    (net, wares)
+}
+
+/// The same node, once it has held its columns for a while.
+fn custodian() -> (Net, Band) {
+    let (mut net, wares) = lone_node();
+    let band = net.cast.column_band(NODE, 0);
+    wares.manifest().chain(wares.columns(band)).for_each(|it| net.say(BUILDER, NODE, it));
+    net.run_for(ms(500));
+    (net, band)
+}
+
+/// Has `who` say `message` a thousand times, and counts the replies of one kind.
+fn pester(net: &mut Net, who: Who, message: Message, is_reply: fn(&Message) -> bool) -> usize {
+    for _ in 0..1000 {
+        net.say(who, NODE, message.clone());
+        net.run_for(ms(1));
+    }
+    net.mail(who).into_iter().filter(is_reply).count()
+}
+
+fn count_sent(net: &Net, is_kind: impl Fn(&Message) -> bool) -> usize {
+    net.sent.iter().filter_map(|sent| sent.message()).filter(is_kind).count()
+}
+
+#[test]
+fn a_greedy_sampler_gets_its_share_and_the_next_asker_is_still_served() {
+    let (mut net, band) = custodian();
+    let column = Column(band.lines().next().unwrap().index());
+    let ask = Message::Ask { slot: 0, position: Position { row: Row(3), column } };
+    let is_cell = |message: &Message| matches!(message, Message::Cells(_));
+    let share = pester(&mut net, 1, ask.clone(), is_cell);
+    assert!((1..50).contains(&share), "{share} cells");
+    assert_eq!(pester(&mut net, 2, ask, is_cell), share);
+}
+
+#[test]
+fn a_request_for_a_cell_outside_the_band_or_the_grid_is_dropped() {
+    let (mut net, band) = custodian();
+    let column = band.lines().next().unwrap().index();
+    for (row, column) in [(16, column), (0, column ^ 8), (u16::MAX, u16::MAX)] {
+        let position = Position { row: Row(row), column: Column(column) };
+        net.say(1, NODE, Message::Ask { slot: 0, position });
+    }
+    net.run_for(ms(10));
+    assert_eq!(net.dropped(NODE, Dropped::Misdirected), 3);
+}
+
+#[test]
+fn a_peer_is_answered_for_only_as_many_polls_as_an_honest_one_makes() {
+    let (mut net, _) = custodian();
+    let bystander = net.cast.nodes().rfind(|who| !net.cast.committee(0).contains(who)).unwrap();
+    let poll = Message::Poll(Poll { slot: 0, header: [0; 20], nonce: 1, beating: true });
+    let answers = pester(&mut net, bystander, poll, |it| matches!(it, Message::Status(_)));
+    assert!((1..=LOOKS_MAX + 1).contains(&answers), "{answers} answers");
+}
+
+#[test]
+fn a_mate_gets_only_so_many_pieces_and_anybody_else_gets_none() {
+    let (mut net, _) = custodian();
+    let mates = net.cast.mates(NODE, 0);
+    let outsider = net.cast.nodes().rfind(|who| !mates.contains(who)).unwrap();
+    let mend = Message::Mend { slot: 0, wanted: u16::MAX, have: Bytes::new() };
+    let is_piece = |message: &Message| matches!(message, Message::Piece(_));
+    assert_eq!(pester(&mut net, mates[0], mend.clone(), is_piece), usize::from(MATE_PIECES_MAX));
+    assert_eq!(pester(&mut net, outsider, mend, is_piece), 0);
+}
+
+#[test]
+fn a_mate_is_greeted_back_only_so_often() {
+    let (mut net, _) = lone_node();
+    let (mate, greeting) =
+        (net.cast.mates(NODE, 0)[0], Message::Greet { slot: 0, wants_reply: true });
+    let replies = pester(&mut net, mate, greeting, |it| matches!(it, Message::Greet { .. }));
+    assert_eq!(replies, usize::from(MATE_REPLIES_MAX));
+}
+
+#[test]
+fn only_the_builder_can_make_a_node_spin() {
+    for (sender, spins) in [(1, false), (BUILDER, true)] {
+        let (mut net, wares) = lone_node();
+        net.say(sender, NODE, wares.page(0, Hop::ToSpinner));
+        for seed in &wares.strands[0].seeds {
+            net.say(sender, NODE, Message::Seed(seed.clone()));
+        }
+        net.run_for(ms(100));
+        assert_eq!(count_sent(&net, |it| matches!(it, Message::Page(_))) > 0, spins);
+        assert_eq!(count_sent(&net, |it| matches!(it, Message::Piece(_))) > 0, spins);
+    }
+}
+
+#[test]
+fn a_builder_cannot_give_one_node_all_the_strands() {
+    let (mut net, wares) = lone_node();
+    for seed in wares.strands.iter().flat_map(|strand| &strand.seeds) {
+        net.say(BUILDER, NODE, Message::Seed(seed.clone()));
+    }
+    net.run_for(ms(100));
+    let spun = net.hosts[NODE].events.iter().filter(|it| matches!(it.kind, EventKind::Spinning));
+    assert!((1..wares.strands.len()).contains(&spun.count()));
+}
+
+#[test]
+fn a_piece_for_another_band_or_with_a_changed_byte_is_neither_kept_nor_relayed() {
+    let (mut net, wares) = lone_node();
+    let (band, mate) = (net.cast.column_band(NODE, 0), net.cast.mates(NODE, 0)[0]);
+    net.say(mate, NODE, Message::Greet { slot: 0, wants_reply: false });
+    let other = Band { axis: Axis::Column, index: band.index ^ 1 };
+    net.say(mate, NODE, wares.piece(other, 0, Hop::ToFirstRelay));
+    let piece = wares.piece(band, 0, Hop::ToFirstRelay);
+    // The first three bytes are the version, the envelope and the hop, which nobody signs.
+    for place in 3..piece.datagram().unwrap().len() {
+        let mut changed = piece.datagram().unwrap().to_vec();
+        changed[place] ^= 1;
+        net.deliver(net.cast.address(mate), NODE, changed.into());
+    }
+    net.run_for(ms(300));
+    assert_eq!(count_sent(&net, |it| matches!(it, Message::Piece(_))), 0);
+
+    net.say(mate, NODE, piece);
+    net.run_for(ms(300));
+    assert!(net.mail(mate).contains(&wares.piece(band, 0, Hop::ToMate)));
+}
+
+#[test]
+fn one_liar_cannot_tell_the_builder_that_everybody_is_done() {
+    let mut net = Net::new(Cast::new(NODES));
+    net.start_builder();
+    net.begin(0);
+    for who in net.cast.nodes().chain([NODE; 100]) {
+        net.say(who, BUILDER, Message::Greet { slot: 0, wants_reply: false });
+        net.say(NODE, BUILDER, Message::Done { slot: 0 });
+    }
+    net.give(BUILDER, Input::Blob { slot: 0, bytes: blob(0) });
+    (0..100).for_each(|_| net.say(NODE, BUILDER, Message::Done { slot: 0 }));
+    net.run_for(ms(100));
+    let has_ended = |net: &Net| {
+        net.hosts[BUILDER].events.iter().any(|it| matches!(it.kind, EventKind::SeedingEnded { .. }))
+    };
+    assert!(!has_ended(&net));
+
+    net.cast.nodes().for_each(|who| net.say(who, BUILDER, Message::Done { slot: 0 }));
+    net.run_for(ms(100));
+    assert!(has_ended(&net));
+}
+
+#[test]
+fn a_builder_signs_one_header_a_slot_even_across_a_restart() {
+    let mut net = Net::new(Cast::new(NODES));
+    net.start_builder();
+    net.publish(0, blob(0));
+    net.run_for(ms(100));
+    net.give(BUILDER, Input::Blob { slot: 0, bytes: blob(1) });
+    net.run_for(ms(100));
+    net.start_builder();
+    net.give(BUILDER, Input::Slot(net.cast.chain.slot(0)));
+    net.give(BUILDER, Input::Blob { slot: 0, bytes: blob(2) });
+    net.finish();
+    let events = net.hosts[BUILDER].events.iter();
+    assert_eq!(events.filter(|it| matches!(it.kind, EventKind::Published(_))).count(), 1);
+}

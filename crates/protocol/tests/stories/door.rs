@@ -1,0 +1,276 @@
+//! The endpoint: who gets in, and what may be sent to an address that nobody has proven.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use larkspur_grid::{Axis, LineId};
+use larkspur_protocol::wire::{Cells, Cookie, Datagram, HEADERS_BYTES, Message};
+use larkspur_protocol::{Credential, Dropped, Endpoint, Env, Input, Party, Role, Time, Validator};
+
+use crate::support::{Cast, LINK, Net, Sent, Who, ms};
+
+const DOOR: Who = 0;
+const FRIEND: Who = 1;
+const STRANGER: Who = 2;
+
+/// Answers a request for `count` pages with as many large messages.
+#[derive(Default)]
+struct Generous(VecDeque<(Party, Message)>);
+
+impl Role for Generous {
+    fn receive(&mut self, _: &mut Env, from: Party, message: Message) {
+        if let Message::FetchPages { count, .. } = message {
+            self.0.extend(std::iter::repeat_n((from, gift()), count.into()));
+        }
+    }
+
+    fn handle(&mut self, _: &mut Env, _: Input) {}
+
+    fn tick(&mut self, _: &mut Env) {}
+
+    fn wake_at(&self) -> Option<Time> {
+        None
+    }
+
+    fn next_message(&mut self, _: &mut Env) -> Option<(Party, Message)> {
+        self.0.pop_front()
+    }
+}
+
+fn wish(count: u16) -> Message {
+    Message::FetchPages { slot: 0, first: 0, count }
+}
+
+fn gift() -> Message {
+    let (line, proven) = (LineId::new(Axis::Row, 0), vec![7; 1200].into());
+    Message::Cells(Cells { slot: 0, line, first: 0, count: 2, proven })
+}
+
+fn elsewhere() -> SocketAddr {
+    ([192, 0, 2, 1], 53).into()
+}
+
+/// A generous door that knows only its friend.
+fn door() -> Net {
+    let mut net = Net::new(Cast::new(4));
+    net.start(DOOR, Endpoint::new(net.cast.setup(DOOR, |it| it == FRIEND), Generous::default()));
+    net
+}
+
+/// Delivers `bytes` as if from `address`, and takes what the door sends there.
+fn knock(net: &mut Net, address: SocketAddr, bytes: bytes::Bytes) -> Vec<Sent> {
+    net.deliver(address, DOOR, bytes);
+    net.run_for(ms(100));
+    net.take_sent(address)
+}
+
+/// The same, for a message that `who` seals, with its credential.
+fn knock_as(net: &mut Net, who: Who, address: SocketAddr, message: Message) -> Vec<Sent> {
+    let credential = net.cast.contacts[who].credential;
+    let bytes = net.cast.seal_as(who, DOOR, net.epoch, &message, Some(&credential));
+    knock(net, address, bytes)
+}
+
+fn gifts(sent: &[Sent]) -> usize {
+    sent.iter().filter(|it| it.message() == Some(gift())).count()
+}
+
+fn challenge(sent: &[Sent]) -> Cookie {
+    let cookie = sent.iter().find_map(|it| match it.message() {
+        Some(Message::Challenge(cookie)) => Some(cookie),
+        _ => None,
+    });
+    cookie.expect("the door sent a challenge")
+}
+
+fn on_the_wire(sent: &[Sent]) -> usize {
+    sent.iter().map(|it| it.bytes.len() + HEADERS_BYTES).sum()
+}
+
+#[test]
+fn a_known_peer_is_served_with_no_handshake() {
+    let mut net = door();
+    net.say(FRIEND, DOOR, wish(2));
+    net.run_for(ms(1));
+    assert_eq!(net.mail(FRIEND), [gift(), gift()]);
+}
+
+#[test]
+fn a_stranger_without_a_credential_is_only_told_so() {
+    let mut net = door();
+    let (home, bytes) = (net.cast.address(STRANGER), net.cast.seal(STRANGER, DOOR, 0, &wish(1)));
+    let replies: Vec<_> = knock(&mut net, home, bytes).iter().map(Sent::datagram).collect();
+    assert_eq!(replies, [Datagram::Stranger(Validator(DOOR as u32))]);
+}
+
+#[test]
+fn a_peer_that_has_forgotten_us_is_shown_our_credential_again() {
+    let mut net = door();
+    let home = net.cast.address(FRIEND);
+    let shows_credential =
+        |sent: &Sent| matches!(sent.datagram(), Datagram::Sealed(it) if it.credential.is_some());
+    net.say(FRIEND, DOOR, wish(100));
+    net.run_for(ms(1));
+    assert!(!net.take_sent(home).iter().any(shows_credential));
+
+    let rest = knock(&mut net, home, Datagram::Stranger(Validator(FRIEND as u32)).encode());
+    assert!(!rest.is_empty() && rest.iter().all(shows_credential));
+}
+
+#[test]
+fn a_stranger_with_a_credential_is_served_once_it_has_proven_its_address() {
+    let mut net = door();
+    let home = net.cast.address(STRANGER);
+    let first = knock_as(&mut net, STRANGER, home, wish(3));
+    assert_eq!(gifts(&first), 0);
+    let second = knock_as(&mut net, STRANGER, home, Message::Echo(challenge(&first)));
+    assert_eq!(gifts(&second), 3);
+}
+
+#[test]
+fn forged_and_borrowed_credentials_get_nothing() {
+    let mut net = door();
+    let [own, other] = [STRANGER, 3].map(|who| net.cast.contacts[who].credential);
+    let self_signed =
+        Credential::issue(&*net.cast.keys[STRANGER], &[1; 32], own.validator, own.key);
+    let renumbered = Credential { validator: Validator(u32::MAX), ..own };
+    let as_friend = Credential { validator: Validator(FRIEND as u32), ..own };
+    for shown in [self_signed, renumbered, as_friend, other] {
+        let bytes = net.cast.seal_as(STRANGER, DOOR, 0, &wish(1), Some(&shown));
+        knock(&mut net, elsewhere(), bytes);
+    }
+    assert!(net.sent.is_empty());
+    assert_eq!(net.dropped(DOOR, Dropped::Unauthenticated), 4);
+}
+
+#[test]
+fn no_bit_of_a_sealed_datagram_can_be_changed_and_none_cut_off() {
+    let mut net = door();
+    let (home, sealed) = (net.cast.address(FRIEND), net.cast.seal(FRIEND, DOOR, 0, &wish(1)));
+    for bit in 0..8 * sealed.len() {
+        let mut changed = sealed.to_vec();
+        changed[bit / 8] ^= 1 << (bit % 8);
+        assert_eq!(gifts(&knock(&mut net, home, changed.into())), 0, "bit {bit}");
+        assert_eq!(gifts(&knock(&mut net, home, sealed.slice(..bit / 8))), 0);
+    }
+    assert_eq!(gifts(&knock(&mut net, home, sealed)), 1);
+}
+
+#[test]
+fn a_datagram_for_somebody_else_or_from_ourselves_is_refused() {
+    let mut net = door();
+    let own = net.cast.contacts[DOOR].credential;
+    let diverted = net.cast.seal(FRIEND, STRANGER, 0, &wish(1));
+    let reflected = net.cast.seal_as(DOOR, FRIEND, 0, &wish(1), Some(&own));
+    for bytes in [diverted, reflected] {
+        let home = net.cast.address(FRIEND);
+        assert!(knock(&mut net, home, bytes).is_empty());
+    }
+}
+
+#[test]
+fn a_datagram_works_once_however_many_slots_pass() {
+    // Its sender may have heard of one slot fewer than the door, or of one more.
+    for sealed_in in [0, 1, 2] {
+        let mut net = door();
+        let home = net.cast.address(FRIEND);
+        let sealed = net.cast.seal(FRIEND, DOOR, sealed_in, &wish(1));
+        net.announce(1);
+        assert_eq!(gifts(&knock(&mut net, home, sealed.clone())), 1);
+        // The seal shows only the low byte of its epoch, which comes round again.
+        for slot in 1..260 {
+            net.announce(slot);
+            assert_eq!(gifts(&knock(&mut net, home, sealed.clone())), 0, "in slot {slot}");
+        }
+    }
+}
+
+#[test]
+fn a_spoofed_address_is_sent_at_most_three_times_what_it_sent() {
+    let mut net = door();
+    let (mut received, mut sent) = (0, 0);
+    let credential = net.cast.contacts[STRANGER].credential;
+    let messages = [wish(50), Message::Challenge(Cookie([1; 8])), Message::Echo(Cookie([1; 8]))];
+    for (round, message) in messages.iter().cycle().take(300).enumerate() {
+        let (who, shown) =
+            if round % 2 == 0 { (STRANGER, Some(&credential)) } else { (FRIEND, None) };
+        let bytes = net.cast.seal_as(who, DOOR, 0, message, shown);
+        received += bytes.len() + HEADERS_BYTES;
+        sent += on_the_wire(&knock(&mut net, elsewhere(), bytes));
+        assert!(sent <= 3 * received, "{sent} B for {received} B");
+    }
+}
+
+#[test]
+fn a_cookie_for_one_address_does_not_prove_another() {
+    let mut net = door();
+    let home = net.cast.address(STRANGER);
+    let cookie = challenge(&knock_as(&mut net, STRANGER, home, wish(0)));
+    knock_as(&mut net, STRANGER, elsewhere(), Message::Echo(cookie));
+    assert_eq!(gifts(&knock_as(&mut net, STRANGER, elsewhere(), wish(5))), 0);
+}
+
+#[test]
+fn a_peer_that_moves_is_followed_only_after_it_echoes_from_there() {
+    let mut net = door();
+    let first = knock_as(&mut net, FRIEND, elsewhere(), wish(1));
+    assert_eq!((gifts(&first), net.mail(FRIEND)), (0, vec![gift()]));
+
+    knock_as(&mut net, FRIEND, elsewhere(), Message::Echo(challenge(&first)));
+    assert_eq!(gifts(&knock_as(&mut net, FRIEND, elsewhere(), wish(1))), 1);
+    assert_eq!(net.mail(FRIEND), []);
+}
+
+#[test]
+fn a_challenge_is_echoed_to_where_it_came_from() {
+    let mut net = door();
+    let cookie = Cookie([9; 8]);
+    let replies = knock_as(&mut net, FRIEND, elsewhere(), Message::Challenge(cookie));
+    assert!(replies.iter().any(|it| it.message() == Some(Message::Echo(cookie))));
+}
+
+#[test]
+fn a_reader_needs_a_cookie_for_its_own_address_from_the_last_two_slots() {
+    let mut net = door();
+    let request = |cookie| Datagram::Request(cookie, wish(4)).encode();
+    let refusal = knock(&mut net, elsewhere(), request(Cookie::default()));
+    let [Datagram::Cookie(cookie)] = refusal.iter().map(Sent::datagram).collect::<Vec<_>>()[..]
+    else {
+        panic!("expected only a cookie, not {refusal:?}");
+    };
+    assert!(refusal[0].bytes.len() < request(cookie).len());
+
+    let next_port = SocketAddr::new(elsewhere().ip(), elsewhere().port() + 1);
+    assert_eq!(gifts(&knock(&mut net, next_port, request(cookie))), 0);
+    for (slot, served) in [(0, 4), (1, 4), (2, 0)] {
+        net.announce(slot);
+        assert_eq!(gifts(&knock(&mut net, elsewhere(), request(cookie))), served);
+    }
+}
+
+#[test]
+fn the_uplink_is_kept_full_but_not_overfull_even_if_the_clock_steps_back() {
+    let mut net = door();
+    net.say(FRIEND, DOOR, wish(10_000));
+    for lag_ms in [0, 60_000] {
+        net.hosts[DOOR].clock_lag = ms(lag_ms);
+        net.say(FRIEND, DOOR, wish(0));
+        net.run_for(ms(1000));
+        let bits = 8 * on_the_wire(&net.take_sent(net.cast.address(FRIEND)));
+        let share = bits as f64 / LINK.up_bits_per_s as f64;
+        assert!((0.98..1.01).contains(&share), "{share} of the link");
+    }
+}
+
+#[test]
+fn a_flood_of_challenges_leaves_most_of_the_uplink_to_the_role() {
+    let mut net = door();
+    net.say(FRIEND, DOOR, wish(10_000));
+    for _ in 0..200 {
+        (0..60).for_each(|_| net.say(FRIEND, DOOR, Message::Challenge(Cookie::default())));
+        net.run_for(ms(1));
+    }
+    let sent = net.take_sent(net.cast.address(FRIEND));
+    let useful: Vec<_> = sent.iter().filter(|it| it.message() == Some(gift())).cloned().collect();
+    assert!(on_the_wire(&useful) > on_the_wire(&sent) * 8 / 10);
+}

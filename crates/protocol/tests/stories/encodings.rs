@@ -1,0 +1,240 @@
+//! The bytes on the wire and on disk. A change to a pinned one needs a new version, and a change
+//! to `docs/wire.md`.
+
+use bytes::Bytes;
+use larkspur_grid::{Axis, Column, LineId, Position, Row};
+use larkspur_protocol::wire::{Cells, Cookie, Datagram, Fetch, Hop, Message, Page, Piece, Poll};
+use larkspur_protocol::wire::{Seal, Seed, Status, VERSION, Warrant};
+use larkspur_protocol::{Contact, Credential, Header, HeaderId, Heard, PublicKey, Reason};
+use larkspur_protocol::{Signature, SyncedVerdict, Validator, Verdict, Vote};
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use crate::support::{Cast, Wares, blob};
+
+const SENDER: Credential = Credential {
+    validator: Validator(0x0102),
+    key: PublicKey([0xbb; 32]),
+    signature: Signature([0xcc; 64]),
+};
+const SEAL: Seal =
+    Seal { key: &[0xaa; 32], sender: &SENDER, introduce: false, epoch: 0x105, nonce: 7 };
+const COOKIE: Cookie = Cookie([1, 2, 3, 4, 5, 6, 7, 8]);
+
+/// Reads hex with spaces between fields, where `ab*3` is `ababab`.
+fn unhex(text: &str) -> Vec<u8> {
+    let field = |field: &str| {
+        let (digits, times) = field.split_once('*').unwrap_or((field, "1"));
+        hex::decode(digits).unwrap().repeat(times.parse().unwrap())
+    };
+    text.split_whitespace().flat_map(field).collect()
+}
+
+fn header() -> Header {
+    Header::from_bytes(&[0xdd; Header::BYTES])
+}
+
+/// One of each kind of sealed message, with its bytes.
+fn messages() -> Vec<(Message, &'static str)> {
+    let (slot, line, data) = (9, LineId::new(Axis::Column, 5), Bytes::from_static(&[0xee, 0xff]));
+    let contact = |address: &str| Contact { credential: SENDER, address: address.parse().unwrap() };
+    let contacts = vec![contact("10.0.0.1:258"), contact("[::1]:259")];
+    let position = Position { row: Row(3), column: Column(0x1ff) };
+    let seed = Seed { slot, used_rows: 256, strand: 3, index: 4, shard: data.clone() };
+    let cells = Cells { slot, line, first: 6, count: 2, proven: data.clone() };
+    let poll = Poll { slot, header: [0xdd; 20], nonce: 6, beating: true };
+    let status = Status { slot, nonce: 6, holds: true, age_ms: 300 };
+    let fetch = Fetch { slot, line, lines: 4, first: 6, count: 2 };
+    let page = Page::new(Hop::ToSpinner, slot, 3, &header(), &data);
+    vec![
+        (Message::Challenge(COOKIE), "00 0102030405060708"),
+        (Message::Echo(COOKIE), "01 0102030405060708"),
+        (Message::Greet { slot, wants_reply: true }, "02 09000000 01"),
+        (Message::Mates { slot, known: vec![Validator(1); 2] }, "03 09000000 01000000*2"),
+        (
+            Message::Introduce { slot, contacts },
+            "04 09000000 02010000 bb*32 cc*64 00 0a000001 0201 02010000 bb*32 cc*64 01 00*15 01 0301",
+        ),
+        (Message::Seed(seed), "05 09000000 0001 0300 04 eeff"),
+        (Message::Done { slot }, "06 09000000"),
+        (Message::Mend { slot, wanted: 3, have: data }, "07 09000000 0300 eeff"),
+        (Message::Ask { slot, position }, "08 09000000 0300 ff01"),
+        (Message::Cells(cells), "09 09000000 0b00 0600 02 eeff"),
+        (Message::Poll(poll), "0a 09000000 dd*20 06000000 01"),
+        (Message::Status(status), "0b 09000000 06000000 01 2c01"),
+        (Message::Dismiss { slot }, "0c 09000000"),
+        (Message::FetchPages { slot, first: 1, count: 2 }, "0d 09000000 0100 0200"),
+        (Message::Fetch(fetch), "0e 09000000 0b00 0600 0200 04"),
+        (Message::Page(page), "0f 09000000 0300 dd*148 eeff"),
+    ]
+}
+
+/// The message in a sealed datagram.
+fn unseal(bytes: impl Into<Bytes>) -> Option<Message> {
+    let Ok(Datagram::Sealed(sealed)) = Datagram::decode(bytes.into()) else { return None };
+    Some(sealed.message)
+}
+
+/// What is between a sealed datagram's envelope and its tag.
+fn body(message: &Message) -> Vec<u8> {
+    let sealed = SEAL.apply(message);
+    sealed[9..sealed.len() - 12].to_vec()
+}
+
+#[test]
+fn every_message_has_its_pinned_bytes() {
+    for (message, pinned) in messages() {
+        assert_eq!(body(&message), unhex(pinned), "{message:?}");
+        assert_eq!(unseal(SEAL.apply(&message)), Some(message));
+    }
+}
+
+#[test]
+fn a_seal_has_its_pinned_bytes_and_the_documented_tag() {
+    let plain = (false, "01 03 02010000 05 0700 06 09000000");
+    let introduced = (true, "01 04 02010000 05 0700 bb*32 cc*64 06 09000000");
+    for (introduce, covered) in [plain, introduced] {
+        let tag = blake3::keyed_hash(SEAL.key, &unhex(&format!("0501000000000000 {covered}")));
+        let expected = [&unhex(covered), &tag.as_bytes()[..12]].concat();
+        assert_eq!(Seal { introduce, ..SEAL }.apply(&Message::Done { slot: 9 }), expected);
+    }
+}
+
+#[test]
+fn every_unsealed_datagram_has_its_pinned_bytes() {
+    let warrant = Warrant { signature: Signature([0xcc; 64]), path: [0xdd; _] };
+    let piece = Piece::new(Hop::ToMate, 9, 256, 3, &warrant, &[0xee]);
+    let page = Page::new(Hop::ToAsker, 9, 3, &header(), &[0xee]);
+    let (line, proven) = (LineId::new(Axis::Row, 5), Bytes::from_static(&[0xee]));
+    let cells = Cells { slot: 9, line, first: 6, count: 1, proven };
+    let request = Message::FetchPages { slot: 9, first: 1, count: 2 };
+    let pinned = [
+        (Datagram::Open(Message::Piece(piece)), "01 00 03 09000000 0001 0300 cc*64 dd*80 ee"),
+        (Datagram::Open(Message::Page(page)), "01 01 04 09000000 0300 dd*148 ee"),
+        (Datagram::Open(Message::Cells(cells)), "01 02 09 09000000 0a00 0600 01 ee"),
+        (Datagram::Request(COOKIE, request), "01 05 0102030405060708 0d 09000000 0100 0200"),
+        (Datagram::Cookie(COOKIE), "01 06 0102030405060708"),
+        (Datagram::Stranger(Validator(0x0102)), "01 07 02010000"),
+    ];
+    for (datagram, bytes) in pinned {
+        assert_eq!(datagram.encode(), unhex(bytes));
+        assert_eq!(Datagram::decode(unhex(bytes).into()), Ok(datagram));
+    }
+}
+
+#[test]
+fn what_needs_a_seal_cannot_be_said_without_one() {
+    for (message, _) in messages() {
+        let is_cells = matches!(message, Message::Cells(_));
+        let is_request = matches!(message, Message::Fetch(_) | Message::FetchPages { .. });
+        for (envelope, allowed) in [("01 02", is_cells), ("01 05 00*8", is_request)] {
+            let bytes = [unhex(envelope), body(&message)].concat();
+            assert_eq!(Datagram::decode(bytes.into()).is_ok(), allowed, "{message:?}");
+        }
+    }
+    assert!(Datagram::decode(unhex("01 01 00 09000000 0300 dd*148 ee").into()).is_err());
+}
+
+#[test]
+fn what_is_signed_and_hashed_is_pinned() {
+    let cast = Cast::new(2);
+    let wares = Wares::new(&cast, 9, &blob(0));
+    let credential = cast.contacts[0].credential;
+    let synced = SyncedVerdict::after_sync(Verdict { reason: Reason::RollCallPassed, ..verdict() });
+    let vote = Vote::sign(&*cast.keys[0], &cast.network.chain, credential, &synced);
+    let shared = cast.keys[0].shared(&cast.keys[1].public()).unwrap();
+    let (header, warrant) = (wares.header.signature.0, wares.strands[40].warrant.signature.0);
+    let values: [&[u8]; _] =
+        [&credential.signature.0, &shared, &header, &warrant, &vote.signature.0];
+    assert_eq!(
+        values.map(|bytes| hex::encode(&bytes[..8])),
+        [
+            "1bb61b8824a1e76d",
+            "d5bf4dedb87f8501",
+            "c59d5eec6be8c144",
+            "d62b5d155febeec5",
+            "cdee3292261a26b9"
+        ]
+    );
+}
+
+fn verdict() -> Verdict {
+    Verdict {
+        slot: 9,
+        header: Some(HeaderId([0xdd; 32])),
+        reason: Reason::SamplesMissing,
+        missing: vec![Position { row: Row(3), column: Column(0x1ff) }],
+        heard: Heard { polled: 1, answered: 2, noes: 3, noes_allowed: 4 },
+    }
+}
+
+#[test]
+fn a_verdict_has_its_pinned_bytes() {
+    let pinned = "0900000000000000 01 dd*32 05 01000000 02000000 03000000 04000000 01 0300 ff01";
+    assert_eq!(verdict().to_bytes(), unhex(pinned));
+    assert_eq!(Verdict::from_bytes(&unhex(pinned)), Ok(verdict()));
+}
+
+#[test]
+fn available_without_a_header_is_not_a_verdict() {
+    let nameless = Verdict { header: None, reason: Reason::RollCallPassed, ..verdict() };
+    assert!(Verdict::from_bytes(&nameless.to_bytes()).is_err());
+}
+
+/// `bytes` with a few of them changed, and with its end cut off or added to.
+fn damaged(bytes: Vec<u8>) -> impl Strategy<Value = Vec<u8>> {
+    let changes = vec((0..bytes.len(), prop_oneof![0..3u8, any::<u8>()]), 0..6);
+    let length = prop_oneof![3 => Just(bytes.len()), 1 => 0..bytes.len() + 8];
+    (changes, length).prop_map(move |(changes, length)| {
+        let mut bytes = bytes.clone();
+        changes.into_iter().for_each(|(place, byte)| bytes[place] = byte);
+        bytes.resize(length, 1);
+        bytes
+    })
+}
+
+fn damaged_body() -> impl Strategy<Value = Vec<u8>> {
+    proptest::sample::select(messages()).prop_flat_map(|(_, pinned)| damaged(unhex(pinned)))
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(4096))]
+
+    #[test]
+    fn a_message_has_only_one_encoding(bytes in damaged_body()) {
+        if let Some(message) = unseal([unhex("01 03 00*7"), bytes.clone(), vec![0; 12]].concat()) {
+            prop_assert_eq!(body(&message), bytes);
+        }
+    }
+
+    #[test]
+    fn any_datagram_is_refused_or_encodes_to_itself(
+        envelope in 0..9u8,
+        rest in prop_oneof![vec(0..5u8, 0..24), vec(any::<u8>(), 0..1600), damaged_body()],
+    ) {
+        let bytes = Bytes::from([vec![VERSION, envelope], rest].concat());
+        if let Ok(datagram) = Datagram::decode(bytes.clone()) {
+            prop_assert_eq!(datagram.encode(), bytes);
+        }
+    }
+
+    #[test]
+    fn a_verdict_has_only_one_encoding(bytes in damaged(verdict().to_bytes())) {
+        if let Ok(verdict) = Verdict::from_bytes(&bytes) {
+            prop_assert_eq!(verdict.to_bytes(), bytes);
+        }
+    }
+
+    #[test]
+    fn any_verdict_reads_back(
+        slot: u64,
+        header: Option<[u8; 32]>,
+        missing in vec(any::<(u16, u16)>(), 0..=Verdict::MISSING_MAX),
+    ) {
+        let position = |(row, column)| Position { row: Row(row), column: Column(column) };
+        let (header, missing) = (header.map(HeaderId), missing.into_iter().map(position).collect());
+        let verdict = Verdict { slot, header, missing, ..verdict() };
+        prop_assert!(verdict.to_bytes().len() <= Verdict::BYTES_MAX);
+        prop_assert_eq!(Verdict::from_bytes(&verdict.to_bytes()), Ok(verdict));
+    }
+}

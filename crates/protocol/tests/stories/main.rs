@@ -1,0 +1,12 @@
+//! The protocol's behaviour, told as stories on a small network with virtual time and real keys.
+//!
+//! Every test goes through [`larkspur_protocol::Machine`] and the wire, as a driver would.
+
+mod budgets;
+mod chain;
+mod door;
+mod encodings;
+mod roll_call;
+mod slot;
+mod support;
+mod view;

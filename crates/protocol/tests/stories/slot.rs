@@ -1,0 +1,229 @@
+//! Whole slots on a small network, and what may befall one node in them.
+
+use larkspur_grid::{Axis, Column, Grid, Position, Row, extend};
+use larkspur_protocol::wire::{Hop, Message};
+use larkspur_protocol::{DEADLINE, EventKind, Input, Reason, SlotInfo, Tally};
+
+use crate::support::{Cast, Net, Wares, Who, blob, ms};
+
+const NODES: usize = 40;
+
+/// A running network, and one of slot 0's voters.
+fn with_voter() -> (Net, Who) {
+    let net = Net::running(NODES);
+    let voter = net.cast.committee(0)[0];
+    (net, voter)
+}
+
+fn reason(net: &Net, who: Who, slot: u64) -> Option<Reason> {
+    net.verdict(who, slot).map(|verdict| verdict.reason)
+}
+
+fn votes_for(net: &Net, slot: u64) -> usize {
+    let mut tally = Tally::new(net.cast.network, net.cast.chain.slot(slot));
+    for vote in net.hosts.iter().flat_map(|host| &host.votes).filter(|vote| vote.slot == slot) {
+        tally.add(&*net.cast.keys[0], vote).expect("an honest vote counts");
+    }
+    tally.available()
+}
+
+#[test]
+fn everybody_finds_an_honest_blob_available_and_holds_its_columns() {
+    let mut net = Net::running(NODES);
+    net.publish(0, blob(0));
+    net.finish();
+
+    let wares = Wares::new(&net.cast, 0, &blob(0));
+    assert_eq!(votes_for(&net, 0), NODES / 2);
+    for who in net.cast.nodes() {
+        let verdict = net.verdict(who, 0).unwrap();
+        assert_eq!((verdict.reason, verdict.header), (Reason::RollCallPassed, Some(wares.id)));
+        let held = &net.hosts[who].disk.bands[&(0, Axis::Column)].lines;
+        let assigned = net.cast.column_band(who, 0).lines().map(|id| wares.grid.line(id));
+        assert!(assigned.eq(held.iter().map(|line| (**line).clone())));
+    }
+}
+
+#[test]
+fn an_empty_blob_and_a_full_one_are_both_available() {
+    let mut net = Net::running(NODES);
+    for (slot, length) in [(0, 0), (1, net.cast.network.side.capacity_bytes())] {
+        net.publish(slot, vec![0x5a; length].into());
+        net.finish();
+        assert_eq!(votes_for(&net, slot), NODES / 2, "{length} bytes");
+    }
+}
+
+#[test]
+fn differing_views_dead_nodes_and_loss_do_not_stop_the_committee() {
+    let mut net = Net::new(Cast::new(NODES));
+    let alive: Vec<_> = net.cast.nodes().filter(|who| who % 4 != 0).collect();
+    alive.iter().for_each(|&who| net.start_node(who, |other| (who + 2 * other) % 5 != 0));
+    net.start_builder();
+    let mut count = 0;
+    net.loses = Box::new(move |_| {
+        count += 1;
+        count % 37 == 0
+    });
+    net.publish(0, blob(0));
+    net.finish();
+
+    let voters = net.cast.committee(0).into_iter().filter(|who| alive.contains(who));
+    assert_eq!(votes_for(&net, 0), voters.count());
+}
+
+#[test]
+fn with_no_builder_the_committee_votes_unavailable_in_time() {
+    let (mut net, voter) = with_voter();
+    net.begin(0);
+    net.finish();
+    assert_eq!(reason(&net, voter, 0), Some(Reason::NoHeader));
+    assert!(matches!(net.hosts[voter].votes[..], [vote] if vote.available.is_none()));
+}
+
+#[test]
+fn a_header_without_its_data_leaves_every_sample_missing() {
+    let (mut net, voter) = with_voter();
+    net.loses = Box::new(|sent| matches!(sent.message(), Some(Message::Seed(_))));
+    net.publish(0, blob(0));
+    net.finish();
+    let verdict = net.verdict(voter, 0).unwrap();
+    assert_eq!(verdict.reason, Reason::SamplesMissing);
+    assert_eq!(verdict.missing.len(), net.cast.network.samples as usize);
+    assert_eq!(votes_for(&net, 0), 0);
+}
+
+#[test]
+fn the_custodians_of_a_forged_column_refuse_it_and_nobody_says_available() {
+    let mut net = Net::running(NODES);
+    net.begin(0);
+    let mut cells = extend(net.cast.network.side, &blob(0)).unwrap();
+    cells.cell_mut(Position { row: Row(15), column: Column(15) })[0] ^= 1;
+    let grid = Grid::commit_cells(net.cast.context(0), blob(0).len(), cells).unwrap();
+    let wares = Wares::committed_to(&net.cast, &blob(0), grid);
+    for who in net.cast.nodes() {
+        let band = net.cast.column_band(who, 0);
+        wares.manifest().chain(wares.columns(band)).for_each(|it| net.say(NODES, who, it));
+    }
+    net.finish();
+
+    for who in net.cast.nodes() {
+        let holds_forgery = net.cast.column_band(who, 0).lines().any(|line| line.index() == 15);
+        let verdict = net.verdict(who, 0).unwrap();
+        assert!(!verdict.is_available());
+        assert_eq!(verdict.reason == Reason::BadEncoding, holds_forgery);
+    }
+}
+
+#[test]
+fn a_node_that_sees_two_headers_says_unavailable_and_keeps_both() {
+    let (mut net, voter) = with_voter();
+    let [first, second] = [0, 1].map(|flavour| Wares::new(&net.cast, 0, &blob(flavour)));
+    net.publish(0, blob(0));
+    net.say(NODES, voter, first.page(0, Hop::ToMate));
+    net.say(NODES, voter, second.page(0, Hop::ToMate));
+    net.finish();
+
+    assert_eq!(reason(&net, voter, 0), Some(Reason::Equivocation));
+    assert_eq!(net.hosts[voter].disk.evidence[&0], [first.header, second.header]);
+    assert_eq!(votes_for(&net, 0), NODES / 2 - 1);
+}
+
+#[test]
+fn a_second_header_after_the_verdict_is_kept_and_changes_nothing() {
+    let (mut net, voter) = with_voter();
+    net.publish(0, blob(0));
+    net.run_for(ms(3000));
+    net.say(NODES, voter, Wares::new(&net.cast, 0, &blob(1)).page(0, Hop::ToMate));
+    net.finish();
+
+    assert!(net.hosts[voter].disk.evidence.contains_key(&0));
+    assert!(matches!(net.hosts[voter].votes[..], [vote] if vote.available.is_some()));
+}
+
+#[test]
+fn a_node_that_wakes_after_the_deadline_neither_says_available_nor_votes() {
+    // Wherever the pause begins, all that it would need is waiting for it when it wakes.
+    for pause_ms in (0..400).step_by(50) {
+        let (mut net, voter) = with_voter();
+        net.publish(0, blob(0));
+        net.run_for(ms(pause_ms));
+        if net.verdict(voter, 0).is_some() {
+            continue;
+        }
+        net.hosts[voter].paused_until = net.cast.chain.slot(0).deadline() + ms(100);
+        net.run_for(DEADLINE + ms(500));
+        assert!(!net.verdict(voter, 0).unwrap().is_available(), "paused at {pause_ms} ms");
+        assert!(net.hosts[voter].votes.is_empty());
+    }
+}
+
+#[test]
+fn a_restarted_node_sits_out_the_slot_even_with_no_disk_and_joins_the_next() {
+    let (mut net, voter) = with_voter();
+    net.publish(0, blob(0));
+    net.run_for(ms(3000));
+    assert_eq!(net.hosts[voter].votes.len(), 1);
+
+    net.hosts[voter].disk = Default::default();
+    net.hosts[voter].clock_lag = ms(60_000);
+    net.start_node(voter, |_| true);
+    net.give(voter, Input::Slot(net.cast.chain.slot(0)));
+    net.run_for(ms(100));
+    net.hosts[voter].clock_lag = ms(0);
+    net.publish(1, blob(1));
+    net.finish();
+
+    assert_eq!(reason(&net, voter, 0), None);
+    assert_eq!(net.hosts[voter].votes.iter().filter(|vote| vote.slot == 0).count(), 1);
+    assert_eq!(reason(&net, voter, 1), Some(Reason::RollCallPassed));
+}
+
+#[test]
+fn a_node_with_a_full_disk_does_not_vote_nor_claim_its_columns_nor_hold_anybody_up() {
+    let (mut net, voter) = with_voter();
+    net.hosts[voter].disk.is_full = true;
+    net.publish(0, blob(0));
+    net.finish();
+
+    assert!(net.hosts[voter].votes.is_empty());
+    let mut said = net.sent.iter().filter(|sent| sent.from == voter).filter_map(|it| it.message());
+    assert!(!said.any(|message| matches!(message, Message::Status(status) if status.holds)));
+    assert_eq!(votes_for(&net, 0), NODES / 2 - 1);
+}
+
+#[test]
+fn a_verdict_whose_sync_ends_after_the_deadline_is_not_voted() {
+    let (mut net, voter) = with_voter();
+    net.begin(0);
+    net.hosts[voter].disk.delay = ms(300);
+    net.run_for(DEADLINE + ms(1000));
+    assert_eq!(reason(&net, voter, 0), Some(Reason::NoHeader));
+    assert!(net.hosts[voter].votes.is_empty());
+}
+
+#[test]
+fn a_clock_that_steps_back_brings_no_second_verdict_and_no_new_samples() {
+    let (mut net, voter) = with_voter();
+    net.publish(0, blob(0));
+    net.run_for(ms(3000));
+    net.hosts[voter].clock_lag = ms(11_000);
+    net.give(voter, Input::Slot(net.cast.chain.slot(0)));
+    Wares::new(&net.cast, 0, &blob(0)).manifest().for_each(|page| net.say(NODES, voter, page));
+    net.run_for(ms(20_000));
+
+    let host = &net.hosts[voter];
+    let draws = host.events.iter().filter(|it| matches!(it.kind, EventKind::SamplesDrawn(..)));
+    assert_eq!((host.votes.len(), draws.count()), (1, 1));
+}
+
+#[test]
+fn slots_whose_start_times_are_out_of_order_each_get_a_verdict() {
+    let mut net = Net::new(Cast::new(NODES));
+    net.start_node(0, |_| true);
+    net.announce(0);
+    let early = SlotInfo { start: net.now, ..(*net.cast.chain.slot(1)).clone() };
+    net.give(0, Input::Slot(early.into()));
+    net.finish();
+    assert_eq!(net.hosts[0].disk.verdicts.len(), 2);
+}

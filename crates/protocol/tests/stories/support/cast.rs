@@ -1,0 +1,128 @@
+//! Who is who: some nodes numbered from zero, then one builder, on the smallest grid.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering};
+
+use bytes::Bytes;
+use larkspur_grid::{Axis, Context, Side};
+use larkspur_protocol::wire::{Message, Seal};
+use larkspur_protocol::{Band, Book, Contact, Credential, DevChain, Keys, LinkRates, Network};
+use larkspur_protocol::{SecretKey, Setup, Time, Validator, View};
+
+/// A validator's number.
+pub type Who = usize;
+
+/// Everybody's link.
+pub const LINK: LinkRates = LinkRates { up_bits_per_s: 25_000_000, down_bits_per_s: 50_000_000 };
+
+const GENESIS: Time = Time(1_800_000_000_000_000);
+
+/// The keys, the contacts and the chain of one network.
+pub struct Cast {
+    pub network: Network,
+    pub chain: DevChain,
+    pub keys: Vec<Arc<dyn Keys>>,
+    pub contacts: Vec<Contact>,
+    pub builder: Who,
+    pub book: Arc<Book>,
+    nonce: AtomicU16,
+}
+
+impl Cast {
+    /// `nodes` nodes with real keys, half of whom vote.
+    pub fn new(nodes: usize) -> Self {
+        let addresses = (0..=nodes).map(|who| ([10, 0, 0, 1], 1000 + who as u16).into());
+        Self::with(addresses.collect(), |seed| Arc::new(SecretKey::from_seed(&seed)))
+    }
+
+    /// A node at each address but the last, which is the builder's.
+    pub fn with(addresses: Vec<SocketAddr>, make_keys: fn([u8; 32]) -> Arc<dyn Keys>) -> Self {
+        let (authority, builder) = (make_keys([0xaa; 32]), addresses.len() - 1);
+        let network = Network {
+            chain: [1; 32],
+            authority: authority.public(),
+            nodes: builder as u32,
+            side: Side::MIN,
+            committee: builder as u32 / 2,
+            samples: 12,
+        };
+        let keys: Vec<_> = (0..=builder).map(|who| make_keys(seed("key", who))).collect();
+        let contact = |(who, address): (Who, SocketAddr)| {
+            let (validator, key) = (Validator(who as u32), keys[who].public());
+            let credential = Credential::issue(&*authority, &network.chain, validator, key);
+            Contact { credential, address }
+        };
+        let contacts: Vec<_> = addresses.into_iter().enumerate().map(contact).collect();
+        let builders = vec![contacts[builder]];
+        let chain = DevChain { seed: [2; 32], network, genesis: GENESIS, builders };
+        let book = Arc::new(Book::new(contacts[..builder].to_vec()));
+        Self { network, chain, keys, contacts, builder, book, nonce: AtomicU16::new(0) }
+    }
+
+    pub fn nodes(&self) -> std::ops::Range<Who> {
+        0..self.builder
+    }
+
+    pub fn address(&self, who: Who) -> SocketAddr {
+        self.contacts[who].address
+    }
+
+    pub fn at(&self, address: SocketAddr) -> Option<Who> {
+        self.contacts.iter().position(|contact| contact.address == address)
+    }
+
+    pub fn context(&self, slot: u64) -> Context {
+        self.chain.slot(slot).context(&self.network)
+    }
+
+    pub fn committee(&self, slot: u64) -> Vec<Who> {
+        self.chain.slot(slot).committee.iter().map(|member| member.0 as Who).collect()
+    }
+
+    pub fn column_band(&self, who: Who, slot: u64) -> Band {
+        Band::assigned(&self.context(slot), &self.contacts[who].credential.key, Axis::Column)
+    }
+
+    /// The other custodians of a node's column band.
+    pub fn mates(&self, who: Who, slot: u64) -> Vec<Who> {
+        let band = self.column_band(who, slot);
+        self.nodes().filter(|&it| it != who && self.column_band(it, slot) == band).collect()
+    }
+
+    /// What `who` starts with, knowing those nodes for which `knows` is true.
+    pub fn setup(&self, who: Who, knows: impl FnMut(Who) -> bool) -> Setup {
+        Setup {
+            network: self.network,
+            keys: self.keys[who].clone(),
+            credential: self.contacts[who].credential,
+            view: View::new(self.book.clone(), knows),
+            link: LINK,
+            secret: seed("secret", who),
+        }
+    }
+
+    /// A new datagram with `message`, as `from` would seal it in `epoch`.
+    pub fn seal(&self, from: Who, to: Who, epoch: u64, message: &Message) -> Bytes {
+        self.seal_as(from, to, epoch, message, None)
+    }
+
+    /// The same, showing `credential` if there is one.
+    pub fn seal_as(
+        &self,
+        from: Who,
+        to: Who,
+        epoch: u64,
+        message: &Message,
+        credential: Option<&Credential>,
+    ) -> Bytes {
+        let key = self.keys[from].shared(&self.contacts[to].credential.key).expect("a sound key");
+        let sender = credential.unwrap_or(&self.contacts[from].credential);
+        let nonce = self.nonce.fetch_add(1, Ordering::Relaxed);
+        Seal { key: &key, sender, introduce: credential.is_some(), epoch, nonce }.apply(message)
+    }
+}
+
+fn seed(purpose: &str, who: Who) -> [u8; 32] {
+    blake3::derive_key(purpose, &(who as u64).to_le_bytes())
+}

@@ -1,0 +1,49 @@
+//! A disk in memory, which keeps the store's contract and can be made slow or broken.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use larkspur_grid::Axis;
+use larkspur_protocol::{Custody, DiskError, DiskReply, DiskRequest, Header};
+use larkspur_protocol::{SyncedVerdict, Verdict};
+
+#[derive(Default)]
+pub struct Disk {
+    /// How long each reply takes.
+    pub delay: Duration,
+    /// Whether every write fails.
+    pub is_full: bool,
+    pub verdicts: BTreeMap<u64, Verdict>,
+    pub bands: BTreeMap<(u64, Axis), Custody>,
+    pub evidence: BTreeMap<u64, [Header; 2]>,
+}
+
+impl Disk {
+    pub fn execute(&mut self, request: DiskRequest) -> Option<DiskReply> {
+        let room = if self.is_full { Err(DiskError::Full) } else { Ok(()) };
+        match request {
+            DiskRequest::RecordVerdict(verdict) => {
+                let slot = verdict.slot;
+                let stands = room.map(|()| self.verdicts.entry(slot).or_insert(verdict).clone());
+                let result = stands.map(SyncedVerdict::after_sync);
+                return Some(DiskReply::VerdictRecorded { slot, result });
+            }
+            DiskRequest::SaveCustody(custody) => {
+                if room.is_ok() {
+                    let axis = custody.lines[0].id().axis();
+                    self.bands.insert((custody.slot(), axis), custody.clone());
+                }
+                return Some(DiskReply::CustodySaved { custody, result: room });
+            }
+            DiskRequest::LoadCustody(context, axis) => {
+                let slot = context.slot;
+                let result = self.bands.get(&(slot, axis)).cloned().ok_or(DiskError::Missing);
+                return Some(DiskReply::CustodyLoaded { slot, axis, result });
+            }
+            DiskRequest::SaveEvidence { slot, headers } => _ = self.evidence.insert(slot, *headers),
+            DiskRequest::ExpireCustody { before } => self.bands.retain(|it, _| it.0 >= before),
+            DiskRequest::PrepareVerdict | DiskRequest::PrepareCustody { .. } => {}
+        }
+        None
+    }
+}

@@ -1,0 +1,255 @@
+//! A network in memory, in virtual time.
+//!
+//! A validator whose machine has not been started is a puppet: the story speaks for it with
+//! [`Net::say`], and reads its mail with [`Net::mail`].
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use larkspur_protocol::wire::{DATAGRAM_BYTES_MAX, Datagram, Message};
+use larkspur_protocol::{Builder, Dropped, Endpoint, Event, Input, Machine, NOTICE, Node};
+use larkspur_protocol::{NodeSettings, Output, Time, Verdict, Vote};
+
+use super::{Cast, Disk, Who, ms};
+
+/// How long every datagram takes.
+pub const LATENCY: Duration = ms(20);
+
+/// A datagram that a machine has sent.
+#[derive(Clone, Debug)]
+pub struct Sent {
+    pub at: Time,
+    pub from: Who,
+    pub to: SocketAddr,
+    pub bytes: Bytes,
+}
+
+impl Sent {
+    pub fn datagram(&self) -> Datagram {
+        Datagram::decode(self.bytes.clone()).expect("a machine sends only what can be parsed")
+    }
+
+    pub fn message(&self) -> Option<Message> {
+        match self.datagram() {
+            Datagram::Open(message) | Datagram::Request(_, message) => Some(message),
+            Datagram::Sealed(sealed) => Some(sealed.message),
+            Datagram::Cookie(_) | Datagram::Stranger(_) => None,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Host {
+    machine: Option<Box<dyn Machine>>,
+    /// Until then it does nothing, and its inputs wait.
+    pub paused_until: Time,
+    /// How far its clock is behind.
+    pub clock_lag: Duration,
+    pub disk: Disk,
+    pub events: Vec<Event>,
+    pub votes: Vec<Vote>,
+}
+
+pub struct Net {
+    pub cast: Arc<Cast>,
+    pub now: Time,
+    /// The latest slot announced.
+    pub epoch: u64,
+    pub hosts: Vec<Host>,
+    /// Every datagram from a machine, lost or not, that the story has not yet taken.
+    pub sent: Vec<Sent>,
+    /// Says which datagrams are lost.
+    pub loses: Box<dyn FnMut(&Sent) -> bool>,
+    inputs: BTreeMap<(Time, u64), (Who, Input)>,
+    inputs_made: u64,
+}
+
+impl Net {
+    /// A network of puppets, a little before slot 0 is announced.
+    pub fn new(cast: Cast) -> Self {
+        Self {
+            now: cast.chain.start_of(0) - NOTICE - ms(1000),
+            epoch: 0,
+            hosts: cast.contacts.iter().map(|_| Host::default()).collect(),
+            sent: Vec::new(),
+            loses: Box::new(|_| false),
+            inputs: BTreeMap::new(),
+            inputs_made: 0,
+            cast: Arc::new(cast),
+        }
+    }
+
+    /// A network in which the builder and all nodes run, and know each other.
+    pub fn running(nodes: usize) -> Self {
+        let mut net = Self::new(Cast::new(nodes));
+        (0..nodes).for_each(|who| net.start_node(who, |_| true));
+        net.start_builder();
+        net
+    }
+
+    /// Starts `machine` in place of any that `who` had, and tells it what the chain has announced.
+    pub fn start(&mut self, who: Who, machine: impl Machine + 'static) {
+        self.stop(who);
+        self.hosts[who].machine = Some(Box::new(machine));
+        let announced = self.cast.chain.announced_by(self.now).map_or(0, |slot| slot + 1);
+        let slots = (0..announced).map(|slot| self.cast.chain.slot(slot));
+        self.give(who, Input::Joined(slots.collect()));
+    }
+
+    pub fn start_node(&mut self, who: Who, knows: impl FnMut(Who) -> bool) {
+        let setup = self.cast.setup(who, knows);
+        self.start(who, Endpoint::new(setup, Node::new(NodeSettings::default())));
+    }
+
+    pub fn start_builder(&mut self) {
+        let builder = self.cast.builder;
+        self.start(builder, Endpoint::new(self.cast.setup(builder, |_| true), Builder::new()));
+    }
+
+    /// Kills a machine. Its disk stays.
+    pub fn stop(&mut self, who: Who) {
+        self.hosts[who].machine = None;
+        self.inputs.retain(|_, (to, _)| *to != who);
+    }
+
+    /// Runs until it is time to announce `slot`, and does.
+    pub fn announce(&mut self, slot: u64) {
+        let info = self.cast.chain.slot(slot);
+        self.run_until(info.start - NOTICE);
+        self.epoch = slot;
+        (0..self.hosts.len()).for_each(|who| self.give(who, Input::Slot(info.clone())));
+    }
+
+    /// Announces `slot`, and runs until it starts.
+    pub fn begin(&mut self, slot: u64) {
+        self.announce(slot);
+        self.run_until(self.cast.chain.start_of(slot));
+    }
+
+    /// Begins `slot`, and gives the builder its blob.
+    pub fn publish(&mut self, slot: u64, bytes: Bytes) {
+        self.begin(slot);
+        self.give(self.cast.builder, Input::Blob { slot, bytes });
+    }
+
+    /// Runs until the latest slot's deadline.
+    pub fn finish(&mut self) {
+        self.run_until(self.cast.chain.slot(self.epoch).deadline());
+    }
+
+    pub fn give(&mut self, who: Who, input: Input) {
+        self.give_at(self.now, who, input);
+    }
+
+    /// Hands `to` a datagram that claims to come from `from`.
+    pub fn deliver(&mut self, from: SocketAddr, to: Who, bytes: Bytes) {
+        self.give(to, Input::Datagram { from, bytes });
+    }
+
+    /// Has `from` say something, properly sealed, from its own address.
+    pub fn say(&mut self, from: Who, to: Who, message: Message) {
+        self.deliver(self.cast.address(from), to, self.cast.seal(from, to, self.epoch, &message));
+    }
+
+    /// Takes the datagrams that have been sent to an address.
+    pub fn take_sent(&mut self, to: SocketAddr) -> Vec<Sent> {
+        self.sent.extract_if(.., |sent| sent.to == to).collect()
+    }
+
+    /// Takes the messages that have been sent to `who`.
+    pub fn mail(&mut self, who: Who) -> Vec<Message> {
+        self.take_sent(self.cast.address(who)).iter().filter_map(Sent::message).collect()
+    }
+
+    pub fn verdict(&self, who: Who, slot: u64) -> Option<&Verdict> {
+        self.hosts[who].disk.verdicts.get(&slot)
+    }
+
+    pub fn dropped(&self, who: Who, cause: Dropped) -> u64 {
+        self.hosts[who].machine.as_ref().map_or(0, |machine| machine.counters().get(cause))
+    }
+
+    pub fn run_for(&mut self, span: Duration) {
+        self.run_until(self.now + span);
+    }
+
+    pub fn run_until(&mut self, end: Time) {
+        loop {
+            let timer = (0..self.hosts.len()).filter_map(|who| Some((self.wake_at(who)?, who)));
+            let timer = timer.min().filter(|&(at, _)| at <= end);
+            let limit = timer.map_or(end, |(at, _)| at);
+            if let Some(first) = self.inputs.first_entry().filter(|it| it.key().0 <= limit) {
+                let ((at, _), (who, input)) = first.remove_entry();
+                self.now = self.now.max(at);
+                self.feed(who, input);
+            } else if let Some((at, who)) = timer {
+                self.now = self.now.max(at);
+                self.drain(who);
+            } else {
+                self.now = self.now.max(end);
+                return;
+            }
+        }
+    }
+
+    fn give_at(&mut self, at: Time, who: Who, input: Input) {
+        self.inputs_made += 1;
+        self.inputs.insert((at, self.inputs_made), (who, input));
+    }
+
+    fn wake_at(&self, who: Who) -> Option<Time> {
+        let host = &self.hosts[who];
+        Some((host.machine.as_ref()?.wake_at()? + host.clock_lag).max(host.paused_until))
+    }
+
+    fn feed(&mut self, who: Who, input: Input) {
+        let Host { machine: Some(machine), paused_until, clock_lag, .. } = &mut self.hosts[who]
+        else {
+            return;
+        };
+        if *paused_until > self.now {
+            let at = *paused_until;
+            return self.give_at(at, who, input);
+        }
+        machine.handle(self.now - *clock_lag, input);
+        self.drain(who);
+    }
+
+    fn drain(&mut self, who: Who) {
+        let clock = self.now - self.hosts[who].clock_lag;
+        while let Some(output) = self.hosts[who].machine.as_mut().and_then(|it| it.poll(clock)) {
+            self.act(who, output);
+        }
+        assert!(self.wake_at(who).is_none_or(|at| at > self.now), "{who}'s timer would spin");
+    }
+
+    fn act(&mut self, who: Who, output: Output) {
+        let host = &mut self.hosts[who];
+        match output {
+            Output::Send { to, bytes, .. } => {
+                self.send(Sent { at: self.now, from: who, to, bytes })
+            }
+            Output::Disk(request) => {
+                let done_at = self.now + host.disk.delay;
+                if let Some(reply) = host.disk.execute(request) {
+                    self.give_at(done_at, who, Input::Disk(reply));
+                }
+            }
+            Output::Compute(job) => self.give(who, Input::Computed(job.run())),
+            Output::Vote(vote) => host.votes.push(*vote),
+            Output::Event(event) => host.events.push(event),
+        }
+    }
+
+    fn send(&mut self, sent: Sent) {
+        assert!(sent.bytes.len() <= DATAGRAM_BYTES_MAX, "{sent:?} would be fragmented");
+        if let Some(to) = self.cast.at(sent.to).filter(|_| !(self.loses)(&sent)) {
+            let (from, bytes) = (self.cast.address(sent.from), sent.bytes.clone());
+            self.give_at(self.now + LATENCY, to, Input::Datagram { from, bytes });
+        }
+        self.sent.push(sent);
+    }
+}

@@ -1,0 +1,72 @@
+//! Views: who is known, where, and which band each of them keeps.
+
+use larkspur_grid::Axis;
+use larkspur_protocol::tuning::PEERS_LEARNED_MAX;
+use larkspur_protocol::wire::Message;
+use larkspur_protocol::{Band, Contact, Credential, Validator, View};
+
+use crate::support::{Cast, Net};
+
+fn custodians(cast: &Cast, view: &View, axis: Axis) -> Vec<(Band, Validator)> {
+    let custodians = view.custodians(&cast.context(0));
+    let of = |band| custodians.of(view, band).into_iter().map(move |peer| (band, peer));
+    let mut all: Vec<_> = Band::all(cast.network.side, axis).flat_map(of).collect();
+    all.sort_by_key(|&(_, peer)| peer);
+    all
+}
+
+#[test]
+fn every_known_peer_keeps_the_one_band_of_each_axis_that_its_key_gives_it() {
+    let cast = Cast::new(20);
+    let mut view = View::new(cast.book.clone(), |place| place < 10);
+    view.add_validated(cast.contacts[15]);
+    view.add_validated(cast.contacts[cast.builder]);
+    for axis in [Axis::Row, Axis::Column] {
+        let expected = (0..10).chain([15, cast.builder]).map(|who| {
+            let Credential { validator, key, .. } = cast.contacts[who].credential;
+            (Band::assigned(&cast.context(0), &key, axis), validator)
+        });
+        assert_eq!(custodians(&cast, &view, axis), expected.collect::<Vec<_>>());
+    }
+}
+
+#[test]
+fn a_peer_that_moves_away_and_back_is_listed_once_and_other_views_are_unmoved() {
+    let cast = Cast::new(4);
+    let mut view = View::new(cast.book.clone(), |_| true);
+    let other = view.clone();
+    let moved = Contact { address: ([192, 0, 2, 1], 53).into(), ..cast.contacts[1] };
+    for contact in [moved, moved, cast.contacts[1], moved] {
+        view.add_validated(contact);
+        assert_eq!(view.address(Validator(1)), Some(contact.address));
+        assert_eq!(view.contacts().count(), 4);
+        assert_eq!(custodians(&cast, &view, Axis::Column).len(), 4);
+    }
+    assert_eq!(other.address(Validator(1)), Some(cast.address(1)));
+}
+
+#[test]
+fn endless_newcomers_push_out_each_other_but_never_the_book() {
+    let cast = Cast::new(4);
+    let mut view = View::new(cast.book.clone(), |_| true);
+    for number in (0..=u32::MAX).rev().take(PEERS_LEARNED_MAX + 10) {
+        let credential = Credential { validator: Validator(number), ..cast.contacts[0].credential };
+        view.add_validated(Contact { credential, ..cast.contacts[0] });
+    }
+    assert_eq!(view.contacts().count(), 4 + PEERS_LEARNED_MAX);
+    assert!(view.is_validated(Validator(3)) && !view.is_validated(Validator(u32::MAX)));
+}
+
+#[test]
+fn two_mates_who_have_never_heard_of_each_other_meet_before_the_slot() {
+    let mut net = Net::new(Cast::new(40));
+    let (one, other) = (0, net.cast.mates(0, 0)[0]);
+    for who in net.cast.nodes() {
+        net.start_node(who, |peer| ![(one, other), (other, one)].contains(&(who, peer)));
+    }
+    net.begin(0);
+    let mut greetings = net.take_sent(net.cast.address(other)).into_iter();
+    assert!(
+        greetings.any(|it| it.from == one && matches!(it.message(), Some(Message::Greet { .. })))
+    );
+}
