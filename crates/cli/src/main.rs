@@ -5,6 +5,7 @@
 
 mod commands;
 mod exit;
+mod remote;
 mod run_options;
 
 use std::process::ExitCode;

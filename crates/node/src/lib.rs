@@ -1,4 +1,23 @@
 //! Sockets, clock and disk around the protocol, and its HTTP interfaces.
+//!
+//! [`runtime`] drives a machine for real, and [`devchain`] gives it slots. That is all that a
+//! devnet's plain nodes run. An [`operator`] adds the rest, from one configuration file:
+//!
+//! | Module | What it adds |
+//! |---|---|
+//! | `ledger` | what the machine knows, for all that follow |
+//! | [`api`] | HTTP: health, `metrics`, the chain interface and the Alt-DA routes |
+//! | [`gateway`] | rollups' puts and gets |
+//! | [`bundle`] | a builder's queue of payloads, and their layout in a blob |
+//! | `discovery` | peers, from one boot address |
 
+pub mod api;
+pub mod bundle;
 pub mod devchain;
+mod discovery;
+pub mod gateway;
+mod ledger;
+mod metrics;
+pub mod operator;
 pub mod runtime;
+pub mod spelling;

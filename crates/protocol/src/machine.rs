@@ -48,7 +48,7 @@ pub enum Input {
     },
     /// The operating system has dropped incoming datagrams for want of room.
     Overrun,
-    /// Discovery has found a peer, and has checked its credential and its address.
+    /// Discovery has heard of a peer. It joins the view once its credential and its address hold.
     Peer(Box<Contact>),
     /// The disk has finished a request.
     Disk(DiskReply),

@@ -32,7 +32,8 @@ pub enum Reason {
 }
 
 impl Reason {
-    const ALL: [Reason; 7] = [
+    /// Every reason, in the order of their codes.
+    pub const ALL: [Reason; 7] = [
         Self::RollCallPassed,
         Self::ColumnsDownloaded,
         Self::NoHeader,

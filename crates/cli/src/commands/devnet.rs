@@ -1,13 +1,14 @@
 //! `larkspur devnet`: runs every node as its own process.
 
 use std::fs;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::Args;
 use indicatif::{ProgressBar, ProgressStyle};
 use larkspur_lab::check::Spread;
-use larkspur_lab::devnet::{self, DevnetError, Hosts, Options, Part, Progress};
+use larkspur_lab::devnet::{self, DevnetError, GatewayAddress, Hosts, Options, Part, Progress};
 use larkspur_lab::scenario::Scenario;
 
 use super::check::conclude;
@@ -30,6 +31,12 @@ pub struct Arguments {
     /// Leaves bandwidth, delay and loss to the real network
     #[arg(long)]
     no_shaping: bool,
+    /// Where to serve puts, gets, /health and /metrics [default: 127.0.0.1:3100, if it is free]
+    #[arg(long, value_name = "IP:PORT")]
+    gateway: Option<SocketAddr>,
+    /// Runs no gateway
+    #[arg(long, conflicts_with = "gateway")]
+    no_gateway: bool,
     /// File with one line, NAME[:PORT] [WEIGHT], for each host of a run on several
     #[arg(long, value_name = "FILE", requires_all = ["scenario", "host_index", "start_at"])]
     hosts: Option<PathBuf>,
@@ -76,6 +83,8 @@ impl Arguments {
             scenario: cast.scenario().clone(),
             on_denial: self.run.settings().on_denial,
             shaping: !self.no_shaping,
+            gateway: (!self.no_gateway)
+                .then(|| self.gateway.map_or(GatewayAddress::Usual, GatewayAddress::At)),
             part: self.part()?,
             world: self.run.world,
             data: self.data.unwrap_or_else(|| out.join("data")),
@@ -116,7 +125,8 @@ impl Display {
     fn show(&self, progress: Progress) {
         match progress {
             Progress::Starting { ready, total } => self.bar("starting nodes".into(), ready, total),
-            Progress::Up { chain, slot_0_in } => {
+            Progress::Up { chain, gateway, slot_0_in } => {
+                gateway.inspect(|it| self.say(&format!("the gateway is on http://{it}")));
                 let seconds = slot_0_in.as_secs_f64().round();
                 self.say(&format!("the chain is on {chain}; slot 0 starts in {seconds} s"));
                 self.0.set_message("nodes are greeting each other");

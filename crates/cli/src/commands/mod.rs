@@ -1,12 +1,19 @@
 //! The subcommands, one to a file. Each has an `Arguments` type and a `run` function.
 
 mod check;
+mod credential;
 mod devnet;
+mod get;
+mod join;
+mod keygen;
+mod node;
+mod put;
 mod report;
 mod sim;
 mod swarm;
 
 use clap::Subcommand;
+use larkspur_node::operator::{run_builder, run_node};
 
 use crate::exit::Outcome;
 
@@ -26,6 +33,20 @@ pub enum Command {
     Check(check::Arguments),
     /// Write report.html, one page that explains a finished run
     Report(report::Arguments),
+    /// Store a file through a gateway, and print its commitment
+    Put(put::Arguments),
+    /// Fetch a payload by its commitment, or a slot's blob from its custodians
+    Get(get::Arguments),
+    /// Run one node, and optionally a gateway
+    Node(node::Arguments),
+    /// Run one builder
+    Builder(node::Arguments),
+    /// Make a secret key
+    Keygen(keygen::Arguments),
+    /// Get a credential from a running devnet, and write a node's configuration
+    Join(join::Arguments),
+    /// Issue a validator's credential, as the authority of a network
+    Credential(credential::Arguments),
 }
 
 impl Command {
@@ -38,6 +59,13 @@ impl Command {
             Self::Swarm(arguments) => swarm::run(arguments),
             Self::Check(arguments) => check::run(arguments),
             Self::Report(arguments) => report::run(arguments),
+            Self::Put(arguments) => put::run(arguments),
+            Self::Get(arguments) => get::run(arguments),
+            Self::Node(arguments) => node::run(arguments, run_node),
+            Self::Builder(arguments) => node::run(arguments, run_builder),
+            Self::Keygen(arguments) => keygen::run(arguments),
+            Self::Join(arguments) => join::run(arguments),
+            Self::Credential(arguments) => credential::run(arguments),
         }
     }
 }

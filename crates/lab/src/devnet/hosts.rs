@@ -5,8 +5,9 @@
 //! The builders run on the first host. They need it to themselves in a large run, so with eight
 //! hosts or more its weight is 0 unless given.
 //!
-//! A host takes a block of ports, from 10000 unless `PORT` is given: one for its chain service,
-//! and then one for each of its processes. Lines that name one address get blocks in a row.
+//! A host takes a block of ports, from 10000 unless `PORT` is given: one for its chain service
+//! (TCP) and its gateway (UDP), and then one for each of its members. Lines that name one address
+//! get blocks in a row.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
@@ -133,6 +134,8 @@ pub(super) struct Layout {
     pub(super) here: Vec<Who>,
     /// Where this host's chain service listens. That is always on loopback.
     pub(super) chain: SocketAddrV4,
+    /// Where the other nodes reach this host's gateway.
+    pub(super) gateway: SocketAddrV4,
 }
 
 impl Layout {
@@ -148,11 +151,12 @@ impl Layout {
             if host == index {
                 hand.retain(|&who| !matches!(who, Who::Node(node) if node >= cast.nodes()));
                 let ip = if line.ip.is_loopback() { line.ip } else { Ipv4Addr::LOCALHOST };
-                own = Some((hand, SocketAddrV4::new(ip, first)));
+                own = Some((hand, SocketAddrV4::new(ip, first), SocketAddrV4::new(line.ip, first)));
             }
         }
-        let (here, chain) = own.ok_or(HostsError::Index { index, count: hosts.count() })?;
-        Ok(Self { addresses, here, chain })
+        let (here, chain, gateway) =
+            own.ok_or(HostsError::Index { index, count: hosts.count() })?;
+        Ok(Self { addresses, here, chain, gateway })
     }
 
     /// The address of a member or a builder.

@@ -31,8 +31,8 @@ use std::time::Duration;
 use larkspur_protocol::OnDenial;
 
 pub use self::hosts::{Hosts, HostsError};
-pub use self::member::{SUBCOMMAND, run_member};
-pub use self::supervisor::{grid_for_this_machine, run};
+pub use self::member::{SUBCOMMAND, die_with, run_member};
+pub use self::supervisor::{GatewayAddress, grid_for_this_machine, run};
 use crate::cast::Who;
 use crate::check::Spread;
 use crate::records::RecordsError;
@@ -56,6 +56,8 @@ pub struct Options {
     pub out: PathBuf,
     /// The folder for the nodes' disks.
     pub data: PathBuf,
+    /// Where this host serves a gateway, if it does.
+    pub gateway: Option<GatewayAddress>,
     /// This host's part in a run on several, if it is in one.
     pub part: Option<Part>,
 }
@@ -85,6 +87,8 @@ pub enum Progress {
     Up {
         /// Where the development chain listens.
         chain: SocketAddr,
+        /// Where the gateway listens.
+        gateway: Option<SocketAddr>,
         /// How long it is until slot 0.
         slot_0_in: Duration,
     },
@@ -145,6 +149,9 @@ pub enum DevnetError {
     /// Another devnet is using the folder.
     #[error("{} is in use by another devnet: choose another with --out or --data", .0.display())]
     InUse(PathBuf),
+    /// The gateway cannot have the address that was asked for.
+    #[error("the gateway cannot listen on {0}: {1}")]
+    Gateway(SocketAddr, io::Error),
     /// The records cannot be written.
     #[error(transparent)]
     Records(#[from] RecordsError),
@@ -174,8 +181,8 @@ pub enum DevnetError {
 impl DevnetError {
     /// Whether the fault lies with what was asked for.
     pub fn is_bad_input(&self) -> bool {
-        use DevnetError::{Hosts, InUse, Scenario, TooLarge, World};
-        matches!(self, Scenario(_) | World(_) | Hosts(_) | TooLarge { .. } | InUse(_))
+        use DevnetError::{Gateway, Hosts, InUse, Scenario, TooLarge, World};
+        matches!(self, Scenario(_) | World(_) | Hosts(_) | TooLarge { .. } | InUse(_) | Gateway(..))
     }
 }
 

@@ -78,6 +78,11 @@ impl<M: ?Sized> Handle<M> {
 pub struct Bell(OwnedFd);
 
 impl Bell {
+    /// A bell that is silent until it is rung.
+    pub fn new() -> io::Result<Self> {
+        Ok(Self(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?))
+    }
+
     fn ring(&self) {
         // This fails only if the bell is ringing already.
         _ = rustix::io::write(&self.0, &1u64.to_ne_bytes());
@@ -109,7 +114,7 @@ pub(super) struct Inbox<M: ?Sized> {
 
 impl<M: ?Sized> Inbox<M> {
     pub(super) fn new() -> io::Result<Self> {
-        let bell = Arc::new(Bell(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?));
+        let bell = Arc::new(Bell::new()?);
         let (sender, commands) = mpsc::sync_channel(COMMANDS_MAX);
         Ok(Self { commands, handle: Handle { commands: sender, bell } })
     }

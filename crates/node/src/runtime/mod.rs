@@ -50,6 +50,20 @@ pub trait Observer {
 
 impl Observer for () {}
 
+impl<O: Observer> Observer for Option<O> {
+    fn input(&mut self, now: Time, input: &Input) {
+        self.iter_mut().for_each(|observer| observer.input(now, input));
+    }
+
+    fn output(&mut self, now: Time, output: &Output) {
+        self.iter_mut().for_each(|observer| observer.output(now, output));
+    }
+
+    fn rest(&mut self, now: Time, counters: &Counters) {
+        self.iter_mut().for_each(|observer| observer.rest(now, counters));
+    }
+}
+
 impl<A: Observer, B: Observer> Observer for (A, B) {
     fn input(&mut self, now: Time, input: &Input) {
         self.0.input(now, input);

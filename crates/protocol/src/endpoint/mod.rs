@@ -305,8 +305,7 @@ impl<R: Role> Machine for Endpoint<R> {
                 }
             }
             Input::Overrun => self.env.downlink.overrun(now),
-            Input::Peer(contact) if contact.credential.validator == self.env.me.validator => {}
-            Input::Peer(contact) => self.env.view.add_validated(*contact),
+            Input::Peer(contact) => self.follow_up(*contact),
             input => self.role.handle(&mut self.env, input),
         }
     }

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
+use larkspur_node::bundle::Intake;
 use larkspur_node::devchain::ChainClient;
 use larkspur_node::runtime::{Disks, Handle, Runtime, warm_keys};
 use larkspur_protocol::{Input, Keys, Machine};
@@ -102,7 +103,9 @@ pub fn run_member(orders: &str) -> Result<()> {
     let handle = runtime.handle();
     if let Who::Builder(builder) = who {
         let handle = handle.clone();
-        thread::spawn(move || supply_blobs(&cast, builder, clock, &handle));
+        let address = actors.contact(who).expect("a builder has a contact").address;
+        let intake = Intake::serve(address, actors.chain().network.side).map_err(doing(address))?;
+        thread::spawn(move || supply_blobs(&cast, builder, clock, &intake, &handle));
     }
     let following = ChainClient(plan.chain).follow(move |input| handle.input(input));
     following.map_err(doing("starting a thread"))?;
@@ -110,7 +113,7 @@ pub fn run_member(orders: &str) -> Result<()> {
 }
 
 /// Has the kernel kill this process when the supervisor dies, which may have happened already.
-fn die_with(supervisor: u32) -> Result<()> {
+pub fn die_with(supervisor: u32) -> Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL)).map_err(doing("tying two processes"))?;
     let is_alive = getppid() == Pid::from_raw(supervisor as i32);
     if is_alive { Ok(()) } else { Err(DevnetError::Interrupted) }
@@ -133,14 +136,22 @@ fn runtime(who: Who, data: &Data, full: FullSpans) -> Result<Runtime<dyn Machine
     Runtime::with_disks(Disks::from(store)).map_err(doing("starting a runtime"))
 }
 
-/// Gives a builder the blob of each of its slots, as that slot starts.
-fn supply_blobs(cast: &Cast, builder: u32, clock: Clock, handle: &Handle<dyn Machine>) {
+/// Gives a builder the blob of each of its slots, as that slot starts. It is the scenario's,
+/// with any payloads that gateways have offered laid over its start.
+fn supply_blobs(
+    cast: &Cast,
+    builder: u32,
+    clock: Clock,
+    intake: &Intake,
+    handle: &Handle<dyn Machine>,
+) {
     let now = clock.now();
     let slots = (slot_at(now)..).take_while(|&slot| cast.scenario().has_slot(slot));
     for slot in slots.filter(|&slot| cast.builder_of(slot) == builder && slot_start(slot) > now) {
         clock.sleep_until(slot_start(slot) - NOTICE / 4);
-        let bytes = cast.blob(slot).into();
+        let filler = cast.blob(slot);
         clock.sleep_until(slot_start(slot));
+        let bytes = intake.blob(slot, filler).into();
         if handle.input(Input::Blob { slot, bytes }).is_err() {
             return;
         }

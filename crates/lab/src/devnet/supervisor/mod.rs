@@ -8,6 +8,7 @@
 
 mod faults;
 mod fleet;
+mod gateway;
 mod probes;
 mod scoreboard;
 mod show;
@@ -29,6 +30,8 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 
 use self::fleet::Fleet;
+use self::gateway::Gateway;
+pub use self::gateway::GatewayAddress;
 use self::show::Show;
 pub use self::usage::grid_for_this_machine;
 use super::clock::Clock;
@@ -58,6 +61,8 @@ struct Signpost {
     start_us: u64,
     /// Where the development chain listens.
     chain: SocketAddr,
+    /// Where the gateway listens.
+    gateway: Option<SocketAddr>,
     /// Each process as it was first started, by name.
     pids: BTreeMap<String, u32>,
 }
@@ -72,6 +77,7 @@ pub fn run(options: &Options, stop: &AtomicBool, tell: &mut dyn FnMut(Progress))
     let (layout, listener, plan, cast) = lay_out(options)?;
     let data = Data(std::path::absolute(&options.data).map_err(at(&options.data))?);
     let _lock = data.lock()?;
+    let claim = options.gateway.map(GatewayAddress::claim).transpose()?;
     let boot = options.part.as_ref().map(|part| Time(0) + part.start_at);
     let resumed_clock = boot.and_then(|boot| data.resumed_clock(boot));
     if resumed_clock.is_none() {
@@ -91,11 +97,15 @@ pub fn run(options: &Options, stop: &AtomicBool, tell: &mut dyn FnMut(Progress))
     let actors = Arc::new(plan.actors(cast, directory, &clock));
     let chain = serve_chain(listener, &actors, clock)?;
     fleet.open_gate();
+    let serve = |claim| Gateway::start(claim, &actors, &layout, &data, &options.out);
+    let running_gateway = claim.map(serve).transpose()?;
+    let gateway = running_gateway.as_ref().map(|it| it.address);
 
     let mut show = Show::new(options, actors, clock, fleet, chain, tell_news)?;
-    let signpost = Signpost { start_us: clock.boot().0, chain: plan.chain, pids: show.pids() };
+    let signpost =
+        Signpost { start_us: clock.boot().0, chain: plan.chain, gateway, pids: show.pids() };
     write_json(&options.out.join(SIGNPOST), &signpost)?;
-    tell(Progress::Up { chain: plan.chain, slot_0_in: clock.until(slot_start(0)) });
+    tell(Progress::Up { chain: plan.chain, gateway, slot_0_in: clock.until(slot_start(0)) });
     show.run(&news, stop, tell)?;
     show.close(&mut host)?;
     Ok(history.close(&host)?)

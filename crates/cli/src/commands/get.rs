@@ -1,0 +1,84 @@
+//! `larkspur get`: fetches a payload through a gateway, or part of a blob from its custodians.
+
+use std::io::Write;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use clap::Args;
+use indicatif::{ProgressBar, ProgressStyle};
+use larkspur_node::gateway::{Commitment, read_from_custodians};
+use larkspur_protocol::{Book, Progress, Read};
+
+use crate::exit::{Failure, Outcome};
+use crate::remote::Remote;
+
+/// Enough for a full blob at 3 Mbit/s.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+#[derive(Debug, Args)]
+pub struct Arguments {
+    /// A commitment, as put printed it
+    #[arg(required_unless_present = "slot", conflicts_with_all = ["slot", "range"])]
+    commitment: Option<Commitment>,
+    /// Read this slot's blob straight from its custodians; the node only says who they are
+    #[arg(long, value_name = "N")]
+    slot: Option<u64>,
+    /// With --slot, only these bytes: from START up to, and without, END; either may be left out
+    #[arg(long, value_name = "START..END", value_parser = parse_range)]
+    range: Option<Range<usize>>,
+    /// With --slot, how fast to read
+    #[arg(long, value_name = "N", default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..))]
+    mbit: u32,
+    /// Where to write the bytes [default: standard output]
+    #[arg(long, short, value_name = "FILE")]
+    out: Option<PathBuf>,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+pub fn run(arguments: Arguments) -> Outcome {
+    let bytes = match (&arguments.commitment, arguments.slot) {
+        (Some(commitment), _) => arguments.remote.client().get(commitment)?.into(),
+        (None, slot) => read_slot(&arguments, slot.expect("clap requires one or the other"))?,
+    };
+    let written = match &arguments.out {
+        Some(path) => std::fs::write(path, bytes),
+        None => std::io::stdout().write_all(&bytes).and_then(|()| std::io::stdout().flush()),
+    };
+    written.map_err(|error| Failure::failed(format!("cannot write the bytes: {error}")))
+}
+
+fn read_slot(arguments: &Arguments, slot: u64) -> Outcome<Vec<u8>> {
+    let node = arguments.remote.client();
+    let (network, peers) = (node.about()?.network.into(), Arc::new(Book::new(node.peers()?)));
+    let bytes = arguments.range.clone().unwrap_or(0..usize::MAX);
+    let read = Read { slot: Arc::new(node.slot(slot)?), header: None, bytes, patience: PATIENCE };
+
+    let style = ProgressStyle::with_template("{bar:40} {bytes} of {total_bytes}, {bytes_per_sec}");
+    let bar = ProgressBar::no_length().with_style(style.expect("a valid template"));
+    let show = |Progress { done_bytes, total_bytes }| {
+        bar.set_length(total_bytes as u64);
+        bar.set_position(done_bytes as u64);
+    };
+    let bits_per_s = u64::from(arguments.mbit) * 1_000_000;
+    let outcome = read_from_custodians(network, peers, bits_per_s, read, show);
+    bar.finish_and_clear();
+
+    let failed = |error| Failure::failed(format!("slot {slot}: {error}"));
+    let retrieved = outcome.map_err(Failure::failed)?.map_err(failed)?;
+    let length = retrieved.blob_length;
+    match &arguments.range {
+        Some(Range { start, end }) if *start >= length || (*end > length && *end != usize::MAX) => {
+            Err(Failure::bad_input(format!("the blob of slot {slot} has only {length} bytes")))
+        }
+        _ => Ok(retrieved.bytes),
+    }
+}
+
+fn parse_range(text: &str) -> Result<Range<usize>, &'static str> {
+    let bound = |text: &str, open| if text.is_empty() { Some(open) } else { text.parse().ok() };
+    let bounds = text.split_once("..").and_then(|(a, b)| Some(bound(a, 0)?..bound(b, usize::MAX)?));
+    bounds.filter(|range| !range.is_empty()).ok_or("expected a range such as 0..1024")
+}

@@ -1,0 +1,71 @@
+//! `larkspur join`: gets a credential from a running devnet, and writes a node's configuration.
+
+use std::fs::File;
+use std::io::Write;
+use std::net::SocketAddr;
+use std::path::{self, PathBuf};
+
+use clap::Args;
+use larkspur_node::devchain::ChainClient;
+use larkspur_node::operator::config::{Chain, Config, HTTP_PORT};
+use larkspur_node::operator::files::read_secret;
+use larkspur_protocol::{Contact, Keys, SecretKey};
+
+use crate::exit::{Failure, Outcome};
+use crate::remote::Remote;
+
+#[derive(Debug, Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    remote: Remote,
+    /// The new node's key, from keygen
+    #[arg(long, value_name = "FILE", default_value = "node.key")]
+    key: PathBuf,
+    /// The configuration to write; an existing file is never replaced
+    #[arg(long, value_name = "FILE", default_value = "node.toml")]
+    config: PathBuf,
+    /// The new node's HTTP port
+    #[arg(long, value_name = "PORT", default_value_t = HTTP_PORT + 1)]
+    http_port: u16,
+    /// Make the new node a gateway too
+    #[arg(long)]
+    gateway: bool,
+}
+
+pub fn run(arguments: Arguments) -> Outcome {
+    let text = configure(&arguments)?.to_toml().map_err(Failure::bad_input)?;
+    let path = arguments.config.display();
+    File::create_new(&arguments.config)
+        .and_then(|mut file| file.write_all(text.as_bytes()))
+        .map_err(|error| Failure::bad_input(format!("{path}: {error}")))?;
+    println!("Enrolled. Start the node with: larkspur node --config {path}");
+    Ok(())
+}
+
+fn configure(arguments: &Arguments) -> Outcome<Config> {
+    let key_file = path::absolute(&arguments.key).map_err(Failure::bad_input)?;
+    let key = SecretKey::from_seed(&read_secret(&key_file).map_err(Failure::bad_input)?).public();
+    let about = arguments.remote.client().about()?;
+    let Some((chain, boot)) = about.dev_chain.zip(about.record) else {
+        return Err(Failure::bad_input("that node is not a devnet's, or does not run discovery"));
+    };
+    let unreachable = |error| Failure::failed(format!("cannot enrol at {chain}: {error}"));
+    let credential = ChainClient(chain).enrol(key).map_err(unreachable)?.into();
+    let mut config = Config::new(key_file, credential, about.network.into(), Chain::Dev(chain));
+    let any_port = SocketAddr::new(route_to(Contact::from(about.contact).address)?.ip(), 0);
+    config.data_dir = PathBuf::from(arguments.config.file_stem().unwrap_or_default());
+    config.data_dir.add_extension("data");
+    config.link.listen = any_port;
+    config.discovery.listen = Some(any_port);
+    config.discovery.boot = vec![boot];
+    config.http.listen.set_port(arguments.http_port);
+    config.gateway.enabled = arguments.gateway;
+    Ok(config)
+}
+
+/// This machine's address, as `peer` would see it. Connecting a UDP socket sends nothing.
+fn route_to(peer: SocketAddr) -> Outcome<SocketAddr> {
+    let socket = std::net::UdpSocket::bind(if peer.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" });
+    let address = socket.and_then(|socket| socket.connect(peer).and(socket.local_addr()));
+    address.map_err(|error| Failure::failed(format!("no route to {peer}: {error}")))
+}

@@ -1,0 +1,39 @@
+//! `larkspur put`: hands a file to a gateway, and prints its commitment once it is confirmed.
+
+use std::io::Read;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::Args;
+use indicatif::ProgressBar;
+
+use crate::exit::{Failure, Outcome};
+use crate::remote::Remote;
+
+#[derive(Debug, Args)]
+pub struct Arguments {
+    /// The payload, or - for standard input
+    file: PathBuf,
+    /// Name it by its Keccak-256, and not by its place in a blob
+    #[arg(long)]
+    keccak: bool,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+pub fn run(Arguments { file, keccak, remote }: Arguments) -> Outcome {
+    let mut payload = Vec::new();
+    let read = match file.to_str() {
+        Some("-") => std::io::stdin().read_to_end(&mut payload),
+        _ => std::fs::File::open(&file).and_then(|mut file| file.read_to_end(&mut payload)),
+    };
+    read.map_err(|error| Failure::bad_input(format!("{}: {error}", file.display())))?;
+
+    let spinner = ProgressBar::new_spinner().with_message("waiting for an available blob");
+    spinner.enable_steady_tick(Duration::from_millis(100));
+    let client = remote.client();
+    let commitment = if keccak { client.put_keccak(payload) } else { client.put(payload) };
+    spinner.finish_and_clear();
+    println!("{}", commitment?);
+    Ok(())
+}

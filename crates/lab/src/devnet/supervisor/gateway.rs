@@ -1,0 +1,134 @@
+//! A host's gateway: an ordinary `larkspur node`, run from a configuration file.
+//!
+//! It is no part of the scenario. It enrols like any newcomer, its link is not shaped, no fault
+//! strikes it and no check judges it. It is the devnet's boot node too. If it dies it is started
+//! again, and `gateway.pid` in the records' folder always names it.
+
+use std::fs::{self, File};
+use std::io;
+use std::net::{SocketAddr, TcpListener, UdpSocket};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use larkspur_node::devchain::ChainClient;
+use larkspur_node::operator::config::{Chain, Config, HTTP_PORT};
+use larkspur_node::operator::files::{create_secret, write_peers};
+
+use crate::actors::{Actors, real_keys};
+use crate::devnet::hosts::Layout;
+use crate::devnet::plan::Data;
+use crate::devnet::{DevnetError, Result, at, doing};
+
+/// How long a dead gateway stays dead, at most.
+const RESTART_AFTER: Duration = Duration::from_secs(1);
+/// Its link is not shaped, so it can take in whatever the others send.
+const DOWN_MBIT: f64 = 1000.0;
+
+/// Where a host serves its gateway.
+#[derive(Clone, Copy, Debug)]
+pub enum GatewayAddress {
+    /// On the port that rollups expect, or on any other if that is taken.
+    Usual,
+    /// Exactly here.
+    At(SocketAddr),
+}
+
+impl GatewayAddress {
+    /// Holds the address until the gateway is about to start.
+    pub(super) fn claim(self) -> Result<TcpListener> {
+        match self {
+            Self::Usual => TcpListener::bind(("127.0.0.1", HTTP_PORT))
+                .or_else(|_| TcpListener::bind("127.0.0.1:0"))
+                .map_err(doing("opening the gateway's port")),
+            Self::At(address) => {
+                TcpListener::bind(address).map_err(|error| DevnetError::Gateway(address, error))
+            }
+        }
+    }
+}
+
+/// A running gateway. Dropping it kills the process.
+pub(super) struct Gateway {
+    pub(super) address: SocketAddr,
+    keeper: Option<(Sender<()>, JoinHandle<()>)>,
+}
+
+impl Gateway {
+    pub(super) fn start(
+        claim: TcpListener,
+        actors: &Actors,
+        layout: &Layout,
+        data: &Data,
+        out: &Path,
+    ) -> Result<Self> {
+        let (folder, out) = (data.0.join("gateway"), out.to_owned());
+        let address = claim.local_addr().map_err(doing("opening the gateway's port"))?;
+        let config = configure(&folder, address, actors, layout).map_err(at(&folder))?;
+        drop(claim);
+        let (alive, ended) = mpsc::channel();
+        let keeper = thread::spawn(move || keep(&config, &out, &ended));
+        Ok(Self { address, keeper: Some((alive, keeper)) })
+    }
+}
+
+impl Drop for Gateway {
+    fn drop(&mut self) {
+        if let Some((alive, keeper)) = self.keeper.take() {
+            drop(alive);
+            _ = keeper.join();
+        }
+    }
+}
+
+/// Makes a new validator in `folder`, and gives the path of its configuration.
+fn configure(
+    folder: &Path,
+    http: SocketAddr,
+    actors: &Actors,
+    layout: &Layout,
+) -> io::Result<PathBuf> {
+    _ = fs::remove_dir_all(folder);
+    fs::create_dir_all(folder)?;
+    let key = real_keys(&create_secret(&folder.join("node.key"))?).public();
+    write_peers(&folder.join("peers.json"), actors.book().contacts())?;
+
+    let (network, chain) = (actors.chain().network, layout.chain.into());
+    let credential = ChainClient(chain).enrol(key)?.into();
+    let mut config = Config::new("node.key".into(), credential, network, Chain::Dev(chain));
+    config.link.listen = layout.gateway.into();
+    config.link.down_mbit = DOWN_MBIT;
+    config.discovery.listen = Some(UdpSocket::bind((*layout.gateway.ip(), 0))?.local_addr()?);
+    config.discovery.peers_file = Some("peers.json".into());
+    config.http.listen = http;
+    config.gateway.enabled = true;
+    config.gateway.read_mbit = DOWN_MBIT;
+    let path = folder.join("node.toml");
+    fs::write(&path, config.to_toml().map_err(io::Error::other)?).map(|()| path)
+}
+
+/// Keeps the gateway running until `ended` is closed.
+fn keep(config: &Path, out: &Path, ended: &Receiver<()>) {
+    _ = fs::remove_file(out.join("gateway.log"));
+    let mut process = spawn(config, out).ok();
+    while ended.recv_timeout(RESTART_AFTER) == Err(RecvTimeoutError::Timeout) {
+        if !process.as_mut().is_some_and(|it| matches!(it.try_wait(), Ok(None))) {
+            process = spawn(config, out).ok();
+        }
+    }
+    _ = process.map(|mut process| process.kill().and(process.wait()));
+    _ = fs::remove_file(out.join("gateway.pid"));
+}
+
+fn spawn(config: &Path, out: &Path) -> io::Result<Child> {
+    let log = File::options().create(true).append(true).open(out.join("gateway.log"))?;
+    let mut command = Command::new(std::env::current_exe()?);
+    command.args(["node", "--die-with", &std::process::id().to_string(), "--config"]).arg(config);
+    let process =
+        command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log).process_group(0).spawn()?;
+    _ = fs::write(out.join("gateway.pid"), process.id().to_string());
+    Ok(process)
+}

@@ -1,0 +1,207 @@
+//! The chain interface for a real consensus client: slots go in, verdicts and votes come out.
+//!
+//! The node never decides a slot twice because the chain tells it, at every start, which slots are
+//! already out. So that answer has to be fresh. Each *life* of the node has a random name, and a
+//! join must quote it: an answer that was put together for an earlier life is refused.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
+
+use axum::body::Bytes;
+use axum::extract::{DefaultBodyLimit, Request, State};
+use axum::http::{StatusCode, header};
+use axum::middleware::{self, Next};
+use axum::response::Response;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use larkspur_protocol::{Input, Keys, Network, SLOT, SlotInfo, Time};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+
+use super::{Problem, jwt, notices};
+use crate::ledger::Ledger;
+use crate::operator::Inlet;
+use crate::runtime::system_time;
+use crate::spelling::{Decimal, Hex, SlotText};
+
+/// Slots that later input is compared with: somewhat more than an hour's.
+const SLOTS_KEPT: usize = 320;
+/// How far ahead a slot may start. One wrong start time would otherwise block all later slots.
+const NOTICE_MAX: Duration = Duration::from_secs(60);
+/// Enough for an hour of slots with committees of a few thousand.
+const BODY_BYTES_MAX: usize = 16 << 20;
+
+/// The node's end of the interface.
+pub(crate) struct ChainApi {
+    pub network: Network,
+    pub keys: Arc<dyn Keys>,
+    pub jwt_secret: [u8; 32],
+    pub ledger: Ledger,
+    pub inlet: Inlet,
+}
+
+struct Session {
+    api: ChainApi,
+    life: Hex<16>,
+    /// `None` until the join. The lock also keeps inputs in order on their way to the machine.
+    told: Mutex<Option<Told>>,
+}
+
+/// The routes for a consensus client.
+pub(crate) fn routes(api: ChainApi) -> Router {
+    let notices = notices::routes(api.ledger.clone());
+    let session = Arc::new(Session { api, life: Hex(rand::random()), told: Mutex::default() });
+    Router::new()
+        .route("/chain/v1/status", get(status))
+        .route("/chain/v1/join", post(join))
+        .route("/chain/v1/slots", post(announce))
+        .with_state(session.clone())
+        .merge(notices)
+        .route_layer(middleware::from_fn_with_state(session, authenticate))
+        .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
+}
+
+async fn authenticate(
+    State(session): State<Arc<Session>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    let header = request.headers().get(header::AUTHORIZATION).and_then(|it| it.to_str().ok());
+    jwt::check(&session.api.jwt_secret, header.unwrap_or(""), system_time().0 as f64 / 1e6)
+        .map_err(|error| Problem::new(StatusCode::UNAUTHORIZED, error))?;
+    Ok(next.run(request).await)
+}
+
+async fn status(State(session): State<Arc<Session>>) -> Json<Value> {
+    let told = session.told.lock().unwrap_or_else(PoisonError::into_inner);
+    let latest = told.as_ref().and_then(Told::latest).map(|info| Decimal(info.slot));
+    Json(json!({ "life": session.life, "joined": told.is_some(), "latest_slot": latest }))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Join {
+    life: Hex<16>,
+    slots: Vec<SlotText>,
+}
+
+async fn join(State(session): State<Arc<Session>>, body: Bytes) -> Result<StatusCode, Problem> {
+    let Join { life, slots } = parse(&body)?;
+    if life != session.life {
+        return Err(must_join("the node has restarted since it gave that life"));
+    }
+    session.tell(slots, true)
+}
+
+async fn announce(State(session): State<Arc<Session>>, body: Bytes) -> Result<StatusCode, Problem> {
+    session.tell(vec![parse(&body)?], false)
+}
+
+fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Problem> {
+    let json = &mut serde_json::Deserializer::from_slice(body);
+    serde_path_to_error::deserialize(json).map_err(Problem::bad_request)
+}
+
+fn must_join(why: &str) -> Problem {
+    Problem::new(StatusCode::PRECONDITION_FAILED, format!("{why}; read /chain/v1/status and join"))
+}
+
+impl Session {
+    /// Takes all of `slots`, or none.
+    fn tell(&self, slots: Vec<SlotText>, joining: bool) -> Result<StatusCode, Problem> {
+        let slots: Vec<_> = slots.into_iter().map(|text| Arc::new(text.into())).collect();
+        slots.iter().try_for_each(|info| self.check(info, system_time()))?;
+        let mut told = self.told.lock().unwrap_or_else(PoisonError::into_inner);
+        if told.is_none() && !joining {
+            return Err(must_join("the node has not joined since it started"));
+        }
+        let (after, new) = told.clone().unwrap_or_default().with(slots).map_err(|conflict| {
+            tracing::warn!(%conflict, "slot input was refused");
+            Problem::new(StatusCode::CONFLICT, conflict)
+        })?;
+        let delivered = match told.replace(after) {
+            None => (self.api.inlet)(Input::Joined(new)),
+            Some(_) => new.into_iter().map(Input::Slot).try_for_each(&*self.api.inlet),
+        };
+        delivered.map_err(|stopped| Problem::new(StatusCode::SERVICE_UNAVAILABLE, stopped))?;
+        Ok(StatusCode::NO_CONTENT)
+    }
+
+    fn check(&self, info: &SlotInfo, now: Time) -> Result<(), Problem> {
+        let ChainApi { network, keys, .. } = &self.api;
+        let fault = if info.start > now + NOTICE_MAX {
+            "it starts more than a minute from now"
+        } else if info.committee.len() > network.committee as usize {
+            "its committee is larger than the network's"
+        } else if !info.builder.credential.is_valid(&**keys, &network.chain, &network.authority) {
+            "its builder's credential is not from this network's authority"
+        } else {
+            return Ok(());
+        };
+        Err(Problem::bad_request(format!("slot {}: {fault}", info.slot)))
+    }
+}
+
+/// How input contradicts what the chain said before.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+enum Conflict {
+    #[error("slot {0} has been announced with other values")]
+    Differs(u64),
+    #[error("slot {0} does not come after slot {1}, or starts less than 12 s after it")]
+    OutOfOrder(u64, u64),
+}
+
+/// The slots that the chain has announced in this life.
+#[derive(Clone, Debug, Default)]
+struct Told(BTreeMap<u64, Arc<SlotInfo>>);
+
+impl Told {
+    fn latest(&self) -> Option<&Arc<SlotInfo>> {
+        self.0.values().next_back()
+    }
+
+    /// Adds `slots`, and tells which of them are new. To repeat a slot is harmless.
+    fn with(mut self, slots: Vec<Arc<SlotInfo>>) -> Result<(Self, Vec<Arc<SlotInfo>>), Conflict> {
+        let mut new = Vec::new();
+        for info in slots {
+            match (self.0.get(&info.slot), self.latest()) {
+                (Some(known), _) if *known == info => continue,
+                (Some(_), _) => return Err(Conflict::Differs(info.slot)),
+                (None, Some(last)) if info.slot < last.slot || info.start < last.start + SLOT => {
+                    return Err(Conflict::OutOfOrder(info.slot, last.slot));
+                }
+                (None, _) => self.0.insert(info.slot, info.clone()),
+            };
+            new.push(info);
+        }
+        while self.0.len() > SLOTS_KEPT {
+            self.0.pop_first();
+        }
+        Ok((self, new))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn slot(slot: u64, randomness: u8) -> Arc<SlotInfo> {
+        let builder = larkspur_protocol::Contact {
+            credential: Hex([0; 100]).into(),
+            address: ([127, 0, 0, 1], 1).into(),
+        };
+        let (start, randomness) = (Time(0) + SLOT * slot as u32, [randomness; 32]);
+        Arc::new(SlotInfo { slot, start, randomness, committee: Vec::new(), builder })
+    }
+
+    #[test]
+    fn a_slot_may_be_repeated_or_skipped_but_never_changed_or_slipped_in_behind() {
+        let (told, _) = Told::default().with(vec![slot(1, 0), slot(3, 0)]).unwrap();
+        let new = |slots| told.clone().with(slots).map(|(_, new)| new);
+        assert_eq!(new(vec![slot(3, 0), slot(4, 0)]), Ok(vec![slot(4, 0)]));
+        assert_eq!(new(vec![slot(4, 0), slot(3, 9)]), Err(Conflict::Differs(3)));
+        assert_eq!(new(vec![slot(2, 0)]), Err(Conflict::OutOfOrder(2, 3)));
+    }
+}

@@ -1,0 +1,116 @@
+//! The calling end of a node's public and gateway routes. Every call blocks.
+
+use std::error::Error;
+use std::time::Duration;
+
+use bytes::Bytes;
+use larkspur_protocol::{Contact, SlotInfo};
+use reqwest::blocking::RequestBuilder;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+
+use super::About;
+use crate::bundle::Digest;
+use crate::gateway::Commitment;
+use crate::spelling::{ContactText, SlotText};
+
+/// Longer than a gateway takes to give up on a put.
+const TIMEOUT: Duration = Duration::from_secs(180);
+
+/// Why a call failed.
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    /// There was no answer.
+    #[error("cannot reach {0}: {1}")]
+    Unreachable(String, String),
+    /// The node said no, with this HTTP status.
+    #[error("{1} (HTTP {0})")]
+    Refused(u16, String),
+    /// The node's answer is not what was asked for.
+    #[error("{0} gave a wrong answer")]
+    Wrong(String),
+}
+
+#[derive(Deserialize)]
+struct Refusal {
+    message: String,
+}
+
+/// A connection to one node.
+#[derive(Debug)]
+pub struct Client {
+    url: String,
+    http: reqwest::blocking::Client,
+}
+
+impl Client {
+    /// A client of the node at `url`, such as `http://127.0.0.1:3100`.
+    pub fn new(url: &str) -> Self {
+        let http = reqwest::blocking::Client::builder().no_proxy().timeout(TIMEOUT).build();
+        let scheme = if url.contains("://") { "" } else { "http://" };
+        let url = format!("{scheme}{}", url.trim_end_matches('/'));
+        Self { url, http: http.expect("a client without TLS has nothing to load") }
+    }
+
+    /// Puts `payload` under a generic commitment, and returns once it is confirmed.
+    pub fn put(&self, payload: Vec<u8>) -> Result<Commitment, ClientError> {
+        self.put_at("/put", Digest::of(&payload), payload)
+    }
+
+    /// Puts `payload` under its Keccak commitment, and returns once it is confirmed.
+    pub fn put_keccak(&self, payload: Vec<u8>) -> Result<Commitment, ClientError> {
+        let digest = Digest::of(&payload);
+        self.put_at(&format!("/put/{}", Commitment::Keccak(digest)), digest, payload)
+    }
+
+    /// The payload that `commitment` names. The gateway is not taken at its word.
+    pub fn get(&self, commitment: &Commitment) -> Result<Bytes, ClientError> {
+        let bytes = self.send(self.http.get(format!("{}/get/{commitment}", self.url)))?;
+        (Digest::of(&bytes) == commitment.digest()).then_some(bytes).ok_or_else(|| self.wrong())
+    }
+
+    /// The node's description of itself.
+    pub fn about(&self) -> Result<About, ClientError> {
+        self.json("/v1/node")
+    }
+
+    /// The peers that the node knows of.
+    pub fn peers(&self) -> Result<Vec<Contact>, ClientError> {
+        Ok(self.json::<Vec<ContactText>>("/v1/peers")?.into_iter().map(Contact::from).collect())
+    }
+
+    /// What the chain told the node about `slot`.
+    pub fn slot(&self, slot: u64) -> Result<SlotInfo, ClientError> {
+        self.json::<SlotText>(&format!("/v1/slots/{slot}")).map(SlotInfo::from)
+    }
+
+    fn put_at(&self, path: &str, digest: Digest, body: Vec<u8>) -> Result<Commitment, ClientError> {
+        let request = self.http.post(format!("{}{path}", self.url)).body(body);
+        let answer = self.send(request.header("content-type", "application/octet-stream"))?;
+        let commitment = Commitment::from_bytes(&answer).ok();
+        commitment.filter(|commitment| commitment.digest() == digest).ok_or_else(|| self.wrong())
+    }
+
+    fn json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
+        let body = self.send(self.http.get(format!("{}{path}", self.url)))?;
+        serde_json::from_slice(&body).map_err(|_| self.wrong())
+    }
+
+    fn send(&self, request: RequestBuilder) -> Result<Bytes, ClientError> {
+        let unreachable = |error: reqwest::Error| {
+            let causes = std::iter::successors(Some(&error as &dyn Error), |it| (*it).source());
+            ClientError::Unreachable(self.url.clone(), causes.last().unwrap_or(&error).to_string())
+        };
+        let answer = request.send().map_err(unreachable)?;
+        let (status, body) = (answer.status(), answer.bytes().map_err(unreachable)?);
+        if status.is_success() {
+            return Ok(body);
+        }
+        let message = serde_json::from_slice(&body).map(|Refusal { message }| message);
+        Err(ClientError::Refused(status.as_u16(), message.unwrap_or_else(|_| "refused".into())))
+    }
+
+    fn wrong(&self) -> ClientError {
+        ClientError::Wrong(self.url.clone())
+    }
+}

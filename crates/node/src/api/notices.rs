@@ -1,0 +1,97 @@
+//! What a consensus client gets back: verdicts and votes, by slot or as they happen.
+
+use std::convert::Infallible;
+
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use axum::response::sse::{Event, KeepAlive, Sse};
+use axum::routing::get;
+use axum::{Json, Router};
+use futures_util::{Stream, StreamExt, stream};
+use larkspur_protocol::{Heard, Verdict, Vote};
+use serde_json::{Value, json};
+
+use super::Problem;
+use crate::ledger::{Ledger, Notice};
+use crate::spelling::{CredentialHex, Decimal, Hex, reason_name};
+
+const TOPICS: [&str; 2] = ["verdict", "vote"];
+
+pub(super) fn routes(ledger: Ledger) -> Router {
+    Router::new()
+        .route("/chain/v1/verdicts/{slot}", get(verdict))
+        .route("/chain/v1/events", get(events))
+        .with_state(ledger)
+}
+
+async fn verdict(
+    State(ledger): State<Ledger>,
+    slot: Result<Path<u64>, PathRejection>,
+) -> Result<Json<Value>, Problem> {
+    let Path(slot) = slot.map_err(Problem::bad_request)?;
+    let (verdict, vote) =
+        ledger.read(|facts| (facts.verdicts.get(&slot).cloned(), facts.votes.get(&slot).copied()));
+    let no_record =
+        || Problem::new(StatusCode::NOT_FOUND, "no record, which is not \"unavailable\"");
+    let mut answer = verdict_json(&verdict.ok_or_else(no_record)?);
+    answer["vote"] = vote.as_ref().map(vote_json).into();
+    Ok(Json(answer))
+}
+
+/// A client that falls behind loses its stream, and not an event without knowing it.
+async fn events(
+    State(ledger): State<Ledger>,
+    query: Result<Query<Vec<(String, String)>>, QueryRejection>,
+) -> Result<Sse<impl Stream<Item = Result<Event, Infallible>>>, Problem> {
+    let topics = topics(&query.map_err(Problem::bad_request)?)?;
+    let notices = stream::unfold(ledger.notices(), async |mut notices| {
+        Some((notices.recv().await.ok()?, notices))
+    });
+    let events = notices.filter_map(move |notice| {
+        let (topic, data) = match notice {
+            Notice::Verdict(verdict) => ("verdict", verdict_json(&verdict)),
+            Notice::Vote(vote) => ("vote", vote_json(&vote)),
+        };
+        let event = Event::default().event(topic).data(data.to_string());
+        std::future::ready(topics.contains(&topic).then_some(Ok(event)))
+    });
+    Ok(Sse::new(events).keep_alive(KeepAlive::default()))
+}
+
+fn topics(query: &[(String, String)]) -> Result<Vec<&'static str>, Problem> {
+    let asked = query.iter().filter(|(key, _)| key == "topics").flat_map(|(_, it)| it.split(','));
+    let topics: Option<Vec<_>> = asked.map(|it| TOPICS.into_iter().find(|t| *t == it)).collect();
+    let unknown = || Problem::bad_request("ask for ?topics=verdict, vote or verdict,vote");
+    topics.filter(|topics| !topics.is_empty()).ok_or_else(unknown)
+}
+
+fn verdict_json(verdict: &Verdict) -> Value {
+    let Heard { polled, answered, noes, noes_allowed } = verdict.heard;
+    let missing = verdict.missing.iter().map(|it| [Decimal(it.row.0), Decimal(it.column.0)]);
+    json!({
+        "slot": Decimal(verdict.slot),
+        "available": verdict.is_available(),
+        "header": verdict.header.map(|header| Hex(header.0)),
+        "reason": reason_name(verdict.reason),
+        "explanation": verdict.to_string(),
+        "missing_samples": missing.collect::<Vec<_>>(),
+        "roll_call": {
+            "polled": Decimal(polled),
+            "answered": Decimal(answered),
+            "noes": Decimal(noes),
+            "noes_allowed": Decimal(noes_allowed),
+        },
+    })
+}
+
+fn vote_json(vote: &Vote) -> Value {
+    json!({
+        "slot": Decimal(vote.slot),
+        "validator": Decimal(vote.voter.validator.0),
+        "credential": CredentialHex::from(vote.voter),
+        "available": vote.available.is_some(),
+        "header": vote.available.map(|header| Hex(header.0)),
+        "signature": Hex(vote.signature.0),
+    })
+}

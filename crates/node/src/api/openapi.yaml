@@ -1,0 +1,326 @@
+openapi: 3.1.0
+info:
+  title: Larkspur node
+  version: "1"
+  description: |
+    Everything that a node serves over HTTP. Bytes in JSON are 0x and hex, and integers that can
+    grow are decimal strings. Every error is `{code, message}`. 429 and 503 mean "try again".
+servers:
+  - url: http://127.0.0.1:3100
+tags:
+  - { name: alt-da, description: "The OP Stack's Alt-DA server API. Needs `gateway.enabled`." }
+  - { name: node, description: Served by every node and builder. }
+  - { name: chain, description: "For a consensus client. Needs `chain.jwt_secret_file`." }
+
+paths:
+  /put:
+    post:
+      tags: [alt-da]
+      operationId: put
+      summary: Store a payload under a generic commitment
+      description: |
+        Answers once the payload has been read back from a blob that this node found available,
+        which in a healthy network takes at most 16 s. `/put/` is the same.
+      parameters: [{ $ref: "#/components/parameters/client" }]
+      requestBody: { $ref: "#/components/requestBodies/payload" }
+      responses:
+        "200": { $ref: "#/components/responses/commitment" }
+        "400": { $ref: "#/components/responses/malformed" }
+        "408": { $ref: "#/components/responses/slow" }
+        "413": { $ref: "#/components/responses/tooLarge" }
+        "429": { $ref: "#/components/responses/busy" }
+        "503": { $ref: "#/components/responses/notNow" }
+  /put/{commitment}:
+    post:
+      tags: [alt-da]
+      operationId: putKeccak
+      summary: Store a payload under its Keccak commitment
+      parameters:
+        - name: commitment
+          in: path
+          required: true
+          description: 0x00, then the Keccak-256 of the body. Any other value is a 400.
+          schema: { type: string, pattern: "^0x00[0-9a-fA-F]{64}$" }
+        - $ref: "#/components/parameters/client"
+      requestBody: { $ref: "#/components/requestBodies/payload" }
+      responses:
+        "200": { $ref: "#/components/responses/commitment" }
+        "400": { $ref: "#/components/responses/malformed" }
+        "408": { $ref: "#/components/responses/slow" }
+        "413": { $ref: "#/components/responses/tooLarge" }
+        "429": { $ref: "#/components/responses/busy" }
+        "503": { $ref: "#/components/responses/notNow" }
+  /get/{commitment}:
+    get:
+      tags: [alt-da]
+      operationId: get
+      summary: Fetch a payload of the last hour from its custodians, verified
+      parameters:
+        - name: commitment
+          in: path
+          required: true
+          schema: { type: string, pattern: "^0x(00[0-9a-fA-F]{64}|014c00[0-9a-fA-F]{160})$" }
+      responses:
+        "200":
+          description: The payload.
+          content: { application/octet-stream: {} }
+        "400": { $ref: "#/components/responses/malformed" }
+        "404": { $ref: "#/components/responses/unknown" }
+        "429": { $ref: "#/components/responses/busy" }
+        "503": { $ref: "#/components/responses/notNow" }
+
+  /health:
+    get:
+      tags: [node]
+      operationId: health
+      summary: Whether the node is ready
+      responses:
+        "200": { description: Ready., content: &health { application/json: { schema: { $ref: "#/components/schemas/Health" } } } }
+        "206": { description: Waiting for the chain or for peers., content: *health }
+        "503": { description: The disk is failing or the chain is silent., content: *health }
+  /metrics:
+    get:
+      tags: [node]
+      operationId: metrics
+      summary: Prometheus metrics
+      responses:
+        "200": { description: The text format., content: { text/plain: {} } }
+  /v1/node:
+    get:
+      tags: [node]
+      operationId: about
+      summary: The network's parameters, and this node's contact and boot address
+      responses:
+        "200":
+          description: This node.
+          content: { application/json: { schema: { $ref: "#/components/schemas/About" } } }
+  /v1/peers:
+    get:
+      tags: [node]
+      operationId: peers
+      summary: The peers in this node's view
+      responses:
+        "200":
+          description: In the form of `discovery.peers_file`.
+          content:
+            application/json:
+              schema: { type: array, items: { $ref: "#/components/schemas/Contact" } }
+  /v1/slots/{slot}:
+    get:
+      tags: [node]
+      operationId: slot
+      summary: What the chain said about a slot of the last hour
+      parameters: [{ $ref: "#/components/parameters/slot" }]
+      responses:
+        "200":
+          description: The slot.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Slot" } } }
+        "400": { $ref: "#/components/responses/malformed" }
+        "404": { $ref: "#/components/responses/unknown" }
+
+  /chain/v1/status:
+    get:
+      tags: [chain]
+      operationId: status
+      summary: The name of this life of the node, and how far it has been told
+      security: &jwt [{ jwt: [] }]
+      responses:
+        "200":
+          description: The status.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [life, joined, latest_slot]
+                properties:
+                  life: { $ref: "#/components/schemas/Life" }
+                  joined: { type: boolean }
+                  latest_slot: { $ref: "#/components/schemas/DecimalOrNull" }
+        "401": { $ref: "#/components/responses/unauthorised" }
+  /chain/v1/join:
+    post:
+      tags: [chain]
+      operationId: join
+      summary: The chain's first answer after the node has started
+      description: |
+        Lists every slot of the last hour whose randomness is out, oldest first, as of a moment
+        after `life` was read. The node decides none of them. A later join only adds what is new.
+      security: *jwt
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [life, slots]
+              properties:
+                life: { $ref: "#/components/schemas/Life" }
+                slots: { type: array, items: { $ref: "#/components/schemas/Slot" } }
+      responses: &told
+        "204": { description: Taken. }
+        "400": { $ref: "#/components/responses/malformed" }
+        "401": { $ref: "#/components/responses/unauthorised" }
+        "409": { $ref: "#/components/responses/contradiction" }
+        "412": { $ref: "#/components/responses/mustJoin" }
+        "503": { $ref: "#/components/responses/notNow" }
+  /chain/v1/slots:
+    post:
+      tags: [chain]
+      operationId: announce
+      summary: Announce a slot, 8 s before it starts
+      security: *jwt
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Slot" } } }
+      responses: *told
+  /chain/v1/verdicts/{slot}:
+    get:
+      tags: [chain]
+      operationId: verdict
+      summary: The verdict that is on disk for a slot
+      security: *jwt
+      parameters: [{ $ref: "#/components/parameters/slot" }]
+      responses:
+        "200":
+          description: The verdict, and the vote if this life of the node cast one.
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Verdict"
+                required: [vote]
+                properties:
+                  vote: { oneOf: [{ $ref: "#/components/schemas/Vote" }, { type: "null" }] }
+        "400": { $ref: "#/components/responses/malformed" }
+        "401": { $ref: "#/components/responses/unauthorised" }
+        "404": { description: No record. That is not "unavailable"., content: &error { application/json: { schema: { $ref: "#/components/schemas/Error" } } } }
+  /chain/v1/events:
+    get:
+      tags: [chain]
+      operationId: events
+      summary: Verdicts and votes as they happen
+      security: *jwt
+      parameters:
+        - name: topics
+          in: query
+          required: true
+          explode: false
+          schema: { type: array, minItems: 1, items: { enum: [verdict, vote] } }
+      responses:
+        "200":
+          description: Server-sent events, named by topic, whose data is a Verdict or a Vote.
+          content: { text/event-stream: {} }
+        "400": { $ref: "#/components/responses/malformed" }
+        "401": { $ref: "#/components/responses/unauthorised" }
+
+components:
+  securitySchemes:
+    jwt:
+      type: http
+      scheme: bearer
+      description: HS256 under the secret in `chain.jwt_secret_file`, with `iat` within 60 s of now.
+  parameters:
+    slot: { name: slot, in: path, required: true, schema: { type: integer, format: int64, minimum: 0 } }
+    client:
+      name: Larkspur-Client
+      in: header
+      description: Tells apart clients that share an address, so that each gets its fair share.
+      schema: { type: string }
+  requestBodies:
+    payload:
+      required: true
+      description: From 1 byte up to `payload_bytes_max` (see /v1/node).
+      content: { application/octet-stream: { schema: { type: string, format: binary, minLength: 1 } } }
+  responses:
+    commitment:
+      description: Confirmed. The commitment, as raw bytes.
+      content: { application/octet-stream: {} }
+    malformed: { description: The request is malformed or empty., content: *error }
+    unauthorised: { description: The token is missing or wrong., content: *error }
+    unknown: { description: It is certain that there is no such thing., content: *error }
+    slow: { description: The body took more than a minute to arrive., content: *error }
+    contradiction: { description: It contradicts earlier input. Nothing has changed., content: *error }
+    mustJoin: { description: The node has restarted. Read the status and join., content: *error }
+    tooLarge: { description: The payload does not fit a blob., content: *error }
+    busy: { description: Too much is waiting., content: *error }
+    notNow: { description: Not now. Try again or use another node., content: *error }
+  schemas:
+    Decimal: &decimal { type: string, pattern: "^[0-9]{1,20}$" }
+    DecimalOrNull: { type: [string, "null"], pattern: "^[0-9]{1,20}$" }
+    Hash: &hash { type: string, pattern: "^0x[0-9a-fA-F]{64}$" }
+    HashOrNull: { type: [string, "null"], pattern: "^0x[0-9a-fA-F]{64}$" }
+    Life: { type: string, pattern: "^0x[0-9a-fA-F]{32}$" }
+    Credential: { type: string, pattern: "^0x[0-9a-fA-F]{200}$" }
+    Error:
+      type: object
+      required: [code, message]
+      properties: { code: { type: integer }, message: { type: string } }
+    Health:
+      $ref: "#/components/schemas/Error"
+      required: [latest_slot, peers]
+      properties:
+        latest_slot: { $ref: "#/components/schemas/DecimalOrNull" }
+        peers: *decimal
+    Contact:
+      type: object
+      additionalProperties: false
+      required: [credential, address]
+      properties:
+        credential: { $ref: "#/components/schemas/Credential" }
+        address: { type: string, examples: ["192.0.2.1:9300"] }
+    About:
+      type: object
+      required: [network, contact, record, dev_chain, payload_bytes_max]
+      properties:
+        network:
+          type: object
+          required: [chain, authority, nodes, grid, committee, samples]
+          properties:
+            chain: *hash
+            authority: *hash
+            nodes: { type: integer }
+            grid: { type: integer }
+            committee: { type: integer }
+            samples: { type: integer }
+        contact: { $ref: "#/components/schemas/Contact" }
+        record: { type: [string, "null"], description: A boot address. }
+        dev_chain: { type: [string, "null"] }
+        payload_bytes_max: *decimal
+    Slot:
+      type: object
+      additionalProperties: false
+      required: [slot, start_unix_us, randomness, committee, builder]
+      properties:
+        slot: *decimal
+        start_unix_us: *decimal
+        randomness: *hash
+        committee: { type: array, items: *decimal }
+        builder: { $ref: "#/components/schemas/Contact" }
+    Verdict:
+      type: object
+      required: [slot, available, header, reason, explanation, missing_samples, roll_call]
+      properties:
+        slot: *decimal
+        available: { type: boolean }
+        header: { $ref: "#/components/schemas/HashOrNull" }
+        reason:
+          enum: [roll_call_passed, columns_downloaded, no_header, equivocation, bad_encoding,
+                 samples_missing, roll_call_failed]
+        explanation: { type: string }
+        missing_samples:
+          description: Pairs of a row and a column.
+          type: array
+          items: { type: array, minItems: 2, maxItems: 2, items: *decimal }
+        roll_call:
+          type: object
+          properties: { polled: *decimal, answered: *decimal, noes: *decimal, noes_allowed: *decimal }
+    Vote:
+      type: object
+      required: [slot, validator, credential, available, header, signature]
+      properties:
+        slot: *decimal
+        validator: *decimal
+        credential: { $ref: "#/components/schemas/Credential" }
+        available: { type: boolean }
+        header: { $ref: "#/components/schemas/HashOrNull" }
+        signature: { type: string, pattern: "^0x[0-9a-f]{128}$" }

@@ -1,0 +1,135 @@
+//! What any node tells anybody: its health, its metrics, and enough to read from the network or to
+//! join it.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Path, State};
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use axum::routing::get;
+use axum::{Json, Router};
+use larkspur_protocol::DiskError;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use super::Problem;
+use crate::bundle::Intake;
+use crate::gateway::Gateway;
+use crate::ledger::Ledger;
+use crate::metrics::{Levels, Metrics};
+use crate::runtime::system_time;
+use crate::spelling::{ContactText, Decimal, NetworkText, SlotText};
+
+/// A node's description of itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct About {
+    /// Its network.
+    pub network: NetworkText,
+    /// Who and where it is.
+    pub contact: ContactText,
+    /// Its signed record, which is a boot address, if it runs discovery.
+    pub record: Option<String>,
+    /// The development chain that it follows, if it does.
+    pub dev_chain: Option<SocketAddr>,
+    /// The length of the longest payload.
+    pub payload_bytes_max: Decimal<usize>,
+}
+
+/// The parts of a node that these routes report on.
+pub(crate) struct Parts {
+    pub about: About,
+    pub ledger: Ledger,
+    pub metrics: Arc<Metrics>,
+    pub disk: Option<larkspur_store::Health>,
+    pub gateway: Option<Arc<Gateway>>,
+    pub intake: Option<Arc<Intake>>,
+}
+
+/// The routes of every node and builder.
+pub(crate) fn routes(parts: Parts) -> Router {
+    let yaml = [(header::CONTENT_TYPE, "application/yaml")];
+    Router::new()
+        .route("/health", get(health))
+        .route("/metrics", get(metrics))
+        .route("/openapi.yaml", get((yaml, include_str!("openapi.yaml"))))
+        .route("/v1/node", get(Json(parts.about.clone())))
+        .route("/v1/peers", get(peers))
+        .route("/v1/slots/{slot}", get(slot))
+        .with_state(Arc::new(parts))
+}
+
+/// Why a node is not ready.
+#[derive(Debug, thiserror::Error)]
+enum Unready {
+    #[error("{0}")]
+    Disk(DiskError),
+    #[error("the chain has stopped announcing slots")]
+    ChainSilent,
+    #[error("waiting for the chain's first answer")]
+    NotJoined,
+    #[error("waiting for peers")]
+    NoPeers,
+}
+
+impl Parts {
+    fn unready(&self) -> Option<Unready> {
+        let disk = self.disk.as_ref().and_then(|disk| disk.trouble()).map(Unready::Disk);
+        disk.or(self.ledger.read(|facts| match facts.horizon {
+            None => Some(Unready::NotJoined),
+            Some(_) if !facts.is_current(system_time()) => Some(Unready::ChainSilent),
+            Some(_) => facts.peers.contacts().is_empty().then_some(Unready::NoPeers),
+        }))
+    }
+
+    fn levels(&self) -> Levels {
+        let (slot, peers) = self
+            .ledger
+            .read(|facts| (facts.slots.keys().next_back().copied(), facts.peers.contacts().len()));
+        let unready = self.unready();
+        Levels {
+            ready: unready.is_none(),
+            disk_failing: matches!(unready, Some(Unready::Disk(_))),
+            slot,
+            peers,
+            slots_unsure: self.gateway.as_ref().map_or(0, |gateway| gateway.slots_unsure()),
+            queued_bytes: self.intake.as_ref().map_or(0, |intake| intake.queued_bytes()),
+        }
+    }
+}
+
+async fn health(State(parts): State<Arc<Parts>>) -> impl IntoResponse {
+    let (unready, Levels { slot, peers, .. }) = (parts.unready(), parts.levels());
+    let status = match unready {
+        None => StatusCode::OK,
+        Some(Unready::NotJoined | Unready::NoPeers) => StatusCode::PARTIAL_CONTENT,
+        Some(Unready::Disk(_) | Unready::ChainSilent) => StatusCode::SERVICE_UNAVAILABLE,
+    };
+    let body = json!({
+        "code": status.as_u16(),
+        "message": unready.map_or("ready".into(), |why| why.to_string()),
+        "latest_slot": slot.map(Decimal),
+        "peers": Decimal(peers),
+    });
+    (status, Json(body))
+}
+
+async fn metrics(State(parts): State<Arc<Parts>>) -> impl IntoResponse {
+    ([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], parts.metrics.render(parts.levels()))
+}
+
+async fn peers(State(parts): State<Arc<Parts>>) -> Json<Vec<ContactText>> {
+    let peers = parts.ledger.read(|facts| facts.peers.clone());
+    Json(peers.contacts().iter().map(|&contact| contact.into()).collect())
+}
+
+async fn slot(
+    State(parts): State<Arc<Parts>>,
+    slot: Result<Path<u64>, PathRejection>,
+) -> Result<Json<SlotText>, Problem> {
+    let Path(slot) = slot.map_err(Problem::bad_request)?;
+    let info = parts.ledger.read(|facts| facts.slots.get(&slot).cloned());
+    let unknown = format!("slot {slot} is not among those announced in the last hour");
+    Ok(Json((&*info.ok_or(Problem::new(StatusCode::NOT_FOUND, unknown))?).into()))
+}

@@ -1,0 +1,119 @@
+//! The names by which a rollup asks for its payload, in the OP Stack's two forms.
+//!
+//! | Kind | Bytes |
+//! |---|---|
+//! | Keccak | `00`, the digest |
+//! | generic | `01`, the layer `4c`, the version `00`, the slot (8), the header ID (32), the offset (4), the length (4), the digest |
+//!
+//! Numbers are big-endian, so that they can be read in the hex.
+
+use std::fmt;
+use std::ops::Range;
+use std::str::FromStr;
+
+use larkspur_protocol::HeaderId;
+
+use crate::bundle::Digest;
+use crate::spelling::field;
+
+const KECCAK: u8 = 0;
+/// "Generic", then Larkspur's layer byte, which is an L, then the version.
+const GENERIC: [u8; 3] = [1, b'L', 0];
+const GENERIC_FIELDS_BYTES: usize = 8 + 32 + 4 + 4 + 32;
+
+/// Some bytes of one blob.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Place {
+    /// The blob's slot.
+    pub slot: u64,
+    /// The blob's header.
+    pub header: HeaderId,
+    /// The bytes.
+    pub range: Range<u32>,
+}
+
+/// The name of a payload.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Commitment {
+    /// Made by the client. It says what the payload is, and not where.
+    Keccak(Digest),
+    /// Made by a gateway. It says both.
+    Generic(Place, Digest),
+}
+
+/// Text or bytes that are not a commitment.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a commitment is 0x00 and 64 hex digits, or 0x014c00 and 160")]
+pub struct NotACommitment;
+
+impl Commitment {
+    /// The digest of the payload.
+    pub fn digest(&self) -> Digest {
+        let (Self::Keccak(digest) | Self::Generic(_, digest)) = self;
+        *digest
+    }
+
+    /// The encoding.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        match self {
+            Self::Keccak(digest) => [&[KECCAK][..], &digest.0].concat(),
+            Self::Generic(Place { slot, header, range }, digest) => {
+                let [offset, length] = [range.start, range.len() as u32].map(u32::to_be_bytes);
+                [&GENERIC[..], &slot.to_be_bytes(), &header.0, &offset, &length, &digest.0].concat()
+            }
+        }
+    }
+
+    /// Reads the encoding.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, NotACommitment> {
+        if let Some(digest) = bytes.strip_prefix(&[KECCAK]) {
+            return Ok(Self::Keccak(Digest(digest.try_into().map_err(|_| NotACommitment)?)));
+        }
+        let fields = bytes.strip_prefix(&GENERIC).filter(|it| it.len() == GENERIC_FIELDS_BYTES);
+        let fields = fields.ok_or(NotACommitment)?;
+        let [offset, length] = [40, 44].map(|at| u32::from_be_bytes(field(fields, at)));
+        let place = Place {
+            slot: u64::from_be_bytes(field(fields, 0)),
+            header: HeaderId(field(fields, 8)),
+            range: offset..offset.saturating_add(length),
+        };
+        Ok(Self::Generic(place, Digest(field(fields, 48))))
+    }
+}
+
+impl FromStr for Commitment {
+    type Err = NotACommitment;
+
+    fn from_str(text: &str) -> Result<Self, NotACommitment> {
+        let digits = text.strip_prefix("0x").ok_or(NotACommitment)?;
+        Self::from_bytes(&hex::decode(digits).map_err(|_| NotACommitment)?)
+    }
+}
+
+impl fmt::Display for Commitment {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "0x{}", hex::encode(self.to_bytes()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn both_encodings_are_pinned_because_rollups_put_them_on_chain() {
+        let (place, digest) =
+            (Place { slot: 7, header: HeaderId([0xaa; 32]), range: 48..304 }, Digest([0xbb; 32]));
+        let (aa, bb) = ("aa".repeat(32), "bb".repeat(32));
+        let generic = format!("0x014c000000000000000007{aa}0000003000000100{bb}");
+        let pairs = [
+            (Commitment::Keccak(digest), format!("0x00{bb}")),
+            (Commitment::Generic(place, digest), generic),
+        ];
+        for (commitment, text) in pairs {
+            assert_eq!(commitment.to_string(), text);
+            assert_eq!(text.parse(), Ok(commitment));
+            assert_eq!(text[..text.len() - 2].parse::<Commitment>(), Err(NotACommitment));
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! Getting a payload: find its place, read it from custodians, and check it against its digest.
+//!
+//! [`Refusal::Unknown`] halts a rollup, so every doubt is a [`Refusal::NotNow`].
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use larkspur_protocol::{RETENTION, Read, SLOT, Time};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::reads::Errand;
+use super::{Commitment, Gateway, Place, Refusal};
+use crate::bundle::{Digest, Payload};
+use crate::ledger::Facts;
+use crate::runtime::system_time;
+
+/// How long a get may take, however many places it has to try.
+const PATIENCE: Duration = Duration::from_secs(60);
+/// How long one read may take.
+const READ_PATIENCE: Duration = Duration::from_secs(30);
+/// How long a get waits for the catalogue: enough to settle the slot that is running.
+const CATALOGUE_PATIENCE: Duration = SLOT;
+/// How far ahead another gateway's clock may be.
+const CLOCK_SKEW_MAX: Duration = Duration::from_secs(1);
+
+const BEHIND: Refusal = Refusal::NotNow("this gateway has not heard from the chain lately");
+const UNREAD: Refusal = Refusal::NotNow("the custodians did not deliver the payload in time");
+const UNSURE: Refusal =
+    Refusal::NotNow("it is in no blob that could be read, but some could not be read yet");
+
+impl Gateway {
+    /// The payload that `commitment` names.
+    pub async fn get(&self, commitment: &Commitment) -> Result<Bytes, Refusal> {
+        let _room = self.gets.try_acquire().map_err(|_| Refusal::Busy)?;
+        let get = async {
+            match commitment {
+                Commitment::Keccak(digest) => self.find(*digest).await,
+                Commitment::Generic(place, digest) => self.fetch(place, *digest).await,
+            }
+        };
+        timeout(PATIENCE, get).await.unwrap_or(Err(UNREAD))
+    }
+
+    async fn find(&self, digest: Digest) -> Result<Bytes, Refusal> {
+        // Only a slot that has started can hold a payload whose put has been confirmed.
+        let (asked, give_up) =
+            (system_time() + CLOCK_SKEW_MAX, Instant::now() + CATALOGUE_PATIENCE);
+        let (mut changes, mut tried) = (self.catalogue.changes(), Vec::new());
+        let mut refusal = Refusal::Unknown;
+        loop {
+            let is_current = self.ledger.read(|facts| facts.is_current(asked));
+            let search = self.catalogue.search(digest, &self.slots(), asked);
+            if let Some(place) = search.places.into_iter().find(|place| !tried.contains(place)) {
+                match self.fetch(&place, digest).await {
+                    Ok(bytes) => return Ok(bytes),
+                    Err(Refusal::Unknown) => {}
+                    Err(doubt) => refusal = doubt,
+                }
+                tried.push(place);
+            } else if is_current && search.unsure == 0 {
+                return Err(refusal);
+            } else if timeout_at(give_up, changes.changed()).await.is_err() {
+                return Err(if is_current { UNSURE } else { BEHIND });
+            }
+        }
+    }
+
+    async fn fetch(&self, place: &Place, digest: Digest) -> Result<Bytes, Refusal> {
+        let read = self.ledger.read(|facts| plan(facts, place, system_time()))?;
+        let expires = read.slot.start + RETENTION;
+        match self.custodians.read(Errand::Get, read).await {
+            Ok(retrieved) => {
+                let payload = Payload::hash(retrieved.bytes.into()).await;
+                (payload.digest == digest).then_some(payload.bytes).ok_or(Refusal::Unknown)
+            }
+            Err(_) if expires < system_time() => Err(Refusal::Unknown),
+            Err(_) => Err(UNREAD),
+        }
+    }
+}
+
+/// The read that would fetch `place`, unless the chain or this node's verdict rules it out.
+fn plan(facts: &Facts, place: &Place, now: Time) -> Result<Read, Refusal> {
+    let Some(info) = facts.slots.get(&place.slot) else {
+        let passed = facts.slots.range(place.slot..).next().is_some();
+        let is_certain = passed || facts.is_current(now + CLOCK_SKEW_MAX);
+        return Err(if is_certain { Refusal::Unknown } else { BEHIND });
+    };
+    let available = facts.verdicts.get(&place.slot).filter(|verdict| verdict.is_available());
+    if place.range.is_empty() || available.is_some_and(|it| it.header != Some(place.header)) {
+        return Err(Refusal::Unknown);
+    }
+    let bytes = place.range.start as usize..place.range.end as usize;
+    Ok(Read { slot: info.clone(), header: Some(place.header), bytes, patience: READ_PATIENCE })
+}

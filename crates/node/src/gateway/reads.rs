@@ -1,0 +1,116 @@
+//! Reading from custodians for real: each [`Reader`] gets a socket and a thread of its own.
+//!
+//! A reader is a guest, so nothing here touches the node's own socket or its queues.
+
+use std::io;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use larkspur_protocol::{Book, LinkRates, Machine, Network, Output, Progress, Read, ReadError};
+use larkspur_protocol::{Reader, ReaderSetup, Retrieved, SecretKey, View};
+use tokio::sync::Semaphore;
+
+use crate::ledger::Ledger;
+use crate::runtime::{Bell, Transport, Udp};
+
+/// Reads at once for each [`Errand`].
+const READS_MAX: usize = 16;
+/// Datagrams that a reader takes in before it looks at its timers.
+const TURN_DATAGRAMS_MAX: usize = 1024;
+
+/// Runs one read to its end on this thread, asking the custodians that are in `peers`.
+///
+/// The outer error is this machine's own, such as having no socket.
+pub fn read_from_custodians(
+    network: Network,
+    peers: Arc<Book>,
+    bits_per_s: u64,
+    read: Read,
+    mut show: impl FnMut(Progress),
+) -> io::Result<Result<Retrieved, ReadError>> {
+    let anywhere = match peers.contacts().first().map(|contact| contact.address) {
+        Some(SocketAddr::V6(_)) => SocketAddr::from((Ipv6Addr::UNSPECIFIED, 0)),
+        _ => SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0)),
+    };
+    let (mut udp, bell) = (Udp::bind(anywhere)?, Bell::new()?);
+    let setup = ReaderSetup {
+        network,
+        // A reader signs nothing. It needs keys only to verify the builder's signature.
+        keys: Arc::new(SecretKey::from_seed(&[0; 32])),
+        view: View::new(peers, |_| true),
+        link: LinkRates { up_bits_per_s: bits_per_s, down_bits_per_s: bits_per_s },
+        secret: rand::random(),
+    };
+    let mut reader = Reader::new(setup, read);
+    loop {
+        turn(&mut reader, &mut udp)?;
+        show(reader.progress());
+        if let Some(outcome) = reader.take_outcome() {
+            return Ok(outcome);
+        }
+        udp.wait(&bell, reader.wake_at())?;
+    }
+}
+
+fn turn(reader: &mut Reader, udp: &mut Udp) -> io::Result<()> {
+    for _ in 0..TURN_DATAGRAMS_MAX {
+        let Some(input) = udp.receive()? else { break };
+        reader.handle(udp.now(), input);
+    }
+    while let Some(output) = reader.poll(udp.now()) {
+        if let Output::Send { to, bytes, .. } = output {
+            udp.send(to, bytes);
+        }
+    }
+    Ok(())
+}
+
+/// What a read is for. Each errand has threads of its own, so that none can starve another.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Errand {
+    Put,
+    Get,
+    Catalogue,
+}
+
+/// Why a gateway's read failed.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Unread {
+    #[error(transparent)]
+    Network(#[from] ReadError),
+    #[error(transparent)]
+    Local(#[from] io::Error),
+}
+
+/// The network's custodians, as a gateway reaches them.
+pub(super) struct Custodians {
+    network: Network,
+    ledger: Ledger,
+    bits_per_s: u64,
+    running: Arc<AtomicU64>,
+    threads: [Arc<Semaphore>; 3],
+}
+
+impl Custodians {
+    pub fn new(network: Network, ledger: Ledger, bits_per_s: u64) -> Self {
+        let threads = std::array::from_fn(|_| Arc::new(Semaphore::new(READS_MAX)));
+        Self { network, ledger, bits_per_s, running: Arc::default(), threads }
+    }
+
+    /// Reads at an equal share of the link, among the reads that are running when it starts.
+    pub async fn read(&self, errand: Errand, read: Read) -> Result<Retrieved, Unread> {
+        let thread = self.threads[errand as usize].clone().acquire_owned().await;
+        let (network, peers) = (self.network, self.ledger.read(|facts| facts.peers.clone()));
+        let (slot, running, bits_per_s) = (read.slot.slot, self.running.clone(), self.bits_per_s);
+        let outcome = tokio::task::spawn_blocking(move || {
+            let share = bits_per_s / (running.fetch_add(1, Ordering::Relaxed) + 1);
+            let outcome = read_from_custodians(network, peers, share, read, drop);
+            running.fetch_sub(1, Ordering::Relaxed);
+            drop(thread);
+            Ok(outcome??)
+        });
+        let outcome = outcome.await.map_err(io::Error::other)?;
+        outcome.inspect_err(|error| tracing::debug!(slot, ?errand, %error, "a read failed"))
+    }
+}

@@ -1,0 +1,159 @@
+//! What a running node knows, for everything that is not on its packet path.
+//!
+//! The machine's thread writes here as an [`Observer`]. HTTP handlers, the gateway and discovery
+//! read, and wait for changes. Readers hold the lock only to copy something out, so they cannot
+//! delay a verdict. Nothing here is the record: the verdicts are copies of what the log has synced.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use larkspur_protocol::{Book, DiskReply, Input, NOTICE, Output, RETENTION, SLOT, SlotInfo};
+use larkspur_protocol::{SyncedVerdict, Time, Verdict, Vote};
+use tokio::sync::{broadcast, watch};
+
+use crate::runtime::{Observer, system_time};
+
+/// How long after its start a slot is remembered: a little longer than it is served.
+const SLOTS_KEPT: Duration = RETENTION.saturating_add(SLOT).saturating_add(SLOT);
+/// Verdicts and votes that can be asked for: more than a day's.
+const VERDICTS_KEPT: usize = 8192;
+/// Notices that a subscriber may fall behind by: six minutes' worth.
+const NOTICES_MAX: usize = 64;
+
+/// Something that a consensus client wants to hear at once.
+#[derive(Clone, Debug)]
+pub(crate) enum Notice {
+    Verdict(Verdict),
+    Vote(Vote),
+}
+
+/// The facts, as of one moment.
+#[derive(Debug, Default)]
+pub(crate) struct Facts {
+    pub slots: BTreeMap<u64, Arc<SlotInfo>>,
+    pub verdicts: BTreeMap<u64, Verdict>,
+    pub votes: BTreeMap<u64, Vote>,
+    /// A recent copy of the validated part of the view.
+    pub peers: Arc<Book>,
+    /// No slot that is missing from `slots` starts before this. `None` until the chain answers.
+    pub horizon: Option<Time>,
+}
+
+impl Facts {
+    /// Whether every slot that has started by `now` is known.
+    pub fn is_current(&self, now: Time) -> bool {
+        self.horizon.is_some_and(|horizon| now < horizon)
+    }
+
+    /// Whether a slot is being decided at `now`, so that all other traffic should wait.
+    pub fn is_deciding(&self, now: Time) -> bool {
+        self.slots.values().rev().take(2).any(|info| (info.start..info.deadline()).contains(&now))
+    }
+
+    fn announce(&mut self, info: &Arc<SlotInfo>) {
+        self.horizon = self.horizon.max(Some(info.start + SLOT));
+        self.slots.insert(info.slot, info.clone());
+        while let Some(oldest) = self.slots.first_entry()
+            && oldest.get().start + SLOTS_KEPT < info.start
+        {
+            oldest.remove();
+        }
+    }
+}
+
+/// A handle on one node's [`Facts`].
+#[derive(Clone, Debug)]
+pub(crate) struct Ledger {
+    facts: watch::Sender<Facts>,
+    notices: broadcast::Sender<Notice>,
+}
+
+impl Ledger {
+    /// A ledger that starts with the verdicts of earlier lives.
+    pub fn new(earlier: &[SyncedVerdict]) -> Self {
+        let mut facts = Facts::default();
+        for verdict in earlier.iter().map(SyncedVerdict::verdict) {
+            keep(&mut facts.verdicts, verdict.slot, verdict.clone());
+        }
+        Self { facts: watch::Sender::new(facts), notices: broadcast::Sender::new(NOTICES_MAX) }
+    }
+
+    /// Copies something out.
+    pub fn read<T>(&self, copy: impl FnOnce(&Facts) -> T) -> T {
+        copy(&self.facts.borrow())
+    }
+
+    /// Waits until `find` finds something.
+    pub async fn wait_for<T>(&self, mut find: impl FnMut(&Facts) -> Option<T>) -> T {
+        let mut changes = self.changes();
+        loop {
+            if let Some(found) = self.read(&mut find) {
+                return found;
+            }
+            changes.changed().await.expect("this ledger is a sender");
+        }
+    }
+
+    /// Waits until no slot is being decided.
+    pub async fn lull(&self) {
+        while self.read(|facts| facts.is_deciding(system_time())) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    }
+
+    /// Tells of every change from now on.
+    pub fn changes(&self) -> watch::Receiver<Facts> {
+        self.facts.subscribe()
+    }
+
+    /// Tells of every verdict and vote from now on.
+    pub fn notices(&self) -> broadcast::Receiver<Notice> {
+        self.notices.subscribe()
+    }
+
+    pub fn set_peers(&self, mut peers: Arc<Book>) {
+        self.facts.send_modify(|facts| std::mem::swap(&mut facts.peers, &mut peers));
+    }
+
+    fn record(&self, verdict: &Verdict) {
+        tracing::info!(slot = verdict.slot, available = verdict.is_available(), "{verdict}");
+        self.facts.send_modify(|facts| keep(&mut facts.verdicts, verdict.slot, verdict.clone()));
+        _ = self.notices.send(Notice::Verdict(verdict.clone()));
+    }
+}
+
+impl Observer for Ledger {
+    fn input(&mut self, now: Time, input: &Input) {
+        match input {
+            Input::Joined(slots) => {
+                tracing::info!(earlier_slots = slots.len(), "joined the chain");
+                self.facts.send_modify(|facts| {
+                    facts.horizon = slots.is_empty().then(|| now + NOTICE);
+                    slots.iter().for_each(|info| facts.announce(info));
+                });
+            }
+            Input::Slot(info) => self.facts.send_modify(|facts| facts.announce(info)),
+            Input::Disk(DiskReply::VerdictRecorded { slot, result }) => match result {
+                Ok(synced) => self.record(synced.verdict()),
+                Err(error) => tracing::error!(slot, %error, "no verdict, and so no vote"),
+            },
+            _ => {}
+        }
+    }
+
+    fn output(&mut self, _: Time, output: &Output) {
+        if let Output::Vote(vote) = output {
+            tracing::info!(slot = vote.slot, available = vote.available.is_some(), "voted");
+            self.facts.send_modify(|facts| keep(&mut facts.votes, vote.slot, **vote));
+            _ = self.notices.send(Notice::Vote(**vote));
+        }
+    }
+}
+
+fn keep<T>(by_slot: &mut BTreeMap<u64, T>, slot: u64, value: T) {
+    by_slot.insert(slot, value);
+    if by_slot.len() > VERDICTS_KEPT {
+        by_slot.pop_first();
+    }
+}

@@ -1,0 +1,188 @@
+//! Prometheus metrics: one prefix, base units, and no label for a peer or a slot.
+//!
+//! Counters are fed by a [`Meter`] on the machine's thread. Levels are read when they are scraped.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use larkspur_protocol::wire::HEADERS_BYTES;
+use larkspur_protocol::{Counters, DiskReply, Dropped, EventKind, Input, Output, Purpose};
+use larkspur_protocol::{Reason, Time, Verdict};
+use prometheus::core::Collector;
+use prometheus::{HistogramOpts, HistogramVec, IntCounter, IntCounterVec, IntGauge, Opts};
+use prometheus::{Registry, TextEncoder};
+
+use crate::ledger::Ledger;
+use crate::runtime::Observer;
+use crate::spelling::reason_name;
+
+/// The bucket at exactly 4 s makes "on time" a count, and not an estimate.
+const VERDICT_BUCKETS_S: [f64; 11] = [0.5, 1.0, 1.5, 2.0, 2.5, 3.0, 3.25, 3.5, 3.75, 4.0, 6.0];
+/// The bucket at 16 s is one slot plus the deadline, which a healthy put stays within.
+const CALL_BUCKETS_S: [f64; 10] = [0.25, 0.5, 1.0, 2.0, 4.0, 8.0, 12.0, 16.0, 28.0, 64.0];
+
+/// What can go up and down.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Levels {
+    pub ready: bool,
+    pub disk_failing: bool,
+    pub slot: Option<u64>,
+    pub peers: usize,
+    pub slots_unsure: usize,
+    pub queued_bytes: usize,
+}
+
+/// Everything that only goes up.
+pub(crate) struct Metrics {
+    registry: Registry,
+    verdict_seconds: HistogramVec,
+    verdicts: IntCounterVec,
+    votes: IntCounter,
+    blob_bytes: IntCounter,
+    sent_bytes: [IntCounter; Purpose::ALL.len()],
+    received_bytes: IntCounter,
+    overruns: IntCounter,
+    dropped: [IntCounter; Dropped::ALL.len()],
+    calls: IntCounterVec,
+    call_seconds: HistogramVec,
+}
+
+/// Defines metrics. Their names are constants, so a failure is a bug.
+struct Catalog(Registry);
+
+impl Catalog {
+    fn new() -> Self {
+        Self(Registry::new_custom(Some("larkspur".into()), None).expect("a valid prefix"))
+    }
+
+    fn add<C: Collector + Clone + 'static>(&self, metric: prometheus::Result<C>) -> C {
+        let metric = metric.expect("a valid name");
+        self.0.register(Box::new(metric.clone())).expect("a unique name");
+        metric
+    }
+
+    fn counter(&self, name: &str, help: &str) -> IntCounter {
+        self.add(IntCounter::new(name, help))
+    }
+
+    fn counters(&self, name: &str, labels: &[&str], help: &str) -> IntCounterVec {
+        self.add(IntCounterVec::new(Opts::new(name, help), labels))
+    }
+
+    fn histograms(&self, name: &str, label: &str, buckets: &[f64], help: &str) -> HistogramVec {
+        self.add(HistogramVec::new(
+            HistogramOpts::new(name, help).buckets(buckets.into()),
+            &[label],
+        ))
+    }
+
+    fn level(&self, name: &str, value: usize, help: &str) {
+        self.add(IntGauge::new(name, help)).set(value as i64);
+    }
+}
+
+impl Metrics {
+    pub fn new() -> Self {
+        let new = Catalog::new();
+        let sent = new.counters("sent_bytes_total", &["purpose"], "Sent, with IP and UDP headers.");
+        let dropped = new.counters("dropped_total", &["cause"], "Datagrams and requests dropped.");
+        let help = "From the start of a slot to the end of its verdict's sync.";
+        let verdict_seconds =
+            new.histograms("verdict_seconds", "verdict", &VERDICT_BUCKETS_S, help);
+        let verdicts = new.counters("verdicts_total", &["reason"], "Verdicts that were synced.");
+        // A series has to be there at zero, or its first increase is not seen.
+        for reason in Reason::ALL {
+            verdicts.with_label_values(&[reason_name(reason)]);
+        }
+        for verdict in ["available", "unavailable"] {
+            verdict_seconds.with_label_values(&[verdict]);
+        }
+        let help = "The duration of the puts and gets that succeeded.";
+        Self {
+            verdict_seconds,
+            call_seconds: new.histograms("gateway_call_seconds", "call", &CALL_BUCKETS_S, help),
+            calls: new.counters("gateway_calls_total", &["call", "code"], "Puts and gets."),
+            verdicts,
+            votes: new.counter("votes_total", "Votes handed to the chain."),
+            blob_bytes: new.counter("published_bytes_total", "The blobs that were published."),
+            sent_bytes: Purpose::ALL.map(|(_, name)| sent.with_label_values(&[name])),
+            received_bytes: new.counter("received_bytes_total", "Received, with headers."),
+            overruns: new.counter("socket_overruns_total", "Times that the socket overflowed."),
+            dropped: Dropped::ALL.map(|(_, name)| dropped.with_label_values(&[name])),
+            registry: new.0,
+        }
+    }
+
+    pub fn gateway_answered(&self, call: &str, code: &str, after: Duration) {
+        self.calls.with_label_values(&[call, code]).inc();
+        if code == "200" {
+            self.call_seconds.with_label_values(&[call]).observe(after.as_secs_f64());
+        }
+    }
+
+    /// Everything, in Prometheus's text format.
+    pub fn render(&self, levels: Levels) -> String {
+        let now = Catalog::new();
+        now.level("ready", levels.ready.into(), "Whether /health answers 200.");
+        now.level("disk_failing", levels.disk_failing.into(), "Whether the disk is failing.");
+        now.level("latest_slot", levels.slot.unwrap_or(0) as usize, "The last slot announced.");
+        now.level("peers", levels.peers, "Peers whose credential and address are checked.");
+        now.level("gateway_unsure_slots", levels.slots_unsure, "Slots that rule out a 404.");
+        now.level("builder_queued_bytes", levels.queued_bytes, "Payloads that wait for a blob.");
+        let families = [self.registry.gather(), now.0.gather()].concat();
+        TextEncoder::new().encode_to_string(&families).expect("every family has a name and a value")
+    }
+}
+
+/// Feeds [`Metrics`] from a machine.
+pub(crate) struct Meter(pub Arc<Metrics>, pub Ledger);
+
+impl Meter {
+    fn decided(&self, now: Time, verdict: &Verdict) {
+        let Self(metrics, ledger) = self;
+        metrics.verdicts.with_label_values(&[reason_name(verdict.reason)]).inc();
+        if let Some(start) = ledger.read(|facts| Some(facts.slots.get(&verdict.slot)?.start)) {
+            let label = if verdict.is_available() { "available" } else { "unavailable" };
+            let histogram = metrics.verdict_seconds.with_label_values(&[label]);
+            histogram.observe(now.since(start).as_secs_f64());
+        }
+    }
+}
+
+impl Observer for Meter {
+    fn input(&mut self, now: Time, input: &Input) {
+        match input {
+            Input::Datagram { bytes, .. } => self.0.received_bytes.inc_by(on_the_link(bytes)),
+            Input::Overrun => self.0.overruns.inc(),
+            Input::Disk(DiskReply::VerdictRecorded { result: Ok(synced), .. }) => {
+                self.decided(now, synced.verdict());
+            }
+            _ => {}
+        }
+    }
+
+    fn output(&mut self, _: Time, output: &Output) {
+        match output {
+            Output::Send { bytes, purpose, .. } => {
+                self.0.sent_bytes[*purpose as usize].inc_by(on_the_link(bytes));
+            }
+            Output::Vote(_) => self.0.votes.inc(),
+            Output::Event(event) if let EventKind::Published(publication) = &event.kind => {
+                let bytes = publication.header.commitment.length;
+                tracing::info!(slot = event.slot, bytes, "published a blob");
+                self.0.blob_bytes.inc_by(bytes.into());
+            }
+            _ => {}
+        }
+    }
+
+    fn rest(&mut self, _: Time, counters: &Counters) {
+        for ((cause, _), counter) in Dropped::ALL.into_iter().zip(&self.0.dropped) {
+            counter.inc_by(counters.get(cause) - counter.get());
+        }
+    }
+}
+
+fn on_the_link(datagram: &[u8]) -> u64 {
+    (datagram.len() + HEADERS_BYTES) as u64
+}

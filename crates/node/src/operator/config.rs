@@ -1,0 +1,322 @@
+//! The one configuration file of a node or a builder. `deploy/node.toml` documents every key.
+
+use std::net::{IpAddr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use larkspur_protocol::{LinkRates, Network};
+use serde::{Deserialize, Serialize};
+
+use crate::spelling::{CredentialHex, NetworkText};
+
+/// The port that rollups expect a gateway on.
+pub const HTTP_PORT: u16 = 3100;
+
+/// A key of the configuration, and what is wrong with it.
+#[derive(Debug, thiserror::Error)]
+#[error("`{key}`: {problem}")]
+pub struct WrongKey {
+    key: String,
+    problem: String,
+}
+
+impl WrongKey {
+    pub(crate) fn new(key: &str, problem: impl std::fmt::Display) -> Self {
+        Self { key: key.into(), problem: problem.to_string() }
+    }
+}
+
+/// Why a configuration file was refused.
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    /// It cannot be read.
+    #[error(transparent)]
+    Unreadable(#[from] std::io::Error),
+    /// It is not TOML.
+    #[error("line {0}: {1}")]
+    Syntax(usize, String),
+    /// A key is missing from the top level.
+    #[error("{0}")]
+    Incomplete(String),
+    /// A key is unknown, or has a wrong value.
+    #[error(transparent)]
+    Key(#[from] WrongKey),
+}
+
+/// Everything that an operator sets.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The secret key.
+    pub key_file: PathBuf,
+    /// The chain's word for that key.
+    pub credential: CredentialHex,
+    /// Where a node keeps its verdicts and its custody.
+    #[serde(default = "default_data_dir")]
+    pub data_dir: PathBuf,
+    /// Which promise to keep when many peers deny having their columns.
+    #[serde(default)]
+    pub on_denial: OnDenial,
+    /// What all nodes agree on.
+    pub network: NetworkText,
+    /// Where slots come from.
+    pub chain: Chain,
+    /// The UDP socket and its bandwidth.
+    #[serde(default)]
+    pub link: Link,
+    /// How peers are found.
+    #[serde(default)]
+    pub discovery: Discovery,
+    /// The HTTP interface.
+    #[serde(default)]
+    pub http: Http,
+    /// The gateway for rollups.
+    #[serde(default)]
+    pub gateway: Gateway,
+    /// The log on standard error.
+    #[serde(default)]
+    pub log: Log,
+}
+
+fn default_data_dir() -> PathBuf {
+    "data".into()
+}
+
+/// See [`larkspur_protocol::OnDenial`].
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum OnDenial {
+    /// Say "unavailable".
+    #[default]
+    Refuse,
+    /// Fetch columns, and say "available" if they pass.
+    Download,
+}
+
+/// The source of slots. A node has exactly one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Chain {
+    /// A development chain at this address.
+    Dev(SocketAddr),
+    /// A consensus client that knows the secret in this file.
+    JwtSecretFile(PathBuf),
+}
+
+/// `[link]`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Link {
+    /// The protocol's UDP address. A builder also takes payloads on this TCP address.
+    pub listen: SocketAddr,
+    /// The address at which peers reach this machine, if it is not the one in `listen`.
+    pub public_ip: Option<IpAddr>,
+    /// The cap on what is sent.
+    pub up_mbit: f64,
+    /// What the link can receive.
+    pub down_mbit: f64,
+}
+
+impl Default for Link {
+    fn default() -> Self {
+        Self { listen: ([0; 4], 9300).into(), public_ip: None, up_mbit: 25.0, down_mbit: 50.0 }
+    }
+}
+
+impl Link {
+    pub(crate) fn rates(&self) -> LinkRates {
+        LinkRates { up_bits_per_s: bits(self.up_mbit), down_bits_per_s: bits(self.down_mbit) }
+    }
+
+    pub(crate) fn ip(&self) -> IpAddr {
+        self.public_ip.unwrap_or(self.listen.ip())
+    }
+}
+
+pub(crate) fn bits(mbit: f64) -> u64 {
+    (mbit * 1e6) as u64
+}
+
+/// `[discovery]`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Discovery {
+    /// The UDP address of discv5. Without one, it does not run.
+    pub listen: Option<SocketAddr>,
+    /// The signed records of some nodes to start from.
+    pub boot: Vec<String>,
+    /// A JSON list of peers whose addresses the operator vouches for.
+    pub peers_file: Option<PathBuf>,
+}
+
+/// `[http]`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Http {
+    /// Its TCP address.
+    pub listen: SocketAddr,
+}
+
+impl Default for Http {
+    fn default() -> Self {
+        Self { listen: ([127, 0, 0, 1], HTTP_PORT).into() }
+    }
+}
+
+/// `[gateway]`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Gateway {
+    /// Whether to serve puts and gets.
+    pub enabled: bool,
+    /// The bandwidth that its reads from custodians share, on top of the node's.
+    pub read_mbit: f64,
+}
+
+impl Default for Gateway {
+    fn default() -> Self {
+        Self { enabled: false, read_mbit: 100.0 }
+    }
+}
+
+/// `[log]`.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Log {
+    /// The least that is worth a line.
+    pub level: LogLevel,
+    /// Whether each line is a JSON object.
+    pub json: bool,
+}
+
+/// How much is logged.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LogLevel {
+    /// What stops a vote.
+    Error,
+    /// What needs a look.
+    Warn,
+    /// A line or two in a slot.
+    #[default]
+    Info,
+    /// Failed reads, offers and look-ups too.
+    Debug,
+}
+
+impl Config {
+    /// A configuration with every default.
+    pub fn new(key_file: PathBuf, credential: CredentialHex, net: Network, chain: Chain) -> Self {
+        let (on_denial, link, discovery, http, gateway, log) = Default::default();
+        let (data_dir, network) = (default_data_dir(), net.into());
+        Self {
+            key_file,
+            credential,
+            data_dir,
+            on_denial,
+            network,
+            chain,
+            link,
+            discovery,
+            http,
+            gateway,
+            log,
+        }
+    }
+
+    /// Reads a file. The paths in it are relative to its folder.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let mut config = Self::parse(&std::fs::read_to_string(path)?)?;
+        let folder = path.parent().unwrap_or(Path::new(""));
+        let jwt =
+            if let Chain::JwtSecretFile(file) = &mut config.chain { Some(file) } else { None };
+        let others = jwt.into_iter().chain(&mut config.discovery.peers_file);
+        for file in [&mut config.key_file, &mut config.data_dir].into_iter().chain(others) {
+            *file = folder.join(&file);
+        }
+        Ok(config)
+    }
+
+    /// The text of its file.
+    pub fn to_toml(&self) -> Result<String, toml::ser::Error> {
+        toml::to_string(self)
+    }
+
+    fn parse(text: &str) -> Result<Self, ConfigError> {
+        let document = toml::Deserializer::parse(text).map_err(|error| {
+            let before = text.get(..error.span().map_or(0, |span| span.start)).unwrap_or(text);
+            ConfigError::Syntax(before.split('\n').count(), error.message().into())
+        })?;
+        let config: Self = serde_path_to_error::deserialize(document).map_err(|error| {
+            match (error.path().to_string().as_str(), error.inner().message()) {
+                (".", problem) => ConfigError::Incomplete(problem.into()),
+                (key, problem) => WrongKey::new(key, problem).into(),
+            }
+        })?;
+        Ok(config.validate().map(|()| config)?)
+    }
+
+    fn validate(&self) -> Result<(), WrongKey> {
+        let (Self { link, discovery, gateway, .. }, net) = (self, Network::from(self.network));
+        let (is_rate, rate) = (|mbit| (0.1..=1e6).contains(&mbit), "must be from 0.1 to 1000000");
+        let samples_max = net.side.get().pow(2) as u32 / 2;
+        let discovers = discovery.listen.is_some();
+        let rules = [
+            (is_rate(link.up_mbit), "link.up_mbit", rate),
+            (is_rate(link.down_mbit), "link.down_mbit", rate),
+            (is_rate(gateway.read_mbit), "gateway.read_mbit", rate),
+            ((2..=1 << 20).contains(&net.nodes), "network.nodes", "must be from 2 to 1048576"),
+            (
+                (1..=net.nodes).contains(&net.committee),
+                "network.committee",
+                "must be from 1 to `nodes`",
+            ),
+            (
+                (1..=samples_max).contains(&net.samples),
+                "network.samples",
+                "must be from 1 to half the cells",
+            ),
+            (discovers || discovery.boot.is_empty(), "discovery.listen", "is needed to use `boot`"),
+            (
+                !discovers || !link.ip().is_unspecified(),
+                "link.public_ip",
+                "is needed for discovery",
+            ),
+        ];
+        let broken = rules.into_iter().find(|(holds, ..)| !holds);
+        broken.map_or(Ok(()), |(_, key, problem)| Err(WrongKey::new(key, problem)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const EXAMPLE: &str = include_str!("../../../../deploy/node.toml");
+
+    #[test]
+    fn the_documented_file_is_valid_names_every_key_and_survives_being_written() {
+        let written = Config::parse(EXAMPLE).unwrap().to_toml().unwrap();
+        for (key, _) in written.lines().filter_map(|line| line.split_once(" = ")) {
+            assert!(EXAMPLE.contains(&format!("\n{key} = ")), "{key} is not documented");
+        }
+        Config::parse(&written).unwrap();
+    }
+
+    #[test]
+    fn every_mistake_is_refused_with_its_key() {
+        let mistakes = [
+            ("up_mbit = 25", "up_mbits = 25", "link.up_mbits"),
+            ("up_mbit = 25", "up_mbit = -1", "link.up_mbit"),
+            ("grid = 512", "grid = 500", "network.grid"),
+            ("\"refuse\"\n", "\"maybe\"\n", "on_denial"),
+            ("credential = \"0x", "credential = \"0xff", "credential"),
+            ("\nkey_file = ", "\n# ", "key_file"),
+            ("# dev = ", "dev = ", "chain"),
+            ("[link]", "[link", "line "),
+        ];
+        for (right, wrong, key) in mistakes {
+            let error = Config::parse(&EXAMPLE.replace(right, wrong)).unwrap_err().to_string();
+            assert!(error.contains(key), "{wrong} gave {error}");
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! The small files that a configuration points to: secrets, and lists of peers.
+
+use std::fs::{self, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use larkspur_protocol::Contact;
+
+use crate::spelling::{ContactText, Hex};
+
+/// Reads 32 bytes of hex: a key, or a JWT secret as consensus clients write it.
+pub fn read_secret(path: &Path) -> io::Result<[u8; 32]> {
+    let text = fs::read_to_string(path).map_err(|error| about(path, error))?;
+    let secret = format!("0x{}", text.trim().trim_start_matches("0x")).parse::<Hex<32>>();
+    Ok(secret.map_err(|_| about(path, io::Error::other("expected 64 hex digits")))?.0)
+}
+
+/// Makes a secret, in a new file that only its owner can read. It never replaces one.
+pub fn create_secret(path: &Path) -> io::Result<[u8; 32]> {
+    let secret = rand::random();
+    let written = OpenOptions::new()
+        .write(true)
+        .create_new(true)
+        .mode(0o600)
+        .open(path)
+        .and_then(|mut file| writeln!(file, "{}", Hex(secret)).and_then(|()| file.sync_all()));
+    written.map(|()| secret).map_err(|error| about(path, error))
+}
+
+/// Reads a list of peers, which is JSON as `/v1/peers` gives it.
+pub fn read_peers(path: &Path) -> io::Result<Vec<Contact>> {
+    let peers = fs::read(path).and_then(|json| Ok(serde_json::from_slice(&json)?));
+    let peers: Vec<ContactText> = peers.map_err(|error| about(path, error))?;
+    Ok(peers.into_iter().map(Contact::from).collect())
+}
+
+/// Writes what [`read_peers`] reads.
+pub fn write_peers(path: &Path, peers: &[Contact]) -> io::Result<()> {
+    let peers: Vec<ContactText> = peers.iter().map(|&contact| contact.into()).collect();
+    fs::write(path, serde_json::to_vec(&peers)?).map_err(|error| about(path, error))
+}
+
+fn about(path: &Path, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}

@@ -1,0 +1,37 @@
+//! The log, on standard error.
+//!
+//! A thread of its own writes it, and lines are dropped when that falls behind, so that a stuck
+//! reader of the log cannot hold up a vote.
+
+use std::io::{self, IsTerminal};
+
+use tracing::Level;
+use tracing_appender::non_blocking::WorkerGuard;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+use super::config::{Log, LogLevel};
+
+/// Lines that may wait to be written.
+const LOG_LINES_MAX: usize = 4096;
+
+/// Starts the log. Dropping the result flushes it.
+pub(super) fn start(Log { level, json }: Log) -> WorkerGuard {
+    let level = match level {
+        LogLevel::Error => Level::ERROR,
+        LogLevel::Warn => Level::WARN,
+        LogLevel::Info => Level::INFO,
+        LogLevel::Debug => Level::DEBUG,
+    };
+    let (writer, flush) = tracing_appender::non_blocking::NonBlockingBuilder::default()
+        .buffered_lines_limit(LOG_LINES_MAX)
+        .finish(io::stderr());
+    let lines = tracing_subscriber::fmt::layer().with_writer(writer).with_target(false);
+    let lines = match json {
+        true => lines.json().flatten_event(true).boxed(),
+        false => lines.with_ansi(io::stderr().is_terminal()).boxed(),
+    };
+    let ours = Targets::new().with_default(Level::ERROR).with_target("larkspur", level);
+    _ = tracing_subscriber::registry().with(lines).with(ours).try_init();
+    flush
+}

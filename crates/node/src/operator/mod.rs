@@ -1,0 +1,163 @@
+//! A node or a builder as an operator runs it: one [`Config`], one process, until a signal.
+//!
+//! The machine has the main thread, as it has in a devnet. All that an operator adds to it runs in
+//! [`services`], on two other threads, and learns what the machine does from the ledger.
+//! Everything that can be wrong with a configuration is found before the machine starts.
+
+pub mod config;
+pub mod files;
+mod log;
+mod services;
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use larkspur_protocol::{Book, Builder, Contact, Credential, Endpoint, Input, Keys, Network, Node};
+use larkspur_protocol::{NodeSettings, OnDenial, Role, SecretKey, Setup, View};
+use larkspur_store::{RealFolder, Store};
+
+use self::config::Chain;
+pub use self::config::{Config, WrongKey};
+use self::services::{Job, Services};
+use crate::bundle::Intake;
+use crate::devchain::ChainClient;
+use crate::ledger::Ledger;
+use crate::metrics::{Meter, Metrics};
+use crate::runtime::{Disks, Runtime, Stopped, Udp, warm_keys};
+
+/// How long requests in progress get to finish at a shutdown.
+const SHUTDOWN_GRACE: Duration = Duration::from_secs(1);
+
+/// Gives the running machine an input.
+pub(crate) type Inlet = Arc<dyn Fn(Input) -> Result<(), Stopped> + Send + Sync>;
+
+/// Why a node did not start, or did not last.
+#[derive(Debug, thiserror::Error)]
+pub enum RunError {
+    /// The configuration cannot be used as it is.
+    #[error(transparent)]
+    Config(#[from] WrongKey),
+    /// The machine failed it.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// Runs a node until SIGINT or SIGTERM.
+pub fn run_node(config: &Config) -> Result<(), RunError> {
+    let member = Member::new(config)?;
+    let unusable = |error: &dyn std::fmt::Display| {
+        WrongKey::new("data_dir", format_args!("{}: {error}", config.data_dir.display()))
+    };
+    let folder = RealFolder::open(&config.data_dir).map_err(|error| unusable(&error))?;
+    let mut store = Store::open(Arc::new(folder)).map_err(|error| unusable(&error))?;
+    // A log that cannot be read shows in the health, and its slots have "no record" meanwhile.
+    let ledger = Ledger::new(&store.verdicts.all().unwrap_or_default());
+    let health = store.health.clone();
+    let runtime = Runtime::with_disks(Disks::from(store))?;
+    let on_denial = match config.on_denial {
+        config::OnDenial::Refuse => OnDenial::Refuse,
+        config::OnDenial::Download => OnDenial::Download,
+    };
+    let node = Node::new(NodeSettings { on_denial, ..NodeSettings::default() });
+    member.run(node, runtime, ledger, Job::Node(health))
+}
+
+/// Runs a builder until SIGINT or SIGTERM.
+pub fn run_builder(config: &Config) -> Result<(), RunError> {
+    if config.gateway.enabled {
+        return Err(WrongKey::new("gateway.enabled", "a gateway needs a node's verdicts").into());
+    }
+    let member = Member::new(config)?;
+    let intake = Intake::serve(member.udp.address()?, member.network.side)
+        .map_err(|error| WrongKey::new("link.listen", error))?;
+    member.run(Builder::new(), Runtime::new()?, Ledger::new(&[]), Job::Builder(intake))
+}
+
+/// What a node and a builder have in common, checked and ready to run.
+struct Member<'a> {
+    config: &'a Config,
+    network: Network,
+    seed: [u8; 32],
+    keys: Arc<SecretKey>,
+    contact: Contact,
+    peers: Arc<Book>,
+    udp: Udp,
+}
+
+impl<'a> Member<'a> {
+    fn new(config: &'a Config) -> Result<Self, RunError> {
+        let seed =
+            files::read_secret(&config.key_file).map_err(|it| WrongKey::new("key_file", it))?;
+        let (keys, network) = (Arc::new(SecretKey::from_seed(&seed)), config.network.into());
+        let credential = own_credential(config, &network, &keys)?;
+        let peers = config.discovery.peers_file.as_deref().map(files::read_peers).transpose();
+        let peers = peers.map_err(|error| WrongKey::new("discovery.peers_file", error))?;
+        let udp = Udp::bind(config.link.listen).map_err(|it| WrongKey::new("link.listen", it))?;
+        let address = SocketAddr::new(config.link.ip(), udp.address()?.port());
+        let (contact, peers) = (Contact { credential, address }, peers.unwrap_or_default());
+        Ok(Self { config, network, seed, keys, contact, peers: Arc::new(Book::new(peers)), udp })
+    }
+
+    fn run<R: Role + 'static>(
+        mut self,
+        role: R,
+        runtime: Runtime<Endpoint<R>>,
+        ledger: Ledger,
+        job: Job,
+    ) -> Result<(), RunError> {
+        let threads =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+        let metrics = Arc::new(Metrics::new());
+        ledger.set_peers(self.peers.clone());
+        let _log = log::start(self.config.log);
+        let services = Services { member: &self, machine: runtime.handle(), ledger, metrics };
+        let closed = threads.block_on(services.start(job))?;
+        let Services { ledger, metrics, .. } = services;
+
+        let peer_keys = self.peers.contacts().iter().map(|contact| contact.credential.key);
+        warm_keys(self.keys.clone(), peer_keys.collect())?;
+        let mut machine = Endpoint::new(self.setup(), role);
+        let mut observers = (self.dev_chain(), (ledger.clone(), Meter(metrics, ledger)));
+        runtime.run(&mut machine, &mut self.udp, &mut observers)?;
+
+        _ = threads.block_on(async { tokio::time::timeout(SHUTDOWN_GRACE, closed).await });
+        threads.shutdown_background();
+        tracing::info!("stopped");
+        Ok(())
+    }
+
+    fn setup(&self) -> Setup {
+        Setup {
+            network: self.network,
+            keys: self.keys.clone(),
+            credential: self.contact.credential,
+            view: View::new(self.peers.clone(), |_| true),
+            link: self.config.link.rates(),
+            secret: rand::random(),
+        }
+    }
+
+    fn dev_chain(&self) -> Option<ChainClient> {
+        if let Chain::Dev(address) = self.config.chain { Some(ChainClient(address)) } else { None }
+    }
+}
+
+fn own_credential(
+    config: &Config,
+    network: &Network,
+    keys: &SecretKey,
+) -> Result<Credential, WrongKey> {
+    let credential = Credential::from(config.credential);
+    if credential.key != keys.public() {
+        return Err(WrongKey::new("credential", "it is not for the key in `key_file`"));
+    }
+    if !credential.is_valid(keys, &network.chain, &network.authority) {
+        return Err(WrongKey::new(
+            "credential",
+            "`network.authority` did not issue it for this chain",
+        ));
+    }
+    Ok(credential)
+}

@@ -1,0 +1,35 @@
+# promtool test rules deploy/alerts.test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: only the node that is late in one slot of five is reported
+    interval: 1m
+    input_series:
+      - series: larkspur_verdict_seconds_bucket{instance="late", verdict="available", le="4"}
+        values: 0+4x30
+      - series: larkspur_verdict_seconds_count{instance="late", verdict="available"}
+        values: 0+5x30
+      - series: larkspur_verdict_seconds_bucket{instance="good", verdict="available", le="4"}
+        values: 0+5x30
+      - series: larkspur_verdict_seconds_count{instance="good", verdict="available"}
+        values: 0+5x30
+    alert_rule_test:
+      - eval_time: 25m
+        alertname: LarkspurMissingDeadlines
+        exp_alerts:
+          - exp_labels: { instance: late, severity: warn }
+            exp_annotations:
+              summary: More than a tenth of the slots were not "available" within 4 s. See the verdicts by reason.
+
+  - name: a failing disk pages once, and not again as "not ready"
+    interval: 1m
+    input_series:
+      - { series: 'larkspur_disk_failing{instance="a"}', values: 1x5 }
+      - { series: 'larkspur_ready{instance="a"}', values: 0x5 }
+    alert_rule_test:
+      - { eval_time: 4m, alertname: LarkspurNotReady, exp_alerts: [] }
+      - eval_time: 4m
+        alertname: LarkspurDiskFailing
+        exp_alerts:
+          - exp_labels: { instance: a, severity: page }
+            exp_annotations:
+              summary: The disk is full or failing, so the node casts no vote. It recovers when the disk does.

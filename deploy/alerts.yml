@@ -1,0 +1,54 @@
+# Prometheus alert rules for nodes that are scraped as the job "larkspur".
+groups:
+  - name: larkspur
+    rules:
+      - alert: LarkspurDown
+        expr: up{job="larkspur"} == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: The node does not answer, and its votes are missing.
+
+      - alert: LarkspurDiskFailing
+        expr: larkspur_disk_failing == 1
+        labels: { severity: page }
+        annotations:
+          summary: The disk is full or failing, so the node casts no vote. It recovers when the disk does.
+
+      - alert: LarkspurNotReady
+        expr: larkspur_ready == 0 and larkspur_disk_failing == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: The node has no chain or no peers. /health says which.
+
+      - alert: LarkspurMissingDeadlines
+        expr: |
+          sum by (instance) (rate(larkspur_verdict_seconds_bucket{verdict="available", le=~"4|4.0"}[15m]))
+            / sum by (instance) (rate(larkspur_verdict_seconds_count[15m])) < 0.9
+        for: 5m
+        labels: { severity: warn }
+        annotations:
+          summary: More than a tenth of the slots were not "available" within 4 s. See the verdicts by reason.
+
+      - alert: LarkspurBuilderCheated
+        expr: increase(larkspur_verdicts_total{reason=~"equivocation|bad_encoding"}[10m]) > 0
+        labels: { severity: warn }
+        annotations:
+          summary: A builder signed two headers, or a grid that is not a codeword.
+
+      - alert: LarkspurSocketOverflowing
+        expr: rate(larkspur_socket_overruns_total[5m]) > 0
+        for: 10m
+        labels: { severity: warn }
+        annotations:
+          summary: Datagrams are lost at this node's own socket. Raise net.core.rmem_max, or give it more CPU.
+
+      - alert: LarkspurGatewayFailing
+        expr: |
+          sum by (instance) (rate(larkspur_gateway_calls_total{code="503"}[10m]))
+            / sum by (instance) (rate(larkspur_gateway_calls_total[10m])) > 0.05
+        for: 5m
+        labels: { severity: warn }
+        annotations:
+          summary: The gateway answers "not now" to more than 5% of its calls.

@@ -1,0 +1,143 @@
+"""What the end-to-end tests share: processes that are always cleaned up, and plain HTTP."""
+
+import atexit
+import http.client
+import json
+import os
+import shutil
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+LARKSPUR = os.path.abspath(os.environ.get("LARKSPUR", "target/release/larkspur"))
+SLOT_S = 12
+SKIPPED = 77
+
+folder = Path(tempfile.mkdtemp(prefix="larkspur-test-"))
+_children, _ports, _passed = [], set(), []
+
+
+@atexit.register
+def _clean_up():
+    for child in _children:
+        child.kill()
+        child.wait()
+    if _passed:
+        shutil.rmtree(folder, ignore_errors=True)
+    else:
+        print(f"the logs are in {folder}")
+
+
+def passed():
+    _passed.append(True)
+    print("passed")
+
+
+def need(*tools):
+    for tool in tools:
+        if not shutil.which(tool):
+            print(f"this test needs {tool}")
+            sys.exit(SKIPPED)
+
+
+def check(holds, claim):
+    if not holds:
+        sys.exit(f"FAILED: {claim}")
+    print(f"ok: {claim}", flush=True)
+
+
+def wait_for(claim, probe, patience_s=120):
+    """Returns the first true result of `probe`. The patience only keeps a test from hanging."""
+    give_up = time.monotonic() + patience_s
+    while not (result := probe()) and time.monotonic() < give_up:
+        time.sleep(0.1)
+    check(result, claim)
+    return result
+
+
+def free_port():
+    """A port that is free for TCP and UDP, below those that the system hands out by itself."""
+    for port in range(1100 + os.getpid() % 80 * 100, 10000):
+        try:
+            with socket.socket() as tcp, socket.socket(type=socket.SOCK_DGRAM) as udp:
+                tcp.bind(("127.0.0.1", port))
+                udp.bind(("127.0.0.1", port))
+        except OSError:
+            continue
+        if port not in _ports:
+            _ports.add(port)
+            return port
+    sys.exit("no port is free")
+
+
+def run(*arguments):
+    """Runs a command of larkspur's to its end, in the test's folder."""
+    return subprocess.run([LARKSPUR, *map(str, arguments)], cwd=folder, capture_output=True)
+
+
+def output(*arguments):
+    ended = run(*arguments)
+    if ended.returncode:
+        sys.exit(f"FAILED: larkspur {arguments}: {ended.stderr.decode()}")
+    return ended.stdout.decode().strip()
+
+
+def start(name, *arguments):
+    with open(folder / f"{name}.log", "ab") as log:
+        command = [LARKSPUR, *map(str, arguments)]
+        _children.append(subprocess.Popen(command, cwd=folder, stdout=log, stderr=log))
+    return _children[-1]
+
+
+def call(port, path, body=None, headers=None):
+    """Returns the status and the body. The status is 0 if there was no answer."""
+    connection = http.client.HTTPConnection("127.0.0.1", port, timeout=150)
+    try:
+        connection.request("GET" if body is None else "POST", path, body, headers or {})
+        answer = connection.getresponse()
+        return answer.status, answer.read()
+    except (OSError, http.client.HTTPException) as error:
+        return 0, str(error).encode()
+    finally:
+        connection.close()
+
+
+def about(port):
+    return json.loads(call(port, "/v1/node")[1])
+
+
+def metric(port, name):
+    lines = call(port, "/metrics")[1].decode().splitlines()
+    return sum(float(line.split()[-1]) for line in lines if line.startswith(f"larkspur_{name}"))
+
+
+def available_verdicts(port):
+    return metric(port, 'verdict_seconds_count{verdict="available"}')
+
+
+class Devnet:
+    """A devnet that runs until the test ends. `port` is its gateway's."""
+
+    def __init__(self, *arguments):
+        self.port, self.out = free_port(), folder / "run"
+        options = ["--slots", 0, "--out", self.out, "--gateway", f"127.0.0.1:{self.port}"]
+        self.process = start("devnet", "devnet", *arguments, *options)
+        wait_for("the devnet's gateway is healthy", lambda: call(self.port, "/health")[0] == 200)
+
+    def pids(self):
+        return json.loads((self.out / "devnet.json").read_text())["pids"]
+
+    def newcomer(self, name, *options):
+        """Enrols a node as a new user would. Returns its HTTP port; `start_node` starts it."""
+        port = free_port()
+        output("keygen", f"{name}.key")
+        output("join", "--node", f"127.0.0.1:{self.port}", "--key", f"{name}.key",
+               "--config", f"{name}.toml", "--http-port", port, *options)
+        return port
+
+
+def start_node(name, command="node"):
+    return start(name, command, "--config", f"{name}.toml")
