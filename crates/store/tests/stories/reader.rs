@@ -1,0 +1,83 @@
+//! A reader ends with the right bytes or with a clear error.
+
+use bytes::Bytes;
+use larkspur_grid::LineId;
+use larkspur_protocol::wire::{Datagram, Message};
+use larkspur_protocol::{HeaderId, ReadError};
+
+use crate::blob;
+use crate::town::{NODES, Town};
+
+const LENGTH: usize = 30_000;
+
+fn town_with_a_blob() -> Town {
+    let mut town = Town::new(0);
+    town.lengths = vec![LENGTH];
+    town.run_until(12);
+    town
+}
+
+/// A town in which no cell of these lines reaches a reader.
+fn town_without(is_withheld: fn(LineId) -> bool) -> Town {
+    let mut town = town_with_a_blob();
+    town.mischief = Box::new(move |_, _, bytes| match Datagram::decode(bytes.clone()) {
+        Ok(Datagram::Open(Message::Cells(cells))) if is_withheld(cells.line) => None,
+        _ => Some(bytes),
+    });
+    town
+}
+
+#[test]
+fn any_range_comes_back_and_is_cut_off_at_the_blobs_end() {
+    let (mut town, blob) = (town_with_a_blob(), blob(0, LENGTH));
+    for range in [0..1, 4000..9000, 29_999..40_000, 0..usize::MAX, 7..7, 50_000..60_000] {
+        let retrieved = town.read(0, None, range.clone()).unwrap();
+        assert_eq!(retrieved.bytes, blob[range.start.min(LENGTH)..range.end.min(LENGTH)]);
+        assert_eq!(Some(retrieved.header), town.homes[0].votes[0].available);
+    }
+}
+
+#[test]
+fn two_nodes_in_three_may_be_silent_or_corrupt() {
+    let mut town = town_with_a_blob();
+    town.mischief = Box::new(|from, _, bytes| match from % 3 {
+        _ if from >= NODES || bytes.len() < 100 => Some(bytes),
+        0 => Some(bytes),
+        1 => None,
+        _ => {
+            let mut wrong = bytes.to_vec();
+            wrong[from * 17 % bytes.len()] ^= 1;
+            Some(Bytes::from(wrong))
+        }
+    });
+    for _ in 0..8 {
+        assert_eq!(town.read(0, None, 0..LENGTH).unwrap().bytes, blob(0, LENGTH));
+    }
+}
+
+#[test]
+fn a_column_that_nobody_serves_is_rebuilt_from_the_rows() {
+    let mut town = town_without(|line| matches!(line, LineId::Column(_)));
+    assert_eq!(town.read(0, None, 100..200).unwrap().bytes, blob(0, LENGTH)[100..200]);
+}
+
+#[test]
+fn without_rows_it_is_rebuilt_from_any_half_of_the_columns() {
+    let mut town = town_without(|line| matches!(line, LineId::Row(_)) || line.index() < 8);
+    assert_eq!(town.read(0, None, 100..200).unwrap().bytes, blob(0, LENGTH)[100..200]);
+}
+
+#[test]
+fn with_less_than_half_it_says_how_far_it_came() {
+    let mut town = town_without(|line| matches!(line, LineId::Row(_)) || line.index() > 6);
+    let timed_out = ReadError::TimedOut { done_bytes: 7 * 4096, total_bytes: LENGTH };
+    assert_eq!(town.read(0, None, 0..LENGTH), Err(timed_out));
+}
+
+#[test]
+fn a_slot_without_a_blob_or_with_another_header_is_told_apart() {
+    let mut town = town_with_a_blob();
+    assert_eq!(town.read(0, Some(HeaderId([1; 32])), 0..1), Err(ReadError::OtherHeader));
+    let Err(ReadError::NoManifest { alive, .. }) = town.read(1, None, 0..1) else { panic!() };
+    assert!(alive > NODES / 2);
+}

@@ -1,0 +1,233 @@
+//! A builder and a few dozen whole nodes on fake disks, in virtual time, on links that only delay
+//! and lose. A story can reach into any disk, and have any node's datagrams changed or dropped.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use larkspur_grid::{Axis, Context, Side};
+use larkspur_protocol::*;
+use larkspur_store::{CustodyStore, FakeFolder, Store};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{blob, open};
+
+pub const NODES: usize = 64;
+const BUILDER: usize = NODES;
+const READER: usize = NODES + 1;
+const STEP: Duration = Duration::from_millis(10);
+const DELAY: Duration = Duration::from_millis(30);
+const LOSS: f64 = 0.02;
+const LINK: LinkRates = LinkRates { up_bits_per_s: 25_000_000, down_bits_per_s: 50_000_000 };
+
+static KEYS: LazyLock<Vec<Arc<SecretKey>>> = LazyLock::new(|| {
+    (0..=READER).map(|who| Arc::new(SecretKey::from_seed(&[who as u8; 32]))).collect()
+});
+
+/// What becomes of a datagram, given who sends it and who it is for.
+pub type Mischief = Box<dyn Fn(usize, usize, Bytes) -> Option<Bytes>>;
+
+pub struct Home {
+    machine: Endpoint<Node>,
+    pub folder: FakeFolder,
+    pub store: Store,
+    pub votes: Vec<Vote>,
+    /// Loses power, with this seed, at the disk's first failure, and starts again at once.
+    pub crashes: Option<u64>,
+}
+
+pub struct Town {
+    pub homes: Vec<Home>,
+    pub mischief: Mischief,
+    /// The length of each slot's blob. Later slots have none.
+    pub lengths: Vec<usize>,
+    chain: DevChain,
+    book: Arc<Book>,
+    builder: Endpoint<Builder>,
+    reader: Option<Reader>,
+    now: Time,
+    in_flight: VecDeque<(Time, usize, usize, Bytes)>,
+    rng: ChaCha8Rng,
+}
+
+fn address(who: usize) -> SocketAddr {
+    ([127, 0, 0, 1], who as u16).into()
+}
+
+fn contact(who: usize) -> Contact {
+    let (validator, key) = (Validator(who as u32), KEYS[who].public());
+    let credential = Credential::issue(&*KEYS[READER], &[0; 32], validator, key);
+    Contact { credential, address: address(who) }
+}
+
+fn endpoint<R: Role>(
+    chain: &DevChain,
+    book: &Arc<Book>,
+    now: Time,
+    who: usize,
+    role: R,
+) -> Endpoint<R> {
+    let secret = *blake3::hash(format!("{who} {now:?}").as_bytes()).as_bytes();
+    let (keys, credential) = (KEYS[who].clone(), contact(who).credential);
+    let view = View::new(book.clone(), |_| true);
+    let setup = Setup { network: chain.network, keys, credential, view, link: LINK, secret };
+    let mut endpoint = Endpoint::new(setup, role);
+    let announced = 0..chain.announced_by(now).map_or(0, |newest| newest + 1);
+    endpoint.handle(now, Input::Joined(announced.map(|slot| chain.slot(slot)).collect()));
+    endpoint
+}
+
+/// The town is too small for a roll call to prove anything.
+fn node() -> Node {
+    Node::new(NodeSettings { skip_roll_call: true, ..NodeSettings::default() })
+}
+
+impl Town {
+    /// A town in which everybody votes, just before the first of `slots` full blobs is announced.
+    pub fn new(slots: usize) -> Self {
+        let (nodes, authority, side) = (NODES as u32, KEYS[READER].public(), Side::MIN);
+        let network =
+            Network { chain: [0; 32], authority, nodes, side, committee: nodes, samples: 8 };
+        let (genesis, builders) = (Time(0) + 10 * SLOT, vec![contact(BUILDER)]);
+        let chain = DevChain { seed: [9; 32], network, genesis, builders };
+        let book = Arc::new(Book::new((0..NODES).map(contact).collect()));
+        let now = genesis - NOTICE - STEP;
+        let home = |who| {
+            let (machine, folder) =
+                (endpoint(&chain, &book, now, who, node()), FakeFolder::default());
+            Home { machine, store: open(&folder), folder, votes: Vec::new(), crashes: None }
+        };
+        Self {
+            homes: (0..NODES).map(home).collect(),
+            mischief: Box::new(|_, _, bytes| Some(bytes)),
+            lengths: vec![side.capacity_bytes(); slots],
+            builder: endpoint(&chain, &book, now, BUILDER, Builder::new()),
+            reader: None,
+            in_flight: VecDeque::new(),
+            rng: ChaCha8Rng::seed_from_u64(0),
+            chain,
+            book,
+            now,
+        }
+    }
+
+    /// Runs until so long after the start of slot 0.
+    pub fn run_until(&mut self, seconds: u64) {
+        while self.now < self.chain.genesis + Duration::from_secs(seconds) {
+            self.step();
+        }
+    }
+
+    /// Runs until a read has ended.
+    pub fn read(
+        &mut self,
+        slot: u64,
+        header: Option<HeaderId>,
+        bytes: Range<usize>,
+    ) -> Result<Retrieved, ReadError> {
+        let (network, keys) = (self.chain.network, KEYS[READER].clone());
+        let view = View::new(self.book.clone(), |_| true);
+        let setup = ReaderSetup { network, keys, view, link: LINK, secret: self.rng.random() };
+        let read = Read { slot: self.chain.slot(slot), header, bytes, patience: 2 * SLOT };
+        self.reader = Some(Reader::new(setup, read));
+        loop {
+            self.step();
+            if let Some(outcome) = self.reader.as_mut().and_then(Reader::take_outcome) {
+                return outcome;
+            }
+        }
+    }
+
+    /// Cuts a node's power, and starts it again on whatever its folder now is.
+    pub fn restart(&mut self, who: usize, seed: u64) {
+        let home = &mut self.homes[who];
+        home.folder.lose_power(seed);
+        home.store = open(&home.folder);
+        home.machine = endpoint(&self.chain, &self.book, self.now, who, node());
+    }
+
+    pub fn band(&self, who: usize, slot: u64, axis: Axis) -> Band {
+        Band::assigned(&self.context(slot), &KEYS[who].public(), axis)
+    }
+
+    /// Whether a power cut now would leave a node all its lines of `slot`, under a true signature.
+    pub fn holds(&self, who: usize, slot: u64) -> bool {
+        let (folder, context) = (self.homes[who].folder.snapshot(0), self.context(slot));
+        [Axis::Row, Axis::Column].into_iter().all(|axis| {
+            CustodyStore::load(&folder, context, axis).is_ok_and(|custody| {
+                custody.header.is_valid(&*KEYS[who], &context, &KEYS[BUILDER].public())
+                    && custody.lines.iter().map(|it| it.id()).eq(self.band(who, slot, axis).lines())
+            })
+        })
+    }
+
+    fn context(&self, slot: u64) -> Context {
+        self.chain.slot(slot).context(&self.chain.network)
+    }
+
+    fn step(&mut self) {
+        self.now = self.now + STEP;
+        if let Some(slot) = self.chain.announced_by(self.now) {
+            self.follow_chain(slot);
+        }
+        while let Some((_, from, to, bytes)) = self.in_flight.pop_front_if(|it| it.0 <= self.now) {
+            self.give(to, Input::Datagram { from: address(from), bytes });
+        }
+        (0..=READER).for_each(|who| self.drain(who));
+    }
+
+    fn follow_chain(&mut self, slot: u64) {
+        let start = self.chain.start_of(slot);
+        if self.now + NOTICE == start {
+            let info = self.chain.slot(slot);
+            (0..=BUILDER).for_each(|who| self.give(who, Input::Slot(info.clone())));
+        }
+        if let Some(&length) = self.lengths.get(slot as usize).filter(|_| self.now == start) {
+            self.give(BUILDER, Input::Blob { slot, bytes: blob(slot, length).into() });
+        }
+    }
+
+    fn machine(&mut self, who: usize) -> Option<&mut dyn Machine> {
+        match who {
+            BUILDER => Some(&mut self.builder),
+            READER => self.reader.as_mut().map(|reader| reader as _),
+            _ => Some(&mut self.homes[who].machine),
+        }
+    }
+
+    fn give(&mut self, who: usize, input: Input) {
+        let now = self.now;
+        self.machine(who).into_iter().zip([input]).for_each(|(it, input)| it.handle(now, input));
+    }
+
+    fn drain(&mut self, who: usize) {
+        let now = self.now;
+        while let Some(output) = self.machine(who).and_then(|machine| machine.poll(now)) {
+            match output {
+                Output::Send { to, bytes, .. } => self.send(who, to.port().into(), bytes),
+                Output::Disk(request) => self.use_disk(who, request),
+                Output::Compute(job) => self.give(who, Input::Computed(job.run())),
+                Output::Vote(vote) => self.homes[who].votes.push(*vote),
+                Output::Event(_) => {}
+            }
+        }
+    }
+
+    fn send(&mut self, from: usize, to: usize, bytes: Bytes) {
+        let bytes = (self.mischief)(from, to, bytes).filter(|_| !self.rng.random_bool(LOSS));
+        self.in_flight.extend(bytes.map(|bytes| (self.now + DELAY, from, to, bytes)));
+    }
+
+    fn use_disk(&mut self, who: usize, request: DiskRequest) {
+        let home = &mut self.homes[who];
+        let reply = home.store.execute(request);
+        match home.crashes.take_if(|_| home.store.health.trouble().is_some()) {
+            Some(seed) => self.restart(who, seed),
+            None => reply.into_iter().for_each(|reply| self.give(who, Input::Disk(reply))),
+        }
+    }
+}

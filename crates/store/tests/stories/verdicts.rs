@@ -1,0 +1,159 @@
+//! The first verdict for a slot is the only one.
+
+use std::sync::{Arc, Barrier};
+
+use larkspur_protocol::{DiskError, DiskRequest, HeaderId, Heard, Reason, Verdict};
+use larkspur_store::{FakeFolder, Fault, Folder, RealFolder, Store};
+
+use crate::open;
+
+fn yes(slot: u64) -> Verdict {
+    let (header, reason) = (Some(HeaderId([7; 32])), Reason::RollCallPassed);
+    Verdict { slot, header, reason, missing: Vec::new(), heard: Heard::default() }
+}
+
+fn no(slot: u64) -> Verdict {
+    Verdict { header: None, reason: Reason::NoHeader, ..yes(slot) }
+}
+
+fn record(store: &mut Store, verdict: Verdict) -> Result<Verdict, DiskError> {
+    store.verdicts.record(verdict).map(|synced| synced.verdict().clone())
+}
+
+fn all(store: &mut Store) -> Result<Vec<Verdict>, DiskError> {
+    Ok(store.verdicts.all()?.iter().map(|synced| synced.verdict().clone()).collect())
+}
+
+#[test]
+fn a_second_verdict_gets_the_first_one_back_even_after_a_power_cut() {
+    let folder = FakeFolder::default();
+    let mut store = open(&folder);
+    folder.take_syncs();
+    assert_eq!(record(&mut store, yes(5)), Ok(yes(5)));
+    assert_eq!(record(&mut store, no(5)), Ok(yes(5)));
+    assert_eq!(folder.take_syncs(), 1);
+
+    folder.lose_power(0);
+    let mut store = open(&folder);
+    assert_eq!(record(&mut store, no(5)), Ok(yes(5)));
+    assert_eq!(store.verdicts.get(6), Ok(None));
+}
+
+#[test]
+fn what_is_repeated_after_a_kill_survives_the_power_cut_that_follows() {
+    // Each life dies at some step. The first is killed, so its unsynced bytes can still be read.
+    for (first_life, second_life, seed) in boundaries(12, 8) {
+        let folder = FakeFolder::default();
+        let mut shown = Vec::new();
+        folder.fail_after(first_life);
+        let mut store = open(&folder);
+        shown.extend((0..3).filter_map(|slot| record(&mut store, yes(slot)).ok()));
+        drop(store);
+
+        folder.fail_after(second_life);
+        let mut store = open(&folder);
+        shown.extend((0..3).filter_map(|slot| record(&mut store, no(slot)).ok()));
+        folder.lose_power(seed);
+
+        let kept = all(&mut open(&folder)).unwrap();
+        let lost = shown.iter().find(|verdict| !kept.contains(verdict));
+        assert_eq!(lost, None, "after {first_life} and {second_life} steps, with seed {seed}");
+    }
+}
+
+fn boundaries(steps: usize, seeds: u64) -> impl Iterator<Item = (usize, usize, u64)> {
+    let pairs = (0..=steps).flat_map(move |first| (0..=steps).map(move |second| (first, second)));
+    pairs.flat_map(move |(first, second)| (0..seeds).map(move |seed| (first, second, seed)))
+}
+
+#[test]
+fn after_a_failed_sync_nothing_is_repeated_until_it_is_durable() {
+    for seed in 0..32 {
+        let folder = FakeFolder::default();
+        let mut store = open(&folder);
+        folder.fail_after(1);
+        assert!(record(&mut store, yes(1)).is_err());
+        assert!(store.verdicts.get(1).is_err() && store.health.trouble().is_some());
+
+        folder.set_fault(None);
+        assert_eq!(record(&mut store, no(1)), Ok(yes(1)));
+        assert_eq!(record(&mut store, no(2)), Ok(no(2)));
+        folder.lose_power(seed);
+        assert_eq!(all(&mut open(&folder)), Ok(vec![yes(1), no(2)]));
+    }
+}
+
+#[test]
+fn a_log_that_starts_on_a_full_disk_mends_itself() {
+    let folder = FakeFolder::default();
+    record(&mut open(&folder), yes(1)).unwrap();
+    folder.set_fault(Some(Fault::Full));
+    let mut store = open(&folder);
+    assert_eq!(record(&mut store, yes(2)), Err(DiskError::Full));
+    assert_eq!(store.health.trouble(), Some(DiskError::Full));
+
+    folder.set_fault(None);
+    store.execute(DiskRequest::PrepareVerdict);
+    assert_eq!((store.health.trouble(), all(&mut store)), (None, Ok(vec![yes(1)])));
+}
+
+#[test]
+fn a_damaged_byte_costs_one_record_and_changes_none() {
+    let folder = FakeFolder::default();
+    let mut store = open(&folder);
+    (0..4).for_each(|slot| drop(record(&mut store, yes(slot))));
+    for offset in 0..folder.used_bytes() {
+        let damaged = folder.snapshot(0);
+        damaged.damage("verdicts", |bytes| bytes[offset] ^= 1 << (offset % 8));
+        let mut store = open(&damaged);
+        let kept = all(&mut store).unwrap();
+        assert!(kept.len() == 3 && kept.iter().all(|verdict| *verdict == yes(verdict.slot)));
+        assert!((0..3).all(|slot| record(&mut store, no(slot)) != Ok(no(slot))));
+    }
+}
+
+#[test]
+fn the_log_stays_small_and_takes_no_verdict_for_a_slot_that_it_has_forgotten() {
+    let folder = FakeFolder::default();
+    let mut store = open(&folder);
+    for slot in 0..2000 {
+        store.execute(DiskRequest::PrepareVerdict);
+        record(&mut store, yes(slot)).unwrap();
+        assert!(folder.used_bytes() < 32 << 10);
+    }
+    assert_eq!(record(&mut store, no(1700)), Ok(yes(1700)));
+    assert_eq!(record(&mut store, no(1000)), Err(DiskError::Superseded));
+}
+
+#[test]
+fn ten_writers_race_on_a_real_disk_and_one_wins() {
+    let directory = tempfile::tempdir().unwrap();
+    let folder = || Arc::new(RealFolder::open(directory.path().join("a/b")).unwrap());
+    let (start, all_have_tried) = (Barrier::new(10), Barrier::new(10));
+    let race = |writer: u8| {
+        start.wait();
+        let first_try = Store::open(folder());
+        all_have_tried.wait();
+        let (has_won, mut store) = (first_try.is_ok(), first_try);
+        while matches!(store, Err(DiskError::Locked)) {
+            std::thread::yield_now();
+            store = Store::open(folder());
+        }
+        let own = Verdict { header: Some(HeaderId([writer; 32])), ..yes(9) };
+        (has_won, record(&mut store.unwrap(), own).unwrap())
+    };
+    let outcomes = std::thread::scope(|scope| {
+        let writers: Vec<_> = (0..10).map(|writer| scope.spawn(move || race(writer))).collect();
+        writers.into_iter().map(|writer| writer.join().unwrap()).collect::<Vec<_>>()
+    });
+    assert_eq!(outcomes.iter().filter(|(has_won, _)| *has_won).count(), 1);
+    assert!(outcomes.iter().all(|(_, verdict)| *verdict == outcomes[0].1));
+}
+
+#[test]
+fn the_format_on_disk_is_pinned() {
+    let folder = FakeFolder::default();
+    record(&mut open(&folder), yes(1)).unwrap();
+    let hash = blake3::hash(&folder.read("verdicts", usize::MAX).unwrap());
+    assert_eq!(&hash.to_hex()[..16], "2bdd8589dd021b91");
+}
