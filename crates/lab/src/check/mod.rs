@@ -38,7 +38,7 @@ pub struct Judgement {
     pub summary: Summary,
     /// What each check looked at, and what it found.
     pub findings: Findings,
-    /// What a reader of the figures should know about the hosts.
+    /// What a reader of the figures should know, though it fails nothing.
     pub warnings: Vec<String>,
 }
 
@@ -62,7 +62,7 @@ pub fn judge(
     let mut tally = summary::Tally::default();
     let mut tables = TableReader::open_all(run, out)?;
     let mut new_table = out.map(TableWriter::create).transpose()?;
-    let warnings = hosts::check(run, scope, &mut findings);
+    let mut warnings = hosts::check(run, scope, &mut findings);
 
     for number in 0..run.slot_count()? {
         let Some(slot) = Slot::new(number, &run.setup, run.entries(number)?, &coverage) else {
@@ -77,6 +77,9 @@ pub fn judge(
         visit(&slot);
     }
     expect::check_share(&tally.committee, &run.setup.expect, scope, &mut findings);
+    if findings.iter().any(|(check, found)| check == Check::ReadsSucceed && found.cases == 0) {
+        warnings.push("reads are expected to succeed, but none is on record".into());
+    }
 
     let summary = tally.finish(run, &findings, &warnings);
     new_table.map(TableWriter::finish).transpose()?;

@@ -45,7 +45,7 @@ pub struct Summary {
     pub honest_up_bytes_mean: u64,
     /// Whether each check holds.
     pub checks: BTreeMap<&'static str, bool>,
-    /// Hosts that were late, overloaded or removed.
+    /// What fails nothing but should be known, such as a host that was late or overloaded.
     pub warnings: Vec<String>,
     /// The simulator's hash of everything that happened.
     #[serde(skip_serializing_if = "Option::is_none")]
