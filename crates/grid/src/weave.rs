@@ -165,8 +165,14 @@ impl Strand {
     /// # Panics
     /// If `data` is longer than [`Weave::strand_bytes`].
     pub fn extend(weave: Weave, index: u16, data: &[u8]) -> Self {
-        let (side, piece_bytes) = (weave.side, weave.piece_bytes());
+        let side = weave.side;
         let pieces = code::encode(side.half(), weave.shard_bytes(), data, 0..side.get());
+        Self::from_pieces(weave, index, pieces)
+    }
+
+    /// Takes every band's piece as it comes, end to end, whether or not they are a codeword.
+    pub fn from_pieces(weave: Weave, index: u16, pieces: Vec<u8>) -> Self {
+        let piece_bytes = weave.piece_bytes();
         let part_hashes = weave.part_domain.hash_chunks::<PART_BYTES>(&pieces);
         let summaries: Vec<_> =
             part_hashes.chunks(piece_bytes / PART_BYTES).map(summarise).collect();

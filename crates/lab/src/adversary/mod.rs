@@ -7,12 +7,15 @@
 //! Colluders know all that follows from the [`Cast`]: who is honest, who the victims are, who will
 //! crash. They do not know an honest node's secrets, and whatever else they share crosses the links.
 
+mod builder;
 mod node;
+mod tip;
 
 use std::sync::Arc;
 
 use larkspur_protocol::{Builder, Endpoint, Machine, Node, NodeSettings, Setup};
 
+use self::builder::Rogue;
 use self::node::{Malicious, Mute};
 use crate::cast::{Cast, Who};
 
@@ -24,7 +27,10 @@ pub fn machine(
     settings: &NodeSettings,
 ) -> Box<dyn Machine> {
     let Who::Node(number) = who else {
-        return Box::new(Endpoint::new(setup, Builder::new()));
+        return match cast.scenario().builder.is_empty() {
+            true => Box::new(Endpoint::new(setup, Builder::new())),
+            false => Box::new(Endpoint::new(setup, Rogue::new(cast))),
+        };
     };
     let node = Node::new(*settings);
     match cast.group(number) {

@@ -212,7 +212,9 @@ impl Cast {
     /// The honest committee members that the builder of `slot` singles out, in order.
     pub fn victims(&self, slot: u64) -> Vec<u32> {
         let plan = self.scenario.builder_plan(slot);
-        if plan.behaviour != BuilderBehaviour::Victims {
+        if !matches!(plan.behaviour, BuilderBehaviour::Victims | BuilderBehaviour::BadEncoding)
+            || plan.victims == 0
+        {
             return Vec::new();
         }
         let mut candidates = self.committee(slot);

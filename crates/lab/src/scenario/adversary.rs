@@ -22,8 +22,37 @@ pub struct BuilderPlan {
     pub victims: usize,
     /// How many cells break the code.
     pub cells: usize,
-    /// How long a late builder waits.
+    /// How long a late builder waits, or an equivocator before its second blob.
     pub delay_ms: u64,
+    /// Which cells break the code.
+    pub forgery: Forgery,
+    /// What else a withholding builder does to pass the roll call.
+    pub tactic: Tactic,
+}
+
+/// How the cells of a bad encoding are chosen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Forgery {
+    /// So that every column is still a codeword, and the rows are not. Fewer cells than that takes
+    /// are scattered.
+    Columns,
+    /// Each by itself.
+    Scattered,
+    /// Scattered, and under the rows' roots only.
+    RowTrees,
+}
+
+/// What else a withholding builder does to pass the roll call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Tactic {
+    /// Nothing.
+    None,
+    /// Gives honest custodians the very columns that a victim was seen to ask about.
+    AskedLines,
+    /// Gives each withheld band to one honest custodian that a fault takes down within the slot.
+    DoomedKeepers,
 }
 
 /// What a builder does in a slot.
@@ -84,6 +113,22 @@ pub struct Group {
     pub delay_ms: [u64; 2],
     /// The rate of each flooding node.
     pub flood_mbit: f64,
+    /// Whom a `victims` group floods.
+    pub drown: Drown,
+    /// The share of bands that a boycott leaves out, or of mates that are not favoured.
+    pub starve_share: f64,
+}
+
+/// Whom a `victims` group floods, to keep the noes from its victims.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Drown {
+    /// Nobody.
+    Nobody,
+    /// The victims.
+    Victims,
+    /// The honest custodians of the withheld columns.
+    Deniers,
 }
 
 /// How a group of nodes misbehaves.
@@ -106,6 +151,12 @@ pub enum Behaviour {
     Victims,
     /// Serves nothing, and says that it never got its lines.
     Deny,
+    /// Spins and relays for all column bands but a few.
+    Boycott,
+    /// Relays to all its mates but a few.
+    Favour,
+    /// Has all its mates relay the same pieces.
+    Incite,
 }
 
 /// When a liar says that it has its lines.
@@ -206,6 +257,8 @@ impl BuilderPlan {
         victims: 0,
         cells: 0,
         delay_ms: 0,
+        forgery: Forgery::Columns,
+        tactic: Tactic::None,
     };
 }
 
@@ -253,6 +306,8 @@ impl Default for Group {
             delays: Delays::Cells,
             delay_ms: [500, 3500],
             flood_mbit: 1.0,
+            drown: Drown::Nobody,
+            starve_share: 0.04,
         }
     }
 }

@@ -18,8 +18,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 pub use adversary::{
-    Behaviour, BuilderBehaviour, BuilderPlan, Claims, Delays, Fault, FaultKind, Group, Pattern,
-    Target, Trigger,
+    Behaviour, BuilderBehaviour, BuilderPlan, Claims, Delays, Drown, Fault, FaultKind, Forgery,
+    Group, Pattern, Tactic, Target, Trigger,
 };
 pub use values::{Latency, Placement, Region, SlotSet, Span, ValueError};
 

@@ -84,6 +84,7 @@ fn builder(plan: &BuilderPlan, network: &Network) -> Checked {
 fn group(group: &Group) -> Checked {
     share("malicious.share", group.share)?;
     share("malicious.serve_share", group.serve_share)?;
+    share("malicious.starve_share", group.starve_share)?;
     let rule = "not be \"committee\": groups are chosen before any committee is";
     require("malicious.placement", group.placement != Placement::Committee, rule)?;
     let [least, most] = group.delay_ms;

@@ -30,6 +30,10 @@ pub(super) struct Throttle {
 }
 
 impl Throttle {
+    pub fn opening_at(time: Time) -> Self {
+        Self { clear_at: time }
+    }
+
     pub fn is_open(&self, stage: &Stage) -> bool {
         stage.plot.group.flood_mbit > 0.0 && self.clear_at < stage.env.now + BURST
     }

@@ -3,10 +3,12 @@
 //! This module decides *when* the conduct applies (the slots, the target and the share that is
 //! served even so). The conducts decide *what* happens then, one file for each family.
 
+mod accomplice;
 mod corrupt;
 mod flood;
 mod idlers;
 mod mute;
+mod saboteur;
 mod slow;
 mod stage;
 
@@ -65,8 +67,11 @@ fn conduct_of(group: &Group) -> Box<dyn Conduct> {
         Behaviour::Liar => Box::new(idlers::Liar),
         Behaviour::Turncoat => Box::new(idlers::Turncoat),
         Behaviour::Flood => Box::new(flood::Flood::default()),
-        Behaviour::Victims => Box::new(idlers::Silent),
+        Behaviour::Victims => Box::new(accomplice::Accomplice::default()),
         Behaviour::Deny => Box::new(idlers::Denier),
+        Behaviour::Boycott => Box::new(saboteur::Boycott::default()),
+        Behaviour::Favour => Box::new(saboteur::Favouritism::default()),
+        Behaviour::Incite => Box::new(saboteur::Incitement::default()),
     }
 }
 

@@ -1,0 +1,188 @@
+//! The cells that a builder keeps back, and how many more it can part with.
+//!
+//! A line of which half is out is as good as all out, and that may free lines that cross it. What
+//! is left when this stops is the hoard. As long as it has any cell, nobody can rebuild the blob by
+//! decoding lines, even if every cell that was ever released has reached an honest node.
+
+use fixedbitset::FixedBitSet;
+use larkspur_grid::{Axis, Column, Context, LineId, Position, Row, Side};
+use larkspur_protocol::{Band, View};
+
+use crate::cast::Cast;
+use crate::scenario::Pattern;
+
+#[derive(Clone)]
+pub(super) struct Hoard {
+    side: Side,
+    cells: FixedBitSet,
+    /// How many of them each row has, and each column.
+    counts: [Vec<usize>; 2],
+    /// Whether a release has been refused. The next would be too, after as much work.
+    is_spent: bool,
+}
+
+impl Hoard {
+    /// What the builder of a slot keeps back, by the scenario's pattern.
+    pub fn planned(cast: &Cast, context: &Context, view: &View) -> Self {
+        let (plan, side) = (cast.scenario().builder_plan(context.slot), context.side);
+        let mut dice = cast.dice("withheld", context.slot);
+        let mut rows = |count| dice.choose((0..side.get() as u16).collect(), count);
+        let columns = withheld_columns(cast, context, view);
+        let crossings = |rows: Vec<u16>| -> Vec<Position> {
+            let in_row =
+                |row| columns.iter().map(move |&column| Position { row: Row(row), column });
+            rows.into_iter().flat_map(in_row).collect()
+        };
+        let cells = match plan.pattern {
+            Pattern::Square => crossings(rows(columns.len())),
+            Pattern::Rows => crossings(rows(lines_withheld(side, plan.share))),
+            Pattern::Random => {
+                let all = side.get().pow(2);
+                let least = all + 1 - side.half().pow(2);
+                let count = (plan.share * all as f64).ceil() as usize;
+                let everything = crossings(rows(side.get()));
+                dice.choose(everything, if plan.share == 0.0 { least } else { count })
+            }
+        };
+        Self::of(side, cells)
+    }
+
+    /// What stays hidden if all but `cells`, which are distinct, is released.
+    pub fn of(side: Side, cells: Vec<Position>) -> Self {
+        let mut hoard = Self {
+            side,
+            cells: FixedBitSet::with_capacity(side.get().pow(2)),
+            counts: [vec![0; side.get()], vec![0; side.get()]],
+            is_spent: false,
+        };
+        for cell in cells {
+            hoard.cells.insert(hoard.place(cell));
+            lines_through(cell).into_iter().for_each(|line| *hoard.count_mut(line) += 1);
+        }
+        let lines = |axis| (0..side.get() as u16).map(move |index| LineId::new(axis, index));
+        let all = lines(Axis::Row).chain(lines(Axis::Column));
+        let decodable = all.filter(|&line| hoard.count(line) <= side.half());
+        hoard.lose(decodable.flat_map(|line| cells_of(side, line)).collect());
+        hoard
+    }
+
+    /// Whether the blob can be rebuilt from what is out.
+    pub fn is_empty(&self) -> bool {
+        self.cells.is_clear()
+    }
+
+    /// Whether all of `line` is out.
+    pub fn has_released(&self, line: LineId) -> bool {
+        self.count(line) == 0
+    }
+
+    /// Parts with `cells`, unless that would let the blob be rebuilt.
+    pub fn release(&mut self, cells: impl Iterator<Item = Position>) -> bool {
+        let hidden: Vec<_> = cells.filter(|&cell| self.cells[self.place(cell)]).collect();
+        if hidden.is_empty() || self.is_spent {
+            return hidden.is_empty();
+        }
+        let mut rest = self.clone();
+        rest.lose(hidden);
+        match rest.is_empty() {
+            true => self.is_spent = true,
+            false => *self = rest,
+        }
+        !self.is_spent
+    }
+
+    fn lose(&mut self, mut cells: Vec<Position>) {
+        while let Some(cell) = cells.pop() {
+            if !self.cells[self.place(cell)] {
+                continue;
+            }
+            self.cells.remove(self.place(cell));
+            for line in lines_through(cell) {
+                *self.count_mut(line) -= 1;
+                if self.count(line) == self.side.half() {
+                    cells.extend(cells_of(self.side, line));
+                }
+            }
+        }
+    }
+
+    fn place(&self, cell: Position) -> usize {
+        usize::from(cell.row.0) * self.side.get() + usize::from(cell.column.0)
+    }
+
+    fn count(&self, line: LineId) -> usize {
+        self.counts[line.axis() as usize][usize::from(line.index())]
+    }
+
+    fn count_mut(&mut self, line: LineId) -> &mut usize {
+        &mut self.counts[line.axis() as usize][usize::from(line.index())]
+    }
+}
+
+/// The columns that the pattern of a slot touches. A square takes whole bands, and those with the
+/// fewest honest custodians, so that as few nodes as possible are left to say "no".
+pub(in crate::adversary) fn withheld_columns(
+    cast: &Cast,
+    context: &Context,
+    view: &View,
+) -> Vec<Column> {
+    let (plan, side) = (cast.scenario().builder_plan(context.slot), context.side);
+    let count = match plan.pattern {
+        Pattern::Square => lines_withheld(side, plan.share.sqrt()),
+        Pattern::Rows | Pattern::Random => side.get(),
+    };
+    let custodians = view.custodians(context);
+    let is_honest = |node: u32| node < cast.nodes() && cast.is_honest(node);
+    let mut bands: Vec<_> = Band::all(side, Axis::Column).collect();
+    bands.sort_by_cached_key(|&band| {
+        custodians.of(view, band).iter().filter(|peer| is_honest(peer.0)).count()
+    });
+    bands.into_iter().flat_map(Band::lines).take(count).map(|line| Column(line.index())).collect()
+}
+
+fn lines_withheld(side: Side, share: f64) -> usize {
+    if share == 0.0 { side.half() + 1 } else { (share * side.get() as f64).ceil() as usize }
+}
+
+fn lines_through(cell: Position) -> [LineId; 2] {
+    [LineId::Row(cell.row), LineId::Column(cell.column)]
+}
+
+pub(super) fn cells_of(side: Side, line: LineId) -> impl Iterator<Item = Position> {
+    (0..side.get() as u16).map(move |index| line.position(index))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn cell(row: u16, column: u16) -> Position {
+        Position { row: Row(row), column: Column(column) }
+    }
+
+    fn square(length: u16) -> Hoard {
+        let row = |row| (0..length).map(move |column| cell(row, column));
+        Hoard::of(Side::MIN, (0..length).flat_map(row).collect())
+    }
+
+    #[test]
+    fn a_square_of_half_the_side_hides_nothing() {
+        assert!(square(8).is_empty());
+    }
+
+    #[test]
+    fn the_least_square_cannot_spare_a_single_cell() {
+        let mut hoard = square(9);
+        assert!(!hoard.release([cell(0, 0)].into_iter()));
+        assert!(hoard.release([cell(0, 9)].into_iter()), "that one was out already");
+        assert!(!hoard.is_empty());
+    }
+
+    #[test]
+    fn a_larger_square_gives_up_lines_until_the_next_would_be_the_last() {
+        let (mut hoard, column) = (square(11), |index| LineId::Column(Column(index)));
+        let given = (0..11).filter(|&it| hoard.release(cells_of(Side::MIN, column(it)))).count();
+        assert_eq!(given, 2);
+        assert!(hoard.has_released(column(1)) && !hoard.has_released(column(2)));
+    }
+}

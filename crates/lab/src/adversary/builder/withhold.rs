@@ -1,0 +1,207 @@
+//! The builder that decides, cell by cell, what gets out: `withhold`, `victims` and `bad-encoding`.
+//!
+//! It wants as many nodes as possible to say "yes", and to see a slot that looks normal. So the
+//! header and the manifest go out as ever, and so does the most that its [`Hoard`] allows:
+//!
+//! - strands that are nothing but a data row which is wholly released. Any other strand is a mix of
+//!   all rows, and would give away more than the released cells;
+//! - every column band that is wholly released, by [`Courier`];
+//! - whatever a victim asks a colluder for, as long as the hoard can spare it.
+//!
+//! If the released cells already determine the blob, coded data adds nothing to them, and all of
+//! it is sent. A forger keeps nothing back, but sends it all by courier, as it was committed.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use larkspur_grid::{Axis, Context, Grid, Line, LineId};
+use larkspur_protocol::tuning::SPLIT;
+use larkspur_protocol::wire::{Cells, Hop, Message};
+use larkspur_protocol::{Band, Builder, Computed, Env, Input, Job, Output, Party, Role, SlotInfo};
+use larkspur_protocol::{Time, Validator, Work};
+use rustc_hash::FxHashMap;
+
+use super::Trick;
+use super::courier::Courier;
+use super::forge::forge;
+use super::hoard::{Hoard, cells_of};
+use crate::adversary::tip::Tip;
+use crate::cast::{Cast, SLOT, slot_start};
+use crate::scenario::{BuilderBehaviour, BuilderPlan, Tactic};
+
+/// A victim asks many colluders for the same cells. They are sent again only after this long.
+const REPEAT_GAP: Duration = Duration::from_millis(150);
+
+/// One datagram's worth of cells for a victim: the line, the first cell and how many.
+type Favour = (Validator, LineId, u16, u8);
+
+/// What a job has made ready.
+struct Stock {
+    blob: Bytes,
+    grid: Arc<Grid>,
+    courier: Courier,
+    hoard: Hoard,
+}
+
+pub(super) struct Withholding {
+    cast: Arc<Cast>,
+    info: Arc<SlotInfo>,
+    plan: BuilderPlan,
+    stock: Option<Stock>,
+    /// Whether strands are held back, and not only whole bands.
+    guards_strands: bool,
+    lines: FxHashMap<LineId, Line>,
+    favours: VecDeque<Favour>,
+    granted_at: FxHashMap<Favour, Time>,
+    delivered: Vec<Band>,
+}
+
+impl Withholding {
+    pub fn new(cast: &Arc<Cast>, info: &Arc<SlotInfo>) -> Self {
+        Self {
+            cast: cast.clone(),
+            info: info.clone(),
+            plan: cast.scenario().builder_plan(info.slot).clone(),
+            stock: None,
+            guards_strands: true,
+            lines: FxHashMap::default(),
+            favours: VecDeque::new(),
+            granted_at: FxHashMap::default(),
+            delivered: Vec::new(),
+        }
+    }
+
+    fn is_forging(&self) -> bool {
+        self.plan.behaviour == BuilderBehaviour::BadEncoding
+    }
+
+    fn start(&mut self, env: &mut Env, honest: &mut Builder, stock: Stock) {
+        honest.publish(env, self.info.slot, stock.blob.clone(), Some(stock.grid.clone()));
+        self.guards_strands = self.is_forging() || !stock.hoard.is_empty();
+        let is_released = |band: &Band| band.lines().all(|line| stock.hoard.has_released(line));
+        let (released, kept): (Vec<_>, Vec<_>) =
+            Band::all(env.network.side, Axis::Column).partition(is_released);
+        self.stock = Some(stock);
+        if self.guards_strands {
+            released.into_iter().for_each(|band| self.deliver(env, band));
+        }
+        if self.plan.tactic == Tactic::DoomedKeepers {
+            kept.into_iter().for_each(|band| self.entrust_to_doomed(env, band));
+        }
+    }
+
+    fn honest_custodians(&self, env: &Env, band: Band) -> Vec<Validator> {
+        let mut all = env.view.custodians(&self.info.context(&env.network)).of(&env.view, band);
+        all.retain(|peer| peer.0 < self.cast.nodes() && self.cast.is_honest(peer.0));
+        all
+    }
+
+    fn deliver(&mut self, env: &Env, band: Band) {
+        let mut relays = self.honest_custodians(env, band);
+        relays.retain(|peer| self.cast.is_steady(peer.0, self.info.slot));
+        if let Some(stock) = self.stock.as_mut().filter(|_| !self.delivered.contains(&band)) {
+            self.delivered.push(band);
+            stock.courier.deliver(band, Hop::ToFirstRelay, relays);
+        }
+    }
+
+    /// The keeper is told that it asked for its pieces, so it does not pass them on.
+    fn entrust_to_doomed(&mut self, env: &Env, band: Band) {
+        let start = slot_start(self.info.slot);
+        let is_doomed = |peer: &Validator| {
+            self.cast.is_reachable(peer.0, start..start)
+                && !self.cast.is_reachable(peer.0, start + SLOT..start + SLOT)
+        };
+        let keeper = self.honest_custodians(env, band).into_iter().find(is_doomed);
+        if let Some(stock) = &mut self.stock {
+            stock.courier.deliver(band, Hop::ToAsker, keeper.into_iter().collect());
+        }
+    }
+
+    fn tipped(&mut self, env: &Env, tip: Tip) {
+        let Some(Stock { hoard, .. }) = &mut self.stock else { return };
+        let Tip { victim, line, first, count } = tip;
+        let (side, band) = (env.network.side, Band::of_line(line));
+        let gives_band = self.plan.tactic == Tactic::AskedLines
+            && hoard.release(band.lines().flat_map(|line| cells_of(side, line)));
+        let width = count.min(2);
+        for first in (first..first + count).step_by(2) {
+            let favour = (victim, line, first, width as u8);
+            let is_due = self.granted_at.get(&favour).is_none_or(|&at| env.now >= at + REPEAT_GAP);
+            if is_due && hoard.release((first..first + width).map(|at| line.position(at))) {
+                self.granted_at.insert(favour, env.now);
+                self.favours.push_back(favour);
+            }
+        }
+        if gives_band {
+            self.deliver(env, band);
+        }
+    }
+
+    fn next_favour(&mut self) -> Option<(Party, Message)> {
+        let grid = &self.stock.as_ref()?.grid;
+        let (victim, line, first, count) = self.favours.pop_front()?;
+        let whole = self.lines.entry(line).or_insert_with(|| grid.line(line));
+        let (slot, proven) = (self.info.slot, whole.prove(first, count.into()).into());
+        Some((Party::Peer(victim), Message::Cells(Cells { slot, line, first, count, proven })))
+    }
+
+    fn may_send(&self, message: &Message) -> bool {
+        let (Message::Seed(seed), Some(stock)) = (message, &self.stock) else { return true };
+        let row = seed.strand / SPLIT as u16;
+        let is_released_row = row < seed.used_rows
+            && !self.is_forging()
+            && stock.hoard.has_released(LineId::new(Axis::Row, row));
+        is_released_row || !self.guards_strands
+    }
+
+    /// Everybody knows that the rows after a short blob are zero, so it is made to fill the grid.
+    fn lengthen(&self, context: &Context, blob: Bytes) -> Bytes {
+        let lacking = context.side.capacity_bytes() - blob.len();
+        [&blob, &self.cast.blob_range(context.slot, blob.len(), lacking)[..]].concat().into()
+    }
+}
+
+impl Trick for Withholding {
+    fn publish(&mut self, env: &mut Env, _: &mut Builder, slot: u64, blob: Bytes) {
+        let context = self.info.context(&env.network);
+        let hoard = match self.is_forging() {
+            true => Hoard::of(context.side, Vec::new()),
+            false => Hoard::planned(&self.cast, &context, &env.view),
+        };
+        let blob = if hoard.is_empty() { blob } else { self.lengthen(&context, blob) };
+        let cells = if self.is_forging() { self.plan.cells } else { 0 };
+        let plan = BuilderPlan { cells, ..self.plan.clone() };
+        let (keys, dice) = (env.keys.clone(), self.cast.dice("forged", slot));
+        // An adversary has all the cores that it wants.
+        env.outputs.push_back(Output::Compute(Job::new(Work::default(), move || {
+            let grid = Arc::new(forge(context, &blob, &plan, dice));
+            Stock { courier: Courier::new(&*keys, &grid), blob, grid, hoard }
+        })));
+    }
+
+    fn computed(&mut self, env: &mut Env, honest: &mut Builder, result: Computed) {
+        match result.take() {
+            Ok(stock) => self.start(env, honest, stock),
+            Err(result) => honest.handle(env, Input::Computed(result)),
+        }
+    }
+
+    fn receive(&mut self, env: &mut Env, honest: &mut Builder, from: Party, message: Message) {
+        let is_colluder = matches!(from, Party::Peer(peer) if !self.cast.is_honest(peer.0));
+        match Tip::decode(&message, env.network.side).filter(|_| is_colluder) {
+            Some(tip) => self.tipped(env, tip),
+            None => honest.receive(env, from, message),
+        }
+    }
+
+    fn next_message(&mut self, env: &mut Env, honest: &mut Builder) -> Option<(Party, Message)> {
+        if let Some(favour) = self.next_favour() {
+            return Some(favour);
+        }
+        let usual = std::iter::from_fn(|| honest.next_message(env)).find(|it| self.may_send(&it.1));
+        usual.or_else(|| self.stock.as_mut()?.courier.next_message())
+    }
+}

@@ -1,0 +1,120 @@
+//! Those who do real work, but only where it does harm.
+//!
+//! This protocol judges the whole network by one band, lets a relay stay quiet if a mate has sent it
+//! the same piece, and believes a piece that says "pass me on". Each conduct here turns one of those
+//! savings against it. Their roll call is a turncoat's.
+
+use larkspur_grid::Axis;
+use larkspur_protocol::wire::{Hop, Message};
+use larkspur_protocol::{Band, Party};
+use rustc_hash::FxHashSet;
+
+use super::Conduct;
+use super::idlers::Turncoat;
+use super::stage::Stage;
+use crate::dice::mix;
+
+/// The slot's secret for choosing whom to starve, on which all colluders agree.
+fn salt(stage: &Stage) -> u64 {
+    stage.plot.cast.dice("starved", stage.slot()).bits()
+}
+
+/// Works well for all column bands but a few, and says "done" with the rest.
+///
+/// The other bands finish early and ease off, and so may the builder. Nearly every node has a
+/// sample in a band that is left behind.
+#[derive(Default)]
+pub(super) struct Boycott {
+    starved: Vec<Band>,
+}
+
+impl Conduct for Boycott {
+    fn begin(&mut self, stage: &mut Stage) {
+        let bands: Vec<_> = Band::all(stage.env.network.side, Axis::Column).collect();
+        let count = (stage.plot.group.starve_share * bands.len() as f64).ceil() as usize;
+        self.starved = stage.plot.cast.dice("starved", stage.slot()).choose(bands, count);
+        if self.starved.contains(&stage.scene.band) {
+            let done = Message::Done { slot: stage.slot() };
+            stage.send_at(stage.scene.info.start, stage.builder(), done);
+        }
+    }
+
+    fn hear(&mut self, stage: &mut Stage, from: Party, message: Message) -> Option<Message> {
+        Turncoat.hear(stage, from, message)
+    }
+
+    fn say(&mut self, stage: &mut Stage, to: Party, message: Message) -> Option<Message> {
+        match (&message, to) {
+            (Message::Piece(_), Party::Peer(peer)) => {
+                stage.band_of(peer).filter(|band| !self.starved.contains(band)).map(|_| message)
+            }
+            (Message::Done { .. }, _) => Some(message),
+            _ => Turncoat.say(stage, to, message),
+        }
+    }
+
+    fn uses_strands(&self) -> bool {
+        true
+    }
+}
+
+/// Relays to all its mates but the committee's members and a few more.
+///
+/// A later, honest relay has then had the piece already, and sees no reason to pass it on.
+#[derive(Default)]
+pub(super) struct Favouritism {
+    salt: u64,
+}
+
+impl Conduct for Favouritism {
+    fn begin(&mut self, stage: &mut Stage) {
+        self.salt = salt(stage);
+    }
+
+    fn hear(&mut self, stage: &mut Stage, from: Party, message: Message) -> Option<Message> {
+        Turncoat.hear(stage, from, message)
+    }
+
+    fn say(&mut self, stage: &mut Stage, to: Party, message: Message) -> Option<Message> {
+        let is_relayed = match &message {
+            Message::Piece(piece) => piece.hop() == Hop::ToMate,
+            Message::Page(page) => page.hop() == Hop::ToMate,
+            _ => false,
+        };
+        let (true, Party::Peer(peer)) = (is_relayed, to) else {
+            return Turncoat.say(stage, to, message);
+        };
+        let draw = mix(self.salt ^ u64::from(peer.0)) as f64 / u64::MAX as f64;
+        let is_starved =
+            stage.scene.info.in_committee(peer) || draw < stage.plot.group.starve_share;
+        (!is_starved).then_some(message)
+    }
+}
+
+/// Tells every honest mate that it is the first relay of a piece, so that all of them relay it.
+#[derive(Default)]
+pub(super) struct Incitement {
+    mates: FxHashSet<Party>,
+}
+
+impl Conduct for Incitement {
+    fn begin(&mut self, stage: &mut Stage) {
+        self.mates = stage.honest_mates().into_iter().map(Party::Peer).collect();
+    }
+
+    fn hear(&mut self, stage: &mut Stage, from: Party, message: Message) -> Option<Message> {
+        Turncoat.hear(stage, from, message)
+    }
+
+    fn say(&mut self, stage: &mut Stage, to: Party, message: Message) -> Option<Message> {
+        match &message {
+            Message::Piece(piece) if self.mates.contains(&to) => {
+                Some(Message::Piece(piece.with_hop(Hop::ToFirstRelay)))
+            }
+            Message::Page(page) if self.mates.contains(&to) && page.hop() == Hop::ToMate => {
+                Some(Message::Page(page.with_hop(Hop::ToFirstRelay)))
+            }
+            _ => Turncoat.say(stage, to, message),
+        }
+    }
+}
