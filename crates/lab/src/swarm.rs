@@ -100,6 +100,7 @@ fn builder(slot: u64, grid: usize, dice: &mut Dice) -> BuilderPlan {
         victims: dice.within(1..4) as usize,
         cells: *dice.pick(&[1, 3, grid, grid * grid / 4]),
         delay_ms: dice.within(0..5000),
+        ..BuilderPlan::default()
     }
 }
 
