@@ -55,8 +55,8 @@ pub const SEED_LOSS: f64 = 0.015;
 pub const BATCHES_AHEAD: usize = 8;
 /// The least time between strands. A faster builder would only fill the nodes' downlinks.
 pub const STRAND_GAP_MIN: Duration = Duration::from_micros(400);
-/// The share of its greeters that must say "done" for the builder to stop. Liars alone are too few.
-pub const DONE_SHARE: f64 = 0.92;
+/// The share of every band that must say "done" for the builder to stop. Liars alone are too few.
+pub const DONE_SHARE: f64 = 0.9;
 /// A strand that leaves later than this before the deadline cannot lead to a verdict in time.
 pub const SEEDING_ENDS_BEFORE: Duration = ms(300);
 /// Manifests' worth of pages that go out at once: enough if nearly everybody is honest.
@@ -118,8 +118,13 @@ pub const SPIN_ROUNDS_LATE: usize = 2;
 pub const SPIN_GAP_EASY: Duration = ms(180);
 /// How long after its own band is done a spinner keeps going in a lean slot, for weaker bands.
 pub const SPIN_LINGER: Duration = ms(500);
-/// How long a later relay waits to see whether an earlier one has done the job.
-pub const RELAY_HOLD: Duration = ms(0);
+/// The vital strands, in multiples of the number needed. A healthy network is done before the
+/// first, and one that is a third honest before the last.
+pub const SPIN_VITAL: std::ops::Range<f64> = 2.0..3.6;
+/// x
+pub const X_FIFO: usize = 0;
+/// Copies from mates at which a relay drops a parcel that it has begun to pass on.
+pub const RELAY_COPIES_MAX: usize = 2;
 /// How long after it has enough pieces a node still relays new ones, for mates that lost some.
 pub const RELAY_LINGER_PIECES: Duration = ms(200);
 /// The same for pages.
@@ -143,8 +148,8 @@ pub const MEND_QUEUE_MAX: usize = 192;
 pub const MEND_DONE_SHARE: f64 = 0.15;
 /// When a node that still lacks the manifest starts to ask for it.
 pub const PAGES_OVERDUE: Duration = ms(1400);
-/// Mates asked for pages at once.
-pub const PAGES_ASKED_OF: usize = 6;
+/// Peers asked for pages at once.
+pub const PAGES_ASKED_OF: usize = 8;
 /// Pages asked of each.
 pub const PAGES_ASKED_MAX: usize = 24;
 
@@ -202,6 +207,12 @@ pub const STALL_MAX: Duration = ms(100);
 pub const BEAT: Duration = ms(40);
 /// What jitter may add to that.
 pub const BEAT_SLACK: Duration = ms(10);
+/// The longest silence in which a look still trusts its link. A cut does not silence near and far
+/// peers at the same moment, so the answers on either side of one are no fair sample.
+pub const SILENCE_MAX: Duration = ms(130);
+/// Peers that a look without beats asks again in each round trip, to hear that its link is up.
+/// Where a third answer, that leaves a long silence in one look of a few hundred.
+pub const PROBES: usize = 80;
 /// How long a beating look is used.
 pub const BEATS_LAST: Duration = ms(1300);
 /// How long before its own band is done a member polls: the wait for slow answers, and the sending.

@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use fixedbitset::FixedBitSet;
 use larkspur_grid::Context;
+use rand::seq::SliceRandom;
 use rand::{Rng, RngExt};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
@@ -101,6 +102,12 @@ impl View {
     /// Every peer whose address is validated.
     pub fn contacts(&self) -> impl Iterator<Item = &Contact> {
         self.listed.ones().map(|place| &self.book.contacts[place]).chain(self.learned_contacts())
+    }
+
+    /// Up to `count` of those peers, drawn at random and in random order.
+    pub fn pick(&self, rng: &mut impl Rng, count: usize) -> Vec<Validator> {
+        let mut peers: Vec<_> = self.contacts().map(|it| it.credential.validator).collect();
+        peers.partial_shuffle(rng, count).0.to_vec()
     }
 
     /// A peer's contact, whether or not its address is validated.

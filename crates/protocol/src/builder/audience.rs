@@ -1,5 +1,6 @@
 //! The custodians of one slot, as the builder knows them.
 
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use larkspur_grid::Axis;
@@ -11,9 +12,10 @@ use crate::{Band, Env, SlotInfo, Validator};
 
 pub(super) struct Audience {
     pub info: Arc<SlotInfo>,
-    /// Those who greeted, and whether each has said "done".
-    present: FxHashMap<Validator, bool>,
-    done_count: usize,
+    /// Those who greeted. Once the slot has started, each has its column band until it is done.
+    present: FxHashMap<Validator, Option<u16>>,
+    /// For each column band that is not done, how many more custodians must say so.
+    awaited: FxHashMap<u16, usize>,
     /// The order in which they become spinners, once the slot has started.
     seats: Option<Vec<Validator>>,
     next_seat: usize,
@@ -21,27 +23,35 @@ pub(super) struct Audience {
 
 impl Audience {
     pub fn new(info: Arc<SlotInfo>) -> Self {
-        Self { info, present: FxHashMap::default(), done_count: 0, seats: None, next_seat: 0 }
+        Self {
+            info,
+            present: FxHashMap::default(),
+            awaited: FxHashMap::default(),
+            seats: None,
+            next_seat: 0,
+        }
     }
 
     pub fn greeted(&mut self, peer: Validator) {
         if !self.is_seated() && self.present.len() < 4 * PEERS_LEARNED_MAX {
-            self.present.insert(peer, false);
+            self.present.insert(peer, None);
         }
     }
 
-    /// Until the seats are fixed a peer can greet again, and could then be counted again.
     pub fn done(&mut self, peer: Validator) {
-        if self.is_seated()
-            && let Some(done @ false) = self.present.get_mut(&peer)
-        {
-            *done = true;
-            self.done_count += 1;
+        let Some(band) = self.present.get_mut(&peer).and_then(Option::take) else { return };
+        if let Entry::Occupied(mut awaited) = self.awaited.entry(band) {
+            *awaited.get_mut() -= 1;
+            if *awaited.get() == 0 {
+                awaited.remove();
+            }
         }
     }
 
+    /// Whether every band is done. A count over all would let colluders starve a few bands while
+    /// they serve the rest, and a sampler needs nearly every band.
     pub fn is_satisfied(&self) -> bool {
-        self.done_count as f64 >= DONE_SHARE * self.present.len() as f64
+        self.awaited.is_empty()
     }
 
     pub fn is_seated(&self) -> bool {
@@ -52,9 +62,20 @@ impl Audience {
     pub fn seat(&mut self, env: &mut Env) {
         // Greetings only weed out the dead. If few came, as after a restart, the view is better.
         if self.present.len() < env.network.nodes as usize / 4 {
-            self.present.extend(env.view.contacts().map(|it| (it.credential.validator, false)));
+            self.present.extend(env.view.contacts().map(|it| (it.credential.validator, None)));
         }
         let custodians = env.view.custodians(&self.info.context(&env.network));
+        for band in Band::all(env.network.side, Axis::Column) {
+            let mut count = 0;
+            for member in custodians.of(&env.view, band) {
+                if let Some(undone) = self.present.get_mut(&member) {
+                    (*undone, count) = (Some(band.index), count + 1);
+                }
+            }
+            if count > 0 {
+                self.awaited.insert(band.index, (DONE_SHARE * f64::from(count)).ceil() as usize);
+            }
+        }
         let mut seats = Vec::with_capacity(self.present.len());
         for band in Band::all(env.network.side, Axis::Row) {
             let mut members = custodians.of(&env.view, band);

@@ -2,8 +2,8 @@
 //!
 //! It cannot tell who is honest, and does not try to. Every strand is new and goes to a different,
 //! secretly chosen custodian, so whatever share of them is honest, that share of the builder's
-//! link is useful and none of it is a repeat. It goes on until nearly everybody says "done". Liars
-//! can keep it going, which harms nobody, but they are too few to stop it.
+//! link is useful and none of it is a repeat. It goes on until nearly all of every band say "done".
+//! Liars can keep it going, which harms nobody, but they are too few to stop it.
 
 mod audience;
 mod outflow;

@@ -10,7 +10,6 @@ use larkspur_grid::{Manifest, page_count, pages_needed, proven_page_bytes, verif
 use rand::RngExt;
 use rustc_hash::FxHashMap;
 
-use super::mates::Mates;
 use super::slot::{Addressed, Facts};
 use crate::tuning::{MEND_GAP, PAGES_ASKED_MAX, PAGES_ASKED_OF, PAGES_OVERDUE};
 use crate::wire::{Message, Page};
@@ -110,17 +109,18 @@ impl PageStock {
             manifest.ok().map(|manifest| Custody { header, manifest, lines: Vec::new() });
     }
 
-    /// Asks a few mates for pages, if they are overdue.
-    pub fn tick(&mut self, env: &mut Env, facts: &Facts, mates: &Mates) {
+    /// Asks a few peers for pages, if they are overdue. Mates would probably lack them too.
+    pub fn tick(&mut self, env: &mut Env, facts: &Facts) {
         if self.ask_at.is_none_or(|at| at > env.now) {
             return;
         }
         self.ask_at = Some(env.now + MEND_GAP);
         let (slot, side) = (facts.info.slot, env.network.side);
         let count = (pages_needed(side) + 1 - self.pages.len()).min(PAGES_ASKED_MAX);
-        for mate in mates.pick(env, PAGES_ASKED_OF) {
+        for _ in 0..PAGES_ASKED_OF {
+            let Some(peer) = env.view.draw(&mut env.rng) else { continue };
             let first = env.rng.random_range(0..=page_count(side) - count) as u16;
-            self.outbox.push_back((mate, Message::FetchPages { slot, first, count: count as u16 }));
+            self.outbox.push_back((peer, Message::FetchPages { slot, first, count: count as u16 }));
         }
     }
 

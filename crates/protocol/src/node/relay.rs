@@ -3,6 +3,10 @@
 //! Several custodians of a band get the same piece, in different rounds. One that has already had
 //! it from a mate stays quiet. That evidence is the piece itself, so a liar can silence a relay
 //! only by delivering.
+//!
+//! Nothing proves that a request to relay came from a spinner, so an attacker can make a whole band
+//! relay one piece. Parcels therefore take turns on the uplink, and one that keeps coming in from
+//! mates is dropped half-way. The attack then costs little, and delivers a piece each time.
 
 use std::collections::VecDeque;
 
@@ -10,9 +14,9 @@ use rand::RngExt;
 
 use super::mates::Mates;
 use super::slot::Addressed;
-use crate::tuning::{RELAY_HOLD, RELAY_LINGER_PAGES, RELAY_LINGER_PIECES, RELAY_QUEUE_MAX};
+use crate::tuning::{RELAY_COPIES_MAX, RELAY_LINGER_PAGES, RELAY_LINGER_PIECES, RELAY_QUEUE_MAX};
 use crate::wire::{Hop, Message, Page, Piece};
-use crate::{Env, Time};
+use crate::{Dropped, Env, Time};
 
 /// A piece or a page that has verified.
 pub(super) enum Parcel {
@@ -28,10 +32,10 @@ impl Parcel {
         }
     }
 
-    fn is_copy_of(&self, other: &Self) -> bool {
-        match (self, other) {
-            (Self::Piece(one), Self::Piece(other)) => one.strand() == other.strand(),
-            (Self::Page(one), Self::Page(other)) => one.index() == other.index(),
+    fn is_in(&self, message: &Message) -> bool {
+        match (self, message) {
+            (Self::Piece(one), Message::Piece(other)) => one.strand() == other.strand(),
+            (Self::Page(one), Message::Page(other)) => one.index() == other.index(),
             _ => false,
         }
     }
@@ -44,66 +48,68 @@ impl Parcel {
     }
 }
 
-/// One parcel on its way to the mates, starting from a random one.
-struct Round {
+/// One parcel on its way to the mates.
+struct Duty {
     message: Message,
-    places: std::ops::Range<usize>,
+    /// The place in the list of mates to start from.
+    first: usize,
+    mates_passed: usize,
+    copies_seen: usize,
 }
 
 #[derive(Default)]
 pub(super) struct Relay {
-    /// Parcels to pass on, each with the time from which it may go.
-    waiting: VecDeque<(Time, Parcel)>,
-    current: Option<Round>,
-    wake_at: Option<Time>,
+    duties: VecDeque<Duty>,
 }
 
 impl Relay {
     /// Notes a parcel. `completed_at` is when this node had enough of its kind; a little after
     /// that, so will its honest mates, and only liars would still be listening.
-    pub fn saw(&mut self, now: Time, parcel: Parcel, is_new: bool, completed_at: Option<Time>) {
+    pub fn saw(&mut self, env: &mut Env, parcel: Parcel, is_new: bool, completed_at: Option<Time>) {
         let linger = match parcel {
             Parcel::Piece(_) => RELAY_LINGER_PIECES,
             Parcel::Page(_) => RELAY_LINGER_PAGES,
         };
-        let wanted = is_new
-            && completed_at.is_none_or(|at| now < at + linger)
-            && self.waiting.len() < RELAY_QUEUE_MAX;
         match parcel.hop() {
-            Hop::ToFirstRelay if wanted => self.waiting.push_back((now, parcel)),
-            Hop::ToLaterRelay if wanted => self.waiting.push_back((now + RELAY_HOLD, parcel)),
-            Hop::ToMate if !is_new => self.waiting.retain(|(_, ours)| !ours.is_copy_of(&parcel)),
+            Hop::ToRelay if is_new && completed_at.is_none_or(|at| env.now < at + linger) => {
+                self.take_on(env, &parcel);
+            }
+            Hop::ToMate if !is_new => self.duties.retain_mut(|duty| {
+                duty.copies_seen += usize::from(parcel.is_in(&duty.message));
+                duty.copies_seen < RELAY_COPIES_MAX
+                    && (duty.copies_seen == 0 || duty.mates_passed > 0)
+            }),
             _ => {}
         }
     }
 
-    pub fn next_message(&mut self, env: &mut Env, mates: &Mates) -> Option<Addressed> {
+    fn take_on(&mut self, env: &mut Env, parcel: &Parcel) {
+        if self.duties.len() >= RELAY_QUEUE_MAX {
+            return env.counters.count(Dropped::QueueFull);
+        }
+        let (message, first) = (parcel.for_mates(), usize::from(env.rng.random::<u16>()));
+        self.duties.push_back(Duty { message, first, mates_passed: 0, copies_seen: 0 });
+    }
+
+    pub fn next_message(&mut self, mates: &Mates) -> Option<Addressed> {
         let mates = mates.all();
         loop {
-            if let Some(Round { message, places }) = &mut self.current {
-                let is_page = matches!(message, Message::Page(_));
-                let mut rest = places.map(|place| &mates[place % mates.len()]);
-                if let Some(mate) = rest.find(|mate| mate.present && (is_page || !mate.done)) {
-                    return Some((mate.peer, message.clone()));
+            let mut duty = self.duties.pop_front()?;
+            let is_page = matches!(duty.message, Message::Page(_));
+            while duty.mates_passed < mates.len() {
+                let mate = &mates[(duty.first + duty.mates_passed) % mates.len()];
+                duty.mates_passed += 1;
+                if mate.present && (is_page || !mate.done) {
+                    let message = duty.message.clone();
+                    if X_FIFO > 0 {
+                        self.duties.push_front(duty)
+                    } else {
+                        self.duties.push_back(duty)
+                    }
+                    return Some((mate.peer, message));
                 }
             }
-            self.current = None;
-            let Some(ready) = self.waiting.iter().position(|(from, _)| *from <= env.now) else {
-                self.wake_at = self.waiting.iter().map(|(from, _)| *from).min();
-                return None;
-            };
-            let (_, parcel) = self.waiting.remove(ready)?;
-            let first = usize::from(env.rng.random::<u16>());
-            self.current =
-                Some(Round { message: parcel.for_mates(), places: first..first + mates.len() });
         }
     }
-
-    pub fn tick(&mut self, now: Time) {
-        self.wake_at.take_if(|at| *at <= now);
-    }
-
-    pub fn wake_at(&self) -> Option<Time> {
-        self.wake_at
-    }
 }
+use crate::tuning::X_FIFO;

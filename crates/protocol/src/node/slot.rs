@@ -17,7 +17,7 @@ use super::pieces::PieceStock;
 use super::relay::{Parcel, Relay};
 use super::roll_call::{Answers, RollCall};
 use super::sampler::Sampler;
-use super::spinner::Spinner;
+use super::spinner::{Pace, Spinner};
 use super::{NodeSettings, OnDenial};
 use crate::archive::Archive;
 use crate::tuning::{AFTERMATH, RIPE_AT_LATEST, download};
@@ -194,7 +194,7 @@ impl LiveSlot {
     fn piece(&mut self, env: &mut Env, piece: Piece) -> Result<(), Dropped> {
         let was_complete = self.pieces.completed_at().is_some();
         let is_new = self.pieces.insert(env, &self.facts, &piece)?;
-        self.relay.saw(env.now, Parcel::Piece(piece), is_new, self.pieces.completed_at());
+        self.relay.saw(env, Parcel::Piece(piece), is_new, self.pieces.completed_at());
         if !was_complete && self.pieces.completed_at().is_some() {
             env.note(self.number(), EventKind::PiecesComplete);
             self.mates.announce_done(&self.facts);
@@ -209,12 +209,7 @@ impl LiveSlot {
         } else if page.hop() == Hop::ToSpinner && seen == Seen::New {
             self.spinner.page(env, &self.facts, page);
         } else {
-            self.relay.saw(
-                env.now,
-                Parcel::Page(page),
-                seen == Seen::New,
-                self.pages.completed_at(),
-            );
+            self.relay.saw(env, Parcel::Page(page), seen == Seen::New, self.pages.completed_at());
         }
         if let (None, Some(custody)) = (&self.sampler, self.pages.custody()) {
             let id = custody.header.id(&self.facts.context);
@@ -239,9 +234,8 @@ impl LiveSlot {
         }
         self.mates.tick(env, &mut self.facts);
         self.mend.tick(env, &self.facts, &self.pieces, &self.mates);
-        self.pages.tick(env, &self.facts, &self.mates);
+        self.pages.tick(env, &self.facts);
         self.spinner.tick(env.now);
-        self.relay.tick(env.now);
         self.answers.tick(env.now);
         self.advance(env, archive);
     }
@@ -399,14 +393,14 @@ impl LiveSlot {
             ask.or_else(|| self.download.as_mut()?.next_message())
                 .or_else(|| self.roll_call.next_message(env, facts))
         };
-        let pace = spinner.pace(&self.pieces, &self.pages, env.now);
+        let pace = Pace::of(&self.pieces, &self.pages, env.now);
         let message = (answers.next_urgent(env.now))
             .or_else(|| mates.next_message())
             .or_else(|| counter.next_for_committee(facts, lines))
             .or_else(|| facts.in_committee.then(|| own_questions(env)).flatten())
             .or_else(|| self.pages.next_message())
             .or_else(|| spinner.next_urgent(env, pace))
-            .or_else(|| relay.next_message(env, mates))
+            .or_else(|| relay.next_message(mates))
             .or_else(|| spinner.next_message(env, pace))
             .or_else(|| archive.next_for_committee(env))
             .or_else(|| answers.next_message(env.now))
@@ -432,7 +426,6 @@ impl LiveSlot {
             self.mend.wake_at(),
             self.pages.wake_at(),
             self.spinner.wake_at(),
-            self.relay.wake_at(),
             self.answers.wake_at(),
         ];
         let over_at = info.deadline() + AFTERMATH;

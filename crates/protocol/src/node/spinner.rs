@@ -6,6 +6,8 @@
 //!
 //! The effort follows the supply. When nearly every strand gets through, later rounds would only
 //! make duplicates, so they are few and slow. Liars can raise the supply only by doing real work.
+//! They might do it for this node's band and not for another, though. So the strands that the
+//! builder sends only when some band is in trouble are *vital*, and always get the full effort.
 
 use std::time::Duration;
 
@@ -20,14 +22,21 @@ use super::pieces::PieceStock;
 use super::slot::{Addressed, Facts};
 use crate::seeding::{self, SeedShape};
 use crate::tuning::{
-    SPIN_GAP_EASY, SPIN_LINGER, SPIN_ROUNDS_EASY, SPIN_ROUNDS_LATE, SPIN_SHARES_MAX,
+    SPIN_GAP_EASY, SPIN_LINGER, SPIN_ROUNDS_EASY, SPIN_ROUNDS_LATE, SPIN_SHARES_MAX, SPIN_VITAL,
 };
 use crate::tuning::{SPIN_ROUNDS_LEAN, SPIN_ROUNDS_URGENT, SPINS_MAX, SUPPLY_LEAN};
 use crate::wire::{Hop, Message, Page, Piece, Seed, Warrant};
 use crate::{Band, Dropped, Env, EventKind, Op, Time, Validator};
 
 enum Yarn {
-    Strand { slot: u64, used_rows: u16, index: u16, warrant: Box<Warrant>, strand: Strand },
+    Strand {
+        slot: u64,
+        used_rows: u16,
+        index: u16,
+        warrant: Box<Warrant>,
+        strand: Strand,
+        is_vital: bool,
+    },
     Page(Page),
 }
 
@@ -40,12 +49,41 @@ struct Spin {
     bands_done: usize,
 }
 
-/// How hard to work just now.
+/// How hard to work on one strand or page.
+#[derive(Clone, Copy, Debug)]
+struct Effort {
+    rounds: usize,
+    /// The least time from the start of one round to the start of the next.
+    gap: Duration,
+}
+
+impl Effort {
+    const LEAN: Self = Self { rounds: SPIN_ROUNDS_LEAN, gap: Duration::ZERO };
+    const EASY: Self = Self { rounds: SPIN_ROUNDS_EASY, gap: SPIN_GAP_EASY };
+    const LATE: Self = Self { rounds: SPIN_ROUNDS_LATE, gap: SPIN_GAP_EASY };
+}
+
+/// The effort that this node's own band calls for just now.
 #[derive(Clone, Copy)]
 pub(super) struct Pace {
-    strand_rounds: usize,
-    page_rounds: usize,
-    gap: Duration,
+    strands: Effort,
+    pages: Effort,
+}
+
+impl Pace {
+    pub fn of(pieces: &PieceStock, pages: &PageStock, now: Time) -> Self {
+        let is_lean = pieces.supply().is_some_and(|supply| supply < SUPPLY_LEAN);
+        let (effort, linger) =
+            if is_lean { (Effort::LEAN, SPIN_LINGER) } else { (Effort::EASY, Duration::ZERO) };
+        let until_after = |completed_at: Option<Time>| match completed_at {
+            Some(at) if now >= at + linger => Effort::LATE,
+            _ => effort,
+        };
+        Self {
+            strands: until_after(pieces.completed_at()),
+            pages: until_after(pages.completed_at()),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -86,7 +124,8 @@ impl Spinner {
         let (warrant, data) = shape.join(&weave, &shards).ok_or(Dropped::Malformed)?;
         let (warrant, strand) = (Box::new(warrant), Strand::extend(weave, index, &data));
         env.note(slot, EventKind::Spinning);
-        self.start(env, facts, Yarn::Strand { slot, used_rows, index, warrant, strand });
+        let is_vital = SPIN_VITAL.contains(&(f64::from(index) / weave.needed() as f64));
+        self.start(env, facts, Yarn::Strand { slot, used_rows, index, warrant, strand, is_vital });
         Ok(())
     }
 
@@ -109,24 +148,6 @@ impl Spinner {
         self.spins.push(Spin { yarn, offset, round: 0, round_began: env.now, bands_done: 0 });
     }
 
-    pub fn pace(&self, pieces: &PieceStock, pages: &PageStock, now: Time) -> Pace {
-        let is_lean = pieces.supply().is_some_and(|supply| supply < SUPPLY_LEAN);
-        let (rounds, gap) = match is_lean {
-            true => (SPIN_ROUNDS_LEAN, Duration::ZERO),
-            false => (SPIN_ROUNDS_EASY, SPIN_GAP_EASY),
-        };
-        let until = |completed_at: Option<Time>, linger| {
-            if completed_at.is_some_and(|at| now >= at + linger) {
-                SPIN_ROUNDS_LATE
-            } else {
-                rounds
-            }
-        };
-        let strand_rounds =
-            until(pieces.completed_at(), if is_lean { SPIN_LINGER } else { Duration::ZERO });
-        Pace { strand_rounds, page_rounds: until(pages.completed_at(), Duration::ZERO), gap }
-    }
-
     /// The first rounds, which are worth more to the network than this node's own relaying.
     pub fn next_urgent(&mut self, env: &Env, pace: Pace) -> Option<Addressed> {
         self.next_within(env.now, pace, SPIN_ROUNDS_URGENT)
@@ -138,8 +159,10 @@ impl Spinner {
 
     fn next_within(&mut self, now: Time, pace: Pace, rounds: usize) -> Option<Addressed> {
         loop {
-            let open =
-                self.spins.iter_mut().filter(|spin| spin.round < rounds.min(spin.rounds(pace)));
+            let open = self
+                .spins
+                .iter_mut()
+                .filter(|spin| spin.round < rounds.min(spin.effort(pace).rounds));
             let spin = open.min_by_key(|spin| (spin.due(pace).max(now), spin.round))?;
             if spin.due(pace) > now {
                 self.wake_at = Time::earliest([self.wake_at, Some(spin.due(pace))]);
@@ -161,13 +184,17 @@ impl Spinner {
 }
 
 impl Spin {
-    fn rounds(&self, pace: Pace) -> usize {
-        if matches!(self.yarn, Yarn::Page(_)) { pace.page_rounds } else { pace.strand_rounds }
+    fn effort(&self, pace: Pace) -> Effort {
+        match self.yarn {
+            Yarn::Page(_) => pace.pages,
+            Yarn::Strand { is_vital: true, .. } => Effort::LEAN,
+            Yarn::Strand { .. } => pace.strands,
+        }
     }
 
     fn due(&self, pace: Pace) -> Time {
         let is_between_rounds = self.round > 0 && self.bands_done == 0;
-        if is_between_rounds { self.round_began + pace.gap } else { Time::default() }
+        if is_between_rounds { self.round_began + self.effort(pace).gap } else { Time::default() }
     }
 
     /// Moves on by one band, which may have nobody left to send to.
@@ -180,12 +207,18 @@ impl Spin {
         self.round += usize::from(self.bands_done == 0);
 
         let custodians = Some(&relays[band]).filter(|custodians| round < custodians.len())?;
-        let hop = if round == 0 { Hop::ToFirstRelay } else { Hop::ToLaterRelay };
         let message = match &self.yarn {
-            Yarn::Page(page) => Message::Page(page.with_hop(hop)),
-            Yarn::Strand { slot, used_rows, index, warrant, strand } => {
+            Yarn::Page(page) => Message::Page(page.with_hop(Hop::ToRelay)),
+            Yarn::Strand { slot, used_rows, index, warrant, strand, .. } => {
                 let proven = strand.proven_piece(band as u16);
-                Message::Piece(Piece::new(hop, *slot, *used_rows, *index, warrant, &proven))
+                Message::Piece(Piece::new(
+                    Hop::ToRelay,
+                    *slot,
+                    *used_rows,
+                    *index,
+                    warrant,
+                    &proven,
+                ))
             }
         };
         Some((custodians[(self.offset + round) % custodians.len()], message))

@@ -148,7 +148,7 @@ impl Message {
             Self::Greet { .. } | Self::Mates { .. } | Self::Introduce { .. } => Purpose::Greeting,
             Self::Seed(_) => Purpose::Seed,
             Self::Piece(piece) => match piece.hop() {
-                Hop::ToSpinner | Hop::ToFirstRelay | Hop::ToLaterRelay => Purpose::Spin,
+                Hop::ToSpinner | Hop::ToRelay => Purpose::Spin,
                 Hop::ToMate => Purpose::Relay,
                 Hop::ToAsker => Purpose::Mend,
             },

@@ -17,10 +17,8 @@ use crate::{Header, Signature};
 pub enum Hop {
     /// From the builder to a spinner, who sends it on to every band. Pages only, and sealed.
     ToSpinner,
-    /// From a spinner, in its first round, to a relay, who sends it on to its mates.
-    ToFirstRelay,
-    /// The same in a later round, when an earlier relay may already have done so.
-    ToLaterRelay,
+    /// From a spinner to a relay, who sends it on to its mates.
+    ToRelay,
     /// From a relay to a mate.
     ToMate,
     /// To a node that asked for it.
@@ -28,8 +26,7 @@ pub enum Hop {
 }
 
 impl Hop {
-    const UNSEALED: [Hop; 4] =
-        [Self::ToFirstRelay, Self::ToLaterRelay, Self::ToMate, Self::ToAsker];
+    const UNSEALED: [Hop; 3] = [Self::ToRelay, Self::ToMate, Self::ToAsker];
     const OFFSET: usize = 2;
 
     fn decode(input: &mut Cursor) -> Result<Self, Malformed> {

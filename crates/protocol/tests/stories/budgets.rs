@@ -127,8 +127,8 @@ fn a_piece_for_another_band_or_with_a_changed_byte_is_neither_kept_nor_relayed()
     let (band, mate) = (net.cast.column_band(NODE, 0), net.cast.mates(NODE, 0)[0]);
     net.say(mate, NODE, Message::Greet { slot: 0, wants_reply: false });
     let other = Band { axis: Axis::Column, index: band.index ^ 1 };
-    net.say(mate, NODE, wares.piece(other, 0, Hop::ToFirstRelay));
-    let piece = wares.piece(band, 0, Hop::ToFirstRelay);
+    net.say(mate, NODE, wares.piece(other, 0, Hop::ToRelay));
+    let piece = wares.piece(band, 0, Hop::ToRelay);
     // The first three bytes are the version, the envelope and the hop, which nobody signs.
     for place in 3..piece.datagram().unwrap().len() {
         let mut changed = piece.datagram().unwrap().to_vec();

@@ -109,8 +109,8 @@ fn every_unsealed_datagram_has_its_pinned_bytes() {
     let cells = Cells { slot: 9, line, first: 6, count: 1, proven };
     let request = Message::FetchPages { slot: 9, first: 1, count: 2 };
     let pinned = [
-        (Datagram::Open(Message::Piece(piece)), "01 00 03 09000000 0001 0300 cc*64 dd*80 ee"),
-        (Datagram::Open(Message::Page(page)), "01 01 04 09000000 0300 dd*148 ee"),
+        (Datagram::Open(Message::Piece(piece)), "01 00 02 09000000 0001 0300 cc*64 dd*80 ee"),
+        (Datagram::Open(Message::Page(page)), "01 01 03 09000000 0300 dd*148 ee"),
         (Datagram::Open(Message::Cells(cells)), "01 02 09 09000000 0a00 0600 01 ee"),
         (Datagram::Request(COOKIE, request), "01 05 0102030405060708 0d 09000000 0100 0200"),
         (Datagram::Cookie(COOKIE), "01 06 0102030405060708"),

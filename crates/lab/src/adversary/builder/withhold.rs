@@ -103,7 +103,7 @@ impl Withholding {
         relays.retain(|peer| self.cast.is_steady(peer.0, self.info.slot));
         if let Some(stock) = self.stock.as_mut().filter(|_| !self.delivered.contains(&band)) {
             self.delivered.push(band);
-            stock.courier.deliver(band, Hop::ToFirstRelay, relays);
+            stock.courier.deliver(band, Hop::ToRelay, relays);
         }
     }
 

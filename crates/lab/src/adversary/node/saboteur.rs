@@ -109,10 +109,10 @@ impl Conduct for Incitement {
     fn say(&mut self, stage: &mut Stage, to: Party, message: Message) -> Option<Message> {
         match &message {
             Message::Piece(piece) if self.mates.contains(&to) => {
-                Some(Message::Piece(piece.with_hop(Hop::ToFirstRelay)))
+                Some(Message::Piece(piece.with_hop(Hop::ToRelay)))
             }
             Message::Page(page) if self.mates.contains(&to) && page.hop() == Hop::ToMate => {
-                Some(Message::Page(page.with_hop(Hop::ToFirstRelay)))
+                Some(Message::Page(page.with_hop(Hop::ToRelay)))
             }
             _ => Turncoat.say(stage, to, message),
         }

@@ -19,6 +19,8 @@ struct Question {
     poll: Poll,
     since: Time,
     from_committee: bool,
+    /// How many polls the asker had made before.
+    turn: u8,
 }
 
 #[derive(Default)]
@@ -31,8 +33,11 @@ pub(in crate::node) struct Answers {
     /// Questions that are answered every beat: at most one for each committee member.
     beating: Vec<Question>,
     beat_at: Option<Time>,
-    urgent: VecDeque<Question>,
-    others: VecDeque<Question>,
+    for_committee: VecDeque<Question>,
+    /// Noes, by turn: everybody's first comes before anybody's second, so that colluders who poll
+    /// again and again cannot keep a victim from hearing one.
+    noes: [VecDeque<Question>; LOOKS_MAX + 1],
+    yeses: VecDeque<Question>,
 }
 
 impl Answers {
@@ -47,9 +52,9 @@ impl Answers {
         if self.silent || usize::from(*polls) > LOOKS_MAX {
             return Err(Dropped::OverBudget);
         }
-        *polls += 1;
+        let turn = std::mem::replace(polls, *polls + 1);
         let from_committee = facts.info.in_committee(asker);
-        let question = Question { asker, poll, since: env.now, from_committee };
+        let question = Question { asker, poll, since: env.now, from_committee, turn };
         if poll.beating && from_committee {
             self.beating.retain(|earlier| earlier.asker != asker);
             self.beating.push(question);
@@ -84,23 +89,31 @@ impl Answers {
         self.beating.retain(|question| now < question.since + BEATS_LAST + ROUND_TRIP_MAX);
         self.beat_at = (!self.beating.is_empty()).then(|| now + BEAT);
         // If the last beat has not left yet, another would only queue behind it.
-        if self.urgent.len() < POLLS_HELD_MAX {
-            self.urgent.extend(&self.beating);
+        if self.for_committee.len() < POLLS_HELD_MAX {
+            self.for_committee.extend(&self.beating);
         }
     }
 
     fn enqueue(&mut self, question: Question) {
-        let is_urgent = question.from_committee || self.holding != Some(question.poll.header);
-        if is_urgent { &mut self.urgent } else { &mut self.others }.push_back(question);
+        let queue = if question.from_committee {
+            &mut self.for_committee
+        } else if self.holding == Some(question.poll.header) {
+            &mut self.yeses
+        } else {
+            &mut self.noes[usize::from(question.turn)]
+        };
+        queue.push_back(question);
     }
 
-    /// Every "no", and every answer to the committee.
+    /// Every answer to the committee, then every "no".
     pub fn next_urgent(&mut self, now: Time) -> Option<Addressed> {
-        self.urgent.pop_front().map(|question| self.answer(now, question))
+        let question = self.for_committee.pop_front();
+        let question = question.or_else(|| self.noes.iter_mut().find_map(VecDeque::pop_front))?;
+        Some(self.answer(now, question))
     }
 
     pub fn next_message(&mut self, now: Time) -> Option<Addressed> {
-        self.others.pop_front().map(|question| self.answer(now, question))
+        self.yeses.pop_front().map(|question| self.answer(now, question))
     }
 
     pub fn wake_at(&self) -> Option<Time> {

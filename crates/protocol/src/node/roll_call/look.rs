@@ -5,7 +5,8 @@
 //! - **Nearly all say "yes".** Even if all the rest are noes, they are too few. This needs no wait.
 //! - **Few of those who answer say "no".** Silence is normal, so this waits one slow round trip,
 //!   and then takes the *answers* as the sample. A cut or lossy link shrinks that sample along with
-//!   the noes in it, so it can delay a pass but cannot cause one.
+//!   the noes in it, and the answers around a cut or a flood are not used at all. So trouble on
+//!   the link can delay a pass, but cannot cause one.
 //!
 //! In a *beating* look peers repeat their answer every beat, and only recent answers count.
 //! Otherwise an attacker could say a truthful "no", fall silent, and stall everybody.
@@ -14,12 +15,11 @@ use std::time::Duration;
 
 use larkspur_grid::Axis;
 use rand::RngExt;
-use rand::seq::SliceRandom;
 use rustc_hash::FxHashMap;
 
 use super::Threshold;
 use crate::node::slot::{Addressed, Facts};
-use crate::tuning::{BEAT, BEAT_SLACK, ROUND_TRIP_MAX};
+use crate::tuning::{BEAT, BEAT_SLACK, PROBES, ROUND_TRIP_MAX, SILENCE_MAX};
 use crate::wire::{Message, Poll, Status};
 use crate::{Band, Dropped, Env, HeaderId, Heard, Time, Validator};
 
@@ -50,12 +50,16 @@ pub(super) struct Look {
     entries: Vec<Entry>,
     polled: usize,
     places: FxHashMap<Validator, u32>,
+    /// How many have been asked a second time.
+    probed: usize,
+    last_answer_at: Option<Time>,
+    /// When the latest long silence ended.
+    resumed_at: Option<Time>,
 }
 
 impl Look {
     pub fn new(env: &mut Env, header: HeaderId, size: usize, beating: bool) -> Self {
-        let mut peers: Vec<_> = env.view.contacts().map(|it| it.credential.validator).collect();
-        let (chosen, _) = peers.partial_shuffle(&mut env.rng, size);
+        let chosen = env.view.pick(&mut env.rng, size);
         let never = Time::default();
         let entry = |&peer| Entry {
             peer,
@@ -72,15 +76,32 @@ impl Look {
             entries: chosen.iter().map(entry).collect(),
             polled: 0,
             places: chosen.iter().copied().zip(0..).collect(),
+            probed: 0,
+            last_answer_at: None,
+            resumed_at: None,
         }
     }
 
     pub fn next_poll(&mut self, now: Time, slot: u64) -> Option<Addressed> {
-        let entry = self.entries.get_mut(self.polled)?;
-        entry.polled_at = now;
-        self.polled += 1;
+        let peer = self.next_probe(now).or_else(|| {
+            let entry = self.entries.get_mut(self.polled)?;
+            entry.polled_at = now;
+            self.polled += 1;
+            Some(entry.peer)
+        })?;
         let (header, nonce, beating) = (self.header.tag(), self.nonce, self.beating);
-        Some((entry.peer, Message::Poll(Poll { slot, header, nonce, beating })))
+        Some((peer, Message::Poll(Poll { slot, header, nonce, beating })))
+    }
+
+    /// Without beats, the wait for slow answers would sound just like a cut link. So a trickle of
+    /// peers is asked a second time.
+    fn next_probe(&mut self, now: Time) -> Option<Validator> {
+        let waits = now.since(self.began).div_duration_f64(ROUND_TRIP_MAX);
+        let due = (waits * self.entries.len().min(PROBES) as f64) as usize;
+        let is_due = !self.beating && self.probed < due && !self.is_spent(now);
+        let entry = self.entries[..self.polled].get(self.probed).filter(|_| is_due)?;
+        self.probed += 1;
+        Some(entry.peer)
     }
 
     pub fn answered(
@@ -96,6 +117,9 @@ impl Look {
         let waited = env.now.since(entry.polled_at);
         let is_fresh = waited <= ROUND_TRIP_MAX + Duration::from_millis(status.age_ms.into());
         entry.is_prompt |= waited <= ROUND_TRIP_MAX;
+        if self.last_answer_at.replace(env.now).is_some_and(|at| env.now.since(at) > SILENCE_MAX) {
+            self.resumed_at = Some(env.now);
+        }
         if is_fresh {
             let is_new_beat = env.now.since(entry.heard_at[0]) >= BEAT / 2;
             entry.heard_at = [env.now, entry.heard_at[usize::from(!is_new_beat)]];
@@ -147,12 +171,19 @@ impl Look {
         }
         let (noes, allowed) =
             (threshold.telling_noes(noes_by_band), threshold.noes_allowed(answered));
-        // Under a flood the colluders would repeat themselves, and the honest would not.
-        let passed = allowed.is_some_and(|it| noes <= it) && !env.drowned_since(counts_from);
+        let passed = allowed.is_some_and(|it| noes <= it) && self.was_link_sound(env, counts_from);
         Some((
             Heard { polled: due.len() as u32, answered, noes, noes_allowed: allowed.unwrap_or(0) },
             passed,
         ))
+    }
+
+    /// Under a flood the colluders would repeat themselves, and the honest would not. Around a cut
+    /// only the nearest peers are heard, and those may all be colluders.
+    fn was_link_sound(&self, env: &Env, since: Time) -> bool {
+        !env.drowned_since(since)
+            && self.last_answer_at.is_some_and(|at| env.now.since(at) <= SILENCE_MAX)
+            && self.resumed_at.is_none_or(|at| at + ROUND_TRIP_MAX / 2 < since)
     }
 
     pub fn nonce(&self) -> u32 {

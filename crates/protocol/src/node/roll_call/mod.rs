@@ -62,7 +62,7 @@ impl RollCall {
                 false => self.look_as_bystander(env, header, outlook),
             }
         }
-        let gap = if facts.in_committee { TALLY_GAP } else { 10 * TALLY_GAP };
+        let gap = if facts.in_committee { TALLY_GAP } else { 4 * TALLY_GAP };
         let has_begun = self.narrow.is_some() || outlook.ripe_since.is_some();
         self.tally_at = has_begun.then(|| env.now + gap);
     }
