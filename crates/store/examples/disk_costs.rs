@@ -15,11 +15,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut store = Store::open(Arc::new(RealFolder::open(directory.path())?))?;
     let columns = columns()?;
     let context = *columns.manifest.context();
-    let redb_path = directory.path().join("verdicts.redb");
-    let redb = redb::Database::create(&redb_path)?;
 
     // The cases take turns, so that a busy spell on the disk hits them all alike.
-    let mut cases = ["verdict", "columns, prepared", "columns, by rename", "columns, load", "redb"]
+    let mut cases = ["verdict", "columns, prepared", "columns, by rename", "columns, load"]
         .map(|name| (name, Vec::new()));
     for slot in 0..ROUNDS {
         store.execute(DiskRequest::ExpireCustody { before: 1 });
@@ -35,9 +33,6 @@ fn main() -> Result<(), Box<dyn Error>> {
             store.execute(request);
             times.push(started.elapsed());
         }
-        let started = Instant::now();
-        record_in_redb(&redb, &verdict(slot))?;
-        cases[4].1.push(started.elapsed());
     }
     for (name, times) in &mut cases {
         times.sort();
@@ -49,17 +44,6 @@ fn main() -> Result<(), Box<dyn Error>> {
         println!("{:<20} {} B", file.file_name().display(), file.metadata()?.len());
     }
     store.health.trouble().map_or(Ok(()), |trouble| Err(trouble.into()))
-}
-
-fn record_in_redb(database: &redb::Database, verdict: &Verdict) -> Result<(), redb::Error> {
-    use redb::ReadableTable;
-    let transaction = database.begin_write()?;
-    let mut table = transaction.open_table(redb::TableDefinition::<u64, &[u8]>::new("verdicts"))?;
-    if table.get(verdict.slot)?.is_none() {
-        table.insert(verdict.slot, &verdict.to_bytes()[..])?;
-    }
-    drop(table);
-    Ok(transaction.commit()?)
 }
 
 fn verdict(slot: u64) -> Verdict {
