@@ -240,8 +240,10 @@ pub const POLLS_HELD_MAX: usize = 2048;
 pub mod fetch {
     use super::{Duration, ms};
 
-    /// Unproven peers that are tried at once. Where a third serve, all fail once in 170 times.
-    pub const TRIALS_MAX: usize = 12;
+    /// Unproven peers that are tried at first. Where a third serve, all fail once in 170 times.
+    pub const TRIALS: usize = 12;
+    /// Those that are tried at once after many have failed.
+    pub const TRIALS_MAX: usize = 96;
     /// Units asked of an unproven peer: all that a corrupt one can make us receive.
     pub const TRIAL_UNITS: u16 = 2;
     /// The share of trials that the downlink is held free for.
@@ -359,8 +361,8 @@ pub mod reader {
     pub const KNOCK_AGAIN: Duration = ms(1000);
     /// How long a read may bring nothing before it tries a wider way.
     pub const STALL: Duration = ms(1200);
-    /// How long a header is sought. A hundred nodes or more have been tried by then.
-    pub const HEADER_PATIENCE: Duration = ms(5000);
+    /// How long a header is sought: longer than a live slot can keep every uplink busy.
+    pub const HEADER_PATIENCE: Duration = ms(6000);
     /// Up to this many missing columns are sought in the rows before other columns stand in.
     pub const ACROSS_FIRST_COLUMNS_MAX: usize = 16;
 }

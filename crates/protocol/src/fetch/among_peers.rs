@@ -6,7 +6,7 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 
 use super::{Fetcher, Holders, Subject};
-use crate::tuning::fetch::TRIALS_MAX;
+use crate::tuning::fetch::TRIALS;
 use crate::{Custodians, Env, Validator};
 
 /// A [`Fetcher`] that finds its own sources.
@@ -35,13 +35,13 @@ impl NodeFetcher {
             let mut peers = self.peers(env, holders);
             peers.sort_by_cached_key(|&peer| !is_preferred(holders, peer));
             let is_new = |&peer: &Validator| self.fetcher.add_source(holders, peer, None);
-            peers.into_iter().filter(is_new).take(TRIALS_MAX).for_each(drop);
+            peers.into_iter().filter(is_new).take(TRIALS).for_each(drop);
         }
     }
 
     fn peers(&mut self, env: &mut Env, holders: Holders) -> Vec<Validator> {
         let Holders::Of(band) = holders else {
-            return (0..TRIALS_MAX).filter_map(|_| env.view.draw(&mut env.rng)).collect();
+            return (0..TRIALS).filter_map(|_| env.view.draw(&mut env.rng)).collect();
         };
         let context = &self.fetcher.subject.context;
         let custodians = self.custodians.get_or_insert_with(|| env.view.custodians(context));

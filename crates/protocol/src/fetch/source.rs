@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 
 use super::Holders;
 use crate::tuning::fetch::{
-    LAPSE_PER_UNIT, LAPSE_SLACK, REFILL_GAP, REST, REST_DOUBLINGS_MAX, ROUND_TRIP_MAX, TRIALS_MAX,
+    LAPSE_PER_UNIT, LAPSE_SLACK, REFILL_GAP, REST, REST_DOUBLINGS_MAX, ROUND_TRIP_MAX,
     WINDOW_UNITS_MAX, WINDOW_UNITS_MIN,
 };
 use crate::{Time, Validator};
@@ -109,10 +109,10 @@ impl Sources {
         willing.min_by_key(|(_, source)| source.round_trip).map(|(id, _)| id)
     }
 
-    /// The next unproven source to try, unless enough are being tried.
-    pub fn unproven(&mut self, now: Time, holders: Holders) -> Option<SourceId> {
+    /// The next unproven source to try, unless `trials_max` are being tried.
+    pub fn unproven(&mut self, now: Time, holders: Holders, trials_max: usize) -> Option<SourceId> {
         let unproven = || self.members(holders).filter(|(_, source)| !source.is_proven());
-        if unproven().filter(|(_, source)| source.owed > 0).count() >= TRIALS_MAX {
+        if unproven().filter(|(_, source)| source.owed > 0).count() >= trials_max {
             return None;
         }
         let idle = unproven().filter(|(_, source)| source.owed == 0 && source.rests_until <= now);

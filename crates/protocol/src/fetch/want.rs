@@ -11,6 +11,7 @@ use super::Goal;
 use super::source::{SourceId, Sources};
 use crate::tuning::fetch::{
     ACROSS_ODDS_MIN, ACROSS_SPARE_UNITS, REQUEST_UNITS, SPARE_SHARE, TRIAL_ODDS, TRIAL_UNITS,
+    TRIALS, TRIALS_MAX,
 };
 use crate::{Time, Validator};
 
@@ -171,7 +172,10 @@ impl Want {
         match sources.proven(holders, size) {
             Some(source) => Some((source, self.run(first, size), 1.0)),
             None => {
-                let source = sources.unproven(now, holders)?;
+                // Useless peers have idle links, so they are quick to be first in the line. Each
+                // that fails therefore makes way for two.
+                let trials_max = (TRIALS + self.trials_failed as usize).min(TRIALS_MAX);
+                let source = sources.unproven(now, holders, trials_max)?;
                 Some((source, self.run(first, TRIAL_UNITS), TRIAL_ODDS))
             }
         }
@@ -188,7 +192,7 @@ impl Want {
         self.wanted_from_cursor().find_map(|first| {
             let holders = self.goal.holders(first);
             let source = sources.proven(holders, 1);
-            let source = source.or_else(|| sources.unproven(now, holders))?;
+            let source = source.or_else(|| sources.unproven(now, holders, TRIALS))?;
             Some((source, self.run(first, REQUEST_UNITS), odds))
         })
     }
