@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::sync::{MutexGuard, PoisonError};
 use std::time::Duration;
 
-use super::{Cast, DEADLINE, SLOT, slot_at, slot_start};
+use super::{Cast, DEADLINE, SLOT, Who, slot_at, slot_start};
 use crate::dice::mix;
 use crate::scenario::{Fault, FaultKind, Scenario, Trigger};
 
@@ -173,9 +173,14 @@ impl Cast {
     }
 
     /// Whether no fault touches `node` from 12 s before the start of `slot` to 4 s after.
+    ///
+    /// The 4 s must have passed on the node's own clock too, since that is the deadline that it is
+    /// held to. No node can decide in time if it may be frozen while its clock still shows time.
     pub fn is_steady(&self, node: u32, slot: u64) -> bool {
         let start = slot_start(slot);
-        !self.is_touched(node, start - SLOT..start + DEADLINE, |_| true)
+        let slow =
+            Duration::from_nanos(self.clock_offset_ns(Who::Node(node)).min(0).unsigned_abs());
+        !self.is_touched(node, start - SLOT..start + DEADLINE + slow, |_| true)
     }
 
     /// Whether `node` is up and can be reached throughout `span`, both ends included.

@@ -46,6 +46,14 @@ fn a_pause_unsettles_the_slots_around_it_and_no_others() {
 }
 
 #[test]
+fn a_fault_after_the_deadline_unsettles_only_nodes_whose_own_deadline_is_later_still() {
+    let cast = cast("links.clock_skew_ms = 500\n[[fault]]\nshare = 1.0\nat = '4200ms'");
+    for node in 0..cast.nodes() {
+        assert_eq!(cast.is_steady(node, 0), cast.clock_offset_ns(Who::Node(node)) > -200_000_000);
+    }
+}
+
+#[test]
 fn a_fault_on_a_vote_waits_for_the_committee_and_repeats_with_fresh_draws() {
     let cast = cast(
         "[[fault]]\nkind = 'restart'\nshare = 0.01\nplacement = 'committee'\non = 'vote'\nevery = '12s'",
