@@ -1,0 +1,294 @@
+//! Every check catches a real bug.
+//!
+//! Each test runs the real protocol on a small simulated network, with one defect wired between
+//! some honest nodes and their drivers. Nothing edits the records. The same scenario is first run
+//! without the defect and must pass, so it is the defect that the check has caught.
+
+use std::collections::VecDeque;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use larkspur_lab::cast::{Cast, Who};
+use larkspur_lab::check::{Check, Judgement, Scope, judge};
+use larkspur_lab::records::Run;
+use larkspur_lab::scenario::Scenario;
+use larkspur_lab::sim::{self, Options, Tamper, stand_in_keys};
+use larkspur_lab::world::World;
+use larkspur_protocol::{
+    Counters, Credential, DiskReply, DiskRequest, Event, EventKind, HeaderId, Heard, Input,
+    Machine, Output, Purpose, Reason, SyncedVerdict, Time, Validator, Verdict, Vote, Work,
+};
+
+const NETWORK: &str = "
+    seed = 1
+    network = { nodes = 120, grid = 16, committee = 60, samples = 75 }
+";
+const CALM: &str = r#"
+    slots = 1
+    expect = { available = "all" }
+"#;
+/// The one node that has the bug, where one is enough.
+const CULPRIT: u32 = 7;
+
+#[test]
+fn sampled_catches_a_node_that_does_not_wait_for_its_samples() {
+    let judgement = plant(CALM, &[CULPRIT], |node, output| {
+        if let Output::Event(Event { slot, kind: EventKind::SamplesDrawn(header, _) }) = output {
+            node.outputs.push_back(record_available(slot, header));
+        }
+        Some(output)
+    });
+    assert_caught(&judgement, Check::Sampled, "node 7 said \"available\" with 75 samples missing");
+}
+
+#[test]
+fn sampled_catches_a_node_that_takes_wrong_bytes_for_a_sample() {
+    let judgement = plant(CALM, &[CULPRIT], |_, mut output| {
+        if let Output::Event(Event { kind: EventKind::SampleVerified(_, cell), .. }) = &mut output {
+            *cell = flip_a_bit(cell, 0);
+        }
+        Some(output)
+    });
+    assert_caught(&judgement, Check::Sampled, "on samples that do not match it");
+}
+
+#[test]
+fn sampled_catches_a_node_that_draws_again_among_the_cells_that_it_got() {
+    let judgement = plant(CALM, &[CULPRIT], |node, output| {
+        if let Output::Event(Event { slot, kind: EventKind::SampleVerified(at, _) }) = output {
+            let kind = EventKind::SamplesDrawn(HeaderId([0; 32]), vec![at]);
+            node.outputs.push_back(Output::Event(Event { slot, kind }));
+        }
+        Some(output)
+    });
+    assert_caught(&judgement, Check::Sampled, "node 7 drew its samples 76 times");
+}
+
+#[test]
+fn decided_catches_voters_that_never_write_a_verdict() {
+    let judgement = plant(CALM, &everybody(), |_, output| {
+        (!matches!(output, Output::Disk(DiskRequest::RecordVerdict(_)))).then_some(output)
+    });
+    assert_caught(&judgement, Check::Decided, "has no durable verdict");
+    assert_caught(&judgement, Check::Available, "60 of 60 members missed");
+    assert_eq!(judgement.summary.committee_p99_ms, None);
+}
+
+#[test]
+fn decided_catches_an_available_that_is_written_after_the_deadline() {
+    let judgement = plant(CALM, &[CULPRIT], |node, output| match output {
+        Output::Disk(DiskRequest::RecordVerdict(_)) => {
+            node.put_off = Some((node.now + Duration::from_secs(4), output));
+            None
+        }
+        _ => Some(output),
+    });
+    assert_caught(&judgement, Check::Decided, "node 7 began to write \"available\" at");
+}
+
+#[test]
+fn durable_first_catches_a_vote_that_leaves_while_the_sync_is_under_way() {
+    let judgement = plant(CALM, &[CULPRIT], |node, output| {
+        if let Output::Disk(DiskRequest::RecordVerdict(verdict)) = &output {
+            let keys = stand_in_keys(&[0; 32]);
+            let voter = Credential::issue(&*keys, &[0; 32], Validator(CULPRIT), keys.public());
+            let not_yet_synced = SyncedVerdict::after_sync(verdict.clone());
+            let vote = Vote::sign(&*keys, &[0; 32], voter, &not_yet_synced);
+            node.outputs.push_back(Output::Vote(Box::new(vote)));
+        }
+        Some(output)
+    });
+    assert_caught(&judgement, Check::DurableFirst, "before its sync");
+}
+
+#[test]
+fn unchanged_catches_a_node_that_decides_again_after_losing_its_disk() {
+    let scenario = r#"
+        slots = 1
+        fault = [{ kind = "wipe-disk", share = 0.05, at = "3.5s", for = "200ms" }]
+    "#;
+    let forgets_that_it_may_have_voted = |input| match input {
+        Input::Joined(slots) => [Input::Joined(Vec::new())]
+            .into_iter()
+            .chain(slots.into_iter().map(Input::Slot))
+            .collect(),
+        input => vec![input],
+    };
+    let bug = Bug { input: forgets_that_it_may_have_voted, output: |_, output| Some(output) };
+    let judgement = plant_bug(scenario, &everybody(), bug);
+    assert_caught(&judgement, Check::Unchanged, "and \"unavailable\" at");
+}
+
+#[test]
+fn retrievable_and_audit_catch_custody_that_was_never_written() {
+    let scenario = r#"
+        slots = 1
+        fault = [{ kind = "restart", share = 1.0, at = "13s", for = "1s" }]
+        expect = { available = "all", audit = "all", audit_ages = ["30s"] }
+    "#;
+    let judgement = plant(scenario, &everybody(), |node, output| match output {
+        Output::Disk(DiskRequest::SaveCustody(custody)) => {
+            let lie = DiskReply::CustodySaved { custody, result: Ok(()) };
+            node.inner.handle(node.now, Input::Disk(lie));
+            None
+        }
+        _ => Some(output),
+    });
+    assert_caught(&judgement, Check::Retrievable, "was called available, but not rebuilt");
+    assert_caught(&judgement, Check::Audit, "did not serve");
+    assert_eq!(judgement.summary.false_available, 120);
+}
+
+#[test]
+fn no_wrong_bytes_catches_a_custodian_that_serves_a_flipped_bit() {
+    let judgement = plant(CALM, &[CULPRIT], |_, mut output| {
+        if let Output::Send { bytes, purpose: Purpose::Sample, .. } = &mut output
+            && bytes.len() > 512
+        {
+            *bytes = flip_a_bit(bytes, 256);
+        }
+        Some(output)
+    });
+    assert_caught(&judgement, Check::NoWrongBytes, "node 7 served cells that fail");
+}
+
+#[test]
+fn none_available_and_only_victims_catch_a_node_that_trusts_the_header() {
+    for (key, check) in
+        [("none_available", Check::NoneAvailable), ("only_victims", Check::OnlyVictims)]
+    {
+        let scenario = format!(
+            r#"slots = 1
+            builder = [{{ behaviour = "withhold" }}]
+            expect = {{ {key} = "all" }}"#
+        );
+        let judgement = plant(&scenario, &[CULPRIT], |node, output| {
+            if let Output::Event(Event { slot, kind: EventKind::ManifestKnown(header) }) = output {
+                node.outputs.push_back(record_available(slot, header));
+            }
+            Some(output)
+        });
+        assert_caught(&judgement, check, "node 7 said \"available\"");
+        assert_eq!(judgement.summary.false_available, 1);
+    }
+}
+
+#[test]
+fn reads_succeed_catches_custodians_that_ignore_readers() {
+    let scenario = "
+        slots = 2
+        reads = { per_second = 1 }
+        expect = { reads_succeed = true }
+    ";
+    let judgement = plant(scenario, &everybody(), |_, output| {
+        (!matches!(output, Output::Send { purpose: Purpose::Read, .. })).then_some(output)
+    });
+    assert_caught(&judgement, Check::ReadsSucceed, "failed");
+}
+
+/// A defect: what becomes of each input on its way in, and of each output on its way out.
+#[derive(Clone, Copy)]
+struct Bug {
+    input: fn(Input) -> Vec<Input>,
+    output: fn(&mut Buggy, Output) -> Option<Output>,
+}
+
+/// A real node with a [`Bug`].
+struct Buggy {
+    inner: Box<dyn Machine>,
+    bug: Bug,
+    now: Time,
+    /// Outputs that the bug has added.
+    outputs: VecDeque<Output>,
+    /// An output that the bug has put off, and until when.
+    put_off: Option<(Time, Output)>,
+}
+
+impl Machine for Buggy {
+    fn handle(&mut self, now: Time, input: Input) {
+        (self.bug.input)(input).into_iter().for_each(|input| self.inner.handle(now, input));
+    }
+
+    fn poll(&mut self, now: Time) -> Option<Output> {
+        self.now = now;
+        self.outputs.extend(self.put_off.take_if(|(until, _)| *until <= now).map(|it| it.1));
+        loop {
+            if let Some(output) = self.outputs.pop_front() {
+                return Some(output);
+            }
+            let output = self.inner.poll(now)?;
+            if let Some(output) = (self.bug.output)(self, output) {
+                return Some(output);
+            }
+        }
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        Time::earliest([self.inner.wake_at(), self.put_off.as_ref().map(|(until, _)| *until)])
+    }
+
+    fn take_work(&mut self) -> Work {
+        self.inner.take_work()
+    }
+
+    fn counters(&self) -> &Counters {
+        self.inner.counters()
+    }
+}
+
+fn everybody() -> Vec<u32> {
+    (0..120).collect()
+}
+
+fn flip_a_bit(bytes: &[u8], index: usize) -> bytes::Bytes {
+    let mut bytes = bytes.to_vec();
+    bytes[index] ^= 1;
+    bytes.into()
+}
+
+fn record_available(slot: u64, header: HeaderId) -> Output {
+    let (header, reason) = (Some(header), Reason::RollCallPassed);
+    let verdict = Verdict { slot, header, reason, missing: Vec::new(), heard: Heard::default() };
+    Output::Disk(DiskRequest::RecordVerdict(verdict))
+}
+
+/// Plants a bug that leaves inputs alone.
+fn plant(
+    scenario: &str,
+    nodes: &[u32],
+    output: fn(&mut Buggy, Output) -> Option<Output>,
+) -> Judgement {
+    plant_bug(scenario, nodes, Bug { input: |input| vec![input], output })
+}
+
+fn plant_bug(scenario: &str, nodes: &[u32], bug: Bug) -> Judgement {
+    let control = simulate(scenario, None);
+    assert!(control.passed(), "the run fails even without the bug:\n{}", control.findings);
+
+    let culprits: Vec<Who> = nodes.iter().copied().map(Who::Node).collect();
+    let tamper = move |who, inner| -> Box<dyn Machine> {
+        if !culprits.contains(&who) {
+            return inner;
+        }
+        Box::new(Buggy { inner, bug, now: Time(0), outputs: VecDeque::new(), put_off: None })
+    };
+    simulate(scenario, Some(Arc::new(tamper)))
+}
+
+fn simulate(scenario: &str, tamper: Option<Tamper>) -> Judgement {
+    let scenario = Scenario::parse(&format!("{NETWORK}{scenario}")).unwrap();
+    let cast = Cast::new(scenario, World::open(None).unwrap()).unwrap();
+    let (folder, options) = (tempfile::tempdir().unwrap(), Options::default());
+    let options = Options { threads: 2, tamper, ..options };
+    sim::run(cast, &options, folder.path(), |_| ControlFlow::Continue(())).unwrap();
+    judge(&Run::open(&[folder.path()]).unwrap(), &Scope::default(), None, |_| {}).unwrap()
+}
+
+#[track_caller]
+fn assert_caught(judgement: &Judgement, check: Check, words: &str) {
+    let (_, finding) = judgement.findings.iter().find(|(it, _)| *it == check).unwrap();
+    let is_named = finding.first_offences.iter().any(|offence| offence.contains(words));
+    assert!(is_named, "{check:?} did not say {words:?}:\n{}", judgement.findings);
+    assert!(judgement.summary.to_string().ends_with("checks=fail"));
+}
