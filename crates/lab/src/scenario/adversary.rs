@@ -83,6 +83,8 @@ pub enum Pattern {
     Square,
     /// Whole rows.
     Rows,
+    /// Whole column bands.
+    Columns,
     /// Scattered cells.
     Random,
 }

@@ -36,6 +36,7 @@ impl Hoard {
         let cells = match plan.pattern {
             Pattern::Square => crossings(rows(columns.len())),
             Pattern::Rows => crossings(rows(lines_withheld(side, plan.share))),
+            Pattern::Columns => crossings(rows(side.get())),
             Pattern::Random => {
                 let all = side.get().pow(2);
                 let least = all + 1 - side.half().pow(2);
@@ -119,7 +120,7 @@ impl Hoard {
     }
 }
 
-/// The columns that the pattern of a slot touches. A square takes whole bands, and those with the
+/// The columns that the pattern of a slot touches. They come band by band, from those with the
 /// fewest honest custodians, so that as few nodes as possible are left to say "no".
 pub(in crate::adversary) fn withheld_columns(
     cast: &Cast,
@@ -129,6 +130,7 @@ pub(in crate::adversary) fn withheld_columns(
     let (plan, side) = (cast.scenario().builder_plan(context.slot), context.side);
     let count = match plan.pattern {
         Pattern::Square => lines_withheld(side, plan.share.sqrt()),
+        Pattern::Columns => lines_withheld(side, plan.share).next_multiple_of(Band::width(Axis::Column).into()),
         Pattern::Rows | Pattern::Random => side.get(),
     };
     let custodians = view.custodians(context);

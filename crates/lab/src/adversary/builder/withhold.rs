@@ -124,7 +124,9 @@ impl Withholding {
         let Some(Stock { hoard, .. }) = &mut self.stock else { return };
         let Tip { victim, line, first, count } = tip;
         let (side, band) = (env.network.side, Band::of_line(line));
+        // The last band before the half would leave nothing to spare for the victim's other cells.
         let gives_band = self.plan.tactic == Tactic::AskedLines
+            && self.delivered.len() + 1 < usize::from(Band::count(side, Axis::Column) / 2)
             && hoard.release(band.lines().flat_map(|line| cells_of(side, line)));
         let width = count.min(2);
         for first in (first..first + count).step_by(2) {

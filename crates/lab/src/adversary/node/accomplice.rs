@@ -6,21 +6,23 @@
 use std::time::Duration;
 
 use larkspur_grid::{Axis, Column, LineId};
-use larkspur_protocol::wire::{Fetch, Message};
-use larkspur_protocol::{Band, Party, Time, Validator};
+use larkspur_protocol::wire::{Fetch, Message, Poll, Status};
+use larkspur_protocol::tuning::BEAT;
+use larkspur_protocol::{Band, DEADLINE, Party, Time, Validator};
 
 use super::Conduct;
 use super::flood::{Throttle, bulk};
-use super::idlers::claiming;
 use super::stage::{Stage, is_request_for_data, is_unasked_data};
 use crate::adversary::builder::withheld_columns;
 use crate::adversary::tip::Tip;
+use crate::cast::Who;
 use crate::scenario::Drown;
 
 /// When a flood begins. By then the victims have the manifest and most of their samples.
 const DROWN_FROM: Duration = Duration::from_millis(1000);
-/// Copies of each "yes" to a victim that is being drowned, so that one gets through.
-const YES_COPIES: usize = 4;
+/// Copies of each "yes" to a victim whose link is losing packets, so that one gets through.
+const YES_COPIES: u32 = 4;
+
 
 #[derive(Default)]
 pub(super) struct Accomplice {
@@ -63,6 +65,10 @@ impl Conduct for Accomplice {
             Message::Fetch(Fetch { line: LineId::Column(column), lines, first, count, .. }) => {
                 (column.0..column.0 + u16::from(lines), first, count)
             }
+            Message::Poll(poll) => {
+                say_yes(stage, victim, poll);
+                return None;
+            }
             message => return Some(message),
         };
         for column in columns {
@@ -73,17 +79,8 @@ impl Conduct for Accomplice {
     }
 
     fn say(&mut self, stage: &mut Stage, to: Party, message: Message) -> Option<Message> {
-        let is_victim = self.victim(stage, to).is_some();
-        match message {
-            Message::Status(status) if is_victim => {
-                if stage.plot.group.drown == Drown::Victims {
-                    (1..YES_COPIES).for_each(|_| stage.send(to, claiming(true, status)));
-                }
-                Some(claiming(true, status))
-            }
-            Message::Done { .. } if !is_victim => None,
-            message => (is_victim || !is_unasked_data(&message)).then_some(message),
-        }
+        let is_help = is_unasked_data(&message) || matches!(message, Message::Done { .. });
+        (!is_help || self.victim(stage, to).is_some()).then_some(message)
     }
 
     fn volunteer(&mut self, stage: &mut Stage) -> Option<(Party, Message)> {
@@ -97,6 +94,24 @@ impl Conduct for Accomplice {
 
     fn wake_at(&self) -> Option<Time> {
         (!self.drowned.is_empty()).then(|| self.throttle.wake_at())
+    }
+}
+
+/// Beats go on to the victim's deadline, whatever the protocol says, in case the honest noes stop first.
+fn say_yes(stage: &mut Stage, victim: Validator, poll: Poll) {
+    let is_lossy = stage.plot.group.drown == Drown::Victims
+        || !stage.plot.cast.is_steady(victim.0, stage.slot());
+    let gap = if is_lossy { BEAT / YES_COPIES } else { BEAT };
+    let lasts = if poll.beating { DEADLINE } else { BEAT };
+    let ages = (0..).map(|count| gap * count).take_while(|&age| age < lasts);
+    let behind_ns = |node| -stage.plot.cast.clock_offset_ns(Who::Node(node));
+    let lag_ns = behind_ns(victim.0) - behind_ns(stage.env.me.validator.0);
+    let end = stage.scene.info.deadline() + Duration::from_nanos(lag_ns.max(0) as u64);
+    let now = stage.env.now;
+    for age in ages.take_while(|&age| now + age < end) {
+        let (slot, nonce, age_ms) = (poll.slot, poll.nonce, age.as_millis() as u16);
+        let yes = Message::Status(Status { slot, nonce, holds: true, age_ms });
+        stage.send_at(now + age, Party::Peer(victim), yes);
     }
 }
 

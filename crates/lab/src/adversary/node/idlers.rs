@@ -95,6 +95,6 @@ impl Conduct for Denier {
     }
 }
 
-pub(super) fn claiming(holds: bool, status: Status) -> Message {
+fn claiming(holds: bool, status: Status) -> Message {
     Message::Status(Status { holds, ..status })
 }
