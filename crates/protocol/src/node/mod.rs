@@ -33,6 +33,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use self::roll_call::Epilogue;
 use self::slot::LiveSlot;
 use crate::archive::Archive;
 use crate::tuning::{SLOTS_LIVE_MAX, VERDICT_MARGIN_MAX, VERDICT_MARGIN_MIN};
@@ -78,6 +79,7 @@ pub struct Node {
     live: VecDeque<LiveSlot>,
     /// How long before the deadline to give up, so that "unavailable" is on disk in time.
     margin: Duration,
+    epilogue: Epilogue,
     archive: Archive,
 }
 
@@ -85,7 +87,14 @@ impl Node {
     /// A node that has yet to hear from the chain.
     pub fn new(settings: NodeSettings) -> Self {
         let (live, archive) = (VecDeque::new(), Archive::new(settings.on_denial));
-        Self { settings, next_slot: None, live, margin: VERDICT_MARGIN_MIN, archive }
+        Self {
+            settings,
+            next_slot: None,
+            live,
+            margin: VERDICT_MARGIN_MIN,
+            epilogue: Epilogue::default(),
+            archive,
+        }
     }
 
     fn announced(&mut self, env: &mut Env, info: Arc<SlotInfo>) {
@@ -93,16 +102,21 @@ impl Node {
             return;
         }
         self.next_slot = Some(info.slot.saturating_add(1));
-        if self.live.len() == SLOTS_LIVE_MAX {
-            self.live.pop_front();
+        let is_full = self.live.len() == SLOTS_LIVE_MAX;
+        if let Some((info, answers)) =
+            self.live.pop_front_if(|_| is_full).map(LiveSlot::into_answers)
+        {
+            self.epilogue.take_over(info, answers);
         }
         self.live.push_back(LiveSlot::new(env, info, self.settings, self.margin));
     }
 
     /// Lets the margin follow the disk: up at once, and down slowly.
-    fn retire(&mut self, slot: &LiveSlot) {
+    fn retire(&mut self, slot: LiveSlot) {
         let wanted = (2 * slot.slowest_sync()).max(self.margin.mul_f32(0.9));
         self.margin = wanted.clamp(VERDICT_MARGIN_MIN, VERDICT_MARGIN_MAX);
+        let (info, answers) = slot.into_answers();
+        self.epilogue.take_over(info, answers);
     }
 }
 
@@ -119,6 +133,9 @@ impl Role for Node {
                 | Message::Cells(_)
                 | Message::Page(_)),
             ) => self.archive.receive(env, from, message),
+            Some(Message::Poll(poll)) if let Party::Peer(peer) = from => {
+                self.epilogue.polled(env, peer, poll).unwrap_or_else(|it| env.counters.count(it));
+            }
             Some(_) => env.counters.count(Dropped::Misdirected),
             None => {}
         }
@@ -151,19 +168,22 @@ impl Role for Node {
         // Nothing but the chain's good sense puts the slots' start times in order.
         while let Some(place) = self.live.iter().position(|live| live.is_over(env.now)) {
             let over = self.live.remove(place).expect("it has just been found");
-            self.retire(&over);
+            self.retire(over);
         }
+        self.epilogue.tick(env.now);
         if self.archive.wake_at().is_some_and(|at| at <= env.now) {
             self.archive.tick(env);
         }
     }
 
     fn wake_at(&self) -> Option<Time> {
-        Time::earliest(self.live.iter().map(LiveSlot::wake_at).chain([self.archive.wake_at()]))
+        let later = [self.epilogue.wake_at(), self.archive.wake_at()];
+        Time::earliest(self.live.iter().map(LiveSlot::wake_at).chain(later))
     }
 
     fn next_message(&mut self, env: &mut Env) -> Option<(Party, Message)> {
-        match self.live.iter_mut().find_map(|live| live.next_message(env, &mut self.archive)) {
+        let live = self.live.iter_mut().find_map(|live| live.next_message(env, &mut self.archive));
+        match live.or_else(|| self.epilogue.next_message(env.now)) {
             Some((to, message)) => Some((Party::Peer(to), message)),
             None => self.archive.next_message(env),
         }

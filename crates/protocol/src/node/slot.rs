@@ -128,6 +128,11 @@ impl LiveSlot {
         now >= self.facts.info.deadline() + AFTERMATH
     }
 
+    /// All that outlives the slot outside the archive.
+    pub fn into_answers(self) -> (Arc<SlotInfo>, Answers) {
+        (self.facts.info, self.answers)
+    }
+
     /// The longest that the disk took in this slot. One that never answered took too long.
     pub fn slowest_sync(&self) -> Duration {
         let pending = self.syncing_since.iter().any(Option::is_some);
@@ -184,7 +189,7 @@ impl LiveSlot {
                 Ok(())
             }
             Message::Ask { position, .. } => self.counter.hold(env, facts, peer, position),
-            Message::Poll(poll) => self.answers.polled(env, facts, peer, poll),
+            Message::Poll(poll) => self.answers.polled(env, &facts.info, peer, poll),
             Message::Status(status) => self.roll_call.answered(env, facts, peer, status),
             Message::Dismiss { .. } => self.answers.dismissed(peer),
             _ => Err(Dropped::Misdirected),

@@ -120,6 +120,17 @@ fn a_victim_whose_socket_overflows_is_not_fooled_by_what_gets_through() {
 }
 
 #[test]
+fn a_custodian_still_says_no_to_a_node_whose_clock_is_far_behind() {
+    let mut net = Net::new(Cast::new(NODES));
+    net.start_node(0, |_| true);
+    net.begin(0);
+    net.run_for(ms(7000));
+    net.say(1, 0, Message::Poll(Poll { slot: 0, header: [0; 20], nonce: 7, beating: false }));
+    net.run_for(ms(10));
+    assert!(net.mail(1).iter().any(|it| matches!(it, Message::Status(status) if !status.holds)));
+}
+
+#[test]
 fn yeses_do_not_make_up_for_samples_that_are_wrong_or_proven_in_a_row() {
     let corrupt = |wares: &Wares, position| {
         let Message::Cells(mut cells) = wares.sample(position) else { unreachable!() };

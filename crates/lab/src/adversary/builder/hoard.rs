@@ -130,7 +130,9 @@ pub(in crate::adversary) fn withheld_columns(
     let (plan, side) = (cast.scenario().builder_plan(context.slot), context.side);
     let count = match plan.pattern {
         Pattern::Square => lines_withheld(side, plan.share.sqrt()),
-        Pattern::Columns => lines_withheld(side, plan.share).next_multiple_of(Band::width(Axis::Column).into()),
+        Pattern::Columns => {
+            lines_withheld(side, plan.share).next_multiple_of(Band::width(Axis::Column).into())
+        }
         Pattern::Rows | Pattern::Random => side.get(),
     };
     let custodians = view.custodians(context);

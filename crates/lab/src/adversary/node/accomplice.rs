@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use larkspur_grid::{Axis, Column, LineId};
-use larkspur_protocol::wire::{Fetch, Message, Poll, Status};
 use larkspur_protocol::tuning::BEAT;
+use larkspur_protocol::wire::{Fetch, Message, Poll, Status};
 use larkspur_protocol::{Band, DEADLINE, Party, Time, Validator};
 
 use super::Conduct;
@@ -22,7 +22,6 @@ use crate::scenario::Drown;
 const DROWN_FROM: Duration = Duration::from_millis(1000);
 /// Copies of each "yes" to a victim whose link is losing packets, so that one gets through.
 const YES_COPIES: u32 = 4;
-
 
 #[derive(Default)]
 pub(super) struct Accomplice {

@@ -8,10 +8,10 @@ use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 
-use crate::node::slot::{Addressed, Facts};
+use crate::node::slot::Addressed;
 use crate::tuning::{BEAT, BEATS_LAST, LOOKS_MAX, POLLS_HELD_MAX, ROUND_TRIP_MAX};
 use crate::wire::{Message, Poll, Status};
-use crate::{Dropped, Env, HeaderId, HeaderTag, Time, Validator};
+use crate::{Dropped, Env, HeaderId, HeaderTag, SlotInfo, Time, Validator};
 
 #[derive(Clone, Copy)]
 struct Question {
@@ -44,7 +44,7 @@ impl Answers {
     pub fn polled(
         &mut self,
         env: &Env,
-        facts: &Facts,
+        info: &SlotInfo,
         asker: Validator,
         poll: Poll,
     ) -> Result<(), Dropped> {
@@ -53,7 +53,7 @@ impl Answers {
             return Err(Dropped::OverBudget);
         }
         let turn = std::mem::replace(polls, *polls + 1);
-        let from_committee = facts.info.in_committee(asker);
+        let from_committee = info.in_committee(asker);
         let question = Question { asker, poll, since: env.now, from_committee, turn };
         if poll.beating && from_committee {
             self.beating.retain(|earlier| earlier.asker != asker);
@@ -80,6 +80,15 @@ impl Answers {
 
     pub fn fall_silent(&mut self) {
         *self = Self { silent: true, ..Self::default() };
+    }
+
+    /// The same answers, without the memory that a whole slot's polls have taken.
+    pub fn pared(mut self) -> Self {
+        (self.polls_from, self.held) = Default::default();
+        let queues = [&mut self.for_committee, &mut self.yeses];
+        queues.into_iter().chain(&mut self.noes).for_each(VecDeque::shrink_to_fit);
+        self.beating.shrink_to_fit();
+        self
     }
 
     pub fn tick(&mut self, now: Time) {

@@ -19,7 +19,7 @@ use rustc_hash::FxHashMap;
 
 use super::Threshold;
 use crate::node::slot::{Addressed, Facts};
-use crate::tuning::{BEAT, BEAT_SLACK, PROBES, ROUND_TRIP_MAX, SILENCE_MAX};
+use crate::tuning::{BEAT, BEAT_SLACK, BEATS_LAST, PROBES, ROUND_TRIP_MAX, SILENCE_MAX};
 use crate::wire::{Message, Poll, Status};
 use crate::{Band, Dropped, Env, HeaderId, Heard, Time, Validator};
 
@@ -32,6 +32,8 @@ enum Says {
 
 struct Entry {
     peer: Validator,
+    /// Its own, so that a colluder whose poll was lost cannot answer by asking another.
+    nonce: u32,
     says: Says,
     /// Whether it has ever answered within a round trip of being asked. What a peer says of its own
     /// delays cannot fake that.
@@ -43,7 +45,6 @@ struct Entry {
 
 pub(super) struct Look {
     header: HeaderId,
-    nonce: u32,
     beating: bool,
     began: Time,
     /// In the order in which they are asked, which is random, so any prefix is a fair sample.
@@ -63,6 +64,7 @@ impl Look {
         let never = Time::default();
         let entry = |&peer| Entry {
             peer,
+            nonce: env.rng.random(),
             says: Says::Nothing,
             is_prompt: false,
             polled_at: never,
@@ -70,7 +72,6 @@ impl Look {
         };
         Self {
             header,
-            nonce: env.rng.random(),
             beating,
             began: env.now,
             entries: chosen.iter().map(entry).collect(),
@@ -83,25 +84,25 @@ impl Look {
     }
 
     pub fn next_poll(&mut self, now: Time, slot: u64) -> Option<Addressed> {
-        let peer = self.next_probe(now).or_else(|| {
+        let (peer, nonce) = self.next_probe(now).or_else(|| {
             let entry = self.entries.get_mut(self.polled)?;
             entry.polled_at = now;
             self.polled += 1;
-            Some(entry.peer)
+            Some((entry.peer, entry.nonce))
         })?;
-        let (header, nonce, beating) = (self.header.tag(), self.nonce, self.beating);
+        let (header, beating) = (self.header.tag(), self.beating);
         Some((peer, Message::Poll(Poll { slot, header, nonce, beating })))
     }
 
     /// Without beats, the wait for slow answers would sound just like a cut link. So a trickle of
     /// peers is asked a second time.
-    fn next_probe(&mut self, now: Time) -> Option<Validator> {
+    fn next_probe(&mut self, now: Time) -> Option<(Validator, u32)> {
         let waits = now.since(self.began).div_duration_f64(ROUND_TRIP_MAX);
         let due = (waits * self.entries.len().min(PROBES) as f64) as usize;
         let is_due = !self.beating && self.probed < due && !self.is_spent(now);
         let entry = self.entries[..self.polled].get(self.probed).filter(|_| is_due)?;
         self.probed += 1;
-        Some(entry.peer)
+        Some((entry.peer, entry.nonce))
     }
 
     pub fn answered(
@@ -154,7 +155,9 @@ impl Look {
         let asked = &self.entries[..self.polled];
         let due =
             &asked[..asked.partition_point(|it| env.now.since(it.polled_at) >= ROUND_TRIP_MAX)];
-        if due.is_empty() {
+        // Honest peers stop beating a little after this. Colluders would not.
+        let is_stale = self.beating && self.is_older(env.now, BEATS_LAST + ROUND_TRIP_MAX - BEAT);
+        if due.is_empty() || is_stale {
             return None;
         }
         let counts_from = if self.beating { env.now - (2 * BEAT + BEAT_SLACK) } else { self.began };
@@ -186,8 +189,8 @@ impl Look {
             && self.resumed_at.is_none_or(|at| at + ROUND_TRIP_MAX / 2 < since)
     }
 
-    pub fn nonce(&self) -> u32 {
-        self.nonce
+    pub fn has_asked(&self, peer: Validator, nonce: u32) -> bool {
+        self.places.get(&peer).is_some_and(|&place| self.entries[place as usize].nonce == nonce)
     }
 
     pub fn is_beating(&self) -> bool {

@@ -6,13 +6,15 @@
 //! asks secretly chosen peers, and goes on only if it hears too few noes for that to be the case.
 //!
 //! This module decides when to take a [`Look`] and how wide. [`Threshold`] says how few is too few,
-//! and `answers` is the other side of the conversation.
+//! and `answers` is the other side of the conversation, which `epilogue` carries on.
 
 mod answers;
+mod epilogue;
 mod look;
 mod threshold;
 
 pub(super) use self::answers::Answers;
+pub(super) use self::epilogue::Epilogue;
 use self::look::Look;
 pub use self::threshold::Threshold;
 use super::slot::{Addressed, Facts, Outlook};
@@ -139,7 +141,7 @@ impl RollCall {
         status: Status,
     ) -> Result<(), Dropped> {
         let mut looks = self.narrow.iter_mut().chain(&mut self.wide);
-        match looks.find(|look| look.nonce() == status.nonce) {
+        match looks.find(|look| look.has_asked(peer, status.nonce)) {
             Some(look) => look.answered(env, facts, peer, status),
             // Answers go on arriving for a while after their look is over.
             None => Ok(()),

@@ -71,33 +71,29 @@ impl Threshold {
         let polled_share = (answers / (view * f64::from(self.nodes))).min(1.0);
         let heard = VIEW_HONEST_SHARE_MIN * polled_share * (1.0 - LOSS_MAX).powi(2);
         let budget = FALSE_ACCEPT_MAX / 2.0 / TALLIES_MAX as f64;
-        let mut tail = 0.0;
-        let too_likely = binomial(self.deniers, heard).position(|chance| {
-            tail += chance;
-            tail > budget
-        });
-        (too_likely? as u32).checked_sub(1)
+        least_likely(self.deniers, heard, budget).checked_sub(1)
     }
 }
 
 /// A bound on the honest custodians of the `unheld` emptiest of `bands` bands.
 ///
-/// Count each band's honest custodians only up to a cap. The emptiest bands have at least that
-/// total, less the cap for each other band. The capped counts are negatively associated, so a
-/// Chernoff bound holds for their total as if they were independent.
+/// Any one set of so many bands has a binomial number of them. The builder may pick any set, so
+/// the error budget is shared among all the sets that there are.
 fn fewest_deniers(honest: u32, bands: usize, unheld: usize) -> u32 {
-    let cap = honest as usize / bands + 1;
-    let below_cap: Vec<f64> = binomial(honest, 1.0 / bands as f64).take(cap).collect();
-    let at_cap = (1.0 - below_cap.iter().sum::<f64>()).max(0.0);
-    let bound_for = |lambda: f64| {
-        // In terms of the shortfall from the cap, which keeps the exponentials in range.
-        let shortfalls =
-            below_cap.iter().rev().zip(1..).map(|(p, gap)| p * (lambda * f64::from(gap)).exp());
-        let log_moment = (at_cap + shortfalls.sum::<f64>()).ln();
-        let shortfall = (bands as f64 * log_moment - (FALSE_ACCEPT_MAX / 2.0).ln()) / lambda;
-        (cap * unheld) as f64 - shortfall
-    };
-    (0..24).map(|step| bound_for(0.01 * 1.25f64.powi(step))).fold(0.0, f64::max) as u32
+    let sets: f64 = (0..unheld).map(|taken| (bands - taken) as f64 / (taken + 1) as f64).product();
+    let budget = FALSE_ACCEPT_MAX / 2.0 / sets;
+    least_likely(honest, unheld as f64 / bands as f64, budget)
+}
+
+/// The fewest successes in `trials` trials that are not too unlikely: the chance of fewer is at
+/// most `budget`.
+fn least_likely(trials: u32, chance: f64, budget: f64) -> u32 {
+    let mut tail = 0.0;
+    let unlikely = binomial(trials, chance).take_while(|chance| {
+        tail += chance;
+        tail <= budget
+    });
+    unlikely.count() as u32
 }
 
 /// The chances of 0, 1, 2, ... successes in `trials` trials.

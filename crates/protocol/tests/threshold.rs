@@ -1,0 +1,118 @@
+//! The roll call's threshold, held against the world that it describes.
+//!
+//! Nothing here shares any arithmetic with the rule. A chance of 1e-9 cannot be seen in trials, so
+//! one test draws slots and polls and looks at the margin, and the other sums the exact tail.
+
+use larkspur_grid::{Axis, Side};
+use larkspur_protocol::tuning::{FALSE_ACCEPT_MAX, HONEST_SHARE_MIN, LOSS_MAX};
+use larkspur_protocol::tuning::{MALICIOUS_SHARE_MAX, TALLIES_MAX, VIEW_HONEST_SHARE_MIN};
+use larkspur_protocol::{Band, Network, PublicKey, Threshold};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+/// The public scenarios' network, at full scale and scaled down.
+fn networks() -> impl Iterator<Item = Network> {
+    [(10_000, 512), (20_000, 512), (2500, 128), (1250, 64)].into_iter().map(|(nodes, side)| {
+        let (authority, side) = (PublicKey([0; 32]), Side::new(side).unwrap());
+        Network { chain: [0; 32], authority, nodes, side, committee: 1, samples: 75 }
+    })
+}
+
+fn share_of(network: &Network, share: f64) -> usize {
+    (f64::from(network.nodes) * share).round() as usize
+}
+
+/// The honest custodians of each band that the builder starves, if it picks the emptiest.
+fn draw_deniers(network: &Network, rng: &mut ChaCha8Rng) -> Vec<u32> {
+    let mut bands = vec![0; Band::count(network.side, Axis::Column).into()];
+    for _ in 0..share_of(network, HONEST_SHARE_MIN) {
+        let band = rng.random_range(0..bands.len());
+        bands[band] += 1;
+    }
+    bands.sort_unstable();
+    bands.truncate(bands.len() / 2 + 1);
+    bands
+}
+
+/// The mean and the deviation.
+fn spread(values: &[f64]) -> (f64, f64) {
+    let mean = values.iter().sum::<f64>() / values.len() as f64;
+    let variance = values.iter().map(|it| (it - mean).powi(2)).sum::<f64>() / values.len() as f64;
+    (mean, variance.sqrt())
+}
+
+#[test]
+fn the_emptiest_bands_have_far_more_deniers_than_the_rule_counts_on() {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    for network in networks() {
+        let total = |_| f64::from(draw_deniers(&network, &mut rng).iter().sum::<u32>());
+        let (mean, deviation) = spread(&(0..4000).map(total).collect::<Vec<_>>());
+        let counted_on = f64::from(Threshold::new(&network).deniers());
+        println!("{} nodes: {mean:.0} ± {deviation:.1} deniers, bound {counted_on}", network.nodes);
+        // A normal tail is 5e-10 at 6.1 deviations.
+        assert!(mean - counted_on > 6.1 * deviation);
+    }
+}
+
+/// The chance that at most `allowed` noes are heard in a poll of `polled` from `view` peers, of
+/// whom `deniers` would say "no" but each is heard only with the chance `heard`.
+fn exact_tail(view: usize, deniers: usize, polled: usize, heard: f64, allowed: usize) -> f64 {
+    let mut log_factorials = vec![0.0];
+    (1..=view).for_each(|n| log_factorials.push(log_factorials[n - 1] + (n as f64).ln()));
+    let choose = |n: usize, k: usize| log_factorials[n] - log_factorials[k] - log_factorials[n - k];
+    let in_poll = (polled + deniers).saturating_sub(view)..=polled.min(deniers);
+    let chance_of = |asked: usize| {
+        let drawn =
+            choose(deniers, asked) + choose(view - deniers, polled - asked) - choose(view, polled);
+        let lost = |noes: usize| (asked - noes) as f64 * (1.0 - heard).ln();
+        let noes = 0..=allowed.min(asked);
+        noes.map(|it| (drawn + choose(asked, it) + it as f64 * heard.ln() + lost(it)).exp())
+            .sum::<f64>()
+    };
+    in_poll.map(chance_of).sum()
+}
+
+/// The adversary's best case: everybody that is polled counts as an answer, the deniers are as few
+/// as the rule allows for, and the view lacks 30% of them.
+#[test]
+fn no_poll_of_the_worst_view_passes_more_often_than_its_share_of_the_budget() {
+    for network in networks() {
+        let threshold = Threshold::new(&network);
+        let honest = (1.0 - MALICIOUS_SHARE_MAX) * VIEW_HONEST_SHARE_MIN;
+        let view = share_of(&network, MALICIOUS_SHARE_MAX + honest);
+        let deniers = (f64::from(threshold.deniers()) * VIEW_HONEST_SHARE_MIN).round() as usize;
+        let tail = |polled: usize| {
+            let allowed = threshold.noes_allowed(polled as u32)? as usize;
+            Some(exact_tail(view, deniers, polled, (1.0 - LOSS_MAX).powi(2), allowed))
+        };
+        let worst = (1..=40).filter_map(|step| tail(view * step / 40)).fold(0.0, f64::max);
+        println!("{} nodes: at worst {worst:.1e} for one tally", network.nodes);
+        assert!(0.0 < worst && worst <= FALSE_ACCEPT_MAX / 2.0 / TALLIES_MAX as f64);
+    }
+}
+
+/// Here the view is drawn too, and the answers are whoever got through.
+#[test]
+fn a_victim_hears_many_more_noes_than_would_pass() {
+    let mut rng = ChaCha8Rng::seed_from_u64(2);
+    let network = networks().next().unwrap();
+    let threshold = Threshold::new(&network);
+    let honest = share_of(&network, HONEST_SHARE_MIN);
+    for polled_share in [0.06, 0.17, 1.0] {
+        let heard = polled_share * VIEW_HONEST_SHARE_MIN * (1.0 - LOSS_MAX).powi(2);
+        let margin = |_| {
+            let deniers = draw_deniers(&network, &mut rng);
+            let holders = honest - deniers.iter().sum::<u32>() as usize;
+            let mut count = |of: usize, chance| (0..of).filter(|_| rng.random_bool(chance)).count();
+            let noes: Vec<_> = deniers.iter().map(|&it| count(it as usize, heard) as u32).collect();
+            let yeses = count(holders, heard)
+                + count(share_of(&network, MALICIOUS_SHARE_MAX), polled_share);
+            let allowed = threshold.noes_allowed(yeses as u32 + noes.iter().sum::<u32>());
+            f64::from(threshold.telling_noes(noes)) - allowed.map_or(-1.0, f64::from)
+        };
+        let margins: Vec<_> = (0..1000).map(margin).collect();
+        let (mean, deviation) = spread(&margins);
+        println!("{polled_share} of the view: {mean:.0} ± {deviation:.1} noes too many");
+        assert!(margins.iter().all(|&margin| margin > 0.0) && mean > 6.0 * deviation);
+    }
+}
