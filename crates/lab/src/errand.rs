@@ -3,8 +3,10 @@
 //! A scenario's `[reads]` and the lab's own rebuilds are both run by the protocol's [`Reader`]. A
 //! rebuild is told of the honest nodes alone, and fetches the whole blob.
 
+use std::ops::Range;
 use std::time::Duration;
 
+use larkspur_grid::CELL_BYTES;
 use larkspur_protocol::{
     self as protocol, HeaderId, LinkRates, RETENTION, ReadError, Reader, ReaderSetup, Retrieved,
 };
@@ -61,7 +63,7 @@ impl Errand {
     /// The machine with which `who` runs this errand.
     pub fn reader(&self, actors: &Actors, who: Who) -> Reader {
         let (view, header, bytes) = match self.aim {
-            Aim::Read { offset, length } => (actors.view(who), None, offset..offset + length),
+            Aim::Read { offset, length } => (actors.view(who), None, widen(actors, offset, length)),
             Aim::Rebuild { header, .. } => (actors.honest_view(), header, 0..usize::MAX),
         };
         let setup = ReaderSetup {
@@ -94,4 +96,11 @@ impl Errand {
             }),
         }
     }
+}
+
+/// A read asks for one part or for the whole blob, wherever the scenario's ends: clients' payloads
+/// can make a blob longer.
+fn widen(actors: &Actors, offset: usize, length: usize) -> Range<usize> {
+    let part_bytes = actors.chain().network.side.half() * CELL_BYTES;
+    offset..if length > part_bytes { usize::MAX } else { offset + part_bytes }
 }

@@ -31,7 +31,7 @@ pub(super) fn check(slot: &Slot, expect: &Expectations, findings: &mut Findings)
     for entry in slot.others.iter().filter(|_| expect.reads_succeed) {
         if let Fact::Read(read) = &entry.fact {
             let subject = format_args!("{subject} the read at {} ms", entry.at_us / 1000);
-            findings.case(Check::ReadsSucceed, subject, read_succeeded(read));
+            findings.case(Check::ReadsSucceed, subject, read_succeeded(slot, read));
         }
     }
 }
@@ -74,9 +74,9 @@ fn not_fooled(node: &Node) -> Case {
     node.said_available().map_or(Ok(()), |verdict| Err(format!("said {verdict}")))
 }
 
-fn read_succeeded(read: &Read) -> Case {
+fn read_succeeded(slot: &Slot, read: &Read) -> Case {
     let got = read.got.as_ref().map_err(|reason| format!("failed: {reason}"))?;
-    require(*got == read.wanted, || "returned other bytes".into())?;
+    require(slot.answers(read, *got), || "returned other bytes".into())?;
     require(read.took_us <= READ_US_MAX, || format!("took {} s", read.took_us / 1_000_000))
 }
 

@@ -5,7 +5,8 @@ use std::fmt;
 
 use super::hosts::Coverage;
 use crate::records::{
-    Actor, Committed, DEADLINE_US, Digest, Entry, Fact, Phase, Rebuilt, Setup, Standing, Verdict,
+    Actor, Committed, DEADLINE_US, Digest, Entry, Fact, Phase, Read, Rebuilt, Setup, Standing,
+    Verdict,
 };
 
 /// Everything that is on record about one slot.
@@ -115,6 +116,18 @@ impl Slot {
     /// The truth about the commitment called `name`.
     pub(super) fn committed(&self, name: Digest) -> Option<&Committed> {
         self.commitments().find(|committed| committed.commitment == name)
+    }
+
+    /// Whether `got` is what `read` should have returned.
+    pub(super) fn answers(&self, read: &Read, got: Digest) -> bool {
+        match self.commitments().find(|truth| !truth.parts.is_empty()) {
+            None => got == read.wanted,
+            // A read that is longer than a part is of the whole blob.
+            Some(truth) if truth.parts.get(1).is_some_and(|second| read.length > second.0) => {
+                got == truth.blob
+            }
+            Some(truth) => truth.parts.contains(&(read.offset, got)),
+        }
     }
 
     /// Every attempt to rebuild a blob from honest nodes.

@@ -147,7 +147,7 @@ fn no_wrong_bytes(slot: &Slot, side: u32, fact: &Fact) -> Option<Case> {
             let holds = matches_a_commitment(slot, audited_cells(side, audited), audited.checksum);
             Some(require(holds, || "served cells that fail the commitment in its audit".into()))
         }
-        Fact::Read(read) => Some(require(*read.got.as_ref().ok()? == read.wanted, || {
+        Fact::Read(read) => Some(require(slot.answers(read, *read.got.as_ref().ok()?), || {
             format!("accepted {} wrong bytes from offset {}", read.length, read.offset)
         })),
         _ => None,

@@ -72,7 +72,12 @@ impl Story {
         let (commitment, blob) = (Digest::of(b"header"), Digest::of(b"blob"));
         let facts = [
             Fact::Roster((0..NODES).map(|_| voter).collect()),
-            Fact::Committed(Committed { commitment, blob, grid: (0..CELLS).map(tag).collect() }),
+            Fact::Committed(Committed {
+                commitment,
+                blob,
+                parts: Vec::new(),
+                grid: (0..CELLS).map(tag).collect(),
+            }),
             Fact::Rebuilt(Rebuilt { age_ms: None, commitment, blob: Ok(blob) }),
         ];
         for fact in facts.into_iter().take(if index == 0 { 3 } else { 1 }) {

@@ -179,6 +179,9 @@ pub struct Committed {
     pub commitment: Digest,
     /// The blob that the builder was given.
     pub blob: Digest,
+    /// If that blob has clients' payloads, and so is not the scenario's: each part of it that a
+    /// read can ask for, by offset.
+    pub parts: Vec<(u64, Digest)>,
     /// Every cell as it was committed to, whether or not it fits the code.
     pub grid: GridTags,
 }
@@ -261,7 +264,7 @@ pub struct Read {
     pub offset: u64,
     /// How many bytes it asks for.
     pub length: u64,
-    /// The digest of those bytes of the blob that the builder was given.
+    /// The digest of those bytes of the scenario's blob. See also [`Committed::parts`].
     pub wanted: Digest,
     /// The digest of what the client got, or why it got nothing.
     pub got: Result<Digest, String>,

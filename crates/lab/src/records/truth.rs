@@ -1,6 +1,7 @@
 //! The protocol's values, as the records name them.
 
-use larkspur_grid::{Column, Grid, Position, Row, Side};
+use larkspur_grid::{CELL_BYTES, Column, Grid, Position, Row, Side};
+use larkspur_node::bundle::is_bundle;
 use larkspur_protocol::{self as protocol, HeaderId, Publication, Vote};
 
 use super::{Answer, Committed, Digest, Tag, Verdict};
@@ -41,9 +42,17 @@ impl Committed {
         Self {
             commitment: header.id(context).into(),
             blob: given.map_or_else(|| Digest::of(&blob_in(grid)), Digest::of),
+            parts: given
+                .filter(|blob| is_bundle(blob))
+                .map_or_else(Vec::new, |it| parts(it, context.side)),
             grid: (0..side).flat_map(|column| cells(grid, column)).map(Tag::of).collect(),
         }
     }
+}
+
+fn parts(blob: &[u8], side: Side) -> Vec<(u64, Digest)> {
+    let length = side.half() * CELL_BYTES;
+    (0..).step_by(length).zip(blob.chunks(length).map(Digest::of)).collect()
 }
 
 fn cells(grid: &Grid, column: u16) -> impl Iterator<Item = &[u8]> {

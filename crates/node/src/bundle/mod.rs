@@ -36,6 +36,11 @@ pub fn payload_bytes_max(side: Side) -> usize {
     side.capacity_bytes() - HEAD_BYTES - ENTRY_BYTES
 }
 
+/// Whether `blob` starts with a table.
+pub fn is_bundle(blob: &[u8]) -> bool {
+    Table::count(blob).is_some()
+}
+
 /// The Keccak-256 of a payload, which is how rollups name their data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Digest(pub [u8; 32]);

@@ -21,7 +21,7 @@ use larkspur_node::operator::files::{create_secret, write_peers};
 use crate::actors::{Actors, real_keys};
 use crate::devnet::hosts::Layout;
 use crate::devnet::plan::Data;
-use crate::devnet::{DevnetError, Result, at, doing};
+use crate::devnet::{DevnetError, Result, at};
 
 /// How long a dead gateway stays dead, at most.
 const RESTART_AFTER: Duration = Duration::from_secs(1);
@@ -37,41 +37,46 @@ pub enum GatewayAddress {
     At(SocketAddr),
 }
 
+/// An address that is being held until the gateway starts.
+pub(super) struct Claim {
+    pub(super) address: SocketAddr,
+    listener: TcpListener,
+}
+
 impl GatewayAddress {
-    /// Holds the address until the gateway is about to start.
-    pub(super) fn claim(self) -> Result<TcpListener> {
-        match self {
-            Self::Usual => TcpListener::bind(("127.0.0.1", HTTP_PORT))
-                .or_else(|_| TcpListener::bind("127.0.0.1:0"))
-                .map_err(doing("opening the gateway's port")),
-            Self::At(address) => {
-                TcpListener::bind(address).map_err(|error| DevnetError::Gateway(address, error))
+    pub(super) fn claim(self) -> Result<Claim> {
+        let usual = SocketAddr::from(([127, 0, 0, 1], HTTP_PORT));
+        let (wanted, listener) = match self {
+            Self::Usual => {
+                (usual, TcpListener::bind(usual).or_else(|_| TcpListener::bind((usual.ip(), 0))))
             }
-        }
+            Self::At(address) => (address, TcpListener::bind(address)),
+        };
+        let claim =
+            listener.and_then(|listener| Ok(Claim { address: listener.local_addr()?, listener }));
+        claim.map_err(|error| DevnetError::Gateway(wanted, error))
     }
 }
 
 /// A running gateway. Dropping it kills the process.
 pub(super) struct Gateway {
-    pub(super) address: SocketAddr,
     keeper: Option<(Sender<()>, JoinHandle<()>)>,
 }
 
 impl Gateway {
     pub(super) fn start(
-        claim: TcpListener,
+        claim: Claim,
         actors: &Actors,
         layout: &Layout,
         data: &Data,
         out: &Path,
     ) -> Result<Self> {
         let (folder, out) = (data.0.join("gateway"), out.to_owned());
-        let address = claim.local_addr().map_err(doing("opening the gateway's port"))?;
-        let config = configure(&folder, address, actors, layout).map_err(at(&folder))?;
-        drop(claim);
+        let config = configure(&folder, claim.address, actors, layout).map_err(at(&folder))?;
+        drop(claim.listener);
         let (alive, ended) = mpsc::channel();
         let keeper = thread::spawn(move || keep(&config, &out, &ended));
-        Ok(Self { address, keeper: Some((alive, keeper)) })
+        Ok(Self { keeper: Some((alive, keeper)) })
     }
 }
 

@@ -78,6 +78,7 @@ pub fn run(options: &Options, stop: &AtomicBool, tell: &mut dyn FnMut(Progress))
     let data = Data(std::path::absolute(&options.data).map_err(at(&options.data))?);
     let _lock = data.lock()?;
     let claim = options.gateway.map(GatewayAddress::claim).transpose()?;
+    let gateway = claim.as_ref().map(|claim| claim.address);
     let boot = options.part.as_ref().map(|part| Time(0) + part.start_at);
     let resumed_clock = boot.and_then(|boot| data.resumed_clock(boot));
     if resumed_clock.is_none() {
@@ -97,14 +98,14 @@ pub fn run(options: &Options, stop: &AtomicBool, tell: &mut dyn FnMut(Progress))
     let actors = Arc::new(plan.actors(cast, directory, &clock));
     let chain = serve_chain(listener, &actors, clock)?;
     fleet.open_gate();
-    let serve = |claim| Gateway::start(claim, &actors, &layout, &data, &options.out);
-    let running_gateway = claim.map(serve).transpose()?;
-    let gateway = running_gateway.as_ref().map(|it| it.address);
 
-    let mut show = Show::new(options, actors, clock, fleet, chain, tell_news)?;
+    let mut show = Show::new(options, actors.clone(), clock, fleet, chain, tell_news)?;
     let signpost =
         Signpost { start_us: clock.boot().0, chain: plan.chain, gateway, pids: show.pids() };
     write_json(&options.out.join(SIGNPOST), &signpost)?;
+    // It comes last, so that whoever finds it healthy also finds the signpost.
+    let serve = |claim| Gateway::start(claim, &actors, &layout, &data, &options.out);
+    let _gateway = claim.map(serve).transpose()?;
     tell(Progress::Up { chain: plan.chain, gateway, slot_0_in: clock.until(slot_start(0)) });
     show.run(&news, stop, tell)?;
     show.close(&mut host)?;
