@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use larkspur_protocol::{Book, DiskReply, Input, NOTICE, Output, RETENTION, SLOT, SlotInfo};
 use larkspur_protocol::{SyncedVerdict, Time, Verdict, Vote};
@@ -38,12 +38,19 @@ pub(crate) struct Facts {
     pub peers: Arc<Book>,
     /// No slot that is missing from `slots` starts before this. `None` until the chain answers.
     pub horizon: Option<Time>,
+    /// When the latest slot was due to be announced, and when that was heard.
+    announced: Option<(Time, Instant)>,
 }
 
 impl Facts {
     /// Whether every slot that has started by `now` is known.
     pub fn is_current(&self, now: Time) -> bool {
         self.horizon.is_some_and(|horizon| now < horizon)
+    }
+
+    /// The time that it must at least be by the chain's word, whatever this machine's clock says.
+    pub fn chain_time(&self) -> Time {
+        self.announced.map_or(Time(0), |(due, heard)| due + heard.elapsed())
     }
 
     /// Whether a slot is being decided at `now`, so that all other traffic should wait.
@@ -53,6 +60,7 @@ impl Facts {
 
     fn announce(&mut self, info: &Arc<SlotInfo>) {
         self.horizon = self.horizon.max(Some(info.start + SLOT));
+        self.announced = Some((info.start - NOTICE, Instant::now()));
         self.slots.insert(info.slot, info.clone());
         while let Some(oldest) = self.slots.first_entry()
             && oldest.get().start + SLOTS_KEPT < info.start

@@ -58,7 +58,8 @@ struct Notes {
     served: Vec<(u32, Tag)>,
     reached: BTreeMap<Phase, i32>,
     blob: Option<Bytes>,
-    /// Tagging a grid takes long enough to disturb a real builder, so it waits for seeding to end.
+    /// Tagging a grid takes long enough to disturb a real builder, so it waits for seeding to end,
+    /// unless the driver takes it over.
     published: Vec<Publication>,
 }
 
@@ -152,6 +153,20 @@ impl Recorder {
         }
         // A draw is kept for one more slot, in case a paused node wakes and says "available".
         self.notes.retain(|&slot, _| slot.saturating_add(1) >= self.metered_slot);
+    }
+
+    /// Hands over the work of recording what has just been published in `slot`, for a driver that
+    /// can do it on another thread. Then a builder that is killed while it seeds loses nothing.
+    pub fn take_published(
+        &mut self,
+        now: Time,
+        slot: u64,
+    ) -> Option<impl FnOnce() -> Entry + use<>> {
+        let (by, at_us) = (self.by, self.own_us(now, slot).saturating_sub(self.clock_offset_us));
+        let notes = self.notes(slot);
+        let (publication, blob) = (notes.published.pop()?, notes.blob.take());
+        let fact = move || Fact::Committed(Committed::of(&publication, blob.as_deref()));
+        Some(move || Entry { slot, by, at_us, fact: fact() })
     }
 
     /// Hands over the entries so far. Usually there are none.

@@ -43,8 +43,7 @@ impl Gateway {
 
     async fn find(&self, digest: Digest) -> Result<Bytes, Refusal> {
         // Only a slot that has started can hold a payload whose put has been confirmed.
-        let (asked, give_up) =
-            (system_time() + CLOCK_SKEW_MAX, Instant::now() + CATALOGUE_PATIENCE);
+        let (asked, give_up) = (self.ledger.read(latest_time), Instant::now() + CATALOGUE_PATIENCE);
         let (mut changes, mut tried) = (self.catalogue.changes(), Vec::new());
         let mut refusal = Refusal::Unknown;
         loop {
@@ -66,24 +65,31 @@ impl Gateway {
     }
 
     async fn fetch(&self, place: &Place, digest: Digest) -> Result<Bytes, Refusal> {
-        let read = self.ledger.read(|facts| plan(facts, place, system_time()))?;
+        let read = self.ledger.read(|facts| plan(facts, place))?;
         let expires = read.slot.start + RETENTION;
         match self.custodians.read(Errand::Get, read).await {
             Ok(retrieved) => {
                 let payload = Payload::hash(retrieved.bytes.into()).await;
                 (payload.digest == digest).then_some(payload.bytes).ok_or(Refusal::Unknown)
             }
-            Err(_) if expires < system_time() => Err(Refusal::Unknown),
+            Err(_) if expires < system_time().min(self.ledger.read(Facts::chain_time)) => {
+                Err(Refusal::Unknown)
+            }
             Err(_) => Err(UNREAD),
         }
     }
 }
 
+/// The latest that it can be at another gateway, even if this machine's clock has stepped back.
+fn latest_time(facts: &Facts) -> Time {
+    system_time().max(facts.chain_time()) + CLOCK_SKEW_MAX
+}
+
 /// The read that would fetch `place`, unless the chain or this node's verdict rules it out.
-fn plan(facts: &Facts, place: &Place, now: Time) -> Result<Read, Refusal> {
+fn plan(facts: &Facts, place: &Place) -> Result<Read, Refusal> {
     let Some(info) = facts.slots.get(&place.slot) else {
         let passed = facts.slots.range(place.slot..).next().is_some();
-        let is_certain = passed || facts.is_current(now + CLOCK_SKEW_MAX);
+        let is_certain = passed || facts.is_current(latest_time(facts));
         return Err(if is_certain { Refusal::Unknown } else { BEHIND });
     };
     let available = facts.verdicts.get(&place.slot).filter(|verdict| verdict.is_available());
@@ -92,4 +98,46 @@ fn plan(facts: &Facts, place: &Place, now: Time) -> Result<Read, Refusal> {
     }
     let bytes = place.range.start as usize..place.range.end as usize;
     Ok(Read { slot: info.clone(), header: Some(place.header), bytes, patience: READ_PATIENCE })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use larkspur_protocol::{Contact, HeaderId, Input, SlotInfo};
+
+    use super::*;
+    use crate::ledger::Ledger;
+    use crate::runtime::Observer;
+    use crate::spelling::Hex;
+
+    /// A ledger whose latest slot is number 500, and starts at `start`.
+    fn joined(start: Time) -> Ledger {
+        let address = ([127, 0, 0, 1], 1).into();
+        let builder = Contact { credential: Hex([0; 100]).into(), address };
+        let info = SlotInfo { slot: 500, start, randomness: [0; 32], committee: vec![], builder };
+        let mut ledger = Ledger::new(&[]);
+        ledger.input(system_time(), &Input::Joined(vec![Arc::new(info)]));
+        ledger
+    }
+
+    fn refusal(ledger: &Ledger, slot: u64) -> Option<Refusal> {
+        let place = Place { slot, header: HeaderId([1; 32]), range: 0..1 };
+        ledger.read(|facts| plan(facts, &place)).err()
+    }
+
+    #[test]
+    fn a_slot_that_has_not_been_heard_of_is_unknown_only_while_the_chain_is_heard() {
+        let hour = Duration::from_secs(3600);
+        assert_eq!(refusal(&Ledger::new(&[]), 501), Some(BEHIND));
+        assert_eq!(refusal(&joined(system_time() - hour), 501), Some(BEHIND));
+        assert_eq!(refusal(&joined(system_time() - hour), 1), Some(Refusal::Unknown));
+        assert_eq!(refusal(&joined(system_time() + SLOT), 501), Some(Refusal::Unknown));
+    }
+
+    #[test]
+    fn a_clock_that_is_behind_hides_no_slot_that_has_started() {
+        let start = system_time() + Duration::from_secs(3600);
+        assert!(joined(start).read(latest_time) > start - SLOT);
+    }
 }

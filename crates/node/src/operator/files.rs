@@ -35,10 +35,15 @@ pub fn read_peers(path: &Path) -> io::Result<Vec<Contact>> {
     Ok(peers.into_iter().map(Contact::from).collect())
 }
 
-/// Writes what [`read_peers`] reads.
+/// Writes what [`read_peers`] reads, all at once.
 pub fn write_peers(path: &Path, peers: &[Contact]) -> io::Result<()> {
     let peers: Vec<ContactText> = peers.iter().map(|&contact| contact.into()).collect();
-    fs::write(path, serde_json::to_vec(&peers)?).map_err(|error| about(path, error))
+    let draft = path.with_added_extension("draft");
+    let written = path
+        .parent()
+        .map_or(Ok(()), fs::create_dir_all)
+        .and(fs::write(&draft, serde_json::to_vec(&peers)?));
+    written.and_then(|()| fs::rename(draft, path)).map_err(|error| about(path, error))
 }
 
 fn about(path: &Path, error: io::Error) -> io::Error {

@@ -7,6 +7,7 @@
 pub mod config;
 pub mod files;
 mod log;
+mod peers;
 mod services;
 
 use std::io;
@@ -17,6 +18,7 @@ use std::time::Duration;
 use larkspur_protocol::{Book, Builder, Contact, Credential, Endpoint, Input, Keys, Network, Node};
 use larkspur_protocol::{NodeSettings, OnDenial, Role, SecretKey, Setup, View};
 use larkspur_store::{RealFolder, Store};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use self::config::Chain;
 pub use self::config::{Config, WrongKey};
@@ -92,12 +94,11 @@ impl<'a> Member<'a> {
             files::read_secret(&config.key_file).map_err(|it| WrongKey::new("key_file", it))?;
         let (keys, network) = (Arc::new(SecretKey::from_seed(&seed)), config.network.into());
         let credential = own_credential(config, &network, &keys)?;
-        let peers = config.discovery.peers_file.as_deref().map(files::read_peers).transpose();
-        let peers = peers.map_err(|error| WrongKey::new("discovery.peers_file", error))?;
+        let peers = Arc::new(peers::first_book(config, &*keys)?);
         let udp = Udp::bind(config.link.listen).map_err(|it| WrongKey::new("link.listen", it))?;
         let address = SocketAddr::new(config.link.ip(), udp.address()?.port());
-        let (contact, peers) = (Contact { credential, address }, peers.unwrap_or_default());
-        Ok(Self { config, network, seed, keys, contact, peers: Arc::new(Book::new(peers)), udp })
+        let contact = Contact { credential, address };
+        Ok(Self { config, network, seed, keys, contact, peers, udp })
     }
 
     fn run<R: Role + 'static>(
@@ -109,6 +110,9 @@ impl<'a> Member<'a> {
     ) -> Result<(), RunError> {
         let threads =
             tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+        // A gateway has a connection for each put that waits, which a usual soft limit forbids.
+        let most = getrlimit(Resource::Nofile).maximum;
+        _ = setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
         let metrics = Arc::new(Metrics::new());
         ledger.set_peers(self.peers.clone());
         let _log = log::start(self.config.log);

@@ -3,14 +3,13 @@
 use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Router;
 use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use axum::middleware::{self, Next};
 use axum::response::Response;
-use larkspur_protocol::{Book, Contact, Endpoint, Input, Role, Time};
+use larkspur_protocol::{Contact, Endpoint, Input, Role, Time};
 use larkspur_store::Health;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
@@ -18,7 +17,7 @@ use tokio::task::{JoinHandle, block_in_place};
 use tokio::time::sleep;
 
 use super::config::{Chain, bits};
-use super::{Inlet, Member, RunError, WrongKey, files};
+use super::{Inlet, Member, RunError, WrongKey, files, peers};
 use crate::api::chain::ChainApi;
 use crate::api::public::Parts;
 use crate::api::{self, About, Problem};
@@ -30,9 +29,6 @@ use crate::ledger::Ledger;
 use crate::metrics::Metrics;
 use crate::runtime::{Handle, system_time};
 use crate::spelling::Decimal;
-
-/// How often the ledger's copy of the view is brought up to date.
-const COPY_VIEW_EVERY: Duration = Duration::from_secs(1);
 
 /// What only a node has, or only a builder.
 pub(super) enum Job {
@@ -55,7 +51,11 @@ impl<R: Role + 'static> Services<'_, R> {
             .map_err(|it| WrongKey::new("http.listen", format!("{}: {it}", config.http.listen)))?;
         let record = self.discover().await?;
         let routes = self.follow_chain()?.merge(self.routes(record.clone(), &job));
-        tokio::spawn(copy_view(self.machine.clone(), self.ledger.clone()));
+        tokio::spawn(peers::track(
+            self.machine.clone(),
+            self.ledger.clone(),
+            peers::list_path(config),
+        ));
         if let Job::Builder(intake) = job {
             tokio::spawn(publish(*contact, intake, self.ledger.clone(), self.inlet()));
         }
@@ -144,19 +144,6 @@ async fn unless_closing(
     tokio::select! {
         response = next.run(request) => Ok(response),
         _ = closing.changed() => Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, "stopping")),
-    }
-}
-
-/// Keeps the ledger's peers up to date, in the order of their numbers.
-async fn copy_view<R: Role + 'static>(machine: Handle<Endpoint<R>>, ledger: Ledger) {
-    let copy = |machine: &mut Endpoint<R>, _| machine.env().view.contacts().copied().collect();
-    while let Ok::<Vec<Contact>, _>(mut peers) = block_in_place(|| machine.ask(copy)) {
-        peers.sort_unstable_by_key(|contact| contact.credential.validator);
-        if ledger.read(|facts| facts.peers.clone()).contacts() != peers {
-            ledger.set_peers(Arc::new(Book::new(peers)));
-        }
-        sleep(COPY_VIEW_EVERY).await;
-        ledger.lull().await;
     }
 }
 

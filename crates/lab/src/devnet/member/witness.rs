@@ -1,6 +1,7 @@
 //! The lab's eye inside a member: it writes the journal, and hands votes to the chain.
 
 use std::cell::RefCell;
+use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -8,7 +9,7 @@ use std::time::Duration;
 
 use larkspur_node::devchain::ChainClient;
 use larkspur_node::runtime::Observer;
-use larkspur_protocol::{Counters, DiskReply, Input, Output, Time, Verdict};
+use larkspur_protocol::{Counters, DiskReply, Event, EventKind, Input, Output, Time, Verdict};
 use signal_hook::consts::SIGTERM;
 
 use super::mishaps::Mishaps;
@@ -21,12 +22,17 @@ use crate::devnet::shaper::Tap;
 use crate::devnet::{Result, doing};
 use crate::records::{Actor, Journal, Recorder};
 
+/// The journal in which a host's builders say what they committed to.
+const COMMITMENTS: &str = "commitments";
+
 pub(super) struct Witness {
     cast: Arc<Cast>,
     /// The node's number, if it is an honest node.
     honest: Option<u32>,
     recorder: Recorder,
     journal: Journal,
+    /// The folder of the records.
+    out: PathBuf,
     chain: ChainClient,
     clock: Clock,
     skew_us: i64,
@@ -64,6 +70,7 @@ impl Witness {
             honest,
             recorder,
             journal,
+            out: plan.out.clone(),
             chain,
             clock,
             skew_us,
@@ -73,14 +80,19 @@ impl Witness {
         })
     }
 
-    /// A member that cannot keep its records has no business running.
     fn write_journal(&mut self) {
         let scenario = self.cast.scenario();
         let entries = self.recorder.drain().filter(|entry| scenario.has_slot(entry.slot));
-        if let Err(error) = self.journal.append(entries) {
-            eprintln!("the journal cannot be written: {error}");
-            std::process::exit(1);
-        }
+        self.journal.append(entries).unwrap_or_else(give_up);
+    }
+
+    fn record_commitment(&mut self, now: Time, slot: u64) {
+        let Some(entry) = self.recorder.take_published(now, slot) else { return };
+        let out = self.out.clone();
+        std::thread::spawn(move || {
+            let journal = Journal::open(&out, COMMITMENTS).map_err(std::io::Error::other);
+            journal.and_then(|mut journal| journal.append([entry()])).unwrap_or_else(give_up);
+        });
     }
 
     /// Keeps the records on the true clock if somebody has stepped the system's.
@@ -96,6 +108,12 @@ impl Witness {
         let (slot, at, lag_max) = (verdict.slot, self.clock.now(), self.tap.borrow().lag_max);
         Notice::Decided(Decision { node, slot, available, at, lag_max }).send();
     }
+}
+
+/// A member that cannot keep its records has no business running.
+fn give_up(error: std::io::Error) {
+    eprintln!("the journal cannot be written: {error}");
+    std::process::exit(1);
 }
 
 impl Observer for Witness {
@@ -115,6 +133,9 @@ impl Observer for Witness {
         self.recorder.output(now, output);
         if matches!(output, Output::Disk(_) | Output::Vote(_)) {
             self.write_journal();
+        }
+        if let Output::Event(Event { slot, kind: EventKind::Published(_) }) = output {
+            self.record_commitment(now, *slot);
         }
         let Output::Vote(vote) = output else { return };
         let strikes = self.mishaps.take_armed();
