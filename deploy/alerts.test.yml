@@ -32,4 +32,4 @@ tests:
         exp_alerts:
           - exp_labels: { instance: a, severity: page }
             exp_annotations:
-              summary: The disk is full or failing, so the node casts no vote. It recovers when the disk does.
+              summary: The disk is full or failing, so custody or votes are being lost. The node recovers when the disk does.

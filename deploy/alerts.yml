@@ -13,7 +13,7 @@ groups:
         expr: larkspur_disk_failing == 1
         labels: { severity: page }
         annotations:
-          summary: The disk is full or failing, so the node casts no vote. It recovers when the disk does.
+          summary: The disk is full or failing, so custody or votes are being lost. The node recovers when the disk does.
 
       - alert: LarkspurNotReady
         expr: larkspur_ready == 0 and larkspur_disk_failing == 0
