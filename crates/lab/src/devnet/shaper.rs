@@ -5,8 +5,8 @@
 //! nothing extra and still fits a real 1,500 B packet, hosts need not agree on the time, and a
 //! receiver may read its socket late without adding to the delay.
 //!
-//! That lets a busy process wake only once a [`TICK`], however many datagrams pass. The price is
-//! up to a tick of extra delay on each hop.
+//! That lets a busy process wake only once a [`TICK`], however many datagrams pass, and at the
+//! same instants as its neighbours. The price is up to a tick of extra delay on each hop.
 //!
 //! Only a sender that is in a partition says so, in a trailer. To anybody outside the lab, its
 //! datagrams are then malformed, which cuts it off from them as well.
@@ -15,6 +15,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::num::NonZero;
 use std::os::fd::AsFd;
 use std::rc::Rc;
 use std::time::Duration;
@@ -22,15 +23,20 @@ use std::time::Duration;
 use bytes::Bytes;
 use larkspur_node::runtime::{Bell, Received, Socket, Transport, system_time};
 use larkspur_protocol::{Input, Time};
+use rustix::thread::set_current_timer_slack;
 
 use super::clock::Clock;
 use crate::actors::Actors;
 use crate::cast::Who;
 use crate::link::{Flight, Link};
 
-/// The least time between two wake-ups for datagrams or timers. It is well within the lead by
-/// which a machine paces its uplink, so the link never idles for it.
-const TICK: Duration = Duration::from_millis(2);
+/// The time between a node's wake-ups. It is within the lead by which a machine paces its uplink,
+/// so the link does not idle for it.
+const TICK: Duration = Duration::from_millis(4);
+/// A builder's is shorter, since there is only one and every slot waits for it.
+const BUILDER_TICK: Duration = Duration::from_millis(1);
+/// How late the kernel may wake a process, if that lets one interrupt wake several.
+const TIMER_SLACK_NS: u64 = 200_000;
 /// Datagrams that may be on the path to one receiver: more than 300 ms of a builder's link.
 const FLYING_MAX: usize = 1 << 14;
 /// Ends the trailer, after the sender's side.
@@ -94,7 +100,7 @@ pub(super) struct Shaper<'a> {
     landing: VecDeque<(Duration, Received)>,
     /// When the socket was read, for as long as what was due by then is being handed over.
     round: Option<Duration>,
-    woke: Duration,
+    tick: Duration,
 }
 
 impl<'a> Shaper<'a> {
@@ -113,6 +119,7 @@ impl<'a> Shaper<'a> {
         if !address.ip().is_loopback() {
             address.set_ip(any.ip());
         }
+        set_current_timer_slack(NonZero::new(TIMER_SLACK_NS))?;
         let tap = Tap { link, drops: BTreeMap::new(), lag_max: Duration::ZERO };
         Ok(Self {
             socket: Socket::bind(address)?,
@@ -126,7 +133,7 @@ impl<'a> Shaper<'a> {
             read_count: 0,
             landing: VecDeque::new(),
             round: None,
-            woke: Duration::ZERO,
+            tick: if matches!(who, Who::Builder(_)) { BUILDER_TICK } else { TICK },
         })
     }
 
@@ -162,10 +169,16 @@ impl<'a> Shaper<'a> {
 
     /// Sends what is through the uplink by the middle of the coming tick.
     fn release(&mut self, now: Duration) {
-        while let Some((_, to, bytes)) = self.leaving.pop_front_if(|it| it.0 <= now + TICK / 2) {
+        while let Some((_, to, bytes)) = self.leaving.pop_front_if(|it| it.0 <= now + self.tick / 2)
+        {
             self.socket.send(to, bytes);
         }
         self.socket.flush();
+    }
+
+    fn tick_after(&self, at: Duration) -> Duration {
+        let tick_us = self.tick.as_micros() as u64;
+        Duration::from_micros((at.as_micros() as u64 / tick_us + 1) * tick_us)
     }
 
     fn next_due(&self) -> Option<Duration> {
@@ -213,13 +226,12 @@ impl Transport for Shaper<'_> {
         let now = self.clock.now();
         let timer = until.map(|until| now + until.since(self.now()));
         let due = self.next_due().into_iter().chain(timer).min();
-        let wait = due.map(|due| due.max(self.woke + TICK).saturating_sub(now));
+        let wait = due.map(|due| self.tick_after(due.max(now)).saturating_sub(now));
         // What arrives now is rarely due within two ticks, so it can wait in the kernel till then.
-        let watches = wait.is_none_or(|wait| wait > 2 * TICK);
+        let watches = wait.is_none_or(|wait| wait > 2 * self.tick);
         if !self.socket.has_unread() {
             bell.wait(watches.then(|| self.socket.as_fd()), wait)?;
         }
-        self.woke = self.clock.now();
         Ok(())
     }
 }
