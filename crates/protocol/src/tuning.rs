@@ -55,6 +55,10 @@ pub const SEED_LOSS: f64 = 0.015;
 pub const BATCHES_AHEAD: usize = 8;
 /// The least time between strands. A faster builder would only fill the nodes' downlinks.
 pub const STRAND_GAP_MIN: Duration = Duration::from_micros(400);
+/// Spinners to be that are greeted again at the start, in multiples of the strands needed.
+pub const RECALL_SEATS: usize = 4;
+/// When those that have not answered are passed over. Losing a slow one is no loss.
+pub const RECALL_WAIT: Duration = ms(250);
 /// The share of every band that must say "done" for the builder to stop. Liars alone are too few.
 pub const DONE_SHARE: f64 = 0.9;
 /// A strand that leaves later than this before the deadline cannot lead to a verdict in time.

@@ -1,14 +1,16 @@
 //! The custodians of one slot, as the builder knows them.
 
+use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use larkspur_grid::Axis;
 use rand::seq::SliceRandom;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::tuning::{DONE_SHARE, PEERS_LEARNED_MAX};
-use crate::{Band, Env, SlotInfo, Validator};
+use crate::tuning::{DONE_SHARE, PEERS_LEARNED_MAX, RECALL_SEATS, RECALL_WAIT};
+use crate::wire::Message;
+use crate::{Band, Custodians, Env, SlotInfo, Time, Validator};
 
 pub(super) struct Audience {
     pub info: Arc<SlotInfo>,
@@ -16,9 +18,13 @@ pub(super) struct Audience {
     present: FxHashMap<Validator, Option<u16>>,
     /// For each column band that is not done, how many more custodians must say so.
     awaited: FxHashMap<u16, usize>,
-    /// The order in which they become spinners, once the slot has started.
-    seats: Option<Vec<Validator>>,
-    next_seat: usize,
+    /// When the slot started here.
+    seated_at: Option<Time>,
+    /// Spinners to be, next first.
+    seats: VecDeque<Validator>,
+    /// Spinners to be who are still to be greeted again, and those who have not answered that.
+    to_recall: Vec<Validator>,
+    unanswered: FxHashSet<Validator>,
 }
 
 impl Audience {
@@ -27,13 +33,17 @@ impl Audience {
             info,
             present: FxHashMap::default(),
             awaited: FxHashMap::default(),
-            seats: None,
-            next_seat: 0,
+            seated_at: None,
+            seats: VecDeque::new(),
+            to_recall: Vec::new(),
+            unanswered: FxHashSet::default(),
         }
     }
 
     pub fn greeted(&mut self, peer: Validator) {
-        if !self.is_seated() && self.present.len() < 4 * PEERS_LEARNED_MAX {
+        if self.is_seated() {
+            self.unanswered.remove(&peer);
+        } else if self.present.len() < 4 * PEERS_LEARNED_MAX {
             self.present.insert(peer, None);
         }
     }
@@ -55,16 +65,25 @@ impl Audience {
     }
 
     pub fn is_seated(&self) -> bool {
-        self.seats.is_some()
+        self.seated_at.is_some()
     }
 
-    /// Fixes the order of spinners: round and round the row bands, with a secret choice in each.
-    pub fn seat(&mut self, env: &mut Env) {
+    /// Fixes who takes part, when the slot starts. The blob takes `strands_needed` strands.
+    pub fn seat(&mut self, env: &mut Env, strands_needed: usize) {
         // Greetings only weed out the dead. If few came, as after a restart, the view is better.
         if self.present.len() < env.network.nodes as usize / 4 {
             self.present.extend(env.view.contacts().map(|it| (it.credential.validator, None)));
         }
         let custodians = env.view.custodians(&self.info.context(&env.network));
+        self.await_bands(env, &custodians);
+        self.order_spinners(env, &custodians);
+        self.seated_at = Some(env.now);
+        let recalled = self.seats.iter().take(RECALL_SEATS * strands_needed);
+        self.to_recall = recalled.rev().copied().collect();
+        self.unanswered = self.to_recall.iter().copied().collect();
+    }
+
+    fn await_bands(&mut self, env: &Env, custodians: &Custodians) {
         for band in Band::all(env.network.side, Axis::Column) {
             let mut count = 0;
             for member in custodians.of(&env.view, band) {
@@ -76,6 +95,10 @@ impl Audience {
                 self.awaited.insert(band.index, (DONE_SHARE * f64::from(count)).ceil() as usize);
             }
         }
+    }
+
+    /// Round and round the row bands, with a secret choice in each.
+    fn order_spinners(&mut self, env: &mut Env, custodians: &Custodians) {
         let mut seats = Vec::with_capacity(self.present.len());
         for band in Band::all(env.network.side, Axis::Row) {
             let mut members = custodians.of(&env.view, band);
@@ -84,12 +107,21 @@ impl Audience {
             seats.extend(members.into_iter().enumerate());
         }
         seats.sort_by_key(|&(round, _)| round);
-        self.seats = Some(seats.into_iter().map(|(_, member)| member).collect());
+        self.seats = seats.into_iter().map(|(_, member)| member).collect();
     }
 
-    pub fn next_spinner(&mut self) -> Option<Validator> {
-        let seats = self.seats.as_ref().filter(|seats| !seats.is_empty())?;
-        self.next_seat = (self.next_seat + 1) % seats.len();
-        Some(seats[self.next_seat])
+    /// A greeting may be seconds old, and a strand given to a node that has died since is lost. So
+    /// the spinners to be are greeted again, while the link waits for the first strands anyway.
+    pub fn next_recall(&mut self) -> Option<(Validator, Message)> {
+        Some((self.to_recall.pop()?, Message::Greet { slot: self.info.slot, wants_reply: true }))
+    }
+
+    pub fn next_spinner(&mut self, now: Time) -> Option<Validator> {
+        let answers_are_in = self.seated_at.is_some_and(|at| now >= at + RECALL_WAIT);
+        let is_alive = |seat| !(answers_are_in && self.unanswered.contains(seat));
+        // If nobody has answered, the fault is more likely ours.
+        let skipped = self.seats.iter().position(is_alive).unwrap_or(0);
+        self.seats.rotate_left((skipped + 1).min(self.seats.len()));
+        self.seats.back().copied()
     }
 }

@@ -50,8 +50,9 @@ impl Builder {
             Some(audience)
                 if !audience.is_seated() && blob.len() <= env.network.side.capacity_bytes() =>
             {
-                audience.seat(env);
-                self.outflow = Some(Outflow::start(env, audience.info.clone(), blob, grid));
+                let outflow = Outflow::start(env, audience.info.clone(), blob, grid);
+                audience.seat(env, outflow.strands_needed());
+                self.outflow = Some(outflow);
             }
             _ => env.counters.count(Dropped::Misdirected),
         }

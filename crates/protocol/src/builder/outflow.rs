@@ -80,6 +80,10 @@ impl Outflow {
         self.info.slot
     }
 
+    pub fn strands_needed(&self) -> usize {
+        self.weave.needed()
+    }
+
     pub fn computed(&mut self, env: &mut Env, result: Computed) {
         match result.take::<Woven>().map_err(Computed::take::<Committed>) {
             Ok(woven) if woven.slot == self.slot() => {
@@ -121,7 +125,10 @@ impl Outflow {
         if audience.is_satisfied() || env.now > self.info.deadline() - SEEDING_ENDS_BEFORE {
             self.end(env);
         }
-        self.next_page(env, audience).or_else(|| self.next_seed(env, audience))
+        audience
+            .next_recall()
+            .or_else(|| self.next_page(env, audience))
+            .or_else(|| self.next_seed(env, audience))
     }
 
     /// Enough pages for a healthy network go at once, and the rest trickle out after them.
@@ -136,7 +143,7 @@ impl Outflow {
         if self.pages_sent as f64 >= PAGES_AT_ONCE * needed as f64 {
             self.page_due = self.page_due + PAGE_GAP / needed as u32;
         }
-        Some((audience.next_spinner()?, Message::Page(page)))
+        Some((audience.next_spinner(env.now)?, Message::Page(page)))
     }
 
     fn next_seed(
@@ -148,8 +155,8 @@ impl Outflow {
             if self.ended || !self.is_due(env, self.strand_due) {
                 return None;
             }
-            let spinner = audience.next_spinner()?;
-            self.sending = Some((spinner, self.ready.pop_front()?.seeds.into_iter()));
+            let seeds = self.ready.pop_front()?.seeds;
+            self.sending = Some((audience.next_spinner(env.now)?, seeds.into_iter()));
             self.strands_sent += 1;
             self.strand_due = self.strand_due.max(env.now - PACER_LEAD) + STRAND_GAP_MIN;
             self.keep_ahead(env);

@@ -32,6 +32,7 @@ pub(super) struct Mate {
 pub(super) struct Mates {
     mates: Vec<Mate>,
     builder_replied: bool,
+    builder_asked: bool,
     rounds_done: u32,
     next_round: Option<Time>,
     outbox: VecDeque<Addressed>,
@@ -45,6 +46,7 @@ impl Mates {
         Self {
             mates: Vec::new(),
             builder_replied: false,
+            builder_asked: false,
             rounds_done: 0,
             next_round,
             outbox: [].into(),
@@ -107,7 +109,12 @@ impl Mates {
         wants_reply: bool,
     ) -> Result<(), Dropped> {
         if peer == facts.info.builder.credential.validator {
+            // The builder asks once, to see that its spinners to be are still alive.
             self.builder_replied = true;
+            if wants_reply && !std::mem::replace(&mut self.builder_asked, true) {
+                let reply = Message::Greet { slot: facts.info.slot, wants_reply: false };
+                self.outbox.push_back((peer, reply));
+            }
             return Ok(());
         }
         if !env.view.contact(peer).is_some_and(|contact| is_mate(facts, contact)) {
