@@ -29,9 +29,9 @@ pub const PACER_SHARE: f64 = 0.995;
 /// link, and how long an urgent message may wait behind others.
 pub const PACER_LEAD: Duration = ms(5);
 /// A downlink that is busier than this share for long may be dropping datagrams.
-pub const DROWNED_SHARE: f64 = 0.8;
-/// How long is long: a full link exceeds this backlog after 60 ms, before a usual queue overflows.
-pub const DROWNED_BACKLOG: Duration = ms(15);
+pub const DROWNED_SHARE: f64 = 0.9;
+/// How long is long: a full link exceeds this backlog after 72 ms, before a usual queue overflows.
+pub const DROWNED_BACKLOG: Duration = ms(8);
 /// Bytes sent to an address that is not validated, for each byte received from it, as in QUIC.
 pub const AMPLIFICATION_MAX: usize = 3;
 /// Datagrams in each of the door's own queues.
@@ -111,7 +111,7 @@ pub const SPINS_MAX: usize = 128;
 /// How many times its even share of a slot's strands a node spins: enough if most nodes are down.
 pub const SPIN_SHARES_MAX: usize = 6;
 /// Rounds that go before the spinner's own relaying.
-pub const SPIN_ROUNDS_URGENT: usize = 2;
+pub const SPIN_ROUNDS_URGENT: usize = 5;
 /// Rounds in a lean slot. They leave a band that is a fifth honest without 3% of the pieces.
 pub const SPIN_ROUNDS_LEAN: usize = 14;
 /// Rounds in an easy slot.
@@ -125,14 +125,12 @@ pub const SPIN_LINGER: Duration = ms(500);
 /// The vital strands, in multiples of the number needed. A healthy network is done before the
 /// first, and one that is a third honest before the last.
 pub const SPIN_VITAL: std::ops::Range<f64> = 2.0..3.6;
-/// x
-pub const X_FIFO: usize = 0;
 /// Copies from mates at which a relay drops a parcel that it has begun to pass on.
 pub const RELAY_COPIES_MAX: usize = 2;
 /// How long after it has enough pieces a node still relays new ones, for mates that lost some.
-pub const RELAY_LINGER_PIECES: Duration = ms(200);
+pub const RELAY_LINGER_PIECES: Duration = ms(150);
 /// The same for pages.
-pub const RELAY_LINGER_PAGES: Duration = ms(60);
+pub const RELAY_LINGER_PAGES: Duration = ms(80);
 /// Parcels waiting to be relayed.
 pub const RELAY_QUEUE_MAX: usize = 256;
 
@@ -144,16 +142,14 @@ pub const MEND_GAP: Duration = ms(240);
 pub const MEND_MATES: usize = 4;
 /// Pieces asked of one mate at once.
 pub const MEND_PIECES_MAX: usize = 32;
-/// Pieces that one mate may have in a slot.
+/// Pieces and pages that one mate may have in a slot.
 pub const MATE_PIECES_MAX: u16 = 96;
-/// Pieces waiting to go to mates that asked.
-pub const MEND_QUEUE_MAX: usize = 192;
 /// The share of mates saying "done" at which a node that is far from done asks them.
 pub const MEND_DONE_SHARE: f64 = 0.15;
 /// When a node that still lacks the manifest starts to ask for it.
-pub const PAGES_OVERDUE: Duration = ms(1400);
-/// Peers asked for pages at once.
-pub const PAGES_ASKED_OF: usize = 8;
+pub const PAGES_OVERDUE: Duration = ms(1200);
+/// Mates, and other peers, asked for pages at once.
+pub const PAGES_ASKED_OF: usize = 6;
 /// Pages asked of each.
 pub const PAGES_ASKED_MAX: usize = 24;
 
@@ -176,12 +172,15 @@ pub struct Asking {
 
 /// A committee member spends bytes to save a round trip.
 pub const ASKING_COMMITTEE: Asking =
-    Asking { at_once: 3, miss_chance: 0.004, patience: ms(100), growth: 2, retry_requests: 400 };
+    Asking { at_once: 3, miss_chance: 0.001, patience: ms(100), growth: 2, retry_requests: 400 };
 /// Anybody else spends round trips to save bytes.
 pub const ASKING_OTHERS: Asking =
-    Asking { at_once: 0, miss_chance: 0.2, patience: ms(350), growth: 3, retry_requests: 300 };
+    Asking { at_once: 0, miss_chance: 0.3, patience: ms(380), growth: 2, retry_requests: 300 };
 /// How long before its own band is done a node asks, so that its requests are there in time.
 pub const ASK_AHEAD: Duration = ms(400);
+/// The most downlink time that the answers to those requests may be expected to take. They come
+/// all at once, and a roll call is not trusted while the downlink is full.
+pub const ASK_BURST_MAX: Duration = ms(55);
 /// Requests that a custodian takes from one asker on top of its expected share.
 pub const ASKS_SPARE: usize = 6;
 /// Requests from outside the committee that a custodian holds: several times the honest load.
@@ -207,9 +206,15 @@ pub const TALLIES_MAX: u128 = 4 * crate::DEADLINE.as_micros() / TALLY_GAP.as_mic
 pub const TALLY_GAP: Duration = ms(10);
 /// How late a tally may be before the node assumes that it was not listening meanwhile.
 pub const STALL_MAX: Duration = ms(100);
-/// The time between repeated answers. A "no" that is not repeated lapses after two.
-pub const BEAT: Duration = ms(40);
-/// What jitter may add to that.
+/// The least time between repeated answers. A "no" that is not repeated lapses after two beats.
+pub const BEAT_MIN: Duration = ms(30);
+/// The most, on a slow downlink.
+pub const BEAT_MAX: Duration = ms(250);
+/// Beats are multiples of this.
+pub const BEAT_STEP: Duration = ms(10);
+/// The share of a member's downlink that beats may take, if everybody polled answers.
+pub const BEAT_DOWNLINK_SHARE: f64 = 0.49;
+/// What jitter may add to two beats.
 pub const BEAT_SLACK: Duration = ms(10);
 /// The longest silence in which a look still trusts its link. A cut does not silence near and far
 /// peers at the same moment, so the answers on either side of one are no fair sample.
@@ -217,10 +222,10 @@ pub const SILENCE_MAX: Duration = ms(130);
 /// Peers that a look without beats asks again in each round trip, to hear that its link is up.
 /// Where a third answer, that leaves a long silence in one look of a few hundred.
 pub const PROBES: usize = 80;
-/// How long a beating look is used.
-pub const BEATS_LAST: Duration = ms(1300);
-/// How long before its own band is done a member polls: the wait for slow answers, and the sending.
-pub const LOOK_AHEAD: Duration = ms(450);
+/// How long a beating look is used. Replacing one costs a round trip, so it outlasts most slots.
+pub const BEATS_LAST: Duration = ms(2400);
+/// How long before its own band is done a member polls, on top of the time that sending takes.
+pub const LOOK_AHEAD: Duration = ms(380);
 /// Peers that a member polls in a lean slot, where a third may answer.
 pub const LOOK_COMMITTEE: usize = 1500;
 /// Peers that a member polls in an easy slot.

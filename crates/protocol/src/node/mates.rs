@@ -58,6 +58,10 @@ impl Mates {
         &self.mates
     }
 
+    pub fn has(&self, peer: Validator) -> bool {
+        self.mates.iter().any(|mate| mate.peer == peer)
+    }
+
     /// Up to `count` of the mates that have greeted us, at random.
     pub fn pick(&self, env: &mut Env, count: usize) -> Vec<Validator> {
         let present = self.mates.iter().filter(|mate| mate.present);
@@ -174,8 +178,8 @@ impl Mates {
         self.outbox.extend(listeners.map(|peer| (peer, Message::Done { slot: facts.info.slot })));
     }
 
-    /// The budget of pieces that `peer` may still ask for, if it has any left.
-    pub fn piece_budget(&mut self, peer: Validator) -> Result<&mut u16, Dropped> {
+    /// The number of pieces and pages that `peer` may still ask for, if it has any left.
+    pub fn budget(&mut self, peer: Validator) -> Result<&mut u16, Dropped> {
         let budget = &mut self.find(peer).ok_or(Dropped::Misdirected)?.pieces_left;
         if *budget == 0 { Err(Dropped::OverBudget) } else { Ok(budget) }
     }

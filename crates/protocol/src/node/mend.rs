@@ -3,27 +3,28 @@
 //! Any new piece is as good as a lost one, so ordinary loss needs no mending: the next piece comes
 //! sooner than an answer would. This is for a node that relays pass over, or that was cut off.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use rand::seq::IteratorRandom;
 
 use super::mates::Mates;
 use super::pieces::PieceStock;
 use super::slot::{Addressed, Facts};
-use crate::tuning::{MEND_DONE_SHARE, MEND_GAP, MEND_MATES, MEND_PIECES_MAX, MEND_QUEUE_MAX};
+use crate::tuning::{MEND_DONE_SHARE, MEND_GAP, MEND_MATES, MEND_PIECES_MAX};
 use crate::wire::{Hop, Message, Piece};
-use crate::{Dropped, Env, Time, Validator};
+use crate::{Env, Time, Validator};
 
 pub(super) struct Mend {
     look_at: Option<Time>,
     requests: VecDeque<Addressed>,
-    answers: VecDeque<(Validator, Piece)>,
+    /// Keyed by what was left of the mate's budget, so that whoever has asked least goes first.
+    answers: BTreeMap<(u16, Validator), Message>,
 }
 
 impl Mend {
     pub fn new(facts: &Facts) -> Self {
         let look_at = Some(facts.info.start + 2 * MEND_GAP);
-        Self { look_at, requests: VecDeque::new(), answers: VecDeque::new() }
+        Self { look_at, requests: VecDeque::new(), answers: BTreeMap::new() }
     }
 
     pub fn tick(&mut self, env: &mut Env, facts: &Facts, pieces: &PieceStock, mates: &Mates) {
@@ -41,38 +42,39 @@ impl Mend {
         self.requests = helpers.into_iter().map(|mate| (mate, request.clone())).collect();
     }
 
-    /// Queues up to `wanted` pieces that are not in `have`, and says how many.
-    pub fn serve(
+    /// Queues `parcels` for `mate`, and takes them from its budget, which must cover them.
+    pub fn lend(
         &mut self,
-        env: &mut Env,
-        pieces: &PieceStock,
         mate: Validator,
-        wanted: u16,
-        have: &[u8],
-    ) -> Result<u16, Dropped> {
-        let room = MEND_QUEUE_MAX.checked_sub(self.answers.len() + 1).ok_or(Dropped::QueueFull)?;
-        // A piece that came here a moment ago is probably on its way to the mate as well.
-        let settled = pieces.all().iter().take_while(|(at, _)| env.now.since(*at) >= MEND_GAP);
-        let useful = settled.map(|(_, piece)| piece).filter(|piece| {
-            let strand = usize::from(piece.strand());
-            have.get(strand / 8).is_none_or(|byte| byte >> (strand % 8) & 1 == 0)
-        });
-        let chosen =
-            useful.sample(&mut env.rng, usize::from(wanted).min(MEND_PIECES_MAX).min(room));
-        self.answers.extend(chosen.iter().map(|&piece| (mate, piece.clone())));
-        Ok(chosen.len() as u16)
+        budget: &mut u16,
+        parcels: impl Iterator<Item = Message>,
+    ) {
+        for parcel in parcels {
+            self.answers.insert((*budget, mate), parcel);
+            *budget -= 1;
+        }
     }
 
     pub fn next_message(&mut self) -> Option<Addressed> {
-        self.requests.pop_front().or_else(|| {
-            let (mate, piece) = self.answers.pop_front()?;
-            Some((mate, Message::Piece(piece.with_hop(Hop::ToAsker))))
-        })
+        let answer = || self.answers.pop_last().map(|((_, mate), parcel)| (mate, parcel));
+        self.requests.pop_front().or_else(answer)
     }
 
     pub fn wake_at(&self) -> Option<Time> {
         self.look_at
     }
+}
+
+/// Up to `wanted` pieces, at random, of strands that are not in the bitmap `have`.
+pub(super) fn choose(env: &mut Env, pieces: &PieceStock, wanted: u16, have: &[u8]) -> Vec<Piece> {
+    // A piece that came here a moment ago is probably on its way to the mate as well.
+    let settled = pieces.all().iter().take_while(|(at, _)| env.now.since(*at) >= MEND_GAP);
+    let useful = settled.map(|(_, piece)| piece).filter(|piece| {
+        let strand = usize::from(piece.strand());
+        have.get(strand / 8).is_none_or(|byte| byte >> (strand % 8) & 1 == 0)
+    });
+    let chosen = useful.sample(&mut env.rng, usize::from(wanted).min(MEND_PIECES_MAX));
+    chosen.into_iter().map(|piece| piece.with_hop(Hop::ToAsker)).collect()
 }
 
 /// Whether the flow has stopped, or will take a while although mates say that they are done.

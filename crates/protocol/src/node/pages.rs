@@ -6,13 +6,14 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use larkspur_grid::{Manifest, page_count, pages_needed, proven_page_bytes, verify_page};
+use larkspur_grid::{Manifest, Pages, page_count, pages_needed, proven_page_bytes, verify_page};
 use rand::RngExt;
 use rustc_hash::FxHashMap;
 
+use super::mates::Mates;
 use super::slot::{Addressed, Facts};
 use crate::tuning::{MEND_GAP, PAGES_ASKED_MAX, PAGES_ASKED_OF, PAGES_OVERDUE};
-use crate::wire::{Message, Page};
+use crate::wire::{Hop, Message, Page};
 use crate::{Custody, DiskRequest, Dropped, Env, EventKind, Header, Op, Output, Time};
 
 /// What a page that verified turned out to be.
@@ -65,6 +66,8 @@ impl PageStock {
             return Err(Dropped::Unverifiable);
         }
         self.pages.insert(page.index(), page.clone());
+        let overdue_at = (facts.info.start + PAGES_OVERDUE).min(env.now + MEND_GAP);
+        self.ask_at = self.ask_at.map(|at| if overdue_at > env.now { overdue_at } else { at });
         if self.completed_at.is_none() && self.pages.len() >= pages_needed(env.network.side) {
             self.assemble(env, facts, page.header());
         }
@@ -109,19 +112,32 @@ impl PageStock {
             manifest.ok().map(|manifest| Custody { header, manifest, lines: Vec::new() });
     }
 
-    /// Asks a few peers for pages, if they are overdue. Mates would probably lack them too.
-    pub fn tick(&mut self, env: &mut Env, facts: &Facts) {
+    /// Asks for pages if they have stopped coming: of mates, in case only this node is short, and of
+    /// anybody, in case the whole band is.
+    pub fn tick(&mut self, env: &mut Env, facts: &Facts, mates: &Mates) {
         if self.ask_at.is_none_or(|at| at > env.now) {
             return;
         }
         self.ask_at = Some(env.now + MEND_GAP);
         let (slot, side) = (facts.info.slot, env.network.side);
         let count = (pages_needed(side) + 1 - self.pages.len()).min(PAGES_ASKED_MAX);
-        for _ in 0..PAGES_ASKED_OF {
-            let Some(peer) = env.view.draw(&mut env.rng) else { continue };
+        let mut peers = mates.pick(env, PAGES_ASKED_OF);
+        peers.extend((0..PAGES_ASKED_OF).filter_map(|_| env.view.draw(&mut env.rng)));
+        for peer in peers {
             let first = env.rng.random_range(0..=page_count(side) - count) as u16;
             self.outbox.push_back((peer, Message::FetchPages { slot, first, count: count as u16 }));
         }
+    }
+
+    /// Up to `count` pages from `first` on, made afresh, if the manifest is known.
+    pub fn coded(&self, first: u16, count: u16) -> Vec<Page> {
+        let Some(Custody { header, manifest, .. }) = &self.custody else { return Vec::new() };
+        let (context, pages) = (manifest.context(), Pages::new(manifest));
+        let indexes =
+            (first..page_count(context.side) as u16).take(PAGES_ASKED_MAX.min(count.into()));
+        indexes
+            .map(|at| Page::new(Hop::ToAsker, context.slot, at, header, &pages.page(at)))
+            .collect()
     }
 
     pub fn header(&self) -> Option<&Header> {

@@ -101,15 +101,10 @@ impl Relay {
                 duty.mates_passed += 1;
                 if mate.present && (is_page || !mate.done) {
                     let message = duty.message.clone();
-                    if X_FIFO > 0 {
-                        self.duties.push_front(duty)
-                    } else {
-                        self.duties.push_back(duty)
-                    }
+                    self.duties.push_back(duty);
                     return Some((mate.peer, message));
                 }
             }
         }
     }
 }
-use crate::tuning::X_FIFO;

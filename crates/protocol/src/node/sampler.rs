@@ -14,7 +14,7 @@ use rand::seq::SliceRandom;
 use rustc_hash::FxHashMap;
 
 use super::slot::{Addressed, Facts, Outlook};
-use crate::tuning::{ASK_AHEAD, ASKING_COMMITTEE, ASKING_OTHERS, Asking};
+use crate::tuning::{ASK_AHEAD, ASK_BURST_MAX, ASKING_COMMITTEE, ASKING_OTHERS, Asking};
 use crate::wire::{Cells, Message};
 use crate::{Band, Dropped, Env, EventKind, HeaderId, Op, Time, Validator, Verdict};
 
@@ -91,13 +91,9 @@ impl Sampler {
         if self.missing == 0 {
             return;
         }
-        let is_near =
-            outlook.ripe_since.is_some() || outlook.remaining.is_some_and(|it| it <= ASK_AHEAD);
-        if is_near && !std::mem::replace(&mut self.has_asked_ahead, true) {
-            // Enough that all of them fail only by the chance that we accept.
-            let failing = 1.0 - outlook.supply.unwrap_or(1.0).clamp(0.3, 0.9);
-            let enough = self.asking.miss_chance.log(failing).ceil() as usize;
-            self.ask(enough.saturating_sub(self.asked));
+        if outlook.is_within(ASK_AHEAD) && !std::mem::replace(&mut self.has_asked_ahead, true) {
+            let count = self.worth_asking(env, outlook.supply.unwrap_or(1.0).clamp(0.3, 0.9));
+            self.ask(count.saturating_sub(self.asked));
         }
         match self.retry_at {
             None if outlook.ripe_since.is_some() => {
@@ -111,6 +107,16 @@ impl Sampler {
             }
             _ => {}
         }
+    }
+
+    /// How many custodians to ask for each sample if this share of them works: enough that all of
+    /// them fail only by the chance that we accept, if the downlink has room for the answers.
+    fn worth_asking(&self, env: &Env, working: f64) -> usize {
+        let enough = self.asking.miss_chance.log(1.0 - working);
+        let round_bits =
+            (8 * env.network.side.proven_cells_bytes(1) * self.missing) as f64 * working;
+        let room_bits = ASK_BURST_MAX.as_secs_f64() * env.link.down_bits_per_s as f64;
+        enough.min(room_bits / round_bits).ceil() as usize
     }
 
     /// The fewer samples are missing, the more custodians each can be asked of.

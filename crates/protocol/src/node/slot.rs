@@ -11,7 +11,7 @@ use larkspur_grid::{Axis, Context, Line};
 use super::counter::Counter;
 use super::download::Download;
 use super::mates::Mates;
-use super::mend::Mend;
+use super::mend::{self, Mend};
 use super::pages::{PageStock, Seen};
 use super::pieces::PieceStock;
 use super::relay::{Parcel, Relay};
@@ -48,6 +48,13 @@ pub(super) struct Outlook {
     pub remaining: Option<Duration>,
     /// Since when the data should be out there.
     pub ripe_since: Option<Time>,
+}
+
+impl Outlook {
+    /// Whether the data should be out there within `span`.
+    pub fn is_within(&self, span: Duration) -> bool {
+        self.ripe_since.is_some() || self.remaining.is_some_and(|remaining| remaining <= span)
+    }
 }
 
 enum Columns {
@@ -154,6 +161,11 @@ impl LiveSlot {
                 Err(Dropped::Misdirected)
             }
             (_, Message::Page(page)) => self.page(env, archive, page),
+            (Party::Peer(peer), Message::FetchPages { first, count, .. })
+                if self.mates.has(peer) =>
+            {
+                self.lend_pages(peer, first, count)
+            }
             (_, Message::Cells(cells)) if self.is_sample(&cells) => self.sample(env, &cells),
             (_, pair @ Message::Cells(Cells { count: 2, .. }))
                 if let Some(download) = &mut self.download =>
@@ -184,8 +196,9 @@ impl LiveSlot {
                 self.spinner.seed(env, facts, seed)
             }
             Message::Mend { wanted, have, .. } => {
-                let budget = self.mates.piece_budget(peer)?;
-                *budget -= self.mend.serve(env, &self.pieces, peer, wanted.min(*budget), &have)?;
+                let budget = self.mates.budget(peer)?;
+                let pieces = mend::choose(env, &self.pieces, wanted.min(*budget), &have);
+                self.mend.lend(peer, budget, pieces.into_iter().map(Message::Piece));
                 Ok(())
             }
             Message::Ask { position, .. } => self.counter.hold(env, facts, peer, position),
@@ -225,6 +238,16 @@ impl LiveSlot {
         Ok(())
     }
 
+    /// Mates are served here, since the archive's turn on the uplink may come too late for them.
+    fn lend_pages(&mut self, mate: Validator, first: u16, count: u16) -> Result<(), Dropped> {
+        let budget = self.mates.budget(mate)?;
+        let pages = self.pages.coded(first, count.min(*budget));
+        // Making them takes time, so a request costs something even if it yields nothing.
+        *budget -= u16::from(pages.is_empty());
+        self.mend.lend(mate, budget, pages.into_iter().map(Message::Page));
+        Ok(())
+    }
+
     fn is_sample(&self, cells: &Cells) -> bool {
         cells.count == 1 && self.sampler.as_ref().is_some_and(|sampler| sampler.drew(cells))
     }
@@ -239,7 +262,7 @@ impl LiveSlot {
         }
         self.mates.tick(env, &mut self.facts);
         self.mend.tick(env, &self.facts, &self.pieces, &self.mates);
-        self.pages.tick(env, &self.facts);
+        self.pages.tick(env, &self.facts, &self.mates);
         self.spinner.tick(env.now);
         self.answers.tick(env.now);
         self.advance(env, archive);

@@ -101,8 +101,8 @@ pub struct Poll {
     pub header: HeaderTag,
     /// A random number that ties the answers to this poll.
     pub nonce: u32,
-    /// Whether to repeat the answer every beat. Only the committee may ask for that.
-    pub beating: bool,
+    /// How often to repeat the answer, or zero for never. Only the committee may ask for that.
+    pub beat_ms: u8,
 }
 
 /// A roll call's answer.
@@ -116,6 +116,16 @@ pub struct Status {
     pub holds: bool,
     /// How long ago the poll arrived, so that the asker can tell a fresh answer from a stale one.
     pub age_ms: u16,
+}
+
+impl Poll {
+    /// Its size on the link, with the sender's credential.
+    pub const PACKET_BYTES: usize = 175;
+}
+
+impl Status {
+    /// Its size on the link.
+    pub const PACKET_BYTES: usize = 61;
 }
 
 impl Message {
@@ -220,7 +230,7 @@ impl Message {
             Self::Poll(poll) => {
                 out.put_slice(&poll.header);
                 out.put_u32_le(poll.nonce);
-                out.put_u8(poll.beating.into());
+                out.put_u8(poll.beat_ms);
             }
             Self::Status(status) => {
                 out.put_u32_le(status.nonce);
@@ -280,7 +290,7 @@ impl Message {
             }
             10 => {
                 let (header, nonce) = (input.array()?, input.u32()?);
-                Self::Poll(Poll { slot, header, nonce, beating: input.bool()? })
+                Self::Poll(Poll { slot, header, nonce, beat_ms: input.u8()? })
             }
             11 => {
                 let (nonce, holds) = (input.u32()?, input.bool()?);

@@ -71,7 +71,7 @@ fn a_request_for_a_cell_outside_the_band_or_the_grid_is_dropped() {
 fn a_peer_is_answered_for_only_as_many_polls_as_an_honest_one_makes() {
     let (mut net, _) = custodian();
     let bystander = net.cast.nodes().rfind(|who| !net.cast.committee(0).contains(who)).unwrap();
-    let poll = Message::Poll(Poll { slot: 0, header: [0; 20], nonce: 1, beating: true });
+    let poll = Message::Poll(Poll { slot: 0, header: [0; 20], nonce: 1, beat_ms: 30 });
     let answers = pester(&mut net, bystander, poll, |it| matches!(it, Message::Status(_)));
     assert!((1..=LOOKS_MAX + 1).contains(&answers), "{answers} answers");
 }

@@ -42,7 +42,7 @@ fn messages() -> Vec<(Message, &'static str)> {
     let position = Position { row: Row(3), column: Column(0x1ff) };
     let seed = Seed { slot, used_rows: 256, strand: 3, index: 4, shard: data.clone() };
     let cells = Cells { slot, line, first: 6, count: 2, proven: data.clone() };
-    let poll = Poll { slot, header: [0xdd; 20], nonce: 6, beating: true };
+    let poll = Poll { slot, header: [0xdd; 20], nonce: 6, beat_ms: 1 };
     let status = Status { slot, nonce: 6, holds: true, age_ms: 300 };
     let fetch = Fetch { slot, line, lines: 4, first: 6, count: 2 };
     let page = Page::new(Hop::ToSpinner, slot, 3, &header(), &data);

@@ -48,7 +48,9 @@ impl Stage {
                         Message::Ask { position, .. } => {
                             self.flying.push((now, who, (self.sample)(&self.wares, position)));
                         }
-                        Message::Poll(poll) if poll.beating => self.beating.push((who, poll, now)),
+                        Message::Poll(poll) if poll.beat_ms > 0 => {
+                            self.beating.push((who, poll, now))
+                        }
                         Message::Poll(poll) => polls.push((who, poll, now)),
                         _ => {}
                     }
@@ -125,7 +127,7 @@ fn a_custodian_still_says_no_to_a_node_whose_clock_is_far_behind() {
     net.start_node(0, |_| true);
     net.begin(0);
     net.run_for(ms(7000));
-    net.say(1, 0, Message::Poll(Poll { slot: 0, header: [0; 20], nonce: 7, beating: false }));
+    net.say(1, 0, Message::Poll(Poll { slot: 0, header: [0; 20], nonce: 7, beat_ms: 0 }));
     net.run_for(ms(10));
     assert!(net.mail(1).iter().any(|it| matches!(it, Message::Status(status) if !status.holds)));
 }
@@ -154,7 +156,7 @@ fn a_custodian_says_yes_only_after_its_sync_and_only_for_its_own_header() {
     let band = net.cast.column_band(0, 0);
     ours.manifest().chain(ours.columns(band)).for_each(|it| net.say(NODES, 0, it));
     for (who, wares) in [(1, &ours), (2, &theirs)] {
-        let poll = Poll { slot: 0, header: wares.id.tag(), nonce: 7, beating: false };
+        let poll = Poll { slot: 0, header: wares.id.tag(), nonce: 7, beat_ms: 0 };
         net.say(who, 0, Message::Poll(poll));
     }
     let mut says_yes = |wait| {

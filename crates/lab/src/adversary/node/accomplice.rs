@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use larkspur_grid::{Axis, Column, LineId};
-use larkspur_protocol::tuning::BEAT;
+use larkspur_protocol::tuning::BEAT_MIN;
 use larkspur_protocol::wire::{Fetch, Message, Poll, Status};
 use larkspur_protocol::{Band, DEADLINE, Party, Time, Validator};
 
@@ -100,8 +100,8 @@ impl Conduct for Accomplice {
 fn say_yes(stage: &mut Stage, victim: Validator, poll: Poll) {
     let is_lossy = stage.plot.group.drown == Drown::Victims
         || !stage.plot.cast.is_steady(victim.0, stage.slot());
-    let gap = if is_lossy { BEAT / YES_COPIES } else { BEAT };
-    let lasts = if poll.beating { DEADLINE } else { BEAT };
+    let gap = if is_lossy { BEAT_MIN / YES_COPIES } else { BEAT_MIN };
+    let lasts = if poll.beat_ms > 0 { DEADLINE } else { BEAT_MIN };
     let ages = (0..).map(|count| gap * count).take_while(|&age| age < lasts);
     let behind_ns = |node| -stage.plot.cast.clock_offset_ns(Who::Node(node));
     let lag_ns = behind_ns(victim.0) - behind_ns(stage.env.me.validator.0);

@@ -140,7 +140,7 @@ fn ask(stage: &mut Stage, peer: Validator) -> Option<Message> {
 /// Nobody holds columns for this header, and a "no" is the most urgent message of all.
 fn poll(stage: &mut Stage) -> Message {
     let nonce = stage.plot.dice.bits() as u32;
-    Message::Poll(Poll { slot: stage.slot(), header: Default::default(), nonce, beating: true })
+    Message::Poll(Poll { slot: stage.slot(), header: Default::default(), nonce, beat_ms: 1 })
 }
 
 /// A whole band, of this slot or of one that has to be read from disk.

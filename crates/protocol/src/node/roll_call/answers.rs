@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use rustc_hash::FxHashMap;
 
 use crate::node::slot::Addressed;
-use crate::tuning::{BEAT, BEATS_LAST, LOOKS_MAX, POLLS_HELD_MAX, ROUND_TRIP_MAX};
+use crate::tuning::{BEAT_MIN, BEAT_STEP, BEATS_LAST, LOOKS_MAX, POLLS_HELD_MAX, ROUND_TRIP_MAX};
 use crate::wire::{Message, Poll, Status};
 use crate::{Dropped, Env, HeaderId, HeaderTag, SlotInfo, Time, Validator};
 
@@ -23,6 +23,12 @@ struct Question {
     turn: u8,
 }
 
+impl Question {
+    fn steps_per_beat(&self) -> u128 {
+        u128::from(self.poll.beat_ms).max(BEAT_MIN.as_millis()) / BEAT_STEP.as_millis()
+    }
+}
+
 #[derive(Default)]
 pub(in crate::node) struct Answers {
     holding: Option<HeaderTag>,
@@ -33,6 +39,8 @@ pub(in crate::node) struct Answers {
     /// Questions that are answered every beat: at most one for each committee member.
     beating: Vec<Question>,
     beat_at: Option<Time>,
+    /// Beats are whole steps, so that one timer serves them all.
+    steps: u128,
     for_committee: VecDeque<Question>,
     /// Noes, by turn: everybody's first comes before anybody's second, so that colluders who poll
     /// again and again cannot keep a victim from hearing one.
@@ -55,10 +63,10 @@ impl Answers {
         let turn = std::mem::replace(polls, *polls + 1);
         let from_committee = info.in_committee(asker);
         let question = Question { asker, poll, since: env.now, from_committee, turn };
-        if poll.beating && from_committee {
+        if poll.beat_ms > 0 && from_committee {
             self.beating.retain(|earlier| earlier.asker != asker);
             self.beating.push(question);
-            self.beat_at.get_or_insert(env.now + BEAT);
+            self.beat_at.get_or_insert(env.now + BEAT_STEP);
         } else if self.holding.is_none() && (from_committee || self.held.len() < POLLS_HELD_MAX) {
             self.held.push(question);
         }
@@ -96,10 +104,13 @@ impl Answers {
             return;
         }
         self.beating.retain(|question| now < question.since + BEATS_LAST + ROUND_TRIP_MAX);
-        self.beat_at = (!self.beating.is_empty()).then(|| now + BEAT);
+        self.beat_at = (!self.beating.is_empty()).then(|| now + BEAT_STEP);
+        self.steps += 1;
         // If the last beat has not left yet, another would only queue behind it.
         if self.for_committee.len() < POLLS_HELD_MAX {
-            self.for_committee.extend(&self.beating);
+            let due =
+                self.beating.iter().filter(|it| self.steps.is_multiple_of(it.steps_per_beat()));
+            self.for_committee.extend(due);
         }
     }
 

@@ -19,7 +19,8 @@ use rustc_hash::FxHashMap;
 
 use super::Threshold;
 use crate::node::slot::{Addressed, Facts};
-use crate::tuning::{BEAT, BEAT_SLACK, BEATS_LAST, PROBES, ROUND_TRIP_MAX, SILENCE_MAX};
+use crate::tuning::{BEAT_DOWNLINK_SHARE, BEAT_MAX, BEAT_MIN, BEAT_SLACK, BEAT_STEP, BEATS_LAST};
+use crate::tuning::{PROBES, ROUND_TRIP_MAX, SILENCE_MAX};
 use crate::wire::{Message, Poll, Status};
 use crate::{Band, Dropped, Env, HeaderId, Heard, Time, Validator};
 
@@ -45,7 +46,8 @@ struct Entry {
 
 pub(super) struct Look {
     header: HeaderId,
-    beating: bool,
+    /// How often the answers are repeated, if they are.
+    beat: Option<Duration>,
     began: Time,
     /// In the order in which they are asked, which is random, so any prefix is a fair sample.
     entries: Vec<Entry>,
@@ -61,6 +63,7 @@ pub(super) struct Look {
 impl Look {
     pub fn new(env: &mut Env, header: HeaderId, size: usize, beating: bool) -> Self {
         let chosen = env.view.pick(&mut env.rng, size);
+        let beat = beating.then(|| beat_for(env, chosen.len()));
         let never = Time::default();
         let entry = |&peer| Entry {
             peer,
@@ -72,7 +75,7 @@ impl Look {
         };
         Self {
             header,
-            beating,
+            beat,
             began: env.now,
             entries: chosen.iter().map(entry).collect(),
             polled: 0,
@@ -90,8 +93,8 @@ impl Look {
             self.polled += 1;
             Some((entry.peer, entry.nonce))
         })?;
-        let (header, beating) = (self.header.tag(), self.beating);
-        Some((peer, Message::Poll(Poll { slot, header, nonce, beating })))
+        let beat_ms = self.beat.map_or(0, |beat| beat.as_millis() as u8);
+        Some((peer, Message::Poll(Poll { slot, header: self.header.tag(), nonce, beat_ms })))
     }
 
     /// Without beats, the wait for slow answers would sound just like a cut link. So a trickle of
@@ -99,7 +102,7 @@ impl Look {
     fn next_probe(&mut self, now: Time) -> Option<(Validator, u32)> {
         let waits = now.since(self.began).div_duration_f64(ROUND_TRIP_MAX);
         let due = (waits * self.entries.len().min(PROBES) as f64) as usize;
-        let is_due = !self.beating && self.probed < due && !self.is_spent(now);
+        let is_due = !self.is_beating() && self.probed < due && !self.is_spent(now);
         let entry = self.entries[..self.polled].get(self.probed).filter(|_| is_due)?;
         self.probed += 1;
         Some((entry.peer, entry.nonce))
@@ -122,7 +125,7 @@ impl Look {
             self.resumed_at = Some(env.now);
         }
         if is_fresh {
-            let is_new_beat = env.now.since(entry.heard_at[0]) >= BEAT / 2;
+            let is_new_beat = env.now.since(entry.heard_at[0]) >= self.beat.unwrap_or_default() / 2;
             entry.heard_at = [env.now, entry.heard_at[usize::from(!is_new_beat)]];
         }
         // A "yes" is for good: a "no" that comes after it was overtaken on the way.
@@ -156,11 +159,12 @@ impl Look {
         let due =
             &asked[..asked.partition_point(|it| env.now.since(it.polled_at) >= ROUND_TRIP_MAX)];
         // Honest peers stop beating a little after this. Colluders would not.
-        let is_stale = self.beating && self.is_older(env.now, BEATS_LAST + ROUND_TRIP_MAX - BEAT);
+        let is_stale =
+            self.is_beating() && self.is_older(env.now, BEATS_LAST + ROUND_TRIP_MAX - BEAT_MAX);
         if due.is_empty() || is_stale {
             return None;
         }
-        let counts_from = if self.beating { env.now - (2 * BEAT + BEAT_SLACK) } else { self.began };
+        let counts_from = self.beat.map_or(self.began, |beat| env.now - (2 * beat + BEAT_SLACK));
         let mut noes_by_band = vec![0; Band::count(env.network.side, Axis::Column).into()];
         let mut answered = 0;
         for entry in due.iter().filter(|entry| entry.heard_at[0] >= counts_from) {
@@ -169,8 +173,9 @@ impl Look {
             }
             // One beat is enough for a "no" to stand, but it takes two to count as an answer. So a
             // link that fails or returns within the window loses answers faster than noes.
-            answered +=
-                u32::from(entry.is_prompt && (!self.beating || entry.heard_at[1] >= counts_from));
+            answered += u32::from(
+                entry.is_prompt && (!self.is_beating() || entry.heard_at[1] >= counts_from),
+            );
         }
         let (noes, allowed) =
             (threshold.telling_noes(noes_by_band), threshold.noes_allowed(answered));
@@ -194,7 +199,7 @@ impl Look {
     }
 
     pub fn is_beating(&self) -> bool {
-        self.beating
+        self.beat.is_some()
     }
 
     pub fn is_older(&self, now: Time, age: Duration) -> bool {
@@ -210,4 +215,12 @@ impl Look {
     pub fn answerers(&self) -> impl Iterator<Item = Validator> {
         self.entries.iter().filter(|entry| entry.says != Says::Nothing).map(|entry| entry.peer)
     }
+}
+
+/// The quickest beat that `peers` peers can keep up without crowding our downlink.
+fn beat_for(env: &Env, peers: usize) -> Duration {
+    let bits_per_beat = (8 * Status::PACKET_BYTES * peers) as f64;
+    let seconds = bits_per_beat / (BEAT_DOWNLINK_SHARE * env.link.down_bits_per_s.max(1) as f64);
+    let steps = (seconds / BEAT_STEP.as_secs_f64()).ceil() as u32;
+    BEAT_STEP.saturating_mul(steps).clamp(BEAT_MIN, BEAT_MAX)
 }

@@ -13,6 +13,8 @@ mod epilogue;
 mod look;
 mod threshold;
 
+use std::time::Duration;
+
 pub(super) use self::answers::Answers;
 pub(super) use self::epilogue::Epilogue;
 use self::look::Look;
@@ -21,7 +23,7 @@ use super::slot::{Addressed, Facts, Outlook};
 use crate::tuning::{BEATS_LAST, LOOK_AHEAD, LOOK_COMMITTEE, LOOK_COMMITTEE_EASY, LOOK_GAP};
 use crate::tuning::{LOOK_OTHERS_ANSWERS, LOOK_OTHERS_DELAY, LOOK_OTHERS_MAX, LOOKS_MAX};
 use crate::tuning::{ROUND_TRIP_MAX, STALL_MAX, SUPPLY_LEAN, TALLY_GAP, WIDE_LOOK_DELAY};
-use crate::wire::{Message, Status};
+use crate::wire::{Message, Poll, Status};
 use crate::{Dropped, Env, EventKind, HeaderId, Heard, Time, Validator};
 
 #[derive(Default)]
@@ -89,8 +91,9 @@ impl RollCall {
         outlook: &Outlook,
         sampled_at: Option<Time>,
     ) {
-        let is_near =
-            outlook.ripe_since.is_some() || outlook.remaining.is_some_and(|it| it <= LOOK_AHEAD);
+        let poll_bits = (8 * Poll::PACKET_BYTES * LOOK_COMMITTEE) as u64;
+        let sending = Duration::from_millis(1000 * poll_bits / env.link.up_bits_per_s.max(1));
+        let is_near = outlook.is_within(LOOK_AHEAD + sending);
         let is_easy = outlook.supply.is_none_or(|supply| supply >= SUPPLY_LEAN);
         let next = match &self.narrow {
             // Where nearly all say "yes", that settles it, and beats would be wasted.
