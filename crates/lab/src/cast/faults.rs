@@ -173,14 +173,19 @@ impl Cast {
     }
 
     /// Whether no fault touches `node` from 12 s before the start of `slot` to 4 s after.
-    ///
-    /// The 4 s must have passed on the node's own clock too, since that is the deadline that it is
-    /// held to. No node can decide in time if it may be frozen while its clock still shows time.
     pub fn is_steady(&self, node: u32, slot: u64) -> bool {
         let start = slot_start(slot);
-        let slow =
-            Duration::from_nanos(self.clock_offset_ns(Who::Node(node)).min(0).unsigned_abs());
-        !self.is_touched(node, start - SLOT..start + DEADLINE + slow, |_| true)
+        !self.is_touched(node, start - SLOT..start + DEADLINE, |_| true)
+    }
+
+    /// Whether a steady `node` is stopped, or its disk is, before its slow clock shows the deadline.
+    pub fn is_cut_short(&self, node: u32, slot: u64) -> bool {
+        let slow_ns = self.clock_offset_ns(Who::Node(node)).min(0).unsigned_abs();
+        let deadline = slot_start(slot) + DEADLINE;
+        let stops =
+            |it: &Strike| it.fault.kind.stops_node() || it.fault.kind == FaultKind::DiskFull;
+        self.is_steady(node, slot)
+            && self.is_touched(node, deadline..deadline + Duration::from_nanos(slow_ns), stops)
     }
 
     /// Whether `node` is up and can be reached throughout `span`, both ends included.

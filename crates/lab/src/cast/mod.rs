@@ -235,6 +235,7 @@ impl Cast {
             committee: committee.binary_search(&node).is_ok(),
             steady: self.is_steady(node, slot),
             victim: victims.binary_search(&node).is_ok(),
+            cut_short: self.is_cut_short(node, slot),
         };
         (0..self.nodes()).map(standing).collect()
     }

@@ -46,10 +46,12 @@ fn a_pause_unsettles_the_slots_around_it_and_no_others() {
 }
 
 #[test]
-fn a_fault_after_the_deadline_unsettles_only_nodes_whose_own_deadline_is_later_still() {
+fn a_crash_after_the_deadline_cuts_short_only_nodes_whose_own_deadline_is_later_still() {
     let cast = cast("links.clock_skew_ms = 500\n[[fault]]\nshare = 1.0\nat = '4200ms'");
     for node in 0..cast.nodes() {
-        assert_eq!(cast.is_steady(node, 0), cast.clock_offset_ns(Who::Node(node)) > -200_000_000);
+        let is_that_slow = cast.clock_offset_ns(Who::Node(node)) <= -200_000_000;
+        assert!(cast.is_steady(node, 0));
+        assert_eq!(cast.is_cut_short(node, 0), is_that_slow);
     }
 }
 

@@ -83,6 +83,8 @@ fn decided(node: &Node) -> Case {
     }
     match synced_us {
         _ if !node.standing.committee => Ok(()),
+        // No node can meet a deadline by its own clock if it is frozen while that still shows time.
+        _ if node.standing.cut_short => Ok(()),
         None if node.entries.is_empty() => Err("left no records".into()),
         None => Err("has no durable verdict".into()),
         Some(at_us) => require(at_us <= DEADLINE_US, || {

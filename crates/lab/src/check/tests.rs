@@ -68,7 +68,7 @@ impl Story {
         let host = Host { index, nodes, ..Host::default() };
         let mut history = History::create(&folder, &self.setup, &host).unwrap();
 
-        let voter = Standing { honest: true, committee: true, steady: true, victim: false };
+        let voter = Standing { honest: true, committee: true, steady: true, ..Standing::default() };
         let (commitment, blob) = (Digest::of(b"header"), Digest::of(b"blob"));
         let facts = [
             Fact::Roster((0..NODES).map(|_| voter).collect()),

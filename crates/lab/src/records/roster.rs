@@ -13,24 +13,27 @@ pub struct Standing {
     pub steady: bool,
     /// The builder has singled it out.
     pub victim: bool,
+    /// It is steady, but its clock is slow, and a fault stops it or its disk before that shows 4 s.
+    pub cut_short: bool,
 }
 
 impl Standing {
     fn to_digit(self) -> char {
-        let flags = [self.victim, self.steady, self.committee, self.honest];
+        let flags = [self.cut_short, self.victim, self.steady, self.committee, self.honest];
         let bits = flags.into_iter().fold(0, |bits, flag| bits << 1 | usize::from(flag));
-        char::from(b"0123456789abcdef"[bits])
+        char::from(b"0123456789abcdefghijklmnopqrstuv"[bits])
     }
 
     fn from_digit(digit: u8) -> Option<Self> {
-        let bits = char::from(digit).to_digit(16)?;
-        let [honest, committee, steady, victim] = [1, 2, 4, 8].map(|bit| bits & bit != 0);
-        Some(Self { honest, committee, steady, victim })
+        let bits = char::from(digit).to_digit(32)?;
+        let [honest, committee, steady, victim, cut_short] =
+            [1, 2, 4, 8, 16].map(|bit| bits & bit != 0);
+        Some(Self { honest, committee, steady, victim, cut_short })
     }
 }
 
-/// Every node's [`Standing`], by number. It is written as one hex digit for each node: 1 for
-/// honest, plus 2 for committee, 4 for steady and 8 for victim.
+/// Every node's [`Standing`], by number. It is written as one digit in base 32 for each node: 1 for
+/// honest, plus 2 for committee, 4 for steady, 8 for victim and 16 for cut short.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roster(String);
 
