@@ -257,6 +257,8 @@ pub mod fetch {
     pub const TRIAL_UNITS: u16 = 2;
     /// The share of trials that the downlink is held free for.
     pub const TRIAL_ODDS: f32 = 0.5;
+    /// Datagrams that came unbooked and are still set against bookings that nothing comes for.
+    pub const UNBOOKED_UNITS_MAX: f32 = 256.0;
     /// Units in one request, which come in a burst: 20 KB.
     pub const REQUEST_UNITS: u16 = 16;
     /// Units that a peer may owe once it has delivered one: 20 ms of a usual uplink.

@@ -60,6 +60,12 @@ impl Pacer {
         self.0.add(now, payload_bytes);
     }
 
+    /// Takes back bytes that were counted and never crossed the link.
+    pub fn refund(&mut self, bytes: usize) {
+        let cost_ns = (bytes as f64 * self.0.ns_per_byte) as u64;
+        self.0.clear_at_ns = self.0.clear_at_ns.saturating_sub(cost_ns.into());
+    }
+
     /// Waking when half of the lead is used sends a few datagrams at a time, and never runs dry.
     pub fn wake_at(&self) -> Time {
         self.0.clear_at() - PACER_LEAD / 2

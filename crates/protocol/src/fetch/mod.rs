@@ -10,6 +10,7 @@
 
 mod among_peers;
 mod goal;
+mod intake;
 mod source;
 mod want;
 
@@ -21,15 +22,12 @@ use larkspur_grid::{Context, Line, Manifest, verify_page};
 
 pub(crate) use self::among_peers::NodeFetcher;
 pub(crate) use self::goal::{Goal, Holders};
+use self::intake::Intake;
 use self::source::Sources;
 use self::want::Want;
-use crate::endpoint::Pacer;
 use crate::tuning::fetch::{PLAN_GAP, PLAN_GAP_MAX};
-use crate::wire::{Cells, HEADERS_BYTES, Message, Page};
+use crate::wire::{Cells, Message, Page};
 use crate::{Dropped, Header, HeaderId, Keys, Op, PublicKey, Time, Validator, Work};
-
-/// What surrounds a pair of cells and its path in a packet, at most.
-const UNIT_OVERHEAD_BYTES: usize = HEADERS_BYTES + 12;
 
 /// The slot that a fetch is about, and whose word it takes for it.
 #[derive(Clone, Copy, Debug)]
@@ -60,8 +58,7 @@ pub(crate) struct Fetcher {
     saw_other_header: bool,
     wants: BTreeMap<Goal, Want>,
     sources: Sources,
-    /// Charged with the answers that are expected, at the time that they are asked for.
-    downlink: Pacer,
+    intake: Intake,
     offset: u16,
     planned_at: Time,
     plan_at: Option<Time>,
@@ -80,7 +77,7 @@ impl Fetcher {
             saw_other_header: false,
             wants: BTreeMap::new(),
             sources: Sources::default(),
-            downlink: Pacer::new(down_bits_per_s),
+            intake: Intake::new(subject.context.side, down_bits_per_s),
             offset,
             planned_at: Time::default(),
             plan_at: None,
@@ -177,6 +174,7 @@ impl Fetcher {
             return;
         }
         self.wants.values_mut().for_each(|want| want.lapse(now, &mut self.sources));
+        self.intake.settle(self.wants.values().map(Want::booked_units).sum());
         // Requests that have not left by now would only be late.
         if self.requests.is_empty() {
             // Spare units are worth asking for only with a downlink that has nothing better to do.
@@ -184,7 +182,7 @@ impl Fetcher {
             self.ask(now, true);
         }
         let lapses = self.wants.values().filter_map(Want::next_lapse);
-        let paced = (!self.downlink.is_ready(now)).then(|| self.downlink.wake_at());
+        let paced = self.intake.wake_at(now);
         let next = lapses.chain(paced).fold(now + PLAN_GAP_MAX, Time::min).max(now + PLAN_GAP);
         (self.planned_at, self.plan_at) = (now, (!self.wants.is_empty()).then_some(next));
     }
@@ -197,6 +195,7 @@ impl Fetcher {
         keys: &dyn Keys,
         work: &mut Work,
     ) -> Result<(), Dropped> {
+        self.intake.arrived();
         match message {
             _ if message.slot() != Some(self.subject.context.slot) => Err(Dropped::Misdirected),
             Message::Page(page) => self.receive_page(now, page, keys, work),
@@ -206,13 +205,12 @@ impl Fetcher {
     }
 
     fn ask(&mut self, now: Time, with_spare: bool) {
-        let Context { slot, side, .. } = self.subject.context;
-        let unit_bytes = (side.proven_cells_bytes(2) + UNIT_OVERHEAD_BYTES) as f32;
+        let slot = self.subject.context.slot;
         for (goal, want) in &mut self.wants {
-            while self.downlink.is_ready(now)
+            while self.intake.has_room(now)
                 && let Some(request) = want.ask(now, &mut self.sources, with_spare)
             {
-                self.downlink.sent(now, (request.expected_units * unit_bytes) as usize);
+                self.intake.book(now, request.expected_units);
                 self.requests.push_back((request.to, goal.request(slot, request.units)));
             }
         }

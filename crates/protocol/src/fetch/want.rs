@@ -31,6 +31,8 @@ struct Ask {
     owed: u16,
     /// Whether its source was unproven.
     is_trial: bool,
+    /// The odds that each unit comes, as they were judged when it was made.
+    odds: f32,
     sent_at: Time,
     lapses_at: Time,
 }
@@ -131,6 +133,11 @@ impl Want {
         }
     }
 
+    /// The units for which the downlink should still be booked.
+    pub fn booked_units(&self) -> f32 {
+        self.asks.iter().map(|ask| f32::from(ask.owed) * ask.odds).sum()
+    }
+
     pub fn next_lapse(&self) -> Option<Time> {
         self.asks.iter().map(|ask| ask.lapses_at).min()
     }
@@ -149,15 +156,17 @@ impl Want {
         self.cursor = units.end % self.units.len() as u16;
         let (owed, asked) = (units.len() as u16, sources.get(source));
         let (is_trial, lapses_at) = (!asked.is_proven(), asked.asked(now, owed));
+        let odds = if is_trial { odds } else { 1.0 };
         self.asks.push(Ask {
             source,
             units: units.clone(),
             owed,
             is_trial,
+            odds,
             sent_at: now,
             lapses_at,
         });
-        let expected_units = f32::from(owed) * if is_trial { odds } else { 1.0 };
+        let expected_units = f32::from(owed) * odds;
         Some(Request { to: asked.peer, units, expected_units })
     }
 

@@ -74,6 +74,7 @@ impl Conduct for Flood {
         let peer = draw_target(stage)?;
         let (to, request) = match stage.env.now < stage.scene.info.deadline() {
             true => self.during_the_race(stage, peer)?,
+            false if stage.plot.dice.chance(0.5) => (peer, claim(stage, peer)?),
             false if stage.plot.dice.chance(0.5) => (peer, fetch(stage, peer)?),
             false => (peer, bulk(stage.slot())),
         };
@@ -141,6 +142,15 @@ fn ask(stage: &mut Stage, peer: Validator) -> Option<Message> {
 fn poll(stage: &mut Stage) -> Message {
     let nonce = stage.plot.dice.bits() as u32;
     Message::Poll(Poll { slot: stage.slot(), header: Default::default(), nonce, beat_ms: 1 })
+}
+
+/// The cells that its own rows need, which a patron serves before any other request.
+fn claim(stage: &mut Stage, peer: Validator) -> Option<Message> {
+    let line = stage.band_of(peer)?.lines().next()?;
+    let rows = Band::assigned(&stage.scene.context, &stage.env.me.key, Axis::Row);
+    let (first, count) = (rows.lines().next()?.index(), Band::width(Axis::Row));
+    let lines = Band::width(Axis::Column) as u8;
+    Some(Message::Fetch(Fetch { slot: stage.slot(), line, lines, first, count }))
 }
 
 /// A whole band, of this slot or of one that has to be read from disk.
