@@ -1,41 +1,35 @@
 //! The peers that a fetch may ask, and what each has done for it so far.
 //!
 //! A source starts *unproven*, and is asked for next to nothing. Each unit that it delivers in time
-//! widens its window. One that lets a request lapse is unproven again, and rests. Nobody is struck
+//! widens its window, and a request that it lets lapse makes it unproven again. Nobody is struck
 //! off, because an honest custodian may be busy, or still fetching its own lines.
+//!
+//! Goals share what they learn of a source, but a goal's own [`Experience`] comes first: a peer may
+//! hold one column of its band and not the next.
 
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
 use super::Holders;
-use crate::tuning::fetch::{
-    LAPSE_PER_UNIT, LAPSE_SLACK, REFILL_GAP, REST, REST_DOUBLINGS_MAX, ROUND_TRIP_MAX,
-    WINDOW_UNITS_MAX, WINDOW_UNITS_MIN,
-};
+use crate::tuning::fetch::{LAPSE_PER_UNIT, LAPSE_SLACK, REFILL_GAP, REST, REST_DOUBLINGS_MAX};
+use crate::tuning::fetch::{ROUND_TRIP_MAX, WINDOW_UNITS_MAX, WINDOW_UNITS_MIN};
 use crate::{Time, Validator};
 
 #[derive(Debug)]
 pub(super) struct Source {
     pub peer: Validator,
     round_trip: Duration,
-    /// The units that it may owe us at once. Zero while it is unproven.
+    /// Whether the last thing that it did, for any goal, was to deliver.
+    is_proven: bool,
+    /// The units that it may owe at once, when it is proven.
     window: u16,
     owed: u16,
+    /// The requests that it has let lapse since it last delivered.
     lapses: u8,
-    rests_until: Time,
 }
 
 impl Source {
-    pub fn is_proven(&self) -> bool {
-        self.window > 0
-    }
-
-    /// How many more units it may be asked for.
-    pub fn room(&self) -> u16 {
-        self.window.saturating_sub(self.owed)
-    }
-
     /// Notes a request, and says when to stop waiting for it. That time is never extended, so a
     /// trickle of answers holds nobody up.
     pub fn asked(&mut self, now: Time, units: u16) -> Time {
@@ -45,9 +39,9 @@ impl Source {
 
     pub fn delivered(&mut self, after: Duration) {
         self.owed -= 1;
-        self.window = (self.window + 1).clamp(WINDOW_UNITS_MIN, WINDOW_UNITS_MAX);
+        self.window = (self.window + 1).min(WINDOW_UNITS_MAX);
         self.round_trip = self.round_trip.min(after);
-        self.lapses = 0;
+        (self.is_proven, self.lapses) = (true, 0);
     }
 
     /// Stops waiting for `units`, through no fault of the source.
@@ -55,17 +49,40 @@ impl Source {
         self.owed -= units;
     }
 
-    pub fn lapsed(&mut self, now: Time, units: u16) {
+    pub fn lapsed(&mut self, units: u16) {
         self.owed -= units;
-        self.window = 0;
-        self.rests_until = now + REST * (1 << self.lapses.min(REST_DOUBLINGS_MAX));
-        self.lapses = self.lapses.saturating_add(1);
+        self.window = WINDOW_UNITS_MIN;
+        (self.is_proven, self.lapses) = (false, self.lapses.saturating_add(1));
     }
 }
 
 /// Names a source for as long as its fetch lasts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct SourceId(u32);
+
+/// For each source that one goal has asked: its lapses in a row, and until when it is left alone.
+#[derive(Debug, Default)]
+pub(super) struct Experience(FxHashMap<SourceId, (u8, Time)>);
+
+impl Experience {
+    pub fn delivered(&mut self, id: SourceId) {
+        self.0.insert(id, (0, Time::default()));
+    }
+
+    pub fn lapsed(&mut self, now: Time, id: SourceId) {
+        let (lapses, rests_until) = self.0.entry(id).or_default();
+        *rests_until = now + REST * (1 << REST_DOUBLINGS_MAX.min(*lapses));
+        *lapses = lapses.saturating_add(1);
+    }
+
+    fn trusts(&self, id: SourceId, source: &Source) -> bool {
+        self.0.get(&id).map_or(source.is_proven, |&(lapses, _)| lapses == 0)
+    }
+
+    fn is_resting(&self, now: Time, id: SourceId) -> bool {
+        self.0.get(&id).is_some_and(|&(_, rests_until)| now < rests_until)
+    }
+}
 
 #[derive(Debug, Default)]
 struct Group {
@@ -89,8 +106,15 @@ impl Sources {
     pub fn add(&mut self, holders: Holders, peer: Validator, round_trip: Option<Duration>) -> bool {
         let id = *self.ids.entry(peer).or_insert_with(|| {
             let round_trip = round_trip.map_or(ROUND_TRIP_MAX, |it| it.min(ROUND_TRIP_MAX));
-            let rests_until = Time::default();
-            self.all.push(Source { peer, round_trip, window: 0, owed: 0, lapses: 0, rests_until });
+            let window = WINDOW_UNITS_MIN;
+            self.all.push(Source {
+                peer,
+                round_trip,
+                is_proven: false,
+                window,
+                owed: 0,
+                lapses: 0,
+            });
             SourceId(self.all.len() as u32 - 1)
         });
         let members = &mut self.groups.entry(holders).or_default().members;
@@ -104,18 +128,25 @@ impl Sources {
     }
 
     /// The nearest proven source that has room for `units`.
-    pub fn proven(&self, holders: Holders, units: u16) -> Option<SourceId> {
-        let willing = self.members(holders).filter(|(_, source)| source.room() >= units);
-        willing.min_by_key(|(_, source)| source.round_trip).map(|(id, _)| id)
+    pub fn proven(&self, holders: Holders, own: &Experience, units: u16) -> Option<SourceId> {
+        let with_room = self.members(holders).filter(|(_, it)| it.owed + units <= it.window);
+        let proven = with_room.filter(|&(id, source)| own.trusts(id, source));
+        proven.min_by_key(|(_, source)| source.round_trip).map(|(id, _)| id)
     }
 
     /// The next unproven source to try, unless `trials_max` are being tried.
-    pub fn unproven(&mut self, now: Time, holders: Holders, trials_max: usize) -> Option<SourceId> {
-        let unproven = || self.members(holders).filter(|(_, source)| !source.is_proven());
+    pub fn unproven(
+        &mut self,
+        now: Time,
+        holders: Holders,
+        own: &Experience,
+        trials_max: usize,
+    ) -> Option<SourceId> {
+        let unproven = || self.members(holders).filter(|&(id, source)| !own.trusts(id, source));
         if unproven().filter(|(_, source)| source.owed > 0).count() >= trials_max {
             return None;
         }
-        let idle = unproven().filter(|(_, source)| source.owed == 0 && source.rests_until <= now);
+        let idle = unproven().filter(|&(id, source)| source.owed == 0 && !own.is_resting(now, id));
         let next = idle.map(|(id, source)| (id, source.lapses)).min_by_key(|&(_, lapses)| lapses);
         let group = self.groups.entry(holders).or_default();
         if next.is_none_or(|(_, lapses)| lapses > 0) && group.refill_at <= now {

@@ -8,7 +8,7 @@ use std::ops::Range;
 use larkspur_grid::{CELL_BYTES, Context, Manifest};
 
 use super::Goal;
-use super::source::{SourceId, Sources};
+use super::source::{Experience, SourceId, Sources};
 use crate::tuning::fetch::{
     ACROSS_ODDS_MIN, ACROSS_SPARE_UNITS, REQUEST_UNITS, SPARE_SHARE, TRIAL_ODDS, TRIAL_UNITS,
     TRIALS, TRIALS_MAX,
@@ -37,6 +37,14 @@ struct Ask {
     lapses_at: Time,
 }
 
+/// Whom to ask, and for what.
+struct Choice {
+    source: SourceId,
+    units: Range<u16>,
+    /// The odds that it answers, unless it is proven.
+    trial_odds: Option<f32>,
+}
+
 /// A request to send.
 pub(super) struct Request {
     pub to: Validator,
@@ -52,6 +60,7 @@ pub(super) struct Want {
     needed: usize,
     lacking: usize,
     asks: Vec<Ask>,
+    experience: Experience,
     /// Where the search for units to ask for goes on.
     cursor: u16,
     trials_passed: u32,
@@ -67,13 +76,13 @@ impl Want {
         let mut units = vec![Unit::Wanted; count];
         units[zeros].fill(Unit::Zero);
         let cursor = if matches!(goal, Goal::Across(_)) { offset % count as u16 } else { 0 };
-        let asks = Vec::new();
         Self {
             goal,
             units,
             needed,
             lacking: needed,
-            asks,
+            asks: Vec::new(),
+            experience: Experience::default(),
             cursor,
             trials_passed: 0,
             trials_failed: 0,
@@ -111,6 +120,7 @@ impl Want {
         };
         let ask = &mut self.asks[place];
         sources.get(ask.source).delivered(now.since(ask.sent_at));
+        self.experience.delivered(ask.source);
         self.trials_passed += u32::from(std::mem::take(&mut ask.is_trial));
         ask.owed -= 1;
         if ask.owed == 0 {
@@ -126,7 +136,8 @@ impl Want {
             self.trials_failed += u32::from(ask.is_trial);
             // Half is more than loss explains.
             if 2 * usize::from(ask.owed) > units.len() {
-                sources.get(ask.source).lapsed(now, ask.owed);
+                sources.get(ask.source).lapsed(ask.owed);
+                self.experience.lapsed(now, ask.source);
             } else {
                 sources.get(ask.source).excused(ask.owed);
             }
@@ -148,15 +159,15 @@ impl Want {
 
     /// The next request, if what is owed falls short. `with_spare` asks for enough to cover loss.
     pub fn ask(&mut self, now: Time, sources: &mut Sources, with_spare: bool) -> Option<Request> {
-        let (source, units, odds) = match self.goal {
+        let Choice { source, units, trial_odds } = match self.goal {
             Goal::Across(_) => self.choose_across(now, sources)?,
             _ => self.choose_along(now, sources, with_spare)?,
         };
         self.units[units.start.into()..units.end.into()].fill(Unit::Owed);
         self.cursor = units.end % self.units.len() as u16;
         let (owed, asked) = (units.len() as u16, sources.get(source));
-        let (is_trial, lapses_at) = (!asked.is_proven(), asked.asked(now, owed));
-        let odds = if is_trial { odds } else { 1.0 };
+        let lapses_at = asked.asked(now, owed);
+        let (is_trial, odds) = (trial_odds.is_some(), trial_odds.unwrap_or(1.0));
         self.asks.push(Ask {
             source,
             units: units.clone(),
@@ -178,14 +189,15 @@ impl Want {
         let size = short.min(REQUEST_UNITS.into()) as u16;
         let first = self.wanted_from_cursor().next().filter(|_| size > 0)?;
         let holders = self.goal.holders(first);
-        match sources.proven(holders, size) {
-            Some(source) => Some((source, self.run(first, size), 1.0)),
+        match sources.proven(holders, &self.experience, size) {
+            Some(source) => Some(Choice { source, units: self.run(first, size), trial_odds: None }),
             None => {
                 // Useless peers have idle links, so they are quick to be first in the line. Each
                 // that fails therefore makes way for two.
                 let trials_max = (TRIALS + self.trials_failed as usize).min(TRIALS_MAX);
-                let source = sources.unproven(now, holders, trials_max)?;
-                Some((source, self.run(first, TRIAL_UNITS), TRIAL_ODDS))
+                let source = sources.unproven(now, holders, &self.experience, trials_max)?;
+                let units = self.run(first, TRIAL_UNITS);
+                Some(Choice { source, units, trial_odds: Some(TRIAL_ODDS) })
             }
         }
     }
@@ -200,9 +212,11 @@ impl Want {
         }
         self.wanted_from_cursor().find_map(|first| {
             let holders = self.goal.holders(first);
-            let source = sources.proven(holders, 1);
-            let source = source.or_else(|| sources.unproven(now, holders, TRIALS))?;
-            Some((source, self.run(first, REQUEST_UNITS), odds))
+            let proven = sources.proven(holders, &self.experience, 1);
+            let source =
+                proven.or_else(|| sources.unproven(now, holders, &self.experience, TRIALS))?;
+            let trial_odds = proven.is_none().then_some(odds);
+            Some(Choice { source, units: self.run(first, REQUEST_UNITS), trial_odds })
         })
     }
 
@@ -227,6 +241,3 @@ impl Want {
         first..first + (first..first + length_max).take_while(fits).count() as u16
     }
 }
-
-/// Whom to ask, for which units, and the odds that an unproven source answers.
-type Choice = (SourceId, Range<u16>, f32);

@@ -1,8 +1,8 @@
 //! A reader ends with the right bytes or with a clear error.
 
 use bytes::Bytes;
-use larkspur_grid::LineId;
-use larkspur_protocol::wire::{Datagram, Message};
+use larkspur_grid::{Axis, LineId};
+use larkspur_protocol::wire::{Cells, Datagram, Message};
 use larkspur_protocol::{HeaderId, ReadError};
 
 use crate::blob;
@@ -80,4 +80,23 @@ fn a_slot_without_a_blob_or_with_another_header_is_told_apart() {
     assert_eq!(town.read(0, Some(HeaderId([1; 32])), 0..1), Err(ReadError::OtherHeader));
     let Err(ReadError::NoManifest { alive, .. }) = town.read(1, None, 0..1) else { panic!() };
     assert!(alive > NODES / 2);
+}
+
+#[test]
+fn columns_that_nobody_has_do_not_crowd_out_the_rest_of_their_band() {
+    // Each band's last two columns are all that is left, and only one node has each.
+    let mut town = town_with_a_blob();
+    let keeper = |column: u16| {
+        let mut mates = (0..NODES).filter(|&it| town.band(it, 0, Axis::Column).index == column / 4);
+        mates.nth(usize::from(column % 4)).filter(|_| column % 4 >= 2)
+    };
+    let keepers: Vec<_> = (0..16).map(keeper).collect();
+    town.mischief = Box::new(move |from, _, bytes| match Datagram::decode(bytes.clone()) {
+        Ok(Datagram::Open(Message::Cells(Cells { line, .. }))) => {
+            let is_kept = keepers[usize::from(line.index())] == Some(from);
+            (line.axis() == Axis::Column && is_kept).then_some(bytes)
+        }
+        _ => Some(bytes),
+    });
+    assert_eq!(town.read(0, None, 0..LENGTH).map(|it| it.bytes == blob(0, LENGTH)), Ok(true));
 }
