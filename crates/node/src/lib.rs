@@ -9,12 +9,12 @@
 //! | [`api`] | HTTP: health, `metrics`, the chain interface and the Alt-DA routes |
 //! | [`gateway`] | rollups' puts and gets |
 //! | [`bundle`] | a builder's queue of payloads, and their layout in a blob |
-//! | `discovery` | peers, from one boot address |
+//! | [`discovery`] | peers, from one boot address |
 
 pub mod api;
 pub mod bundle;
 pub mod devchain;
-mod discovery;
+pub mod discovery;
 pub mod gateway;
 mod ledger;
 mod metrics;

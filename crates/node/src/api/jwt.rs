@@ -12,9 +12,11 @@ const AGE_MAX_S: f64 = 60.0;
 
 /// Why a token was refused.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub(super) enum Unauthorised {
+pub enum Unauthorised {
+    /// It is missing, malformed or forged.
     #[error("this call needs a bearer token, signed by HS256 with the node's JWT secret")]
     Unsigned,
+    /// It is too old, or from the future.
     #[error("the token's iat claim is not within 60 s of the node's clock")]
     Stale,
 }
@@ -30,7 +32,7 @@ struct Claims {
 }
 
 /// Checks the value of an `Authorization` header.
-pub(super) fn check(secret: &[u8; 32], header: &str, now_unix_s: f64) -> Result<(), Unauthorised> {
+pub fn check(secret: &[u8; 32], header: &str, now_unix_s: f64) -> Result<(), Unauthorised> {
     let claims = header.strip_prefix("Bearer ").and_then(|token| open(secret, token));
     let age_s = now_unix_s - claims.ok_or(Unauthorised::Unsigned)?.iat;
     if age_s.abs() <= AGE_MAX_S { Ok(()) } else { Err(Unauthorised::Stale) }

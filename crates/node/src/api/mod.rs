@@ -12,7 +12,7 @@
 pub(crate) mod alt_da;
 pub(crate) mod chain;
 mod client;
-mod jwt;
+pub mod jwt;
 mod notices;
 pub(crate) mod public;
 

@@ -86,7 +86,7 @@ fn pack(payloads: &[Payload], blob: &mut Vec<u8>) {
 
 /// What a blob says that it holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Table {
+pub struct Table {
     /// Sorted by digest.
     entries: Vec<(Digest, Range<u32>)>,
 }

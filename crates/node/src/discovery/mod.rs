@@ -11,7 +11,7 @@
 //! before it counts on a peer. Discovery has its own socket and threads, and asks nothing and
 //! passes nothing on while a slot is being decided.
 
-mod record;
+pub mod record;
 
 use std::net::SocketAddr;
 use std::sync::Arc;

@@ -38,7 +38,7 @@ pub(super) fn sign(key: &CombinedKey, contact: &Contact, port: u16) -> Enr {
 }
 
 /// Who a record claims to be.
-pub(super) fn contact(record: &Enr) -> Option<Contact> {
+pub fn contact(record: &Enr) -> Option<Contact> {
     let entry: Bytes = record.get_decodable(ENTRY)?.ok()?;
     let (credential, port) = entry.split_first_chunk()?;
     let ip = record.ip4().map(IpAddr::from).or(record.ip6().map(IpAddr::from))?;

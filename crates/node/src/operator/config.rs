@@ -241,7 +241,8 @@ impl Config {
         toml::to_string(self)
     }
 
-    fn parse(text: &str) -> Result<Self, ConfigError> {
+    /// Reads the text of a file, and leaves its paths as they are.
+    pub fn parse(text: &str) -> Result<Self, ConfigError> {
         let document = toml::Deserializer::parse(text).map_err(|error| {
             let before = text.get(..error.span().map_or(0, |span| span.start)).unwrap_or(text);
             ConfigError::Syntax(before.split('\n').count(), error.message().into())

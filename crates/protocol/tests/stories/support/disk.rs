@@ -1,6 +1,6 @@
 //! A disk in memory, which keeps the store's contract and can be made slow or broken.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use larkspur_grid::Axis;
@@ -14,6 +14,8 @@ pub struct Disk {
     /// Whether every write fails.
     pub is_full: bool,
     pub verdicts: BTreeMap<u64, Verdict>,
+    /// The slots for which it has been given a verdict, whether or not it could keep it.
+    decided: BTreeSet<u64>,
     pub bands: BTreeMap<(u64, Axis), Custody>,
     pub evidence: BTreeMap<u64, [Header; 2]>,
 }
@@ -24,6 +26,7 @@ impl Disk {
         match request {
             DiskRequest::RecordVerdict(verdict) => {
                 let slot = verdict.slot;
+                assert!(self.decided.insert(slot), "slot {slot} was decided twice");
                 let stands = room.map(|()| self.verdicts.entry(slot).or_insert(verdict).clone());
                 let result = stands.map(SyncedVerdict::after_sync);
                 return Some(DiskReply::VerdictRecorded { slot, result });

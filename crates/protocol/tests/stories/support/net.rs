@@ -1,7 +1,8 @@
 //! A network in memory, in virtual time.
 //!
 //! A validator whose machine has not been started is a puppet: the story speaks for it with
-//! [`Net::say`], and reads its mail with [`Net::mail`].
+//! [`Net::say`], and reads its mail with [`Net::mail`]. In every story, the network checks that no
+//! timer spins, that datagrams fit a packet, and that votes come from the disk and in time.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -239,7 +240,12 @@ impl Net {
                 }
             }
             Output::Compute(job) => self.give(who, Input::Computed(job.run())),
-            Output::Vote(vote) => host.votes.push(*vote),
+            Output::Vote(vote) => {
+                let verdict = host.disk.verdicts.get(&vote.slot).expect("a vote is on disk");
+                assert_eq!(vote.available, verdict.header.filter(|_| verdict.is_available()));
+                assert!(self.now - host.clock_lag <= self.cast.chain.slot(vote.slot).deadline());
+                host.votes.push(*vote);
+            }
             Output::Event(event) => host.events.push(event),
         }
     }

@@ -1,0 +1,63 @@
+//! What every run starts from: a small network, and a few slots' worth of signed data.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, LazyLock};
+
+use larkspur_grid::{Column, Grid, Hash, Position, Row, extend};
+use larkspur_protocol::{Keys, PublicKey, Signature};
+
+use crate::support::{Cast, Wares, blob};
+
+/// Enough for every band to have several custodians.
+pub const NODES: usize = 24;
+/// Slots that the builder has data for.
+pub const SLOTS: u64 = 3;
+
+/// For each slot: a blob, a rival blob, and a grid that is not a codeword.
+pub static WARES: LazyLock<Vec<[Wares; 3]>> = LazyLock::new(|| {
+    let cast = cast();
+    let honest = |slot, flavour| Wares::new(&cast, slot, &blob(flavour));
+    (0..SLOTS).map(|slot| [honest(slot, 0), honest(slot, 1), forged(&cast, slot)]).collect()
+});
+
+/// Slot 0's first blob.
+pub fn honest() -> &'static Wares {
+    &WARES[0][0]
+}
+
+pub fn cast() -> Cast {
+    let address = |who| SocketAddr::from(([10, 0, 0, 1], 1000 + who as u16));
+    Cast::with((0..=NODES).map(address).collect(), |seed| Arc::new(QuickKeys(seed)))
+}
+
+fn forged(cast: &Cast, slot: u64) -> Wares {
+    let mut cells = extend(cast.network.side, &blob(2)).unwrap();
+    for column in [1, 6, 11] {
+        cells.cell_mut(Position { row: Row(9), column: Column(column) })[0] ^= 1;
+    }
+    let grid = Grid::commit_cells(cast.context(slot), blob(2).len(), cells).unwrap();
+    Wares::committed_to(cast, &blob(2), grid)
+}
+
+/// Keys that are only hashes. A fuzzer cannot forge these either, and they are far faster.
+struct QuickKeys(Hash);
+
+impl Keys for QuickKeys {
+    fn public(&self) -> PublicKey {
+        PublicKey(self.0)
+    }
+
+    fn sign(&self, digest: &Hash) -> Signature {
+        let hash = blake3::keyed_hash(&self.0, digest);
+        Signature(std::array::from_fn(|index| hash.as_bytes()[index % 32]))
+    }
+
+    fn verify(&self, signer: &PublicKey, digest: &Hash, signature: &Signature) -> bool {
+        // A plain comparison would show the fuzzer the right answer.
+        blake3::hash(&Self(signer.0).sign(digest).0) == blake3::hash(&signature.0)
+    }
+
+    fn shared(&self, peer: &PublicKey) -> Option<Hash> {
+        Some(std::array::from_fn(|index| self.0[index] ^ peer.0[index]))
+    }
+}

@@ -1,0 +1,118 @@
+//! What reaches Larkspur other than by its own datagrams: files, clients, discovery and the chain.
+
+#[allow(dead_code, reason = "only its decoders are fuzzed")]
+#[path = "../../crates/node/src/devchain/frames.rs"]
+mod frames;
+
+use std::path::Path;
+use std::sync::LazyLock;
+
+use bytes::Bytes;
+use enr::{CombinedKey, Enr};
+use larkspur_lab::cast::{Cast, slot_start};
+use larkspur_lab::scenario::{Overrides, Scenario};
+use larkspur_lab::world::World;
+use larkspur_node::api::jwt;
+use larkspur_node::bundle::{Digest, Table};
+use larkspur_node::discovery::record;
+use larkspur_node::gateway::Commitment;
+use larkspur_node::operator::Config;
+
+use crate::fixture::cast;
+
+/// A scenario that is accepted can be written out, scaled, and cast.
+pub fn scenario(input: &[u8]) {
+    static WORLD: LazyLock<World> = LazyLock::new(|| World::open(None).unwrap());
+    let Ok(scenario) = Scenario::parse(&String::from_utf8_lossy(input)) else { return };
+    assert_eq!(Scenario::parse(&scenario.to_toml()).ok().as_ref(), Some(&scenario));
+    let Ok(small) = scenario.with(Overrides { grid: Some(16), ..<_>::default() }) else { return };
+    if let Some(Ok(cast)) = (small.network.nodes < 1000).then(|| Cast::new(small, WORLD.clone())) {
+        _ = (cast.roster(0), cast.reads(1), cast.blob_len(0), cast.audit_ages(0).count());
+        _ = cast.strikes(slot_start(0)..slot_start(1));
+    }
+}
+
+pub fn scenarios() -> Vec<Vec<u8>> {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../scenarios");
+    let mut files: Vec<_> = folder.read_dir().unwrap().map(|it| it.unwrap().path()).collect();
+    files.sort();
+    files.iter().filter_map(|file| std::fs::read(file).ok()).collect()
+}
+
+pub fn config(input: &[u8]) {
+    if let Ok(config) = Config::parse(&String::from_utf8_lossy(input)) {
+        Config::parse(&config.to_toml().unwrap()).expect("what was written can be read");
+    }
+}
+
+pub fn configs() -> Vec<Vec<u8>> {
+    vec![include_bytes!("../../deploy/node.toml").into()]
+}
+
+/// The same bytes as a bundle, as a commitment in both forms, and as a bearer token.
+pub fn gateway(input: &[u8]) {
+    let table = Table::parse(&input[..Table::bytes_needed(input).min(input.len())], input.len());
+    for digest in input.array_windows().skip(12).step_by(36) {
+        if let Some(range) = table.find(Digest(*digest)) {
+            assert!(input.get(range.start as usize..range.end as usize).is_some());
+        }
+    }
+    let text = String::from_utf8_lossy(input);
+    if let Ok(commitment) = Commitment::from_bytes(input) {
+        assert_eq!(commitment.to_bytes(), input);
+        assert_eq!(commitment.to_string().parse(), Ok(commitment));
+    }
+    if let Ok(commitment) = text.parse::<Commitment>() {
+        assert_eq!(commitment.to_string(), text.to_lowercase());
+    }
+    assert!(jwt::check(&[1; 32], &text, 1000.0).is_err(), "a token was forged");
+}
+
+pub fn gateway_inputs() -> Vec<Vec<u8>> {
+    let bundle = [&b"LARKSPR\x01\x01\0\0\0"[..], &[7; 32], b"\x02\0\0\0hi"].concat();
+    let generic = [&b"\x01L\0"[..], &[7; 80]].concat();
+    let (keccak, token) = (format!("0x00{}", "ab".repeat(32)), "Bearer e30.e30.AAAA");
+    vec![bundle, generic, keccak.into(), token.into()]
+}
+
+/// The bytes as a record's text, and as Larkspur's entry in a record that is properly signed.
+pub fn node_record(input: &[u8]) {
+    if let Ok(record) = String::from_utf8_lossy(input).parse() {
+        record::contact(&record);
+    }
+    if let Some(contact) = signed_record(input).as_ref().and_then(record::contact) {
+        assert_eq!((contact.credential.key.0.as_slice(), input.len()), (&input[4..36], 102));
+    }
+}
+
+fn signed_record(entry: &[u8]) -> Option<Enr<CombinedKey>> {
+    let key = CombinedKey::ed25519_from_bytes(&mut [1; 32]).unwrap();
+    let mut record = Enr::builder();
+    record.ip4([192, 0, 2, 1].into()).add_value("larkspur", &Bytes::copy_from_slice(entry));
+    record.build(&key).ok()
+}
+
+pub fn node_records() -> Vec<Vec<u8>> {
+    vec![vec![7; 102], signed_record(&[7; 102]).unwrap().to_base64().into()]
+}
+
+/// The bytes as each frame of the development chain's service.
+pub fn chain_frames(input: &[u8]) {
+    let framed = [&(input.len() as u32).to_le_bytes(), input].concat();
+    _ = frames::read(input, frames::REQUEST_BYTES_MAX, frames::Request::decode);
+    _ = frames::read(&framed[..], frames::REQUEST_BYTES_MAX, frames::Request::decode);
+    _ = frames::read_answer(&framed[..], frames::network);
+    _ = frames::read_answer(&framed[..], frames::contacts);
+    if let Ok(slots) = frames::read_answer(&framed[..], frames::slots) {
+        let mut again = Vec::new();
+        slots.iter().for_each(|info| frames::put_slot(&mut again, info));
+        assert_eq!(again, input);
+    }
+}
+
+pub fn some_frames() -> Vec<Vec<u8>> {
+    let (cast, mut network, mut slot) = (cast(), Vec::new(), Vec::new());
+    frames::put_network(&mut network, &cast.network);
+    frames::put_slot(&mut slot, &cast.chain.slot(0));
+    vec![network, slot, [&[4][..], &[0; 205]].concat()]
+}

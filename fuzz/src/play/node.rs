@@ -1,0 +1,84 @@
+//! A node says "available" only with every sample and a roll call behind it, says "yes" only from
+//! its disk, and serves only what the builder committed to.
+
+use larkspur_grid::Axis;
+use larkspur_protocol::wire::Message;
+use larkspur_protocol::{Endpoint, EventKind, Node, NodeSettings, OnDenial, Reason, Verdict};
+
+use super::{Play, Step, script};
+use crate::fixture::{NODES, WARES};
+use crate::support::{Net, Sent, Who, ms};
+use crate::tape::Tape;
+
+/// In slot 0's committee, and not in every slot's.
+const NODE: Who = 3;
+
+/// Returns the node's verdicts. Its own step is a restart, which may lose its custody.
+pub fn play(input: &[u8]) -> Vec<Verdict> {
+    let mut tape = Tape(input);
+    let settings = tape.byte();
+    let mut play = Play::new(NODE, inspect, |net| start(net, settings));
+    play.run(tape, |play, [loses_custody, ..]| {
+        play.net.hosts[NODE].disk.bands.retain(|_, _| loses_custody % 2 == 0);
+        play.uplink_left += ms(10);
+        start(&mut play.net, settings);
+    });
+    let verdicts: Vec<_> = play.net.hosts[NODE].disk.verdicts.values().cloned().collect();
+    verdicts.iter().filter(|it| it.is_available()).for_each(|it| check_available(&play, it));
+    verdicts
+}
+
+fn start(net: &mut Net, settings: u8) {
+    let on_denial = if settings & 1 == 1 { OnDenial::Download } else { OnDenial::Refuse };
+    let setup = net.cast.setup(NODE, |who| settings & 2 == 0 || who % 3 != 0);
+    net.start(NODE, Endpoint::new(setup, Node::new(NodeSettings { on_denial, ..<_>::default() })));
+}
+
+fn inspect(net: &Net, sent: &Sent) {
+    match sent.message() {
+        Some(Message::Status(status)) if status.holds => {
+            assert!(net.hosts[NODE].disk.bands.contains_key(&(status.slot, Axis::Column)));
+        }
+        Some(Message::Cells(cells)) => {
+            let grids = WARES[cells.slot as usize].iter();
+            let mut genuine = grids.map(|wares| wares.cells(cells.line, cells.first, cells.count));
+            assert!(genuine.any(|it| Some(it) == sent.message()), "{cells:?} are nobody's");
+        }
+        _ => {}
+    }
+}
+
+fn check_available(play: &Play, verdict: &Verdict) {
+    let mut grids = WARES[verdict.slot as usize].iter();
+    let wares = grids.find(|it| Some(it.id) == verdict.header).expect("the builder signed it");
+    let (mut draws, mut verified) = (Vec::new(), Vec::new());
+    for event in play.net.hosts[NODE].events.iter().filter(|event| event.slot == verdict.slot) {
+        match &event.kind {
+            EventKind::SamplesDrawn(_, positions) => draws.push(positions),
+            EventKind::SampleVerified(position, cell) if cell == wares.grid.cell(*position) => {
+                verified.push(*position);
+            }
+            _ => {}
+        }
+    }
+    let [drawn] = draws[..] else { panic!("samples were drawn {} times", draws.len()) };
+    assert_eq!(drawn.len(), play.net.cast.network.samples as usize);
+    assert!(drawn.iter().all(|position| verified.contains(position)), "a sample is missing");
+
+    let yeses = play.puppets.yeses.iter().filter(|(slot, _)| *slot == verdict.slot).count();
+    assert!(verdict.reason != Reason::RollCallPassed || yeses >= NODES / 4, "only {yeses} yeses");
+}
+
+/// A good slot, followed by the fetching of its rows, and by some requests.
+pub fn scripts() -> Vec<Vec<u8>> {
+    let greet = [(Step::Wait, [20, 2, 0]), (Step::Answer, [0; 3])].repeat(4);
+    let deliver = [(Step::Seeds, [0, 2, 0]), (Step::Pages, [0, 4, 1]), (Step::Pieces, [0, 9, 1])];
+    let seed = |settings, denying| {
+        let answer = [(Step::Answer, [63, 0, denying]); 6];
+        let mut seed = script(settings, &[&greet[..], &deliver, &answer].concat());
+        seed.extend([Step::Say as u8, 1, 0, 5, 13, 0, 0, 2, 0]);
+        seed.extend([Step::Say as u8, 1, 0, 8, 14, 1, 0, 0, 0, 2, 0, 1]);
+        seed
+    };
+    vec![seed(0, 0), seed(2, 0), seed(0, 12), seed(1, 12)]
+}

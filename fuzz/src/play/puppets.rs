@@ -1,0 +1,113 @@
+//! Peers that have every cell, and answer as a custodian would when they are told to.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use larkspur_grid::LineId;
+use larkspur_protocol::Time;
+use larkspur_protocol::wire::{Cookie, Datagram, Fetch, Hop, Message, Poll, Status};
+
+use crate::fixture::NODES;
+use crate::support::{Net, Sent, Wares, Who};
+
+/// Requests that wait for an answer. It keeps a run short.
+const WAITING_MAX: usize = 256;
+const COOKIE: Cookie = Cookie([7; 8]);
+
+#[derive(Default)]
+pub struct Puppets {
+    waiting: Vec<(Who, Datagram, Time)>,
+    beating: BTreeMap<Who, (Poll, Time)>,
+    /// Who has said "yes" in which slot.
+    pub yeses: BTreeSet<(u64, Who)>,
+}
+
+impl Puppets {
+    pub fn hear(&mut self, net: &Net, sent: &Sent) {
+        let datagram = sent.datagram();
+        if let Some(who) = net.cast.at(sent.to).filter(|_| self.waiting.len() < WAITING_MAX) {
+            self.waiting.push((who, datagram, sent.at));
+        }
+    }
+
+    /// Notes what a puppet says.
+    pub fn note(&mut self, who: Who, message: &Message) {
+        if let Message::Status(Status { slot, holds: true, .. }) = message {
+            self.yeses.insert((*slot, who));
+        }
+    }
+
+    /// Answers to all that waits. The first `silent` puppets give none, and the last `denying`
+    /// say "no" to a poll.
+    pub fn answer(
+        &mut self,
+        net: &Net,
+        subject: Who,
+        wares: &Wares,
+        [silent, denying]: [usize; 2],
+    ) -> Vec<(Who, Bytes)> {
+        let (mut answers, mut said) = (Vec::new(), Vec::new());
+        let mut polls: Vec<_> = self.beating.clone().into_iter().collect();
+        for (who, datagram, since) in self.waiting.drain(..).filter(|it| it.0 >= silent) {
+            match datagram {
+                Datagram::Request(COOKIE, request) => {
+                    let open = reply(net, wares, subject, request).into_iter().map(Datagram::Open);
+                    answers.extend(open.map(|datagram| (who, datagram.encode())));
+                }
+                Datagram::Request(..) => answers.push((who, Datagram::Cookie(COOKIE).encode())),
+                Datagram::Sealed(sealed) => match sealed.message {
+                    Message::Poll(poll) if poll.beating => {
+                        _ = self.beating.insert(who, (poll, since))
+                    }
+                    Message::Poll(poll) => polls.push((who, (poll, since))),
+                    Message::Dismiss { .. } => _ = self.beating.remove(&who),
+                    other => said
+                        .extend(reply(net, wares, subject, other).into_iter().map(|it| (who, it))),
+                },
+                _ => {}
+            }
+        }
+        for (who, (Poll { slot, nonce, .. }, since)) in
+            polls.into_iter().filter(|it| (silent..NODES).contains(&it.0))
+        {
+            let (holds, age_ms) = (who + denying < NODES, net.now.since(since).as_millis() as u16);
+            said.push((who, Message::Status(Status { slot, nonce, holds, age_ms })));
+        }
+        for (who, message) in said {
+            self.note(who, &message);
+            let shown = Some(&net.cast.contacts[who].credential);
+            answers.push((who, net.cast.seal_as(who, subject, net.epoch, &message, shown)));
+        }
+        answers
+    }
+}
+
+fn reply(net: &Net, wares: &Wares, subject: Who, request: Message) -> Vec<Message> {
+    match request {
+        Message::Challenge(cookie) => vec![Message::Echo(cookie)],
+        Message::Greet { slot, .. } => vec![Message::Greet { slot, wants_reply: false }],
+        Message::Mates { slot, .. } => {
+            let mates = net.cast.mates(subject, slot).into_iter().take(4);
+            vec![Message::Introduce {
+                slot,
+                contacts: mates.map(|it| net.cast.contacts[it]).collect(),
+            }]
+        }
+        Message::Mend { wanted, .. } => {
+            let band = net.cast.column_band(subject, wares.slot);
+            (0..wanted.min(3).into()).map(|at| wares.piece(band, at, Hop::ToAsker)).collect()
+        }
+        Message::Ask { position, .. } => vec![wares.sample(position)],
+        Message::FetchPages { first, count, .. } => {
+            (first..first + count).map(|at| wares.page(at.into(), Hop::ToAsker)).collect()
+        }
+        Message::Fetch(Fetch { line, lines, first, count, .. }) => {
+            let lines =
+                (0..lines.into()).map(|it: u16| LineId::new(line.axis(), line.index() + it));
+            let pairs =
+                |line| (first..first + count).step_by(2).map(move |at| wares.cells(line, at, 2));
+            lines.flat_map(pairs).collect()
+        }
+        _ => Vec::new(),
+    }
+}

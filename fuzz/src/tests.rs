@@ -1,0 +1,44 @@
+//! A short, repeatable run of every target, and a check that the seeds still get far.
+
+use std::path::Path;
+
+use larkspur_protocol::Reason;
+
+use crate::TARGETS;
+use crate::play::{builder, node, reader};
+use crate::tape::Tape;
+
+const VARIANTS: usize = 300;
+
+#[test]
+fn every_target_survives_its_seeds_and_some_variants_of_them() {
+    for target in TARGETS {
+        let mut noise = [0; 10 * VARIANTS];
+        blake3::Hasher::new().update(target.name.as_bytes()).finalize_xof().fill(&mut noise);
+        let (seeds, mut noise) = ((target.seeds)(), Tape(&noise));
+        let variants = seeds.iter().cycle().take(VARIANTS).map(|seed| noise.damage(seed));
+        for input in seeds.iter().cloned().chain(variants) {
+            let outcome = std::panic::catch_unwind(|| (target.run)(&input));
+            assert!(outcome.is_ok(), "{} failed on {input:?}", target.name);
+        }
+    }
+}
+
+#[test]
+fn no_finding_comes_back() {
+    let findings = Path::new(env!("CARGO_MANIFEST_DIR")).join("findings");
+    for target in TARGETS {
+        for file in findings.join(target.name).read_dir().into_iter().flatten() {
+            (target.run)(&std::fs::read(file.unwrap().path()).unwrap());
+        }
+    }
+}
+
+#[test]
+fn the_state_machines_seeds_reach_their_goals() {
+    let reasons: Vec<_> = node::scripts().iter().map(|it| node::play(it)[0].reason).collect();
+    let (passed, failed) = (Reason::RollCallPassed, Reason::RollCallFailed);
+    assert_eq!(reasons[..3], [passed, passed, failed]);
+    assert_eq!(builder::play(&builder::scripts()[0]), 1);
+    assert!(reader::scripts().iter().all(|script| reader::play(script).is_ok()));
+}

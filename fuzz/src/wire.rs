@@ -1,0 +1,66 @@
+//! The protocol's decoders: whatever they accept has exactly one encoding.
+
+use bytes::Bytes;
+use larkspur_grid::{Axis, LineId};
+use larkspur_protocol::wire::{Cookie, Datagram, Hop, Message, Seal};
+use larkspur_protocol::{Band, Heard, Reason, Verdict};
+
+use crate::fixture::{cast, honest};
+
+const TAG_BYTES: usize = 12;
+
+pub fn datagram(input: &[u8]) {
+    let Ok(datagram) = Datagram::decode(Bytes::copy_from_slice(input)) else { return };
+    assert_eq!(datagram.encode(), input);
+    match datagram {
+        Datagram::Open(Message::Piece(piece)) => _ = (piece.warrant(), piece.proven()),
+        Datagram::Open(Message::Page(page)) => _ = (page.header(), page.proven()),
+        Datagram::Sealed(sealed) => {
+            assert_eq!(sealed.open(&[1; 32], 0), None, "a tag was guessed");
+            if let Some(sender) = &sealed.credential {
+                let (epoch, nonce) = (input[6].into(), u16::from_le_bytes([input[7], input[8]]));
+                let seal = Seal { key: &[1; 32], sender, introduce: true, epoch, nonce };
+                let covered = ..input.len() - TAG_BYTES;
+                assert_eq!(seal.apply(&sealed.message)[covered], input[covered]);
+            }
+        }
+        _ => {}
+    }
+}
+
+pub fn datagrams() -> Vec<Vec<u8>> {
+    let (cast, wares) = (cast(), honest());
+    let request = Message::FetchPages { slot: 0, first: 0, count: 1 };
+    let messages = [
+        wares.page(0, Hop::ToSpinner),
+        wares.page(0, Hop::ToMate),
+        wares.piece(Band { axis: Axis::Column, index: 0 }, 0, Hop::ToMate),
+        wares.cells(LineId::new(Axis::Row, 0), 0, 2),
+        Message::Seed(wares.strands[0].seeds[0].clone()),
+        Message::Introduce { slot: 0, contacts: cast.contacts[..2].to_vec() },
+        request.clone(),
+    ];
+    let credential = Some(&cast.contacts[0].credential);
+    let sealed = messages.iter().map(|message| cast.seal_as(0, 1, 0, message, credential));
+    sealed.chain([Datagram::Request(Cookie::default(), request).encode()]).map(Vec::from).collect()
+}
+
+pub fn verdict(input: &[u8]) {
+    if let Ok(verdict) = Verdict::from_bytes(input) {
+        assert_eq!(verdict.to_bytes(), input);
+        assert_eq!(verdict.to_string().starts_with("available"), verdict.is_available());
+    }
+}
+
+pub fn verdicts() -> Vec<Vec<u8>> {
+    [0, 1].map(|slot| some_verdict(slot).to_bytes()).into()
+}
+
+/// "Available" in even slots, and "unavailable" in odd ones.
+pub fn some_verdict(slot: u64) -> Verdict {
+    let (reason, missing) = match slot % 2 {
+        0 => (Reason::RollCallPassed, vec![]),
+        _ => (Reason::SamplesMissing, vec![LineId::new(Axis::Row, 1).position(2)]),
+    };
+    Verdict { slot, header: Some(honest().id), reason, missing, heard: Heard::default() }
+}
