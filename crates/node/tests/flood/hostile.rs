@@ -1,0 +1,124 @@
+//! An attacker who overhears the victim's mail, can send from anybody's address, and has one
+//! validator's key.
+
+use std::net::UdpSocket;
+use std::sync::Arc;
+
+use larkspur_grid::{Axis, LineId};
+use larkspur_protocol::wire::{
+    Cookie, DATAGRAM_BYTES_MAX, Datagram, Fetch, Message, Poll, VERSION,
+};
+use larkspur_protocol::{Credential, Validator};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use crate::support::{Cast, Sent};
+use crate::{NODES, TRAITOR, VICTIM, socket};
+
+const OVERHEARD_MAX: usize = 256;
+const STRANGE_SOCKETS: usize = 64;
+
+pub struct Hostile {
+    pub made: usize,
+    cast: Arc<Cast>,
+    rng: StdRng,
+    overheard: Vec<Sent>,
+    strange_sockets: Vec<UdpSocket>,
+}
+
+impl Hostile {
+    pub fn new(cast: Arc<Cast>) -> Self {
+        let strange_sockets = (0..STRANGE_SOCKETS).map(|_| socket()).collect();
+        let rng = StdRng::seed_from_u64(1);
+        Self { made: 0, cast, rng, overheard: Vec::new(), strange_sockets }
+    }
+
+    pub fn overhear(&mut self, sent: Sent) {
+        if self.overheard.len() == OVERHEARD_MAX {
+            self.overheard.swap_remove(self.rng.random_range(..OVERHEARD_MAX));
+        }
+        self.overheard.push(sent);
+    }
+
+    /// A datagram, and where to send it from: a validator's address, or a strange one.
+    pub fn next<'a>(&'a mut self, slot: u64, known: &'a [UdpSocket]) -> (&'a UdpSocket, Vec<u8>) {
+        self.made += 1;
+        let bytes = match self.rng.random_range(0..20) {
+            0..4 => self.replay(),
+            4..6 => self.truncated(),
+            6..9 => self.corrupted(),
+            9..11 => self.noise(),
+            11..13 => {
+                Datagram::Request(Cookie(self.rng.random()), self.fetch(slot)).encode().into()
+            }
+            13 => Datagram::Stranger(self.anybody()).encode().into(),
+            14 => self.with_false_credential(slot),
+            _ => self.treason(slot),
+        };
+        let sockets = if self.rng.random() { known } else { &self.strange_sockets };
+        (&sockets[self.rng.random_range(..sockets.len())], bytes)
+    }
+
+    fn replay(&mut self) -> Vec<u8> {
+        let place = self.rng.random_range(..self.overheard.len().max(1));
+        self.overheard.get(place).map_or(vec![VERSION], |sent| sent.bytes.to_vec())
+    }
+
+    fn truncated(&mut self) -> Vec<u8> {
+        let mut bytes = self.replay();
+        bytes.truncate(self.rng.random_range(..bytes.len()));
+        bytes
+    }
+
+    fn corrupted(&mut self) -> Vec<u8> {
+        let mut bytes = self.replay();
+        let place = self.rng.random_range(..bytes.len());
+        bytes[place] ^= self.rng.random_range(1..=u8::MAX);
+        bytes
+    }
+
+    fn noise(&mut self) -> Vec<u8> {
+        let mut bytes = vec![0; self.rng.random_range(2..DATAGRAM_BYTES_MAX + 100)];
+        self.rng.fill(&mut bytes[..]);
+        bytes[..2].copy_from_slice(&[VERSION, self.rng.random_range(0..9)]);
+        bytes
+    }
+
+    /// Each is from a validator that nobody has heard of before.
+    fn with_false_credential(&mut self, slot: u64) -> Vec<u8> {
+        let validator = Validator(self.rng.random());
+        let shown = Credential { validator, ..self.cast.contacts[TRAITOR].credential };
+        self.cast.seal_as(TRAITOR, VICTIM, slot, &Message::Done { slot }, Some(&shown)).into()
+    }
+
+    /// A request that is properly sealed, and never the same twice.
+    fn treason(&mut self, slot: u64) -> Vec<u8> {
+        let about = if self.rng.random() { slot } else { self.rng.random::<u32>().into() };
+        let message = match self.rng.random_range(0..7) {
+            0 => Message::Challenge(Cookie(self.rng.random())),
+            1 => Message::Greet { slot: about, wants_reply: true },
+            2 => Message::Mates { slot: about, known: vec![self.anybody()] },
+            3 => Message::FetchPages { slot: about, first: 0, count: u16::MAX },
+            4 => Message::Ask { slot: about, position: self.line().position(0) },
+            5 => {
+                let (header, nonce) = self.rng.random();
+                Message::Poll(Poll { slot: about, header, nonce, beating: true })
+            }
+            _ => self.fetch(about),
+        };
+        let shown = &self.cast.contacts[TRAITOR].credential;
+        self.cast.seal_as(TRAITOR, VICTIM, slot, &message, Some(shown)).into()
+    }
+
+    fn fetch(&mut self, slot: u64) -> Message {
+        Message::Fetch(Fetch { slot, line: self.line(), lines: 1, first: 0, count: 16 })
+    }
+
+    fn line(&mut self) -> LineId {
+        LineId::new(Axis::Column, self.rng.random_range(0..20))
+    }
+
+    fn anybody(&mut self) -> Validator {
+        Validator(self.rng.random_range(..=NODES as u32))
+    }
+}
