@@ -1,123 +1,143 @@
-//! A node on its own runtime, socket and disk, whose clock the test sets.
+//! A node in a process of its own, with its real runtime, socket and disk.
+//!
+//! The process is this test's own program, started again. Its clock is set by *ticks*: datagrams
+//! from one address, which the node never sees. A tick is acknowledged once the node has acted on
+//! everything before it.
 
-use std::io;
+use std::io::{self, Read};
 use std::net::{SocketAddr, UdpSocket};
+use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
-use std::sync::mpsc::{Receiver, Sender, channel};
-use std::thread::JoinHandle;
 use std::time::Duration;
 
 use bytes::Bytes;
-use larkspur_node::runtime::{Bell, Disks, Handle, Observer, Runtime, Transport, Udp};
-use larkspur_protocol::{Counters, Endpoint, Input, Machine, Node, NodeSettings, Setup};
+use larkspur_node::runtime::{Bell, Disks, Runtime, Transport, Udp};
+use larkspur_protocol::{DevChain, Dropped, Endpoint, Input, Machine, Node, NodeSettings};
 use larkspur_protocol::{Time, Verdict};
 use larkspur_store::{RealFolder, Store, VerdictLog};
 use tempfile::TempDir;
 
+use crate::{TRAITOR, VICTIM, cast};
+
+/// The variable that tells the process where the ticks come from, and then where its peers are.
+const ADDRESSES: &str = "LARKSPUR_FLOOD_ADDRESSES";
 /// Only there so that a node that has hung fails the test.
 const HUNG: Duration = Duration::from_secs(300);
 
-pub fn bind() -> Udp {
-    Udp::bind(([127, 0, 0, 1], 0).into()).unwrap()
-}
-
+/// The test's end of the process.
 pub struct Victim {
-    address: SocketAddr,
-    clock: Arc<AtomicU64>,
-    handle: Handle<Endpoint<Node>>,
-    thread: JoinHandle<Counters>,
+    pub address: SocketAddr,
+    ticks: UdpSocket,
+    process: Child,
     folder: TempDir,
-    sent: usize,
-    read: usize,
-    reports: Receiver<usize>,
 }
 
 impl Victim {
-    pub fn start(mut setup: Setup, udp: Udp, now: Time) -> Self {
-        // The flood is meant to get in. A node whose link is drowned refuses to say "available".
-        setup.link.down_bits_per_s = 1_000_000_000;
-        let folder = TempDir::new().unwrap();
-        let Store { mut verdicts, mut custody, .. } =
-            Store::open(Arc::new(RealFolder::open(folder.path()).unwrap())).unwrap();
-        let disks = Disks {
-            verdicts: Box::new(move |request| verdicts.execute(request)),
-            custody: Box::new(move |request| custody.execute(request)),
-        };
-        let runtime = Runtime::with_disks(disks).unwrap();
-        let (handle, address) = (runtime.handle(), udp.address().unwrap());
-        let (clock, (report, reports)) = (Arc::new(AtomicU64::new(now.0)), channel());
-        let mut transport = Clocked(udp, clock.clone());
-        let thread = std::thread::spawn(move || {
-            let mut node = Endpoint::new(setup, Node::new(NodeSettings::default()));
-            runtime.run(&mut node, &mut transport, &mut Reporter { read: 0, report }).unwrap();
-            *node.counters()
-        });
-        handle.input(Input::Joined(Vec::new())).unwrap();
-        Self { address, clock, handle, thread, folder, sent: 0, read: 0, reports }
+    pub fn start(peers: &[SocketAddr]) -> Self {
+        let (ticks, folder) = (UdpSocket::bind("127.0.0.1:0").unwrap(), TempDir::new().unwrap());
+        ticks.set_read_timeout(Some(HUNG)).unwrap();
+        let addresses = [&[ticks.local_addr().unwrap()], peers].concat();
+        let addresses: Vec<_> = addresses.iter().map(SocketAddr::to_string).collect();
+        let process = Command::new(std::env::current_exe().unwrap())
+            .args(["--ignored", "--nocapture", "victim::process"])
+            .env(ADDRESSES, addresses.join(" "))
+            .current_dir(&folder)
+            .stdin(Stdio::piped())
+            .spawn()
+            .unwrap();
+        let (_, address) = ticks.recv_from(&mut []).expect("the node says where it is");
+        Self { address, ticks, process, folder }
     }
 
-    pub fn set_clock(&self, now: Time) {
-        self.clock.store(now.0, SeqCst);
+    /// Sets its clock, and waits until it has acted on all that it has been sent.
+    pub fn tick(&self, now: Time) {
+        self.ticks.send_to(&now.0.to_le_bytes(), self.address).unwrap();
+        self.ticks.recv(&mut []).expect("the node reads its socket");
     }
 
-    pub fn give(&self, input: Input) {
-        self.handle.input(input).unwrap();
+    /// The memory that it has allocated and touched.
+    pub fn resident_kib(&self) -> usize {
+        let status =
+            std::fs::read_to_string(format!("/proc/{}/status", self.process.id())).unwrap();
+        let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).unwrap();
+        line.trim_end_matches("kB").trim().parse().unwrap()
     }
 
-    pub fn send(&mut self, from: &UdpSocket, bytes: &[u8]) {
-        from.send_to(bytes, self.address).unwrap();
-        self.sent += 1;
-    }
-
-    /// Waits until at most `unread` datagrams are still in its socket.
-    pub fn keep_up_within(&mut self, unread: usize) {
-        while self.read + unread < self.sent {
-            self.read = self.reports.recv_timeout(HUNG).expect("the node reads its socket");
-        }
-    }
-
-    /// What is in its log, and what it has dropped.
-    pub fn stop(self) -> (Vec<Verdict>, Counters) {
-        self.handle.stop();
-        let counters = self.thread.join().unwrap();
-        (VerdictLog::inspect(&RealFolder::open(self.folder.path()).unwrap()).unwrap(), counters)
+    /// Stops it by closing its input, and reads its log.
+    pub fn stop(mut self) -> Vec<Verdict> {
+        assert!(self.process.wait().unwrap().success());
+        VerdictLog::inspect(&RealFolder::open(self.folder.path()).unwrap()).unwrap()
     }
 }
 
-struct Clocked(Udp, Arc<AtomicU64>);
+#[test]
+#[ignore = "this is the node's process, which the test starts"]
+fn process() {
+    let Ok(addresses) = std::env::var(ADDRESSES) else { return };
+    let mut addresses = addresses.split(' ').map(|address| address.parse().unwrap());
+    let (ticker, cast) = (addresses.next().unwrap(), cast(addresses.collect()));
+    let mut setup = cast.setup(VICTIM, |who| who != TRAITOR);
+    // The flood is meant to get in. A node whose link is drowned refuses to say "available".
+    setup.link.down_bits_per_s = 1_000_000_000;
+    let mut node = Endpoint::new(setup, Node::new(NodeSettings::default()));
 
-impl Transport for Clocked {
+    let Store { mut verdicts, mut custody, .. } =
+        Store::open(Arc::new(RealFolder::open(".").unwrap())).unwrap();
+    let verdicts = Box::new(move |request| verdicts.execute(request));
+    let custody = Box::new(move |request| custody.execute(request));
+    let runtime = Runtime::with_disks(Disks { verdicts, custody }).unwrap();
+    let handle = runtime.handle();
+    handle.input(Input::Joined(Vec::new())).unwrap();
+    std::thread::spawn(move || {
+        _ = io::stdin().read(&mut [0]);
+        handle.stop();
+    });
+    let udp = Udp::bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let mut transport = Ticked { udp, ticker, chain: cast.chain, now: Time(0), owes_ack: true };
+    runtime.run(&mut node, &mut transport, &mut ()).unwrap();
+
+    let dropped = |cause| node.counters().get(cause);
+    println!("dropped {:?}", Dropped::ALL.map(|(cause, name)| (name, dropped(cause))));
+    for cause in [Dropped::Malformed, Dropped::Unauthenticated, Dropped::Replayed] {
+        assert!(dropped(cause) > 10_000, "the flood had few that were {cause:?}");
+    }
+}
+
+/// A real socket, with a clock and a chain that follow the ticks.
+struct Ticked {
+    udp: Udp,
+    ticker: SocketAddr,
+    chain: DevChain,
+    now: Time,
+    owes_ack: bool,
+}
+
+impl Transport for Ticked {
     fn now(&self) -> Time {
-        Time(self.1.load(SeqCst))
+        self.now
     }
 
     fn receive(&mut self) -> io::Result<Option<Input>> {
-        self.0.receive()
+        match self.udp.receive()? {
+            Some(Input::Datagram { from, bytes }) if from == self.ticker => {
+                let before = self.chain.announced_by(self.now);
+                self.now = Time(u64::from_le_bytes(bytes[..].try_into().unwrap()));
+                self.owes_ack = true;
+                let news = self.chain.announced_by(self.now).filter(|&slot| Some(slot) != before);
+                Ok(news.map(|slot| Input::Slot(self.chain.slot(slot))))
+            }
+            other => Ok(other),
+        }
     }
 
     fn send(&mut self, to: SocketAddr, bytes: Bytes) {
-        self.0.send(to, bytes);
+        self.udp.send(to, bytes);
     }
 
-    /// Datagrams come with every step of the clock, so it needs no timer.
     fn wait(&mut self, bell: &Bell, _: Option<Time>) -> io::Result<()> {
-        self.0.wait(bell, None)
-    }
-}
-
-/// Says how many datagrams the node has read, whenever it has acted on them all.
-struct Reporter {
-    read: usize,
-    report: Sender<usize>,
-}
-
-impl Observer for Reporter {
-    fn input(&mut self, _: Time, input: &Input) {
-        self.read += usize::from(matches!(input, Input::Datagram { .. }));
-    }
-
-    fn rest(&mut self, _: Time, _: &Counters) {
-        _ = self.report.send(self.read);
+        if std::mem::take(&mut self.owes_ack) {
+            self.udp.send(self.ticker, Bytes::new());
+        }
+        self.udp.wait(bell, None)
     }
 }
