@@ -33,6 +33,10 @@ pub use self::workers::{Disk, Disks, warm_keys};
 /// Inputs of one kind in a turn. It is more than a socket's buffer holds, so only a flood that
 /// outruns the loop ever reaches it, and then timers still run.
 const TURN_INPUTS_MAX: usize = 8192;
+/// A turn also ends after this long, once it has taken so many datagrams. A flood of forged
+/// signatures costs so much to check that it would otherwise keep a verdict past the deadline.
+const TURN_TIME_MAX: Duration = Duration::from_millis(50);
+const TURN_INPUTS_MIN: usize = 1024;
 /// If taking in datagrams took longer than this, more may have come since the socket was read.
 const STALL: Duration = Duration::from_millis(2);
 
@@ -165,7 +169,10 @@ impl<M: Machine + ?Sized + 'static, T: Transport, O: Observer> Turn<'_, M, T, O>
     /// Takes in datagrams until none is left, and gives a time by which that was so.
     fn catch_up(&mut self) -> io::Result<Time> {
         let mut began = self.transport.now();
-        for _ in 0..TURN_INPUTS_MAX {
+        for taken in 0..TURN_INPUTS_MAX {
+            if taken >= TURN_INPUTS_MIN && self.transport.now().since(began) > TURN_TIME_MAX {
+                break;
+            }
             if let Some(input) = self.transport.receive()? {
                 self.feed(input);
                 continue;
