@@ -75,7 +75,7 @@ impl Commitment {
         let place = Place {
             slot: u64::from_be_bytes(field(fields, 0)),
             header: HeaderId(field(fields, 8)),
-            range: offset..offset.saturating_add(length),
+            range: offset..offset.checked_add(length).ok_or(NotACommitment)?,
         };
         Ok(Self::Generic(place, Digest(field(fields, 48))))
     }
