@@ -56,7 +56,7 @@ impl Puppets {
                 }
                 Datagram::Request(..) => answers.push((who, Datagram::Cookie(COOKIE).encode())),
                 Datagram::Sealed(sealed) => match sealed.message {
-                    Message::Poll(poll) if poll.beating => {
+                    Message::Poll(poll) if poll.beat_ms > 0 => {
                         _ = self.beating.insert(who, (poll, since))
                     }
                     Message::Poll(poll) => polls.push((who, (poll, since))),

@@ -102,7 +102,7 @@ impl Hostile {
             4 => Message::Ask { slot: about, position: self.line().position(0) },
             5 => {
                 let (header, nonce) = self.rng.random();
-                Message::Poll(Poll { slot: about, header, nonce, beating: true })
+                Message::Poll(Poll { slot: about, header, nonce, beat_ms: 40 })
             }
             _ => self.fetch(about),
         };
