@@ -59,5 +59,5 @@ pub fn custody_files(input: &[u8]) {
 }
 
 pub fn undamaged() -> Vec<Vec<u8>> {
-    vec![vec![0], vec![1], vec![5], b"\0\0\00000000007.rows".into()]
+    vec![vec![0], vec![1], vec![5], [&[0; 3], &b"0000000007.rows"[..]].concat()]
 }

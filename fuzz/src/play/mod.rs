@@ -52,7 +52,7 @@ enum Step {
     /// The last datagram arrives again, damaged, from puppet `a` or from the spoofed address.
     Replay,
     /// The clock steps, to `a` times 50 ms behind.
-    StepClock,
+    Lag,
     /// For `a` times 20 ms.
     Pause,
     /// The disk is full if `a` is odd, and takes `b` times 4 ms.
@@ -73,7 +73,7 @@ impl Step {
         Self::Say,
         Self::Noise,
         Self::Replay,
-        Self::StepClock,
+        Self::Lag,
         Self::Pause,
         Self::Disk,
         Self::Overrun,
@@ -151,7 +151,7 @@ impl Play {
                 let from = if b % 2 == 0 { SPOOFED } else { self.address(a) };
                 self.deliver(from, tape.damage(&self.last).into());
             }
-            Step::StepClock => {
+            Step::Lag => {
                 let lag = std::mem::replace(&mut host.clock_lag, ms(50) * a.into());
                 self.uplink_left += lag.saturating_sub(host.clock_lag);
             }
