@@ -206,6 +206,8 @@ pub const TALLIES_MAX: u128 = 4 * crate::DEADLINE.as_micros() / TALLY_GAP.as_mic
 pub const TALLY_GAP: Duration = ms(10);
 /// How late a tally may be before the node assumes that it was not listening meanwhile.
 pub const STALL_MAX: Duration = ms(100);
+/// The time between anybody else's.
+pub const TALLY_GAP_OTHERS: Duration = ms(40);
 /// The least time between repeated answers. A "no" that is not repeated lapses after two beats.
 pub const BEAT_MIN: Duration = ms(30);
 /// The most, on a slow downlink.
@@ -235,9 +237,11 @@ pub const LOOK_GAP: Duration = ms(800);
 /// How long a member with all its samples waits for the narrow look before it polls everybody.
 pub const WIDE_LOOK_DELAY: Duration = ms(300);
 /// Answers that a node outside the committee aims for.
-pub const LOOK_OTHERS_ANSWERS: usize = 440;
+pub const LOOK_OTHERS_ANSWERS: usize = 370;
+/// The time over which it gathers them.
+pub const LOOK_OTHERS_SPAN: Duration = ms(500);
 /// Peers that it polls at most.
-pub const LOOK_OTHERS_MAX: usize = 1500;
+pub const LOOK_OTHERS_MAX: usize = 2000;
 /// How long after its own band is done it polls, by when the weakest bands are done too.
 pub const LOOK_OTHERS_DELAY: Duration = ms(400);
 /// Looks that a node takes in a slot, and so polls that it answers for one peer.

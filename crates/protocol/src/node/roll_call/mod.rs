@@ -11,6 +11,7 @@
 mod answers;
 mod epilogue;
 mod look;
+mod manner;
 mod threshold;
 
 use std::time::Duration;
@@ -18,11 +19,14 @@ use std::time::Duration;
 pub(super) use self::answers::Answers;
 pub(super) use self::epilogue::Epilogue;
 use self::look::Look;
+use self::manner::Manner;
 pub use self::threshold::Threshold;
 use super::slot::{Addressed, Facts, Outlook};
 use crate::tuning::{BEATS_LAST, LOOK_AHEAD, LOOK_COMMITTEE, LOOK_COMMITTEE_EASY, LOOK_GAP};
-use crate::tuning::{LOOK_OTHERS_ANSWERS, LOOK_OTHERS_DELAY, LOOK_OTHERS_MAX, LOOKS_MAX};
-use crate::tuning::{ROUND_TRIP_MAX, STALL_MAX, SUPPLY_LEAN, TALLY_GAP, WIDE_LOOK_DELAY};
+use crate::tuning::{LOOK_OTHERS_DELAY, LOOK_OTHERS_MAX, LOOKS_MAX};
+use crate::tuning::{
+    ROUND_TRIP_MAX, STALL_MAX, SUPPLY_LEAN, TALLY_GAP, TALLY_GAP_OTHERS, WIDE_LOOK_DELAY,
+};
 use crate::wire::{Message, Poll, Status};
 use crate::{Dropped, Env, EventKind, HeaderId, Heard, Time, Validator};
 
@@ -66,13 +70,13 @@ impl RollCall {
                 false => self.look_as_bystander(env, header, outlook),
             }
         }
-        let gap = if facts.in_committee { TALLY_GAP } else { 4 * TALLY_GAP };
+        let gap = if facts.in_committee { TALLY_GAP } else { TALLY_GAP_OTHERS };
         let has_begun = self.narrow.is_some() || outlook.ripe_since.is_some();
         self.tally_at = has_begun.then(|| env.now + gap);
     }
 
     fn tally(&mut self, env: &mut Env, facts: &Facts) {
-        for look in self.narrow.iter().chain(&self.wide) {
+        for look in self.narrow.iter_mut().chain(&mut self.wide) {
             let threshold = self.threshold.get_or_insert_with(|| Threshold::new(&env.network));
             let Some((heard, passed)) = look.tally(env, threshold) else { continue };
             (self.heard, self.passed) = (heard, passed);
@@ -95,24 +99,25 @@ impl RollCall {
         let sending = Duration::from_millis(1000 * poll_bits / env.link.up_bits_per_s.max(1));
         let is_near = outlook.is_within(LOOK_AHEAD + sending);
         let is_easy = outlook.supply.is_none_or(|supply| supply >= SUPPLY_LEAN);
-        let next = match &self.narrow {
-            // Where nearly all say "yes", that settles it, and beats would be wasted.
-            None if is_near && is_easy => Some((LOOK_COMMITTEE_EASY, false)),
-            None if is_near => Some((LOOK_COMMITTEE, true)),
+        let is_due = match &self.narrow {
+            None => is_near,
             Some(look) if look.is_beating() => {
-                look.is_older(env.now, BEATS_LAST).then_some((LOOK_COMMITTEE, true))
+                look.is_older(env.now, BEATS_LAST) || look.is_thin(env.now)
             }
-            Some(look) => (look.is_older(env.now, LOOK_GAP) && sampled_at.is_some())
-                .then_some((LOOK_COMMITTEE, true)),
-            None => None,
+            Some(look) => look.is_older(env.now, LOOK_GAP) && sampled_at.is_some(),
         };
-        if let Some((size, beating)) = next {
-            self.narrow = Some(self.take_look(env, header, size, beating));
+        if is_due {
+            // Where nearly all say "yes", that settles it, and beats would be wasted.
+            let (size, manner) = match is_easy && self.narrow.is_none() {
+                true => (LOOK_COMMITTEE_EASY, Manner::Once),
+                false => (LOOK_COMMITTEE, Manner::beating(env, LOOK_COMMITTEE)),
+            };
+            self.narrow = Some(self.take_look(env, header, size, manner));
         }
         let is_held_up = sampled_at.is_some_and(|at| env.now >= at + WIDE_LOOK_DELAY)
             && self.narrow.as_ref().is_some_and(|look| look.is_older(env.now, ROUND_TRIP_MAX));
         if is_held_up && self.wide.as_ref().is_none_or(|look| look.is_spent(env.now)) {
-            self.wide = Some(self.take_look(env, header, usize::MAX, false));
+            self.wide = Some(self.take_look(env, header, usize::MAX, Manner::Once));
         }
     }
 
@@ -123,17 +128,17 @@ impl RollCall {
                 outlook.supply.unwrap_or(1.0)
             }
             Some(look) if look.is_spent(env.now) => {
-                f64::from(self.heard.answered) / f64::from(self.heard.polled.max(1)) / 1.5
+                f64::from(self.heard.answered) / f64::from(self.heard.polled.max(1))
             }
             _ => return,
         };
-        let size = (LOOK_OTHERS_ANSWERS as f64 / answering).min(LOOK_OTHERS_MAX as f64);
-        self.narrow = Some(self.take_look(env, header, size as usize, false));
+        self.narrow =
+            Some(self.take_look(env, header, LOOK_OTHERS_MAX, Manner::trickle(answering)));
     }
 
-    fn take_look(&mut self, env: &mut Env, header: HeaderId, size: usize, beating: bool) -> Look {
+    fn take_look(&mut self, env: &mut Env, header: HeaderId, size: usize, manner: Manner) -> Look {
         self.looks_taken += 1;
-        Look::new(env, header, size, beating)
+        Look::new(env, header, size, manner)
     }
 
     pub fn answered(

@@ -1,0 +1,45 @@
+//! The three ways of taking a look.
+
+use std::time::Duration;
+
+use crate::Env;
+use crate::tuning::{BEAT_DOWNLINK_SHARE, BEAT_MAX, BEAT_MIN, BEAT_STEP};
+use crate::tuning::{LOOK_OTHERS_ANSWERS, LOOK_OTHERS_SPAN};
+use crate::wire::Status;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Manner {
+    /// Ask everybody at once. A "no" stands until it is followed by a "yes".
+    Once,
+    /// Ask everybody at once to repeat their answer at this interval, and count only recent
+    /// answers. Otherwise an attacker could say a truthful "no", fall silent, and stall everybody.
+    Beating(Duration),
+    /// Ask one peer after another until enough have answered. Ten thousand nodes that each sent a
+    /// thousand small packets at the same moment would swamp the hosts and routers between them.
+    Trickle { gap: Duration, answers: usize },
+}
+
+impl Manner {
+    /// The quickest beat that `peers` peers can keep up without crowding our downlink.
+    pub fn beating(env: &Env, peers: usize) -> Self {
+        let bits_per_beat = 8 * Status::PACKET_BYTES * peers.min(env.network.nodes as usize);
+        let bits_per_s = BEAT_DOWNLINK_SHARE * env.link.down_bits_per_s.max(1) as f64;
+        let steps = (bits_per_beat as f64 / bits_per_s / BEAT_STEP.as_secs_f64()).ceil() as u32;
+        Self::Beating(BEAT_STEP.saturating_mul(steps).clamp(BEAT_MIN, BEAT_MAX))
+    }
+
+    /// A trickle that has its answers in good time if this share of the peers answers.
+    pub fn trickle(answering: f64) -> Self {
+        let gap = LOOK_OTHERS_SPAN.mul_f64(answering.clamp(0.3, 1.0) / LOOK_OTHERS_ANSWERS as f64);
+        Self::Trickle { gap, answers: LOOK_OTHERS_ANSWERS }
+    }
+
+    pub fn beat(self) -> Option<Duration> {
+        if let Self::Beating(beat) = self { Some(beat) } else { None }
+    }
+
+    /// The time between two polls.
+    pub fn gap(self) -> Duration {
+        if let Self::Trickle { gap, .. } = self { gap } else { Duration::ZERO }
+    }
+}
