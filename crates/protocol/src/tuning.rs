@@ -125,7 +125,9 @@ pub const SPIN_LINGER: Duration = ms(500);
 /// The vital strands, in multiples of the number needed. A healthy network is done before the
 /// first, and one that is a third honest before the last.
 pub const SPIN_VITAL: std::ops::Range<f64> = 2.0..3.6;
-/// Copies from mates at which a relay drops a parcel that it has begun to pass on.
+/// Parcels at once that make a relay crowded. Honest traffic gives it one or two.
+pub const RELAY_CROWDED: usize = 5;
+/// Copies from mates at which a crowded relay drops a parcel that it has begun to pass on.
 pub const RELAY_COPIES_MAX: usize = 2;
 /// How long after it has enough pieces a node still relays new ones, for mates that lost some.
 pub const RELAY_LINGER_PIECES: Duration = ms(150);

@@ -5,8 +5,8 @@
 //! only by delivering.
 //!
 //! Nothing proves that a request to relay came from a spinner, so an attacker can make a whole band
-//! relay one piece. Parcels therefore take turns on the uplink, and one that keeps coming in from
-//! mates is dropped half-way. The attack then costs little, and delivers a piece each time.
+//! relay one piece. Parcels therefore take turns on the uplink, and if there are many, one that
+//! keeps coming in from mates is dropped half-way. The attack then mostly delivers pieces.
 
 use std::collections::VecDeque;
 
@@ -14,7 +14,9 @@ use rand::RngExt;
 
 use super::mates::Mates;
 use super::slot::Addressed;
-use crate::tuning::{RELAY_COPIES_MAX, RELAY_LINGER_PAGES, RELAY_LINGER_PIECES, RELAY_QUEUE_MAX};
+use crate::tuning::{
+    RELAY_COPIES_MAX, RELAY_CROWDED, RELAY_LINGER_PAGES, RELAY_LINGER_PIECES, RELAY_QUEUE_MAX,
+};
 use crate::wire::{Hop, Message, Page, Piece};
 use crate::{Dropped, Env, Time};
 
@@ -74,13 +76,22 @@ impl Relay {
             Hop::ToRelay if is_new && completed_at.is_none_or(|at| env.now < at + linger) => {
                 self.take_on(env, &parcel);
             }
-            Hop::ToMate if !is_new => self.duties.retain_mut(|duty| {
-                duty.copies_seen += usize::from(parcel.is_in(&duty.message));
-                duty.copies_seen < RELAY_COPIES_MAX
-                    && (duty.copies_seen == 0 || duty.mates_passed > 0)
-            }),
+            Hop::ToMate if !is_new => self.saw_copy(&parcel),
             _ => {}
         }
+    }
+
+    /// A copy of a parcel that we have begun to send may be our own, echoed by an attacker. So it
+    /// stops us only when the uplink is crowded, which an attacker can arrange only by delivering.
+    fn saw_copy(&mut self, parcel: &Parcel) {
+        let is_crowded = self.duties.len() >= RELAY_CROWDED;
+        self.duties.retain_mut(|duty| {
+            duty.copies_seen += usize::from(parcel.is_in(&duty.message));
+            match duty.mates_passed {
+                0 => duty.copies_seen == 0,
+                _ => !is_crowded || duty.copies_seen < RELAY_COPIES_MAX,
+            }
+        });
     }
 
     fn take_on(&mut self, env: &mut Env, parcel: &Parcel) {
