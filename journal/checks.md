@@ -50,6 +50,13 @@ warning and excuses nobody: its nodes stay steady, and each one that missed is a
 same count as on time, because they were. Nothing in the records can tell a host that died from
 one that the test removed, so that takes `--removed-hosts`.
 
+## One exception to `decided`
+
+A node is steady by the true clock, but `decided` goes by its own. Random runs found members whose clocks were 0.4 s slow
+and that were paused at 4.2 s: steady, and yet frozen with time still on their clocks. No node can pass that without
+knowing its own skew. Such a member is *cut short*. It need not have a verdict, but it stays steady, counts as a miss,
+and may not write a late "available". This is looser than the rule's letter, so a run that uses it says so in a warning.
+
 ## Do the checks catch anything?
 
 `crates/lab/tests/planted_bugs.rs` wires a defect into real nodes in a small simulated run, after showing that the run

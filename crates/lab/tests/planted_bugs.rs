@@ -72,7 +72,7 @@ fn decided_catches_voters_that_never_write_a_verdict() {
     });
     assert_caught(&judgement, Check::Decided, "has no durable verdict");
     assert_caught(&judgement, Check::Available, "60 of 60 members missed");
-    assert_eq!(judgement.summary.committee_p99_ms, None);
+    assert_eq!((judgement.summary.committee_p99_ms, judgement.summary.merely_late), (None, 0));
 }
 
 #[test]
@@ -85,6 +85,7 @@ fn decided_catches_an_available_that_is_written_after_the_deadline() {
         _ => Some(output),
     });
     assert_caught(&judgement, Check::Decided, "node 7 began to write \"available\" at");
+    assert_eq!(judgement.summary.merely_late, 0);
 }
 
 #[test]

@@ -80,6 +80,10 @@ pub fn judge(
     if findings.iter().any(|(check, found)| check == Check::ReadsSucceed && found.cases == 0) {
         warnings.push("reads are expected to succeed, but none is on record".into());
     }
+    if tally.cut_short > 0 {
+        let count = tally.cut_short;
+        warnings.push(format!("`decided` excused {count} stopped before their own clocks' 4 s"));
+    }
 
     let summary = tally.finish(run, &findings, &warnings);
     new_table.map(TableWriter::finish).transpose()?;

@@ -156,6 +156,14 @@ impl Node {
         })
     }
 
+    /// When that sync ended on the node's own clock, in microseconds.
+    pub(super) fn synced_own_us(&self) -> Option<i64> {
+        self.facts().find_map(|fact| match *fact {
+            Fact::Synced { own_us, .. } => Some(own_us),
+            _ => None,
+        })
+    }
+
     /// When its "available" became durable, unless that was late or never: a miss.
     pub fn on_time_ms(&self) -> Option<i64> {
         let (verdict, at_ms) = self.durable()?;

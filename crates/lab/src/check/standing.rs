@@ -69,19 +69,10 @@ fn sampled(slot: &Slot, node: &Node, verdict: Verdict, samples: u32) -> Case {
 /// A steady committee member has a verdict by the deadline, and no steady node starts an
 /// "available" after it. Both go by the node's own clock, which is all that it can know.
 fn decided(node: &Node) -> Case {
-    let mut synced_us = None;
-    for fact in node.facts() {
-        match *fact {
-            Fact::Writing { verdict, own_us, .. }
-                if verdict.is_available() && own_us > DEADLINE_US =>
-            {
-                return Err(format!("began to write \"available\" at {} ms", own_us / 1000));
-            }
-            Fact::Synced { own_us, .. } => synced_us = synced_us.or(Some(own_us)),
-            _ => {}
-        }
+    if let Some(own_us) = late_available_us(node) {
+        return Err(format!("began to write \"available\" at {} ms", own_us / 1000));
     }
-    match synced_us {
+    match node.synced_own_us() {
         _ if !node.standing.committee => Ok(()),
         // No node can meet a deadline by its own clock if it is frozen while that still shows time.
         _ if node.standing.cut_short => Ok(()),
@@ -91,6 +82,23 @@ fn decided(node: &Node) -> Case {
             format!("had no durable verdict until {:.1} ms", at_us as f64 / 1000.0)
         }),
     }
+}
+
+fn late_available_us(node: &Node) -> Option<i64> {
+    node.facts().find_map(|fact| match *fact {
+        Fact::Writing { verdict, own_us, .. } if verdict.is_available() => {
+            (own_us > DEADLINE_US).then_some(own_us)
+        }
+        _ => None,
+    })
+}
+
+/// Whether a member fails `decided` only because its sync ended late. That alone can be the fault
+/// of a busy host: a verdict that never comes, or an "available" begun too late, is the node's.
+pub(super) fn is_merely_late(member: &Node) -> bool {
+    decided(member).is_err()
+        && late_available_us(member).is_none()
+        && member.synced_own_us().is_some()
 }
 
 fn durable_first(node: &Node) -> Case {

@@ -45,6 +45,13 @@ pub struct Summary {
     pub honest_up_bytes_mean: u64,
     /// Whether each check holds.
     pub checks: BTreeMap<&'static str, bool>,
+    /// How many cases broke each check.
+    pub offences: BTreeMap<&'static str, u64>,
+    /// The offences against `decided` in which nothing was wrong but that the sync ended late.
+    pub merely_late: u64,
+    /// Members that `decided` did not hold to the deadline, because a fault stopped them after the
+    /// true 4 s but before their slow clocks showed it.
+    pub cut_short: u64,
     /// What fails nothing but should be known, such as a host that was late or overloaded.
     pub warnings: Vec<String>,
     /// The simulator's hash of everything that happened.
@@ -77,6 +84,8 @@ pub(super) struct Tally {
     honest: Spread,
     false_available: u64,
     victims_fooled: u64,
+    merely_late: u64,
+    pub(super) cut_short: u64,
     builder_up_bytes: Vec<u64>,
     honest_up_bytes: u64,
 }
@@ -90,6 +99,9 @@ impl Tally {
                 slot.steady().flat_map(|node| node.up_bytes().into_values()).sum::<u64>();
         }
         self.builder_up_bytes.push(slot.builder_up_bytes().values().sum());
+        self.merely_late +=
+            slot.committee().filter(|it| standing::is_merely_late(it)).count() as u64;
+        self.cut_short += slot.committee().filter(|it| it.standing.cut_short).count() as u64;
         self.count_the_fooled(slot, expect);
     }
 
@@ -125,6 +137,9 @@ impl Tally {
             builder_up_bytes: self.builder_up_bytes,
             honest_up_bytes_mean: self.honest_up_bytes / self.honest.total().max(1),
             checks: findings.iter().map(|(check, it)| (check.name(), it.passed())).collect(),
+            offences: findings.iter().map(|(check, it)| (check.name(), it.offences)).collect(),
+            merely_late: self.merely_late,
+            cut_short: self.cut_short,
             warnings: warnings.to_vec(),
             trace_hash: run.hosts.values().find_map(|(host, _)| host.trace_hash.clone()),
             node_cpu_ms_per_slot: mean_over_hosts(run, |host| host.node_cpu_ms_per_slot),
