@@ -13,7 +13,9 @@ use larkspur_grid::{Axis, Line, LineId};
 
 use super::slot::{Addressed, Facts};
 use crate::fetch::{Found, Goal, NodeFetcher, Subject};
-use crate::tuning::download::{COLUMNS_MAX, COLUMNS_MIN, DOWNLINK_SHARE, ROUND_TRIPS};
+use crate::tuning::download::{
+    COLUMNS_MAX, COLUMNS_MIN, DOWNLINK_SHARE, DOWNLINK_SHARE_ALONE, ROUND_TRIPS,
+};
 use crate::wire::{DATAGRAM_BYTES_MAX, Message};
 use crate::{Custody, Dropped, Env, Time};
 
@@ -24,16 +26,24 @@ pub(super) struct Download {
 }
 
 impl Download {
-    /// Draws as many columns as can be had by `give_up_at`, and never draws again.
-    pub fn new(env: &mut Env, facts: &Facts, known: &Custody, give_up_at: Time) -> Self {
+    /// Draws as many columns as can be had by `give_up_at`, and never draws again. It takes
+    /// more of the downlink if it `is_alone` there, with the roll call closed.
+    pub fn new(
+        env: &mut Env,
+        facts: &Facts,
+        known: &Custody,
+        give_up_at: Time,
+        is_alone: bool,
+    ) -> Self {
+        let share = if is_alone { DOWNLINK_SHARE_ALONE } else { DOWNLINK_SHARE };
         let column_bits = 4 * DATAGRAM_BYTES_MAX * known.manifest.layout().used_rows();
         let seconds = give_up_at.since(env.now + ROUND_TRIPS).as_secs_f64();
-        let bits = seconds * DOWNLINK_SHARE * env.link.down_bits_per_s as f64;
+        let bits = seconds * share * env.link.down_bits_per_s as f64;
         let drawn = (bits as usize / column_bits).clamp(COLUMNS_MIN, COLUMNS_MAX);
 
         let (context, builder) = (facts.context, facts.info.builder.credential.key);
         let subject = Subject { context, builder, header: Some(known.header.id(&context)) };
-        let mut fetcher = NodeFetcher::new(env, subject, DOWNLINK_SHARE);
+        let mut fetcher = NodeFetcher::new(env, subject, share);
         fetcher.set_manifest(known.header, known.manifest.clone());
         for column in rand::seq::index::sample(&mut env.rng, context.side.get(), drawn) {
             let goal = Goal::Line(LineId::new(Axis::Column, column as u16));

@@ -337,7 +337,12 @@ impl LiveSlot {
         let may_download = self.settings.on_denial == OnDenial::Download && self.facts.in_committee;
         let Some(known) = self.pages.custody().filter(|_| may_download) else { return };
         if self.download.is_none() && self.roll_call.is_denied() {
-            self.download = Some(Download::new(env, &self.facts, known, self.give_up_at));
+            // The beats of a roll call that cannot pass would only fill the downlink.
+            let is_alone = self.roll_call.is_hopeless();
+            if is_alone {
+                self.roll_call.close();
+            }
+            self.download = Some(Download::new(env, &self.facts, known, self.give_up_at, is_alone));
         }
         if let Some(download) = self.download.take_if(|download| download.advance(env)) {
             archive.hand_on(env, &Custody { lines: download.into_columns(), ..known.clone() });

@@ -22,6 +22,7 @@ use self::look::Look;
 use self::manner::Manner;
 pub use self::threshold::Threshold;
 use super::slot::{Addressed, Facts, Outlook};
+use crate::tuning::download::HOPELESS_NOES_SHARE;
 use crate::tuning::{BEATS_LAST, LOOK_AHEAD, LOOK_COMMITTEE, LOOK_COMMITTEE_EASY, LOOK_GAP};
 use crate::tuning::{LOOK_OTHERS_DELAY, LOOK_OTHERS_MAX, LOOKS_MAX};
 use crate::tuning::{
@@ -39,6 +40,7 @@ pub(super) struct RollCall {
     looks_taken: usize,
     heard: Heard,
     passed: bool,
+    closed: bool,
     tally_at: Option<Time>,
     dismissals: Vec<Validator>,
 }
@@ -53,7 +55,7 @@ impl RollCall {
         outlook: &Outlook,
         sampled_at: Option<Time>,
     ) {
-        if self.passed || self.tally_at.is_some_and(|at| at > env.now) {
+        if self.passed || self.closed || self.tally_at.is_some_and(|at| at > env.now) {
             return;
         }
         // After a pause the quick answers are in, and the slow ones are stale or lost.
@@ -165,9 +167,14 @@ impl RollCall {
         self.heard.noes > self.heard.noes_allowed
     }
 
+    /// Whether it heard so many noes that no wider look could pass either.
+    pub fn is_hopeless(&self) -> bool {
+        f64::from(self.heard.noes) > HOPELESS_NOES_SHARE * f64::from(self.heard.polled)
+    }
+
     /// Ends the roll call, and says what it heard last.
     pub fn close(&mut self) -> Heard {
-        (self.wide, self.tally_at) = (None, None);
+        (self.wide, self.tally_at, self.closed) = (None, None, true);
         if let Some(look) = self.narrow.take().filter(Look::is_beating) {
             self.dismissals = look.answerers().collect();
         }
