@@ -9,7 +9,7 @@ use std::time::Instant;
 use clap::Args;
 use indicatif::{ProgressBar, ProgressStyle};
 use larkspur_lab::cast::{slot_at, slot_start};
-use larkspur_lab::sim::{self, Options, Progress};
+use larkspur_lab::sim::{self, Options, Progress, SimError};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use super::check::conclude;
@@ -45,7 +45,10 @@ pub fn run(Arguments { scenario, run, threads }: Arguments) -> Outcome {
         }
     });
     display.bar.finish_and_clear();
-    let finished = finished.map_err(Failure::failed)?;
+    let finished = finished.map_err(|error| match error {
+        SimError::Folder(_) => Failure::bad_input(error),
+        _ => Failure::failed(error),
+    })?;
     println!(
         "simulated {} packets in {:.1} s; trace hash {}; records in {}",
         finished.packets,

@@ -86,6 +86,9 @@ pub struct Finished {
 /// Why a run could not be simulated.
 #[derive(Debug, thiserror::Error)]
 pub enum SimError {
+    /// The folder for its records cannot be used.
+    #[error(transparent)]
+    Folder(RecordsError),
     /// Its records could not be written.
     #[error(transparent)]
     Records(#[from] RecordsError),
@@ -107,7 +110,7 @@ pub fn run(
     let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build()?;
     let setup = cast.setup(Mode::Sim, &options.name, &options.settings.on_denial.to_string(), 1);
     let host = records::Host { nodes: (0..cast.nodes()).collect(), ..records::Host::default() };
-    let mut history = History::create(folder, &setup, &host)?;
+    let mut history = History::create(folder, &setup, &host).map_err(SimError::Folder)?;
 
     // Compressing a period's records takes seconds, so it overlaps with the next period.
     let (sender, periods) = sync_channel::<Vec<Entry>>(1);
