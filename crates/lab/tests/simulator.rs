@@ -104,6 +104,14 @@ fn a_node_that_loses_power_as_it_votes_repeats_its_verdict_unless_its_disk_is_go
 }
 
 #[test]
+fn nodes_that_restart_just_before_a_slot_keep_its_blob_but_do_not_decide_it() {
+    let fault = "kind = 'restart', share = 1.0, at = '5s', for = '2s'";
+    let scenario = small(&format!("slots = 2\nfault = [{{ {fault} }}]\nexpect.audit = '1'"));
+    let entries = simulate(scenario).passed().entries(1);
+    assert!(!entries.iter().any(|entry| matches!(entry.fact, Fact::Writing { .. })));
+}
+
+#[test]
 fn a_run_without_an_end_finishes_the_announced_slot_when_it_is_stopped() {
     let scenario = small("slots = 0\nexpect.available = 'all'");
     let outcome = simulate_until(scenario, 4, |at| at.now > slot_start(1)).passed();

@@ -97,6 +97,18 @@ impl Node {
         }
     }
 
+    fn joined(&mut self, env: &mut Env, announced: &[Arc<SlotInfo>]) {
+        let newest = announced.iter().max_by_key(|info| info.slot);
+        // Slots are announced so early that most restarts fall between an announcement and its
+        // slot. The node must not decide that one, but its band need not lose a custodian.
+        if let Some(info) = newest.filter(|info| self.next_slot.is_none() && env.now < info.start) {
+            let slot = LiveSlot::new(env, info.clone(), self.settings, self.margin);
+            self.live.push_back(slot.without_verdict());
+        }
+        let after = newest.map_or(0, |info| info.slot.saturating_add(1));
+        self.next_slot = self.next_slot.max(Some(after));
+    }
+
     fn announced(&mut self, env: &mut Env, info: Arc<SlotInfo>) {
         if self.next_slot.is_none_or(|next| info.slot < next) {
             return;
@@ -144,10 +156,7 @@ impl Role for Node {
     fn handle(&mut self, env: &mut Env, input: Input) {
         self.archive.handle(env, &input);
         match input {
-            Input::Joined(announced) => {
-                let after = announced.iter().map(|info| info.slot.saturating_add(1)).max();
-                self.next_slot = self.next_slot.max(Some(after.unwrap_or(0)));
-            }
+            Input::Joined(announced) => self.joined(env, &announced),
             Input::Slot(info) => self.announced(env, info),
             Input::Disk(DiskReply::VerdictRecorded { slot, result }) => {
                 let live = self.live.iter_mut().find(|live| live.number() == slot);

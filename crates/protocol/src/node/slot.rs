@@ -127,6 +127,11 @@ impl LiveSlot {
         }
     }
 
+    /// The same slot for a node that may have decided it in an earlier life: it only helps.
+    pub fn without_verdict(self) -> Self {
+        Self { decided: true, ..self }
+    }
+
     pub fn number(&self) -> u64 {
         self.facts.info.slot
     }
