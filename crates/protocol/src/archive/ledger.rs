@@ -8,7 +8,7 @@ use larkspur_grid::{Axis, Context, LineId};
 use crate::fetch::Subject;
 use crate::tuning::AFTERMATH;
 use crate::tuning::archive::{QUIET_LEAD, RETRY, RETRY_GROWTH, SLOTS_KEPT};
-use crate::{Band, Custody, Env, HeaderId, SlotInfo, Time};
+use crate::{Band, Custody, Env, Header, HeaderId, Op, SlotInfo, Time};
 
 pub(super) const AXES: [Axis; 2] = [Axis::Row, Axis::Column];
 
@@ -68,10 +68,6 @@ impl Holding {
     pub fn remove(&mut self, custody: &Custody) {
         self.lines &= !self.bits(custody);
     }
-
-    pub fn clear(&mut self) {
-        self.lines = 0;
-    }
 }
 
 /// One slot.
@@ -102,6 +98,28 @@ impl Entry {
     pub fn subject(&self, env: &Env) -> Subject {
         let builder = self.info.builder.credential.key;
         Subject { context: self.context(env), builder, header: self.header }
+    }
+
+    /// Whether the builder signed `header`, and it is the only one that the node keeps lines for.
+    pub fn accepts(&mut self, env: &mut Env, header: &Header) -> bool {
+        let Subject { context, builder, .. } = self.subject(env);
+        let id = header.id(&context);
+        env.work.add(Op::Verify, 1);
+        header.is_valid(&*env.keys, &context, &builder) && *self.header.get_or_insert(id) == id
+    }
+
+    /// Takes the disk's word for what it holds along `axis`. A loss is repaired at once.
+    pub fn found_on_disk(&mut self, now: Time, axis: Axis, custody: Option<&Custody>) {
+        let holding = self.holding_mut(axis);
+        let was_whole = holding.is_whole();
+        holding.is_unchecked = false;
+        if holding.saves == 0 {
+            holding.lines = 0;
+        }
+        holding.lines |= custody.map_or(0, |custody| holding.bits(custody));
+        if was_whole && !holding.is_whole() {
+            self.hasten(now);
+        }
     }
 
     pub fn needs_work(&self) -> bool {
@@ -143,7 +161,14 @@ impl Ledger {
         oldest
     }
 
-    pub fn newest(&self) -> u64 {
+    /// Tries again for the slots without a header that lead up to `slot`, which has one. The node
+    /// may have been cut off for longer than it kept asking.
+    pub fn hasten_gap_before(&mut self, now: Time, slot: u64) {
+        let earlier = self.entries.range_mut(..slot).rev().map(|(_, entry)| entry);
+        earlier.take_while(|entry| entry.header.is_none()).for_each(|entry| entry.hasten(now));
+    }
+
+    fn newest(&self) -> u64 {
         self.entries.last_key_value().map_or(0, |(&slot, _)| slot)
     }
 

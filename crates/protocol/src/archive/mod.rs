@@ -19,6 +19,8 @@ mod ledger;
 mod order;
 mod queue;
 mod shelf;
+mod storage;
+mod upkeep;
 
 use std::sync::Arc;
 
@@ -28,12 +30,12 @@ use rand::RngExt;
 use self::desk::Desk;
 use self::errand::Errand;
 use self::handover::Handover;
-use self::ledger::{AXES, Ledger, handed_over_at};
+use self::ledger::{Ledger, handed_over_at};
 use self::order::Order;
 use self::shelf::Shelf;
-use crate::tuning::archive::{CHECK_GAP, COMPLETION_SPREAD, ERRANDS_MAX, STALL};
+use crate::tuning::archive::COMPLETION_SPREAD;
 use crate::wire::{Cells, Message};
-use crate::{Custody, DiskError, DiskReply, DiskRequest, Dropped, Env, EventKind, Input, Op};
+use crate::{Custody, DiskReply, DiskRequest, Dropped, Env, Input};
 use crate::{OnDenial, Output, Party, SlotInfo, Time, Validator};
 
 /// A node's custody of the last hour's slots.
@@ -75,7 +77,7 @@ impl Archive {
                 self.saved(env, custody, result.is_ok());
             }
             Input::Disk(DiskReply::CustodyLoaded { slot, axis, result }) => {
-                self.loaded(env, *slot, *axis, result);
+                self.loaded(env, *slot, *axis, result.as_ref().ok());
             }
             _ => {}
         }
@@ -170,163 +172,6 @@ impl Archive {
             use_disk(env, DiskRequest::PrepareCustody { slot: newest.slot });
         }
         self.review_at = Some(env.now);
-    }
-
-    /// Starts to serve lines that are on their way to the disk.
-    fn keep(&mut self, env: &Env, axis: Axis, custody: Custody) {
-        let Some(entry) = self.ledger.entries.get_mut(&custody.slot()) else { return };
-        let header = custody.header.id(custody.manifest.context());
-        if entry.header.replace(header).is_none() {
-            entry.failures = 0;
-        }
-        let holding = entry.holding_mut(axis);
-        holding.add(&custody);
-        holding.saves = holding.saves.saturating_add(holding.is_touched_by(&custody).into());
-        self.shelf.put(env.now, axis, custody);
-    }
-
-    fn saved(&mut self, env: &mut Env, custody: &Custody, is_durable: bool) {
-        let (Some(line), slot) = (custody.lines.first(), custody.slot()) else { return };
-        if std::mem::replace(&mut self.is_disk_failing, !is_durable) && is_durable {
-            self.ledger.entries.values_mut().for_each(|entry| entry.hasten(env.now));
-            self.review_soon(env);
-        }
-        let Some(entry) = self.ledger.entries.get_mut(&slot) else { return };
-        let axis = line.id().axis();
-        let holding = entry.holding_mut(axis);
-        holding.saves = holding.saves.saturating_sub(1);
-        if !is_durable {
-            holding.remove(custody);
-            return self.review_soon(env);
-        }
-        if axis == Axis::Row && holding.is_whole() {
-            env.note(slot, EventKind::RowsSynced(holding.band.index));
-        }
-        // The driver's copies may be shared with other nodes.
-        self.shelf.put(env.now, axis, custody.clone());
-    }
-
-    fn loaded(&mut self, env: &mut Env, slot: u64, axis: Axis, read: &Result<Custody, DiskError>) {
-        self.is_loading = false;
-        if let Some(entry) = self.ledger.entries.get_mut(&slot) {
-            let (subject, was_whole) = (entry.subject(env), entry.holding(axis).is_whole());
-            let custody = read.as_ref().ok().filter(|custody| {
-                let id = custody.header.id(&subject.context);
-                env.work.add(Op::Verify, 1);
-                custody.header.is_valid(&*env.keys, &subject.context, &subject.builder)
-                    && *entry.header.get_or_insert(id) == id
-            });
-            let holding = entry.holding_mut(axis);
-            holding.is_unchecked = false;
-            if holding.saves == 0 {
-                holding.clear();
-            }
-            custody.inspect(|custody| holding.add(custody));
-            if was_whole && !holding.is_whole() {
-                entry.hasten(env.now);
-            }
-            if let Some(custody) = custody.filter(|_| self.desk.waits_for(slot, axis)) {
-                self.shelf.put(env.now, axis, custody.clone());
-            }
-            if entry.needs_work() || self.review_at.is_none() {
-                self.review_soon(env);
-            }
-        }
-        self.desk.loaded(env, slot, axis);
-        self.restock(env);
-    }
-
-    /// Loads the next band that somebody is waiting for.
-    fn restock(&mut self, env: &mut Env) {
-        while let Some((slot, axis)) = self.desk.next_load().filter(|_| !self.is_loading) {
-            match self.ledger.entries.get(&slot) {
-                Some(entry) => {
-                    self.is_loading = true;
-                    use_disk(env, DiskRequest::LoadCustody(entry.context(env), axis));
-                }
-                None => self.desk.loaded(env, slot, axis),
-            }
-        }
-    }
-
-    fn receive_answer(&mut self, env: &mut Env, from: Party, message: &Message) {
-        if let (Party::Peer(peer), Message::Cells(cells)) = (from, message) {
-            self.make_way_for_gift(env, peer, cells);
-        }
-        if let Some(errand) = self.errands.iter_mut().find(|it| Some(it.slot) == message.slot()) {
-            errand.receive(env, message);
-            self.settle_errands(env);
-        }
-    }
-
-    /// Starts an errand, out of turn, to catch a column that a member is handing on.
-    fn make_way_for_gift(&mut self, env: &mut Env, from: Validator, cells: &Cells) {
-        if self.errands.iter().all(|errand| errand.slot != cells.slot)
-            && self.errands.len() < ERRANDS_MAX
-            && let Some(entry) = self.ledger.current(env.now)
-            && (entry.info.slot == cells.slot && handed_over_at(&entry.info) <= env.now)
-            && entry.holding(Axis::Column).lacking().any(|line| line == cells.line)
-            && entry.info.in_committee(from)
-            && let Some(known) = self.shelf.any(cells.slot)
-        {
-            self.errands.push(Errand::new(env, entry, Some(known)));
-        }
-    }
-
-    fn review_soon(&mut self, env: &Env) {
-        self.review_at = Time::earliest([self.review_at, Some(env.now + CHECK_GAP)]);
-    }
-
-    /// Checks or fetches what is due, newest slot first, and works out when to look again.
-    fn review(&mut self, env: &mut Env) {
-        let now = env.now;
-        self.shelf.tidy(now, 0);
-        if let Some(end) = self.ledger.quiet_until(now) {
-            self.errands.iter_mut().for_each(Errand::stop);
-            self.handover.take_if(|handover| handover.starts_at.is_none());
-            self.review_at = Some(end);
-            return;
-        }
-        self.review_at = self.ledger.next_quiet(now);
-        // An errand that the next slot would cut short is better left until after it.
-        let is_too_late = self.review_at.is_some_and(|quiet| quiet < now + STALL);
-        let current = self.ledger.current(now).map(|entry| entry.info.slot);
-        for (&slot, entry) in self.ledger.entries.iter().rev().filter(|it| it.1.needs_work()) {
-            let unchecked = AXES.into_iter().find(|&axis| entry.holding(axis).is_unchecked);
-            // The last place is kept for the slot that must be complete before the next.
-            let errands_max = ERRANDS_MAX - usize::from(Some(slot) != current);
-            if now < entry.due_at {
-                self.review_at = Time::earliest([self.review_at, Some(entry.due_at)]);
-            } else if let Some(axis) = unchecked {
-                self.review_at = Time::earliest([self.review_at, Some(now + CHECK_GAP)]);
-                if !std::mem::replace(&mut self.is_loading, true) {
-                    use_disk(env, DiskRequest::LoadCustody(entry.context(env), axis));
-                }
-            } else if self.errands.len() < errands_max
-                && self.errands.iter().all(|errand| errand.slot != slot)
-                && !is_too_late
-            {
-                self.errands.push(Errand::new(env, entry, self.shelf.any(slot)));
-            }
-        }
-    }
-
-    /// Saves the bands that errands have found, and ends the errands that are over.
-    fn settle_errands(&mut self, env: &mut Env) {
-        for place in 0..self.errands.len() {
-            for axis in AXES {
-                if let Some(custody) = self.errands[place].take_band(axis) {
-                    self.keep(env, axis, custody.clone());
-                    use_disk(env, DiskRequest::SaveCustody(custody));
-                }
-            }
-        }
-        while let Some(place) = self.errands.iter().position(Errand::is_over) {
-            // This counts even if it succeeded, since its saves may yet fail.
-            let entry = self.ledger.entries.get_mut(&self.errands.remove(place).slot);
-            entry.into_iter().for_each(|entry| entry.back_off(env.now));
-            self.review_soon(env);
-        }
     }
 }
 

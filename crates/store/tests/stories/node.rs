@@ -133,3 +133,13 @@ fn a_blob_is_served_for_an_hour_and_then_deleted() {
     assert!(matches!(town.read(0, None, 0..1), Err(ReadError::NoManifest { .. })));
     assert!(town.homes.iter().all(|home| home.folder.used_bytes() < 32 << 10));
 }
+
+#[test]
+fn a_node_that_was_cut_off_for_longer_than_it_kept_asking_catches_up() {
+    let mut town = Town::new(72);
+    town.mischief = Box::new(|from, to, bytes| (from != 0 && to != 0).then_some(bytes));
+    town.run_until(70 * 12 - 6);
+    town.mischief = Box::new(|_, _, bytes| Some(bytes));
+    town.run_until(76 * 12);
+    assert_eq!((0..72).filter(|&slot| !town.holds(0, slot)).collect::<Vec<_>>(), []);
+}
