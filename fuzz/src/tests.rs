@@ -38,7 +38,7 @@ fn no_finding_comes_back() {
 fn the_state_machines_seeds_reach_their_goals() {
     let reasons: Vec<_> = node::scripts().iter().map(|it| node::play(it)[0].reason).collect();
     let (passed, failed) = (Reason::RollCallPassed, Reason::RollCallFailed);
-    assert_eq!(reasons[..3], [passed, passed, failed]);
+    assert_eq!(reasons[..4], [passed, passed, failed, Reason::ColumnsDownloaded]);
     assert_eq!(builder::play(&builder::scripts()[0]), 1);
     assert!(reader::scripts().iter().all(|script| reader::play(script).is_ok()));
 }

@@ -69,16 +69,22 @@ fn check_available(play: &Play, verdict: &Verdict) {
     assert!(verdict.reason != Reason::RollCallPassed || yeses >= NODES / 4, "only {yeses} yeses");
 }
 
-/// A good slot, followed by the fetching of its rows, and by some requests.
+/// A slot and the fetching of its rows, a restart and its repair, and then some requests.
 pub fn scripts() -> Vec<Vec<u8>> {
     let greet = [(Step::Wait, [20, 2, 0]), (Step::Answer, [0; 3])].repeat(4);
-    let deliver = [(Step::Seeds, [0, 2, 0]), (Step::Pages, [0, 4, 1]), (Step::Pieces, [0, 9, 1])];
-    let seed = |settings, denying| {
+    let seed = |settings, grid, denying| {
+        let deliver = [
+            (Step::Select, [0, grid, 0]),
+            (Step::Seeds, [0, 2, 0]),
+            (Step::Pages, [0, 4, 1]),
+            (Step::Pieces, [0, 9, 1]),
+        ];
         let answer = [(Step::Answer, [63, 0, denying]); 6];
-        let mut seed = script(settings, &[&greet[..], &deliver, &answer].concat());
+        let restart = [(Step::Own, [settings, 0, 0]), (Step::Answer, [63, 0, 0])];
+        let mut seed = script(settings, &[&greet[..], &deliver, &answer, &restart].concat());
         seed.extend([Step::Say as u8, 1, 0, 5, 13, 0, 0, 2, 0]);
         seed.extend([Step::Say as u8, 1, 0, 8, 14, 1, 0, 0, 0, 2, 0, 1]);
         seed
     };
-    vec![seed(0, 0), seed(2, 0), seed(0, 12), seed(1, 12)]
+    vec![seed(0, 0, 0), seed(3, 0, 0), seed(0, 0, 12), seed(1, 0, 12), seed(0, 2, 0)]
 }
