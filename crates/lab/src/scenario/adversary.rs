@@ -22,7 +22,7 @@ pub struct BuilderPlan {
     pub victims: usize,
     /// How many cells break the code.
     pub cells: usize,
-    /// How long a late builder waits, or an equivocator before its second blob.
+    /// How long a late builder waits, an equivocator with its second blob, or victims for cells.
     pub delay_ms: u64,
     /// Which cells break the code.
     pub forgery: Forgery,
@@ -159,6 +159,8 @@ pub enum Behaviour {
     Favour,
     /// Has all its mates relay the same pieces.
     Incite,
+    /// Sends pieces back to their relays, so that they stop.
+    Hush,
 }
 
 /// When a liar says that it has its lines.

@@ -121,13 +121,18 @@ impl Withholding {
     }
 
     fn tipped(&mut self, env: &Env, tip: Tip) {
-        let Some(Stock { hoard, .. }) = &mut self.stock else { return };
+        let is_open = env.now >= self.info.start + Duration::from_millis(self.plan.delay_ms);
+        let Some(Stock { hoard, .. }) = self.stock.as_mut().filter(|_| is_open) else { return };
         let Tip { victim, line, first, count } = tip;
         let (side, band) = (env.network.side, Band::of_line(line));
         // The last band before the half would leave nothing to spare for the victim's other cells.
         let gives_band = self.plan.tactic == Tactic::AskedLines
             && self.delivered.len() + 1 < usize::from(Band::count(side, Axis::Column) / 2)
             && hoard.release(band.lines().flat_map(|line| cells_of(side, line)));
+        // A download is all or nothing, so a column that is begun is counted as gone.
+        if count > 1 && !hoard.release(cells_of(side, line)) {
+            return;
+        }
         let width = count.min(2);
         for first in (first..first + count).step_by(2) {
             let favour = (victim, line, first, width as u8);

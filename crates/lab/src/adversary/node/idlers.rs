@@ -3,6 +3,8 @@
 //! All but the silent greet, so that the builder wastes strands on them and relays waste pieces.
 //! None passes on a page: the manifest is as necessary as the cells.
 
+use std::time::Duration;
+
 use larkspur_protocol::Party;
 use larkspur_protocol::wire::{Message, Status};
 
@@ -13,6 +15,9 @@ use crate::scenario::Claims;
 /// The share of early liars that tell their mates "done". It is enough to set honest mates mending
 /// long before that helps, while relays must go on feeding all the other liars.
 const BOASTER_SHARE: f64 = 1.0 / 3.0;
+
+/// A "done" that reaches the builder before it has begun would not be counted.
+const BOAST_DELAY: Duration = Duration::from_millis(50);
 
 /// Sends nothing.
 pub(super) struct Silent;
@@ -41,7 +46,11 @@ impl Conduct for Liar {
             listeners.extend(stage.honest_mates().into_iter().map(Party::Peer));
         }
         for to in listeners {
-            stage.send_at(stage.scene.info.start, to, Message::Done { slot: stage.slot() });
+            stage.send_at(
+                stage.scene.info.start + BOAST_DELAY,
+                to,
+                Message::Done { slot: stage.slot() },
+            );
         }
     }
 

@@ -72,6 +72,7 @@ fn conduct_of(group: &Group) -> Box<dyn Conduct> {
         Behaviour::Boycott => Box::new(saboteur::Boycott::default()),
         Behaviour::Favour => Box::new(saboteur::Favouritism::default()),
         Behaviour::Incite => Box::new(saboteur::Incitement::default()),
+        Behaviour::Hush => Box::new(saboteur::Hush::default()),
     }
 }
 

@@ -6,7 +6,7 @@
 
 use larkspur_grid::Axis;
 use larkspur_protocol::wire::{Hop, Message};
-use larkspur_protocol::{Band, Party};
+use larkspur_protocol::{Band, Party, Validator};
 use rustc_hash::FxHashSet;
 
 use super::Conduct;
@@ -14,10 +14,8 @@ use super::idlers::Turncoat;
 use super::stage::Stage;
 use crate::dice::mix;
 
-/// The slot's secret for choosing whom to starve, on which all colluders agree.
-fn salt(stage: &Stage) -> u64 {
-    stage.plot.cast.dice("starved", stage.slot()).bits()
-}
+/// Copies that are sent back to a relay.
+const ECHOES: usize = 2;
 
 /// Works well for all column bands but a few, and says "done" with the rest.
 ///
@@ -63,12 +61,13 @@ impl Conduct for Boycott {
 /// A later, honest relay has then had the piece already, and sees no reason to pass it on.
 #[derive(Default)]
 pub(super) struct Favouritism {
+    /// Chooses the few, and is the same for all colluders.
     salt: u64,
 }
 
 impl Conduct for Favouritism {
     fn begin(&mut self, stage: &mut Stage) {
-        self.salt = salt(stage);
+        self.salt = stage.plot.cast.dice("starved", stage.slot()).bits();
     }
 
     fn hear(&mut self, stage: &mut Stage, from: Party, message: Message) -> Option<Message> {
@@ -76,12 +75,7 @@ impl Conduct for Favouritism {
     }
 
     fn say(&mut self, stage: &mut Stage, to: Party, message: Message) -> Option<Message> {
-        let is_relayed = match &message {
-            Message::Piece(piece) => piece.hop() == Hop::ToMate,
-            Message::Page(page) => page.hop() == Hop::ToMate,
-            _ => false,
-        };
-        let (true, Party::Peer(peer)) = (is_relayed, to) else {
+        let (true, Party::Peer(peer)) = (is_relayed(&message), to) else {
             return Turncoat.say(stage, to, message);
         };
         let draw = mix(self.salt ^ u64::from(peer.0)) as f64 / u64::MAX as f64;
@@ -91,7 +85,7 @@ impl Conduct for Favouritism {
     }
 }
 
-/// Tells every honest mate that it is the first relay of a piece, so that all of them relay it.
+/// Tells every honest mate that it is the relay of a piece, so that all of them relay it.
 #[derive(Default)]
 pub(super) struct Incitement {
     mates: FxHashSet<Party>,
@@ -116,5 +110,40 @@ impl Conduct for Incitement {
             }
             _ => Turncoat.say(stage, to, message),
         }
+    }
+}
+
+/// Sends each piece straight back to the relay that it came from, as if mates had relayed it too.
+///
+/// A relay that hears copies takes its work to be done, and drops the mates that it has not reached.
+#[derive(Default)]
+pub(super) struct Hush {
+    mates: Vec<Validator>,
+}
+
+impl Conduct for Hush {
+    fn begin(&mut self, stage: &mut Stage) {
+        self.mates = stage.honest_mates();
+    }
+
+    fn hear(&mut self, stage: &mut Stage, from: Party, message: Message) -> Option<Message> {
+        let is_honest_relay =
+            |peer: &Validator| stage.env.view.address(*peer).map(Party::Guest) == Some(from);
+        if is_relayed(&message) && self.mates.iter().any(is_honest_relay) {
+            (0..ECHOES).for_each(|_| stage.send(from, message.clone()));
+        }
+        Turncoat.hear(stage, from, message)
+    }
+
+    fn say(&mut self, stage: &mut Stage, to: Party, message: Message) -> Option<Message> {
+        Turncoat.say(stage, to, message)
+    }
+}
+
+fn is_relayed(message: &Message) -> bool {
+    match message {
+        Message::Piece(piece) => piece.hop() == Hop::ToMate,
+        Message::Page(page) => page.hop() == Hop::ToMate,
+        _ => false,
     }
 }

@@ -1,0 +1,166 @@
+//! Every adversary against the whole protocol, on small grids.
+//!
+//! An attack that fails proves nothing unless it could have worked. So each attack on safety is
+//! also run against nodes that lack the defence, and must then succeed.
+
+use std::ops::ControlFlow;
+use std::path::Path;
+
+use larkspur_lab::cast::Cast;
+use larkspur_lab::check::{Check, Judgement, Scope, judge};
+use larkspur_lab::records::Run;
+use larkspur_lab::scenario::{Overrides, Scenario};
+use larkspur_lab::sim::{self, Options};
+use larkspur_lab::world::World;
+use larkspur_protocol::{NodeSettings, OnDenial};
+
+fn public(name: &str, grid: usize, slots: Option<u64>) -> Scenario {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{name}.toml"));
+    Scenario::load(&path).unwrap().with(Overrides { grid: Some(grid), slots, seed: None }).unwrap()
+}
+
+fn written(text: &str) -> Scenario {
+    let overrides = Overrides { grid: Some(32), slots: Some(1), seed: None };
+    Scenario::parse(text).unwrap().with(overrides).unwrap()
+}
+
+fn run(scenario: &Scenario, settings: NodeSettings) -> Judgement {
+    let cast = Cast::new(scenario.clone(), World::built_in()).unwrap();
+    let (folder, options) =
+        (tempfile::tempdir().unwrap(), Options { settings, threads: 2, ..Options::default() });
+    sim::run(cast, &options, folder.path(), |_| ControlFlow::Continue(())).unwrap();
+    judge(&Run::open(&[folder.path()]).unwrap(), &Scope::default(), None, |_| {}).unwrap()
+}
+
+fn passes_with(scenario: &Scenario, settings: NodeSettings) -> Judgement {
+    let judgement = run(scenario, settings);
+    assert!(judgement.passed(), "{}", judgement.findings);
+    judgement
+}
+
+fn passes(scenario: &Scenario) -> Judgement {
+    passes_with(scenario, NodeSettings::default())
+}
+
+fn only_the_roll_call_saves_the_victims(name: &str, grid: usize) {
+    let scenario = public(name, grid, None);
+    assert_eq!(passes(&scenario).summary.false_available, 0);
+    let undefended = run(&scenario, NodeSettings { skip_roll_call: true, ..Default::default() });
+    assert!(undefended.summary.false_available > 0, "the victims never got their samples");
+}
+
+fn downloading() -> NodeSettings {
+    NodeSettings { on_denial: OnDenial::Download, ..NodeSettings::default() }
+}
+
+/// One test for each scenario, so that they run side by side and fail by name.
+macro_rules! each {
+    ($check:expr; $($test:ident: $name:literal at $grid:literal,)*) => {$(
+        #[test]
+        fn $test() {
+            $check($name, $grid);
+        }
+    )*};
+}
+
+each! { only_the_roll_call_saves_the_victims;
+    chosen_victims_are_not_fooled: "victims" at 32,
+    nor_by_honest_holders_of_just_the_lines_they_ask_about: "attack-asked-lines" at 64,
+    nor_by_keepers_that_are_about_to_crash: "attack-doomed-keepers" at 32,
+    nor_by_columns_whose_rows_are_no_codewords: "attack-bad-rows" at 32,
+    nor_in_a_view_that_lacks_a_third_of_the_honest: "attack-thin-view" at 64,
+    nor_under_a_flood: "attack-drown-victims" at 64,
+    nor_when_the_deniers_are_flooded: "attack-drown-deniers" at 64,
+    nor_when_cut_off_or_paused_in_mid_poll: "attack-cut-victims" at 32,
+    nor_on_a_lossy_link: "attack-lossy-victims" at 64,
+    nor_by_beats_that_outlast_the_honest_ones: "attack-stale-beats" at 64,
+    nor_with_a_clock_that_is_far_behind: "attack-slow-clocks" at 64,
+}
+
+each! { |name, grid| passes(&public(name, grid, Some(1)));
+    the_deadline_holds_against_silence: "hostile-silent" at 64,
+    the_deadline_holds_against_boasts: "hostile-boaster" at 64,
+    the_deadline_holds_against_turncoats: "hostile-turncoat" at 64,
+    the_deadline_holds_against_delay: "hostile-slow" at 64,
+    the_deadline_holds_against_corrupt_data: "hostile-corrupt" at 64,
+    the_deadline_holds_against_a_flood: "hostile-flood" at 64,
+    the_deadline_holds_against_a_boycott_of_one_band: "attack-boycott" at 64,
+    the_deadline_holds_against_relays_that_skip_the_committee: "attack-favour" at 64,
+    the_deadline_holds_when_every_mate_is_asked_to_relay: "attack-incite" at 64,
+    the_deadline_holds_when_relays_are_hushed: "attack-hush" at 64,
+    the_deadline_holds_against_a_few_false_deniers: "deny-few" at 64,
+}
+
+#[test]
+fn nobody_calls_a_withheld_blob_available() {
+    passes(&public("withhold", 32, None));
+}
+
+#[test]
+fn a_short_blob_cannot_be_withheld_by_accident_of_its_zeros() {
+    passes(&written(
+        "blob.fill = [0.05]\nexpect.none_available = 'all'\n[[builder]]\nbehaviour = 'withhold'",
+    ));
+}
+
+#[test]
+fn withholding_too_little_hides_nothing() {
+    let plan = "[[builder]]\nbehaviour = 'withhold'\npattern = 'random'\nshare = 0.1";
+    passes(&written(&format!("expect.available = 'all'\n{plan}")));
+}
+
+#[test]
+fn only_the_encoding_check_stops_a_forged_grid() {
+    let scenario = public("forged", 32, None);
+    passes(&scenario);
+    let settings = NodeSettings { skip_encoding_check: true, ..NodeSettings::default() };
+    assert!(run(&scenario, settings).findings.failed().contains(&Check::NoneAvailable));
+}
+
+#[test]
+fn row_trees_that_disagree_with_the_columns_mislead_nobody() {
+    passes(&public("attack-row-trees", 32, None));
+}
+
+#[test]
+fn a_second_blob_after_the_first_verdicts_misleads_nobody() {
+    passes(&written("[[builder]]\nbehaviour = 'equivocate'\ndelay_ms = 2200"));
+}
+
+#[test]
+fn a_late_builder_costs_its_delay_and_a_very_late_one_the_slot() {
+    let late = |delay_ms, expect| {
+        let plan = format!("[[builder]]\nbehaviour = 'late'\ndelay_ms = {delay_ms}");
+        passes(&written(&format!("expect.{expect} = 'all'\n{plan}"))).summary
+    };
+    assert!(late(1500, "available").committee_p50_ms > Some(1500));
+    late(3900, "none_available");
+}
+
+#[test]
+fn sleepers_and_choosy_liars_misbehave_only_where_they_are_told_to() {
+    let p50 = |options| {
+        let group = format!("[[malicious]]\nbehaviour = 'liar'\n{options}");
+        passes(&written(&format!("expect.available = 'all'\n{group}"))).summary.honest_p50_ms
+    };
+    let hostile = p50("");
+    for options in ["from_slot = 1", "slots = '3'", "target = 'committee'", "serve_share = 0.9"] {
+        assert!(p50(options) < hostile, "{options}");
+    }
+}
+
+#[test]
+fn mass_denial_stalls_those_who_refuse_but_not_those_who_download() {
+    let scenario = public("deny-most", 64, Some(1));
+    assert_eq!(run(&scenario, NodeSettings::default()).summary.committee_on_time, Some(0.0));
+    passes_with(&scenario, downloading());
+}
+
+#[test]
+fn colluders_can_fool_a_few_who_download_and_none_who_refuse() {
+    let scenario = public("attack-download", 64, Some(1));
+    let mut few = scenario.clone();
+    few.builder[0].victims = 1;
+    assert_eq!(passes(&scenario).summary.victims_fooled, 0);
+    assert_eq!(passes_with(&few, downloading()).summary.victims_fooled, 1);
+}
