@@ -54,7 +54,8 @@ pub(super) struct Withholding {
     guards_strands: bool,
     lines: FxHashMap<LineId, Line>,
     favours: VecDeque<Favour>,
-    granted_at: FxHashMap<Favour, Time>,
+    /// When each left, or `None` while it is in the queue.
+    sent_at: FxHashMap<Favour, Option<Time>>,
     delivered: Vec<Band>,
 }
 
@@ -68,7 +69,7 @@ impl Withholding {
             guards_strands: true,
             lines: FxHashMap::default(),
             favours: VecDeque::new(),
-            granted_at: FxHashMap::default(),
+            sent_at: FxHashMap::default(),
             delivered: Vec::new(),
         }
     }
@@ -136,9 +137,12 @@ impl Withholding {
         let width = count.min(2);
         for first in (first..first + count).step_by(2) {
             let favour = (victim, line, first, width as u8);
-            let is_due = self.granted_at.get(&favour).is_none_or(|&at| env.now >= at + REPEAT_GAP);
+            let is_due = self
+                .sent_at
+                .get(&favour)
+                .is_none_or(|sent| sent.is_some_and(|at| env.now >= at + REPEAT_GAP));
             if is_due && hoard.release((first..first + width).map(|at| line.position(at))) {
-                self.granted_at.insert(favour, env.now);
+                self.sent_at.insert(favour, None);
                 self.favours.push_back(favour);
             }
         }
@@ -147,9 +151,10 @@ impl Withholding {
         }
     }
 
-    fn next_favour(&mut self) -> Option<(Party, Message)> {
+    fn next_favour(&mut self, now: Time) -> Option<(Party, Message)> {
         let grid = &self.stock.as_ref()?.grid;
-        let (victim, line, first, count) = self.favours.pop_front()?;
+        let favour @ (victim, line, first, count) = self.favours.pop_front()?;
+        self.sent_at.insert(favour, Some(now));
         let whole = self.lines.entry(line).or_insert_with(|| grid.line(line));
         let (slot, proven) = (self.info.slot, whole.prove(first, count.into()).into());
         Some((Party::Peer(victim), Message::Cells(Cells { slot, line, first, count, proven })))
@@ -205,7 +210,7 @@ impl Trick for Withholding {
     }
 
     fn next_message(&mut self, env: &mut Env, honest: &mut Builder) -> Option<(Party, Message)> {
-        if let Some(favour) = self.next_favour() {
+        if let Some(favour) = self.next_favour(env.now) {
             return Some(favour);
         }
         let usual = std::iter::from_fn(|| honest.next_message(env)).find(|it| self.may_send(&it.1));
