@@ -100,8 +100,10 @@ impl Conduct for Accomplice {
 fn say_yes(stage: &mut Stage, victim: Validator, poll: Poll) {
     let is_lossy = stage.plot.group.drown == Drown::Victims
         || !stage.plot.cast.is_steady(victim.0, stage.slot());
-    let gap = if is_lossy { BEAT_MIN / YES_COPIES } else { BEAT_MIN };
-    let lasts = if poll.beat_ms > 0 { DEADLINE } else { BEAT_MIN };
+    let beat = Duration::from_millis(poll.beat_ms.into()).max(BEAT_MIN);
+    // Beats already take up to half of the victim's downlink, and a full one would be noticed.
+    let (lasts, copies) = if poll.beat_ms > 0 { (DEADLINE, 2) } else { (beat, YES_COPIES) };
+    let gap = if is_lossy { beat / copies } else { beat };
     let ages = (0..).map(|count| gap * count).take_while(|&age| age < lasts);
     let behind_ns = |node| -stage.plot.cast.clock_offset_ns(Who::Node(node));
     let lag_ns = behind_ns(victim.0) - behind_ns(stage.env.me.validator.0);
