@@ -11,7 +11,7 @@
 //! If the released cells already determine the blob, coded data adds nothing to them, and all of
 //! it is sent. A forger keeps nothing back, but sends it all by courier, as it was committed.
 
-use std::collections::VecDeque;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -53,7 +53,8 @@ pub(super) struct Withholding {
     /// Whether strands are held back, and not only whole bands.
     guards_strands: bool,
     lines: FxHashMap<LineId, Line>,
-    favours: VecDeque<Favour>,
+    /// One victim after another, so that a slow link fools some and not none.
+    favours: BTreeSet<Favour>,
     /// When each left, or `None` while it is in the queue.
     sent_at: FxHashMap<Favour, Option<Time>>,
     delivered: Vec<Band>,
@@ -68,7 +69,7 @@ impl Withholding {
             stock: None,
             guards_strands: true,
             lines: FxHashMap::default(),
-            favours: VecDeque::new(),
+            favours: BTreeSet::new(),
             sent_at: FxHashMap::default(),
             delivered: Vec::new(),
         }
@@ -143,7 +144,7 @@ impl Withholding {
                 .is_none_or(|sent| sent.is_some_and(|at| env.now >= at + REPEAT_GAP));
             if is_due && hoard.release((first..first + width).map(|at| line.position(at))) {
                 self.sent_at.insert(favour, None);
-                self.favours.push_back(favour);
+                self.favours.insert(favour);
             }
         }
         if gives_band {
@@ -153,7 +154,7 @@ impl Withholding {
 
     fn next_favour(&mut self, now: Time) -> Option<(Party, Message)> {
         let grid = &self.stock.as_ref()?.grid;
-        let favour @ (victim, line, first, count) = self.favours.pop_front()?;
+        let favour @ (victim, line, first, count) = self.favours.pop_first()?;
         self.sent_at.insert(favour, Some(now));
         let whole = self.lines.entry(line).or_insert_with(|| grid.line(line));
         let (slot, proven) = (self.info.slot, whole.prove(first, count.into()).into());
