@@ -71,7 +71,7 @@ each! { only_the_roll_call_saves_the_victims;
     nor_in_a_view_that_lacks_a_third_of_the_honest: "attack-thin-view" at 64,
     nor_under_a_flood: "attack-drown-victims" at 64,
     nor_when_the_deniers_are_flooded: "attack-drown-deniers" at 64,
-    nor_when_cut_off_or_paused_in_mid_poll: "attack-cut-victims" at 32,
+    nor_when_cut_off_or_paused_in_mid_poll: "attack-cut-victims" at 64,
     nor_on_a_lossy_link: "attack-lossy-victims" at 64,
     nor_by_beats_that_outlast_the_honest_ones: "attack-stale-beats" at 64,
     nor_with_a_clock_that_is_far_behind: "attack-slow-clocks" at 64,

@@ -3,12 +3,13 @@
 //! It says "yes" to a victim from the first moment and at every beat, and has the builder send it
 //! whatever it asks for. With `drown`, it also goes for the noes that the victim would hear.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use larkspur_grid::{Axis, Column, LineId};
 use larkspur_protocol::tuning::BEAT_MIN;
 use larkspur_protocol::wire::{Fetch, Message, Poll, Status};
-use larkspur_protocol::{Band, DEADLINE, Party, Time, Validator};
+use larkspur_protocol::{Band, Party, Time, Validator};
 
 use super::Conduct;
 use super::flood::{Throttle, bulk};
@@ -30,6 +31,16 @@ pub(super) struct Accomplice {
     /// Whom it floods in that slot.
     drowned: Vec<Validator>,
     throttle: Throttle,
+    /// By the time of the next "yes", the victim and the nonce.
+    assents: BTreeMap<(Time, Validator, u32), Assent>,
+}
+
+/// A poll that is told "yes", again and again.
+struct Assent {
+    poll: Poll,
+    since: Time,
+    gap: Duration,
+    until: Time,
 }
 
 impl Accomplice {
@@ -37,6 +48,24 @@ impl Accomplice {
         let Party::Peer(peer) = party else { return None };
         let (slot, victims) = &self.victims;
         (*slot == stage.slot() && victims.binary_search(&peer.0).is_ok()).then_some(peer)
+    }
+
+    /// A victim keeps one beating look, so beats for an earlier one would only fill its link.
+    fn polled(&mut self, stage: &Stage, victim: Validator, poll: Poll) {
+        if poll.beat_ms > 0 {
+            self.assents.retain(|&(_, to, _), _| to != victim);
+        }
+        self.assents.insert((stage.env.now, victim, poll.nonce), Assent::new(stage, victim, poll));
+    }
+
+    fn next_yes(&mut self, now: Time) -> Option<(Party, Message)> {
+        let due = self.assents.first_entry().filter(|first| first.key().0 <= now)?;
+        let ((_, victim, nonce), assent) = due.remove_entry();
+        let (slot, age_ms) = (assent.poll.slot, now.since(assent.since).as_millis() as u16);
+        if now + assent.gap < assent.until {
+            self.assents.insert((now + assent.gap, victim, nonce), assent);
+        }
+        Some((Party::Peer(victim), Message::Status(Status { slot, nonce, holds: true, age_ms })))
     }
 }
 
@@ -65,7 +94,7 @@ impl Conduct for Accomplice {
                 (column.0..column.0 + u16::from(lines), first, count)
             }
             Message::Poll(poll) => {
-                say_yes(stage, victim, poll);
+                self.polled(stage, victim, poll);
                 return None;
             }
             message => return Some(message),
@@ -83,6 +112,9 @@ impl Conduct for Accomplice {
     }
 
     fn volunteer(&mut self, stage: &mut Stage) -> Option<(Party, Message)> {
+        if let Some(yes) = self.next_yes(stage.env.now) {
+            return Some(yes);
+        }
         if self.drowned.is_empty() || !self.throttle.is_open(stage) {
             return None;
         }
@@ -92,27 +124,25 @@ impl Conduct for Accomplice {
     }
 
     fn wake_at(&self) -> Option<Time> {
-        (!self.drowned.is_empty()).then(|| self.throttle.wake_at())
+        let flood_at = (!self.drowned.is_empty()).then(|| self.throttle.wake_at());
+        Time::earliest([flood_at, self.assents.keys().next().map(|&(at, ..)| at)])
     }
 }
 
-/// Beats go on to the victim's deadline, whatever the protocol says, in case the honest noes stop first.
-fn say_yes(stage: &mut Stage, victim: Validator, poll: Poll) {
-    let is_lossy = stage.plot.group.drown == Drown::Victims
-        || !stage.plot.cast.is_steady(victim.0, stage.slot());
-    let beat = Duration::from_millis(poll.beat_ms.into()).max(BEAT_MIN);
-    // Beats already take up to half of the victim's downlink, and a full one would be noticed.
-    let (lasts, copies) = if poll.beat_ms > 0 { (DEADLINE, 2) } else { (beat, YES_COPIES) };
-    let gap = if is_lossy { beat / copies } else { beat };
-    let ages = (0..).map(|count| gap * count).take_while(|&age| age < lasts);
-    let behind_ns = |node| -stage.plot.cast.clock_offset_ns(Who::Node(node));
-    let lag_ns = behind_ns(victim.0) - behind_ns(stage.env.me.validator.0);
-    let end = stage.scene.info.deadline() + Duration::from_nanos(lag_ns.max(0) as u64);
-    let now = stage.env.now;
-    for age in ages.take_while(|&age| now + age < end) {
-        let (slot, nonce, age_ms) = (poll.slot, poll.nonce, age.as_millis() as u16);
-        let yes = Message::Status(Status { slot, nonce, holds: true, age_ms });
-        stage.send_at(now + age, Party::Peer(victim), yes);
+impl Assent {
+    /// Beats go on to the victim's deadline, in case the honest noes stop first.
+    fn new(stage: &Stage, victim: Validator, poll: Poll) -> Self {
+        let (cast, now) = (&stage.plot.cast, stage.env.now);
+        let is_lossy =
+            stage.plot.group.drown == Drown::Victims || !cast.is_steady(victim.0, stage.slot());
+        let offset_ns = |node: Validator| cast.clock_offset_ns(Who::Node(node.0));
+        let lag_ns = offset_ns(stage.env.me.validator) - offset_ns(victim);
+        let deadline = stage.scene.info.deadline() + Duration::from_nanos(lag_ns.max(0) as u64);
+        let beat = Duration::from_millis(poll.beat_ms.into()).max(BEAT_MIN);
+        // Beats already take up to half of the victim's downlink, and a full one would be noticed.
+        let (until, copies) =
+            if poll.beat_ms > 0 { (deadline, 2) } else { (now + beat, YES_COPIES) };
+        Self { poll, since: now, gap: if is_lossy { beat / copies } else { beat }, until }
     }
 }
 
