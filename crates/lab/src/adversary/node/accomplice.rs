@@ -115,6 +115,9 @@ impl Conduct for Accomplice {
         if let Some(yes) = self.next_yes(stage.env.now) {
             return Some(yes);
         }
+        if stage.env.now >= stage.scene.info.deadline() && stage.slot() == self.victims.0 {
+            self.drowned.clear();
+        }
         if self.drowned.is_empty() || !self.throttle.is_open(stage) {
             return None;
         }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use larkspur_grid::{Axis, Position, Row, page_count};
 use larkspur_protocol::wire::{Fetch, HEADERS_BYTES, Message, Poll};
-use larkspur_protocol::{Band, Credential, Party, Time, Validator};
+use larkspur_protocol::{Band, Credential, DEADLINE, Party, SLOT, Time, Validator};
 
 use super::Conduct;
 use super::stage::Stage;
@@ -68,7 +68,11 @@ pub(super) struct Flood {
 
 impl Conduct for Flood {
     fn volunteer(&mut self, stage: &mut Stage) -> Option<(Party, Message)> {
-        if !self.throttle.is_open(stage) || stage.env.now < stage.scene.info.start {
+        // After the last slot the flood goes on through its first audit, and not for the hour.
+        let start = stage.scene.info.start;
+        let is_on = (start..start + SLOT + DEADLINE).contains(&stage.env.now)
+            && stage.plot.cast.scenario().has_slot(stage.slot().saturating_sub(1));
+        if !is_on || !self.throttle.is_open(stage) {
             return None;
         }
         let peer = draw_target(stage)?;

@@ -107,7 +107,8 @@ impl Malicious {
         let is_it = |it: &&Scene| Some(it.info.slot) == slot || it.info.start <= env.now;
         let scene = self.scenes.iter().rfind(is_it).or(self.scenes.front())?;
         let misbehaves = self.plot.group.misbehaves_in(scene.info.slot);
-        misbehaves.then(|| (&mut *self.conduct as _, Stage { env, scene, plot: &mut self.plot }))
+        let stage = Stage { env, scene, plot: &mut self.plot };
+        misbehaves.then_some((&mut *self.conduct, stage))
     }
 
     /// The same, if this particular message to or from `party` is to be mishandled.
