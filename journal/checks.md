@@ -27,6 +27,9 @@ The price falls on the builder's host, which keeps 598 kB of tags for each full-
 from the seed would cost no bytes, but would call the coder under test, and would know nothing of clients' payloads or
 of forged grids.
 
+Once rows were served too, a full-scale slot of `hostile-liar` left 4.0 to 4.3 MB with those tags (simulated), which comes
+to about 250 KiB for 100 nodes and 7 slots.
+
 On three hosts of 104 or 105 real processes (`calm`, scaled down to grid 16), 7 slots left 169 to 177 KiB of history on
 each.
 

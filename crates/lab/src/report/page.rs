@@ -52,11 +52,19 @@ fn facts(setup: &Setup, slots: usize) -> String {
     };
     let Setup { grid, seed, .. } = setup;
     let (nodes, world, on_denial) =
-        (count(setup.nodes), escape(&setup.world), escape(&setup.on_denial));
+        (count(setup.nodes), world(&setup.world), escape(&setup.on_denial));
     format!(
         "<b>{mode}</b> · {nodes} nodes · {grid} × {grid} cells · {slots} slots · seed {seed} · \
-         world: {world} · on denial: {on_denial}"
+         {world} · on denial: {on_denial}"
     )
+}
+
+/// The page gets passed around, so it gives a world's folder without the path to it.
+fn world(name: &str) -> String {
+    match name.trim_end_matches('/').rsplit_once('/') {
+        Some((_, folder)) => format!("latencies from {}/", escape(folder)),
+        None => format!("world: {}", escape(name)),
+    }
 }
 
 fn tiles(summary: &Summary) -> String {

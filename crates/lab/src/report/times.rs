@@ -30,7 +30,7 @@ pub(super) fn curves(slot: &Breakdown) -> String {
     let (left, right, top, bottom) = (44.0, 1090.0, 26.0, 256.0);
     let x = |time_ms| along(Some(time_ms), left, right);
     let y = |share: f64| bottom - (bottom - top) * share;
-    let mut svg = Svg::new(1100.0, 280.0, "Share of nodes past each milestone over time");
+    let mut svg = Svg::new(1100.0, 314.0, "Share of nodes past each milestone over time");
     for percent in [0, 25, 50, 75, 100] {
         let y = y(f64::from(percent) / 100.0);
         svg.line("rule", (left, y), (right, y));
@@ -46,10 +46,10 @@ pub(super) fn curves(slot: &Breakdown) -> String {
     svg.path("late", &format!("M{:.1} {top}H{right}V{bottom}H{0:.1}Z", x(DEADLINE_MS)));
 
     if let Some(seeded_ms) = slot.seeded_ms {
-        svg.path("seeding", &format!("M{left} {top}H{:.1}V{bottom}H{left}Z", x(seeded_ms)));
+        svg.line("seeding", (left, bottom + 36.0), (x(seeded_ms), bottom + 36.0));
         svg.text(
             "tick",
-            (left + 2.0, top - 11.0),
+            (left, bottom + 54.0),
             format!("the builder seeds until {}", seconds(Some(seeded_ms))),
         );
     }
