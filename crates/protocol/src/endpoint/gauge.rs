@@ -1,9 +1,10 @@
 //! Both directions of the link: a pacer for what leaves, and a gauge for what arrives.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::Time;
-use crate::tuning::{DROWNED_BACKLOG, DROWNED_SHARE, PACER_LEAD, PACER_SHARE};
+use crate::tuning::{DROWNED_BACKLOG, DROWNED_SHARE, PACER_LEAD, PACER_SHARE, SILENCE_MAX};
 use crate::wire::HEADERS_BYTES;
 
 /// When a link of a given rate will have carried all that it has been given.
@@ -80,14 +81,23 @@ impl Pacer {
 pub(super) struct Gauge {
     model: Backlog,
     drowned_at: Option<Time>,
+    /// The latest long time in which nothing at all arrived.
+    silence: Range<Time>,
 }
 
 impl Gauge {
     pub fn new(bits_per_s: u64) -> Self {
-        Self { model: Backlog::new(bits_per_s, DROWNED_SHARE), drowned_at: None }
+        Self {
+            model: Backlog::new(bits_per_s, DROWNED_SHARE),
+            drowned_at: None,
+            silence: Range::default(),
+        }
     }
 
     pub fn received(&mut self, now: Time, payload_bytes: usize) {
+        if now.since(self.model.last) > SILENCE_MAX {
+            self.silence = self.model.last..now;
+        }
         self.model.add(now, payload_bytes);
         if self.model.ahead_of(now) > DROWNED_BACKLOG {
             self.model.clear_at_ns = u128::from((now + DROWNED_BACKLOG).0) * 1000;
@@ -97,6 +107,10 @@ impl Gauge {
 
     pub fn overrun(&mut self, now: Time) {
         self.drowned_at = Some(now);
+    }
+
+    pub fn was_silent_since(&self, since: Time) -> bool {
+        self.silence.end.since(self.silence.start.max(since)) > SILENCE_MAX
     }
 
     pub fn drowned_at(&self) -> Option<Time> {

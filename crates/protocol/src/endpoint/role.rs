@@ -122,6 +122,11 @@ impl Env {
         self.downlink.drowned_at().is_some_and(|at| at >= since)
     }
 
+    /// Whether, from `since` on, there has been a long time in which no datagram arrived.
+    pub fn was_silent_since(&self, since: Time) -> bool {
+        self.downlink.was_silent_since(since)
+    }
+
     /// Notes that this machine has been paused, or its clock has leapt, which is as bad as drowning.
     pub(crate) fn note_stall(&mut self) {
         self.downlink.overrun(self.now);

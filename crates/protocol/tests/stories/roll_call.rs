@@ -112,6 +112,15 @@ fn a_victim_that_is_paused_before_the_noes_arrive_is_not_fooled() {
 }
 
 #[test]
+fn a_victim_that_is_deaf_while_the_first_answers_are_due_is_not_fooled_by_later_ones() {
+    let mut stage = Stage::new();
+    // The noes are lost in the cut. Colluders time their answers for when it is over.
+    stage.play(ms(340), |who| (who % 5 < 3).then_some((true, ms(340))));
+    let with_late_noes = |who| withholding(who).map(|(holds, _)| (holds, ms(300)));
+    assert_eq!(stage.play_out(with_late_noes).reason, Reason::RollCallFailed);
+}
+
+#[test]
 fn a_victim_whose_socket_overflows_is_not_fooled_by_what_gets_through() {
     let mut stage = Stage::new();
     for _ in 0..200 {

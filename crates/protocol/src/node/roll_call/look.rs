@@ -4,9 +4,9 @@
 //!
 //! - **Nearly all say "yes".** Even if all the rest are noes, they are too few. This needs no wait.
 //! - **Few of those who answer say "no".** Silence is normal, so this waits one slow round trip,
-//!   and then takes the *answers* as the sample. A lossy link shrinks that sample along with the
-//!   noes in it, and answers that came around a cut, a flood or a pause are left out of it. So
-//!   trouble on the link can delay a pass, but cannot cause one.
+//!   and then takes the *answers* as the sample. Answers that came around a cut, a flood or a
+//!   pause are left out of it. Loss that shows as none of these shrinks the sample along with the
+//!   noes in it, but colluders can repeat themselves, so the bound allows only for `LOSS_MAX`.
 
 use std::time::Duration;
 
@@ -138,7 +138,12 @@ impl Look {
         let waited = env.now.since(entry.polled_at);
         let is_fresh = waited <= ROUND_TRIP_MAX + Duration::from_millis(status.age_ms.into());
         entry.is_prompt |= waited <= ROUND_TRIP_MAX;
-        if self.last_answer_at.replace(env.now).is_some_and(|at| env.now.since(at) > SILENCE_MAX) {
+        // A late first answer may only mean that everybody is far. Other traffic tells which.
+        let was_silent = match self.last_answer_at.replace(env.now) {
+            Some(at) => env.now.since(at) > SILENCE_MAX,
+            None => env.was_silent_since(self.began),
+        };
+        if was_silent {
             self.resumed_at = Some(env.now);
         }
         if is_fresh {
