@@ -396,6 +396,9 @@ pub mod download {
     pub const COLUMNS_MAX: usize = 16;
     /// The same when time is short.
     pub const COLUMNS_MIN: usize = 8;
+    /// Custodians of each column that it tries at first. Even in the weakest band, where a sixth
+    /// are honest, all fail only once in 300 times.
+    pub const TRIALS: usize = 32;
     /// The time that a download spends finding custodians that serve, and waiting for the last.
     pub const ROUND_TRIPS: Duration = ms(600);
     /// Its share of the downlink, which must not look drowned to the roll call that goes on.

@@ -25,7 +25,7 @@ pub(crate) use self::goal::{Goal, Holders};
 use self::intake::Intake;
 use self::source::Sources;
 use self::want::Want;
-use crate::tuning::fetch::{PLAN_GAP, PLAN_GAP_MAX};
+use crate::tuning::fetch::{PLAN_GAP, PLAN_GAP_MAX, TRIALS};
 use crate::wire::{Cells, Message, Page};
 use crate::{Dropped, Header, HeaderId, Keys, Op, PublicKey, Time, Validator, Work};
 
@@ -76,7 +76,7 @@ impl Fetcher {
             manifest: None,
             saw_other_header: false,
             wants: BTreeMap::new(),
-            sources: Sources::default(),
+            sources: Sources::new(TRIALS),
             intake: Intake::new(subject.context.side, down_bits_per_s),
             offset,
             planned_at: Time::default(),
@@ -85,6 +85,11 @@ impl Fetcher {
             requests: VecDeque::new(),
             found: VecDeque::new(),
         }
+    }
+
+    /// Has it try more peers at first, when there is no time for a second round.
+    pub fn set_trials(&mut self, trials: usize) {
+        self.sources.trials = trials;
     }
 
     /// Supplies a manifest that has been checked elsewhere, with its header.

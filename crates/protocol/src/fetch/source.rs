@@ -99,9 +99,15 @@ pub(super) struct Sources {
     groups: FxHashMap<Holders, Group>,
     /// The groups in which everybody has been tried.
     pub run_out: Vec<Holders>,
+    /// How many of a group are tried at first.
+    pub trials: usize,
 }
 
 impl Sources {
+    pub fn new(trials: usize) -> Self {
+        Self { trials, ..Self::default() }
+    }
+
     /// Adds a source to a group, unless it is in it already.
     pub fn add(&mut self, holders: Holders, peer: Validator, round_trip: Option<Duration>) -> bool {
         let id = *self.ids.entry(peer).or_insert_with(|| {

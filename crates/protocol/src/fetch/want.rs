@@ -11,7 +11,7 @@ use super::Goal;
 use super::source::{Experience, SourceId, Sources};
 use crate::tuning::fetch::{
     ACROSS_ODDS_MIN, ACROSS_SPARE_UNITS, REQUEST_UNITS, SPARE_SHARE, TRIAL_ODDS, TRIAL_UNITS,
-    TRIALS, TRIALS_MAX,
+    TRIALS_MAX,
 };
 use crate::{Time, Validator};
 
@@ -194,7 +194,7 @@ impl Want {
             None => {
                 // Useless peers have idle links, so they are quick to be first in the line. Each
                 // that fails therefore makes way for two.
-                let trials_max = (TRIALS + self.trials_failed as usize).min(TRIALS_MAX);
+                let trials_max = (sources.trials + self.trials_failed as usize).min(TRIALS_MAX);
                 let source = sources.unproven(now, holders, &self.experience, trials_max)?;
                 let units = self.run(first, TRIAL_UNITS);
                 Some(Choice { source, units, trial_odds: Some(TRIAL_ODDS) })
@@ -214,7 +214,7 @@ impl Want {
             let holders = self.goal.holders(first);
             let proven = sources.proven(holders, &self.experience, 1);
             let source =
-                proven.or_else(|| sources.unproven(now, holders, &self.experience, TRIALS))?;
+                proven.or_else(|| sources.unproven(now, holders, &self.experience, TRIALS_MAX))?;
             let trial_odds = proven.is_none().then_some(odds);
             Some(Choice { source, units: self.run(first, REQUEST_UNITS), trial_odds })
         })

@@ -13,6 +13,7 @@ use larkspur_grid::{Axis, Line, LineId};
 
 use super::slot::{Addressed, Facts};
 use crate::fetch::{Found, Goal, NodeFetcher, Subject};
+use crate::tuning::download::TRIALS;
 use crate::tuning::download::{
     COLUMNS_MAX, COLUMNS_MIN, DOWNLINK_SHARE, DOWNLINK_SHARE_ALONE, ROUND_TRIPS,
 };
@@ -44,6 +45,7 @@ impl Download {
         let (context, builder) = (facts.context, facts.info.builder.credential.key);
         let subject = Subject { context, builder, header: Some(known.header.id(&context)) };
         let mut fetcher = NodeFetcher::new(env, subject, share);
+        fetcher.set_trials(TRIALS);
         fetcher.set_manifest(known.header, known.manifest.clone());
         for column in rand::seq::index::sample(&mut env.rng, context.side.get(), drawn) {
             let goal = Goal::Line(LineId::new(Axis::Column, column as u16));
