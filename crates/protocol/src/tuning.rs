@@ -54,7 +54,7 @@ pub const SEED_LOSS: f64 = 0.015;
 /// Batches kept ready: enough to keep the link busy while the grid is being committed.
 pub const BATCHES_AHEAD: usize = 8;
 /// The least time between strands. A faster builder would only fill the nodes' downlinks.
-pub const STRAND_GAP_MIN: Duration = Duration::from_micros(400);
+pub const STRAND_GAP_MIN: Duration = Duration::from_micros(560);
 /// Spinners to be that are greeted again at the start, in multiples of the strands needed.
 pub const RECALL_SEATS: usize = 4;
 /// When those that have not answered are passed over. Losing a slow one is no loss.
@@ -235,17 +235,19 @@ pub const LOOK_COMMITTEE: usize = 1500;
 /// Peers that a member polls in an easy slot.
 pub const LOOK_COMMITTEE_EASY: usize = 1000;
 /// How long an easy look is given before a beating one replaces it.
-pub const LOOK_GAP: Duration = ms(800);
+pub const LOOK_GAP: Duration = ms(650);
 /// How long a member with all its samples waits for the narrow look before it polls everybody.
 pub const WIDE_LOOK_DELAY: Duration = ms(300);
 /// Answers that a node outside the committee aims for.
 pub const LOOK_OTHERS_ANSWERS: usize = 370;
 /// The time over which it gathers them.
 pub const LOOK_OTHERS_SPAN: Duration = ms(500);
+/// How long a poll stays in its sample: that time, the wait for slow answers, and a little more.
+pub const TRICKLE_MEMORY: Duration = ms(1050);
 /// Peers that it polls at most.
-pub const LOOK_OTHERS_MAX: usize = 2000;
+pub const LOOK_OTHERS_MAX: usize = 3000;
 /// How long after its own band is done it polls, by when the weakest bands are done too.
-pub const LOOK_OTHERS_DELAY: Duration = ms(400);
+pub const LOOK_OTHERS_DELAY: Duration = ms(330);
 /// Looks that a node takes in a slot, and so polls that it answers for one peer.
 pub const LOOKS_MAX: usize = 6;
 /// Polls from outside the committee that a node remembers in order to follow "no" with "yes".

@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 use super::{Manner, Threshold};
 use crate::node::slot::{Addressed, Facts};
 use crate::tuning::{BEAT_MAX, BEAT_SLACK, BEATS_LAST, PROBES, ROUND_TRIP_MAX};
-use crate::tuning::{SILENCE_MAX, TALLY_GAP_OTHERS};
+use crate::tuning::{LOOK_OTHERS_ANSWERS, SILENCE_MAX, TALLY_GAP_OTHERS, TRICKLE_MEMORY};
 use crate::wire::{Message, Poll, Status};
 use crate::{Band, Dropped, Env, HeaderId, Heard, Time, Validator};
 
@@ -54,8 +54,10 @@ pub(super) struct Look {
     /// How many have been asked a second time.
     probed: usize,
     send_at: Time,
-    /// How many entries were prompt and not spoilt, at the last tally.
-    usable: usize,
+    /// How many of the earliest entries a trickle has left behind.
+    expired: usize,
+    /// Whether a trickle has all the answers that it should need.
+    is_sated: bool,
     tallied_at: Time,
     last_answer_at: Option<Time>,
     /// When the latest long silence ended.
@@ -83,7 +85,8 @@ impl Look {
             polled: 0,
             probed: 0,
             send_at: env.now,
-            usable: 0,
+            expired: 0,
+            is_sated: false,
             tallied_at: env.now,
             last_answer_at: None,
             resumed_at: None,
@@ -110,9 +113,7 @@ impl Look {
     }
 
     fn wants_more(&self) -> bool {
-        let is_sated =
-            matches!(self.manner, Manner::Trickle { answers, .. } if self.usable >= answers);
-        self.polled < self.entries.len() && !is_sated
+        self.polled < self.entries.len() && !self.is_sated
     }
 
     /// Without beats, the wait for slow answers would sound just like a cut link. So a trickle of
@@ -170,13 +171,34 @@ impl Look {
             let waiting = asked.filter(|it| it.polled_at + ROUND_TRIP_MAX + SILENCE_MAX >= since);
             waiting.for_each(|entry| entry.is_spoilt = true);
         }
-        self.usable = self.asked().iter().filter(|it| it.is_prompt && !it.is_spoilt).count();
+        if matches!(self.manner, Manner::Trickle { .. }) {
+            self.steer_trickle(env.now);
+        }
         let by_yeses = self.tally_yeses(threshold).map(|heard| (heard, true));
         by_yeses.or_else(|| self.tally_noes(env, threshold))
     }
 
+    /// A trickle's sample is its recent polls, so that early noes that are never taken back pass
+    /// out of it. It goes on for as long as several stand, at the pace that the answers call for.
+    fn steer_trickle(&mut self, now: Time) {
+        let older_than = |age| self.asked().partition_point(|it| now.since(it.polled_at) >= age);
+        let (expired, settled) = (older_than(TRICKLE_MEMORY), older_than(ROUND_TRIP_MAX / 2));
+        if settled >= PROBES {
+            let answered = self.asked()[..settled].iter().filter(|it| it.is_prompt).count();
+            self.manner = Manner::trickle(answered as f64 / settled as f64);
+        }
+        let noes =
+            self.asked()[expired..].iter().filter(|it| matches!(it.says, Says::No { .. })).count();
+        self.expired += expired;
+        self.is_sated = noes <= 1 && self.usable() >= LOOK_OTHERS_ANSWERS;
+    }
+
+    fn usable(&self) -> usize {
+        self.asked().iter().filter(|entry| entry.is_prompt && !entry.is_spoilt).count()
+    }
+
     fn tally_yeses(&self, threshold: &Threshold) -> Option<Heard> {
-        let polled = self.polled as u32;
+        let polled = self.asked().len() as u32;
         let answered = self.asked().iter().filter(|entry| entry.says == Says::Yes).count() as u32;
         let noes = Some(polled - answered).filter(|&noes| noes < answered)?;
         let noes_allowed = threshold.noes_allowed(polled)?;
@@ -185,7 +207,7 @@ impl Look {
 
     fn tally_noes(&self, env: &Env, threshold: &Threshold) -> Option<(Heard, bool)> {
         let is_due = |entry: &Entry| env.now.since(entry.polled_at) >= ROUND_TRIP_MAX;
-        let due = &self.entries[..self.asked().partition_point(is_due)];
+        let due = &self.asked()[..self.asked().partition_point(is_due)];
         // Honest peers stop beating a little after this. Colluders would not.
         let is_stale =
             self.is_beating() && self.is_older(env.now, BEATS_LAST + ROUND_TRIP_MAX - BEAT_MAX);
@@ -222,7 +244,7 @@ impl Look {
     }
 
     fn asked(&self) -> &[Entry] {
-        &self.entries[..self.polled]
+        &self.entries[self.expired..self.polled]
     }
 
     pub fn has_asked(&self, peer: Validator, nonce: u32) -> bool {
@@ -245,7 +267,7 @@ impl Look {
 
     /// Whether fewer answered in time than the honest alone would have: our own link failed us.
     pub fn is_thin(&self, now: Time) -> bool {
-        self.is_spent(now) && self.usable < self.polled / 4
+        self.is_spent(now) && self.usable() < self.polled / 4
     }
 
     pub fn answerers(&self) -> impl Iterator<Item = Validator> {

@@ -16,7 +16,7 @@ pub(super) enum Manner {
     Beating(Duration),
     /// Ask one peer after another until enough have answered. Ten thousand nodes that each sent a
     /// thousand small packets at the same moment would swamp the hosts and routers between them.
-    Trickle { gap: Duration, answers: usize },
+    Trickle { gap: Duration },
 }
 
 impl Manner {
@@ -31,7 +31,7 @@ impl Manner {
     /// A trickle that has its answers in good time if this share of the peers answers.
     pub fn trickle(answering: f64) -> Self {
         let gap = LOOK_OTHERS_SPAN.mul_f64(answering.clamp(0.3, 1.0) / LOOK_OTHERS_ANSWERS as f64);
-        Self::Trickle { gap, answers: LOOK_OTHERS_ANSWERS }
+        Self::Trickle { gap }
     }
 
     pub fn beat(self) -> Option<Duration> {
@@ -40,6 +40,6 @@ impl Manner {
 
     /// The time between two polls.
     pub fn gap(self) -> Duration {
-        if let Self::Trickle { gap, .. } = self { gap } else { Duration::ZERO }
+        if let Self::Trickle { gap } = self { gap } else { Duration::ZERO }
     }
 }
