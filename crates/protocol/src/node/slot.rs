@@ -226,6 +226,7 @@ impl LiveSlot {
     }
 
     fn page(&mut self, env: &mut Env, archive: &mut Archive, page: Page) -> Result<(), Dropped> {
+        let was_known = self.pages.custody().is_some();
         let seen = self.pages.insert(env, &self.facts, &page)?;
         if seen == Seen::Rival {
             self.decide(env, Reason::Equivocation);
@@ -234,10 +235,11 @@ impl LiveSlot {
         } else {
             self.relay.saw(env, Parcel::Page(page), seen == Seen::New, self.pages.completed_at());
         }
-        if let (None, Some(custody)) = (&self.sampler, self.pages.custody()) {
+        if let Some(custody) = self.pages.custody().filter(|_| !was_known) {
             let id = custody.header.id(&self.facts.context);
             env.note(self.number(), EventKind::ManifestKnown(id));
-            self.sampler = Some(Sampler::draw(env, &self.facts, id, custody.manifest.clone()));
+            let draw = || Sampler::draw(env, &self.facts, id, custody.manifest.clone());
+            self.sampler = (!self.decided).then(draw);
             archive.learn(env, custody.clone());
         }
         Ok(())
