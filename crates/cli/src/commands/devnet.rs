@@ -69,12 +69,14 @@ pub fn run_member(arguments: MemberArguments) -> Outcome {
 }
 
 impl Arguments {
-    fn into_options(mut self) -> Outcome<Options> {
+    fn into_options(self) -> Outcome<Options> {
         let (name, cast) = if let Some(path) = &self.scenario {
             (path.file_stem().unwrap_or_default().display().to_string(), self.run.cast(path)?)
         } else {
-            self.run.grid.get_or_insert_with(|| devnet::grid_for_this_machine() as u32);
-            let scenario = Scenario::parse(DEFAULT_SCENARIO).map_err(Failure::failed)?;
+            let mut scenario = Scenario::parse(DEFAULT_SCENARIO).map_err(Failure::failed)?;
+            if self.run.grid.is_none() {
+                scenario = devnet::fit_to_this_machine(&scenario).map_err(Failure::failed)?;
+            }
             ("devnet".into(), self.run.cast_of(scenario)?)
         };
         let out = self.run.out_dir(&name);

@@ -136,6 +136,15 @@ fn hosts_pass_alone_on_what_they_know_and_together_on_everything() {
 }
 
 #[test]
+fn a_removal_is_written_as_a_host_and_when_it_was_away() {
+    let during = |text: &str| text.parse::<Removal>().map(|it| (it.host, it.during));
+    let seconds = std::time::Duration::from_secs;
+    assert_eq!(during("3@20s-1m"), Ok((3, seconds(20)..seconds(60))));
+    assert_eq!(during("3"), during("3@0s"));
+    assert!(during("3@20s-10s").is_err());
+}
+
+#[test]
 fn a_lost_host_makes_misses_unless_the_test_removed_it() {
     let story = Story::new(2);
     let survivor = story.run_host(0);

@@ -33,7 +33,7 @@ use self::fleet::Fleet;
 use self::gateway::Gateway;
 pub use self::gateway::GatewayAddress;
 use self::show::Show;
-pub use self::usage::grid_for_this_machine;
+pub use self::usage::fit_to_this_machine;
 use super::clock::Clock;
 use super::hosts::Layout;
 use super::member::Notice;

@@ -9,18 +9,30 @@ use std::thread::{self, JoinHandle};
 
 use crate::cast::Cast;
 use crate::devnet::{DevnetError, Result, at};
+use crate::scenario::{Overrides, Scenario, ScenarioError};
 
 /// The file in the records' folder that has each slot's figures, to show any drift.
 pub(super) const TABLE: &str = "usage.csv";
 
-/// The largest grid, of those that suit one machine, that this one can run in real time.
-pub fn grid_for_this_machine() -> usize {
-    let cores = thread::available_parallelism().map_or(1, usize::from);
-    let fits = |&(grid, cores_min): &(usize, usize)| {
-        let nodes = 10_000 * grid / 512;
-        cores >= cores_min && free_mib() >= 2 * needed_mib(grid, nodes)
-    };
-    [(64, 24), (32, 8)].into_iter().find(fits).map_or(16, |(grid, _)| grid)
+/// Honest nodes that one core runs in real time, in the small networks that fit one machine.
+const NODES_PER_CORE: usize = 40;
+
+/// `scenario`, scaled down until this machine can run it in real time: to a grid of 64 at most
+/// and, if even the smallest grid's nodes are too many, to fewer custodians for each line.
+pub fn fit_to_this_machine(scenario: &Scenario) -> Result<Scenario, ScenarioError> {
+    let nodes_max = NODES_PER_CORE * thread::available_parallelism().map_or(1, usize::from);
+    let scaled =
+        |grid| scenario.clone().with(Overrides { grid: Some(grid), ..Overrides::default() });
+    for grid in [64, 32] {
+        let scenario = scaled(grid)?;
+        let nodes = scenario.network.nodes;
+        if nodes <= nodes_max && needed_mib(grid, nodes) <= free_mib() / 2 {
+            return Ok(scenario);
+        }
+    }
+    let mut smallest = scaled(16)?;
+    smallest.network.nodes = smallest.network.nodes.min(nodes_max.max(2 * NODES_PER_CORE));
+    Ok(smallest)
 }
 
 /// Refuses more nodes than there is memory for, sooner than bring the machine to its knees.
@@ -32,7 +44,7 @@ pub(super) fn check_room(cast: &Cast, nodes: usize) -> Result<()> {
     Ok(())
 }
 
-/// A node takes about 3 MiB in the smallest network and 20 in the largest.
+/// It allows a node 3 MiB in the smallest network and 20 in the largest, the kernel's share included.
 fn needed_mib(grid: usize, nodes: usize) -> u64 {
     (nodes * (3 + grid / 30)) as u64
 }
