@@ -76,8 +76,8 @@ pub const PAGE_ROUNDS: usize = 2;
 pub const SLOTS_LIVE_MAX: usize = 3;
 /// How long after the deadline a slot is kept, for peers whose clocks are behind.
 pub const AFTERMATH: Duration = ms(400);
-/// How long before the deadline a node gives up: several slow syncs.
-pub const VERDICT_MARGIN_MIN: Duration = ms(200);
+/// How long before the deadline a voter gives up: several slow syncs.
+pub const VERDICT_MARGIN_MIN: Duration = ms(250);
 /// The same, on a disk that has been seen to be slow.
 pub const VERDICT_MARGIN_MAX: Duration = ms(1000);
 /// When a node acts as if the data were out, even if its own band has seen little of it.

@@ -12,6 +12,7 @@
 //! | `pieces`, `pages` | check and collect what rebuilds the columns and the manifest |
 //! | `mend` | trades missing pieces with mates |
 //! | `counter` | holds requests for samples, and answers them |
+//! | `quest` | leads to this node's own verdict, by way of the next three |
 //! | `sampler` | draws this node's samples, and asks for them |
 //! | `roll_call` | asks whether the columns are held, and answers that question |
 //! | `download` | fetches whole columns instead, if denials stand and the setting says so |
@@ -22,6 +23,7 @@ mod mates;
 mod mend;
 mod pages;
 mod pieces;
+mod quest;
 mod relay;
 pub mod roll_call;
 mod sampler;
@@ -123,6 +125,10 @@ impl Node {
         self.live.push_back(LiveSlot::new(env, info, self.settings, self.margin));
     }
 
+    fn live_slot(&mut self, slot: u64) -> Option<&mut LiveSlot> {
+        self.live.iter_mut().find(|live| live.number() == slot)
+    }
+
     /// Lets the margin follow the disk: up at once, and down slowly.
     fn retire(&mut self, slot: LiveSlot) {
         let wanted = (2 * slot.slowest_sync()).max(self.margin.mul_f32(0.9));
@@ -159,12 +165,14 @@ impl Role for Node {
             Input::Joined(announced) => self.joined(env, &announced),
             Input::Slot(info) => self.announced(env, info),
             Input::Disk(DiskReply::VerdictRecorded { slot, result }) => {
-                let live = self.live.iter_mut().find(|live| live.number() == slot);
-                live.into_iter().for_each(|live| live.verdict_recorded(env, &result));
+                if let Some(live) = self.live_slot(slot) {
+                    live.verdict_recorded(env, &result);
+                }
             }
             Input::Disk(DiskReply::CustodySaved { custody, result }) => {
-                let live = self.live.iter_mut().find(|live| live.number() == custody.slot());
-                live.into_iter().for_each(|live| live.custody_saved(env, &custody, &result));
+                if let Some(live) = self.live_slot(custody.slot()) {
+                    live.custody_saved(env, &custody, &result);
+                }
             }
             _ => {}
         }

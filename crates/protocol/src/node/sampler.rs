@@ -13,7 +13,8 @@ use larkspur_grid::{Column, Line, LineId, Manifest, Position, Row};
 use rand::seq::SliceRandom;
 use rustc_hash::FxHashMap;
 
-use super::slot::{Addressed, Facts, Outlook};
+use super::quest::Outlook;
+use super::slot::{Addressed, Facts};
 use crate::tuning::{ASK_AHEAD, ASK_BURST_MAX, ASKING_COMMITTEE, ASKING_OTHERS, Asking};
 use crate::wire::{Cells, Message};
 use crate::{Band, Dropped, Env, EventKind, HeaderId, Op, Time, Validator, Verdict};

@@ -8,23 +8,21 @@ use std::time::Duration;
 
 use larkspur_grid::{Axis, Context, Line};
 
+use super::NodeSettings;
 use super::counter::Counter;
-use super::download::Download;
 use super::mates::Mates;
 use super::mend::{self, Mend};
 use super::pages::{PageStock, Seen};
 use super::pieces::PieceStock;
+use super::quest::Quest;
 use super::relay::{Parcel, Relay};
-use super::roll_call::{Answers, RollCall};
-use super::sampler::Sampler;
+use super::roll_call::Answers;
 use super::spinner::{Pace, Spinner};
-use super::{NodeSettings, OnDenial};
 use crate::archive::Archive;
-use crate::tuning::{AFTERMATH, RIPE_AT_LATEST, download};
-use crate::wire::{Cells, Hop, Message, Page, Piece};
+use crate::tuning::AFTERMATH;
+use crate::wire::{Hop, Message, Page, Piece};
 use crate::{Band, Custodians, Custody, DiskError, DiskRequest, Dropped, Env, EventKind};
-use crate::{HeaderId, Op, Output, Party, Reason, SlotInfo, SyncedVerdict, Time, Validator};
-use crate::{Verdict, Vote};
+use crate::{Op, Output, Party, Reason, SlotInfo, SyncedVerdict, Time, Validator, Vote};
 
 /// A message and the peer that it is for.
 pub(super) type Addressed = (Validator, Message);
@@ -37,24 +35,6 @@ pub(super) struct Facts {
     pub band: Band,
     pub in_committee: bool,
     pub custodians: Custodians,
-}
-
-/// What a node can tell of the whole network from its own band.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Outlook {
-    /// The share of the builder's strands that gets through, once enough time has passed to tell.
-    pub supply: Option<f64>,
-    /// How long until the band has all its pieces, once there are enough to tell.
-    pub remaining: Option<Duration>,
-    /// Since when the data should be out there.
-    pub ripe_since: Option<Time>,
-}
-
-impl Outlook {
-    /// Whether the data should be out there within `span`.
-    pub fn is_within(&self, span: Duration) -> bool {
-        self.ripe_since.is_some() || self.remaining.is_some_and(|remaining| remaining <= span)
-    }
 }
 
 enum Columns {
@@ -74,15 +54,11 @@ pub(super) struct LiveSlot {
     mend: Mend,
     columns: Columns,
     counter: Counter,
-    sampler: Option<Sampler>,
     answers: Answers,
-    roll_call: RollCall,
-    download: Option<Download>,
-    ripe_since: Option<Time>,
-    give_up_at: Time,
-    decided: bool,
+    quest: Quest,
     /// When the columns and the verdict were handed to the disk, until it answers.
-    syncing_since: [Option<Time>; 2],
+    columns_syncing: Option<Time>,
+    verdict_syncing: Option<Time>,
     slowest_sync: Duration,
     /// The earliest of the parts' timers, kept because it is asked for with every datagram.
     wake_at: Time,
@@ -113,14 +89,10 @@ impl LiveSlot {
             mend: Mend::new(&facts),
             columns: Columns::Awaited,
             counter: Counter::default(),
-            sampler: None,
             answers: Answers::default(),
-            roll_call: RollCall::default(),
-            download: None,
-            ripe_since: None,
-            give_up_at: facts.info.deadline() - margin,
-            decided: false,
-            syncing_since: [None; 2],
+            quest: Quest::new(&facts, settings, margin),
+            columns_syncing: None,
+            verdict_syncing: None,
             slowest_sync: Duration::ZERO,
             wake_at: env.now,
             facts,
@@ -128,8 +100,9 @@ impl LiveSlot {
     }
 
     /// The same slot for a node that may have decided it in an earlier life: it only helps.
-    pub fn without_verdict(self) -> Self {
-        Self { decided: true, ..self }
+    pub fn without_verdict(mut self) -> Self {
+        self.quest.renounce();
+        self
     }
 
     pub fn number(&self) -> u64 {
@@ -147,7 +120,7 @@ impl LiveSlot {
 
     /// The longest that the disk took in this slot. One that never answered took too long.
     pub fn slowest_sync(&self) -> Duration {
-        let pending = self.syncing_since.iter().any(Option::is_some);
+        let pending = self.columns_syncing.or(self.verdict_syncing).is_some();
         if pending { self.slowest_sync.max(AFTERMATH) } else { self.slowest_sync }
     }
 
@@ -171,12 +144,7 @@ impl LiveSlot {
             {
                 self.lend_pages(peer, first, count)
             }
-            (_, Message::Cells(cells)) if self.is_sample(&cells) => self.sample(env, &cells),
-            (_, pair @ Message::Cells(Cells { count: 2, .. }))
-                if let Some(download) = &mut self.download =>
-            {
-                download.receive(env, &pair)
-            }
+            (_, Message::Cells(cells)) if self.quest.wants(&cells) => self.quest.cells(env, cells),
             (_, other @ (Message::Cells(_) | Message::Fetch(_) | Message::FetchPages { .. }))
             | (Party::Guest(_), other) => return Some(other),
             (Party::Peer(peer), message) => self.hear(env, peer, message),
@@ -208,7 +176,7 @@ impl LiveSlot {
             }
             Message::Ask { position, .. } => self.counter.hold(env, facts, peer, position),
             Message::Poll(poll) => self.answers.polled(env, &facts.info, peer, poll),
-            Message::Status(status) => self.roll_call.answered(env, facts, peer, status),
+            Message::Status(status) => self.quest.status(env, facts, peer, status),
             Message::Dismiss { .. } => self.answers.dismissed(peer),
             _ => Err(Dropped::Misdirected),
         }
@@ -238,8 +206,7 @@ impl LiveSlot {
         if let Some(custody) = self.pages.custody().filter(|_| !was_known) {
             let id = custody.header.id(&self.facts.context);
             env.note(self.number(), EventKind::ManifestKnown(id));
-            let draw = || Sampler::draw(env, &self.facts, id, custody.manifest.clone());
-            self.sampler = (!self.decided).then(draw);
+            self.quest.begin(env, &self.facts, id, custody);
             archive.learn(env, custody.clone());
         }
         Ok(())
@@ -253,14 +220,6 @@ impl LiveSlot {
         *budget -= u16::from(pages.is_empty());
         self.mend.lend(mate, budget, pages.into_iter().map(Message::Page));
         Ok(())
-    }
-
-    fn is_sample(&self, cells: &Cells) -> bool {
-        cells.count == 1 && self.sampler.as_ref().is_some_and(|sampler| sampler.drew(cells))
-    }
-
-    fn sample(&mut self, env: &mut Env, cells: &Cells) -> Result<(), Dropped> {
-        self.sampler.as_mut().ok_or(Dropped::Misdirected)?.arrived(env, cells)
     }
 
     pub fn tick(&mut self, env: &mut Env, archive: &mut Archive) {
@@ -284,8 +243,9 @@ impl LiveSlot {
         if matches!(self.columns, Columns::Awaited) {
             self.rebuild_columns(env, archive);
         }
-        if !self.decided {
-            self.seek_verdict(env, archive);
+        let stock = (&self.pieces, self.pages.custody());
+        if let Some(reason) = self.quest.advance(env, &self.facts, stock, archive) {
+            self.decide(env, reason);
         }
         self.set_timer();
     }
@@ -309,85 +269,22 @@ impl LiveSlot {
         let custody = Custody { lines: lines.clone(), ..known.clone() };
         archive.learn(env, custody.clone());
         env.outputs.push_back(Output::Disk(DiskRequest::SaveCustody(custody)));
-        self.syncing_since[0] = Some(env.now);
-        if let Some(sampler) = &mut self.sampler {
-            sampler.take_from(env, &lines);
-        }
+        self.columns_syncing = Some(env.now);
+        self.quest.own_columns(env, &lines);
         self.columns = Columns::Passed(lines);
     }
 
-    fn seek_verdict(&mut self, env: &mut Env, archive: &mut Archive) {
-        // This comes first: a node that wakes from a pause must not find "available" in its queue.
-        if env.now >= self.give_up_at {
-            let reason = match &self.sampler {
-                None => Reason::NoHeader,
-                Some(sampler) if sampler.completed_at().is_none() => Reason::SamplesMissing,
-                Some(_) => Reason::RollCallFailed,
-            };
-            return self.decide(env, reason);
-        }
-        let outlook = self.outlook(env.now);
-        let Some(sampler) = &mut self.sampler else { return };
-        sampler.advance(env, &outlook);
-        let sampled_at = sampler.completed_at();
-        if !self.settings.skip_roll_call {
-            self.roll_call.advance(env, &self.facts, sampler.header(), &outlook, sampled_at);
-        }
-        if sampled_at.is_some() && (self.roll_call.has_passed() || self.settings.skip_roll_call) {
-            self.decide(env, Reason::RollCallPassed);
-        } else if sampled_at.is_some_and(|at| env.now >= at + download::DELAY) {
-            self.download_if_denied(env, archive);
-        }
-    }
-
-    fn download_if_denied(&mut self, env: &mut Env, archive: &mut Archive) {
-        let may_download = self.settings.on_denial == OnDenial::Download && self.facts.in_committee;
-        let Some(known) = self.pages.custody().filter(|_| may_download) else { return };
-        if self.download.is_none() && self.roll_call.is_denied() {
-            // The beats of a roll call that cannot pass would only fill the downlink.
-            let is_alone = self.roll_call.is_hopeless();
-            if is_alone {
-                self.roll_call.close();
-            }
-            self.download = Some(Download::new(env, &self.facts, known, self.give_up_at, is_alone));
-        }
-        if let Some(download) = self.download.take_if(|download| download.advance(env)) {
-            archive.hand_on(env, &Custody { lines: download.into_columns(), ..known.clone() });
-            self.decide(env, Reason::ColumnsDownloaded);
-        }
-    }
-
-    fn outlook(&mut self, now: Time) -> Outlook {
-        let is_ripe = self.pieces.completed_at().is_some()
-            || self.sampler.as_ref().is_some_and(Sampler::has_any)
-            || now >= self.facts.info.start + RIPE_AT_LATEST;
-        self.ripe_since = self.ripe_since.or(is_ripe.then_some(now));
-        let (supply, remaining) = (self.pieces.supply(), self.pieces.remaining());
-        Outlook { supply, remaining, ripe_since: self.ripe_since }
-    }
-
     fn decide(&mut self, env: &mut Env, reason: Reason) {
-        if std::mem::replace(&mut self.decided, true) {
-            return;
+        let header = self.pages.header().map(|header| header.id(&self.facts.context));
+        if let Some(verdict) = self.quest.conclude(self.facts.info.slot, header, reason) {
+            self.verdict_syncing = Some(env.now);
+            env.outputs.push_back(Output::Disk(DiskRequest::RecordVerdict(verdict)));
         }
-        self.download = None;
-        let verdict = Verdict {
-            slot: self.number(),
-            header: self.header(),
-            reason,
-            missing: self.sampler.as_mut().map(Sampler::give_up).unwrap_or_default(),
-            heard: self.roll_call.close(),
-        };
-        self.syncing_since[1] = Some(env.now);
-        env.outputs.push_back(Output::Disk(DiskRequest::RecordVerdict(verdict)));
-    }
-
-    fn header(&self) -> Option<HeaderId> {
-        self.pages.header().map(|header| header.id(&self.facts.context))
     }
 
     pub fn verdict_recorded(&mut self, env: &mut Env, result: &Result<SyncedVerdict, DiskError>) {
-        self.synced(env.now, 1);
+        let since = self.verdict_syncing.take();
+        self.synced(env.now, since);
         if let Ok(synced) = result
             && self.facts.in_committee
             && env.now <= self.facts.info.deadline()
@@ -408,7 +305,8 @@ impl LiveSlot {
         if !is_band || self.pages.header() != Some(&saved.header) {
             return;
         }
-        self.synced(env.now, 0);
+        let since = self.columns_syncing.take();
+        self.synced(env.now, since);
         self.columns = Columns::Passed(saved.lines.clone());
         if result.is_ok() {
             env.note(self.number(), EventKind::ColumnsSynced);
@@ -418,33 +316,26 @@ impl LiveSlot {
         }
     }
 
-    fn synced(&mut self, now: Time, which: usize) {
-        if let Some(since) = self.syncing_since[which].take() {
-            self.slowest_sync = self.slowest_sync.max(now.since(since));
-        }
+    fn synced(&mut self, now: Time, since: Option<Time>) {
+        self.slowest_sync = self.slowest_sync.max(now.since(since.unwrap_or(now)));
     }
 
     /// The order of priority on the uplink.
     pub fn next_message(&mut self, env: &mut Env, archive: &mut Archive) -> Option<Addressed> {
-        let Self { facts, mates, spinner, relay, counter, answers, .. } = self;
+        let Self { facts, mates, spinner, relay, counter, answers, quest, .. } = self;
         let lines = if let Columns::Passed(lines) = &self.columns { &lines[..] } else { &[] };
-        let mut own_questions = |env: &mut Env| {
-            let ask = self.sampler.as_mut().and_then(Sampler::next_message);
-            ask.or_else(|| self.download.as_mut()?.next_message())
-                .or_else(|| self.roll_call.next_message(env, facts))
-        };
         let pace = Pace::of(&self.pieces, &self.pages, env.now);
         let message = (answers.next_urgent(env.now))
             .or_else(|| mates.next_message())
             .or_else(|| counter.next_for_committee(facts, lines))
-            .or_else(|| facts.in_committee.then(|| own_questions(env)).flatten())
+            .or_else(|| facts.in_committee.then(|| quest.next_message(env, facts)).flatten())
             .or_else(|| self.pages.next_message())
             .or_else(|| spinner.next_urgent(env, pace))
             .or_else(|| relay.next_message(mates))
             .or_else(|| spinner.next_message(env, pace))
             .or_else(|| archive.next_for_committee(env))
             .or_else(|| answers.next_message(env.now))
-            .or_else(|| own_questions(env))
+            .or_else(|| quest.next_message(env, facts))
             .or_else(|| self.mend.next_message())
             .or_else(|| counter.next_for_anybody(env.now, facts, lines));
         self.set_timer();
@@ -452,23 +343,15 @@ impl LiveSlot {
     }
 
     fn set_timer(&mut self) {
-        let info = &self.facts.info;
-        let seeking = [
-            Some(self.give_up_at),
-            self.ripe_since.is_none().then(|| info.start + RIPE_AT_LATEST),
-            self.sampler.as_ref().and_then(Sampler::wake_at),
-            self.roll_call.wake_at(),
-            self.download.as_ref().and_then(Download::wake_at),
-        ];
-        let helping = [
-            Time::earliest(seeking).filter(|_| !self.decided),
+        let timers = [
+            self.quest.wake_at(),
             self.mates.wake_at(),
             self.mend.wake_at(),
             self.pages.wake_at(),
             self.spinner.wake_at(),
             self.answers.wake_at(),
         ];
-        let over_at = info.deadline() + AFTERMATH;
-        self.wake_at = Time::earliest(helping).map_or(over_at, |at| at.min(over_at));
+        let over_at = self.facts.info.deadline() + AFTERMATH;
+        self.wake_at = Time::earliest(timers).map_or(over_at, |at| at.min(over_at));
     }
 }
