@@ -43,14 +43,16 @@ Fewer are survived when 5% are down, because a peer that was not heard may be an
 ## Victims fooled
 
 With `refuse`, no victim was fooled by `victims` or by any `attack-*` scenario after the fixes in
-[adversaries.md](adversaries.md). The closest calls, from a poll of everybody:
+[adversaries.md](adversaries.md). `withhold`, `victims` and `forged` passed in full with three seeds. These are the
+closest calls in a poll of everybody, over three seeds (one for the lossy link):
 
 | Attack | Noes heard | Noes that would pass |
 |---|---|---|
 | Honest custodians get the lines that the victim asks about | 228 | 75 |
-| Each band goes to one custodian, who then crashes | 291 | 138 |
-| Every column is a codeword, and the rows are not | 215 | 77 |
+| Each band goes to one custodian, who then crashes | 295 | 143 |
+| Every column is a codeword, and the rows are not | 215 | 79 |
 | A view of every colluder and 70% of the honest | 131 | 61 |
+| The same, *simulated at full scale*, one seed, 20 victims | 1,031 | 712 |
 | A third of the victim's packets are lost | 109 | 29 |
 | The victim is flooded | 75 | no answer is trusted |
 | The deniers are flooded, at 25 Mbit/s from each colluder | 137 | 63 |
