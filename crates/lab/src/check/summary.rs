@@ -47,7 +47,7 @@ pub struct Summary {
     pub checks: BTreeMap<&'static str, bool>,
     /// How many cases broke each check.
     pub offences: BTreeMap<&'static str, u64>,
-    /// The offences against `decided` in which nothing was wrong but that the sync ended late.
+    /// The offences against `decided` in which nothing was wrong but that the verdict was late.
     pub merely_late: u64,
     /// Members that `decided` did not hold to the deadline, because a fault stopped them after the
     /// true 4 s but before their slow clocks showed it.

@@ -119,9 +119,10 @@ impl Table {
     }
 
     /// Where in the blob the payload with this digest is said to be.
-    pub fn find(&self, digest: Digest) -> Option<Range<u32>> {
+    pub fn find(&self, digest: Digest) -> Option<Range<u64>> {
         let index = self.entries.binary_search_by_key(&digest, |(digest, _)| *digest).ok()?;
-        Some(self.entries[index].1.clone())
+        let Range { start, end } = self.entries[index].1;
+        Some(start.into()..end.into())
     }
 
     fn count(start: &[u8]) -> Option<usize> {

@@ -28,8 +28,8 @@ pub struct Place {
     pub slot: u64,
     /// The blob's header.
     pub header: HeaderId,
-    /// The bytes.
-    pub range: Range<u32>,
+    /// The bytes. Their offset and their number each fit 32 bits.
+    pub range: Range<u64>,
 }
 
 /// The name of a payload.
@@ -58,7 +58,8 @@ impl Commitment {
         match self {
             Self::Keccak(digest) => [&[KECCAK][..], &digest.0].concat(),
             Self::Generic(Place { slot, header, range }, digest) => {
-                let [offset, length] = [range.start, range.len() as u32].map(u32::to_be_bytes);
+                let [offset, length] =
+                    [range.start, range.end - range.start].map(|it| (it as u32).to_be_bytes());
                 [&GENERIC[..], &slot.to_be_bytes(), &header.0, &offset, &length, &digest.0].concat()
             }
         }
@@ -71,11 +72,11 @@ impl Commitment {
         }
         let fields = bytes.strip_prefix(&GENERIC).filter(|it| it.len() == GENERIC_FIELDS_BYTES);
         let fields = fields.ok_or(NotACommitment)?;
-        let [offset, length] = [40, 44].map(|at| u32::from_be_bytes(field(fields, at)));
+        let [offset, length] = [40, 44].map(|at| u64::from(u32::from_be_bytes(field(fields, at))));
         let place = Place {
             slot: u64::from_be_bytes(field(fields, 0)),
             header: HeaderId(field(fields, 8)),
-            range: offset..offset.checked_add(length).ok_or(NotACommitment)?,
+            range: offset..offset + length,
         };
         Ok(Self::Generic(place, Digest(field(fields, 48))))
     }
@@ -99,6 +100,12 @@ impl fmt::Display for Commitment {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn any_fields_make_a_commitment_with_one_encoding() {
+        let text = format!("0x014c00{}", "ff".repeat(GENERIC_FIELDS_BYTES));
+        assert_eq!(text.parse::<Commitment>().unwrap().to_string(), text);
+    }
 
     #[test]
     fn both_encodings_are_pinned_because_rollups_put_them_on_chain() {

@@ -124,7 +124,7 @@ impl Gateway {
         info: &Arc<SlotInfo>,
         header: HeaderId,
         payload: &Payload,
-    ) -> Option<Range<u32>> {
+    ) -> Option<Range<u64>> {
         // Holding the first stretch keeps it shared, in case the payload is in it too.
         let (_first, start) = self.stretch(info, header, 0).await?;
         let range = Table::parse(&start.bytes, start.blob_length).find(payload.digest)?;
