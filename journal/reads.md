@@ -1,0 +1,60 @@
+# Reads: small trials, and no unit asked twice
+
+**Problem.** A reader has no credential, knows nothing of who is honest, and 65% of the nodes are
+useless. 128 KiB must take at most 1 s at p99, with round trips of up to 350 ms. A whole blob must take
+at most 1.5 times its 2.68 s at 100 Mbit/s, of which proofs and headers already take 1.29 (*derived*).
+
+## The engine
+
+Readers, row completion, repair and the download after a denial share one engine. A line has twice as
+many pairs of cells as it takes, so each pair is asked of one peer only, and one that does not come is
+replaced by another. A peer is first asked for two pairs, and is counted on only once it has
+delivered. The round trip for the cookie, which a guest needs anyway, ranks the peers by distance.
+
+*Simulated*, full scale, 60% liars and 5% down, reading while the next slot runs
+(`scenarios/reads.toml`):
+
+| | Reads | p50 | p99 | Worst |
+|---|---|---|---|---|
+| 128 KiB, first version (`b4777f7`) | 609 | 156 ms | 802 ms | 1,374 ms |
+| Whole blob, first version | 13 | 3.75 s (1.40 times) | | 4.06 s (1.51 times) |
+| 128 KiB, with the three fixes below (`c67ff48`) | 548 | 158 ms | 792 ms | 1,035 ms |
+| Whole blob, the same | 33 | 3.70 s (1.38 times) | | 4.12 s (1.54 times) |
+
+The first run had half the share of whole blobs. The small read meets its target. The whole blob meets
+it at the median, and **misses it at worst**, by 0.1 s: proofs leave only 0.57 s for the round trips
+at the start and the end. Fetching cells while the manifest is still coming would save one of them.
+
+`rough`'s reads leave the committee's p99 where it is: 1,938 ms with them and 1,943 ms without
+(*simulated, scaled down* to grid 64, six slots).
+
+## What went wrong
+
+- **The nearest twelve were tried, then the next twelve.** Under a flood, honest uplinks are busy and
+  the flooders' are idle, so the first cookies are all theirs. Two reads in 375 ended with "no node
+  has a blob" (*simulated, scaled down*). Now each failed trial makes way for two, and none did. Such
+  reads still wait for the live slot: p99 was 3.3 s.
+- **A peer had one standing for its whole band.** Where it held only one of the four columns, the other
+  three used up every trial. Of the columns that one fooled member had handed on, a reader found two
+  data columns. With a standing for each goal it found six in a like run.
+- **The downlink was booked for answers that never came**, and so stood partly idle. Such bookings
+  are now handed back.
+
+Sending pairs without their paths, and checking only the column's root, would save a fifth of the
+bytes. It was not built: one bad pair would spoil a column without showing who sent it.
+
+## The download after a denial
+
+*Simulated*, `deny-most` with `--on-denial download`, slot 0. The target is 99% on time.
+
+| | Scale | On time | p99 |
+|---|---|---|---|
+| Served last, like any fetch | grid 64 | 0% | |
+| Served before nodes outside the committee | grid 64 | 100% | 3,613 ms |
+| The same | full | 90.5% | |
+| A hopeless roll call is closed, which frees the downlink of its beats | grid 64 | 100% | 3,354 ms |
+| The same | full | 100% | 3,644 ms |
+| **32 custodians are tried at first, not 12** | grid 64 | 100% | 3,068 ms |
+
+Handing 16 columns on to four custodians each costs a member about 12 MB after the deadline
+(*derived*). The download has no priority over a flood by other committee members.
