@@ -1,0 +1,27 @@
+//! The door: pacing, the checks on addresses and replays, and the view.
+
+use std::time::Duration;
+
+use super::ms;
+
+/// The share of its uplink that a machine uses, leaving room for a clock that runs a little fast.
+pub const PACER_SHARE: f64 = 0.995;
+/// How far ahead of its uplink a machine sends: how late its timer may fire without idling the
+/// link, and how long an urgent message may wait behind others.
+pub const PACER_LEAD: Duration = ms(5);
+/// A downlink that is busier than this share for long may be dropping datagrams.
+pub const DROWNED_SHARE: f64 = 0.9;
+/// How long is long: a full link exceeds this backlog after 72 ms, before a usual queue overflows.
+pub const DROWNED_BACKLOG: Duration = ms(8);
+/// Bytes sent to an address that is not validated, for each byte received from it, as in QUIC.
+pub const AMPLIFICATION_MAX: usize = 3;
+/// Datagrams in each of the door's own queues.
+pub const DOOR_QUEUE_MAX: usize = 256;
+/// The share of the uplink in which challenges and echoes go ahead of everything else.
+pub const DOOR_SHARE: f64 = 0.1;
+/// Tags in a generation of the replay filter: several slots' worth of honest traffic.
+pub const REPLAY_TAGS_MAX: usize = 28_000;
+/// Peers that a view learns on top of its book before it forgets the oldest.
+pub const PEERS_LEARNED_MAX: usize = 32_768;
+/// Slots for which a book remembers who keeps what. Working it out again takes a hash per peer.
+pub const ROSTERS_KEPT: usize = 4;

@@ -1,0 +1,44 @@
+//! Fetching from custodians. A *unit* is one datagram: a page, or a pair of cells.
+
+use std::time::Duration;
+
+use super::ms;
+
+/// Unproven peers that are tried at first. Where a third serve, all fail once in 170 times.
+pub const TRIALS: usize = 12;
+/// Those that are tried at once after many have failed.
+pub const TRIALS_MAX: usize = 96;
+/// Units asked of an unproven peer: all that a corrupt one can make us receive.
+pub const TRIAL_UNITS: u16 = 2;
+/// The share of trials that the downlink is held free for.
+pub const TRIAL_ODDS: f32 = 0.5;
+/// Datagrams that came unbooked and are still set against bookings that nothing comes for.
+pub const UNBOOKED_UNITS_MAX: f32 = 256.0;
+/// Units in one request, which come in a burst: 20 KB.
+pub const REQUEST_UNITS: u16 = 16;
+/// Units that a peer may owe once it has delivered one: 20 ms of a usual uplink.
+pub const WINDOW_UNITS_MIN: u16 = 48;
+/// Units that it may owe at most, so that no fetch leans on one custodian.
+pub const WINDOW_UNITS_MAX: u16 = 96;
+/// One unit in this many is asked for twice over, so that a loss costs no round trip.
+pub const SPARE_SHARE: usize = 12;
+/// Spare units when fetching across lines, where the last round is then rarely in vain.
+pub const ACROSS_SPARE_UNITS: usize = 6;
+/// The lowest odds that are put on a trial across lines, which bounds the surplus.
+pub const ACROSS_ODDS_MIN: f32 = 0.25;
+/// The longest round trip that is waited for, and what an unknown one is taken to be.
+pub const ROUND_TRIP_MAX: Duration = super::ROUND_TRIP_MAX;
+/// What a request is given on top of its round trip, for jitter and a load from disk.
+pub const LAPSE_SLACK: Duration = ms(45);
+/// What it is given for each unit that the peer owes: a datagram at 10 Mbit/s.
+pub const LAPSE_PER_UNIT: Duration = ms(1);
+/// How long a peer is left alone after it has let a request lapse.
+pub const REST: Duration = ms(200);
+/// How often that doubles with further lapses.
+pub const REST_DOUBLINGS_MAX: u8 = 4;
+/// The least time between calls for more peers of one band.
+pub const REFILL_GAP: Duration = ms(250);
+/// The least time between rounds of planning, which then serve many datagrams each.
+pub const PLAN_GAP: Duration = ms(2);
+/// The most, by when a peer may have rested.
+pub const PLAN_GAP_MAX: Duration = ms(250);

@@ -1,0 +1,36 @@
+//! Every tuning number, with its unit and the reason for its value.
+//!
+//! Those in this file are part of the wire format: all nodes of a network must agree on them. The
+//! others have a file for each subject. Those of the race to the deadline are named from here, and
+//! the rest by their module.
+
+pub mod archive;
+mod builder;
+mod door;
+pub mod download;
+pub mod fetch;
+pub mod reader;
+mod roll_call;
+mod slot;
+
+use std::time::Duration;
+
+pub use self::builder::*;
+pub use self::door::*;
+pub use self::roll_call::*;
+pub use self::slot::*;
+
+/// Columns in a band. A band is as slow as its share of honest custodians is low, and a wider band
+/// has more custodians, so a less extreme share. It also doubles what each must receive.
+pub const COLUMN_BAND_WIDTH: u16 = 4;
+/// Rows in a band. Two cells of a column share one proof and one datagram.
+pub const ROW_BAND_WIDTH: u16 = 2;
+/// Strands in a row's worth of data. It makes a piece 1,024 B, which is all that a datagram holds.
+pub const SPLIT: usize = 2;
+/// Strands under one signature. A node checks a signature per batch, and each piece carries a path
+/// within it.
+pub const BATCH_STRANDS: usize = 32;
+
+const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}

@@ -1,0 +1,16 @@
+//! Reading.
+
+use std::time::Duration;
+
+use super::ms;
+
+/// Custodians of a band that are asked for a cookie at once, so that the nearest can be used.
+pub const KNOCKS: usize = 48;
+/// How long until one that has not answered is asked again.
+pub const KNOCK_AGAIN: Duration = ms(1000);
+/// How long a read may bring nothing before it tries a wider way.
+pub const STALL: Duration = ms(1200);
+/// How long a header is sought: longer than a live slot can keep every uplink busy.
+pub const HEADER_PATIENCE: Duration = ms(6000);
+/// Up to this many missing columns are sought in the rows before other columns stand in.
+pub const ACROSS_FIRST_COLUMNS_MAX: usize = 16;

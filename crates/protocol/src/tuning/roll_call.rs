@@ -1,0 +1,68 @@
+//! The roll call. Its error bound rests on the first seven numbers.
+
+use std::time::Duration;
+
+use super::ms;
+
+/// The chance, for one node and slot, that the roll call passes though the blob is lost.
+pub const FALSE_ACCEPT_MAX: f64 = 1e-9;
+/// The largest share of all nodes that collude.
+pub const MALICIOUS_SHARE_MAX: f64 = 0.6;
+/// The smallest share that is honest and stays up.
+pub const HONEST_SHARE_MIN: f64 = 0.35;
+/// The smallest share of the honest nodes that a view holds.
+pub const VIEW_HONEST_SHARE_MIN: f64 = 0.7;
+/// The most loss, each way, that honest answers suffer and colluders' do not.
+pub const LOSS_MAX: f64 = 0.03;
+/// The slowest round trip to an honest peer: the far side of the world, and some queueing.
+pub const ROUND_TRIP_MAX: Duration = ms(400);
+/// The tallies among which the error budget is shared: two rules for two looks, at every gap.
+pub const TALLIES_MAX: u128 = 4 * crate::DEADLINE.as_micros() / TALLY_GAP.as_micros();
+/// The time between a committee member's tallies.
+pub const TALLY_GAP: Duration = ms(10);
+/// The time between anybody else's.
+pub const TALLY_GAP_OTHERS: Duration = ms(40);
+/// How late a tally may be before the node assumes that it was not listening meanwhile.
+pub const STALL_MAX: Duration = ms(100);
+/// The least time between repeated answers. A "no" that is not repeated lapses after two beats.
+pub const BEAT_MIN: Duration = ms(30);
+/// The most, on a slow downlink.
+pub const BEAT_MAX: Duration = ms(250);
+/// Beats are multiples of this.
+pub const BEAT_STEP: Duration = ms(10);
+/// The share of a member's downlink that beats may take, if everybody polled answers.
+pub const BEAT_DOWNLINK_SHARE: f64 = 0.49;
+/// What jitter may add to two beats.
+pub const BEAT_SLACK: Duration = ms(10);
+/// The longest silence in which a look still trusts its link. A cut does not silence near and far
+/// peers at the same moment, so the answers on either side of one are no fair sample.
+pub const SILENCE_MAX: Duration = ms(130);
+/// Peers that a look without beats asks again in each round trip, to hear that its link is up.
+/// Where a third answer, that leaves a long silence in one look of a few hundred.
+pub const PROBES: usize = 80;
+/// How long a beating look is used. Replacing one costs a round trip, so it outlasts most slots.
+pub const BEATS_LAST: Duration = ms(2400);
+/// How long before its own band is done a member polls, on top of the time that sending takes.
+pub const LOOK_AHEAD: Duration = ms(380);
+/// Peers that a member polls in a lean slot, where a third may answer.
+pub const LOOK_COMMITTEE: usize = 1500;
+/// Peers that a member polls in an easy slot.
+pub const LOOK_COMMITTEE_EASY: usize = 1000;
+/// How long an easy look is given before a beating one replaces it.
+pub const LOOK_GAP: Duration = ms(650);
+/// How long a member with all its samples waits for the narrow look before it polls everybody.
+pub const WIDE_LOOK_DELAY: Duration = ms(300);
+/// Answers that a node outside the committee aims for.
+pub const LOOK_OTHERS_ANSWERS: usize = 370;
+/// The time over which it gathers them.
+pub const LOOK_OTHERS_SPAN: Duration = ms(500);
+/// How long a poll stays in its sample: that time, the wait for slow answers, and a little more.
+pub const TRICKLE_MEMORY: Duration = ms(1050);
+/// Peers that it polls at most.
+pub const LOOK_OTHERS_MAX: usize = 3000;
+/// How long after its own band is done it polls, by when the weakest bands are done too.
+pub const LOOK_OTHERS_DELAY: Duration = ms(330);
+/// Looks that a node takes in a slot, and so polls that it answers for one peer.
+pub const LOOKS_MAX: usize = 6;
+/// Polls from outside the committee that a node remembers in order to follow "no" with "yes".
+pub const POLLS_HELD_MAX: usize = 2048;
