@@ -149,8 +149,7 @@ impl Actors {
 
     /// A view of the honest nodes alone, with which the lab rebuilds a blob.
     pub fn honest_view(&self) -> View {
-        let is_honest = |node| node < self.cast.nodes() && self.cast.is_honest(node);
-        View::new(self.book.clone(), |place| is_honest(place as u32))
+        View::new(self.book.clone(), |place| self.cast.is_honest_node(place as u32))
     }
 
     /// What a node or a builder runs in its `life` (0 until a restart).

@@ -13,7 +13,7 @@ use larkspur_grid::{Axis, Context, LineId, Manifest, pages_needed};
 use larkspur_protocol::wire::{Cells, Cookie, Datagram, Fetch, Message, Page};
 use larkspur_protocol::{Band, PublicKey};
 
-use crate::records::{Audited, Tag, evidence};
+use crate::records::{Audited, Tag, evidence, position};
 
 /// A custodian is audited only if the scenario leaves it up for this long, which is how long a
 /// busy one may need to serve 2 MB.
@@ -180,13 +180,8 @@ impl Audit {
         let crosses = |index| {
             cells.line.axis() == Axis::Row && self.lines.contains(&LineId::new(Axis::Column, index))
         };
-        let tagged = pair.cells().filter(|&(index, _)| !crosses(index)).map(|(index, cell)| {
-            let position = cells.line.position(index);
-            (
-                u32::from(position.column.0) * side.get() as u32 + u32::from(position.row.0),
-                Tag::of(cell),
-            )
-        });
+        let own = pair.cells().filter(|&(index, _)| !crosses(index));
+        let tagged = own.map(|(at, cell)| (position(side, cells.line.position(at)), Tag::of(cell)));
         (!self.served[place]).then(|| (place, evidence::checksum(tagged)))
     }
 }

@@ -11,12 +11,12 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use larkspur_protocol::wire::HEADERS_BYTES;
+
 use crate::cast::{Cast, Strike, Who};
 use crate::dice::Dice;
 use crate::scenario::FaultKind;
 
-/// The IPv4 and UDP headers, which count against every link.
-pub const HEADER_BYTES: usize = 28;
 /// The largest packet, headers included.
 pub const PACKET_BYTES_MAX: usize = 1500;
 
@@ -118,7 +118,7 @@ impl Link {
 
     /// The first half of [`Link::send`]: a flight that ends where the uplink does.
     pub fn depart(&mut self, now: Duration, len: usize) -> Result<Flight, Dropped> {
-        if len + HEADER_BYTES > PACKET_BYTES_MAX {
+        if len + HEADERS_BYTES > PACKET_BYTES_MAX {
             return Err(Dropped::Oversize);
         }
         let effect = self.effect(now);
@@ -174,7 +174,7 @@ impl Queue {
         if rate == 0.0 || self.free_at > now + self.wait_max {
             return None;
         }
-        let takes = (len + HEADER_BYTES) as f64 * self.ns_per_byte / rate;
+        let takes = (len + HEADERS_BYTES) as f64 * self.ns_per_byte / rate;
         self.free_at = self.free_at.max(now) + Duration::from_nanos(takes as u64);
         Some(self.free_at)
     }
@@ -232,7 +232,7 @@ mod tests {
     use crate::scenario::Scenario;
     use crate::world::World;
 
-    const FULL: usize = PACKET_BYTES_MAX - HEADER_BYTES;
+    const FULL: usize = PACKET_BYTES_MAX - HEADERS_BYTES;
 
     fn cast(text: &str) -> Cast {
         let text = format!("links.latency = '80ms'\nlinks.jitter_ms = 0\n{text}");

@@ -12,6 +12,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::identity::digest;
+use crate::tuning::AFTERMATH;
 use crate::{Contact, DEADLINE, HeaderId, Keys, NOTICE, PublicKey, SLOT, Time, Validator, Vote};
 
 /// What every node of one network must agree on.
@@ -50,6 +51,11 @@ impl SlotInfo {
     /// The time by which a verdict must be on disk.
     pub fn deadline(&self) -> Time {
         self.start + DEADLINE
+    }
+
+    /// When a node's live slot is over, and whatever it has not won is the archive's to fetch.
+    pub(crate) fn live_until(&self) -> Time {
+        self.deadline() + AFTERMATH
     }
 
     /// Whether `validator` votes in this slot.

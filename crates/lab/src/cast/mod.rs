@@ -178,6 +178,11 @@ impl Cast {
         self.group(node).is_none()
     }
 
+    /// Whether `member` is honest, and is not a builder or a node that has left.
+    pub fn is_honest_node(&self, member: u32) -> bool {
+        member < self.nodes() && self.is_honest(member)
+    }
+
     /// The honest nodes, in order.
     pub fn honest_nodes(&self) -> impl Iterator<Item = u32> {
         (0..self.nodes()).filter(|&node| self.is_honest(node))

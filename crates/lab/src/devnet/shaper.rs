@@ -49,12 +49,11 @@ pub(super) struct Cities(Vec<(SocketAddrV4, u16)>);
 impl Cities {
     pub(super) fn new(actors: &Actors) -> Self {
         let cast = actors.cast();
-        let all = (0..cast.nodes()).map(Who::Node).chain((0..cast.builders()).map(Who::Builder));
         let place = |who| match actors.contact(who)?.address {
             SocketAddr::V4(address) => Some((address, cast.city(who) as u16)),
             SocketAddr::V6(_) => None,
         };
-        let mut cities: Vec<_> = all.filter_map(place).collect();
+        let mut cities: Vec<_> = cast.validators().filter_map(place).collect();
         cities.sort_unstable();
         Self(cities)
     }

@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{Placement, SlotSet, Span};
 
+/// How old the disk is that an `old-disk` fault brings back.
+pub const OLD_DISK_AGE: Duration = Duration::from_secs(60);
+
 /// One `[[builder]]` entry.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -234,7 +237,7 @@ pub enum FaultKind {
     Partition,
     /// A restart with an empty disk.
     WipeDisk,
-    /// A restart with the disk of 60 s earlier.
+    /// A restart with the disk of [`OLD_DISK_AGE`] earlier.
     OldDisk,
     /// Writes fail.
     DiskFull,

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub use adversary::{
     Behaviour, BuilderBehaviour, BuilderPlan, Claims, Delays, Drown, Fault, FaultKind, Forgery,
-    Group, Pattern, Tactic, Target, Trigger,
+    Group, OLD_DISK_AGE, Pattern, Tactic, Target, Trigger,
 };
 pub use values::{Latency, Placement, Region, SlotSet, Span, ValueError};
 

@@ -15,10 +15,8 @@ use crate::audit::AUDIT_SPAN;
 use crate::cast::{NOTICE, SLOT, Who, slot_at, slot_start};
 use crate::errand::{Aim, Errand, REBUILD_AGE_MAX};
 use crate::records::{Actor, Entry, Fact};
-use crate::scenario::FaultKind;
+use crate::scenario::{FaultKind, OLD_DISK_AGE};
 
-/// How old the disk is that an `old-disk` fault brings back.
-const OLD_DISK_AGE: Duration = Duration::from_secs(60);
 /// Rebuilds begin this far apart, since each holds a few copies of a blob.
 const REBUILD_GAP: Duration = Duration::from_secs(1);
 

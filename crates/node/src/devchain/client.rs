@@ -35,7 +35,7 @@ impl ChainClient {
 
     /// A credential for `key`, which is the same every time.
     pub fn enrol(&self, key: PublicKey) -> io::Result<Credential> {
-        self.ask(&Request::Enrol(key), frames::credential)
+        self.ask(&Request::Enrol(key), |input| input.credential())
     }
 
     /// Hands in a vote, and waits until it is counted.

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use bytes::BufMut;
 use larkspur_grid::Side;
-use larkspur_protocol::wire::{Cursor, Malformed, put_contact};
-use larkspur_protocol::{Contact, Credential, HeaderId, Network, PublicKey, Signature};
+use larkspur_protocol::wire::{Cursor, Malformed, put_contact, put_credential};
+use larkspur_protocol::{Contact, HeaderId, Network, PublicKey, Signature};
 use larkspur_protocol::{SlotInfo, Time, Vote};
 
 /// More than any request needs.
@@ -55,24 +55,13 @@ impl Request {
             3 => Self::Follow,
             4 => Self::Vote(Box::new(Vote {
                 slot: input.u64()?,
-                voter: credential(input)?,
+                voter: input.credential()?,
                 available: input.bool()?.then_some(HeaderId(input.array()?)),
                 signature: Signature(input.array()?),
             })),
             _ => return Err(Malformed),
         })
     }
-}
-
-pub(super) fn put_credential(out: &mut Vec<u8>, credential: &Credential) {
-    out.put_u32_le(credential.validator.0);
-    out.put_slice(&credential.key.0);
-    out.put_slice(&credential.signature.0);
-}
-
-pub(super) fn credential(input: &mut Cursor) -> Result<Credential, Malformed> {
-    let (validator, key) = (input.validator()?, PublicKey(input.array()?));
-    Ok(Credential { validator, key, signature: Signature(input.array()?) })
 }
 
 pub(super) fn put_network(out: &mut Vec<u8>, network: &Network) {

@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::Duration;
 
-use larkspur_protocol::wire::put_contact;
+use larkspur_protocol::wire::{put_contact, put_credential};
 use larkspur_protocol::{Book, Credential, DevChain, Keys, NOTICE, PublicKey, RETENTION, SLOT};
 use larkspur_protocol::{Tally, Time, Validator, Vote, VoteError};
 
@@ -112,7 +112,7 @@ impl Service {
         match frames::read(stream, REQUEST_BYTES_MAX, Request::decode)? {
             Request::Network => frames::put_network(&mut answer, &chain.network),
             Request::Peers => book.contacts().iter().for_each(|it| put_contact(&mut answer, it)),
-            Request::Enrol(key) => frames::put_credential(&mut answer, &self.enrol(key)),
+            Request::Enrol(key) => put_credential(&mut answer, &self.enrol(key)),
             Request::Vote(vote) => self.count(&vote).map_err(io::Error::other)?,
             Request::Follow => return self.announce(stream),
         }

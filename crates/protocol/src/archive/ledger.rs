@@ -6,16 +6,10 @@ use std::sync::Arc;
 use larkspur_grid::{Axis, Context, LineId};
 
 use crate::fetch::Subject;
-use crate::tuning::AFTERMATH;
 use crate::tuning::archive::{QUIET_LEAD, RETRY, RETRY_GROWTH, SLOTS_KEPT};
 use crate::{Band, Custody, Env, Header, HeaderId, Op, SlotInfo, Time};
 
 pub(super) const AXES: [Axis; 2] = [Axis::Row, Axis::Column];
-
-/// When the live slot is over, and whatever it has not won is the archive's to fetch.
-pub(super) fn handed_over_at(info: &SlotInfo) -> Time {
-    info.deadline() + AFTERMATH
-}
 
 /// A node's duty along one axis in one slot.
 #[derive(Debug)]
@@ -134,7 +128,7 @@ impl Entry {
 
     /// Makes the next attempt soon, because something has changed.
     pub fn hasten(&mut self, now: Time) {
-        (self.due_at, self.failures) = (self.due_at.min(now.max(handed_over_at(&self.info))), 0);
+        (self.due_at, self.failures) = (self.due_at.min(now.max(self.info.live_until())), 0);
     }
 }
 
@@ -179,7 +173,7 @@ impl Ledger {
 
     /// The end of the live slot, while there is one to keep out of the way of.
     pub fn quiet_until(&self, now: Time) -> Option<Time> {
-        self.current(now).map(|entry| handed_over_at(&entry.info)).filter(|&end| now < end)
+        self.current(now).map(|entry| entry.info.live_until()).filter(|&end| now < end)
     }
 
     /// When the next quiet time begins, if its slot has been announced.

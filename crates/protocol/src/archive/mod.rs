@@ -30,7 +30,7 @@ use rand::RngExt;
 use self::desk::Desk;
 use self::errand::Errand;
 use self::handover::Handover;
-use self::ledger::{Ledger, handed_over_at};
+use self::ledger::Ledger;
 use self::order::Order;
 use self::shelf::Shelf;
 use crate::tuning::archive::COMPLETION_SPREAD;
@@ -92,7 +92,7 @@ impl Archive {
     /// Takes columns that the live slot has downloaded, to send them to their custodians after it.
     pub fn hand_on(&mut self, env: &mut Env, columns: &Custody) {
         let entry = self.ledger.entries.get(&columns.slot());
-        self.handover = entry.map(|it| Handover::new(env, columns, handed_over_at(&it.info)));
+        self.handover = entry.map(|it| Handover::new(env, columns, it.info.live_until()));
     }
 
     /// Takes in a request for cells or pages, or an answer that the live slot has no use for.
@@ -159,7 +159,7 @@ impl Archive {
     fn announce(&mut self, env: &mut Env, slots: &[Arc<SlotInfo>], may_be_on_disk: bool) {
         for info in slots {
             // Ten thousand nodes do not all ask for their rows in the same instant.
-            let due_at = handed_over_at(info) + COMPLETION_SPREAD.mul_f64(env.rng.random());
+            let due_at = info.live_until() + COMPLETION_SPREAD.mul_f64(env.rng.random());
             self.ledger.announce(env, info, due_at, may_be_on_disk);
         }
         let before = self.ledger.expire();

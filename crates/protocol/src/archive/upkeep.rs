@@ -3,7 +3,7 @@
 use larkspur_grid::Axis;
 
 use super::errand::Errand;
-use super::ledger::{AXES, handed_over_at};
+use super::ledger::AXES;
 use super::{Archive, use_disk};
 use crate::tuning::archive::{CHECK_GAP, ERRANDS_MAX, STALL};
 use crate::wire::{Cells, Message};
@@ -25,7 +25,7 @@ impl Archive {
         if self.errands.iter().all(|errand| errand.slot != cells.slot)
             && self.errands.len() < ERRANDS_MAX
             && let Some(entry) = self.ledger.current(env.now)
-            && (entry.info.slot == cells.slot && handed_over_at(&entry.info) <= env.now)
+            && (entry.info.slot == cells.slot && entry.info.live_until() <= env.now)
             && entry.holding(Axis::Column).lacking().any(|line| line == cells.line)
             && entry.info.in_committee(from)
             && let Some(known) = self.shelf.any(cells.slot)

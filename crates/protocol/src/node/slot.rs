@@ -110,7 +110,7 @@ impl LiveSlot {
     }
 
     pub fn is_over(&self, now: Time) -> bool {
-        now >= self.facts.info.deadline() + AFTERMATH
+        now >= self.facts.info.live_until()
     }
 
     /// All that outlives the slot outside the archive.
@@ -351,7 +351,7 @@ impl LiveSlot {
             self.spinner.wake_at(),
             self.answers.wake_at(),
         ];
-        let over_at = self.facts.info.deadline() + AFTERMATH;
+        let over_at = self.facts.info.live_until();
         self.wake_at = Time::earliest(timers).map_or(over_at, |at| at.min(over_at));
     }
 }

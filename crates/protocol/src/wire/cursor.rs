@@ -60,9 +60,13 @@ impl<'a> Cursor<'a> {
         self.u32().map(Validator)
     }
 
-    pub fn contact(&mut self) -> Result<Contact, Malformed> {
+    pub fn credential(&mut self) -> Result<Credential, Malformed> {
         let (validator, key) = (self.validator()?, PublicKey(self.array()?));
-        let credential = Credential { validator, key, signature: Signature(self.array()?) };
+        Ok(Credential { validator, key, signature: Signature(self.array()?) })
+    }
+
+    pub fn contact(&mut self) -> Result<Contact, Malformed> {
+        let credential = self.credential()?;
         let ip = match self.bool()? {
             false => IpAddr::from(self.array::<4>()?),
             true => IpAddr::from(self.array::<16>()?),
@@ -89,11 +93,16 @@ impl<'a> Cursor<'a> {
     }
 }
 
-/// Writes what [`Cursor::contact`] reads.
-pub fn put_contact(out: &mut Vec<u8>, Contact { credential, address }: &Contact) {
+/// Writes what [`Cursor::credential`] reads.
+pub fn put_credential(out: &mut Vec<u8>, credential: &Credential) {
     out.put_u32_le(credential.validator.0);
     out.put_slice(&credential.key.0);
     out.put_slice(&credential.signature.0);
+}
+
+/// Writes what [`Cursor::contact`] reads.
+pub fn put_contact(out: &mut Vec<u8>, Contact { credential, address }: &Contact) {
+    put_credential(out, credential);
     out.put_u8(address.is_ipv6().into());
     match address.ip() {
         IpAddr::V4(ip) => out.put_slice(&ip.octets()),

@@ -136,10 +136,9 @@ pub(in crate::adversary) fn withheld_columns(
         Pattern::Rows | Pattern::Random => side.get(),
     };
     let custodians = view.custodians(context);
-    let is_honest = |node: u32| node < cast.nodes() && cast.is_honest(node);
     let mut bands: Vec<_> = Band::all(side, Axis::Column).collect();
     bands.sort_by_cached_key(|&band| {
-        custodians.of(view, band).iter().filter(|peer| is_honest(peer.0)).count()
+        custodians.of(view, band).iter().filter(|peer| cast.is_honest_node(peer.0)).count()
     });
     bands.into_iter().flat_map(Band::lines).take(count).map(|line| Column(line.index())).collect()
 }

@@ -96,7 +96,7 @@ impl Withholding {
 
     fn honest_custodians(&self, env: &Env, band: Band) -> Vec<Validator> {
         let mut all = env.view.custodians(&self.info.context(&env.network)).of(&env.view, band);
-        all.retain(|peer| peer.0 < self.cast.nodes() && self.cast.is_honest(peer.0));
+        all.retain(|peer| self.cast.is_honest_node(peer.0));
         all
     }
 

@@ -13,7 +13,7 @@ use larkspur_protocol::{Band, Party, Time, Validator};
 
 use super::Conduct;
 use super::flood::{Throttle, bulk};
-use super::stage::{Stage, is_request_for_data, is_unasked_data};
+use super::stage::{Stage, is_help, is_question};
 use crate::adversary::builder::withheld_columns;
 use crate::adversary::tip::Tip;
 use crate::cast::Who;
@@ -83,8 +83,7 @@ impl Conduct for Accomplice {
 
     fn hear(&mut self, stage: &mut Stage, from: Party, message: Message) -> Option<Message> {
         let Some(victim) = self.victim(stage, from) else {
-            let is_question = is_request_for_data(&message) || matches!(message, Message::Poll(_));
-            return (!is_question).then_some(message);
+            return (!is_question(&message)).then_some(message);
         };
         let (columns, first, count) = match message {
             Message::Ask { position, .. } => {
@@ -107,8 +106,7 @@ impl Conduct for Accomplice {
     }
 
     fn say(&mut self, stage: &mut Stage, to: Party, message: Message) -> Option<Message> {
-        let is_help = is_unasked_data(&message) || matches!(message, Message::Done { .. });
-        (!is_help || self.victim(stage, to).is_some()).then_some(message)
+        (!is_help(&message) || self.victim(stage, to).is_some()).then_some(message)
     }
 
     fn volunteer(&mut self, stage: &mut Stage) -> Option<(Party, Message)> {

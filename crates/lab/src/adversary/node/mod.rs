@@ -19,7 +19,7 @@ use larkspur_protocol::wire::Message;
 use larkspur_protocol::{Env, Input, Node, Party, Role, Time};
 
 pub(super) use self::mute::Mute;
-use self::stage::{Plot, Scene, Stage, is_request_for_data, is_unasked_data};
+use self::stage::{Plot, Scene, Stage, is_help, is_question};
 use crate::cast::Cast;
 use crate::scenario::{Behaviour, Group, Target};
 
@@ -33,14 +33,12 @@ trait Conduct: Send {
 
     /// What the honest node within gets to hear. It answers whatever reaches it.
     fn hear(&mut self, _: &mut Stage, _from: Party, message: Message) -> Option<Message> {
-        let is_question = is_request_for_data(&message) || matches!(message, Message::Poll(_));
-        (!is_question).then_some(message)
+        (!is_question(&message)).then_some(message)
     }
 
     /// What leaves in place of something that the honest node says.
     fn say(&mut self, _: &mut Stage, _to: Party, message: Message) -> Option<Message> {
-        let is_help = is_unasked_data(&message) || matches!(message, Message::Done { .. });
-        (!is_help).then_some(message)
+        (!is_help(&message)).then_some(message)
     }
 
     /// A message of its own, when the uplink has nothing else to do.

@@ -92,7 +92,7 @@ impl Stage<'_> {
     }
 
     pub fn is_honest(&self, peer: Validator) -> bool {
-        peer.0 < self.plot.cast.nodes() && self.plot.cast.is_honest(peer.0)
+        self.plot.cast.is_honest_node(peer.0)
     }
 
     /// The column band of a peer in the view.
@@ -135,4 +135,14 @@ pub(super) fn is_unasked_data(message: &Message) -> bool {
         Message::Page(page) => page.hop() != Hop::ToAsker,
         _ => false,
     }
+}
+
+/// Whether `message` asks for data, or asks whether the node holds it.
+pub(super) fn is_question(message: &Message) -> bool {
+    is_request_for_data(message) || matches!(message, Message::Poll(_))
+}
+
+/// Whether `message` helps its recipient without having been asked for.
+pub(super) fn is_help(message: &Message) -> bool {
+    is_unasked_data(message) || matches!(message, Message::Done { .. })
 }

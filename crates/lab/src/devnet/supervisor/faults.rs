@@ -12,10 +12,7 @@ use super::fleet::Fleet;
 use crate::cast::{Cast, DEADLINE, SLOT, Strike, slot_start};
 use crate::devnet::{Result, at};
 use crate::records::{Actor, Entry, Fact, Place};
-use crate::scenario::FaultKind;
-
-/// How old the disk is that an `old-disk` fault brings back.
-const OLD_DISK_AGE: Duration = Duration::from_secs(60);
+use crate::scenario::{FaultKind, OLD_DISK_AGE};
 
 enum Step {
     /// Copy the node's disk, for an `old-disk` fault that is to come.
