@@ -48,9 +48,9 @@ pub(crate) struct Metrics {
 }
 
 /// Defines metrics. Their names are constants, so a failure is a bug.
-struct Catalog(Registry);
+struct Definitions(Registry);
 
-impl Catalog {
+impl Definitions {
     fn new() -> Self {
         Self(Registry::new_custom(Some("larkspur".into()), None).expect("a valid prefix"))
     }
@@ -83,7 +83,7 @@ impl Catalog {
 
 impl Metrics {
     pub fn new() -> Self {
-        let new = Catalog::new();
+        let new = Definitions::new();
         let sent = new.counters("sent_bytes_total", &["purpose"], "Sent, with IP and UDP headers.");
         let dropped = new.counters("dropped_total", &["cause"], "Datagrams and requests dropped.");
         let help = "From the start of a slot to the end of its verdict's sync.";
@@ -122,7 +122,7 @@ impl Metrics {
 
     /// Everything, in Prometheus's text format.
     pub fn render(&self, levels: Levels) -> String {
-        let now = Catalog::new();
+        let now = Definitions::new();
         now.level("ready", levels.ready.into(), "Whether /health answers 200.");
         now.level("disk_failing", levels.disk_failing.into(), "Whether the disk is failing.");
         now.level("latest_slot", levels.slot.unwrap_or(0) as usize, "The last slot announced.");

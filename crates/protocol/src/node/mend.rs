@@ -38,8 +38,8 @@ impl Mend {
         let lacking = pieces.lacking().unwrap_or(MEND_PIECES_MAX);
         let (slot, wanted) = (facts.info.slot, lacking.min(MEND_PIECES_MAX) as u16);
         let request = Message::Mend { slot, wanted, have: bitmap(pieces).into() };
-        let helpers = mates.pick(env, MEND_MATES + 2 * lacking / MEND_PIECES_MAX);
-        self.requests = helpers.into_iter().map(|mate| (mate, request.clone())).collect();
+        let asked = mates.pick(env, MEND_MATES + 2 * lacking / MEND_PIECES_MAX);
+        self.requests = asked.into_iter().map(|mate| (mate, request.clone())).collect();
     }
 
     /// Queues `parcels` for `mate`, and takes them from its budget, which must cover them.

@@ -54,6 +54,21 @@ enum News {
     Entry(Box<Entry>),
 }
 
+/// This host's place among the hosts of a run.
+#[derive(Clone, Copy)]
+struct Rank {
+    index: u32,
+    count: u32,
+}
+
+impl Rank {
+    fn of(options: &Options) -> Self {
+        let part = options.part.as_ref();
+        let (index, count) = part.map_or((0, 1), |part| (part.index, part.hosts.count()));
+        Self { index: index as u32, count: count as u32 }
+    }
+}
+
 /// `devnet.json`, in the records' folder: how to find this host's part of a running devnet.
 #[derive(Serialize, Deserialize)]
 struct Signpost {
@@ -146,12 +161,11 @@ fn open_records(
     layout: &Layout,
     boot: Option<Time>,
 ) -> Result<(History, Host)> {
-    let (index, hosts) = options.part.as_ref().map_or((0, 1), |it| (it.index, it.hosts.count()));
-    let mut setup =
-        cast.setup(Mode::Devnet, &options.name, &options.on_denial.to_string(), hosts as u32);
+    let Rank { index, count } = Rank::of(options);
+    let mut setup = cast.setup(Mode::Devnet, &options.name, &options.on_denial.to_string(), count);
     // Hosts may well keep one world in different places.
     setup.world = Path::new(&setup.world).file_name().unwrap_or_default().display().to_string();
-    let host = Host { index: index as u32, nodes: layout.nodes().collect(), ..Host::default() };
+    let host = Host { index, nodes: layout.nodes().collect(), ..Host::default() };
     let earlier = read_json::<Signpost>(&options.out.join(SIGNPOST)).ok();
     if earlier.is_some_and(|earlier| Some(Time(earlier.start_us)) == boot) {
         return Ok((History::resume(&options.out, &setup, &host)?, host));

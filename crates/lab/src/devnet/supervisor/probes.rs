@@ -12,7 +12,7 @@ use std::time::Duration;
 use larkspur_node::runtime::{Runtime, Udp};
 use larkspur_protocol::{Counters, Input, Machine, Output, Purpose, Reader, Time, Work};
 
-use super::News;
+use super::{News, Rank};
 use crate::actors::Actors;
 use crate::audit::Audit;
 use crate::cast::{Who, slot_start};
@@ -45,17 +45,17 @@ pub(super) struct Probes {
     waiting: BTreeMap<(Duration, u32), Probe>,
     count: u32,
     /// Hosts take turns at numbers, so that no two readers have the same.
-    host: (u32, u32),
+    host: Rank,
     running: Vec<JoinHandle<io::Result<()>>>,
 }
 
 impl Probes {
-    /// Probes for the host with this `(index, count of hosts)`, whose entries go to `news`.
+    /// Probes for `host`, whose entries go to `news`.
     pub(super) fn new(
         actors: Arc<Actors>,
         clock: Clock,
         shaping: bool,
-        host: (u32, u32),
+        host: Rank,
         news: SyncSender<News>,
     ) -> Self {
         let kit = Arc::new(Kit { cities: Cities::new(&actors), actors, clock, shaping, news });
@@ -63,7 +63,7 @@ impl Probes {
     }
 
     pub(super) fn send_reader(&mut self, errand: Errand) {
-        let reader = self.count.wrapping_mul(self.host.1).wrapping_add(self.host.0);
+        let reader = self.count.wrapping_mul(self.host.count).wrapping_add(self.host.index);
         self.add(errand.at, Box::new(move |kit| kit.read(reader, errand)));
     }
 

@@ -18,7 +18,7 @@ use super::fleet::Fleet;
 use super::probes::Probes;
 use super::scoreboard::Scoreboard;
 use super::usage::Meter;
-use super::{LOOK_EVERY, News};
+use super::{LOOK_EVERY, News, Rank};
 use crate::actors::Actors;
 use crate::audit::AUDIT_SPAN;
 use crate::cast::{Cast, DEADLINE, SLOT, Who, slot_start};
@@ -51,8 +51,7 @@ enum Chore {
 pub(super) struct Show {
     cast: Arc<Cast>,
     clock: Clock,
-    /// This host's index, and the count of hosts.
-    host: (u32, u32),
+    host: Rank,
     fleet: Fleet,
     chain: ChainServer,
     faults: Faults,
@@ -80,8 +79,7 @@ impl Show {
         chain: ChainServer,
         news: SyncSender<News>,
     ) -> Result<Self> {
-        let part = options.part.as_ref();
-        let host = part.map_or((0, 1), |part| (part.index as u32, part.hosts.count() as u32));
+        let host = Rank::of(options);
         let mut show = Self {
             cast: actors.cast().clone(),
             clock,
@@ -161,7 +159,7 @@ impl Show {
     /// allow them a slot's time.
     fn end(&self) -> Option<Duration> {
         let end = self.cast.end()?;
-        Some(if self.host.1 > 1 { end.max(self.cast.faults_passed()?) + SLOT } else { end })
+        Some(if self.host.count > 1 { end.max(self.cast.faults_passed()?) + SLOT } else { end })
     }
 
     fn strike(&mut self, now: Duration) -> Result<()> {
@@ -244,7 +242,7 @@ impl Show {
         self.chores
             .extend(cast.audit_ages(slot).map(|age| (start + age, Chore::Audit { slot, age })));
         // The turn moves on with each slot, or few reads would never reach the last hosts.
-        let (index, hosts) = (u64::from(self.host.0), u64::from(self.host.1));
+        let (index, hosts) = (u64::from(self.host.index), u64::from(self.host.count));
         for (turn, read) in (slot * hosts / 7..).zip(cast.reads(slot)) {
             if turn % hosts == index && read.at >= self.joined {
                 self.probes.send_reader(read.into());
@@ -257,7 +255,7 @@ impl Show {
             self.lag_max = self.lag_max.max(board.lag_max);
             tell(board.result(self.chain.votes(slot).available));
         }
-        if self.host.0 == 0 && self.is_honest(slot) {
+        if self.host.index == 0 && self.is_honest(slot) {
             self.rebuild(slot, None);
         }
         let roster = Fact::Roster(self.cast.roster(slot));
@@ -277,7 +275,7 @@ impl Show {
             let own: Vec<u32> =
                 custodians.iter().copied().filter(|&it| self.fleet.has(it)).collect();
             self.probes.send_auditors(slot, age, &own);
-            if self.host.0 == 0 {
+            if self.host.index == 0 {
                 let aim = Aim::Rebuild { header: None, age: Some(age) };
                 self.probes.send_reader(Errand { at, slot, aim });
             }
