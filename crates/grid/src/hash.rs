@@ -56,7 +56,7 @@ impl Domain {
         blake3::Hasher::new_keyed(&self.0).update(input).finalize_xof().fill(output);
     }
 
-    /// [`Self::hash`] of each input, up to sixteen side by side. `N` is a multiple of 64 up to 1,024.
+    /// [`Self::hash`] of each input, up to 16 side by side. `N` is a multiple of 64 up to 1,024.
     ///
     /// `blake3` exports this but does not document it, so a test holds it to the documented call.
     pub fn hash_each<const N: usize>(self, inputs: &[&[u8; N]], hashes: &mut [Hash]) {

@@ -1,7 +1,8 @@
 //! Merkle trees over a power of two of leaves, with hashes of `N` bytes.
 //!
 //! A parent is the hash of its two children, padded to one 64-byte block. A path lists siblings
-//! from the bottom up. Its length must be fixed by the verifier, and then it binds the leaf's index.
+//! from the bottom up. Its length must be fixed by the verifier, and then it binds the leaf's
+//! index.
 
 use crate::ShortHash;
 use crate::hash::{Domain, Hash, shorten};

@@ -1,4 +1,19 @@
 //! Scenarios, links, adversaries, the simulator, the devnet, checks and reports.
+//!
+//! A run goes through four stages.
+//!
+//! | Stage | Module | What it does |
+//! |---|---|---|
+//! | describe | [`scenario`], [`world`] | read what is to happen, and where |
+//! | | [`cast`], [`dice`] | work out who is who, from the seed |
+//! | run | [`actors`], [`adversary`] | make everybody's machine, honest or not |
+//! | | [`link`], [`audit`], [`errand`] | model a link, question a custodian, send a reader |
+//! | | [`sim`], [`devnet`] | drive all of those, in virtual time or as real processes |
+//! | record | [`records`] | keeps what was seen to happen |
+//! | judge | [`check`] | holds the records against the promises |
+//! | | [`breakdown`], [`report`] | show where the time and the bytes went |
+//!
+//! [`swarm`] does all of it thousands of times, with scenarios drawn at random.
 
 pub mod actors;
 pub mod adversary;

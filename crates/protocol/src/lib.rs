@@ -1,6 +1,20 @@
 //! The data-availability protocol, free of I/O.
-//!
 //! Start at [`Machine`], the boundary with the world, then read [`wire::Message`] for what is said.
+//! There are three machines: a [`Node`] or a [`Builder`] behind an [`Endpoint`], and a [`Reader`].
+//!
+//! | Module | What it is |
+//! |---|---|
+//! | `machine`, `disk`, `event`, `time` | what passes between a machine and its driver |
+//! | `chain`, `identity`, `view` | the slots, who is who, and the peers that one node knows |
+//! | `assignment`, `header`, `verdict` | who keeps which band, and what builders and voters sign |
+//! | [`wire`], [`seeding`] | the datagrams, and how a strand is cut into seeds |
+//! | `endpoint` | the door: seals, proof of addresses, and pacing |
+//! | `builder` | turns a blob into strands and pages |
+//! | `node` | the live slot, from the greetings to the verdict |
+//! | `archive` | serves, completes and repairs a node's lines for an hour |
+//! | `reader` | gets a blob back from its custodians |
+//! | `fetch` | asks custodians for lines, on behalf of the last three |
+//! | [`tuning`] | every number, with its reason |
 
 mod archive;
 mod assignment;

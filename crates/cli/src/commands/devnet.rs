@@ -37,7 +37,7 @@ pub struct Arguments {
     /// Runs no gateway
     #[arg(long, conflicts_with = "gateway")]
     no_gateway: bool,
-    /// File with one line, NAME[:PORT] [WEIGHT], for each host of a run on several
+    /// File with one line, `NAME[:PORT] [WEIGHT]`, for each host of a run on several
     #[arg(long, value_name = "FILE", requires_all = ["scenario", "host_index", "start_at"])]
     hosts: Option<PathBuf>,
     /// This host's line in that file, counted from 0

@@ -29,7 +29,8 @@ pub struct Arguments {
     #[arg(long, value_name = "START..END", value_parser = parse_range)]
     range: Option<Range<usize>>,
     /// With --slot, how fast to read
-    #[arg(long, value_name = "N", default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, value_name = "N", default_value_t = 100)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     mbit: u32,
     /// Where to write the bytes [default: standard output]
     #[arg(long, short, value_name = "FILE")]

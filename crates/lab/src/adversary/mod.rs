@@ -5,7 +5,8 @@
 //! what it says. A message that is held back costs no uplink.
 //!
 //! Colluders know all that follows from the [`Cast`]: who is honest, who the victims are, who will
-//! crash. They do not know an honest node's secrets, and whatever else they share crosses the links.
+//! crash. They do not know an honest node's secrets, and whatever else they share crosses the
+//! links.
 
 mod builder;
 mod node;

@@ -1,7 +1,8 @@
 //! How a colluder tells the builder what a victim has asked for.
 //!
 //! The builder then sends the cells itself. They prove themselves, so the victim cannot tell. That
-//! is as good as giving every colluder the whole grid, and it leaves one party to count what is out.
+//! is as good as giving every colluder the whole grid, and it leaves one party to count what is
+//! out.
 
 use larkspur_grid::{Column, LineId, Side};
 use larkspur_protocol::Validator;

@@ -178,7 +178,7 @@ impl Cast {
         !self.is_touched(node, start - SLOT..start + DEADLINE, |_| true)
     }
 
-    /// Whether a steady `node` is stopped, or its disk is, before its slow clock shows the deadline.
+    /// Whether a steady `node` or its disk is stopped before its slow clock shows the deadline.
     pub fn is_cut_short(&self, node: u32, slot: u64) -> bool {
         let slow_ns = self.clock_offset_ns(Who::Node(node)).min(0).unsigned_abs();
         let deadline = slot_start(slot) + DEADLINE;

@@ -35,7 +35,7 @@ impl Scope {
     }
 }
 
-/// A host that the test itself cut off, froze or switched off, written `I`, `I@FROM` or `I@FROM-TO`.
+/// A host that the test itself cut off, froze or switched off: `I`, `I@FROM` or `I@FROM-TO`.
 ///
 /// As under any other fault, its nodes are not steady in the slots that this touches. Nor are they
 /// audited on those or earlier slots, since they may have lost their disks.

@@ -94,7 +94,8 @@ fn late_available_us(node: &Node) -> Option<i64> {
 }
 
 /// Whether a member fails `decided` only because its verdict was late, by however much. A busy host
-/// can cause that. A verdict that never comes, or an "available" begun too late, is the node's fault.
+/// can cause that. A verdict that never comes, or an "available" begun too late, is the node's
+/// fault.
 pub(super) fn is_merely_late(member: &Node) -> bool {
     decided(member).is_err()
         && late_available_us(member).is_none()

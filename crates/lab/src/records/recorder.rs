@@ -1,8 +1,8 @@
 //! Turns what goes into and comes out of one machine into [`Entry`]s.
 //!
-//! The recorder stands at the boundary, in the simulator and in a real process alike. Writes, syncs,
-//! votes and served cells are seen there at first hand. Samples are taken from the node's events,
-//! but with their bytes, which a node cannot make up.
+//! The recorder stands at the boundary, in the simulator and in a real process alike. Writes,
+//! syncs, votes and served cells are seen there at first hand. Samples are taken from the node's
+//! events, but with their bytes, which a node cannot make up.
 //!
 //! What the safety checks turn on is an entry at once. Traffic, served cells and milestones are
 //! added up, and become entries twice in a slot, so a packet costs only a few additions.

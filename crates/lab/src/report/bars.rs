@@ -18,7 +18,7 @@ pub(super) fn waits(slot: &Breakdown) -> String {
     let bars: String =
         groups.into_iter().filter_map(|(name, waits)| Some(wait_bar(name, waits?))).collect();
     if bars.is_empty() {
-        return r#"<p class="note">Nobody said “available” in this slot.</p>"#.into();
+        return note("Nobody said “available” in this slot.");
     }
     bars + &legend(WAIT_CLASSES.into_iter().zip(WAITS))
 }
@@ -28,9 +28,8 @@ fn wait_bar(group: &str, waits_ms: [i64; WAITS.len()]) -> String {
         let percent = wait_ms as f64 * 1e5 / DEADLINE_US as f64;
         let label =
             if percent < LABELLED_PERCENT_MIN { String::new() } else { count(wait_ms as u64) };
-        format!(
-            r#"<i class="{class}" style="width:{percent:.2}%" title="{name}: {wait_ms} ms">{label}</i>"#
-        )
+        let style = format!("width:{percent:.2}%");
+        format!(r#"<i class="{class}" style="{style}" title="{name}: {wait_ms} ms">{label}</i>"#)
     };
     let parts: String = waits_ms.into_iter().zip(WAIT_CLASSES).zip(WAITS).map(part).collect();
     let total = seconds(Some(waits_ms.iter().sum()));
@@ -41,13 +40,9 @@ fn wait_bar(group: &str, waits_ms: [i64; WAITS.len()]) -> String {
 pub(super) fn node_bytes(slot: &Breakdown) -> String {
     let rows = slot.upload.iter().map(|(purpose, it)| (purpose.as_str(), it.mean, Some(it.max)));
     let (up, down) = (slot.upload_total, slot.download);
-    format!(
-        r#"<p class="note">An honest node sent <b>{}</b> (at most {}) and received <b>{}</b>.</p>{}"#,
-        bytes(up.mean),
-        bytes(up.max),
-        bytes(down.mean),
-        byte_bars(rows.collect())
-    )
+    let [sent, most, received] = [up.mean, up.max, down.mean].map(bytes);
+    let amounts = format!("sent <b>{sent}</b> (at most {most}) and received <b>{received}</b>");
+    note(&format!("An honest node {amounts}.")) + &byte_bars(rows.collect())
 }
 
 /// What the builder sent, by purpose, and what the queues dropped.
@@ -56,10 +51,13 @@ pub(super) fn builder_bytes(slot: &Breakdown) -> String {
     let total = bytes(slot.builder_upload.iter().map(|(_, sent)| sent).sum());
     let drops = slot.drops.iter().map(|(queue, &it)| format!("{} {}", words(queue), count(it)));
     let drops = drops.reduce(|list, next| format!("{list}, {next}")).unwrap_or("none".into());
-    format!(
-        r#"<p class="note">The builder sent <b>{total}</b>.</p>{}<p class="note">Packets dropped: {drops}.</p>"#,
-        byte_bars(rows.collect())
-    )
+    note(&format!("The builder sent <b>{total}</b>."))
+        + &byte_bars(rows.collect())
+        + &note(&format!("Packets dropped: {drops}."))
+}
+
+fn note(html: &str) -> String {
+    format!(r#"<p class="note">{html}</p>"#)
 }
 
 /// A name from the records, as a reader would write it.
@@ -73,11 +71,9 @@ fn byte_bars(mut rows: Vec<(&str, u64, Option<u64>)>) -> String {
     let widest = rows.iter().map(|&(_, mean, max)| max.unwrap_or(mean)).fold(1, u64::max);
     let row = |(purpose, mean, max): (&str, u64, Option<u64>)| {
         let [solid, pale] = [mean, max.unwrap_or(0)].map(|it| it as f64 * 100.0 / widest as f64);
-        format!(
-            r#"<span>{}</span><div><i class="pale" style="width:{pale:.1}%"></i><i style="width:{solid:.1}%"></i></div><b>{}</b>"#,
-            words(purpose),
-            bytes(mean)
-        )
+        let pale = format!(r#"<i class="pale" style="width:{pale:.1}%"></i>"#);
+        let solid = format!(r#"<i style="width:{solid:.1}%"></i>"#);
+        format!("<span>{}</span><div>{pale}{solid}</div><b>{}</b>", words(purpose), bytes(mean))
     };
     format!(r#"<div class="bytes">{}</div>"#, rows.into_iter().map(row).collect::<String>())
 }

@@ -1,7 +1,7 @@
 //! The grid filling up, as a row of snapshots.
 //!
-//! Each snapshot is the grid itself, with a stripe for each band. A stripe darkens with the share of
-//! the band's honest custodians that hold it, so a band that lags stands out as a pale line.
+//! Each snapshot is the grid itself, with a stripe for each band. A stripe darkens with the share
+//! of the band's honest custodians that hold it, so a band that lags stands out as a pale line.
 
 use std::collections::BTreeMap;
 
@@ -10,7 +10,7 @@ use crate::breakdown::Breakdown;
 use crate::check::Spread;
 use crate::records::{DEADLINE_US, SLOT_US};
 
-/// How many shades a stripe can have. Stripes of one shade share a path, which keeps the page small.
+/// How many shades a stripe can have. Stripes of one shade share a path, to keep the page small.
 const SHADES: u64 = 5;
 
 pub(super) fn snapshots(slot: &Breakdown, side: u32) -> String {

@@ -102,9 +102,9 @@ pub struct Group {
     pub behaviour: Behaviour,
     /// What a liar says about its lines.
     pub claims: Claims,
-    /// It behaves well before this slot,
+    /// It behaves well before this slot.
     pub from_slot: u64,
-    /// and outside these.
+    /// It behaves well outside these slots.
     pub slots: SlotSet,
     /// Where its nodes are.
     pub placement: Placement,

@@ -2,9 +2,9 @@
 //!
 //! | Routes | For | Served |
 //! |---|---|---|
-//! | [`public`]: `/health`, `/metrics`, `/v1/...` | operators, readers and newcomers | always |
-//! | [`alt_da`]: `/put`, `/get` | rollups | by a gateway |
-//! | [`chain`]: `/chain/v1/...` | a consensus client | with a JWT secret |
+//! | `public`: `/health`, `/metrics`, `/v1/...` | operators, readers and newcomers | always |
+//! | `alt_da`: `/put`, `/get` | rollups | by a gateway |
+//! | `chain`: `/chain/v1/...` | a consensus client | with a JWT secret |
 //!
 //! `openapi.yaml`, beside this file, describes them all, and is served too. Every error is JSON of
 //! the form `{code, message}`.

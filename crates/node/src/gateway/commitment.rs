@@ -1,9 +1,8 @@
 //! The names by which a rollup asks for its payload, in the OP Stack's two forms.
 //!
-//! | Kind | Bytes |
-//! |---|---|
-//! | Keccak | `00`, the digest |
-//! | generic | `01`, the layer `4c`, the version `00`, the slot (8), the header ID (32), the offset (4), the length (4), the digest |
+//! - Keccak: `00`, and the digest.
+//! - Generic: `01`, the layer `4c`, the version `00`, the slot (8), the header ID (32), the
+//!   offset (4), the length (4), and the digest.
 //!
 //! Numbers are big-endian, so that they can be read in the hex.
 

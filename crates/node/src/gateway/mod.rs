@@ -4,11 +4,11 @@
 //! custodians and verified. It stores nothing, so killing it loses nothing that it has confirmed,
 //! and any other gateway can take its place.
 //!
-//! - [`put`] offers a payload to one builder after another, until it has read it back out of a
-//!   blob that this node found available. [`admission`] bounds how much may be on its way.
-//! - [`get`] reads a payload from custodians. A generic [`Commitment`] says where it is. For a
-//!   Keccak one, the [`catalogue`] has the table of every blob of the last hour.
-//! - [`reads`] runs the protocol's readers for all of them.
+//! - `put` offers a payload to one builder after another, until it has read it back out of a
+//!   blob that this node found available. `admission` bounds how much may be on its way.
+//! - `get` reads a payload from custodians. A generic [`Commitment`] says where it is. For a
+//!   Keccak one, the `catalogue` has the table of every blob of the last hour.
+//! - `reads` runs the protocol's readers for all of them.
 
 mod admission;
 mod catalogue;

@@ -1,7 +1,7 @@
 //! A node or a builder as an operator runs it: one [`Config`], one process, until a signal.
 //!
 //! The machine has the main thread, as it has in a devnet. All that an operator adds to it runs in
-//! [`services`], on two other threads, and learns what the machine does from the ledger.
+//! `services`, on two other threads, and learns what the machine does from the ledger.
 //! Everything that can be wrong with a configuration is found before the machine starts.
 
 pub mod config;

@@ -1,4 +1,4 @@
-//! The driver of a real [`Machine`]: one thread that owns it, and helpers for all that may block.
+//! The driver of a real [`Machine`]: one thread that owns it, and workers for all that may block.
 //!
 //! ```text
 //!  Transport  <-- datagrams -->  event loop  -- requests -->  verdict disk, custody disk, pool
@@ -33,9 +33,10 @@ pub use self::workers::{Disk, Disks, warm_keys};
 /// Inputs of one kind in a turn. It is more than a socket's buffer holds, so only a flood that
 /// outruns the loop ever reaches it, and then timers still run.
 const TURN_INPUTS_MAX: usize = 8192;
-/// A turn also ends after this long, once it has taken so many datagrams. A flood of forged
-/// signatures costs so much to check that it would otherwise keep a verdict past the deadline.
+/// A turn also ends after this long, once it has its least number of datagrams. A flood of
+/// forged signatures costs so much to check that it would otherwise hold up a verdict.
 const TURN_TIME_MAX: Duration = Duration::from_millis(50);
+/// How many datagrams a turn takes in, if they are there, however long that lasts.
 const TURN_INPUTS_MIN: usize = 1024;
 /// If taking in datagrams took longer than this, more may have come since the socket was read.
 const STALL: Duration = Duration::from_millis(2);

@@ -8,8 +8,8 @@
 //!   repairing after a restart, a wipe or damage, are the same [`Errand`]: fetch what is lacking.
 //! - It deletes what is more than an hour old.
 //!
-//! From just before a slot's start until just after its deadline the archive fetches nothing, and the node
-//! sends its answers only when the live slot has nothing to say.
+//! From just before a slot's start until just after its deadline the archive fetches nothing, and
+//! the node sends its answers only when the live slot has nothing to say.
 
 mod desk;
 mod dues;

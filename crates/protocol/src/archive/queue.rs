@@ -11,6 +11,7 @@ use crate::tuning::archive::{ClassBudget, ORDER_LIFE, ORDERS_PER_PARTY_MAX, RESU
 use crate::wire::Message;
 use crate::{Dropped, Env, Party, Time};
 
+/// A pair of cells with its proof, on the link. Budgets count every answer as one of these.
 const DATAGRAM_BITS: f64 = 8.0 * 1350.0;
 
 #[derive(Debug)]

@@ -127,7 +127,7 @@ impl Env {
         self.downlink.was_silent_since(since)
     }
 
-    /// Notes that this machine has been paused, or its clock has leapt, which is as bad as drowning.
+    /// Notes that this machine was paused, or its clock leapt, which is as bad as drowning.
     pub(crate) fn note_stall(&mut self) {
         self.downlink.overrun(self.now);
     }

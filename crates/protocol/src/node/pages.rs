@@ -112,8 +112,8 @@ impl PageStock {
             manifest.ok().map(|manifest| Custody { header, manifest, lines: Vec::new() });
     }
 
-    /// Asks for pages if they have stopped coming: of mates, in case only this node is short, and of
-    /// anybody, in case the whole band is.
+    /// Asks for pages if they have stopped coming: of mates, in case only this node is short, and
+    /// of anybody, in case the whole band is.
     pub fn tick(&mut self, env: &mut Env, facts: &Facts, mates: &Mates) {
         if self.ask_at.is_none_or(|at| at > env.now) {
             return;

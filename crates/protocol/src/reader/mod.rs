@@ -87,7 +87,7 @@ impl Reader {
         self.outcome.take()
     }
 
-    /// Most blobs are full, so the custodians that a full one would have can be greeted at once.
+    /// Most blobs are full, so it knocks at once at the custodians that a full one would have.
     fn start(&mut self, now: Time) {
         self.started_at = Some(now);
         self.fetcher.want(now, Goal::Manifest, &mut self.work);

@@ -2,9 +2,9 @@
 //!
 //! Until the deadline it goes for the uplink's most urgent queues: polls, which are answered before
 //! anything else; samples, which a flooder in the committee gets first; pieces from its mates; and
-//! whole manifests. After the deadline it fetches whole
-//! bands, against the custodians that are completing their rows. It never answers a poll, for its
-//! own downlink may be too full to give it the columns that it would otherwise have had.
+//! whole manifests. After the deadline it fetches whole bands, against the custodians that are
+//! completing their rows. It never answers a poll, for its own downlink may be too full to give it
+//! the columns that it would otherwise have had.
 
 use std::time::Duration;
 

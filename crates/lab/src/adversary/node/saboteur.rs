@@ -1,8 +1,8 @@
 //! Those who do real work, but only where it does harm.
 //!
-//! This protocol judges the whole network by one band, lets a relay stay quiet if a mate has sent it
-//! the same piece, and believes a piece that says "pass me on". Each conduct here turns one of those
-//! savings against it. Their roll call is a turncoat's.
+//! This protocol judges the whole network by one band, lets a relay stay quiet if a mate has sent
+//! it the same piece, and believes a piece that says "pass me on". Each conduct here turns one of
+//! those savings against it. Their roll call is a turncoat's.
 
 use larkspur_grid::Axis;
 use larkspur_protocol::wire::{Hop, Message};
@@ -115,7 +115,7 @@ impl Conduct for Incitement {
 
 /// Sends each piece straight back to the relay that it came from, as if mates had relayed it too.
 ///
-/// A relay that hears copies takes its work to be done, and drops the mates that it has not reached.
+/// A crowded relay takes copies to mean that its work is done, and drops its remaining mates.
 #[derive(Default)]
 pub(super) struct Hush {
     mates: Vec<Validator>,

@@ -3,7 +3,8 @@
 //! Killing a process does not lose what it has written, because the kernel keeps that. So here
 //! appended bytes stay in the process until they are synced, and only then meet the real disk. A
 //! `SIGKILL` then loses exactly what a power cut may: everything unsynced. Changes of names are
-//! all kept, which is only one of the outcomes of a real cut; the simulator's disk tries the others.
+//! all kept, which is only one of the outcomes of a real cut; the simulator's disk tries the
+//! others.
 
 use std::io::{self, ErrorKind};
 use std::ops::Range;

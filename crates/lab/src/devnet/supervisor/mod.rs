@@ -1,7 +1,7 @@
 //! One host's supervisor: it starts the members, acts out the scenario, and keeps the records.
 //!
 //! This file is the outline of a run. `fleet` holds the processes, `show` is the loop that runs
-//! between start and end, and the rest are its helpers.
+//! between start and end, and the rest are its tools.
 //!
 //! A host that is started again with the same start time *resumes*: its nodes come back from their
 //! disks, its records go on, and whatever fell due while it was away is skipped.

@@ -44,7 +44,7 @@ pub(super) fn check_room(cast: &Cast, nodes: usize) -> Result<()> {
     Ok(())
 }
 
-/// It allows a node 3 MiB in the smallest network and 20 in the largest, the kernel's share included.
+/// A node gets 3 MiB in the smallest network and 20 in the largest, the kernel's share included.
 fn needed_mib(grid: usize, nodes: usize) -> u64 {
     (nodes * (3 + grid / 30)) as u64
 }

@@ -43,8 +43,8 @@ impl Threshold {
         self.deniers
     }
 
-    /// Whether a poll of everybody is enough to keep the error bound. A network of a hundred nodes
-    /// is too small for that; there a look passes when a third answer and none says "no".
+    /// Whether a poll of everybody is enough to keep the error bound. In a network that is too
+    /// small for that, a look also passes when a quarter answer and none says "no".
     pub fn is_sound(&self) -> bool {
         self.sampled_bound(f64::from(self.nodes) * HONEST_SHARE_MIN * 0.75).is_some()
     }
