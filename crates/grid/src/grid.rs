@@ -8,10 +8,11 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 
+use crate::hash::Domain;
 use crate::tree::LineTree;
 use crate::{
     Axis, CELL_BYTES, Column, Context, Error, Hash, Layout, Line, LineId, Manifest, Position,
-    Result, Row, Side, code, hash::Domain,
+    Result, Row, Side, code,
 };
 
 type Cell = [u8; CELL_BYTES];

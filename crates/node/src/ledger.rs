@@ -8,8 +8,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use larkspur_protocol::{Book, DiskReply, Input, NOTICE, Output, RETENTION, SLOT, SlotInfo};
-use larkspur_protocol::{SyncedVerdict, Time, Verdict, Vote};
+use larkspur_protocol::{
+    Book, DiskReply, Input, NOTICE, Output, RETENTION, SLOT, SlotInfo, SyncedVerdict, Time,
+    Verdict, Vote,
+};
 use tokio::sync::{broadcast, watch};
 
 use crate::runtime::{Observer, system_time};

@@ -6,11 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_protocol::wire::HEADERS_BYTES;
-use larkspur_protocol::{Counters, DiskReply, Dropped, EventKind, Input, Output, Purpose};
-use larkspur_protocol::{Reason, Time, Verdict};
+use larkspur_protocol::{
+    Counters, DiskReply, Dropped, EventKind, Input, Output, Purpose, Reason, Time, Verdict,
+};
 use prometheus::core::Collector;
-use prometheus::{HistogramOpts, HistogramVec, IntCounter, IntCounterVec, IntGauge, Opts};
-use prometheus::{Registry, TextEncoder};
+use prometheus::{
+    HistogramOpts, HistogramVec, IntCounter, IntCounterVec, IntGauge, Opts, Registry, TextEncoder,
+};
 
 use crate::ledger::Ledger;
 use crate::runtime::Observer;

@@ -7,8 +7,9 @@ use std::net::SocketAddr;
 use std::str::FromStr;
 
 use larkspur_grid::Side;
-use larkspur_protocol::{Contact, Credential, Network, PublicKey, Signature, SlotInfo};
-use larkspur_protocol::{Reason, Time, Validator};
+use larkspur_protocol::{
+    Contact, Credential, Network, PublicKey, Reason, Signature, SlotInfo, Time, Validator,
+};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 /// Exactly `N` bytes.

@@ -1,9 +1,9 @@
 //! `larkspur swarm`: many small simulations, with faults and adversaries drawn at random.
 
-use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::thread;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::{fs, thread};
 
 use clap::Args;
 use indicatif::ProgressBar;

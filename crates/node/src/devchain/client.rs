@@ -1,9 +1,8 @@
 //! A node's side of the chain service.
 
-use std::io;
 use std::net::{SocketAddr, TcpStream};
-use std::thread;
 use std::time::Duration;
+use std::{io, thread};
 
 use larkspur_protocol::wire::{Cursor, Malformed};
 use larkspur_protocol::{Contact, Credential, Input, Network, Output, PublicKey, Time, Vote};

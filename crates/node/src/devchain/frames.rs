@@ -6,8 +6,7 @@ use std::sync::Arc;
 use bytes::BufMut;
 use larkspur_grid::Side;
 use larkspur_protocol::wire::{Cursor, Malformed, put_contact, put_credential};
-use larkspur_protocol::{Contact, HeaderId, Network, PublicKey, Signature};
-use larkspur_protocol::{SlotInfo, Time, Vote};
+use larkspur_protocol::{Contact, HeaderId, Network, PublicKey, Signature, SlotInfo, Time, Vote};
 
 /// More than any request needs.
 pub(super) const REQUEST_BYTES_MAX: u32 = 256;

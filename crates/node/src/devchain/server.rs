@@ -1,17 +1,18 @@
 //! The chain's side: a thread for each connection, and the tallies that they share.
 
 use std::collections::BTreeMap;
-use std::io;
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::thread;
 use std::time::Duration;
+use std::{io, thread};
 
 use larkspur_protocol::wire::{put_contact, put_credential};
-use larkspur_protocol::{Book, Credential, DevChain, Keys, NOTICE, PublicKey, RETENTION, SLOT};
-use larkspur_protocol::{Tally, Time, Validator, Vote, VoteError};
+use larkspur_protocol::{
+    Book, Credential, DevChain, Keys, NOTICE, PublicKey, RETENTION, SLOT, Tally, Time, Validator,
+    Vote, VoteError,
+};
 
 use super::frames::{self, REQUEST_BYTES_MAX, Request};
 

@@ -4,8 +4,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 
 use larkspur_grid::Side;
-use larkspur_protocol::{Book, Contact, Credential, DevChain, Heard, Input, Keys, NOTICE, Network};
-use larkspur_protocol::{Reason, SecretKey, SyncedVerdict, Time, Validator, Verdict, Vote};
+use larkspur_protocol::{
+    Book, Contact, Credential, DevChain, Heard, Input, Keys, NOTICE, Network, Reason, SecretKey,
+    SyncedVerdict, Time, Validator, Verdict, Vote,
+};
 
 use super::*;
 use crate::runtime::Stopped;

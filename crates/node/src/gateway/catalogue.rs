@@ -12,8 +12,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_protocol::{HeaderId, RETENTION, Read, ReadError, Reason, SLOT, SlotInfo};
-use larkspur_protocol::{Time, Verdict};
+use larkspur_protocol::{
+    HeaderId, RETENTION, Read, ReadError, Reason, SLOT, SlotInfo, Time, Verdict,
+};
 use tokio::sync::watch;
 use tokio::time::timeout;
 

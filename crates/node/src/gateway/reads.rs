@@ -7,8 +7,10 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use larkspur_protocol::{Book, LinkRates, Machine, Network, Output, Progress, Read, ReadError};
-use larkspur_protocol::{Reader, ReaderSetup, Retrieved, SecretKey, View};
+use larkspur_protocol::{
+    Book, LinkRates, Machine, Network, Output, Progress, Read, ReadError, Reader, ReaderSetup,
+    Retrieved, SecretKey, View,
+};
 use tokio::sync::Semaphore;
 
 use crate::ledger::Ledger;

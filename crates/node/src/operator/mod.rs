@@ -15,8 +15,10 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_protocol::{Book, Builder, Contact, Credential, Endpoint, Input, Keys, Network, Node};
-use larkspur_protocol::{NodeSettings, OnDenial, Role, SecretKey, Setup, View};
+use larkspur_protocol::{
+    Book, Builder, Contact, Credential, Endpoint, Input, Keys, Network, Node, NodeSettings,
+    OnDenial, Role, SecretKey, Setup, View,
+};
 use larkspur_store::{RealFolder, Store};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 

@@ -35,8 +35,10 @@ use self::order::Order;
 use self::shelf::Shelf;
 use crate::tuning::archive::COMPLETION_SPREAD;
 use crate::wire::{Cells, Message};
-use crate::{Custody, DiskReply, DiskRequest, Dropped, Env, Input};
-use crate::{OnDenial, Output, Party, SlotInfo, Time, Validator};
+use crate::{
+    Custody, DiskReply, DiskRequest, Dropped, Env, Input, OnDenial, Output, Party, SlotInfo, Time,
+    Validator,
+};
 
 /// A node's custody of the last hour's slots.
 #[derive(Debug)]

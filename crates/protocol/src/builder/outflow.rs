@@ -12,11 +12,14 @@ use larkspur_grid::{Context, Grid, Loom, Pages, Weave, page_count, pages_needed}
 
 use super::audience::Audience;
 use crate::seeding::{self, SeededStrand};
-use crate::tuning::{BATCH_STRANDS, BATCHES_AHEAD, PAGE_GAP, PAGE_ROUNDS, PAGES_AT_ONCE};
-use crate::tuning::{PACER_LEAD, SEEDING_ENDS_BEFORE, STRAND_GAP_MIN};
+use crate::tuning::{
+    BATCH_STRANDS, BATCHES_AHEAD, PACER_LEAD, PAGE_GAP, PAGE_ROUNDS, PAGES_AT_ONCE,
+    SEEDING_ENDS_BEFORE, STRAND_GAP_MIN,
+};
 use crate::wire::{Hop, Message, Page, Seed};
-use crate::{Computed, Env, EventKind, Header, Job, Op, Output, Publication, SlotInfo, Time};
-use crate::{Validator, Work};
+use crate::{
+    Computed, Env, EventKind, Header, Job, Op, Output, Publication, SlotInfo, Time, Validator, Work,
+};
 
 pub(super) struct Outflow {
     info: Arc<SlotInfo>,

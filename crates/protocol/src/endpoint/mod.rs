@@ -22,8 +22,10 @@ use self::replay::ReplayFilter;
 pub use self::role::{Env, LinkRates, Party, Role, Setup};
 use crate::tuning::{AMPLIFICATION_MAX, DOOR_QUEUE_MAX, DOOR_SHARE};
 use crate::wire::{Cookie, Datagram, HEADERS_BYTES, Message, Seal, Sealed};
-use crate::{Contact, Counters, Credential, Dropped, Input, Machine, Op, Output, Purpose};
-use crate::{SlotInfo, Time, Validator, Work};
+use crate::{
+    Contact, Counters, Credential, Dropped, Input, Machine, Op, Output, Purpose, SlotInfo, Time,
+    Validator, Work,
+};
 
 /// A [`Role`] behind a door, which makes it a [`Machine`].
 pub struct Endpoint<R> {

@@ -9,8 +9,10 @@ use rand_chacha::ChaCha12Rng;
 
 use super::gauge::Gauge;
 use crate::wire::Message;
-use crate::{Contact, Counters, Credential, Event, EventKind, Input, Keys, Network, Output};
-use crate::{Time, Validator, View, Work};
+use crate::{
+    Contact, Counters, Credential, Event, EventKind, Input, Keys, Network, Output, Time, Validator,
+    View, Work,
+};
 
 /// Who a message is from, or for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -12,8 +12,10 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use super::Holders;
-use crate::tuning::fetch::{LAPSE_PER_UNIT, LAPSE_SLACK, REFILL_GAP, REST, REST_DOUBLINGS_MAX};
-use crate::tuning::fetch::{ROUND_TRIP_MAX, WINDOW_UNITS_MAX, WINDOW_UNITS_MIN};
+use crate::tuning::fetch::{
+    LAPSE_PER_UNIT, LAPSE_SLACK, REFILL_GAP, REST, REST_DOUBLINGS_MAX, ROUND_TRIP_MAX,
+    WINDOW_UNITS_MAX, WINDOW_UNITS_MIN,
+};
 use crate::{Time, Validator};
 
 #[derive(Debug)]

@@ -13,9 +13,8 @@ use larkspur_grid::{Axis, Line, LineId};
 
 use super::slot::{Addressed, Facts};
 use crate::fetch::{Found, Goal, NodeFetcher, Subject};
-use crate::tuning::download::TRIALS;
 use crate::tuning::download::{
-    COLUMNS_MAX, COLUMNS_MIN, DOWNLINK_SHARE, DOWNLINK_SHARE_ALONE, ROUND_TRIPS,
+    COLUMNS_MAX, COLUMNS_MIN, DOWNLINK_SHARE, DOWNLINK_SHARE_ALONE, ROUND_TRIPS, TRIALS,
 };
 use crate::wire::{DATAGRAM_BYTES_MAX, Message};
 use crate::{Custody, Dropped, Env, Time};

@@ -11,8 +11,10 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 
 use super::slot::{Addressed, Facts};
-use crate::tuning::{GREETING_GAP, GREETING_ROUNDS, INTRODUCTIONS_MAX, MATE_PIECES_MAX};
-use crate::tuning::{MATE_REPLIES_MAX, MATES_COMPARED, MATES_MAX};
+use crate::tuning::{
+    GREETING_GAP, GREETING_ROUNDS, INTRODUCTIONS_MAX, MATE_PIECES_MAX, MATE_REPLIES_MAX,
+    MATES_COMPARED, MATES_MAX,
+};
 use crate::wire::Message;
 use crate::{Band, Contact, Dropped, Env, Time, Validator};
 

@@ -21,8 +21,10 @@ use super::spinner::{Pace, Spinner};
 use crate::archive::Archive;
 use crate::tuning::AFTERMATH;
 use crate::wire::{Hop, Message, Page, Piece};
-use crate::{Band, Custodians, Custody, DiskError, DiskRequest, Dropped, Env, EventKind};
-use crate::{Op, Output, Party, Reason, SlotInfo, SyncedVerdict, Time, Validator, Vote};
+use crate::{
+    Band, Custodians, Custody, DiskError, DiskRequest, Dropped, Env, EventKind, Op, Output, Party,
+    Reason, SlotInfo, SyncedVerdict, Time, Validator, Vote,
+};
 
 /// A message and the peer that it is for.
 pub(super) type Addressed = (Validator, Message);

@@ -22,9 +22,9 @@ use super::pieces::PieceStock;
 use super::slot::{Addressed, Facts};
 use crate::seeding::{self, SeedShape};
 use crate::tuning::{
-    SPIN_GAP_EASY, SPIN_LINGER, SPIN_ROUNDS_EASY, SPIN_ROUNDS_LATE, SPIN_SHARES_MAX, SPIN_VITAL,
+    SPIN_GAP_EASY, SPIN_LINGER, SPIN_ROUNDS_EASY, SPIN_ROUNDS_LATE, SPIN_ROUNDS_LEAN,
+    SPIN_ROUNDS_URGENT, SPIN_SHARES_MAX, SPIN_VITAL, SPINS_MAX, SUPPLY_LEAN,
 };
-use crate::tuning::{SPIN_ROUNDS_LEAN, SPIN_ROUNDS_URGENT, SPINS_MAX, SUPPLY_LEAN};
 use crate::wire::{Hop, Message, Page, Piece, Seed, Warrant};
 use crate::{Band, Dropped, Env, EventKind, Op, Time, Validator};
 

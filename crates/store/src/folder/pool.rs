@@ -4,10 +4,9 @@
 //! files a slot. Even those come to tens of gigabytes an hour, so a pool can keep them in a
 //! temporary file, where it reuses the room of those that every folder has deleted.
 
-use std::fs;
-use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
+use std::{fs, io};
 
 use rustc_hash::FxHashMap;
 

@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur_protocol::wire::Message;
-use larkspur_protocol::{Builder, Computed, Env, Event, EventKind, Input, Job, Output, Party};
-use larkspur_protocol::{Role, SlotInfo, Time};
+use larkspur_protocol::{
+    Builder, Computed, Env, Event, EventKind, Input, Job, Output, Party, Role, SlotInfo, Time,
+};
 
 use super::Trick;
 use crate::cast::Cast;

@@ -19,8 +19,9 @@ use bytes::Bytes;
 use larkspur_grid::{Axis, Context, Grid, Line, LineId};
 use larkspur_protocol::tuning::SPLIT;
 use larkspur_protocol::wire::{Cells, Hop, Message};
-use larkspur_protocol::{Band, Builder, Computed, Env, Input, Job, Output, Party, Role, SlotInfo};
-use larkspur_protocol::{Time, Validator, Work};
+use larkspur_protocol::{
+    Band, Builder, Computed, Env, Input, Job, Output, Party, Role, SlotInfo, Time, Validator, Work,
+};
 use rustc_hash::FxHashMap;
 
 use super::Trick;

@@ -16,8 +16,10 @@ use rustc_hash::FxHashMap;
 
 use super::{Manner, Threshold};
 use crate::node::slot::{Addressed, Facts};
-use crate::tuning::{BEAT_MAX, BEAT_SLACK, BEATS_LAST, PROBES, ROUND_TRIP_MAX};
-use crate::tuning::{LOOK_OTHERS_ANSWERS, SILENCE_MAX, TALLY_GAP_OTHERS, TRICKLE_MEMORY};
+use crate::tuning::{
+    BEAT_MAX, BEAT_SLACK, BEATS_LAST, LOOK_OTHERS_ANSWERS, PROBES, ROUND_TRIP_MAX, SILENCE_MAX,
+    TALLY_GAP_OTHERS, TRICKLE_MEMORY,
+};
 use crate::wire::{Message, Poll, Status};
 use crate::{Band, Dropped, Env, HeaderId, Heard, Time, Validator};
 

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use crate::Env;
-use crate::tuning::{BEAT_DOWNLINK_SHARE, BEAT_MAX, BEAT_MIN, BEAT_STEP};
-use crate::tuning::{LOOK_OTHERS_ANSWERS, LOOK_OTHERS_SPAN};
+use crate::tuning::{
+    BEAT_DOWNLINK_SHARE, BEAT_MAX, BEAT_MIN, BEAT_STEP, LOOK_OTHERS_ANSWERS, LOOK_OTHERS_SPAN,
+};
 use crate::wire::Status;
 
 #[derive(Clone, Copy, Debug)]

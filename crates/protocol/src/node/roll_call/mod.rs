@@ -24,10 +24,10 @@ pub use self::threshold::Threshold;
 use super::quest::Outlook;
 use super::slot::{Addressed, Facts};
 use crate::tuning::download::HOPELESS_NOES_SHARE;
-use crate::tuning::{BEATS_LAST, LOOK_AHEAD, LOOK_COMMITTEE, LOOK_COMMITTEE_EASY, LOOK_GAP};
-use crate::tuning::{LOOK_OTHERS_DELAY, LOOK_OTHERS_MAX, LOOKS_MAX};
 use crate::tuning::{
-    ROUND_TRIP_MAX, STALL_MAX, SUPPLY_LEAN, TALLY_GAP, TALLY_GAP_OTHERS, WIDE_LOOK_DELAY,
+    BEATS_LAST, LOOK_AHEAD, LOOK_COMMITTEE, LOOK_COMMITTEE_EASY, LOOK_GAP, LOOK_OTHERS_DELAY,
+    LOOK_OTHERS_MAX, LOOKS_MAX, ROUND_TRIP_MAX, STALL_MAX, SUPPLY_LEAN, TALLY_GAP,
+    TALLY_GAP_OTHERS, WIDE_LOOK_DELAY,
 };
 use crate::wire::{Message, Poll, Status};
 use crate::{Dropped, Env, EventKind, HeaderId, Heard, Time, Validator};

@@ -11,8 +11,10 @@
 
 use larkspur_grid::Axis;
 
-use crate::tuning::{FALSE_ACCEPT_MAX, HONEST_SHARE_MIN, LOSS_MAX, MALICIOUS_SHARE_MAX};
-use crate::tuning::{TALLIES_MAX, VIEW_HONEST_SHARE_MIN};
+use crate::tuning::{
+    FALSE_ACCEPT_MAX, HONEST_SHARE_MIN, LOSS_MAX, MALICIOUS_SHARE_MAX, TALLIES_MAX,
+    VIEW_HONEST_SHARE_MIN,
+};
 use crate::{Band, Network};
 
 /// The roll call's rule for one network.
