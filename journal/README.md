@@ -1,0 +1,44 @@
+# The journal
+
+Each entry is one decision: the problem, the options with their numbers, and what went wrong.
+[The architecture](../docs/architecture.md) says where they all ended up. Start with
+[seeding](seeding.md) and [the roll call](roll-call.md).
+
+## Getting the blob out
+
+- [Seeding: one strand to one node](seeding.md)
+- [Column bands are four wide](band-width.md)
+- [The erasure code: our own Reed-Solomon over GF(2^16)](erasure-code.md)
+- [The commitment: Merkle trees and fingerprints](commitment.md)
+
+## Reaching a verdict
+
+- [Sample requests are held, not retried](held-requests.md)
+- [The roll call counts answers, and the committee's beats](roll-call.md)
+- [The roll call's threshold, and false denial](denial.md)
+- [The verdict log: a plain file, not `redb`](verdict-log.md)
+
+## Keeping and reading the hour
+
+- [Custody on disk: one file for each band](custody-layout.md)
+- [Completing rows, repairing, and serving under a flood](row-completion.md)
+- [Reads: small trials, and no unit asked twice](reads.md)
+
+## Rollups and operators
+
+- [Confirming a put, and sharing a blob](confirming-a-put.md)
+- [Finding a Keccak commitment](finding-a-keccak-commitment.md)
+- [Discovery](discovery.md)
+
+## Speed
+
+- [The baseline](baseline.md)
+- [Where the slowest 1% spend their time](the-slowest-percent.md)
+- [What broke on real machines](real-machines.md)
+
+## The lab and the attacks
+
+- [The devnet: links without root, and power cuts without a power switch](devnet.md)
+- [Judging a run from its records](checks.md)
+- [The adversaries, and what they found](adversaries.md)
+- [Hostile input: a review, fuzzing and a flood](fuzzing.md)
