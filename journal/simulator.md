@@ -1,0 +1,75 @@
+# The simulator
+
+## The problem
+
+The headline figure needs 10,000 nodes and the full grid, and every protocol change needs it again. A slot is 20 to 50
+million packets, and each node decodes and keeps 1.7 MB of lines: 17 GB a slot if nothing is shared. The run must also
+replay exactly from its seed, on any number of cores, or a failure in one of 2,000 random runs could not be studied.
+
+## Decisions
+
+Only the chosen options were built, unless a figure is given for another.
+
+**Windows, not rollback.** No packet is faster than the shortest path (5.5 ms in a world of cities), so all hosts can
+run that far at once. Optimistic execution would need to copy and restore machines, which hold megabytes and cannot be
+cloned. Each host sorts its own mail by arrival, sender and the sender's count, so no thread's timing shows. A window
+starts at the earliest pending event, so an idle hour has almost no windows.
+
+**One link model, with state at each end only.** The sender decides uplink, loss and delay, and the receiver decides the
+downlink. A partition is a tag on the packet that the receiver compares with its own. So a fault that fires on a vote
+needs no global state, and the devnet's processes use the same code.
+
+**A table of costs, not a stopwatch.** Timing the real work would make every run different. The table was measured
+(real, one core of an AMD EPYC, `examples/costs.rs`):
+
+| Work | Cost |
+|---|---|
+| Sign / verify / agree on a key | 27 / 60 / 94 µs |
+| Send / receive a datagram on loopback | 4.9 / 0.7 µs, and 1.9 ns a byte for its seal |
+| Check a piece's proof | 1.5 µs |
+| Decode / encode / extend a strand | 0.96 / 1.39 / 0.60 ns a byte |
+| Extend, hash and check a line | 330 ns a cell |
+| Commit to a grid on 1 / 4 / 8 / 16 cores | 685 / 312 / 224 / 177 ns a cell |
+
+Three figures are allowances and not measurements: 2 µs for each turn of a machine, 50 µs to reach the disk's thread,
+and 1 GB/s for copying to it. Commit's scaling is applied to all of a builder's jobs, which flatters the coding of
+parity strands, since that is bound by page faults. The processor has GFNI; older ones code more slowly.
+
+**Every node does its own decoding, and the results are shared afterwards.** Decoding once for each band would be
+quicker, but would hide a node that decodes wrongly. Lines are swapped for shared copies as they come back from the
+disk, and the fake disks keep one copy of each file, in a temporary file.
+
+**Audits bypass the link.** An audit takes 2 MB from each custodian, at the age of 12 s just as the next slot starts.
+Over the links it would be half of the 4 MB that a node may send in a slot, for something that is not the protocol's
+load. It still goes through the node's door, queues, pacer and disk.
+
+**The system's allocator stays.** With mimalloc preloaded, a slot of `hostile-liar` at grid 64 took 22.2 and 22.6 s of
+CPU against 26.9 and 29.1, and 14% more memory (real, alternating). One binary has one allocator, and a node's memory
+matters more than a fifth of the simulator's time. Preloading it is safe: the trace does not depend on it.
+
+## Wrong guesses
+
+- *More threads are always better.* A slot of `calm` at grid 32 took 4.6 s on one thread, 1.9 on 4, 1.3 on 16 and 2.0 on
+  32, where it burnt over four times the CPU (real). The default is now one thread for each 128 nodes.
+- *A builder's jobs can queue one behind another.* That made seeding wait for the whole commitment. They now overlap,
+  but for the part that needs every core.
+- *The engine would be the bottleneck.* In a full-scale profile its loop and mailboxes take 11%, BLAKE3 14%, and the
+  allocator about 12%. The rest is spread thinly over the protocol.
+
+## What random and hand-made faults found
+
+**A gap between two rules.** Swarm seeds 4 and 244 failed `decided`. In each, a node's clock was 0.4 s slow, and a
+fault stopped it or its disk just after the true deadline. So it was steady, which goes by the true clock, yet stopped
+before its own deadline, which is what `decided` holds it to. No margin helps against every skew, and a margin of 0.5 s
+would cost every slot that much slack. The check was wrong, and not the node. The first remedy ended steadiness at the
+later of the two deadlines; a review refused it, because that also took such nodes out of the percentiles. Now they are
+excused from having a verdict, and from nothing else. The seeds and the workload are unchanged.
+
+**A restart cost a whole slot of custody.** A node must not decide a slot that was announced before it started, and it
+took no part in that slot at all. Announcements come 8 s early, so this hit two restarts in three. With 60% liars and
+25% of all nodes restarted 4.5 s before the start, no steady committee member was on time. Now the node keeps, relays
+and serves its lines, and only withholds its verdict: the same run has a p99 of 1,455 ms (simulated, grid 32).
+
+## Results
+
+RESULTS
