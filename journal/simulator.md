@@ -72,4 +72,26 @@ and serves its lines, and only withholds its verdict: the same run has a p99 of 
 
 ## Results
 
-RESULTS
+All of these are simulated. The full-scale runs of `faults` and `rough` used measured round trips (`--world`).
+
+| Run | Result |
+|---|---|
+| `faults`, full scale, with its audits at 59 minutes (an early protocol) | every check holds; committee p99 1,929 ms; 4,220 of 4,220 reads |
+| `rough`, full scale (6472457) | every check holds; committee p99 2,026 ms; 99.5% of all steady honest nodes on time |
+| `larkspur swarm`, seeds 0 to 1,999 (6472457) | no failure, in 8,100 s of CPU |
+| the same, seeds 0 to 499 (3f75cfb) | no failure |
+| `rough` at grid 16, for 330 slots (an early protocol) | every check holds; 101 MiB at slot 15, 195 at slot 299 and 195 at slot 317 |
+
+What it costs to simulate (real, on 32 cores that other work kept busy; the load is given):
+
+| Run | Packets | Wall time | CPU | Peak memory | Load |
+|---|---|---|---|---|---|
+| One slot of `calm`, before rows were completed | 21 million | 22 s | 258 s | 6.1 GiB | 2 at the start |
+| One slot of `hostile-liar`, with its audit | 46 million | 84 s | 668 s | 5.9 GiB | 90 to 170 |
+| `rough`, 6 slots | 263 million | 329 s | 3,438 s | 8.3 GiB | about 60 |
+| `faults`, 10 slots and the hour after | 379 million | 596 s, of which the hour took 172 | | 9.1 GiB | about 50 |
+
+The aim is 60 s for a hostile slot on 32 cores. That run got fewer than 8 of them and missed it; it has not been timed
+on an idle machine. Memory grows by about 1 kB for each node and slot until the hour is full, which would add 3 GiB at
+full scale (derived; no full-scale run was that long). The hour in `faults` is not idle: about 28,000 nodes restart in
+it, and each checks all that is on its disk. With few faults, the hour at grid 32 took a few seconds.
