@@ -38,6 +38,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 
 ## The lab and the attacks
 
+- [The simulator](simulator.md)
 - [The devnet: links without root, and power cuts without a power switch](devnet.md)
 - [Judging a run from its records](checks.md)
 - [The adversaries, and what they found](adversaries.md)
