@@ -23,6 +23,7 @@ mod line;
 mod loom;
 mod manifest;
 mod pages;
+mod run;
 mod tree;
 mod weave;
 
@@ -38,5 +39,6 @@ pub use manifest::{Manifest, VerifiedCells};
 pub use pages::{
     PAGE_SHARD_BYTES, Pages, page_count, pages_needed, proven_page_bytes, verify_page,
 };
+pub use run::{RUN_CELLS, proven_run_bytes, split_run};
 pub use tree::ShortTree;
 pub use weave::{PIECE_BYTES_MAX, Strand, Weave};

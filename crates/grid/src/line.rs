@@ -4,7 +4,7 @@ use std::fmt;
 
 use crate::error::expect_length;
 use crate::tree::LineTree;
-use crate::{CELL_BYTES, Error, Hash, LineId, Manifest, Result, Side, code};
+use crate::{CELL_BYTES, Error, Hash, LineId, Manifest, RUN_CELLS, Result, Side, code};
 
 /// All the cells of one line, which match its committed root.
 #[derive(Clone, PartialEq, Eq)]
@@ -99,6 +99,17 @@ impl Line {
         let mut proven = Vec::with_capacity(self.side.proven_cells_bytes(count));
         (first..first + count).for_each(|index| proven.extend_from_slice(self.cell(index)));
         self.tree.append_path(first.into(), count.into(), &mut proven);
+        proven
+    }
+
+    /// The run that starts at `first`, then its path, for [`split_run`](crate::split_run).
+    ///
+    /// # Panics
+    /// If the line has no such run.
+    pub fn prove_run(&self, first: u16) -> Vec<u8> {
+        let mut proven =
+            self.cells[usize::from(first) * CELL_BYTES..][..RUN_CELLS * CELL_BYTES].to_vec();
+        self.tree.append_path(first.into(), RUN_CELLS, &mut proven);
         proven
     }
 }
