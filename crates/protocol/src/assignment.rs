@@ -7,7 +7,8 @@ use larkspur_grid::{Axis, Context, LineId, Side};
 
 use crate::PublicKey;
 use crate::identity::digest;
-use crate::tuning::{COLUMN_BAND_WIDTH, ROW_BAND_WIDTH};
+use crate::rival::RIVAL;
+use crate::tuning::ROW_BAND_WIDTH;
 
 /// A few adjacent rows, or a few adjacent columns, that share their custodians.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -23,7 +24,7 @@ impl Band {
     pub fn width(axis: Axis) -> u16 {
         match axis {
             Axis::Row => ROW_BAND_WIDTH,
-            Axis::Column => COLUMN_BAND_WIDTH,
+            Axis::Column => RIVAL.width,
         }
     }
 

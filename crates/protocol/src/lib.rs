@@ -15,6 +15,7 @@ mod identity;
 mod machine;
 mod node;
 mod reader;
+pub mod rival;
 pub mod seeding;
 mod time;
 pub mod tuning;

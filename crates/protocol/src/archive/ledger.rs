@@ -6,6 +6,7 @@ use std::sync::Arc;
 use larkspur_grid::{Axis, Context, LineId};
 
 use crate::fetch::Subject;
+use crate::rival::RIVAL;
 use crate::tuning::AFTERMATH;
 use crate::tuning::archive::{QUIET_LEAD, RETRY, RETRY_GROWTH, SLOTS_KEPT};
 use crate::{Band, Custody, Env, HeaderId, SlotInfo, Time};
@@ -14,7 +15,7 @@ pub(super) const AXES: [Axis; 2] = [Axis::Row, Axis::Column];
 
 /// When the live slot is over, and whatever it has not won is the archive's to fetch.
 pub(super) fn handed_over_at(info: &SlotInfo) -> Time {
-    info.deadline() + AFTERMATH
+    info.deadline() + AFTERMATH + RIVAL.defer
 }
 
 /// A node's duty along one axis in one slot.

@@ -40,6 +40,10 @@ impl Audience {
         }
     }
 
+    pub fn is_present(&self, peer: Validator) -> bool {
+        self.present.contains_key(&peer)
+    }
+
     pub fn is_satisfied(&self) -> bool {
         self.done_count as f64 >= DONE_SHARE * self.present.len() as f64
     }

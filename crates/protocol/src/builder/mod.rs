@@ -7,6 +7,7 @@
 
 mod audience;
 mod outflow;
+mod runs;
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -8,9 +8,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use larkspur_grid::{Context, Grid, Loom, Pages, Weave, page_count, pages_needed};
+use larkspur_grid::{Context, Grid, Line, Loom, Pages, Weave, page_count, pages_needed};
 
 use super::audience::Audience;
+use super::runs::{self, Runs};
+use crate::rival::{RIVAL, Seeding};
 use crate::seeding::{self, SeededStrand};
 use crate::tuning::{BATCH_STRANDS, BATCHES_AHEAD, PAGE_GAP, PAGE_ROUNDS, PAGES_AT_ONCE};
 use crate::tuning::{PACER_LEAD, SEEDING_ENDS_BEFORE, STRAND_GAP_MIN};
@@ -36,6 +38,9 @@ pub(super) struct Outflow {
     pages_sent: usize,
     page_due: Time,
     wake_at: Option<Time>,
+    /// What a rival design seeds, until it has been planned.
+    lines: Vec<Line>,
+    runs: Option<Runs>,
 }
 
 struct Woven {
@@ -47,6 +52,7 @@ struct Woven {
 struct Committed {
     publication: Publication,
     pages: Vec<Page>,
+    lines: Vec<Line>,
 }
 
 impl Outflow {
@@ -71,8 +77,13 @@ impl Outflow {
             pages_sent: 0,
             page_due: env.now,
             wake_at: None,
+            lines: Vec::new(),
+            runs: None,
         };
-        outflow.weave_batches(env, 1, move || Loom::new(weave, &blob));
+        match RIVAL.seeding {
+            Seeding::Strands => outflow.weave_batches(env, 1, move || Loom::new(weave, &blob)),
+            Seeding::Tiles | Seeding::Pandas => outflow.commit(env),
+        }
         outflow
     }
 
@@ -92,7 +103,7 @@ impl Outflow {
                 self.keep_ahead(env);
             }
             Err(Ok(done)) if done.publication.grid.manifest().context() == &self.context => {
-                (self.pages, self.page_due) = (done.pages, env.now);
+                (self.pages, self.page_due, self.lines) = (done.pages, env.now, done.lines);
                 env.note(self.slot(), EventKind::Published(Box::new(done.publication)));
             }
             _ => {}
@@ -121,7 +132,13 @@ impl Outflow {
         if audience.is_satisfied() || env.now > self.info.deadline() - SEEDING_ENDS_BEFORE {
             self.end(env);
         }
-        self.next_page(env, audience).or_else(|| self.next_seed(env, audience))
+        if !self.lines.is_empty() {
+            self.runs = Some(Runs::new(env, audience, std::mem::take(&mut self.lines)));
+        }
+        self.next_page(env, audience).or_else(|| match &mut self.runs {
+            Some(runs) if !self.ended => runs.next_message(),
+            _ => self.next_seed(env, audience),
+        })
     }
 
     /// Enough pages for a healthy network go at once, and the rest trickle out after them.
@@ -214,7 +231,9 @@ impl Outflow {
             let page =
                 |index| Page::new(Hop::ToSpinner, context.slot, index, &header, &coded.page(index));
             let pages = (0..page_count(context.side) as u16).map(page).collect();
-            Committed { publication: Publication { header, grid }, pages }
+            let is_rival = RIVAL.seeding != Seeding::Strands;
+            let lines = if is_rival { runs::lines(&grid) } else { Vec::new() };
+            Committed { publication: Publication { header, grid }, pages, lines }
         })));
     }
 }

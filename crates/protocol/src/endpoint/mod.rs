@@ -266,9 +266,13 @@ impl<R: Role> Endpoint<R> {
         if let Some(datagram) = message.datagram() {
             return Some((contact.address, datagram.clone()));
         }
+        if matches!(message, Message::Rival { body, .. } if body.is_open()) {
+            return Some((contact.address, Datagram::Open(message.clone()).encode()));
+        }
         let key = self.env.keys.shared(&contact.credential.key)?;
         // A seed has no room for a credential, and the chain has told every node the builder's.
-        let introduce = !self.env.view.is_acquainted(peer) && !matches!(message, Message::Seed(_));
+        let introduce = !self.env.view.is_acquainted(peer)
+            && !matches!(message, Message::Seed(_) | Message::Rival { .. });
         self.nonce = self.nonce.wrapping_add(1);
         let (sender, epoch, nonce) = (&self.env.me, self.epoch, self.nonce);
         Some((contact.address, Seal { key: &key, sender, introduce, epoch, nonce }.apply(message)))

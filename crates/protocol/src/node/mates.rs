@@ -11,6 +11,7 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 
 use super::slot::{Addressed, Facts};
+use crate::rival::{RIVAL, Seeding};
 use crate::tuning::{GREETING_GAP, GREETING_ROUNDS, INTRODUCTIONS_MAX, MATE_PIECES_MAX};
 use crate::tuning::{MATE_REPLIES_MAX, MATES_COMPARED, MATES_MAX};
 use crate::wire::Message;
@@ -201,7 +202,11 @@ impl Mates {
                 we_greeted: false,
                 may_introduce: false,
                 replies_left: MATE_REPLIES_MAX,
-                pieces_left: MATE_PIECES_MAX,
+                pieces_left: if RIVAL.seeding == Seeding::Tiles {
+                    u16::MAX
+                } else {
+                    MATE_PIECES_MAX
+                },
             });
         }
         self.find(peer)

@@ -21,6 +21,7 @@ mod mend;
 mod pages;
 mod pieces;
 mod relay;
+mod rival;
 pub mod roll_call;
 mod sampler;
 mod slot;

@@ -6,15 +6,17 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use larkspur_grid::{Manifest, page_count, pages_needed, proven_page_bytes, verify_page};
+use larkspur_grid::{Axis, Manifest, page_count, pages_needed, proven_page_bytes, verify_page};
 use rand::RngExt;
+use rand::seq::IndexedRandom;
 use rustc_hash::FxHashMap;
 
 use super::mates::Mates;
 use super::slot::{Addressed, Facts};
+use crate::rival::{RIVAL, Seeding};
 use crate::tuning::{MEND_GAP, PAGES_ASKED_MAX, PAGES_ASKED_OF, PAGES_OVERDUE};
 use crate::wire::{Message, Page};
-use crate::{Custody, DiskRequest, Dropped, Env, EventKind, Header, Op, Output, Time};
+use crate::{Band, Custody, DiskRequest, Dropped, Env, EventKind, Header, Op, Output, Time};
 
 /// What a page that verified turned out to be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -118,7 +120,14 @@ impl PageStock {
         self.ask_at = Some(env.now + MEND_GAP);
         let (slot, side) = (facts.info.slot, env.network.side);
         let count = (pages_needed(side) + 1 - self.pages.len()).min(PAGES_ASKED_MAX);
-        for mate in mates.pick(env, PAGES_ASKED_OF) {
+        let mut helpers = mates.pick(env, PAGES_ASKED_OF);
+        // A narrow band may have so few honest custodians that none of them has the manifest.
+        if RIVAL.seeding != Seeding::Strands {
+            let row = Band::assigned(&facts.context, &env.me.key, Axis::Row);
+            let row_mates = facts.custodians.of(&env.view, row);
+            helpers.extend(row_mates.sample(&mut env.rng, 2 * PAGES_ASKED_OF));
+        }
+        for mate in helpers {
             let first = env.rng.random_range(0..=page_count(side) - count) as u16;
             self.outbox.push_back((mate, Message::FetchPages { slot, first, count: count as u16 }));
         }

@@ -10,6 +10,7 @@ use larkspur_grid::{ShortHash, ShortTree, Weave};
 use rustc_hash::FxHashMap;
 
 use super::slot::Facts;
+use crate::rival::RIVAL;
 use crate::tuning::{BATCH_STRANDS, SUPPLY_LAG, SUPPLY_STRANDS_MIN};
 use crate::wire::{Piece, Warrant};
 use crate::{Dropped, Env, Op, Signature, Time, seeding};
@@ -96,7 +97,7 @@ impl PieceStock {
 
     /// The share of the builder's strands that reaches this band.
     pub fn supply(&self) -> Option<f64> {
-        self.supply
+        self.supply.or(RIVAL.supply)
     }
 
     /// How long the missing pieces will take, at the rate at which the latest half came.

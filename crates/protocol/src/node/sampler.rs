@@ -7,6 +7,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur_grid::{Column, Line, LineId, Manifest, Position, Row};
@@ -14,6 +15,7 @@ use rand::seq::SliceRandom;
 use rustc_hash::FxHashMap;
 
 use super::slot::{Addressed, Facts, Outlook};
+use crate::rival::RIVAL;
 use crate::tuning::{ASK_AHEAD, ASKING_COMMITTEE, ASKING_OTHERS, Asking};
 use crate::wire::{Cells, Message};
 use crate::{Band, Dropped, Env, EventKind, HeaderId, Op, Time, Validator, Verdict};
@@ -37,6 +39,7 @@ pub(super) struct Sampler {
     /// How many custodians each missing sample has been asked of.
     asked: usize,
     has_asked_ahead: bool,
+    in_committee: bool,
     retry_at: Option<Time>,
     /// Requests not yet sent: a custodian, and a place in `samples`.
     queue: VecDeque<(Validator, usize)>,
@@ -80,10 +83,13 @@ impl Sampler {
             asking: if facts.in_committee { ASKING_COMMITTEE } else { ASKING_OTHERS },
             asked: 0,
             has_asked_ahead: false,
+            in_committee: facts.in_committee,
             retry_at: None,
             queue: VecDeque::new(),
         };
-        sampler.ask(sampler.asking.at_once);
+        if RIVAL.retry.is_none() {
+            sampler.ask(sampler.asking.at_once);
+        }
         sampler
     }
 
@@ -91,8 +97,13 @@ impl Sampler {
         if self.missing == 0 {
             return;
         }
-        let is_near =
-            outlook.ripe_since.is_some() || outlook.remaining.is_some_and(|it| it <= ASK_AHEAD);
+        if let Some(period) = RIVAL.retry.filter(|_| self.in_committee) {
+            return self.repeat(env.now, outlook, period);
+        }
+        // A request that comes early is wasted unless it is held.
+        let may_be_early = RIVAL.retry.is_none();
+        let is_near = outlook.ripe_since.is_some()
+            || may_be_early && outlook.remaining.is_some_and(|it| it <= ASK_AHEAD);
         if is_near && !std::mem::replace(&mut self.has_asked_ahead, true) {
             // Enough that all of them fail only by the chance that we accept.
             let failing = 1.0 - outlook.supply.unwrap_or(1.0).clamp(0.3, 0.9);
@@ -110,6 +121,17 @@ impl Sampler {
                 }
             }
             _ => {}
+        }
+    }
+
+    /// Time-outs: from just before the data is out, ask fresh custodians once in every `period`.
+    fn repeat(&mut self, now: Time, outlook: &Outlook, period: Duration) {
+        let is_near =
+            outlook.ripe_since.is_some() || outlook.remaining.is_some_and(|it| it <= period);
+        if self.retry_at.map_or(is_near, |at| at <= now) {
+            self.retry_at = Some(now + period);
+            self.queue.clear();
+            self.ask((RIVAL.retry_requests / self.missing).max(1));
         }
     }
 

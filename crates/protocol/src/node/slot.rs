@@ -15,11 +15,13 @@ use super::mend::Mend;
 use super::pages::{PageStock, Seen};
 use super::pieces::PieceStock;
 use super::relay::{Parcel, Relay};
+use super::rival::Custodian;
 use super::roll_call::{Answers, RollCall};
 use super::sampler::Sampler;
 use super::spinner::Spinner;
 use crate::archive::Archive;
-use crate::tuning::{AFTERMATH, RIPE_AT_LATEST};
+use crate::rival::RIVAL;
+use crate::tuning::AFTERMATH;
 use crate::wire::{Cells, Hop, Message, Page, Piece};
 use crate::{Band, Custodians, Custody, DiskError, DiskRequest, Dropped, Env, EventKind};
 use crate::{HeaderId, Op, Output, Party, Reason, SlotInfo, SyncedVerdict, Time, Validator};
@@ -64,6 +66,8 @@ pub(super) struct LiveSlot {
     pieces: PieceStock,
     pages: PageStock,
     mend: Mend,
+    /// Takes the place of the pieces, in a rival design.
+    rival: Option<Custodian>,
     columns: Columns,
     counter: Counter,
     sampler: Option<Sampler>,
@@ -102,6 +106,7 @@ impl LiveSlot {
             pieces: PieceStock::default(),
             pages: PageStock::new(&facts),
             mend: Mend::new(&facts),
+            rival: Custodian::new(env, &facts),
             columns: Columns::Awaited,
             counter: Counter::default(),
             sampler: None,
@@ -142,6 +147,10 @@ impl LiveSlot {
         let builder = Party::Peer(self.facts.info.builder.credential.validator);
         let outcome = match (from, message) {
             (_, Message::Piece(piece)) => self.piece(env, piece),
+            (_, Message::Rival { body, .. }) => match &mut self.rival {
+                Some(rival) => rival.receive(env, &self.facts, &mut self.mates, from, body),
+                None => Err(Dropped::Misdirected),
+            },
             (_, Message::Page(page)) if page.hop() == Hop::ToSpinner && from != builder => {
                 Err(Dropped::Misdirected)
             }
@@ -173,6 +182,11 @@ impl LiveSlot {
             Message::Mend { wanted, have, .. } => {
                 let budget = self.mates.piece_budget(peer)?;
                 *budget -= self.mend.serve(env, &self.pieces, peer, wanted.min(*budget), &have)?;
+                Ok(())
+            }
+            Message::Ask { .. }
+                if RIVAL.retry.is_some() && !matches!(self.columns, Columns::Passed(_)) =>
+            {
                 Ok(())
             }
             Message::Ask { position, .. } => self.counter.hold(env, facts, peer, position),
@@ -230,7 +244,9 @@ impl LiveSlot {
             return;
         }
         self.mates.tick(env, &mut self.facts);
-        self.mend.tick(env, &self.facts, &self.pieces, &self.mates);
+        if self.rival.is_none() {
+            self.mend.tick(env, &self.facts, &self.pieces, &self.mates);
+        }
         self.pages.tick(env, &self.facts, &self.mates);
         self.spinner.tick(env.now);
         self.relay.tick(env.now);
@@ -244,6 +260,7 @@ impl LiveSlot {
 
     /// Takes every step that has become possible.
     fn advance(&mut self, env: &mut Env, archive: &mut Archive) {
+        self.advance_rival(env);
         if matches!(self.columns, Columns::Awaited) {
             self.rebuild_columns(env, archive);
         }
@@ -253,9 +270,24 @@ impl LiveSlot {
         self.set_timer();
     }
 
+    fn advance_rival(&mut self, env: &mut Env) {
+        let Some(rival) = &mut self.rival else { return };
+        let was_complete = rival.columns.completed_at().is_some();
+        let manifest = self.pages.custody().map(|custody| &*custody.manifest);
+        rival.advance(env, &self.facts, &self.mates, manifest);
+        if !was_complete && rival.columns.completed_at().is_some() {
+            env.note(self.number(), EventKind::PiecesComplete);
+            self.mates.announce_done(&self.facts);
+        }
+    }
+
     fn rebuild_columns(&mut self, env: &mut Env, archive: &mut Archive) {
         let Some(known) = self.pages.custody() else { return };
-        let Some(halves) = self.pieces.unweave(env) else { return };
+        let halves = match &self.rival {
+            Some(rival) => rival.columns.decode(env),
+            None => self.pieces.unweave(env),
+        };
+        let Some(halves) = halves else { return };
         env.work.add(Op::BuildLine, halves.len() * env.network.side.get());
         let build = match self.settings.skip_encoding_check {
             false => Line::from_data,
@@ -302,12 +334,15 @@ impl LiveSlot {
     }
 
     fn outlook(&mut self, now: Time) -> Outlook {
-        let is_ripe = self.pieces.completed_at().is_some()
+        let (completed_at, remaining) = match &self.rival {
+            Some(rival) => (rival.columns.completed_at(), rival.columns.remaining()),
+            None => (self.pieces.completed_at(), self.pieces.remaining()),
+        };
+        let is_ripe = completed_at.is_some()
             || self.sampler.as_ref().is_some_and(Sampler::has_any)
-            || now >= self.facts.info.start + RIPE_AT_LATEST;
+            || now >= self.facts.info.start + RIVAL.ripe;
         self.ripe_since = self.ripe_since.or(is_ripe.then_some(now));
-        let (supply, remaining) = (self.pieces.supply(), self.pieces.remaining());
-        Outlook { supply, remaining, ripe_since: self.ripe_since }
+        Outlook { supply: self.pieces.supply(), remaining, ripe_since: self.ripe_since }
     }
 
     fn decide(&mut self, env: &mut Env, reason: Reason) {
@@ -384,6 +419,7 @@ impl LiveSlot {
             .or_else(|| spinner.next_urgent(env, pace))
             .or_else(|| relay.next_message(env, mates))
             .or_else(|| spinner.next_message(env, pace))
+            .or_else(|| self.rival.as_mut()?.next_message(env, facts, mates))
             .or_else(|| answers.next_message(env.now))
             .or_else(|| own_questions(env))
             .or_else(|| self.mend.next_message())
@@ -396,14 +432,14 @@ impl LiveSlot {
         let info = &self.facts.info;
         let seeking = [
             Some(self.give_up_at),
-            self.ripe_since.is_none().then(|| info.start + RIPE_AT_LATEST),
+            self.ripe_since.is_none().then(|| info.start + RIVAL.ripe),
             self.sampler.as_ref().and_then(Sampler::wake_at),
             self.roll_call.wake_at(),
         ];
         let helping = [
             Time::earliest(seeking).filter(|_| !self.decided),
             self.mates.wake_at(),
-            self.mend.wake_at(),
+            self.rival.as_ref().map_or(self.mend.wake_at(), Custodian::wake_at),
             self.pages.wake_at(),
             self.spinner.wake_at(),
             self.relay.wake_at(),

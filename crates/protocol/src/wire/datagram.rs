@@ -87,6 +87,9 @@ impl Datagram {
             SEALED | INTRODUCED => return Sealed::decode(datagram).map(Self::Sealed),
             OPEN => match Message::decode(&datagram, input.rest())? {
                 cells @ Message::Cells(_) => Self::Open(cells),
+                Message::Rival { slot, body } if body.is_open() => {
+                    Self::Open(Message::Rival { slot, body })
+                }
                 _ => return Err(Malformed),
             },
             REQUEST => match (Cookie(input.array()?), Message::decode(&datagram, input.rest())?) {

@@ -4,7 +4,7 @@ use bytes::{BufMut, Bytes};
 use larkspur_grid::{Axis, Column, LineId, Position, Row};
 
 use super::cursor::put_contact;
-use super::{Cookie, Cursor, Hop, Malformed, Page, Piece};
+use super::{Cookie, Cursor, Hop, Malformed, Page, Piece, RivalMessage};
 use crate::{Contact, Header, HeaderTag, Purpose, Validator};
 
 /// Everything that one party can say to another.
@@ -45,6 +45,8 @@ pub enum Message {
     FetchPages { slot: u64, first: u16, count: u16 },
     /// "Send me these cells if you hold them."
     Fetch(Fetch),
+    /// Part of a rival design.
+    Rival { slot: u64, body: RivalMessage },
 }
 
 /// One shard of a strand and its warrant, on the way from the builder to a spinner.
@@ -136,6 +138,7 @@ impl Message {
             | Self::Poll(Poll { slot, .. })
             | Self::Status(Status { slot, .. })
             | Self::Dismiss { slot }
+            | Self::Rival { slot, .. }
             | Self::FetchPages { slot, .. }
             | Self::Fetch(Fetch { slot, .. }) => Some(*slot),
         }
@@ -157,6 +160,7 @@ impl Message {
             Self::Ask { .. } | Self::Cells(Cells { count: 1, .. }) => Purpose::Sample,
             Self::Poll(_) | Self::Status(_) | Self::Dismiss { .. } => Purpose::RollCall,
             Self::Fetch(_) | Self::Cells(_) => Purpose::Custody,
+            Self::Rival { body, .. } => body.purpose(),
         }
     }
 
@@ -188,6 +192,7 @@ impl Message {
             Self::FetchPages { .. } => 13,
             Self::Fetch(_) => 14,
             Self::Page(_) => 15,
+            Self::Rival { .. } => 16,
             Self::Piece(_) => unreachable!("a piece is a datagram of its own"),
         }
     }
@@ -237,6 +242,7 @@ impl Message {
                 out.put_slice(&page.header().to_bytes());
                 out.put_slice(page.proven());
             }
+            Self::Rival { body, .. } => body.encode(out),
             Self::Done { .. } | Self::Dismiss { .. } | Self::Piece(_) => {}
         }
     }
@@ -296,6 +302,7 @@ impl Message {
                 let (index, header) = (input.u16()?, Header::from_bytes(&input.array()?));
                 Self::Page(Page::new(Hop::ToSpinner, slot, index, &header, input.rest()))
             }
+            16 => Self::Rival { slot, body: RivalMessage::decode(input, datagram)? },
             _ => return Err(Malformed),
         })
     }
@@ -305,10 +312,10 @@ fn put_u16s(out: &mut Vec<u8>, values: &[u16]) {
     values.iter().for_each(|&value| out.put_u16_le(value));
 }
 
-fn pack_line(line: LineId) -> u16 {
+pub(super) fn pack_line(line: LineId) -> u16 {
     line.index() << 1 | u16::from(line.axis() == Axis::Column)
 }
 
-fn unpack_line(packed: u16) -> LineId {
+pub(super) fn unpack_line(packed: u16) -> LineId {
     LineId::new(if packed & 1 == 1 { Axis::Column } else { Axis::Row }, packed >> 1)
 }

@@ -8,11 +8,13 @@ mod cursor;
 mod datagram;
 mod message;
 mod parcel;
+mod rival;
 
 pub use cursor::{Cursor, Malformed, put_contact};
 pub use datagram::{Cookie, Datagram, Seal, Sealed};
 pub use message::{Cells, Fetch, Message, Poll, Seed, Status};
 pub use parcel::{Hop, Page, Piece, Warrant};
+pub use rival::{Pair, RUN_PARTS, RivalMessage};
 
 /// The version of the format.
 pub const VERSION: u8 = 1;
