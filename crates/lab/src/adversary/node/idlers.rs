@@ -4,7 +4,9 @@
 //! None passes on a page: the manifest is as necessary as the cells.
 
 use larkspur_protocol::Party;
-use larkspur_protocol::wire::{Message, Status};
+use larkspur_protocol::rival::RIVAL;
+use larkspur_protocol::wire::{Message, RivalMessage, Status};
+use rustc_hash::FxHashMap;
 
 use super::Conduct;
 use super::stage::{Stage, is_request_for_data, is_unasked_data};
@@ -63,15 +65,30 @@ impl Conduct for Liar {
 }
 
 /// Keeps a truthful "no" alive for as long as it is true, and never follows it with "yes".
-pub(super) struct Turncoat;
+///
+/// With tiles it also forwards some seeds to its row mates, so that they count on it to deal, and
+/// believe that the columns have those seeds. It sends nothing to any column.
+#[derive(Default)]
+pub(super) struct Turncoat {
+    pairs_sent: FxHashMap<Party, usize>,
+}
 
 impl Conduct for Turncoat {
+    fn begin(&mut self, _: &mut Stage) {
+        self.pairs_sent.clear();
+    }
+
     fn hear(&mut self, _: &mut Stage, _: Party, message: Message) -> Option<Message> {
         (!is_request_for_data(&message)).then_some(message)
     }
 
-    fn say(&mut self, _: &mut Stage, _: Party, message: Message) -> Option<Message> {
+    fn say(&mut self, _: &mut Stage, to: Party, message: Message) -> Option<Message> {
         match message {
+            Message::Rival { body: RivalMessage::RowPair(_), .. } => {
+                let sent = self.pairs_sent.entry(to).or_default();
+                *sent += 1;
+                (*sent <= RIVAL.turncoat_pairs).then_some(message)
+            }
             Message::Status(Status { holds: true, .. }) | Message::Done { .. } => None,
             message => (!is_unasked_data(&message)).then_some(message),
         }

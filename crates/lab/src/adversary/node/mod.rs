@@ -63,7 +63,7 @@ fn conduct_of(group: &Group) -> Box<dyn Conduct> {
         Behaviour::Slow => Box::new(slow::Slow),
         Behaviour::Corrupt => Box::new(corrupt::Corrupt::default()),
         Behaviour::Liar => Box::new(idlers::Liar),
-        Behaviour::Turncoat => Box::new(idlers::Turncoat),
+        Behaviour::Turncoat => Box::new(idlers::Turncoat::default()),
         Behaviour::Flood => Box::new(flood::Flood::default()),
         Behaviour::Victims => Box::new(idlers::Silent),
         Behaviour::Deny => Box::new(idlers::Denier),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use larkspur_grid::{Axis, Context};
-use larkspur_protocol::wire::{Hop, Message};
+use larkspur_protocol::wire::{Hop, Message, RivalMessage};
 use larkspur_protocol::{Band, Custody, DiskReply, Env, Input, Party, SlotInfo, Time, Validator};
 
 use crate::cast::Cast;
@@ -126,6 +126,7 @@ impl Stage<'_> {
 pub(super) fn is_request_for_data(message: &Message) -> bool {
     use Message::{Ask, Fetch, FetchPages, Mend};
     matches!(message, Ask { .. } | Mend { .. } | Fetch(_) | FetchPages { .. })
+        || matches!(message, Message::Rival { body: RivalMessage::Want { .. }, .. })
 }
 
 /// Whether `message` is a piece or a page that is being spun or relayed.
@@ -133,6 +134,8 @@ pub(super) fn is_unasked_data(message: &Message) -> bool {
     match message {
         Message::Piece(piece) => piece.hop() != Hop::ToAsker,
         Message::Page(page) => page.hop() != Hop::ToAsker,
+        // Saying that a row is done would spare the mates some work.
+        Message::Rival { body, .. } => !matches!(body, RivalMessage::Want { .. }),
         _ => false,
     }
 }

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
+use larkspur_protocol::rival::RIVAL;
 use larkspur_protocol::{DiskRequest, Input, Output};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -88,7 +89,8 @@ impl Host {
 
     fn act(&mut self, stage: &Stage, process: &mut Process, output: Output) {
         if let Output::Send { to, bytes, .. } = &output {
-            process.cpu.free_at += costs::send(bytes.len());
+            let cores = if matches!(self.who, Who::Builder(_)) { RIVAL.send_cores } else { 1 };
+            process.cpu.free_at += costs::send(bytes.len()) / cores;
             if audits::is_auditor(*to) {
                 return self.audits.receive(process.cpu.free_at, *to, bytes.clone());
             }
