@@ -79,7 +79,7 @@ impl Fetch {
             return;
         }
         self.ask_at = Some(now + RIVAL.gap);
-        if !self.seeds.is_empty() {
+        if !self.seeds.is_empty() || !columns.all().is_empty() {
             self.copies = RIVAL.copies.min(2 * self.copies);
         }
         let mut have = columns.unwanted();
