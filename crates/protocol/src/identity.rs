@@ -93,7 +93,8 @@ impl SecretKey {
 
     fn agree(&self, peer: &PublicKey) -> Option<Hash> {
         let point = VerifyingKey::from_bytes(&peer.0).ok().filter(|key| !key.is_weak())?;
-        let secret = point.to_montgomery().mul_clamped(self.signing.to_scalar_bytes());
+        // This is X25519, but multiplying before changing curves uses the faster vector code.
+        let secret = point.to_edwards().mul_clamped(self.signing.to_scalar_bytes()).to_montgomery();
         let (low, high) = (self.public().min(*peer), self.public().max(*peer));
         Some(digest("larkspur pairwise key v1", &[secret.as_bytes(), &low.0, &high.0]))
     }

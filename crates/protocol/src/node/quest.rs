@@ -15,7 +15,7 @@ use super::sampler::Sampler;
 use super::slot::{Addressed, Facts};
 use super::{NodeSettings, OnDenial};
 use crate::archive::Archive;
-use crate::tuning::{RIPE_AT_LATEST, download};
+use crate::tuning::{DEFERENCE_ENDS, DEFERENCE_MAX, RIPE_AT_LATEST, download};
 use crate::wire::{Cells, Message, Status};
 use crate::{Custody, Dropped, Env, HeaderId, Reason, Time, Validator, Verdict};
 
@@ -40,8 +40,11 @@ impl Outlook {
 pub(super) struct Quest {
     settings: NodeSettings,
     give_up_at: Time,
-    ripe_by: Time,
-    ripe_since: Option<Time>,
+    /// For a node outside the committee, the time from which it has none to spare.
+    defers_until: Option<Time>,
+    /// When to act as if the data were out. It only ever moves earlier.
+    ripe_at: Time,
+    is_ripe: bool,
     sampler: Option<Sampler>,
     roll_call: RollCall,
     download: Option<Download>,
@@ -56,8 +59,9 @@ impl Quest {
             settings,
             give_up_at: facts.info.deadline()
                 - if facts.in_committee { margin } else { margin / 2 },
-            ripe_by: facts.info.start + RIPE_AT_LATEST,
-            ripe_since: None,
+            defers_until: (!facts.in_committee).then(|| facts.info.start + DEFERENCE_ENDS),
+            ripe_at: facts.info.start + RIPE_AT_LATEST,
+            is_ripe: false,
             sampler: None,
             roll_call: RollCall::default(),
             download: None,
@@ -149,15 +153,23 @@ impl Quest {
     }
 
     fn outlook(&mut self, now: Time, pieces: &PieceStock) -> Outlook {
-        let is_ripe = pieces.completed_at().is_some()
-            || self.sampler.as_ref().is_some_and(Sampler::has_any)
-            || now >= self.ripe_by;
-        self.ripe_since = self.ripe_since.or(is_ripe.then_some(now));
+        let is_out =
+            pieces.completed_at().is_some() || self.sampler.as_ref().is_some_and(Sampler::has_any);
+        if is_out && !self.is_ripe {
+            self.ripe_at = self.ripe_at.min(now + self.deference(now));
+        }
+        self.is_ripe |= now >= self.ripe_at;
         Outlook {
             supply: pieces.supply(),
-            remaining: pieces.remaining(),
-            ripe_since: self.ripe_since,
+            remaining: pieces.remaining().filter(|&left| self.deference(now + left).is_zero()),
+            ripe_since: self.is_ripe.then_some(self.ripe_at),
         }
+    }
+
+    /// How long to let the committee go first, if the data is out at `at`. Most of a slot's packets
+    /// are other nodes' questions, and where nodes share a host or a router they would delay it.
+    fn deference(&self, at: Time) -> Duration {
+        self.defers_until.map_or(Duration::ZERO, |until| until.since(at).min(DEFERENCE_MAX))
     }
 
     /// The downloaded columns, once all of them have passed.
@@ -207,7 +219,7 @@ impl Quest {
     pub fn wake_at(&self) -> Option<Time> {
         let timers = [
             Some(self.give_up_at),
-            self.ripe_since.is_none().then_some(self.ripe_by),
+            (!self.is_ripe).then_some(self.ripe_at),
             self.sampler.as_ref().and_then(Sampler::wake_at),
             self.roll_call.wake_at(),
             self.download.as_ref().and_then(Download::wake_at),
