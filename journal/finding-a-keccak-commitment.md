@@ -43,3 +43,9 @@ was 1 of 747.
 The same run found a bug in the lab. A builder wrote down what it had committed to only when it had
 finished seeding, so killing it just after a put made 332 right verdicts look false. A thread now writes
 that at once.
+
+The independent check then found a gateway, restarted with an empty disk, that said 503 for 34 s about
+payloads in readable blobs. A failed read of a table was retried after a quarter of the slot's age, which
+punished old slots for reads that had begun with no peers. Now nothing is read without peers, the wait
+grows with the failures, a waiting get cuts it short, and every slot gets a short first try before any
+gets a second.

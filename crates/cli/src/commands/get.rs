@@ -14,9 +14,6 @@ use larkspur_protocol::{Book, Progress, Read};
 use crate::exit::{Failure, Outcome};
 use crate::remote::Remote;
 
-/// Enough for a full blob at 3 Mbit/s.
-const PATIENCE: Duration = Duration::from_secs(120);
-
 #[derive(Debug, Args)]
 pub struct Arguments {
     /// A commitment, as put printed it
@@ -32,6 +29,9 @@ pub struct Arguments {
     #[arg(long, value_name = "N", default_value_t = 100)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     mbit: u32,
+    /// With --slot, when to give up
+    #[arg(long, value_name = "SECONDS", default_value_t = 120)]
+    timeout: u32,
     /// Where to write the bytes [default: standard output]
     #[arg(long, short, value_name = "FILE")]
     out: Option<PathBuf>,
@@ -55,10 +55,12 @@ fn read_slot(arguments: &Arguments, slot: u64) -> Outcome<Vec<u8>> {
     let node = arguments.remote.client();
     let (network, peers) = (node.about()?.network.into(), Arc::new(Book::new(node.peers()?)));
     let bytes = arguments.range.clone().unwrap_or(0..usize::MAX);
-    let read = Read { slot: Arc::new(node.slot(slot)?), header: None, bytes, patience: PATIENCE };
+    let patience = Duration::from_secs(arguments.timeout.into());
+    let read = Read { slot: Arc::new(node.slot(slot)?), header: None, bytes, patience };
 
-    let style = ProgressStyle::with_template("{bar:40} {bytes} of {total_bytes}, {bytes_per_sec}");
+    let style = ProgressStyle::with_template("{bar:40} {bytes} of {total_bytes}, {elapsed}");
     let bar = ProgressBar::no_length().with_style(style.expect("a valid template"));
+    bar.enable_steady_tick(Duration::from_millis(200));
     let show = |Progress { done_bytes, total_bytes }| {
         bar.set_length(total_bytes as u64);
         bar.set_position(done_bytes as u64);

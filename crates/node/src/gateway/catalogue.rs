@@ -25,7 +25,11 @@ use crate::ledger::Facts;
 use crate::runtime::system_time;
 
 /// Old slots that are surveyed at once. A new slot does not wait for them.
-const SURVEYS_MAX: usize = 12;
+const SURVEYS_MAX: usize = 30;
+/// How long a survey may take.
+const PATIENCE: Duration = Duration::from_secs(6);
+/// How long the first survey of an old slot may take, so that all are soon tried once.
+const GLANCE: Duration = Duration::from_secs(2);
 /// The longest that a survey which has come due goes unnoticed.
 const TICK: Duration = Duration::from_millis(250);
 /// The first read of a table. It covers a hundred payloads.
@@ -51,6 +55,8 @@ enum Finding {
 struct Entry {
     finding: Finding,
     surveying: bool,
+    /// How many surveys have ended.
+    surveys: u32,
     next_survey: Time,
 }
 
@@ -87,39 +93,63 @@ impl Catalogue {
         self.0.subscribe()
     }
 
-    /// Picks the slots to survey now, newest first, and forgets those that have expired.
-    fn start_surveys(&self, facts: &Facts, now: Time) -> Vec<Arc<SlotInfo>> {
-        let mut due = Vec::new();
+    /// Has every slot that is not settled tried again soon, because somebody is waiting.
+    pub fn hurry(&self, now: Time) {
+        self.0.send_if_modified(|entries| {
+            let unsure = entries.values_mut().filter(|it| matches!(it.finding, Finding::Unsure));
+            unsure.for_each(|entry| entry.next_survey = entry.next_survey.min(now));
+            false
+        });
+    }
+
+    /// Picks the slots to survey now, each with its patience, and forgets those that have expired.
+    fn start_surveys(&self, facts: &Facts, now: Time) -> Vec<(Arc<SlotInfo>, Duration)> {
+        let mut started = Vec::new();
         self.0.send_if_modified(|entries| {
             entries.retain(|slot, _| facts.slots.contains_key(slot));
-            let running = entries.values().filter(|entry| entry.surveying).count();
-            for info in facts.slots.values().rev() {
-                let entry = entries.entry(info.slot).or_default();
-                let is_over = facts.verdicts.contains_key(&info.slot) || info.deadline() < now;
-                let has_room = running + due.len() < SURVEYS_MAX && !facts.is_deciding(now);
+            let mut running = entries.values().filter(|entry| entry.surveying).count();
+            for info in due(entries, facts, now) {
                 let is_new = now < info.start + SLOT;
-                if is_over && (is_new || has_room) && !entry.surveying && entry.next_survey <= now {
-                    entry.surveying = true;
-                    due.push(info.clone());
+                if is_new || (running < SURVEYS_MAX && !facts.is_deciding(now)) {
+                    let entry = entries.entry(info.slot).or_default();
+                    (entry.surveying, running) = (true, running + 1);
+                    let is_glance = entry.surveys == 0 && !is_new;
+                    started.push((info.clone(), if is_glance { GLANCE } else { PATIENCE }));
                 }
             }
             false
         });
-        due
+        started
     }
 
     fn end_survey(&self, info: &SlotInfo, finding: Finding, now: Time) {
-        let age = now.since(info.start);
-        let next_survey = match finding {
-            Finding::Unsure => now + (age / 4).min(RETRY_AFTER_MAX),
-            // Absence is only ever evidence, so it is tested again whenever its age has doubled.
-            Finding::NoBlob => now + age,
-            Finding::Table(..) | Finding::OneOfTwo(..) => Time(u64::MAX),
-        };
         self.0.send_modify(|entries| {
-            entries.insert(info.slot, Entry { finding, surveying: false, next_survey });
+            let surveys = entries.get(&info.slot).map_or(0, |entry| entry.surveys);
+            let next_survey = match finding {
+                Finding::Unsure => now + GLANCE.saturating_mul(surveys).min(RETRY_AFTER_MAX),
+                // Absence is only ever evidence, so it is tested again whenever its age has doubled.
+                Finding::NoBlob => now + now.since(info.start),
+                Finding::Table(..) | Finding::OneOfTwo(..) => Time(u64::MAX),
+            };
+            let surveys = surveys + 1;
+            entries.insert(info.slot, Entry { finding, surveying: false, surveys, next_survey });
         });
     }
+}
+
+/// The slots that want a survey. Those that have never had one come first, the newest of them first,
+/// and then the longest overdue. So slots that cannot be read do not hold up those that can.
+fn due<'a>(entries: &BTreeMap<u64, Entry>, facts: &'a Facts, now: Time) -> Vec<&'a Arc<SlotInfo>> {
+    let due_at = |info: &SlotInfo| match entries.get(&info.slot) {
+        _ if !facts.verdicts.contains_key(&info.slot) && now <= info.deadline() => Time(u64::MAX),
+        Some(entry) if entry.surveying => Time(u64::MAX),
+        entry => entry.map_or(Time(0), |entry| entry.next_survey),
+    };
+    let has_peers = !facts.peers.contacts().is_empty();
+    let mut due: Vec<_> =
+        facts.slots.values().rev().filter(|it| has_peers && due_at(it) <= now).collect();
+    due.sort_by_key(|info| due_at(info));
+    due
 }
 
 impl Gateway {
@@ -135,10 +165,12 @@ impl Gateway {
     pub(super) async fn keep_catalogue(self: Arc<Self>) {
         let (mut facts, mut findings) = (self.ledger.changes(), self.catalogue.changes());
         loop {
-            for info in self.ledger.read(|it| self.catalogue.start_surveys(it, system_time())) {
+            for (info, patience) in
+                self.ledger.read(|it| self.catalogue.start_surveys(it, system_time()))
+            {
                 let gateway = self.clone();
                 tokio::spawn(async move {
-                    let finding = gateway.survey(&info).await;
+                    let finding = gateway.survey(&info, patience).await;
                     gateway.catalogue.end_survey(&info, finding, system_time());
                 });
             }
@@ -149,22 +181,26 @@ impl Gateway {
         }
     }
 
-    async fn survey(&self, info: &Arc<SlotInfo>) -> Finding {
+    async fn survey(&self, info: &Arc<SlotInfo>, patience: Duration) -> Finding {
         let (verdict, peers) = self
             .ledger
             .read(|facts| (facts.verdicts.get(&info.slot).cloned(), facts.peers.contacts().len()));
         let available = verdict.as_ref().filter(|it| it.is_available()).and_then(|it| it.header);
         let view_share = peers as f64 / f64::from(self.network.nodes);
-        conclude(self.read_table(info, available).await, verdict.as_ref(), view_share)
+        match self.read_table(info, available, patience).await {
+            Err(_) if patience < PATIENCE => Finding::Unsure,
+            outcome => conclude(outcome, verdict.as_ref(), view_share),
+        }
     }
 
     async fn read_table(
         &self,
         info: &Arc<SlotInfo>,
         header: Option<HeaderId>,
+        patience: Duration,
     ) -> Result<(HeaderId, Table), Unread> {
         let read = |header, end| {
-            let read = Read { slot: info.clone(), header, bytes: 0..end, patience: SLOT / 2 };
+            let read = Read { slot: info.clone(), header, bytes: 0..end, patience };
             self.custodians.read(Errand::Catalogue, read)
         };
         let mut start = read(header, FIRST_READ_BYTES).await?;
@@ -199,7 +235,10 @@ fn conclude(
 
 #[cfg(test)]
 mod tests {
+    use larkspur_protocol::{Book, Contact};
+
     use super::*;
+    use crate::spelling::Hex;
 
     fn verdict(reason: Reason, header: Option<HeaderId>) -> Verdict {
         Verdict { slot: 0, header, reason, missing: Vec::new(), heard: Default::default() }
@@ -207,6 +246,30 @@ mod tests {
 
     fn nobody_has_a_header(alive: usize) -> Result<(HeaderId, Table), Unread> {
         Err(ReadError::NoManifest { asked: 100, alive }.into())
+    }
+
+    #[test]
+    fn after_a_restart_every_slot_is_tried_once_before_an_unreadable_one_is_tried_again() {
+        let builder = Contact { credential: Hex([0; 100]).into(), address: ([0; 4], 1).into() };
+        let (catalogue, mut facts, now) =
+            (Catalogue::default(), Facts::default(), Time(0) + RETENTION);
+        for slot in 0..2 * SURVEYS_MAX as u64 {
+            let start = Time(0) + SLOT * slot as u32;
+            let info = SlotInfo { slot, start, randomness: [0; 32], committee: vec![], builder };
+            facts.slots.insert(slot, Arc::new(info));
+        }
+        assert!(catalogue.start_surveys(&facts, now).is_empty(), "there is nobody to ask yet");
+
+        facts.peers = Arc::new(Book::new(vec![builder]));
+        let fail_a_round = || {
+            let round = catalogue.start_surveys(&facts, now);
+            round.iter().for_each(|(info, _)| catalogue.end_survey(info, Finding::Unsure, now));
+            (round[0].0.slot, round[0].1)
+        };
+        let newest = 2 * SURVEYS_MAX as u64 - 1;
+        assert_eq!(fail_a_round(), (newest, GLANCE));
+        assert_eq!(fail_a_round(), (newest - SURVEYS_MAX as u64, GLANCE));
+        assert_eq!(fail_a_round(), (newest, PATIENCE));
     }
 
     #[test]

@@ -58,8 +58,10 @@ impl Gateway {
                 tried.push(place);
             } else if is_current && search.unsure == 0 {
                 return Err(refusal);
-            } else if timeout_at(give_up, changes.changed()).await.is_err() {
-                return Err(if is_current { UNSURE } else { BEHIND });
+            } else {
+                self.catalogue.hurry(system_time());
+                let doubt = if is_current { UNSURE } else { BEHIND };
+                timeout_at(give_up, changes.changed()).await.map_err(|_| doubt)?.ok();
             }
         }
     }

@@ -17,7 +17,7 @@ use crate::ledger::Ledger;
 use crate::runtime::{Bell, Transport, Udp};
 
 /// Reads at once for each [`Errand`].
-const READS_MAX: usize = 16;
+const READS_MAX: usize = 32;
 /// Datagrams that a reader takes in before it looks at its timers.
 const TURN_DATAGRAMS_MAX: usize = 1024;
 
