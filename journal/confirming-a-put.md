@@ -45,8 +45,13 @@ No get gave wrong bytes or a 404. Only runs 4 and 5 met the 16 s, and run 5 had 
 first four reported an overloaded host. In run 1, whose slots were looked at, that cost the gateway two of
 the "healthy" slots, and its puts rightly waited for a later one.
 
-With 800 nodes at grid 256, for payloads of 4 MiB, the test did not get past its start: at a load of 500
-hardly a node said "available", though the same scenario takes 0.6 s when *simulated*. A smaller trial
+With 800 nodes at grid 256, for payloads of up to 4 MiB, a first run did not get past its start: at a
+load of 500 hardly a node said "available", though the same scenario takes 0.6 s when *simulated*. In a
+second, healthy puts took 10.3 s at the median and 15.5 s at most, and all 110 read back from both
+gateways. That run still failed, on the devnet's own check `decided`: on a host that lagged by 2.2 s, one
+node began to write "available" at 4.37 s.
+
+A smaller trial
 (500 nodes, grid 256, no shaping and no faults) confirmed two puts of 4 MiB and one of 8 MiB in 27.0 s
 (after a slot lost to the load), 9.9 s and 12.3 s. With the builder killed and the gateway restarted, each
 came back exactly, under both commitments, within 0.3 s.
