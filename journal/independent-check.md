@@ -1,0 +1,71 @@
+# An independent check of the promises
+
+## The problem
+
+The lab's checks were written by people who knew the code, and they read what nodes say of themselves.
+[tools/promise-check](../tools/promise-check) was written from the README, `docs/` and `--help`. Its author
+had seen only one file of the lab's checks, for a review, and none of the system.
+
+A devnet's nodes cannot be asked anything. So the checker adds *witnesses*: gateways that are run by hand,
+and whose consensus client it is. It seats them on the committee, and asks for all their verdicts every second.
+
+## What is promised
+
+| | The promise | Where | Seen through |
+|---|---|---|---|
+| 1a | "Available" only with every sample there | promises.md | witnesses, history |
+| 1b | Nobody honest says "available" of a withheld blob, victims included | promises.md | witnesses, `nodes.csv` |
+| 1c | Whatever was called "available" can be read whole, always the same | promises.md | `get --slot`, twice, with the builder killed |
+| 2a | A steady member has a verdict by 4 s | promises.md | witnesses, `nodes.csv` |
+| 2b | No vote for a late verdict | promises.md | history |
+| 3a | On disk before it is voted | promises.md | witnesses killed as they vote, history |
+| 3b | A verdict never changes | promises.md | witnesses, history |
+| 3c | No slot is decided that was announced before a start | chain-interface.md | witnesses with old and empty disks, history |
+| 3d | Votes verify by the documented recipe | chain-interface.md | its own BLAKE3 and Ed25519 |
+| 4 | 99% of the committee say "available" on time | promises.md | `nodes.csv` |
+| 5 | Data is served for an hour | promises.md | gets, in a run of that length |
+| G1 | A confirmed put is in an available blob, where its commitment says | rollups.md | blobs, parsed by the documented format |
+| G2 | Any gateway gives it, with the builder gone | rollups.md | a last get of everything from everywhere |
+| G3 | A get gives the right bytes, and none for what was never put | rollups.md | gets |
+| G4 | 404 is kept for certainty | rollups.md | gets, from the instant of confirmation |
+| G5 | Commitments and statuses are as documented | rollups.md | every call, and wrong ones |
+| G6 | A put takes 16 s when all is well, and is offered for at most 96 s | rollups.md | puts |
+| G7 | A busy client crowds out nobody, and the largest payload is not starved | rollups.md | no 429 for modest senders; the largest gets through |
+| G8 | A readable payload is held up only for "a few seconds" after a restart, taken as 15 | rollups.md | gets |
+| C | The chain interface refuses stale lives, contradictions and bad tokens | chain-interface.md | probes |
+| O | A second process is locked out, and SIGTERM exits with 0 | operating.md | probes |
+| L | The lab's own checks of safety pass | lab.md | `summary.json` |
+
+Not observable from outside: that draws are secret and uniform, the 1e-9, the bandwidth cap, and what
+`on_denial = "download"` trades. Where a line rests on the history, it still takes the node's word.
+
+To see that the judge can fail, eight forgeries were made in a clean record: a flipped and a forgotten verdict,
+a missing sample, a vote for another header, a 404, and wrong bytes in a put, a get and a blob. It caught each.
+
+## On one machine (real, scaled down)
+
+`run-local`: 320 nodes at grid 32, with 30% liars, a withholding slot and one with victims. Nodes restart on their
+votes, lose their disks, and are paused and partitioned; gateways are killed, frozen and wiped. The machine's 32
+cores were at a load of about 100.
+
+| Commit | Puts confirmed | Gets | Verdicts heard from witnesses | Violated |
+|---|---|---|---|---|
+| c67ff48 | 128 | 1,709 | 3,017 | 4, G8; and 2a, by the checker's own fault |
+| 80f0de4 | 136 | 1,770 | 3,176 | 4, G8 |
+
+All else held, but for 5, which no run was long enough to show. No verdict changed, no "available" was false,
+and no confirmed payload was lost.
+
+**Promise 4, in slot 11.** There 5% have crashed, 3% have full disks, and 8% come back from a partition 1 s into
+the slot. Those that cannot hold their columns truthfully say "no", and the roll call of so small a network allows
+almost none: 31, and then 15, of 35 members were on time. The simulator agrees (18 of 35), and passes like faults at
+1,250 nodes. This is more than "5% crashed", but within assumption D as it was written. The scenario stays as it is.
+
+**G8.** A gateway that started with no saved peers answered 503 to Keccak gets for 34 s, though `get --slot` read
+the same blobs in 0.2 s. The first guess, that withheld slots blocked the others, was wrong: with eight of them and
+its own disk it answered at once, while a new gateway on a calm network of seven slots took 27 s.
+
+**The checker's own mistake.** At first it copied slots from a gateway that it also froze, so it announced one
+to the witnesses 6 s after its start, and blamed them. It now has a node for that alone. No limit was changed.
+
+By hand: a gateway whose clock was stepped two hours ahead, and back, lost no custody and gave no 404.
