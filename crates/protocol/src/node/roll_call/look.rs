@@ -240,9 +240,11 @@ impl Look {
     /// Under a flood the colluders would repeat themselves, and the honest would not. Around a cut
     /// only the nearest peers are heard, and those may all be colluders.
     fn was_link_sound(&self, env: &Env, since: Time) -> bool {
+        // Beats from far away are the last to return. A poll sent after the return is whole.
+        let settling = if self.is_beating() { ROUND_TRIP_MAX / 2 } else { Duration::ZERO };
         !env.drowned_since(since)
             && self.last_answer_at.is_none_or(|at| env.now.since(at) <= SILENCE_MAX)
-            && self.resumed_at.is_none_or(|at| at + ROUND_TRIP_MAX / 2 < since)
+            && self.resumed_at.is_none_or(|at| at + settling < since)
     }
 
     fn asked(&self) -> &[Entry] {
