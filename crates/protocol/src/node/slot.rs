@@ -23,7 +23,7 @@ use crate::tuning::AFTERMATH;
 use crate::wire::{Hop, Message, Page, Piece};
 use crate::{
     Band, Custodians, Custody, DiskError, DiskRequest, Dropped, Env, EventKind, Op, Output, Party,
-    Reason, SlotInfo, SyncedVerdict, Time, Validator, Vote,
+    Reason, SlotInfo, SyncedVerdict, Time, Validator, Verdict, Vote,
 };
 
 /// A message and the peer that it is for.
@@ -58,6 +58,8 @@ pub(super) struct LiveSlot {
     counter: Counter,
     answers: Answers,
     quest: Quest,
+    /// The verdict, from when it is reached until the next poll hands it to the disk.
+    reached: Option<Verdict>,
     /// When the columns and the verdict were handed to the disk, until it answers.
     columns_syncing: Option<Time>,
     verdict_syncing: Option<Time>,
@@ -93,6 +95,7 @@ impl LiveSlot {
             counter: Counter::default(),
             answers: Answers::default(),
             quest: Quest::new(&facts, settings, margin),
+            reached: None,
             columns_syncing: None,
             verdict_syncing: None,
             slowest_sync: Duration::ZERO,
@@ -199,7 +202,7 @@ impl LiveSlot {
         let was_known = self.pages.custody().is_some();
         let seen = self.pages.insert(env, &self.facts, &page)?;
         if seen == Seen::Rival {
-            self.decide(env, Reason::Equivocation);
+            self.decide(Reason::Equivocation);
         } else if page.hop() == Hop::ToSpinner && seen == Seen::New {
             self.spinner.page(env, &self.facts, page);
         } else {
@@ -225,9 +228,13 @@ impl LiveSlot {
     }
 
     pub fn tick(&mut self, env: &mut Env, archive: &mut Archive) {
-        if env.now < self.wake_at {
-            return;
+        if env.now >= self.wake_at {
+            self.run_timers(env, archive);
         }
+        self.write_verdict(env);
+    }
+
+    fn run_timers(&mut self, env: &mut Env, archive: &mut Archive) {
         self.mates.tick(env, &mut self.facts);
         self.mend.tick(env, &self.facts, &self.pieces, &self.mates);
         self.pages.tick(env, &self.facts, &self.mates);
@@ -237,7 +244,7 @@ impl LiveSlot {
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        Some(self.wake_at)
+        Some(if self.reached.is_some() { Time(0) } else { self.wake_at })
     }
 
     /// Takes every step that has become possible.
@@ -247,7 +254,7 @@ impl LiveSlot {
         }
         let stock = (&self.pieces, self.pages.custody());
         if let Some(reason) = self.quest.advance(env, &self.facts, stock, archive) {
-            self.decide(env, reason);
+            self.decide(reason);
         }
         self.set_timer();
     }
@@ -265,7 +272,7 @@ impl LiveSlot {
         let Ok(lines) = lines.collect::<Result<Vec<_>, _>>() else {
             self.columns = Columns::Refused;
             env.note(self.number(), EventKind::ColumnsRefused);
-            return self.decide(env, Reason::BadEncoding);
+            return self.decide(Reason::BadEncoding);
         };
         env.note(self.number(), EventKind::ColumnsRebuilt(self.facts.band.index));
         let custody = Custody { lines: lines.clone(), ..known.clone() };
@@ -276,12 +283,21 @@ impl LiveSlot {
         self.columns = Columns::Passed(lines);
     }
 
-    fn decide(&mut self, env: &mut Env, reason: Reason) {
+    fn decide(&mut self, reason: Reason) {
         let header = self.pages.header().map(|header| header.id(&self.facts.context));
         if let Some(verdict) = self.quest.conclude(self.facts.info.slot, header, reason) {
-            self.verdict_syncing = Some(env.now);
-            env.outputs.push_back(Output::Disk(DiskRequest::RecordVerdict(verdict)));
+            self.reached = Some(verdict);
         }
+    }
+
+    /// A process can stall between the input that settles its verdict and the poll that follows.
+    fn write_verdict(&mut self, env: &mut Env) {
+        let Some(mut verdict) = self.reached.take() else { return };
+        if verdict.is_available() && env.now > self.facts.info.deadline() {
+            verdict.reason = Reason::RollCallFailed;
+        }
+        self.verdict_syncing = Some(env.now);
+        env.outputs.push_back(Output::Disk(DiskRequest::RecordVerdict(verdict)));
     }
 
     pub fn verdict_recorded(&mut self, env: &mut Env, result: &Result<SyncedVerdict, DiskError>) {

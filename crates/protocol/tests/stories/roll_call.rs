@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use larkspur_grid::{LineId, Position, Side};
 use larkspur_protocol::wire::{Message, Poll, Status};
+use larkspur_protocol::{Counters, EventKind, Machine, Output, Work};
 use larkspur_protocol::{Input, Network, Reason, Threshold, Time, Verdict};
 
 use crate::support::{Cast, Net, Wares, Who, blob, ms};
@@ -83,6 +84,51 @@ fn withholding(who: Who) -> Reply {
 fn samples_and_yeses_make_available() {
     let verdict = Stage::new().play_out(|_| Some((true, ms(100))));
     assert_eq!(verdict.reason, Reason::RollCallPassed);
+}
+
+/// A machine that takes in its inputs, but is not polled until some time.
+struct Stalled(Box<dyn Machine>, Time);
+
+impl Machine for Stalled {
+    fn handle(&mut self, now: Time, input: Input) {
+        self.0.handle(now, input);
+    }
+
+    fn poll(&mut self, now: Time) -> Option<Output> {
+        if now < self.1 { None } else { self.0.poll(now) }
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        self.0.wake_at().max(Some(self.1))
+    }
+
+    fn take_work(&mut self) -> Work {
+        self.0.take_work()
+    }
+
+    fn counters(&self) -> &Counters {
+        self.0.counters()
+    }
+}
+
+#[test]
+fn available_is_not_written_late_by_a_node_that_stalls_just_as_it_is_convinced() {
+    let yes = |_| Some((true, ms(100)));
+    let passed = |stage: &Stage| {
+        let events = &stage.net.hosts[stage.voter].events;
+        events.iter().any(|event| matches!(event.kind, EventKind::RollCallPassed(_)))
+    };
+    // A rehearsal runs one step ahead, and shows when the roll call is about to pass.
+    let (mut rehearsal, mut stage) = (Stage::new(), Stage::new());
+    rehearsal.play(ms(10), yes);
+    while !passed(&rehearsal) {
+        [&mut rehearsal, &mut stage].into_iter().for_each(|it| it.play(ms(10), yes));
+    }
+    let (until, voter) = (stage.net.now + ms(4000), &mut stage.net.hosts[stage.voter]);
+    voter.machine = Some(Box::new(Stalled(voter.machine.take().unwrap(), until)));
+    stage.play(ms(100), yes);
+    assert!(!stage.play_out(yes).is_available());
+    assert!(passed(&stage));
 }
 
 #[test]

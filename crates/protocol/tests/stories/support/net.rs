@@ -44,7 +44,7 @@ impl Sent {
 
 #[derive(Default)]
 pub struct Host {
-    machine: Option<Box<dyn Machine>>,
+    pub machine: Option<Box<dyn Machine>>,
     /// Until then it does nothing, and its inputs wait.
     pub paused_until: Time,
     /// How far its clock is behind.
