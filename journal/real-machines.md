@@ -3,7 +3,10 @@
 Every figure here is real and scaled down, or simulated where it says so. The hosts were virtual machines (AMD EPYC) that
 share their processors with others, joined by a tunnel in user space with an MTU of 1,500. Their speeds differ by up to a
 factor of two, and some lost a fifth of their time to their neighbours. The builder had a host to itself. Clocks, found up to
-48 ms apart, were set from the builder's before each run. The full size has not been run.
+48 ms apart, were set from the builder's before each run.
+
+**The full size has not been run.** It needs about 250 machines of 8 cores. Our provider could not start 256 of them, nor, twenty
+minutes later, 128. The largest run is `calm` at grid 256: 5,000 processes and an 8 MiB blob. `hostile-liar` has passed only at grid 64.
 
 ## Growing, beside the simulator
 

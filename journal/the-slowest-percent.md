@@ -39,3 +39,19 @@ Seeding is 68% of the time and within 12% of its floor. Three of those points co
 headers and parity, about 50 ms (derived). Of the rest, some 350 ms is the speed of light. The largest part
 that is neither is the rounds, and shortening those takes wider bands and more upload
 ([band-width.md](band-width.md)).
+
+## On one real machine
+
+With 1,250 real processes on 32 cores, `hostile-liar --grid 64` had its samples at the simulated time and
+still missed: 55 to 97% of the committee was on time. We had guessed that wake-ups were the cost. A profile
+showed two other things.
+
+- **Key agreement was 56% of all CPU** in a short run. Multiplying on the Edwards curve and converting
+  afterwards gives the same keys, and uses the library's vector code.
+- **The other nodes' questions are 70% of the packets** (derived), and began just as the committee's roll call
+  was due. They saturated the host, and members rightly distrusted what they heard while stalled. Nodes outside
+  the committee now wait up to 300 ms for it, if the slot leaves them the time.
+
+We first let them wait 450 ms. At full scale that left only 98.5% of them on time in `hostile-silent`
+(simulated), because remote nodes were also throwing away 200 ms of good answers after every gap. The figures
+after both changes are in [docs/performance.md](../docs/performance.md).
