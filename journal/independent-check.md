@@ -46,26 +46,73 @@ a missing sample, a vote for another header, a 404, and wrong bytes in a put, a 
 
 `run-local`: 320 nodes at grid 32, with 30% liars, a withholding slot and one with victims. Nodes restart on their
 votes, lose their disks, and are paused and partitioned; gateways are killed, frozen and wiped. The machine's 32
-cores were at a load of about 100.
+cores were shared, at a load of about 100 in the first two runs.
 
 | Commit | Puts confirmed | Gets | Verdicts heard from witnesses | Violated |
 |---|---|---|---|---|
 | c67ff48 | 128 | 1,709 | 3,017 | 4, G8; and 2a, by the checker's own fault |
 | 80f0de4 | 136 | 1,770 | 3,176 | 4, G8 |
+| 19fa871 | 150 | 1,878 | 3,371 | 4 |
+| 415742a | 142 | 1,818 | 3,147 | 4 |
+| b3a8671 | 140 | 1,798 | 3,059 | 4 |
 
 All else held, but for 5, which no run was long enough to show. No verdict changed, no "available" was false,
 and no confirmed payload was lost.
 
 **Promise 4, in slot 11.** There 5% have crashed, 3% have full disks, and 8% come back from a partition 1 s into
 the slot. Those that cannot hold their columns truthfully say "no", and the roll call of so small a network allows
-almost none: 31, and then 15, of 35 members were on time. The simulator agrees (18 of 35), and passes like faults at
-1,250 nodes. This is more than "5% crashed", but within assumption D as it was written. The scenario stays as it is.
+almost none: in the first four runs 31, 15, 27 and 25 of 35 members were on time. The simulator agrees (18 of 35), and passes like faults at
+1,250 nodes. This is more than "5% crashed", but within assumption D as it was written. promises.md now says so.
+The scenario stays as it is, so `run-local` exits with 3 until a small network survives this.
 
 **G8.** A gateway that started with no saved peers answered 503 to Keccak gets for 34 s, though `get --slot` read
 the same blobs in 0.2 s. The first guess, that withheld slots blocked the others, was wrong: with eight of them and
-its own disk it answered at once, while a new gateway on a calm network of seven slots took 27 s.
+its own disk it answered at once, while a new gateway on a calm network of seven slots took 27 s. After
+the fix (1bc662e) that takes 5 to 8 s.
 
 **The checker's own mistake.** At first it copied slots from a gateway that it also froze, so it announced one
 to the witnesses 6 s after its start, and blamed them. It now has a node for that alone. No limit was changed.
 
-By hand: a gateway whose clock was stepped two hours ahead, and back, lost no custody and gave no 404.
+By hand: a gateway whose clock was stepped two hours ahead, and back, lost no custody, and gave no 404 for
+older payloads.
+
+## On 42 machines (real, scaled down)
+
+Commit b3a8671, one run: 1,250 nodes at grid 64 on 40 four-core virtual machines, one more for the builder and
+one for the clients, with an MTU of 1,500. There were 33 slots, 40% liars, a withholding slot, and one with 15% more
+colluders and five victims. Four witnesses and four of the devnet's gateways took the load.
+
+| Seconds | What was done to the machines |
+|---|---|
+| 49, 76 | Two lost power, under 0.1 s and 0.5 s after a witness's vote |
+| 62-75 | Two were frozen |
+| 101-122, 213-232 | Two were partitioned, and then two could send but not hear |
+| 125-136 | Two had disks of 100 operations a second, and then lost power |
+| 162-184 | Two lost power, and came back with clocks 10 s slow |
+| 189-209 | One clock was 2 hours fast, and one 3 s |
+| 234 | All 40 lost power at once, 6 s into a slot |
+| 264-303 | One was replaced by a new machine with an empty disk; its earlier history went with it |
+
+| Line | Result |
+|---|---|
+| 1a, 1b, 1c | Held. None of 1,131 honest nodes' slots had a false "available". |
+| 2b, 3a to 3d | Held, over 2,776 votes in the history and 17,204 answers from witnesses. |
+| 4 | Held: every steady member was on time, with a p99 of 1,889 ms. |
+| G1 to G3 | Held. All 455 confirmed payloads came back from each of 8 gateways. |
+| G5 to G8, C, L | Held. |
+| 2a | **Violated** in 2 of 2,468 cases, as the checker saw it. |
+| G4 | **Violated** in 15 of 8,481 gets. |
+| 5, O | Not observed. |
+
+**G4: a wrong clock gave a wrong 404.** Two gateways whose clocks were 10 s slow denied 14 gets of Keccak payloads
+that another gateway had just confirmed, in a slot that by their clocks had not begun. One more came from a gateway
+2 s after its clock returned from two hours ahead. Every one of those payloads was served later. The second
+kind was reproduced once on one machine, with `libfaketime`, and the first was not. `run-local` steps no clocks.
+
+**2a.** Both cases are one witness's "unavailable", which by its own log came at 3.75 and 3.76 s. The checker heard the
+first at 4.7 s, because it was still listening to the stream of the life before a power cut; it now opens one for each
+life. The second reached it at 4.17 s, in the slot with victims, and the delay is not explained.
+
+**What this run does not show.** The schedule of faults slipped, so the builder was killed after the last gets and not
+before them: "with the builder gone" rests on the runs on one machine. A host that is restarted after a cut is also
+wrongly reported by `larkspur check` as having been late.

@@ -57,7 +57,9 @@ class Witness:
     def __init__(self, record, chain, url, secret_file):
         self.record, self.chain, self.url = record, chain, url
         self.secret = bytes.fromhex(Path(secret_file).read_text().strip().removeprefix("0x"))
-        self.life, self.validator, self.told, self.listening = None, None, 0, False
+        self.life, self.validator, self.told = None, None, 0
+        # A power cut leaves the old stream open and silent, so each life gets its own.
+        self.streams = {}
         self.on_vote = lambda: None
         in_background(self.drive)
         in_background(self.ask)
@@ -86,9 +88,8 @@ class Witness:
                 continue
             if state["life"] != self.life:
                 self.join(state["life"])
-            elif not self.listening:
-                self.listening = True
-                in_background(self.listen)
+            elif self.life not in self.streams or not self.streams[self.life].is_alive():
+                self.streams[self.life] = in_background(self.listen)
             elif self.told < len(self.chain.slots):
                 status, _ = self.call("/chain/v1/slots", self.seated(self.chain.slots[self.told]))
                 self.record.note("announce", witness=self.url, slot=self.told, status=status)
@@ -121,7 +122,6 @@ class Witness:
                     self.note(topic, json.loads(line[5:]), how="event")
         except BROKEN:
             pass
-        self.listening = False
 
     def note(self, kind, said, **fields):
         said = {**said, "slot": int(said["slot"])}
