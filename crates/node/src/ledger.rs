@@ -42,6 +42,8 @@ pub(crate) struct Facts {
     pub horizon: Option<Time>,
     /// When the latest slot was due to be announced, and when that was heard.
     announced: Option<(Time, Instant)>,
+    /// Whether that was heard as it happened, and not from the chain's first answer after a start.
+    pub is_in_step: bool,
 }
 
 impl Facts {
@@ -143,7 +145,10 @@ impl Observer for Ledger {
                     slots.iter().for_each(|info| facts.announce(info));
                 });
             }
-            Input::Slot(info) => self.facts.send_modify(|facts| facts.announce(info)),
+            Input::Slot(info) => self.facts.send_modify(|facts| {
+                facts.announce(info);
+                facts.is_in_step = true;
+            }),
             Input::Disk(DiskReply::VerdictRecorded { slot, result }) => match result {
                 Ok(synced) => self.record(synced.verdict()),
                 Err(error) => tracing::error!(slot, %error, "no verdict, and so no vote"),

@@ -187,8 +187,11 @@ impl Gateway {
             .read(|facts| (facts.verdicts.get(&info.slot).cloned(), facts.peers.contacts().len()));
         let available = verdict.as_ref().filter(|it| it.is_available()).and_then(|it| it.header);
         let view_share = peers as f64 / f64::from(self.network.nodes);
+        // A clock that is ahead surveys a slot before it starts. The next announcement comes at the
+        // deadline, so that is the chain's own word that the builder has had its chance.
+        let is_over = self.ledger.read(|facts| facts.slots.range(info.slot..).nth(1).is_some());
         match self.read_table(info, available, patience).await {
-            Err(_) if patience < PATIENCE => Finding::Unsure,
+            Err(_) if patience < PATIENCE || !is_over => Finding::Unsure,
             outcome => conclude(outcome, verdict.as_ref(), view_share),
         }
     }

@@ -83,8 +83,16 @@ impl Gateway {
 }
 
 /// The latest that it can be at another gateway, even if this machine's clock has stepped back.
+///
+/// The chain's time is only a lower bound, for an announcement may have come late. So just after
+/// a start, or if the chain shows that the clock is behind, any announced slot may have started.
 fn latest_time(facts: &Facts) -> Time {
-    system_time().max(facts.chain_time()) + CLOCK_SKEW_MAX
+    let (by_clock, by_chain) = (system_time() + CLOCK_SKEW_MAX, facts.chain_time());
+    let latest = by_clock.max(by_chain + CLOCK_SKEW_MAX);
+    match facts.slots.last_key_value() {
+        Some((_, newest)) if by_chain > by_clock || !facts.is_in_step => newest.start.max(latest),
+        _ => latest,
+    }
 }
 
 /// The read that would fetch `place`, unless the chain or this node's verdict rules it out.
@@ -140,6 +148,6 @@ mod tests {
     #[test]
     fn a_clock_that_is_behind_hides_no_slot_that_has_started() {
         let start = system_time() + Duration::from_secs(3600);
-        assert!(joined(start).read(latest_time) > start - SLOT);
+        assert!(joined(start).read(latest_time) >= start);
     }
 }
