@@ -48,8 +48,9 @@ pub const LOOK_AHEAD: Duration = ms(380);
 pub const LOOK_COMMITTEE: usize = 1500;
 /// Peers that a member polls in an easy slot.
 pub const LOOK_COMMITTEE_EASY: usize = 1000;
-/// How long an easy look is given before a beating one replaces it.
-pub const LOOK_GAP: Duration = ms(650);
+/// How long an easy look is given before a beating one replaces it. It begins about 450 ms before
+/// the columns are done, and the last "yes" comes 250 ms after.
+pub const LOOK_GAP: Duration = ms(800);
 /// How long a member with all its samples waits for the narrow look before it polls everybody.
 pub const WIDE_LOOK_DELAY: Duration = ms(300);
 /// Answers that a node outside the committee aims for.
