@@ -10,6 +10,7 @@ use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::LazyLock;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -130,7 +131,9 @@ fn keep(config: &Path, out: &Path, ended: &Receiver<()>) {
 
 fn spawn(config: &Path, out: &Path) -> io::Result<Child> {
     let log = File::options().create(true).append(true).open(out.join("gateway.log"))?;
-    let mut command = Command::new(std::env::current_exe()?);
+    // Once a build has replaced the file, this process's own path no longer names anything.
+    static PROGRAM: LazyLock<Option<PathBuf>> = LazyLock::new(|| std::env::current_exe().ok());
+    let mut command = Command::new(PROGRAM.as_ref().ok_or(io::ErrorKind::NotFound)?);
     command.args(["node", "--die-with", &std::process::id().to_string(), "--config"]).arg(config);
     let process =
         command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log).process_group(0).spawn()?;
