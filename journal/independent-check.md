@@ -116,3 +116,20 @@ life. The second reached it at 4.17 s, in the slot with victims, and the delay i
 **What this run does not show.** The schedule of faults slipped, so the builder was killed after the last gets and not
 before them: "with the builder gone" rests on the runs on one machine. A host that is restarted after a cut is also
 wrongly reported by `larkspur check` as having been late.
+
+## After the last fixes
+
+**G4.** A gateway no longer takes a slot to be absent until the chain has announced the next one. Just after a start,
+or when the chain shows its clock to be behind, it takes any announced slot to have started. With clocks 3 and 10 s
+slow, 10 s fast, and back from two hours ahead, it then gave the payload each time (real, one machine, twice). The
+case of a restart with a slow clock has a unit test, but was not repeated on real machines. If both its clock and its
+chain are late, a wrong 404 remains possible, and docs/rollups.md says so.
+
+**G2 and G8 failed once**, at fef710b. The devnet's gateway never came back after it was killed, and a wiped gateway
+that had it as its only boot node found no peers. The binary had been rebuilt during that run, and the devnet looked up
+its own path anew at each restart. That cause is inferred, since the next run overwrote the record. It now remembers
+the path.
+
+`run-local` then ran on 44bce30, the last change to the code, with the binary replaced in mid run on purpose: 153 puts
+confirmed, 1,908 gets and 3,157 verdicts. Twenty lines held. Line 5 was not observable, and line 4 missed in slot 11 as
+before (29 of 35).

@@ -82,8 +82,7 @@ of it fetches only along columns. That miss should not be held against PANDAS.
 - **A boycott.** The builder first stopped when 92% of *all* nodes said "done", and spinners eased off
   when *their own* band was. Colluders who worked hard for all bands but a few made everybody relax, and
   27% of the committee was on time (grid 64). Now every band must be done, and the strands that a healthy
-  network never needs always get full effort. `attack-boycott` takes 3.24 s at full scale, and is our
-  slowest attack on seeding.
+  network never needs always get full effort. `attack-boycott` takes 3.22 s at full scale.
 - **A band with no manifest.** Pages stopped being spun once the spinner had its own manifest, and a node
   that lacked pages asked only its mates, who lacked them too. One band then failed, and with it 40% of
   the samplers. It is also the likely cause of the 2.4% above. Pages now linger, and are asked of anybody.

@@ -55,3 +55,9 @@ showed two other things.
 We first let them wait 450 ms. At full scale that left only 98.5% of them on time in `hostile-silent`
 (simulated), because remote nodes were also throwing away 200 ms of good answers after every gap. The figures
 after both changes are in [docs/performance.md](../docs/performance.md).
+
+## A change that cost 290 ms
+
+To help `hostile-silent`, we replaced a member's first look after 650 ms and not 800. In `calm` that is just before
+it passes, and the p99 went from 1,070 to 1,360 ms. Nothing at grid 64 showed it. We put it back, and
+`hostile-silent` did not move (2,024 and 2,027 ms).
