@@ -40,6 +40,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 
 - [The simulator](simulator.md)
 - [The devnet: links without root, and power cuts without a power switch](devnet.md)
+- [An hour on the devnet](an-hour-on-the-devnet.md)
 - [Judging a run from its records](checks.md)
 - [An independent check of the promises](independent-check.md)
 - [The adversaries, and what they found](adversaries.md)

@@ -90,3 +90,8 @@ of it fetches only along columns. That miss should not be held against PANDAS.
   relay the same piece; and after we made relays drop a piece that kept coming in, an attacker could echo
   a relay's own piece back at it (2,349 against 1,894 ms, grid 64). A relay now gives up half-way only
   when its uplink is crowded.
+- **It is still false a third way, and that is not fixed.** In `attack-favour` colluders relay to every mate but the
+  committee. Honest relays keep quiet, and members must mend most of their pieces. At grid 64 that is a few dozen, and they
+  manage. At full scale their columns came at 4.2 s or never, their truthful noes were three times what the roll call
+  allows, and nobody was on time (simulated, c934f87). We had trusted the small grid. Our guess, untested, is that a
+  member's requests to mend wait behind its own poll of everybody, and that 32 pieces a request is too few.
