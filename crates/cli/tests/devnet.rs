@@ -112,6 +112,9 @@ fn a_host_that_is_started_again_carries_on_from_its_disks() {
     larkspur(folder.path(), "check 0 1 --removed-hosts 1@5s-30s --out .").status().unwrap();
     assert_safe(folder.path());
     assert!(verdicts(&folder.path().join("1")) >= 12);
+    let host = fs::read(folder.path().join("1/host.json")).unwrap();
+    let host: serde_json::Value = serde_json::from_slice(&host).unwrap();
+    assert!(host["restarted"] == true && host["late_ms"] == 0, "{host}");
 }
 
 #[test]

@@ -9,7 +9,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use super::findings::{Check, Findings, require};
-use crate::records::{DEADLINE_US, Run, SLOT_US};
+use crate::records::{DEADLINE_US, Host, Run, SLOT_US};
 use crate::scenario::Span;
 
 /// A host that keeps a ready task waiting for this long distorts a slot of 4 s visibly.
@@ -28,6 +28,13 @@ pub struct Scope {
 impl Scope {
     fn removals(&self, host: u32) -> impl Iterator<Item = &Removal> {
         self.removed_hosts.iter().filter(move |removal| removal.host == host)
+    }
+
+    /// A replacement has no earlier records, so it takes itself for a host that came very late.
+    fn was_replaced(&self, host: &Host) -> bool {
+        let up = Duration::from_millis(host.late_ms);
+        let slot_0 = Duration::from_micros(SLOT_US as u64);
+        self.removals(host.index).any(|removal| removal.during.start.saturating_add(slot_0) < up)
     }
 
     fn is_never_back(&self, host: u32) -> bool {
@@ -147,7 +154,10 @@ pub(super) fn check(run: &Run, scope: &Scope, findings: &mut Findings) -> Vec<St
             Some((host, _)) => {
                 let finished = require(host.finished, || "was lost before the run ended".into());
                 findings.case(Check::Complete, &subject, finished);
-                if host.late_ms > 0 {
+                if host.restarted {
+                    warnings.push(format!("{subject} was started again during the run"));
+                }
+                if host.late_ms > 0 && !scope.was_replaced(host) {
                     warnings.push(format!("{subject} was late by {} ms", host.late_ms));
                 }
                 if host.lag_ms_max >= OVERLOADED_LAG_MS {

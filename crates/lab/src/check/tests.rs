@@ -179,6 +179,23 @@ fn a_late_and_overloaded_host_is_named_and_excuses_nobody() {
 }
 
 #[test]
+fn a_host_that_was_restarted_or_replaced_is_not_called_late() {
+    let warnings = |host_fared: fn(Host) -> Host, removal: &str| {
+        let story = Story::new(1);
+        let (folder, history, host) = story.start_host(0);
+        history.close(&host_fared(host)).unwrap();
+        let scope =
+            Scope { removed_hosts: removal.parse().into_iter().collect(), ..Scope::default() };
+        judged(&[&folder], &scope).warnings
+    };
+    let restarted = |host| Host { restarted: true, ..host };
+    assert_eq!(warnings(restarted, ""), ["host 0 was started again during the run"]);
+    let up_at_18_s = |host| Host { late_ms: 30_000, ..host };
+    assert_eq!(warnings(up_at_18_s, "0@5s-18s"), ["host 0 was removed by the test"]);
+    assert_eq!(warnings(up_at_18_s, "0@20s-25s")[1], "host 0 was late by 30000 ms");
+}
+
+#[test]
 fn a_journal_outlives_its_host_and_a_kill_at_any_byte() {
     let story = Story::new(1);
     let (folder, ..) = story.start_host(0);

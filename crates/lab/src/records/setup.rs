@@ -87,7 +87,10 @@ pub struct Host {
     pub nodes: Vec<u32>,
     /// Whether it saw the run to its end.
     pub finished: bool,
-    /// How long after they were due its nodes were up.
+    /// Whether it was started again during the run, and went on with its records.
+    #[serde(default)]
+    pub restarted: bool,
+    /// How long after they were due its nodes were up, unless it was restarted.
     pub late_ms: u64,
     /// The longest that it kept a task waiting that was ready to run.
     pub lag_ms_max: u64,

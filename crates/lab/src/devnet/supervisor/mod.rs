@@ -165,9 +165,10 @@ fn open_records(
     let mut setup = cast.setup(Mode::Devnet, &options.name, &options.on_denial.to_string(), count);
     // Hosts may well keep one world in different places.
     setup.world = Path::new(&setup.world).file_name().unwrap_or_default().display().to_string();
-    let host = Host { index, nodes: layout.nodes().collect(), ..Host::default() };
     let earlier = read_json::<Signpost>(&options.out.join(SIGNPOST)).ok();
-    if earlier.is_some_and(|earlier| Some(Time(earlier.start_us)) == boot) {
+    let restarted = earlier.is_some_and(|earlier| Some(Time(earlier.start_us)) == boot);
+    let host = Host { index, nodes: layout.nodes().collect(), restarted, ..Host::default() };
+    if restarted {
         return Ok((History::resume(&options.out, &setup, &host)?, host));
     }
     for name in [SIGNPOST, fleet::LOG, usage::TABLE] {

@@ -143,7 +143,7 @@ impl Show {
         self.inspect_disks()?;
         let usage = self.meter.finish();
         (host.node_cpu_ms_per_slot, host.node_pss_mib) = (usage.cpu_ms_per_slot, usage.pss_mib);
-        host.late_ms = self.late.as_millis() as u64;
+        host.late_ms = if host.restarted { 0 } else { self.late.as_millis() as u64 };
         host.lag_ms_max = self.lag_max.as_millis() as u64;
         Ok(())
     }
