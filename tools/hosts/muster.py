@@ -1,0 +1,116 @@
+"""Lets the hosts of a run meet before it, at the first of them, to compare clocks and notes."""
+
+import argparse
+import json
+import random
+import socket
+import sys
+import threading
+import time
+
+PORT = 9990
+# How long the hosts wait for one another. Whoever comes later is left out.
+PATIENCE_S = 45
+CLOCK_READINGS = 20
+
+
+def arguments(description):
+    """A parser that already knows the hosts file and this host's place in it."""
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("hosts", type=read_hosts, help="the hosts file")
+    parser.add_argument("index", type=int, help="this host's place in it, from 0")
+    return parser
+
+
+def read_hosts(path):
+    """The `NAME[:PORT]` of each line."""
+    with open(path) as file:
+        lines = (line.partition("#")[0].split() for line in file)
+        return [words[0] for words in lines if words]
+
+
+def address(host):
+    return socket.gethostbyname(host.partition(":")[0])
+
+
+class Muster:
+    """One host's place at the meeting."""
+
+    def __init__(self, hosts, index):
+        self.index = index
+        self.chair = Chair(len(hosts)) if index == 0 else None
+        self.line = connect(address(hosts[0])).makefile("rw")
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.line.close()
+        if self.chair:
+            self.chair.see_off()
+
+    def ask(self, question):
+        print(json.dumps(question), file=self.line, flush=True)
+        return json.loads(self.line.readline() or sys.exit("the first host has gone"))
+
+    def clock_lag_s(self):
+        """How far this clock is behind the first host's, by the quickest of several round trips."""
+        readings = []
+        for _ in range(CLOCK_READINGS):
+            time.sleep(random.uniform(0, 0.05))
+            asked, theirs, answered = time.time(), self.ask(None), time.time()
+            readings.append((answered - asked, theirs - (asked + answered) / 2))
+        return min(readings)[1]
+
+    def share(self, topic, note):
+        """Waits for every host's note on `topic`. All get the same notes, by index."""
+        return dict(self.ask([topic, self.index, note]))
+
+
+class Chair:
+    """The first host's side: it tells the time, and passes the notes round."""
+
+    def __init__(self, count):
+        self.count, self.notes, self.closed, self.guests = count, {}, {}, []
+        self.change = threading.Condition()
+        self.listener = socket.create_server(("", PORT), backlog=count)
+        threading.Thread(target=self.admit, daemon=True).start()
+
+    def admit(self):
+        while True:
+            line = self.listener.accept()[0].makefile("rw")
+            guest = threading.Thread(target=self.serve, args=[line], daemon=True)
+            guest.start()
+            self.guests.append(guest)
+
+    def serve(self, line):
+        for question in map(json.loads, line):
+            answer = self.collect(*question) if question else time.time()
+            print(json.dumps(answer), file=line, flush=True)
+
+    def collect(self, topic, index, note):
+        with self.change:
+            notes = self.notes.setdefault(topic, {})
+            notes[index] = note
+            if len(notes) < self.count:
+                self.change.wait_for(lambda: topic in self.closed, PATIENCE_S)
+            if topic not in self.closed:
+                self.closed[topic], self.count = sorted(notes.items()), len(notes)
+                self.change.notify_all()
+            return self.closed[topic]
+
+    def see_off(self):
+        """Stays until the last answers have been read."""
+        give_up = time.monotonic() + 3
+        for guest in self.guests:
+            guest.join(max(0, give_up - time.monotonic()))
+
+
+def connect(first):
+    give_up = time.monotonic() + PATIENCE_S
+    while time.monotonic() < give_up:
+        try:
+            return socket.create_connection((first, PORT), timeout=2 * PATIENCE_S)
+        except OSError:
+            time.sleep(0.2)
+    sys.exit(f"the first host does not answer on {first}:{PORT}")
