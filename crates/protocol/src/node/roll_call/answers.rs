@@ -5,6 +5,7 @@
 //! nothing, because its "no" would tell nothing about the builder.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
@@ -24,8 +25,13 @@ struct Question {
 }
 
 impl Question {
-    fn steps_per_beat(&self) -> u128 {
-        u128::from(self.poll.beat_ms).max(BEAT_MIN.as_millis()) / BEAT_STEP.as_millis()
+    /// Beats are whole steps from `origin`, so that one timer serves many questions, and a timer
+    /// that fires late does not stretch them: the asker counts on two in each of its windows.
+    fn beat_after(&self, origin: Time, after: Time) -> Time {
+        let asked_ms = u128::from(self.poll.beat_ms).max(BEAT_MIN.as_millis());
+        let beat_ms = asked_ms - asked_ms % BEAT_STEP.as_millis();
+        let beats = after.since(origin).as_millis() / beat_ms + 1;
+        origin + Duration::from_millis((beats * beat_ms) as u64)
     }
 }
 
@@ -39,8 +45,8 @@ pub(in crate::node) struct Answers {
     /// Questions that are answered every beat: at most one for each committee member.
     beating: Vec<Question>,
     beat_at: Option<Time>,
-    /// Beats are whole steps, so that one timer serves them all.
-    steps: u128,
+    /// When the first of those questions came.
+    beat_origin: Time,
     for_committee: VecDeque<Question>,
     /// Noes, by turn: everybody's first comes before anybody's second, so that colluders who poll
     /// again and again cannot keep a victim from hearing one.
@@ -66,7 +72,11 @@ impl Answers {
         if poll.beat_ms > 0 && from_committee {
             self.beating.retain(|earlier| earlier.asker != asker);
             self.beating.push(question);
-            self.beat_at.get_or_insert(env.now + BEAT_STEP);
+            if self.beat_at.is_none() {
+                self.beat_origin = env.now;
+            }
+            let beat_at = question.beat_after(self.beat_origin, env.now);
+            self.beat_at = Time::earliest([self.beat_at, Some(beat_at)]);
         } else if self.holding.is_none() && (from_committee || self.held.len() < POLLS_HELD_MAX) {
             self.held.push(question);
         }
@@ -100,16 +110,14 @@ impl Answers {
     }
 
     pub fn tick(&mut self, now: Time) {
-        if self.beat_at.is_none_or(|at| at > now) {
-            return;
-        }
+        let Some(due_at) = self.beat_at.filter(|&at| at <= now) else { return };
         self.beating.retain(|question| now < question.since + BEATS_LAST + ROUND_TRIP_MAX);
-        self.beat_at = (!self.beating.is_empty()).then(|| now + BEAT_STEP);
-        self.steps += 1;
+        let origin = self.beat_origin;
+        self.beat_at = self.beating.iter().map(|it| it.beat_after(origin, now)).min();
         // If the last beat has not left yet, another would only queue behind it.
         if self.for_committee.len() < POLLS_HELD_MAX {
-            let due =
-                self.beating.iter().filter(|it| self.steps.is_multiple_of(it.steps_per_beat()));
+            let before = due_at - BEAT_STEP;
+            let due = self.beating.iter().filter(|it| it.beat_after(origin, before) <= now);
             self.for_committee.extend(due);
         }
     }
