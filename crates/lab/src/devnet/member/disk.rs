@@ -5,6 +5,9 @@
 //! `SIGKILL` then loses exactly what a power cut may: everything unsynced. Changes of names are
 //! all kept, which is only one of the outcomes of a real cut; the simulator's disk tries the
 //! others.
+//!
+//! A malicious node writes, and saves itself the wait for a sync. That only makes it quicker, and
+//! leaves the one disk that a host's nodes share to the syncs that are being timed.
 
 use std::io::{self, ErrorKind};
 use std::ops::Range;
@@ -43,11 +46,12 @@ impl FullSpans {
 pub(super) struct VolatileFolder {
     real: RealFolder,
     full: FullSpans,
+    is_honest: bool,
 }
 
 impl VolatileFolder {
-    pub(super) fn new(real: RealFolder, full: FullSpans) -> Self {
-        Self { real, full }
+    pub(super) fn new(real: RealFolder, full: FullSpans, is_honest: bool) -> Self {
+        Self { real, full, is_honest }
     }
 }
 
@@ -67,7 +71,7 @@ impl Folder for VolatileFolder {
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
         self.full.find_room()?;
         let (real, full) = (self.real.create(name)?, self.full.clone());
-        Ok(Box::new(VolatileFile { real, full, unsynced: Vec::new() }))
+        Ok(Box::new(VolatileFile { real, full, is_honest: self.is_honest, unsynced: Vec::new() }))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -79,13 +83,14 @@ impl Folder for VolatileFolder {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.real.sync()
+        if self.is_honest { self.real.sync() } else { Ok(()) }
     }
 }
 
 struct VolatileFile {
     real: Box<dyn File>,
     full: FullSpans,
+    is_honest: bool,
     unsynced: Vec<u8>,
 }
 
@@ -98,7 +103,7 @@ impl File for VolatileFile {
 
     fn sync(&mut self) -> io::Result<()> {
         self.real.append(&std::mem::take(&mut self.unsynced))?;
-        self.real.sync()
+        if self.is_honest { self.real.sync() } else { Ok(()) }
     }
 }
 
@@ -112,7 +117,8 @@ mod tests {
     fn only_synced_bytes_reach_the_disk_and_a_full_one_takes_none() {
         let (path, full) =
             (tempfile::tempdir().unwrap(), FullSpans::new(Clock::new(system_time())));
-        let folder = VolatileFolder::new(RealFolder::open(path.path()).unwrap(), full.clone());
+        let folder =
+            VolatileFolder::new(RealFolder::open(path.path()).unwrap(), full.clone(), true);
         let mut file = folder.create("log").unwrap();
         file.append(b"kept").and_then(|()| file.sync()).unwrap();
         file.append(b" and lost").unwrap();

@@ -95,7 +95,7 @@ pub fn run_member(orders: &str) -> Result<()> {
     let mut shaper = Shaper::new(&actors, who, plan.shaping, &cities, clock)
         .map_err(doing(format_args!("opening the socket of {who}")))?;
     let full = FullSpans::new(clock);
-    let runtime = runtime(who, data, full.clone())?;
+    let runtime = runtime(&cast, who, data, full.clone())?;
     let mishaps = Mishaps::new(cast.clone(), &orders, clock, shaper.tap(), full);
     let mut witness = Witness::new(&plan, &actors, who, clock, shaper.tap(), mishaps)?;
     let mut machine = actors.machine(who, orders.life, &plan.settings());
@@ -128,10 +128,11 @@ fn agree_on_keys(cast: &Cast, directory: &Directory, who: Who) -> io::Result<Arc
     Ok(keys)
 }
 
-fn runtime(who: Who, data: &Data, full: FullSpans) -> Result<Runtime<dyn Machine>> {
+fn runtime(cast: &Cast, who: Who, data: &Data, full: FullSpans) -> Result<Runtime<dyn Machine>> {
     let Who::Node(node) = who else { return Runtime::new().map_err(doing("starting a runtime")) };
     let path = data.disk(node);
-    let folder = VolatileFolder::new(RealFolder::open(&path).map_err(at(&path))?, full);
+    let real = RealFolder::open(&path).map_err(at(&path))?;
+    let folder = VolatileFolder::new(real, full, cast.is_honest(node));
     let store = Store::open(Arc::new(folder)).map_err(io::Error::other).map_err(at(&path))?;
     Runtime::with_disks(Disks::from(store)).map_err(doing("starting a runtime"))
 }
