@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_grid::Line;
+use rand::RngExt;
 
 use super::download::Download;
 use super::pieces::PieceStock;
@@ -26,7 +27,9 @@ pub(super) struct Outlook {
     pub supply: Option<f64>,
     /// How long until the band has all its pieces, once there are enough to tell.
     pub remaining: Option<Duration>,
-    /// Since when the data should be out there.
+    /// When the data was out there, or at the latest will be taken to be.
+    pub out_at: Time,
+    /// Since when this node acts on that.
     pub ripe_since: Option<Time>,
 }
 
@@ -40,8 +43,10 @@ impl Outlook {
 pub(super) struct Quest {
     settings: NodeSettings,
     give_up_at: Time,
-    /// For a node outside the committee, the time from which it has none to spare.
-    defers_until: Option<Time>,
+    /// The share of its spare time for which it lets the committee go first. A member's is none.
+    deference: f64,
+    defers_until: Time,
+    out_at: Time,
     /// When to act as if the data were out. It only ever moves earlier.
     ripe_at: Time,
     is_ripe: bool,
@@ -54,12 +59,14 @@ pub(super) struct Quest {
 impl Quest {
     /// `margin` is how long before the deadline a voter gives up. Nothing hangs on anybody else's
     /// "unavailable" being in time, so they take half of it.
-    pub fn new(facts: &Facts, settings: NodeSettings, margin: Duration) -> Self {
+    pub fn new(env: &mut Env, facts: &Facts, settings: NodeSettings, margin: Duration) -> Self {
         Self {
             settings,
             give_up_at: facts.info.deadline()
                 - if facts.in_committee { margin } else { margin / 2 },
-            defers_until: (!facts.in_committee).then(|| facts.info.start + DEFERENCE_ENDS),
+            deference: if facts.in_committee { 0.0 } else { env.rng.random_range(0.5..1.0) },
+            defers_until: facts.info.start + DEFERENCE_ENDS,
+            out_at: facts.info.start + RIPE_AT_LATEST,
             ripe_at: facts.info.start + RIPE_AT_LATEST,
             is_ripe: false,
             sampler: None,
@@ -155,13 +162,15 @@ impl Quest {
     fn outlook(&mut self, now: Time, pieces: &PieceStock) -> Outlook {
         let is_out =
             pieces.completed_at().is_some() || self.sampler.as_ref().is_some_and(Sampler::has_any);
-        if is_out && !self.is_ripe {
+        if is_out && now < self.out_at {
+            self.out_at = now;
             self.ripe_at = self.ripe_at.min(now + self.deference(now));
         }
         self.is_ripe |= now >= self.ripe_at;
         Outlook {
             supply: pieces.supply(),
             remaining: pieces.remaining().filter(|&left| self.deference(now + left).is_zero()),
+            out_at: self.out_at,
             ripe_since: self.is_ripe.then_some(self.ripe_at),
         }
     }
@@ -169,7 +178,7 @@ impl Quest {
     /// How long to let the committee go first, if the data is out at `at`. Most of a slot's packets
     /// are other nodes' questions, and where nodes share a host or a router they would delay it.
     fn deference(&self, at: Time) -> Duration {
-        self.defers_until.map_or(Duration::ZERO, |until| until.since(at).min(DEFERENCE_MAX))
+        self.defers_until.since(at).min(DEFERENCE_MAX).mul_f64(self.deference)
     }
 
     /// The downloaded columns, once all of them have passed.

@@ -94,7 +94,7 @@ impl LiveSlot {
             columns: Columns::Awaited,
             counter: Counter::default(),
             answers: Answers::default(),
-            quest: Quest::new(&facts, settings, margin),
+            quest: Quest::new(env, &facts, settings, margin),
             reached: None,
             columns_syncing: None,
             verdict_syncing: None,
@@ -350,10 +350,10 @@ impl LiveSlot {
             .or_else(|| self.pages.next_message())
             .or_else(|| spinner.next_urgent(env, pace))
             .or_else(|| relay.next_message(mates))
+            .or_else(|| quest.next_message(env, facts))
             .or_else(|| spinner.next_message(env, pace))
             .or_else(|| archive.next_for_committee(env))
             .or_else(|| answers.next_message(env.now))
-            .or_else(|| quest.next_message(env, facts))
             .or_else(|| self.mend.next_message())
             .or_else(|| counter.next_for_anybody(env.now, facts, lines));
         self.set_timer();

@@ -1,5 +1,6 @@
 //! The roll call. Its error bound rests on the first seven numbers.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::ms;
@@ -53,12 +54,18 @@ pub const LOOK_COMMITTEE_EASY: usize = 1000;
 pub const LOOK_GAP: Duration = ms(800);
 /// How long a member with all its samples waits for the narrow look before it polls everybody.
 pub const WIDE_LOOK_DELAY: Duration = ms(300);
-/// Answers that a node outside the committee aims for.
+/// Answers that a node outside the committee paces itself for: enough to pass with two noes.
 pub const LOOK_OTHERS_ANSWERS: usize = 370;
-/// The time over which it gathers them.
-pub const LOOK_OTHERS_SPAN: Duration = ms(500);
-/// How long a poll stays in its sample: that time, the wait for slow answers, and a little more.
+/// The time over which it gathers them. The longer, the lighter the load on shared hosts.
+pub const LOOK_OTHERS_SPAN: Range<Duration> = ms(500)..ms(1100);
+/// When in the slot it aims to have polled: with time for slow answers, and then for a mishap.
+pub const LOOK_OTHERS_END: Duration = ms(3150);
+/// The longest time between two of its polls. Where all answer, there is little load to spread.
+pub const TRICKLE_GAP_MAX: Duration = ms(2);
+/// How long a poll stays in a sample with noes: the least span, the slow answers, and a little more.
 pub const TRICKLE_MEMORY: Duration = ms(1050);
+/// Answers that it must expect beyond its need before it stops: twice the estimate's deviation.
+pub const TRICKLE_SPARE_ANSWERS: usize = 24;
 /// Peers that it polls at most.
 pub const LOOK_OTHERS_MAX: usize = 3000;
 /// How long after its own band is done it polls, by when the weakest bands are done too.

@@ -17,9 +17,10 @@ pub const VERDICT_MARGIN_MAX: Duration = ms(1000);
 /// When a node acts as if the data were out, even if its own band has seen little of it.
 pub const RIPE_AT_LATEST: Duration = ms(2600);
 /// How long a node outside the committee holds its questions back: until members are mostly done.
-pub const DEFERENCE_MAX: Duration = ms(300);
+/// Each takes its own share of this, from a half to all, so that they do not ask in one instant.
+pub const DEFERENCE_MAX: Duration = ms(800);
 /// The time in a slot beyond which it does not, since in a hostile slot it needs all the rest.
-pub const DEFERENCE_ENDS: Duration = ms(1900);
+pub const DEFERENCE_ENDS: Duration = ms(2500);
 
 // Greetings.
 

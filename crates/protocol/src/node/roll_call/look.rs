@@ -18,7 +18,7 @@ use super::{Manner, Threshold};
 use crate::node::slot::{Addressed, Facts};
 use crate::tuning::{
     BEAT_MAX, BEAT_SLACK, BEATS_LAST, LOOK_OTHERS_ANSWERS, PROBES, ROUND_TRIP_MAX, SILENCE_MAX,
-    TALLY_GAP_OTHERS, TRICKLE_MEMORY,
+    TALLY_GAP_OTHERS, TRICKLE_MEMORY, TRICKLE_SPARE_ANSWERS,
 };
 use crate::wire::{Message, Poll, Status};
 use crate::{Band, Dropped, Env, HeaderId, Heard, Time, Validator};
@@ -43,6 +43,20 @@ struct Entry {
     polled_at: Time,
     /// Its latest answer, and the one a beat before.
     heard_at: [Time; 2],
+}
+
+impl Entry {
+    fn says_no(&self) -> bool {
+        matches!(self.says, Says::No { .. })
+    }
+
+    fn is_usable(&self) -> bool {
+        self.is_prompt && !self.is_spoilt
+    }
+}
+
+fn count(entries: &[Entry], test: impl Fn(&Entry) -> bool) -> usize {
+    entries.iter().filter(|entry| test(entry)).count()
 }
 
 pub(super) struct Look {
@@ -173,30 +187,43 @@ impl Look {
             let waiting = asked.filter(|it| it.polled_at + ROUND_TRIP_MAX + SILENCE_MAX >= since);
             waiting.for_each(|entry| entry.is_spoilt = true);
         }
-        if matches!(self.manner, Manner::Trickle { .. }) {
-            self.steer_trickle(env.now);
+        if let Manner::Trickle { until, .. } = self.manner {
+            self.steer_trickle(env.now, until, threshold);
         }
         let by_yeses = self.tally_yeses(threshold).map(|heard| (heard, true));
         by_yeses.or_else(|| self.tally_noes(env, threshold))
     }
 
-    /// A trickle's sample is its recent polls, so that early noes that are never taken back pass
-    /// out of it. It goes on for as long as several stand, at the pace that the answers call for.
-    fn steer_trickle(&mut self, now: Time) {
-        let older_than = |age| self.asked().partition_point(|it| now.since(it.polled_at) >= age);
-        let (expired, settled) = (older_than(TRICKLE_MEMORY), older_than(ROUND_TRIP_MAX / 2));
-        if settled >= PROBES {
-            let answered = self.asked()[..settled].iter().filter(|it| it.is_prompt).count();
-            self.manner = Manner::trickle(answered as f64 / settled as f64);
+    /// A trickle keeps the pace that the answers call for. While several noes stand it hurries, and
+    /// its sample is only its recent polls, so that early noes that are never taken back pass out
+    /// of it. That makes two samples to choose from at each tally, which `TALLIES_MAX` has room for.
+    fn steer_trickle(&mut self, now: Time, until: Time, threshold: &Threshold) {
+        let polled = &self.entries[..self.polled];
+        let older_than = |age| polled.partition_point(|it| now.since(it.polled_at) >= age);
+        let is_denied = count(polled, Entry::says_no) > 1;
+        self.expired = if is_denied { older_than(TRICKLE_MEMORY) } else { 0 };
+        let (settled, pending) = polled.split_at(older_than(ROUND_TRIP_MAX / 2));
+        if settled.len() < PROBES {
+            return;
         }
-        let noes =
-            self.asked()[expired..].iter().filter(|it| matches!(it.says, Says::No { .. })).count();
-        self.expired += expired;
-        self.is_sated = noes <= 1 && self.usable() >= LOOK_OTHERS_ANSWERS;
+        let answering = count(settled, |it| it.is_prompt) as f64 / settled.len() as f64;
+        // Polls are a slot's most numerous packets, so answers that must be on their way count.
+        let coming = answering * count(pending, |it| !it.is_spoilt) as f64;
+        let expected = count(settled, Entry::is_usable) + coming as usize;
+        let noes = count(self.asked(), Entry::says_no);
+        if is_denied {
+            self.manner = Manner::trickle(answering, LOOK_OTHERS_ANSWERS, now..now);
+            self.is_sated = noes <= 1 && self.usable() >= LOOK_OTHERS_ANSWERS;
+        } else {
+            let lacking = LOOK_OTHERS_ANSWERS.saturating_sub(expected);
+            self.manner = Manner::trickle(answering, lacking, now..until);
+            let sure = expected.saturating_sub(TRICKLE_SPARE_ANSWERS);
+            self.is_sated = threshold.noes_allowed(sure as u32) >= Some(noes as u32);
+        }
     }
 
     fn usable(&self) -> usize {
-        self.asked().iter().filter(|entry| entry.is_prompt && !entry.is_spoilt).count()
+        count(self.asked(), Entry::is_usable)
     }
 
     fn tally_yeses(&self, threshold: &Threshold) -> Option<Heard> {

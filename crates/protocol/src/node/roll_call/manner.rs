@@ -1,12 +1,14 @@
 //! The three ways of taking a look.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use crate::Env;
 use crate::tuning::{
     BEAT_DOWNLINK_SHARE, BEAT_MAX, BEAT_MIN, BEAT_STEP, LOOK_OTHERS_ANSWERS, LOOK_OTHERS_SPAN,
+    TRICKLE_GAP_MAX,
 };
 use crate::wire::Status;
+use crate::{Env, Time};
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Manner {
@@ -17,7 +19,7 @@ pub(super) enum Manner {
     Beating(Duration),
     /// Ask one peer after another until enough have answered. Ten thousand nodes that each sent a
     /// thousand small packets at the same moment would swamp the hosts and routers between them.
-    Trickle { gap: Duration },
+    Trickle { gap: Duration, until: Time },
 }
 
 impl Manner {
@@ -29,10 +31,13 @@ impl Manner {
         Self::Beating(BEAT_STEP.saturating_mul(steps).clamp(BEAT_MIN, BEAT_MAX))
     }
 
-    /// A trickle that has its answers in good time if this share of the peers answers.
-    pub fn trickle(answering: f64) -> Self {
-        let gap = LOOK_OTHERS_SPAN.mul_f64(answering.clamp(0.3, 1.0) / LOOK_OTHERS_ANSWERS as f64);
-        Self::Trickle { gap }
+    /// A trickle that gathers `lacking` answers `during` that time, as far as its pace allows, if
+    /// this share of the peers answers.
+    pub fn trickle(answering: f64, lacking: usize, during: Range<Time>) -> Self {
+        let per_answer = during.end.since(during.start) / lacking.max(1) as u32;
+        let hurried = LOOK_OTHERS_SPAN.start / LOOK_OTHERS_ANSWERS as u32;
+        let gap = per_answer.max(hurried).mul_f64(answering.clamp(0.3, 1.0));
+        Self::Trickle { gap: gap.min(TRICKLE_GAP_MAX), until: during.end }
     }
 
     pub fn beat(self) -> Option<Duration> {
@@ -41,6 +46,6 @@ impl Manner {
 
     /// The time between two polls.
     pub fn gap(self) -> Duration {
-        if let Self::Trickle { gap } = self { gap } else { Duration::ZERO }
+        if let Self::Trickle { gap, .. } = self { gap } else { Duration::ZERO }
     }
 }

@@ -25,9 +25,9 @@ use super::quest::Outlook;
 use super::slot::{Addressed, Facts};
 use crate::tuning::download::HOPELESS_NOES_SHARE;
 use crate::tuning::{
-    BEATS_LAST, LOOK_AHEAD, LOOK_COMMITTEE, LOOK_COMMITTEE_EASY, LOOK_GAP, LOOK_OTHERS_DELAY,
-    LOOK_OTHERS_MAX, LOOKS_MAX, ROUND_TRIP_MAX, STALL_MAX, SUPPLY_LEAN, TALLY_GAP,
-    TALLY_GAP_OTHERS, WIDE_LOOK_DELAY,
+    BEATS_LAST, LOOK_AHEAD, LOOK_COMMITTEE, LOOK_COMMITTEE_EASY, LOOK_GAP, LOOK_OTHERS_ANSWERS,
+    LOOK_OTHERS_DELAY, LOOK_OTHERS_END, LOOK_OTHERS_MAX, LOOK_OTHERS_SPAN, LOOKS_MAX,
+    ROUND_TRIP_MAX, STALL_MAX, SUPPLY_LEAN, TALLY_GAP, TALLY_GAP_OTHERS, WIDE_LOOK_DELAY,
 };
 use crate::wire::{Message, Poll, Status};
 use crate::{Dropped, Env, EventKind, HeaderId, Heard, Time, Validator};
@@ -70,7 +70,7 @@ impl RollCall {
         if self.looks_taken < LOOKS_MAX {
             match facts.in_committee {
                 true => self.look_as_member(env, header, outlook, sampled_at),
-                false => self.look_as_bystander(env, header, outlook),
+                false => self.look_as_bystander(env, facts, header, outlook),
             }
         }
         let gap = if facts.in_committee { TALLY_GAP } else { TALLY_GAP_OTHERS };
@@ -125,9 +125,17 @@ impl RollCall {
     }
 
     /// Anybody else has time, and asks once, when the answer should be "yes" everywhere.
-    fn look_as_bystander(&mut self, env: &mut Env, header: HeaderId, outlook: &Outlook) {
+    fn look_as_bystander(
+        &mut self,
+        env: &mut Env,
+        facts: &Facts,
+        header: HeaderId,
+        outlook: &Outlook,
+    ) {
         let answering = match &self.narrow {
-            None if outlook.ripe_since.is_some_and(|at| env.now >= at + LOOK_OTHERS_DELAY) => {
+            None if outlook.ripe_since.is_some()
+                && env.now >= outlook.out_at + LOOK_OTHERS_DELAY =>
+            {
                 outlook.supply.unwrap_or(1.0)
             }
             Some(look) if look.is_spent(env.now) => {
@@ -135,8 +143,9 @@ impl RollCall {
             }
             _ => return,
         };
-        self.narrow =
-            Some(self.take_look(env, header, LOOK_OTHERS_MAX, Manner::trickle(answering)));
+        let until = (facts.info.start + LOOK_OTHERS_END).min(env.now + LOOK_OTHERS_SPAN.end);
+        let manner = Manner::trickle(answering, LOOK_OTHERS_ANSWERS, env.now..until);
+        self.narrow = Some(self.take_look(env, header, LOOK_OTHERS_MAX, manner));
     }
 
     fn take_look(&mut self, env: &mut Env, header: HeaderId, size: usize, manner: Manner) -> Look {
