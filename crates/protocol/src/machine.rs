@@ -7,6 +7,7 @@
 use std::any::Any;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -45,6 +46,8 @@ pub enum Input {
         from: SocketAddr,
         /// Its payload.
         bytes: Bytes,
+        /// How long ago it came off the link. A driver may gather many and hand them in at once.
+        waited: Duration,
     },
     /// The operating system has dropped incoming datagrams for want of room.
     Overrun,
@@ -61,6 +64,13 @@ pub enum Input {
         /// At most the grid's capacity.
         bytes: Bytes,
     },
+}
+
+impl Input {
+    /// A datagram that has come off the link this instant.
+    pub fn datagram(from: SocketAddr, bytes: Bytes) -> Self {
+        Self::Datagram { from, bytes, waited: Duration::ZERO }
+    }
 }
 
 /// Something that a machine wants done.

@@ -6,7 +6,8 @@
 //! receiver may read its socket late without adding to the delay.
 //!
 //! That lets a busy process wake only once a [`TICK`], however many datagrams pass, and at the
-//! same instants as its neighbours. The price is up to a tick of extra delay on each hop.
+//! same instants as its neighbours. A node with nothing to send sleeps through [`GATHERING`] too.
+//! The price is up to that much extra delay on each hop: a datagram is never handed over early.
 //!
 //! Only a sender that is in a partition says so, in a trailer. To anybody outside the lab, its
 //! datagrams are then malformed, which cuts it off from them as well.
@@ -35,6 +36,9 @@ use crate::link::{Flight, Link};
 const TICK: Duration = Duration::from_millis(4);
 /// A builder's is shorter, since there is only one and every slot waits for it.
 const BUILDER_TICK: Duration = Duration::from_millis(1);
+/// How long a node lets datagrams gather after it has taken some in, unless it wakes anyway. On a
+/// crowded host every wake-up starts with cold caches, and costs as much as three datagrams.
+const GATHERING: Duration = Duration::from_millis(12);
 /// How late the kernel may wake a process, if that lets one interrupt wake several.
 const TIMER_SLACK_NS: u64 = 200_000;
 /// Datagrams that may be on the path to one receiver: more than 300 ms of a builder's link.
@@ -99,7 +103,10 @@ pub(super) struct Shaper<'a> {
     landing: VecDeque<(Duration, Received)>,
     /// When the socket was read, for as long as what was due by then is being handed over.
     round: Option<Duration>,
+    /// When the last round that handed something over began.
+    handed_at: Duration,
     tick: Duration,
+    gathering: Duration,
 }
 
 impl<'a> Shaper<'a> {
@@ -132,6 +139,8 @@ impl<'a> Shaper<'a> {
             read_count: 0,
             landing: VecDeque::new(),
             round: None,
+            handed_at: Duration::ZERO,
+            gathering: if matches!(who, Who::Node(_)) { GATHERING } else { Duration::ZERO },
             tick: if matches!(who, Who::Builder(_)) { BUILDER_TICK } else { TICK },
         })
     }
@@ -182,8 +191,9 @@ impl<'a> Shaper<'a> {
 
     fn next_due(&self) -> Option<Duration> {
         let flying = self.flying.first_key_value().map(|(key, _)| key.0);
-        let queued = [self.leaving.front().map(|it| it.0), self.landing.front().map(|it| it.0)];
-        queued.into_iter().chain([flying]).flatten().min()
+        let incoming = self.landing.front().map(|it| it.0).or(flying);
+        let incoming = incoming.map(|at| at.max(self.handed_at + self.gathering));
+        incoming.into_iter().chain(self.leaving.front().map(|it| it.0)).min()
     }
 }
 
@@ -206,8 +216,9 @@ impl Transport for Shaper<'_> {
             self.round = None;
             return Ok(None);
         };
-        tap.lag_max = tap.lag_max.max(now - through);
-        Ok(Some(Input::Datagram { from: datagram.from, bytes: datagram.bytes }))
+        let waited = self.clock.now().saturating_sub(through);
+        (tap.lag_max, self.handed_at) = (tap.lag_max.max(waited), now);
+        Ok(Some(Input::Datagram { from: datagram.from, bytes: datagram.bytes, waited }))
     }
 
     fn send(&mut self, to: SocketAddr, bytes: Bytes) {
@@ -226,8 +237,8 @@ impl Transport for Shaper<'_> {
         let timer = until.map(|until| now + until.since(self.now()));
         let due = self.next_due().into_iter().chain(timer).min();
         let wait = due.map(|due| self.tick_after(due.max(now)).saturating_sub(now));
-        // What arrives now is rarely due within two ticks, so it can wait in the kernel till then.
-        let watches = wait.is_none_or(|wait| wait > 2 * self.tick);
+        // What arrives now is rarely due within a tick, so it can wait in the kernel till then.
+        let watches = wait.is_none_or(|wait| wait > self.gathering + 2 * self.tick);
         if !self.socket.has_unread() {
             bell.wait(watches.then(|| self.socket.as_fd()), wait)?;
         }

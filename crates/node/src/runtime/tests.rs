@@ -20,7 +20,7 @@ struct Echo {
 impl Machine for Echo {
     fn handle(&mut self, _: Time, input: Input) {
         let news = match input {
-            Input::Datagram { from, bytes } => {
+            Input::Datagram { from, bytes, .. } => {
                 self.outputs.push_back(Output::Send { to: from, bytes, purpose: Purpose::Read });
                 "datagram"
             }

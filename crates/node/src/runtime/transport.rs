@@ -8,7 +8,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use bytes::Bytes;
 use larkspur_protocol::{Input, Time};
 
-use super::{Bell, Socket};
+use super::{Bell, Received, Socket};
 
 /// Where a machine's datagrams and its time come from.
 pub trait Transport {
@@ -55,7 +55,8 @@ impl Transport for Udp {
         if self.0.take_drops() > 0 {
             return Ok(Some(Input::Overrun));
         }
-        Ok(self.0.receive()?.map(|it| Input::Datagram { from: it.from, bytes: it.bytes }))
+        let Some(Received { from, bytes, at }) = self.0.receive()? else { return Ok(None) };
+        Ok(Some(Input::Datagram { from, bytes, waited: system_time().since(at) }))
     }
 
     fn send(&mut self, to: SocketAddr, bytes: Bytes) {

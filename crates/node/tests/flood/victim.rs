@@ -119,7 +119,7 @@ impl Transport for Ticked {
 
     fn receive(&mut self) -> io::Result<Option<Input>> {
         match self.udp.receive()? {
-            Some(Input::Datagram { from, bytes }) if from == self.ticker => {
+            Some(Input::Datagram { from, bytes, .. }) if from == self.ticker => {
                 let before = self.chain.announced_by(self.now);
                 self.now = Time(u64::from_le_bytes(bytes[..].try_into().unwrap()));
                 self.owes_ack = true;

@@ -81,6 +81,7 @@ impl Pacer {
 pub(super) struct Gauge {
     model: Backlog,
     drowned_at: Option<Time>,
+    heard_at: Time,
     /// The latest long time in which nothing at all arrived.
     silence: Range<Time>,
 }
@@ -90,17 +91,22 @@ impl Gauge {
         Self {
             model: Backlog::new(bits_per_s, DROWNED_SHARE),
             drowned_at: None,
+            heard_at: Time::default(),
             silence: Range::default(),
         }
     }
 
-    pub fn received(&mut self, now: Time, payload_bytes: usize) {
-        if now.since(self.model.last) > SILENCE_MAX {
-            self.silence = self.model.last..now;
+    /// Datagrams that are read together did not cross the link together, so the model goes by when
+    /// each arrived. Silence goes by when they are read, for a pause must count as one.
+    pub fn received(&mut self, now: Time, waited: Duration, payload_bytes: usize) {
+        let heard_at = std::mem::replace(&mut self.heard_at, now);
+        if now.since(heard_at) > SILENCE_MAX {
+            self.silence = heard_at..now;
         }
-        self.model.add(now, payload_bytes);
-        if self.model.ahead_of(now) > DROWNED_BACKLOG {
-            self.model.clear_at_ns = u128::from((now + DROWNED_BACKLOG).0) * 1000;
+        let arrived = now - waited;
+        self.model.add(arrived, payload_bytes);
+        if self.model.ahead_of(arrived) > DROWNED_BACKLOG {
+            self.model.clear_at_ns = u128::from((arrived + DROWNED_BACKLOG).0) * 1000;
             self.overrun(now);
         }
     }
@@ -115,5 +121,25 @@ impl Gauge {
 
     pub fn drowned_at(&self) -> Option<Time> {
         self.drowned_at
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether 200 datagrams of 1 ms each, `gap` apart and all read at once, drown the link.
+    fn drowns(gap: Duration) -> bool {
+        let mut gauge = Gauge::new(8_000_000);
+        for left in (0..200).rev() {
+            gauge.received(Time(1_000_000), gap * left, 1000 - HEADERS_BYTES);
+        }
+        gauge.drowned_at().is_some()
+    }
+
+    #[test]
+    fn reading_late_neither_feigns_a_full_link_nor_hides_one() {
+        assert!(!drowns(Duration::from_millis(2)));
+        assert!(drowns(Duration::from_millis(1)));
     }
 }

@@ -300,8 +300,8 @@ impl<R: Role> Machine for Endpoint<R> {
             _ => {}
         }
         match input {
-            Input::Datagram { from, bytes } => {
-                self.env.downlink.received(now, bytes.len());
+            Input::Datagram { from, bytes, waited } => {
+                self.env.downlink.received(now, waited, bytes.len());
                 if let Err(cause) = self.receive(from, bytes) {
                     self.env.counters.count(cause);
                 }

@@ -193,7 +193,7 @@ impl Reader {
 
 impl Machine for Reader {
     fn handle(&mut self, now: Time, input: Input) {
-        if let Input::Datagram { from, bytes } = input
+        if let Input::Datagram { from, bytes, .. } = input
             && !self.is_finished
             && let Err(cause) = self.receive(now, from, bytes)
         {

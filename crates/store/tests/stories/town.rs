@@ -175,7 +175,7 @@ impl Town {
             self.follow_chain(slot);
         }
         while let Some((_, from, to, bytes)) = self.in_flight.pop_front_if(|it| it.0 <= self.now) {
-            self.give(to, Input::Datagram { from: address(from), bytes });
+            self.give(to, Input::datagram(address(from), bytes));
         }
         (0..=READER).for_each(|who| self.drain(who));
     }

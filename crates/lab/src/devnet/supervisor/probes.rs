@@ -178,7 +178,7 @@ impl Auditor {
 
 impl Machine for Auditor {
     fn handle(&mut self, _: Time, input: Input) {
-        if let Input::Datagram { from, bytes } = input
+        if let Input::Datagram { from, bytes, .. } = input
             && let Some((_, audit)) = self.audits.get_mut(&from)
         {
             audit.receive(self.clock.now(), bytes);

@@ -65,10 +65,7 @@ impl Host {
                 continue;
             }
             while let Some(bytes) = audit.poll(now) {
-                self.give(
-                    now + ROUND_TRIP,
-                    Input::Datagram { from: (AUDITOR, port).into(), bytes },
-                );
+                self.give(now + ROUND_TRIP, Input::datagram((AUDITOR, port).into(), bytes));
             }
             self.audits.open.push((port, audit));
         }

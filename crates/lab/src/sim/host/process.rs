@@ -74,7 +74,7 @@ impl Process {
             self.inputs.pop()
         } else {
             let (_, from, bytes) = self.socket.pop_front()?;
-            Some(Input::Datagram { from: address(from), bytes })
+            Some(Input::datagram(address(from), bytes))
         }
     }
 

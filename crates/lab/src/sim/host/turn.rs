@@ -60,7 +60,7 @@ impl Host {
 
     fn feed(&mut self, process: &mut Process, input: Input) {
         let mut is_on_record = true;
-        if let Input::Datagram { from, bytes } = &input {
+        if let Input::Datagram { from, bytes, .. } = &input {
             process.cpu.free_at += costs::receive(bytes.len());
             is_on_record = !audits::is_auditor(*from);
         }

@@ -147,7 +147,7 @@ impl Net {
 
     /// Hands `to` a datagram that claims to come from `from`.
     pub fn deliver(&mut self, from: SocketAddr, to: Who, bytes: Bytes) {
-        self.give(to, Input::Datagram { from, bytes });
+        self.give(to, Input::datagram(from, bytes));
     }
 
     /// Has `from` say something, properly sealed, from its own address.
@@ -254,7 +254,7 @@ impl Net {
         assert!(sent.bytes.len() <= DATAGRAM_BYTES_MAX, "{sent:?} would be fragmented");
         if let Some(to) = self.cast.at(sent.to).filter(|_| !(self.loses)(&sent)) {
             let (from, bytes) = (self.cast.address(sent.from), sent.bytes.clone());
-            self.give_at(self.now + LATENCY, to, Input::Datagram { from, bytes });
+            self.give_at(self.now + LATENCY, to, Input::datagram(from, bytes));
         }
         self.sent.push(sent);
     }
