@@ -5,15 +5,16 @@
 //! matter, and weeds out the dead. A greeting proves nothing about honesty.
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 
 use larkspur_grid::Axis;
 use rand::RngExt;
-use rand::seq::IteratorRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::slot::{Addressed, Facts};
 use crate::tuning::{
     GREETING_GAP, GREETING_ROUNDS, INTRODUCTIONS_MAX, MATE_PIECES_MAX, MATE_REPLIES_MAX,
-    MATES_COMPARED, MATES_MAX,
+    MATES_COMPARED, MATES_MAX, WORKER_WEIGHT,
 };
 use crate::wire::Message;
 use crate::{Band, Contact, Dropped, Env, Time, Validator};
@@ -25,6 +26,8 @@ pub(super) struct Mate {
     pub present: bool,
     /// It says that it needs no more pieces.
     pub done: bool,
+    /// Pieces that it was the first to bring. Unlike all else here, this cannot be faked.
+    pub delivered: u16,
     we_greeted: bool,
     may_introduce: bool,
     replies_left: u8,
@@ -68,6 +71,24 @@ impl Mates {
     pub fn pick(&self, env: &mut Env, count: usize) -> Vec<Validator> {
         let present = self.mates.iter().filter(|mate| mate.present);
         present.map(|mate| mate.peer).sample(&mut env.rng, count)
+    }
+
+    /// The same, but mostly those that have delivered. The others get a turn too, so that
+    /// colluders cannot take every place by bringing a few pieces each.
+    pub fn pick_workers(&self, env: &mut Env, count: usize) -> Vec<Validator> {
+        let present: Vec<_> = self.mates.iter().filter(|mate| mate.present).collect();
+        let weight = |mate: &&Mate| if mate.delivered > 0 { WORKER_WEIGHT } else { 1.0 };
+        let picked = present.sample_weighted(&mut env.rng, count, weight);
+        picked.expect("the weights are positive").map(|mate| mate.peer).collect()
+    }
+
+    /// Notes that a new piece has come from `address`.
+    pub fn delivered(&mut self, env: &Env, address: SocketAddr) {
+        if let Some(mate) =
+            self.mates.iter_mut().find(|it| env.view.address(it.peer) == Some(address))
+        {
+            mate.delivered = mate.delivered.saturating_add(1);
+        }
     }
 
     pub fn tick(&mut self, env: &mut Env, facts: &mut Facts) {
@@ -211,6 +232,7 @@ impl Mates {
                 peer,
                 present: false,
                 done: false,
+                delivered: 0,
                 we_greeted: false,
                 may_introduce: false,
                 replies_left: MATE_REPLIES_MAX,

@@ -1,45 +1,62 @@
 //! Mending: trading pieces with mates when the flow from the relays is not enough.
 //!
-//! Any new piece is as good as a lost one, so ordinary loss needs no mending: the next piece comes
-//! sooner than an answer would. This is for a node that relays pass over, or that was cut off.
+//! A node cannot tell a lean slot from one in which relays pass it over: either way few pieces come.
+//! So it keeps *probing*: it shows a few mates what it has, and they send what they have long had
+//! and it has not. Usually that is next to nothing. If it is much, or if the flow stops, the node is
+//! *starved*, and asks more often, and for fresh pieces too.
+//!
+//! Each mate is asked for a different stripe of the strands, so the answers do not overlap.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
+use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 
 use super::mates::Mates;
 use super::pieces::PieceStock;
 use super::slot::{Addressed, Facts};
-use crate::tuning::{MEND_DONE_SHARE, MEND_GAP, MEND_MATES, MEND_PIECES_MAX};
+use crate::tuning::{
+    MEND_FIRST, MEND_GAP, MEND_GAP_STARVED, MEND_MATES, MEND_PIECES_MAX, MEND_SETTLED,
+    MEND_STARVED_SHARE, MEND_WINDOW,
+};
 use crate::wire::{Hop, Message, Piece};
 use crate::{Env, Time, Validator};
 
+/// Strands past the highest that has come, which a request still shares out among the stripes.
+const STRANDS_AHEAD: usize = 256;
+
 pub(super) struct Mend {
     look_at: Option<Time>,
-    requests: VecDeque<Addressed>,
+    probe_at: Time,
+    requests: Vec<Addressed>,
     /// Keyed by what was left of the mate's budget, so that whoever has asked least goes first.
     answers: BTreeMap<(u16, Validator), Message>,
 }
 
 impl Mend {
     pub fn new(facts: &Facts) -> Self {
-        let look_at = Some(facts.info.start + 2 * MEND_GAP);
-        Self { look_at, requests: VecDeque::new(), answers: BTreeMap::new() }
+        let probe_at = facts.info.start + MEND_FIRST;
+        Self { look_at: Some(probe_at), probe_at, requests: Vec::new(), answers: BTreeMap::new() }
     }
 
     pub fn tick(&mut self, env: &mut Env, facts: &Facts, pieces: &PieceStock, mates: &Mates) {
         if self.look_at.is_none_or(|at| at > env.now) {
             return;
         }
-        self.look_at = pieces.completed_at().is_none().then(|| env.now + MEND_GAP);
-        if self.look_at.is_none() || !is_behind(env.now, pieces, mates) {
+        self.look_at = pieces.completed_at().is_none().then(|| env.now + MEND_GAP_STARVED);
+        let is_starved = is_starved(env.now, pieces);
+        if self.look_at.is_none() || !is_starved && env.now < self.probe_at {
             return;
         }
-        let lacking = pieces.lacking().unwrap_or(MEND_PIECES_MAX);
-        let (slot, wanted) = (facts.info.slot, lacking.min(MEND_PIECES_MAX) as u16);
-        let request = Message::Mend { slot, wanted, have: bitmap(pieces).into() };
-        let asked = mates.pick(env, MEND_MATES + 2 * lacking / MEND_PIECES_MAX);
-        self.requests = asked.into_iter().map(|mate| (mate, request.clone())).collect();
+        self.probe_at = env.now + MEND_GAP;
+        let settled_ms = if is_starved { 0 } else { MEND_SETTLED.as_millis() as u16 };
+        let wanted = pieces.lacking().unwrap_or(MEND_PIECES_MAX).min(MEND_PIECES_MAX) as u16;
+        let asked = mates.pick_workers(env, MEND_MATES);
+        let request = |(stripe, &mate)| {
+            let have = bitmap(pieces, |strand| strand % asked.len() == stripe).into();
+            (mate, Message::Mend { slot: facts.info.slot, wanted, settled_ms, have })
+        };
+        self.requests = asked.iter().enumerate().map(request).collect();
     }
 
     /// Queues `parcels` for `mate`, and takes them from its budget, which must cover them.
@@ -55,9 +72,12 @@ impl Mend {
         }
     }
 
-    pub fn next_message(&mut self) -> Option<Addressed> {
-        let answer = || self.answers.pop_last().map(|((_, mate), parcel)| (mate, parcel));
-        self.requests.pop_front().or_else(answer)
+    pub fn next_request(&mut self) -> Option<Addressed> {
+        self.requests.pop()
+    }
+
+    pub fn next_answer(&mut self) -> Option<Addressed> {
+        self.answers.pop_last().map(|((_, mate), parcel)| (mate, parcel))
     }
 
     pub fn wake_at(&self) -> Option<Time> {
@@ -65,11 +85,15 @@ impl Mend {
     }
 }
 
-/// Up to `wanted` pieces, at random, of strands that are not in the bitmap `have`.
-pub(super) fn choose(env: &mut Env, pieces: &PieceStock, wanted: u16, have: &[u8]) -> Vec<Piece> {
-    // A piece that came here a moment ago is probably on its way to the mate as well.
-    let settled = pieces.all().iter().take_while(|(at, _)| env.now.since(*at) >= MEND_GAP);
-    let useful = settled.map(|(_, piece)| piece).filter(|piece| {
+/// Up to `wanted` pieces, at random, that have been here for `settled` and are not in `have`.
+pub(super) fn choose(
+    env: &mut Env,
+    pieces: &PieceStock,
+    (wanted, settled): (u16, Duration),
+    have: &[u8],
+) -> Vec<Piece> {
+    let old = pieces.all().iter().take_while(|(at, _)| env.now.since(*at) >= settled);
+    let useful = old.map(|(_, piece)| piece).filter(|piece| {
         let strand = usize::from(piece.strand());
         have.get(strand / 8).is_none_or(|byte| byte >> (strand % 8) & 1 == 0)
     });
@@ -77,18 +101,20 @@ pub(super) fn choose(env: &mut Env, pieces: &PieceStock, wanted: u16, have: &[u8
     chosen.into_iter().map(|piece| piece.with_hop(Hop::ToAsker)).collect()
 }
 
-/// Whether the flow has stopped, or will take a while although mates say that they are done.
-fn is_behind(now: Time, pieces: &PieceStock, mates: &Mates) -> bool {
-    let done = mates.all().iter().filter(|mate| mate.done).count();
-    let others_are_done = done as f64 >= MEND_DONE_SHARE * mates.all().len() as f64;
-    let has_stalled = pieces.all().last().is_some_and(|(at, _)| now.since(*at) >= MEND_GAP / 2);
-    has_stalled || others_are_done && pieces.remaining().is_none_or(|left| left > MEND_GAP / 2)
+/// Whether the flow has stopped, or much of it lately has had to be asked for.
+fn is_starved(now: Time, pieces: &PieceStock) -> bool {
+    let latest = || pieces.all().iter().rev().take(MEND_WINDOW);
+    let mended = latest().filter(|(_, piece)| piece.hop() == Hop::ToAsker).count();
+    let has_stalled = latest().next().is_some_and(|(at, _)| now.since(*at) >= MEND_GAP / 2);
+    has_stalled || mended as f64 > MEND_STARVED_SHARE * latest().count() as f64
 }
 
-fn bitmap(pieces: &PieceStock) -> Vec<u8> {
-    let mut bits = Vec::new();
-    for strand in pieces.all().iter().map(|(_, piece)| usize::from(piece.strand())) {
-        bits.resize(bits.len().max(strand / 8 + 1), 0);
+/// A set bit for each strand that has come, or that is not `in_stripe`.
+fn bitmap(pieces: &PieceStock, in_stripe: impl Fn(usize) -> bool) -> Vec<u8> {
+    let held = || pieces.all().iter().map(|(_, piece)| usize::from(piece.strand()));
+    let mut bits = vec![0; (held().max().unwrap_or(0) + STRANDS_AHEAD).div_ceil(8)];
+    let others = (0..8 * bits.len()).filter(|&strand| !in_stripe(strand));
+    for strand in others.chain(held()) {
         bits[strand / 8] |= 1 << (strand % 8);
     }
     bits

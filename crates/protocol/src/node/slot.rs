@@ -139,7 +139,7 @@ impl LiveSlot {
     ) -> Option<Message> {
         let builder = Party::Peer(self.facts.info.builder.credential.validator);
         let outcome = match (from, message) {
-            (_, Message::Piece(piece)) => self.piece(env, piece),
+            (_, Message::Piece(piece)) => self.piece(env, from, piece),
             (_, Message::Page(page)) if page.hop() == Hop::ToSpinner && from != builder => {
                 Err(Dropped::Misdirected)
             }
@@ -173,9 +173,10 @@ impl LiveSlot {
             Message::Seed(seed) if peer == facts.info.builder.credential.validator => {
                 self.spinner.seed(env, facts, seed)
             }
-            Message::Mend { wanted, have, .. } => {
+            Message::Mend { wanted, settled_ms, have, .. } => {
                 let budget = self.mates.budget(peer)?;
-                let pieces = mend::choose(env, &self.pieces, wanted.min(*budget), &have);
+                let terms = (wanted.min(*budget), Duration::from_millis(settled_ms.into()));
+                let pieces = mend::choose(env, &self.pieces, terms, &have);
                 self.mend.lend(peer, budget, pieces.into_iter().map(Message::Piece));
                 Ok(())
             }
@@ -187,9 +188,12 @@ impl LiveSlot {
         }
     }
 
-    fn piece(&mut self, env: &mut Env, piece: Piece) -> Result<(), Dropped> {
+    fn piece(&mut self, env: &mut Env, from: Party, piece: Piece) -> Result<(), Dropped> {
         let was_complete = self.pieces.completed_at().is_some();
         let is_new = self.pieces.insert(env, &self.facts, &piece)?;
+        if let (true, Party::Guest(address)) = (is_new, from) {
+            self.mates.delivered(env, address);
+        }
         self.relay.saw(env, Parcel::Piece(piece), is_new, self.pieces.completed_at());
         if !was_complete && self.pieces.completed_at().is_some() {
             env.note(self.number(), EventKind::PiecesComplete);
@@ -345,6 +349,7 @@ impl LiveSlot {
         let pace = Pace::of(&self.pieces, &self.pages, env.now);
         let message = (answers.next_urgent(env.now))
             .or_else(|| mates.next_message())
+            .or_else(|| self.mend.next_request())
             .or_else(|| counter.next_for_committee(facts, lines))
             .or_else(|| facts.in_committee.then(|| quest.next_message(env, facts)).flatten())
             .or_else(|| self.pages.next_message())
@@ -354,7 +359,7 @@ impl LiveSlot {
             .or_else(|| spinner.next_message(env, pace))
             .or_else(|| archive.next_for_committee(env))
             .or_else(|| answers.next_message(env.now))
-            .or_else(|| self.mend.next_message())
+            .or_else(|| self.mend.next_answer())
             .or_else(|| counter.next_for_anybody(env.now, facts, lines));
         self.set_timer();
         message

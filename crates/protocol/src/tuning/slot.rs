@@ -77,16 +77,26 @@ pub const RELAY_QUEUE_MAX: usize = 256;
 
 // Mending.
 
-/// The time between requests for pieces or pages: a round trip to most mates.
+/// When a node first probes for pieces that it has missed.
+pub const MEND_FIRST: Duration = ms(640);
+/// The time between probes, or requests for pages: a round trip to most mates.
 pub const MEND_GAP: Duration = ms(240);
-/// Mates asked for pieces at the least. Where a third are honest, one usually is.
+/// The time between a starved node's requests. Shorter would mostly fetch pieces twice.
+pub const MEND_GAP_STARVED: Duration = ms(80);
+/// How long a mate has had a piece before a probe gets it. A newer one may still be on its way.
+pub const MEND_SETTLED: Duration = ms(330);
+/// Mates asked at once, each for its own stripe of the strands.
 pub const MEND_MATES: usize = 4;
+/// How much likelier a mate is to be asked if it has been seen to deliver.
+pub const WORKER_WEIGHT: f64 = 8.0;
+/// The latest pieces, by which a node judges whether it is starved.
+pub const MEND_WINDOW: usize = 64;
+/// The share of those that came by mending, above which it is. Plain loss accounts for far less.
+pub const MEND_STARVED_SHARE: f64 = 0.2;
 /// Pieces asked of one mate at once.
 pub const MEND_PIECES_MAX: usize = 32;
 /// Pieces and pages that one mate may have in a slot.
 pub const MATE_PIECES_MAX: u16 = 96;
-/// The share of mates saying "done" at which a node that is far from done asks them.
-pub const MEND_DONE_SHARE: f64 = 0.15;
 /// When a node that still lacks the manifest starts to ask for it.
 pub const PAGES_OVERDUE: Duration = ms(1200);
 /// Mates, and other peers, asked for pages at once.

@@ -29,8 +29,9 @@ pub enum Message {
     Page(Page),
     /// "I need no more pieces."
     Done { slot: u64 },
-    /// "Send me `wanted` pieces of strands that are not in this bitmap."
-    Mend { slot: u64, wanted: u16, have: Bytes },
+    /// "Send me `wanted` pieces of strands that are not in this bitmap, if you have had them for
+    /// `settled_ms`."
+    Mend { slot: u64, wanted: u16, settled_ms: u16, have: Bytes },
     /// "Send me this cell as soon as you have it."
     Ask { slot: u64, position: Position },
     /// One or two cells, with their proof.
@@ -217,8 +218,8 @@ impl Message {
                 out.put_u8(seed.index);
                 out.put_slice(&seed.shard);
             }
-            Self::Mend { wanted, have, .. } => {
-                out.put_u16_le(*wanted);
+            Self::Mend { wanted, settled_ms, have, .. } => {
+                put_u16s(out, &[*wanted, *settled_ms]);
                 out.put_slice(have);
             }
             Self::Ask { position, .. } => put_u16s(out, &[position.row.0, position.column.0]),
@@ -279,7 +280,10 @@ impl Message {
                 Self::Seed(Seed { slot, used_rows, strand, index, shard: rest(input) })
             }
             6 => Self::Done { slot },
-            7 => Self::Mend { slot, wanted: input.u16()?, have: rest(input) },
+            7 => {
+                let (wanted, settled_ms) = (input.u16()?, input.u16()?);
+                Self::Mend { slot, wanted, settled_ms, have: rest(input) }
+            }
             8 => {
                 let position = Position { row: Row(input.u16()?), column: Column(input.u16()?) };
                 Self::Ask { slot, position }

@@ -81,7 +81,7 @@ fn a_mate_gets_only_so_many_pieces_and_anybody_else_gets_none() {
     let (mut net, _) = custodian();
     let mates = net.cast.mates(NODE, 0);
     let outsider = net.cast.nodes().rfind(|who| !mates.contains(who)).unwrap();
-    let mend = Message::Mend { slot: 0, wanted: u16::MAX, have: Bytes::new() };
+    let mend = Message::Mend { slot: 0, wanted: u16::MAX, settled_ms: 0, have: Bytes::new() };
     let is_piece = |message: &Message| matches!(message, Message::Piece(_));
     assert_eq!(pester(&mut net, mates[0], mend.clone(), is_piece), usize::from(MATE_PIECES_MAX));
     assert_eq!(pester(&mut net, outsider, mend, is_piece), 0);

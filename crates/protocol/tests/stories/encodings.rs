@@ -57,7 +57,10 @@ fn messages() -> Vec<(Message, &'static str)> {
         ),
         (Message::Seed(seed), "05 09000000 0001 0300 04 eeff"),
         (Message::Done { slot }, "06 09000000"),
-        (Message::Mend { slot, wanted: 3, have: data }, "07 09000000 0300 eeff"),
+        (
+            Message::Mend { slot, wanted: 3, settled_ms: 4, have: data },
+            "07 09000000 0300 0400 eeff",
+        ),
         (Message::Ask { slot, position }, "08 09000000 0300 ff01"),
         (Message::Cells(cells), "09 09000000 0b00 0600 02 eeff"),
         (Message::Poll(poll), "0a 09000000 dd*20 06000000 01"),

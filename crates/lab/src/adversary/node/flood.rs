@@ -121,7 +121,10 @@ impl Flood {
         self.mates.take_if(|(of, _)| *of != slot);
         let (_, mates) = self.mates.get_or_insert_with(|| (slot, stage.honest_mates()));
         let mate = (!mates.is_empty()).then(|| *stage.plot.dice.pick(mates))?;
-        Some((mate, Message::Mend { slot, wanted: u16::MAX, have: Default::default() }))
+        Some((
+            mate,
+            Message::Mend { slot, wanted: u16::MAX, settled_ms: 0, have: Default::default() },
+        ))
     }
 }
 
