@@ -17,8 +17,8 @@ pub const VIEW_HONEST_SHARE_MIN: f64 = 0.7;
 pub const LOSS_MAX: f64 = 0.03;
 /// The slowest round trip to an honest peer: the far side of the world, and some queueing.
 pub const ROUND_TRIP_MAX: Duration = ms(400);
-/// The tallies among which the error budget is shared: two rules for two looks, at every gap.
-pub const TALLIES_MAX: u128 = 4 * crate::DEADLINE.as_micros() / TALLY_GAP.as_micros();
+/// The tallies among which the error budget is shared: three rules for two looks, at every gap.
+pub const TALLIES_MAX: u128 = 6 * crate::DEADLINE.as_micros() / TALLY_GAP.as_micros();
 /// The time between a committee member's tallies.
 pub const TALLY_GAP: Duration = ms(10);
 /// The time between anybody else's.
@@ -47,6 +47,8 @@ pub const BEATS_LAST: Duration = ms(2400);
 pub const LOOK_AHEAD: Duration = ms(380);
 /// Peers that a member polls in a lean slot, where a third may answer.
 pub const LOOK_COMMITTEE: usize = 1500;
+/// Peers that owe one member their beats: enough to choose from in a view of 60% of the nodes.
+pub const BEATS_OWED: u32 = 2500;
 /// Peers that a member polls in an easy slot.
 pub const LOOK_COMMITTEE_EASY: usize = 1000;
 /// How long an easy look is given before a beating one replaces it. It begins about 450 ms before

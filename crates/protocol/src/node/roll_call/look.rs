@@ -1,12 +1,13 @@
 //! One poll of secretly chosen peers, and the rule by which it passes.
 //!
-//! A look passes in one of two ways:
+//! A look passes in one of three ways:
 //!
 //! - **Nearly all say "yes".** Even if all the rest are noes, they are too few. This needs no wait.
 //! - **Few of those who answer say "no".** Silence is normal, so this waits one slow round trip,
 //!   and then takes the *answers* as the sample. Answers that came around a cut, a flood or a
 //!   pause are left out of it. Loss that shows as none of these shrinks the sample along with the
 //!   noes in it, but colluders can repeat themselves, so the bound allows only for `LOSS_MAX`.
+//! - **The noes come from few bands.** The same, but each band counts once.
 
 use std::time::Duration;
 
@@ -81,8 +82,7 @@ pub(super) struct Look {
 }
 
 impl Look {
-    pub fn new(env: &mut Env, header: HeaderId, size: usize, manner: Manner) -> Self {
-        let chosen = env.view.pick(&mut env.rng, size);
+    pub fn new(env: &mut Env, header: HeaderId, chosen: &[Validator], manner: Manner) -> Self {
         let entry = |&peer| Entry {
             peer,
             nonce: env.rng.random(),
@@ -256,8 +256,11 @@ impl Look {
             answered +=
                 u32::from(entry.is_prompt && !entry.is_spoilt && is_recent(entry.heard_at[1]));
         }
-        let (noes, allowed) =
-            (threshold.telling_noes(noes_by_band), threshold.noes_allowed(answered));
+        let bands = noes_by_band.iter().filter(|&&noes| noes > 0).count() as u32;
+        let (noes, allowed) = match threshold.bands_allowed(answered) {
+            Some(allowed) if bands <= allowed => (bands, Some(allowed)),
+            _ => (threshold.telling_noes(noes_by_band), threshold.noes_allowed(answered)),
+        };
         let passed = allowed.is_some_and(|it| noes <= it)
             && window.is_none_or(|since| self.was_link_sound(env, since));
         let (polled, noes_allowed) = (due.len() as u32, allowed.unwrap_or(0));

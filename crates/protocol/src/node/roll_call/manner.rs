@@ -3,12 +3,13 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use crate::identity::digest;
 use crate::tuning::{
-    BEAT_DOWNLINK_SHARE, BEAT_MAX, BEAT_MIN, BEAT_STEP, LOOK_OTHERS_ANSWERS, LOOK_OTHERS_SPAN,
-    TRICKLE_GAP_MAX,
+    BEAT_DOWNLINK_SHARE, BEAT_MAX, BEAT_MIN, BEAT_STEP, BEATS_OWED, LOOK_OTHERS_ANSWERS,
+    LOOK_OTHERS_SPAN, TRICKLE_GAP_MAX,
 };
 use crate::wire::Status;
-use crate::{Env, Time};
+use crate::{Env, SlotInfo, Time, Validator};
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Manner {
@@ -48,4 +49,17 @@ impl Manner {
     pub fn gap(self) -> Duration {
         if let Self::Trickle { gap, .. } = self { gap } else { Duration::ZERO }
     }
+}
+
+/// Whether this node and `peer` owe each other beats in this slot, if the asker is a member.
+///
+/// One poll buys many beats, so a malicious member must not get them from everybody. The pair's own
+/// key draws the lot: both can work it out, and nobody else learns whom a member listens to.
+pub(super) fn are_paired(env: &Env, info: &SlotInfo, peer: Validator) -> bool {
+    let key = env.view.contact(peer).and_then(|it| env.keys.shared(&it.credential.key));
+    key.is_some_and(|key| {
+        let lot = digest("larkspur beats v1", &[&key, &info.slot.to_le_bytes(), &info.randomness]);
+        u32::from_le_bytes(std::array::from_fn(|at| lot[at])) % env.network.nodes.max(1)
+            < BEATS_OWED
+    })
 }

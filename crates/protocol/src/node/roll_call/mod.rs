@@ -19,7 +19,7 @@ use std::time::Duration;
 pub(super) use self::answers::Answers;
 pub(super) use self::epilogue::Epilogue;
 use self::look::Look;
-use self::manner::Manner;
+use self::manner::{Manner, are_paired};
 pub use self::threshold::Threshold;
 use super::quest::Outlook;
 use super::slot::{Addressed, Facts};
@@ -30,7 +30,10 @@ use crate::tuning::{
     ROUND_TRIP_MAX, STALL_MAX, SUPPLY_LEAN, TALLY_GAP, TALLY_GAP_OTHERS, WIDE_LOOK_DELAY,
 };
 use crate::wire::{Message, Poll, Status};
-use crate::{Dropped, Env, EventKind, HeaderId, Heard, Time, Validator};
+use crate::{Dropped, Env, EventKind, HeaderId, Heard, SlotInfo, Time, Validator};
+
+/// What a look asks about.
+type Subject<'a> = (&'a SlotInfo, HeaderId);
 
 #[derive(Default)]
 pub(super) struct RollCall {
@@ -68,9 +71,10 @@ impl RollCall {
             return;
         }
         if self.looks_taken < LOOKS_MAX {
+            let subject = (&*facts.info, header);
             match facts.in_committee {
-                true => self.look_as_member(env, header, outlook, sampled_at),
-                false => self.look_as_bystander(env, facts, header, outlook),
+                true => self.look_as_member(env, subject, outlook, sampled_at),
+                false => self.look_as_bystander(env, subject, outlook),
             }
         }
         let gap = if facts.in_committee { TALLY_GAP } else { TALLY_GAP_OTHERS };
@@ -94,7 +98,7 @@ impl RollCall {
     fn look_as_member(
         &mut self,
         env: &mut Env,
-        header: HeaderId,
+        subject: Subject,
         outlook: &Outlook,
         sampled_at: Option<Time>,
     ) {
@@ -115,23 +119,17 @@ impl RollCall {
                 true => (LOOK_COMMITTEE_EASY, Manner::Once),
                 false => (LOOK_COMMITTEE, Manner::beating(env, LOOK_COMMITTEE)),
             };
-            self.narrow = Some(self.take_look(env, header, size, manner));
+            self.narrow = Some(self.take_look(env, subject, size, manner));
         }
         let is_held_up = sampled_at.is_some_and(|at| env.now >= at + WIDE_LOOK_DELAY)
             && self.narrow.as_ref().is_some_and(|look| look.is_older(env.now, ROUND_TRIP_MAX));
         if is_held_up && self.wide.as_ref().is_none_or(|look| look.is_spent(env.now)) {
-            self.wide = Some(self.take_look(env, header, usize::MAX, Manner::Once));
+            self.wide = Some(self.take_look(env, subject, usize::MAX, Manner::Once));
         }
     }
 
     /// Anybody else has time, and asks once, when the answer should be "yes" everywhere.
-    fn look_as_bystander(
-        &mut self,
-        env: &mut Env,
-        facts: &Facts,
-        header: HeaderId,
-        outlook: &Outlook,
-    ) {
+    fn look_as_bystander(&mut self, env: &mut Env, subject: Subject, outlook: &Outlook) {
         let answering = match &self.narrow {
             None if outlook.ripe_since.is_some()
                 && env.now >= outlook.out_at + LOOK_OTHERS_DELAY =>
@@ -143,14 +141,27 @@ impl RollCall {
             }
             _ => return,
         };
-        let until = (facts.info.start + LOOK_OTHERS_END).min(env.now + LOOK_OTHERS_SPAN.end);
+        let until = (subject.0.start + LOOK_OTHERS_END).min(env.now + LOOK_OTHERS_SPAN.end);
         let manner = Manner::trickle(answering, LOOK_OTHERS_ANSWERS, env.now..until);
-        self.narrow = Some(self.take_look(env, header, LOOK_OTHERS_MAX, manner));
+        self.narrow = Some(self.take_look(env, subject, LOOK_OTHERS_MAX, manner));
     }
 
-    fn take_look(&mut self, env: &mut Env, header: HeaderId, size: usize, manner: Manner) -> Look {
+    fn take_look(
+        &mut self,
+        env: &mut Env,
+        (info, header): Subject,
+        size: usize,
+        manner: Manner,
+    ) -> Look {
         self.looks_taken += 1;
-        Look::new(env, header, size, manner)
+        let chosen = match manner {
+            Manner::Beating(_) => {
+                let everybody = env.view.pick(&mut env.rng, usize::MAX).into_iter();
+                everybody.filter(|&peer| are_paired(env, info, peer)).take(size).collect()
+            }
+            _ => env.view.pick(&mut env.rng, size),
+        };
+        Look::new(env, header, &chosen, manner)
     }
 
     pub fn answered(

@@ -17,6 +17,9 @@ use crate::tuning::{
 };
 use crate::{Band, Network};
 
+/// The chance that one tally by one rule may pass wrongly.
+const TALLY_BUDGET: f64 = FALSE_ACCEPT_MAX / 2.0 / TALLIES_MAX as f64;
+
 /// The roll call's rule for one network.
 #[derive(Clone, Debug)]
 pub struct Threshold {
@@ -25,6 +28,8 @@ pub struct Threshold {
     bands_unheld: usize,
     /// The fewest honest custodians that so many bands have, even in a very unlucky slot.
     deniers: u32,
+    /// The most honest custodians that one of those bands then has.
+    band_deniers: u32,
 }
 
 impl Threshold {
@@ -33,11 +38,10 @@ impl Threshold {
         let bands = usize::from(Band::count(network.side, Axis::Column));
         let bands_unheld = bands / 2 + 1;
         let honest = (f64::from(network.nodes) * HONEST_SHARE_MIN) as u32;
-        Self {
-            nodes: network.nodes,
-            bands_unheld,
-            deniers: fewest_deniers(honest, bands, bands_unheld),
-        }
+        let deniers = fewest_deniers(honest, bands, bands_unheld);
+        // Each of the other bands has at least as many as the fullest of the emptiest.
+        let band_deniers = (honest - deniers) / (bands - bands_unheld).max(1) as u32;
+        Self { nodes: network.nodes, bands_unheld, deniers, band_deniers: band_deniers.max(1) }
     }
 
     /// The fewest honest nodes that say "no" when the blob cannot be rebuilt.
@@ -66,14 +70,27 @@ impl Threshold {
         self.sampled_bound(f64::from(answers)).max(counted).max(small)
     }
 
-    /// The lower tail of the number of deniers among `answers` answers, in the worst view: one that
-    /// holds every colluder, who all get through, and only some of the honest nodes.
+    /// The most bands from which noes may come, however many each sends.
+    ///
+    /// A band that is merely late says "no" many times over, but withholding needs many bands. They
+    /// are hardest to hear if their deniers are packed into as few as possible.
+    pub fn bands_allowed(&self, answers: u32) -> Option<u32> {
+        let unheard = (1.0 - self.chance_heard(f64::from(answers))).powi(self.band_deniers as i32);
+        let chance = (1.0 - unheard).min(1.0 - f64::EPSILON);
+        least_likely(self.deniers / self.band_deniers, chance, TALLY_BUDGET).checked_sub(1)
+    }
+
+    /// The lower tail of the number of deniers among `answers` answers.
     fn sampled_bound(&self, answers: f64) -> Option<u32> {
+        least_likely(self.deniers, self.chance_heard(answers), TALLY_BUDGET).checked_sub(1)
+    }
+
+    /// The chance that one denier is among `answers` answers, in the worst view: one that holds
+    /// every colluder, who all get through, and only some of the honest nodes.
+    fn chance_heard(&self, answers: f64) -> f64 {
         let view = MALICIOUS_SHARE_MAX + (1.0 - MALICIOUS_SHARE_MAX) * VIEW_HONEST_SHARE_MIN;
         let polled_share = (answers / (view * f64::from(self.nodes))).min(1.0);
-        let heard = VIEW_HONEST_SHARE_MIN * polled_share * (1.0 - LOSS_MAX).powi(2);
-        let budget = FALSE_ACCEPT_MAX / 2.0 / TALLIES_MAX as f64;
-        least_likely(self.deniers, heard, budget).checked_sub(1)
+        VIEW_HONEST_SHARE_MIN * polled_share * (1.0 - LOSS_MAX).powi(2)
     }
 }
 
