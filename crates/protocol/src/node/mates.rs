@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 
 use larkspur_grid::Axis;
 use rand::RngExt;
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 
 use super::slot::{Addressed, Facts};
 use crate::tuning::{
@@ -17,7 +17,7 @@ use crate::tuning::{
     MATES_COMPARED, MATES_MAX, WORKER_WEIGHT,
 };
 use crate::wire::Message;
-use crate::{Band, Contact, Dropped, Env, Time, Validator};
+use crate::{Band, Contact, Dropped, Env, Party, Time, Validator};
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Mate {
@@ -28,6 +28,8 @@ pub(super) struct Mate {
     pub done: bool,
     /// Pieces that it was the first to bring. Unlike all else here, this cannot be faked.
     pub delivered: u16,
+    in_committee: bool,
+    address: Option<SocketAddr>,
     we_greeted: bool,
     may_introduce: bool,
     replies_left: u8,
@@ -82,11 +84,27 @@ impl Mates {
         picked.expect("the weights are positive").map(|mate| mate.peer).collect()
     }
 
-    /// Notes that a new piece has come from `address`.
-    pub fn delivered(&mut self, env: &Env, address: SocketAddr) {
-        if let Some(mate) =
-            self.mates.iter_mut().find(|it| env.view.address(it.peer) == Some(address))
-        {
+    /// The places of the mates that are present, those with the best claim to a piece last.
+    pub fn by_merit(&self, env: &mut Env) -> Vec<u16> {
+        let mut places: Vec<_> = (0..self.mates.len() as u16).collect();
+        places.retain(|&place| self.mates[usize::from(place)].present);
+        places.shuffle(&mut env.rng);
+        places.sort_by_key(|&place| {
+            let mate = &self.mates[usize::from(place)];
+            (mate.in_committee, mate.delivered)
+        });
+        places
+    }
+
+    /// The mate that a parcel seems to come from. Parcels have no seal, so this is only a hint.
+    pub fn sender(&self, from: Party) -> Option<Validator> {
+        let Party::Guest(address) = from else { return None };
+        self.mates.iter().find(|mate| mate.address == Some(address)).map(|mate| mate.peer)
+    }
+
+    /// Notes that `peer` has brought a new parcel.
+    pub fn delivered(&mut self, peer: Validator) {
+        if let Some(mate) = self.find(peer) {
             mate.delivered = mate.delivered.saturating_add(1);
         }
     }
@@ -97,7 +115,7 @@ impl Mates {
         }
         facts.custodians = env.view.custodians(&facts.context);
         for peer in facts.custodians.of(&env.view, facts.band) {
-            self.find_or_add(peer);
+            self.find_or_add(facts, peer);
         }
         self.greet(facts);
         if matches!(self.rounds_done, 1 | 2) {
@@ -147,8 +165,8 @@ impl Mates {
         if !env.view.contact(peer).is_some_and(|contact| is_mate(facts, contact)) {
             return Err(Dropped::Misdirected);
         }
-        let mate = self.find_or_add(peer).ok_or(Dropped::QueueFull)?;
-        mate.present = true;
+        let mate = self.find_or_add(facts, peer).ok_or(Dropped::QueueFull)?;
+        (mate.present, mate.address) = (true, env.view.address(peer));
         if wants_reply || !mate.we_greeted {
             mate.we_greeted = true;
             self.reply(peer, Message::Greet { slot: facts.info.slot, wants_reply: false })?;
@@ -226,13 +244,15 @@ impl Mates {
         self.mates.iter_mut().find(|mate| mate.peer == peer)
     }
 
-    fn find_or_add(&mut self, peer: Validator) -> Option<&mut Mate> {
+    fn find_or_add(&mut self, facts: &Facts, peer: Validator) -> Option<&mut Mate> {
         if self.find(peer).is_none() && self.mates.len() < MATES_MAX {
             self.mates.push(Mate {
                 peer,
                 present: false,
                 done: false,
                 delivered: 0,
+                in_committee: facts.info.in_committee(peer),
+                address: None,
                 we_greeted: false,
                 may_introduce: false,
                 replies_left: MATE_REPLIES_MAX,

@@ -19,7 +19,7 @@ use super::relay::{Parcel, Relay};
 use super::roll_call::Answers;
 use super::spinner::{Pace, Spinner};
 use crate::archive::Archive;
-use crate::tuning::AFTERMATH;
+use crate::tuning::{AFTERMATH, X_FAR, X_HOLD, X_ORDER};
 use crate::wire::{Hop, Message, Page, Piece};
 use crate::{
     Band, Custodians, Custody, DiskError, DiskRequest, Dropped, Env, EventKind, Op, Output, Party,
@@ -143,7 +143,7 @@ impl LiveSlot {
             (_, Message::Page(page)) if page.hop() == Hop::ToSpinner && from != builder => {
                 Err(Dropped::Misdirected)
             }
-            (_, Message::Page(page)) => self.page(env, archive, page),
+            (_, Message::Page(page)) => self.page(env, archive, from, page),
             (Party::Peer(peer), Message::FetchPages { first, count, .. })
                 if self.mates.has(peer) =>
             {
@@ -191,10 +191,18 @@ impl LiveSlot {
     fn piece(&mut self, env: &mut Env, from: Party, piece: Piece) -> Result<(), Dropped> {
         let was_complete = self.pieces.completed_at().is_some();
         let is_new = self.pieces.insert(env, &self.facts, &piece)?;
-        if let (true, Party::Guest(address)) = (is_new, from) {
-            self.mates.delivered(env, address);
+        let mate = self.mates.sender(from);
+        if let Some(mate) = mate.filter(|_| is_new) {
+            self.mates.delivered(mate);
         }
-        self.relay.saw(env, Parcel::Piece(piece), is_new, self.pieces.completed_at());
+        self.relay.saw(
+            env,
+            &self.mates,
+            mate,
+            Parcel::Piece(piece),
+            is_new,
+            self.pieces.completed_at(),
+        );
         if !was_complete && self.pieces.completed_at().is_some() {
             env.note(self.number(), EventKind::PiecesComplete);
             self.mates.announce_done(&self.facts);
@@ -202,15 +210,32 @@ impl LiveSlot {
         Ok(())
     }
 
-    fn page(&mut self, env: &mut Env, archive: &mut Archive, page: Page) -> Result<(), Dropped> {
+    fn page(
+        &mut self,
+        env: &mut Env,
+        archive: &mut Archive,
+        from: Party,
+        page: Page,
+    ) -> Result<(), Dropped> {
         let was_known = self.pages.custody().is_some();
         let seen = self.pages.insert(env, &self.facts, &page)?;
+        let mate = self.mates.sender(from);
+        if let Some(mate) = mate.filter(|_| seen == Seen::New) {
+            self.mates.delivered(mate);
+        }
         if seen == Seen::Rival {
             self.decide(Reason::Equivocation);
         } else if page.hop() == Hop::ToSpinner && seen == Seen::New {
             self.spinner.page(env, &self.facts, page);
         } else {
-            self.relay.saw(env, Parcel::Page(page), seen == Seen::New, self.pages.completed_at());
+            self.relay.saw(
+                env,
+                &self.mates,
+                mate,
+                Parcel::Page(page),
+                seen == Seen::New,
+                self.pages.completed_at(),
+            );
         }
         if let Some(custody) = self.pages.custody().filter(|_| !was_known) {
             let id = custody.header.id(&self.facts.context);
@@ -243,6 +268,7 @@ impl LiveSlot {
         self.mend.tick(env, &self.facts, &self.pieces, &self.mates);
         self.pages.tick(env, &self.facts, &self.mates);
         self.spinner.tick(env.now);
+        self.relay.tick(env.now);
         self.answers.tick(env.now);
         self.advance(env, archive);
     }
@@ -347,14 +373,20 @@ impl LiveSlot {
         let Self { facts, mates, spinner, relay, counter, answers, quest, .. } = self;
         let lines = if let Columns::Passed(lines) = &self.columns { &lines[..] } else { &[] };
         let pace = Pace::of(&self.pieces, &self.pages, env.now);
+        let is_far = self.pieces.remaining().is_none_or(|left| left > X_FAR)
+            && self.pieces.supply().is_some_and(|it| it < 0.6);
+        let hold = if is_far { X_HOLD } else { Duration::ZERO };
         let message = (answers.next_urgent(env.now))
             .or_else(|| mates.next_message())
             .or_else(|| self.mend.next_request())
             .or_else(|| counter.next_for_committee(facts, lines))
             .or_else(|| facts.in_committee.then(|| quest.next_message(env, facts)).flatten())
             .or_else(|| self.pages.next_message())
+            .or_else(|| (X_ORDER == 1).then(|| relay.next_urgent(mates)).flatten())
             .or_else(|| spinner.next_urgent(env, pace))
-            .or_else(|| relay.next_message(mates))
+            .or_else(|| relay.next_urgent(mates))
+            .or_else(|| (X_ORDER >= 1).then(|| spinner.next_message(env, pace)).flatten())
+            .or_else(|| relay.next_message(env.now, mates, hold))
             .or_else(|| quest.next_message(env, facts))
             .or_else(|| spinner.next_message(env, pace))
             .or_else(|| archive.next_for_committee(env))
@@ -372,6 +404,7 @@ impl LiveSlot {
             self.mend.wake_at(),
             self.pages.wake_at(),
             self.spinner.wake_at(),
+            self.relay.wake_at(),
             self.answers.wake_at(),
         ];
         let over_at = self.facts.info.live_until();

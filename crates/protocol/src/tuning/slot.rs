@@ -64,6 +64,14 @@ pub const SPIN_LINGER: Duration = ms(500);
 /// The vital strands, in multiples of the number needed. A healthy network is done before the
 /// first, and one that is a third honest before the last.
 pub const SPIN_VITAL: std::ops::Range<f64> = 2.0..3.6;
+/// The share of a relay's mates, by merit, who go before the later rounds of its own spinning.
+pub const RELAY_FRONT: f64 = 0.45;
+/// x
+pub const X_ORDER: usize = 2;
+/// x
+pub const X_FAR: Duration = ms(500);
+/// x
+pub const X_HOLD: Duration = ms(0);
 /// Parcels at once that make a relay crowded. Honest traffic gives it one or two.
 pub const RELAY_CROWDED: usize = 5;
 /// Copies from mates at which a crowded relay drops a parcel that it has begun to pass on.
