@@ -26,7 +26,7 @@ pub(super) struct Mate {
     pub present: bool,
     /// It says that it needs no more pieces.
     pub done: bool,
-    /// Pieces that it was the first to bring. Unlike all else here, this cannot be faked.
+    /// Parcels that it was the first to bring. Unlike all else here, this cannot be faked.
     pub delivered: u16,
     in_committee: bool,
     address: Option<SocketAddr>,

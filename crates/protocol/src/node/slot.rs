@@ -19,7 +19,7 @@ use super::relay::{Parcel, Relay};
 use super::roll_call::Answers;
 use super::spinner::{Pace, Spinner};
 use crate::archive::Archive;
-use crate::tuning::{AFTERMATH, X_FAR, X_HOLD, X_ORDER};
+use crate::tuning::AFTERMATH;
 use crate::wire::{Hop, Message, Page, Piece};
 use crate::{
     Band, Custodians, Custody, DiskError, DiskRequest, Dropped, Env, EventKind, Op, Output, Party,
@@ -191,18 +191,7 @@ impl LiveSlot {
     fn piece(&mut self, env: &mut Env, from: Party, piece: Piece) -> Result<(), Dropped> {
         let was_complete = self.pieces.completed_at().is_some();
         let is_new = self.pieces.insert(env, &self.facts, &piece)?;
-        let mate = self.mates.sender(from);
-        if let Some(mate) = mate.filter(|_| is_new) {
-            self.mates.delivered(mate);
-        }
-        self.relay.saw(
-            env,
-            &self.mates,
-            mate,
-            Parcel::Piece(piece),
-            is_new,
-            self.pieces.completed_at(),
-        );
+        self.pass_on(env, from, &Parcel::Piece(piece), is_new);
         if !was_complete && self.pieces.completed_at().is_some() {
             env.note(self.number(), EventKind::PiecesComplete);
             self.mates.announce_done(&self.facts);
@@ -219,23 +208,12 @@ impl LiveSlot {
     ) -> Result<(), Dropped> {
         let was_known = self.pages.custody().is_some();
         let seen = self.pages.insert(env, &self.facts, &page)?;
-        let mate = self.mates.sender(from);
-        if let Some(mate) = mate.filter(|_| seen == Seen::New) {
-            self.mates.delivered(mate);
-        }
         if seen == Seen::Rival {
             self.decide(Reason::Equivocation);
         } else if page.hop() == Hop::ToSpinner && seen == Seen::New {
             self.spinner.page(env, &self.facts, page);
         } else {
-            self.relay.saw(
-                env,
-                &self.mates,
-                mate,
-                Parcel::Page(page),
-                seen == Seen::New,
-                self.pages.completed_at(),
-            );
+            self.pass_on(env, from, &Parcel::Page(page), seen == Seen::New);
         }
         if let Some(custody) = self.pages.custody().filter(|_| !was_known) {
             let id = custody.header.id(&self.facts.context);
@@ -244,6 +222,21 @@ impl LiveSlot {
             archive.learn(env, custody.clone());
         }
         Ok(())
+    }
+
+    fn pass_on(&mut self, env: &mut Env, from: Party, parcel: &Parcel, is_new: bool) {
+        let mate = self.mates.sender(from);
+        if !is_new {
+            return self.relay.saw_again(env, mate, parcel);
+        }
+        if let Some(mate) = mate {
+            self.mates.delivered(mate);
+        }
+        let completed_at = match parcel {
+            Parcel::Piece(_) => self.pieces.completed_at(),
+            Parcel::Page(_) => self.pages.completed_at(),
+        };
+        self.relay.saw(env, &self.mates, parcel, completed_at);
     }
 
     /// Mates are served here, since the archive's turn on the uplink may come too late for them.
@@ -268,7 +261,6 @@ impl LiveSlot {
         self.mend.tick(env, &self.facts, &self.pieces, &self.mates);
         self.pages.tick(env, &self.facts, &self.mates);
         self.spinner.tick(env.now);
-        self.relay.tick(env.now);
         self.answers.tick(env.now);
         self.advance(env, archive);
     }
@@ -373,20 +365,14 @@ impl LiveSlot {
         let Self { facts, mates, spinner, relay, counter, answers, quest, .. } = self;
         let lines = if let Columns::Passed(lines) = &self.columns { &lines[..] } else { &[] };
         let pace = Pace::of(&self.pieces, &self.pages, env.now);
-        let is_far = self.pieces.remaining().is_none_or(|left| left > X_FAR)
-            && self.pieces.supply().is_some_and(|it| it < 0.6);
-        let hold = if is_far { X_HOLD } else { Duration::ZERO };
         let message = (answers.next_urgent(env.now))
             .or_else(|| mates.next_message())
             .or_else(|| self.mend.next_request())
             .or_else(|| counter.next_for_committee(facts, lines))
             .or_else(|| facts.in_committee.then(|| quest.next_message(env, facts)).flatten())
             .or_else(|| self.pages.next_message())
-            .or_else(|| (X_ORDER == 1).then(|| relay.next_urgent(mates)).flatten())
             .or_else(|| spinner.next_urgent(env, pace))
-            .or_else(|| relay.next_urgent(mates))
-            .or_else(|| (X_ORDER >= 1).then(|| spinner.next_message(env, pace)).flatten())
-            .or_else(|| relay.next_message(env.now, mates, hold))
+            .or_else(|| relay.next_message(mates))
             .or_else(|| quest.next_message(env, facts))
             .or_else(|| spinner.next_message(env, pace))
             .or_else(|| archive.next_for_committee(env))
@@ -404,7 +390,6 @@ impl LiveSlot {
             self.mend.wake_at(),
             self.pages.wake_at(),
             self.spinner.wake_at(),
-            self.relay.wake_at(),
             self.answers.wake_at(),
         ];
         let over_at = self.facts.info.live_until();

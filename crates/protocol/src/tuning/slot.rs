@@ -50,7 +50,7 @@ pub const SPINS_MAX: usize = 128;
 /// How many times its even share of a slot's strands a node spins: enough if most nodes are down.
 pub const SPIN_SHARES_MAX: usize = 6;
 /// Rounds that go before the spinner's own relaying.
-pub const SPIN_ROUNDS_URGENT: usize = 5;
+pub const SPIN_ROUNDS_URGENT: usize = 9;
 /// Rounds in a lean slot. They leave a band that is a fifth honest without 4% of the pieces.
 pub const SPIN_ROUNDS_LEAN: usize = 14;
 /// Rounds in an easy slot.
@@ -64,14 +64,8 @@ pub const SPIN_LINGER: Duration = ms(500);
 /// The vital strands, in multiples of the number needed. A healthy network is done before the
 /// first, and one that is a third honest before the last.
 pub const SPIN_VITAL: std::ops::Range<f64> = 2.0..3.6;
-/// The share of a relay's mates, by merit, who go before the later rounds of its own spinning.
-pub const RELAY_FRONT: f64 = 0.45;
-/// x
-pub const X_ORDER: usize = 2;
-/// x
-pub const X_FAR: Duration = ms(500);
-/// x
-pub const X_HOLD: Duration = ms(0);
+/// The share of a relay's mates, those of least merit, that it may leave to another relay.
+pub const RELAY_BACK: f64 = 0.55;
 /// Parcels at once that make a relay crowded. Honest traffic gives it one or two.
 pub const RELAY_CROWDED: usize = 5;
 /// Copies from mates at which a crowded relay drops a parcel that it has begun to pass on.
