@@ -9,14 +9,14 @@
 //! those who have delivered most. Nobody is refused, and the way to the front is to do the work.
 //!
 //! Nothing proves that a request to relay came from a spinner, so an attacker can make a whole band
-//! relay one piece. Parcels therefore take turns on the uplink, and if there are many, one that
-//! keeps coming in from mates is dropped. The attack then mostly delivers pieces.
+//! relay one piece. A node that is asked far more often than spinners would ask it therefore serves
+//! only the very front of each line. That leaves its uplink free for the rest to mend.
 
 use super::mates::Mates;
 use super::slot::Addressed;
 use crate::tuning::{
-    RELAY_BACK, RELAY_COPIES_MAX, RELAY_CROWDED, RELAY_LINGER_PAGES, RELAY_LINGER_PIECES,
-    RELAY_QUEUE_MAX,
+    RELAY_ASKS_SPARE, RELAY_BACK, RELAY_COPIES_MAX, RELAY_CROWDED, RELAY_EFFORT_INCITED,
+    RELAY_EFFORT_MAX, RELAY_LINGER_PAGES, RELAY_LINGER_PIECES, RELAY_QUEUE_MAX,
 };
 use crate::wire::{Hop, Message, Page, Piece};
 use crate::{Dropped, Env, Time, Validator};
@@ -74,6 +74,9 @@ struct Duty {
 #[derive(Default)]
 pub(super) struct Relay {
     duties: Vec<Duty>,
+    /// New parcels so far, and how many of them we were asked to relay.
+    seen: usize,
+    asked: usize,
 }
 
 impl Relay {
@@ -90,13 +93,21 @@ impl Relay {
             Parcel::Piece(_) => RELAY_LINGER_PIECES,
             Parcel::Page(_) => RELAY_LINGER_PAGES,
         };
+        self.seen += 1;
         if parcel.hop() != Hop::ToRelay || completed_at.is_some_and(|at| env.now >= at + linger) {
             return;
         }
         if self.duties.len() >= RELAY_QUEUE_MAX {
             return env.counters.count(Dropped::QueueFull);
         }
-        let (message, waiting) = (parcel.for_mates(), mates.by_merit(env));
+        self.asked += 1;
+        let (message, mut waiting) = (parcel.for_mates(), mates.by_merit(env));
+        if self.asked.saturating_sub(RELAY_ASKS_SPARE) * waiting.len()
+            > RELAY_EFFORT_MAX * self.seen
+        {
+            let front = RELAY_EFFORT_INCITED * self.seen / self.asked;
+            waiting.drain(..waiting.len().saturating_sub(front));
+        }
         let back = (RELAY_BACK * waiting.len() as f64) as usize;
         self.duties.push(Duty { message, waiting, back, mates_passed: 0, copies_seen: 0 });
     }

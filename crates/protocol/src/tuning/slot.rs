@@ -66,6 +66,13 @@ pub const SPIN_LINGER: Duration = ms(500);
 pub const SPIN_VITAL: std::ops::Range<f64> = 2.0..3.6;
 /// The share of a relay's mates, those of least merit, that it may leave to another relay.
 pub const RELAY_BACK: f64 = 0.55;
+/// Datagrams to relay for each parcel received, beyond which a node is being incited. A band that
+/// is a third honest needs 4, and one that is a sixth honest 8.
+pub const RELAY_EFFORT_MAX: usize = 10;
+/// The effort that it then makes.
+pub const RELAY_EFFORT_INCITED: usize = 3;
+/// Requests to relay that are put down to luck.
+pub const RELAY_ASKS_SPARE: usize = 10;
 /// Parcels at once that make a relay crowded. Honest traffic gives it one or two.
 pub const RELAY_CROWDED: usize = 5;
 /// Copies from mates at which a crowded relay drops a parcel that it has begun to pass on.
