@@ -12,6 +12,7 @@
 //! The runtime does nothing with votes and events but show them to its [`Observer`].
 
 mod handle;
+mod heap;
 mod socket;
 #[cfg(test)]
 mod tests;

@@ -8,7 +8,7 @@ use std::thread::{self, JoinHandle};
 use larkspur_protocol::{DiskReply, DiskRequest, Input, Job, Keys, PublicKey};
 use larkspur_store::Store;
 
-use super::Handle;
+use super::{Handle, heap};
 
 /// The niceness of a thread that should get only the time that nobody else wants.
 const LOWEST_PRIORITY: i32 = 19;
@@ -81,7 +81,7 @@ impl DiskThread {
     fn spawn<M: ?Sized + 'static>(name: &str, disk: Disk, to: Handle<M>) -> io::Result<Self> {
         let (requests, asked) = mpsc::channel();
         let serve = move || {
-            for reply in asked.into_iter().filter_map(disk) {
+            for reply in asked.into_iter().inspect(heap::trim_now_and_then).filter_map(disk) {
                 _ = to.input(Input::Disk(reply));
             }
         };

@@ -14,8 +14,6 @@ use larkspur_store::{CustodyStore, FakeFolder, Store};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{blob, open};
-
 pub const NODES: usize = 64;
 const BUILDER: usize = NODES;
 const READER: usize = NODES + 1;
@@ -52,6 +50,17 @@ pub struct Town {
     now: Time,
     in_flight: VecDeque<(Time, usize, usize, Bytes)>,
     rng: ChaCha8Rng,
+}
+
+pub fn open(folder: &FakeFolder) -> Store {
+    Store::open(Arc::new(folder.clone())).unwrap()
+}
+
+/// Bytes that differ from slot to slot, and that do not repeat.
+pub fn blob(slot: u64, length: usize) -> Vec<u8> {
+    let mut bytes = vec![0; length];
+    blake3::Hasher::new().update(&slot.to_le_bytes()).finalize_xof().fill(&mut bytes);
+    bytes
 }
 
 fn address(who: usize) -> SocketAddr {
