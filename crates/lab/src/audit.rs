@@ -138,7 +138,8 @@ impl Audit {
         for run in wanted.chunk_by(|&at, &next| next == at + 1 && next % pairs != 0) {
             let (line, first) = (self.lines[run[0] / pairs], 2 * (run[0] % pairs) as u16);
             let count = 2 * run.len() as u16;
-            self.requests.push_back(Message::Fetch(Fetch { slot, line, lines: 1, first, count }));
+            let fetch = Fetch { slot, line, lines: 1, first, count, bare: false };
+            self.requests.push_back(Message::Fetch(fetch));
         }
         self.awaited = wanted.len();
         self.cursor = wanted.last().map_or(0, |last| last + 1);

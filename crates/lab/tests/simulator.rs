@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 use std::path::Path;
 
 use larkspur_lab::cast::{Cast, slot_start};
-use larkspur_lab::check::{Check, Judgement, Scope, judge};
+use larkspur_lab::check::{Check, Judgement, Scope, Slot, judge};
 use larkspur_lab::records::{Entry, Fact, Place, Run};
 use larkspur_lab::scenario::{Overrides, Scenario};
 use larkspur_lab::sim::{self, Finished, Options, Progress};
@@ -30,6 +30,17 @@ impl Outcome {
 
     fn cases(&self, check: Check) -> u64 {
         self.judgement.findings.iter().find(|(it, _)| *it == check).map_or(0, |(_, it)| it.cases)
+    }
+
+    /// What a steady honest node sent for custody in each slot, on average.
+    fn custody_bytes(&self) -> Vec<u64> {
+        let mut means = Vec::new();
+        let note = |slot: &Slot| {
+            let sent = slot.steady().filter_map(|node| node.up_bytes().get("custody").copied());
+            means.push(sent.sum::<u64>() / slot.steady().count() as u64);
+        };
+        judge(&self.run, &Scope::default(), None, note).unwrap();
+        means
     }
 
     fn entries(&self, slot: u64) -> Vec<Entry> {
@@ -80,6 +91,22 @@ fn the_deadline_holds_at_full_scale_against_liars() {
     let scenario = public("hostile-liar", Overrides { slots: Some(1), ..Overrides::default() });
     let outcome = simulate_until(scenario, 0, |_| false).passed();
     assert!(outcome.cases(Check::Audit) > 3500);
+    assert!(outcome.custody_bytes()[0] < 500_000, "{:?}", outcome.custody_bytes());
+}
+
+#[test]
+fn spoilers_cost_a_second_fetch_of_the_row_once_and_then_only_its_proofs() {
+    let run = |spoilers: f64| {
+        let groups = format!(
+            "{{ share = {}, behaviour = 'liar' }}, {{ share = {spoilers}, behaviour = 'corrupt' }}",
+            0.6 - spoilers
+        );
+        let text = format!("slots = 2\nmalicious = [{groups}]\nexpect.audit = 'all'");
+        let overrides = Overrides { grid: Some(32), ..Overrides::default() };
+        simulate(Scenario::parse(&text).unwrap().with(overrides).unwrap()).passed().custody_bytes()
+    };
+    let (clean, spoilt) = (run(0.0), run(0.3));
+    assert!(clean[1] < spoilt[1] && spoilt[1] < spoilt[0], "{clean:?} {spoilt:?}");
 }
 
 #[test]

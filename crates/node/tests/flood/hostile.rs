@@ -111,7 +111,14 @@ impl Hostile {
     }
 
     fn fetch(&mut self, slot: u64) -> Message {
-        Message::Fetch(Fetch { slot, line: self.line(), lines: 1, first: 0, count: 16 })
+        Message::Fetch(Fetch {
+            slot,
+            line: self.line(),
+            lines: 1,
+            first: 0,
+            count: 16,
+            bare: false,
+        })
     }
 
     fn line(&mut self) -> LineId {

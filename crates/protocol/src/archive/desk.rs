@@ -61,8 +61,8 @@ impl Desk {
         order: Order,
     ) -> Result<(), Dropped> {
         let entry = ledger.entries.get(&order.slot).ok_or(Dropped::Misdirected)?;
-        let is_on_shelf = match order.cells {
-            Some(fetch) => shelf.line(env.now, order.slot, fetch.line).is_some(),
+        let is_on_shelf = match order.source() {
+            Some(line) => shelf.line(env.now, order.slot, line).is_some(),
             None => shelf.any(order.slot).is_some(),
         };
         let load = if is_on_shelf { None } else { Some(axis_on_disk(entry, &order)?) };
@@ -147,11 +147,10 @@ impl Waiting {
 
 /// Which of the slot's two files may have what `order` is for.
 fn axis_on_disk(entry: &Entry, order: &Order) -> Result<Axis, Dropped> {
-    let axis = match order.cells {
-        Some(fetch) => Some(fetch.line.axis()).filter(|&axis| {
+    let axis = match order.source() {
+        Some(line) => Some(line.axis()).filter(|&axis| {
             let holding = entry.holding(axis);
-            holding.band == Band::of_line(fetch.line)
-                && (holding.is_unchecked || holding.has(fetch.line))
+            holding.band == Band::of_line(line) && (holding.is_unchecked || holding.has(line))
         }),
         // Whoever wants the manifest is likely to want columns next.
         None => AXES.into_iter().rfind(|&axis| entry.holding(axis).may_have_any()),

@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use super::ledger::Entry;
 use super::order::Order;
 use crate::tuning::archive::{MATE_DUE_DATAGRAMS, PATRONS_PER_BAND};
+use crate::wire::Fetch;
 use crate::{Band, Env, Network, SlotInfo, Validator};
 
 /// Whether the column custodian `server` owes `asker` the cells where their bands cross.
@@ -59,11 +60,17 @@ fn due(env: &Env, entry: &Entry, peer: Validator, order: &Order) -> u16 {
     if columns == entry.holding(Axis::Column).band {
         return MATE_DUE_DATAGRAMS + pages_needed(env.network.side) as u16;
     }
-    let is_crossing = order.cells.is_some_and(|fetch| {
-        let ends = [fetch.first, fetch.first + fetch.count - 1];
-        fetch.line.axis() == Axis::Column
-            && ends.iter().all(|&row| Band::of_line(LineId::new(Axis::Row, row)) == rows)
-    });
+    let is_crossing =
+        order.cells.is_some_and(|fetch| rows.lines().any(|row| is_for_row(fetch, row)));
     let is_owed = is_crossing && is_patron(&env.network, &entry.info, env.me.validator, peer);
-    if is_owed { Band::width(Axis::Column) * Band::width(Axis::Row) / 2 } else { 0 }
+    // Once bare, two columns to a datagram, and once more with a proof in each column.
+    if is_owed { Band::width(Axis::Column) / 2 + Band::width(Axis::Column) } else { 0 }
+}
+
+/// Whether `fetch` takes no more from any column than the pair that holds its cell of `row`.
+fn is_for_row(fetch: Fetch, row: LineId) -> bool {
+    match fetch.line.axis() {
+        Axis::Row => fetch.bare && fetch.line == row,
+        Axis::Column => (fetch.first, fetch.count) == (row.index() & !1, 2),
+    }
 }

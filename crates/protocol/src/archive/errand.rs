@@ -2,6 +2,9 @@
 //!
 //! Rows are first sought in the columns, which is how every slot is completed, and columns first
 //! among mates. Whatever that leaves is sought the other way.
+//!
+//! A row's cells are asked for *bare*, and checked together against its root. If one of them has
+//! *spoilt* it, they are all asked for again with proofs.
 
 use std::sync::Arc;
 
@@ -12,7 +15,7 @@ use super::ledger::Entry;
 use crate::fetch::{Found, Goal, Holders, NodeFetcher};
 use crate::tuning::archive::{DOWNLINK_SHARE, RUMOUR_PATIENCE, STALL};
 use crate::wire::Message;
-use crate::{Custody, Env, Party, Time, Validator};
+use crate::{Custody, Dropped, Env, Party, Time, Validator};
 
 #[derive(Debug)]
 pub(super) struct Errand {
@@ -22,18 +25,24 @@ pub(super) struct Errand {
     lacking: Vec<LineId>,
     /// Lines that wait for the rest of their band, so that it is written once.
     found: Vec<Arc<Line>>,
+    /// Whether rows are sought with proofs.
+    is_wary: bool,
+    /// Whether it has had to become so.
+    pub was_spoilt: bool,
     has_turned: bool,
     is_over: bool,
 }
 
 impl Errand {
     /// `known` is anything of the slot's that has its manifest.
-    pub fn new(env: &mut Env, entry: &Entry, known: Option<&Custody>) -> Self {
+    pub fn new(env: &mut Env, entry: &Entry, known: Option<&Custody>, is_wary: bool) -> Self {
         let mut errand = Self {
             slot: entry.info.slot,
             fetcher: NodeFetcher::new(env, entry.subject(env), DOWNLINK_SHARE),
             lacking: entry.holdings.iter().flat_map(|holding| holding.lacking()).collect(),
             found: Vec::new(),
+            is_wary,
+            was_spoilt: false,
             has_turned: false,
             is_over: false,
         };
@@ -48,10 +57,14 @@ impl Errand {
         errand
     }
 
-    pub fn receive(&mut self, env: &mut Env, message: &Message) {
-        if let Err(cause) = self.fetcher.receive(env.now, message, &*env.keys, &mut env.work) {
-            env.counters.count(cause);
-        }
+    pub fn receive(&mut self, env: &mut Env, from: Party, message: &Message) {
+        let outcome = match (from, message) {
+            (Party::Peer(peer), Message::Cells(cells)) if cells.is_bare() => {
+                self.fetcher.receive_bare(env.now, peer, cells, &mut env.work)
+            }
+            _ => self.fetcher.receive(env.now, message, &*env.keys, &mut env.work),
+        };
+        outcome.unwrap_or_else(|cause| env.counters.count(cause));
         self.collect(env);
     }
 
@@ -102,8 +115,11 @@ impl Errand {
 
     fn seek_lines(&mut self, env: &mut Env) {
         for &line in &self.lacking {
-            let is_across = (line.axis() == Axis::Row) != self.has_turned;
-            let goal = if is_across { Goal::across(line) } else { Goal::Line(line) };
+            let goal = match (line.axis(), self.has_turned) {
+                (Axis::Row, false) if !self.is_wary => Goal::Bare(line),
+                (Axis::Row, false) | (Axis::Column, true) => Goal::across(line),
+                (Axis::Row, true) | (Axis::Column, false) => Goal::Line(line),
+            };
             self.fetcher.want(env.now, goal, &mut env.work);
         }
     }
@@ -119,7 +135,12 @@ impl Errand {
                 Found::Refused(Goal::Manifest) => self.stop(),
                 // A line that fails by its own cells would fail whoever sent them.
                 Found::Refused(Goal::Line(line)) => self.strike_off(line),
-                Found::Line(_) | Found::Refused(Goal::Across(_)) => {}
+                Found::Refused(Goal::Bare(row)) if self.lacking.contains(&row) => {
+                    env.counters.count(Dropped::Unverifiable);
+                    (self.is_wary, self.was_spoilt) = (true, true);
+                    self.fetcher.want(env.now, Goal::across(row), &mut env.work);
+                }
+                Found::Line(_) | Found::Refused(Goal::Across(_) | Goal::Bare(_)) => {}
             }
         }
     }
@@ -127,6 +148,7 @@ impl Errand {
     fn strike_off(&mut self, line: LineId) {
         self.lacking.retain(|&other| other != line);
         self.fetcher.cancel(Goal::Line(line));
+        self.fetcher.cancel(Goal::Bare(line));
         if self.lacking.iter().all(|&other| Goal::across(other) != Goal::across(line)) {
             self.fetcher.cancel(Goal::across(line));
         }

@@ -51,6 +51,8 @@ pub struct Archive {
     /// Only one load is with the disk at a time, so the live slot's columns wait for at most one.
     is_loading: bool,
     is_disk_failing: bool,
+    /// Until when rows are fetched with proofs from the first, because a bare one was spoilt.
+    wary_until: Time,
     /// When to look through the ledger for something to do.
     review_at: Option<Time>,
 }
@@ -66,6 +68,7 @@ impl Archive {
             handover: None,
             is_loading: false,
             is_disk_failing: false,
+            wary_until: Time::default(),
             review_at: None,
         }
     }

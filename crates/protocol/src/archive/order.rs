@@ -2,11 +2,11 @@
 
 use std::ops::Range;
 
-use larkspur_grid::{LineId, Side, page_count};
+use larkspur_grid::{Axis, CELL_BYTES, LineId, Side, page_count};
 
 use super::shelf::Shelf;
 use crate::wire::{Cells, Fetch, Message};
-use crate::{Band, Dropped, Env};
+use crate::{Band, Dropped, Env, Time};
 
 #[derive(Clone, Debug)]
 pub(super) struct Order {
@@ -26,18 +26,22 @@ impl Order {
         Ok(Self { slot, cells: None, remaining })
     }
 
-    /// The pairs that cover the cells of `fetch`, whose lines must all be in one band.
+    /// The pairs that cover the cells of `fetch`, which must all come from one band.
     pub fn cells(side: Side, fetch: Fetch) -> Result<Self, Dropped> {
-        let width = Band::width(fetch.line.axis());
         let end = usize::from(fetch.first) + usize::from(fetch.count);
-        let lines_fit = (1..=width - fetch.line.index() % width).contains(&fetch.lines.into());
-        if !lines_fit || fetch.count == 0 || end > side.get() {
+        let is_on_grid = fetch.count > 0 && end <= side.get();
+        if !is_on_grid || usize::from(fetch.line.index()) >= side.get() || !is_in_one_band(fetch) {
             return Err(Dropped::Malformed);
         }
         let first = fetch.first & !1;
         let count = end.next_multiple_of(2) as u16 - first;
         let remaining = 0..u16::from(fetch.lines) * count / 2;
         Ok(Self { slot: fetch.slot, cells: Some(Fetch { first, count, ..fetch }), remaining })
+    }
+
+    /// The first line that it takes to answer, unless it is for pages.
+    pub fn source(&self) -> Option<LineId> {
+        self.cells.map(|fetch| if fetch.bare { column(fetch.first) } else { fetch.line })
     }
 
     /// The next datagram, passing over any for which the shelf does not have what it takes.
@@ -50,8 +54,38 @@ impl Order {
         self.remaining.find_map(|pair| {
             let line = LineId::new(fetch.line.axis(), fetch.line.index() + pair / pairs);
             let first = fetch.first + pair % pairs * 2;
-            let proven = shelf.line(env.now, slot, line)?.prove(first, 2).into();
-            Some(Message::Cells(Cells { slot, line, first, count: 2, proven }))
+            let bytes = match fetch.bare {
+                true => bare_pair(env.now, shelf, slot, line, first)?,
+                false => shelf.line(env.now, slot, line)?.prove(first, 2),
+            };
+            Some(Message::Cells(Cells { slot, line, first, count: 2, proven: bytes.into() }))
         })
     }
+}
+
+fn column(index: u16) -> LineId {
+    LineId::new(Axis::Column, index)
+}
+
+fn is_in_one_band(fetch: Fetch) -> bool {
+    let fit = |first: LineId, count: u16| {
+        let width = Band::width(first.axis());
+        (1..=width - first.index() % width).contains(&count)
+    };
+    match fetch.bare {
+        true => {
+            (fetch.line.axis(), fetch.lines) == (Axis::Row, 1)
+                && fit(column(fetch.first), fetch.count)
+        }
+        false => fit(fetch.line, fetch.lines.into()),
+    }
+}
+
+/// The cells of `row` in column `first` and the next.
+fn bare_pair(now: Time, shelf: &mut Shelf, slot: u64, row: LineId, first: u16) -> Option<Vec<u8>> {
+    let mut pair = Vec::with_capacity(2 * CELL_BYTES);
+    for index in [first, first + 1] {
+        pair.extend_from_slice(shelf.line(now, slot, column(index))?.cell(row.index()));
+    }
+    Some(pair)
 }

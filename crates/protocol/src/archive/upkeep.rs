@@ -5,7 +5,7 @@ use larkspur_grid::Axis;
 use super::errand::Errand;
 use super::ledger::AXES;
 use super::{Archive, use_disk};
-use crate::tuning::archive::{CHECK_GAP, ERRANDS_MAX, STALL};
+use crate::tuning::archive::{CHECK_GAP, ERRANDS_MAX, STALL, WARINESS};
 use crate::wire::{Cells, Message};
 use crate::{DiskRequest, Env, Party, Time, Validator};
 
@@ -15,7 +15,7 @@ impl Archive {
             self.make_way_for_gift(env, peer, cells);
         }
         if let Some(errand) = self.errands.iter_mut().find(|it| Some(it.slot) == message.slot()) {
-            errand.receive(env, message);
+            errand.receive(env, from, message);
             self.settle_errands(env);
         }
     }
@@ -30,7 +30,7 @@ impl Archive {
             && entry.info.in_committee(from)
             && let Some(known) = self.shelf.any(cells.slot)
         {
-            self.errands.push(Errand::new(env, entry, Some(known)));
+            self.errands.push(Errand::new(env, entry, Some(known), env.now < self.wary_until));
         }
     }
 
@@ -67,7 +67,12 @@ impl Archive {
                 && self.errands.iter().all(|errand| errand.slot != slot)
                 && !is_too_late
             {
-                self.errands.push(Errand::new(env, entry, self.shelf.any(slot)));
+                self.errands.push(Errand::new(
+                    env,
+                    entry,
+                    self.shelf.any(slot),
+                    now < self.wary_until,
+                ));
             }
         }
     }
@@ -83,8 +88,12 @@ impl Archive {
             }
         }
         while let Some(place) = self.errands.iter().position(Errand::is_over) {
+            let errand = self.errands.remove(place);
+            if errand.was_spoilt {
+                self.wary_until = env.now + WARINESS;
+            }
             // This counts even if it succeeded, since its saves may yet fail.
-            let entry = self.ledger.entries.get_mut(&self.errands.remove(place).slot);
+            let entry = self.ledger.entries.get_mut(&errand.slot);
             entry.into_iter().for_each(|entry| entry.back_off(env.now));
             self.review_soon(env);
         }

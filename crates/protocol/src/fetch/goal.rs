@@ -17,6 +17,9 @@ pub(crate) enum Goal {
     /// An even line and the next, from the custodians of the lines that cross them. A unit is the
     /// pair of cells where one of those does.
     Across(LineId),
+    /// A row, from the custodians of the columns, at under half the cost of [`Goal::Across`]. A unit
+    /// is a pair of its cells with no proof, so one wrong unit has it refused at the end.
+    Bare(LineId),
 }
 
 /// Those who can be asked for a unit.
@@ -42,12 +45,17 @@ impl Goal {
         [(Self::Line(cells.line), cells.first / 2), (across, cells.line.index())]
     }
 
+    /// Whether its units are spread over many bands, each of which has only a few.
+    pub fn is_scattered(self) -> bool {
+        matches!(self, Self::Across(_) | Self::Bare(_))
+    }
+
     /// How many units there are, and how many are enough.
     pub fn units(self, context: &Context) -> (usize, usize) {
         let side = context.side;
         match self {
             Self::Manifest => (page_count(side), pages_needed(side)),
-            Self::Line(_) => (side.half(), side.half() / 2),
+            Self::Line(_) | Self::Bare(_) => (side.half(), side.half() / 2),
             Self::Across(_) => (side.get(), side.half()),
         }
     }
@@ -59,7 +67,7 @@ impl Goal {
         match self {
             Self::Line(LineId::Column(_)) => used.div_ceil(2)..half / 2,
             Self::Across(LineId::Column(_)) => used..half,
-            Self::Line(row) if is_empty(row) => 0..half / 2,
+            Self::Line(row) | Self::Bare(row) if is_empty(row) => 0..half / 2,
             Self::Across(row) if is_empty(row) => 0..half,
             _ => 0..0,
         }
@@ -71,6 +79,7 @@ impl Goal {
             Self::Manifest => Holders::Anybody,
             Self::Line(line) => Holders::Of(Band::of_line(line)),
             Self::Across(line) => Holders::Of(Band::of_line(crossing(line, unit))),
+            Self::Bare(row) => Holders::Of(Band::of_line(crossing(row, 2 * unit))),
         }
     }
 
@@ -79,12 +88,14 @@ impl Goal {
         let (first, count) = (units.start, units.end - units.start);
         match self {
             Self::Manifest => Message::FetchPages { slot, first, count },
-            Self::Line(line) => {
-                Message::Fetch(Fetch { slot, line, lines: 1, first: 2 * first, count: 2 * count })
+            Self::Line(line) | Self::Bare(line) => {
+                let (first, count, bare) = (2 * first, 2 * count, self == Self::Bare(line));
+                Message::Fetch(Fetch { slot, line, lines: 1, first, count, bare })
             }
             Self::Across(target) => {
                 let (line, lines) = (crossing(target, first), count as u8);
-                Message::Fetch(Fetch { slot, line, lines, first: target.index(), count: 2 })
+                let first = target.index();
+                Message::Fetch(Fetch { slot, line, lines, first, count: 2, bare: false })
             }
         }
     }
@@ -93,7 +104,7 @@ impl Goal {
     pub fn lines(self) -> Vec<LineId> {
         match self {
             Self::Manifest => Vec::new(),
-            Self::Line(line) => vec![line],
+            Self::Line(line) | Self::Bare(line) => vec![line],
             Self::Across(line) => vec![line, LineId::new(line.axis(), line.index() + 1)],
         }
     }

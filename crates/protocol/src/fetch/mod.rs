@@ -3,7 +3,7 @@
 //! One engine serves readers, row completion, repair and the download after a denial. Its owner
 //! names [`Goal`]s, supplies peers when it runs out of them, and carries its messages. The engine
 //! decides whom to ask for what, paces its requests so that the answers fit the downlink, checks
-//! every datagram against the builder's signed header, and hands back what it has [`Found`].
+//! all that comes against the builder's signed header, and hands back what it has [`Found`].
 //!
 //! It never gives up. The owner watches [`Fetcher::progressed_at`] and decides when to try another
 //! way, or to stop.
@@ -45,7 +45,7 @@ pub(crate) enum Found {
     Manifest,
     /// A line that matches its root. If it is a column, it passes.
     Line(Arc<Line>),
-    /// Every unit verified, and yet together they do not: the builder has cheated.
+    /// The units do not make what was committed to. Unless they were bare, the builder has cheated.
     Refused(Goal),
 }
 
@@ -209,6 +209,26 @@ impl Fetcher {
         }
     }
 
+    /// Takes in a bare pair. Only a peer that was asked is given the chance to spoil a row.
+    pub fn receive_bare(
+        &mut self,
+        now: Time,
+        from: Validator,
+        cells: &Cells,
+        work: &mut Work,
+    ) -> Result<(), Dropped> {
+        self.intake.arrived();
+        let (goal, unit) = (Goal::Bare(cells.line), cells.first / 2);
+        if !self.lacks(goal, unit) {
+            return Ok(());
+        }
+        if cells.count != 2 || !self.sources.has_asked(goal.holders(unit), from) {
+            return Err(Dropped::Misdirected);
+        }
+        self.add(now, goal, unit, &cells.proven, work);
+        Ok(())
+    }
+
     fn ask(&mut self, now: Time, with_spare: bool) {
         let slot = self.subject.context.slot;
         for (goal, want) in &mut self.wants {
@@ -285,7 +305,7 @@ impl Fetcher {
         want.add(now, &mut self.sources, unit, bytes);
         self.progressed_at = now;
         // Across lines, an answer opens no window that is of any further use.
-        if !matches!(goal, Goal::Across(_)) {
+        if !goal.is_scattered() {
             self.plan_soon();
         }
         self.conclude(goal, work);

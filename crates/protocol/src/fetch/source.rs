@@ -22,6 +22,7 @@ use crate::{Time, Validator};
 pub(super) struct Source {
     pub peer: Validator,
     round_trip: Duration,
+    was_asked: bool,
     /// Whether the last thing that it did, for any goal, was to deliver.
     is_proven: bool,
     /// The units that it may owe at once, when it is proven.
@@ -35,7 +36,7 @@ impl Source {
     /// Notes a request, and says when to stop waiting for it. That time is never extended, so a
     /// trickle of answers holds nobody up.
     pub fn asked(&mut self, now: Time, units: u16) -> Time {
-        self.owed += units;
+        (self.owed, self.was_asked) = (self.owed + units, true);
         now + self.round_trip * 9 / 8 + LAPSE_SLACK + LAPSE_PER_UNIT * self.owed.into()
     }
 
@@ -118,6 +119,7 @@ impl Sources {
             self.all.push(Source {
                 peer,
                 round_trip,
+                was_asked: false,
                 is_proven: false,
                 window,
                 owed: 0,
@@ -129,6 +131,11 @@ impl Sources {
         let is_new = !members.contains(&id);
         members.extend(is_new.then_some(id));
         is_new
+    }
+
+    /// Whether `peer` is in a group, and has been asked for anything.
+    pub fn has_asked(&self, holders: Holders, peer: Validator) -> bool {
+        self.members(holders).any(|(_, source)| source.peer == peer && source.was_asked)
     }
 
     pub fn get(&mut self, id: SourceId) -> &mut Source {

@@ -75,7 +75,7 @@ impl Want {
         let needed = enough - zeros.len();
         let mut units = vec![Unit::Wanted; count];
         units[zeros].fill(Unit::Zero);
-        let cursor = if matches!(goal, Goal::Across(_)) { offset % count as u16 } else { 0 };
+        let cursor = if goal.is_scattered() { offset % count as u16 } else { 0 };
         Self {
             goal,
             units,
@@ -110,7 +110,7 @@ impl Want {
         })
     }
 
-    /// Takes in a verified unit that it lacks. The credit goes to whoever was asked for it, since
+    /// Takes in a unit that it lacks. The credit goes to whoever was asked for it, since
     /// the sender of a page or of a reader's cells cannot be known.
     pub fn add(&mut self, now: Time, sources: &mut Sources, unit: u16, bytes: &[u8]) {
         self.units[usize::from(unit)] = Unit::Here(bytes.into());
@@ -159,9 +159,9 @@ impl Want {
 
     /// The next request, if what is owed falls short. `with_spare` asks for enough to cover loss.
     pub fn ask(&mut self, now: Time, sources: &mut Sources, with_spare: bool) -> Option<Request> {
-        let Choice { source, units, trial_odds } = match self.goal {
-            Goal::Across(_) => self.choose_across(now, sources)?,
-            _ => self.choose_along(now, sources, with_spare)?,
+        let Choice { source, units, trial_odds } = match self.goal.is_scattered() {
+            true => self.choose_across(now, sources)?,
+            false => self.choose_along(now, sources, with_spare)?,
         };
         self.units[units.start.into()..units.end.into()].fill(Unit::Owed);
         self.cursor = units.end % self.units.len() as u16;

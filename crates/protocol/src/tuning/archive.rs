@@ -55,8 +55,11 @@ pub const MATE_DUE_DATAGRAMS: u16 = 50;
 
 /// How long before a slot's start the archive stops fetching: one round trip to most peers.
 pub const QUIET_LEAD: Duration = ms(200);
-/// The time over which nodes start on their rows, once the live slot is over.
-pub const COMPLETION_SPREAD: Duration = ms(1500);
+/// The time over which nodes start on their rows, once the live slot is over. It leaves time to
+/// fetch a row twice.
+pub const COMPLETION_SPREAD: Duration = ms(700);
+/// How long a spoilt row makes a node ask for proofs. Spoilers then cost it a tenth more at most.
+pub const WARINESS: Duration = ms(120_000);
 /// Slots that are fetched at once. Each holds up to 2 MB meanwhile.
 pub const ERRANDS_MAX: usize = 3;
 /// The share of the downlink for each of them.

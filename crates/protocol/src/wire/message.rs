@@ -1,7 +1,7 @@
 //! The messages: a kind byte, the slot, then the fields in order.
 
 use bytes::{BufMut, Bytes};
-use larkspur_grid::{Axis, Column, LineId, Position, Row};
+use larkspur_grid::{Axis, CELL_BYTES, Column, LineId, Position, Row};
 
 use super::cursor::put_contact;
 use super::{Cookie, Cursor, Hop, Malformed, Page, Piece};
@@ -63,7 +63,7 @@ pub struct Seed {
     pub shard: Bytes,
 }
 
-/// One cell, or an aligned pair, proven against the root of a line.
+/// One cell, or an aligned pair, proven against the root of a line, or else [bare](Self::is_bare).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Cells {
     /// The slot.
@@ -91,6 +91,8 @@ pub struct Fetch {
     pub first: u16,
     /// How many cells of each.
     pub count: u16,
+    /// Whether the line is a row, to be cut from the recipient's columns and sent without paths.
+    pub bare: bool,
 }
 
 /// A roll call's question.
@@ -117,6 +119,13 @@ pub struct Status {
     pub holds: bool,
     /// How long ago the poll arrived, so that the asker can tell a fresh answer from a stale one.
     pub age_ms: u16,
+}
+
+impl Cells {
+    /// Whether it has no path, and so rests on its sender's word until its whole line is checked.
+    pub fn is_bare(&self) -> bool {
+        self.proven.len() == usize::from(self.count) * CELL_BYTES
+    }
 }
 
 impl Poll {
@@ -241,7 +250,7 @@ impl Message {
             Self::FetchPages { first, count, .. } => put_u16s(out, &[*first, *count]),
             Self::Fetch(fetch) => {
                 put_u16s(out, &[pack_line(fetch.line), fetch.first, fetch.count]);
-                out.put_u8(fetch.lines);
+                out.put_slice(&[fetch.lines, fetch.bare.into()]);
             }
             Self::Page(page) => {
                 out.put_u16_le(page.index());
@@ -304,7 +313,8 @@ impl Message {
             13 => Self::FetchPages { slot, first: input.u16()?, count: input.u16()? },
             14 => {
                 let (line, first, count) = (unpack_line(input.u16()?), input.u16()?, input.u16()?);
-                Self::Fetch(Fetch { slot, line, first, count, lines: input.u8()? })
+                let (lines, bare) = (input.u8()?, input.bool()?);
+                Self::Fetch(Fetch { slot, line, first, count, lines, bare })
             }
             15 => {
                 let (index, header) = (input.u16()?, Header::from_bytes(&input.array()?));

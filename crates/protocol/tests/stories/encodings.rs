@@ -44,7 +44,7 @@ fn messages() -> Vec<(Message, &'static str)> {
     let cells = Cells { slot, line, first: 6, count: 2, proven: data.clone() };
     let poll = Poll { slot, header: [0xdd; 20], nonce: 6, beat_ms: 1 };
     let status = Status { slot, nonce: 6, holds: true, age_ms: 300 };
-    let fetch = Fetch { slot, line, lines: 4, first: 6, count: 2 };
+    let fetch = Fetch { slot, line, lines: 4, first: 6, count: 2, bare: false };
     let page = Page::new(Hop::ToSpinner, slot, 3, &header(), &data);
     vec![
         (Message::Challenge(COOKIE), "00 0102030405060708"),
@@ -67,7 +67,7 @@ fn messages() -> Vec<(Message, &'static str)> {
         (Message::Status(status), "0b 09000000 06000000 01 2c01"),
         (Message::Dismiss { slot }, "0c 09000000"),
         (Message::FetchPages { slot, first: 1, count: 2 }, "0d 09000000 0100 0200"),
-        (Message::Fetch(fetch), "0e 09000000 0b00 0600 0200 04"),
+        (Message::Fetch(fetch), "0e 09000000 0b00 0600 0200 04 00"),
         (Message::Page(page), "0f 09000000 0300 dd*148 eeff"),
     ]
 }

@@ -5,7 +5,7 @@
 //! out under the index of the real one, in the hope of being taken for it.
 
 use bytes::Bytes;
-use larkspur_grid::{LineId, page_count};
+use larkspur_grid::{CELL_BYTES, LineId, page_count};
 use larkspur_protocol::wire::{Cells, Fetch, Hop, Message, Page, Piece};
 use larkspur_protocol::{Custody, Party};
 
@@ -31,6 +31,7 @@ impl Conduct for Corrupt {
             Message::Ask { slot, position } => {
                 vec![self.cells(stage, slot, LineId::Column(position.column), position.row.0, 1)]
             }
+            Message::Fetch(fetch) if fetch.bare => spoilers(&mut stage.plot.dice, fetch),
             Message::Fetch(Fetch { slot, line, first, count, .. }) => {
                 let pairs = (first & !1..first.saturating_add(count)).step_by(2);
                 let pairs = pairs.take(ANSWERS_MAX.into());
@@ -117,6 +118,14 @@ impl Corrupt {
         };
         (0..count).map(fake).collect()
     }
+}
+
+/// Wrong cells that have no proof to give them away, so that the asker's whole row is in vain.
+fn spoilers(dice: &mut Dice, Fetch { slot, line, first, count, .. }: Fetch) -> Vec<Message> {
+    let proven = Bytes::from(vec![dice.bits() as u8; 2 * CELL_BYTES]);
+    let pairs = (first..first.saturating_add(count)).step_by(2).take(ANSWERS_MAX.into());
+    let spoiler = |first| Cells { slot, line, first, count: 2, proven: proven.clone() };
+    pairs.map(spoiler).map(Message::Cells).collect()
 }
 
 /// A piece that goes where `real` would, with a flipped bit, or with the contents of `other`.

@@ -151,13 +151,14 @@ fn poll(stage: &mut Stage) -> Message {
     Message::Poll(Poll { slot: stage.slot(), header: Default::default(), nonce, beat_ms: 1 })
 }
 
-/// The cells that its own rows need, which a patron serves before any other request.
+/// The cells that its own row needs, which a patron serves before any other request. They cost
+/// most with their proofs.
 fn claim(stage: &mut Stage, peer: Validator) -> Option<Message> {
     let line = stage.band_of(peer)?.lines().next()?;
     let rows = Band::assigned(&stage.scene.context, &stage.env.me.key, Axis::Row);
     let (first, count) = (rows.lines().next()?.index(), Band::width(Axis::Row));
     let lines = Band::width(Axis::Column) as u8;
-    Some(Message::Fetch(Fetch { slot: stage.slot(), line, lines, first, count }))
+    Some(Message::Fetch(Fetch { slot: stage.slot(), line, lines, first, count, bare: false }))
 }
 
 /// A whole band, of this slot or of one that has to be read from disk.
@@ -168,5 +169,5 @@ fn fetch(stage: &mut Stage, peer: Validator) -> Option<Message> {
         false => stage.plot.dice.below(stage.slot()),
     };
     let (lines, count) = (Band::width(Axis::Column) as u8, stage.env.network.side.get() as u16);
-    Some(Message::Fetch(Fetch { slot, line, lines, first: 0, count }))
+    Some(Message::Fetch(Fetch { slot, line, lines, first: 0, count, bare: false }))
 }
