@@ -4,7 +4,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use crate::Time;
-use crate::tuning::{DROWNED_BACKLOG, DROWNED_SHARE, PACER_LEAD, PACER_SHARE, SILENCE_MAX};
+use crate::tuning::{
+    DROWNED_BACKLOG, DROWNED_SHARE, PACER_LEAD, PACER_SHARE, SILENCE_MAX, STALL_MAX,
+};
 use crate::wire::HEADERS_BYTES;
 
 /// When a link of a given rate will have carried all that it has been given.
@@ -103,7 +105,12 @@ impl Gauge {
         if now.since(heard_at) > SILENCE_MAX {
             self.silence = heard_at..now;
         }
-        let arrived = now - waited;
+        // Far behind with our socket, we take the nearest peers' answers for all that came in time.
+        if waited > STALL_MAX {
+            self.overrun(now);
+        }
+        // Stamps that are a little out of order must not pass for a clock that has stepped back.
+        let arrived = (now - waited).max(self.model.last.min(now));
         self.model.add(arrived, payload_bytes);
         if self.model.ahead_of(arrived) > DROWNED_BACKLOG {
             self.model.clear_at_ns = u128::from((arrived + DROWNED_BACKLOG).0) * 1000;
@@ -128,13 +135,23 @@ impl Gauge {
 mod tests {
     use super::*;
 
-    /// Whether 200 datagrams of 1 ms each, `gap` apart and all read at once, drown the link.
+    /// Whether 200 datagrams of 1 ms each, `gap` apart and read fifty at once, drown the link.
     fn drowns(gap: Duration) -> bool {
         let mut gauge = Gauge::new(8_000_000);
-        for left in (0..200).rev() {
-            gauge.received(Time(1_000_000), gap * left, 1000 - HEADERS_BYTES);
+        for (batch, left) in (0..4).flat_map(|batch| (0..50).rev().map(move |it| (batch, it))) {
+            gauge.received(Time(1_000_000) + gap * 50 * batch, gap * left, 1000 - HEADERS_BYTES);
         }
         gauge.drowned_at().is_some()
+    }
+
+    #[test]
+    fn stamps_that_are_out_of_order_do_not_hide_a_full_link() {
+        let mut gauge = Gauge::new(8_000_000);
+        for count in 0..200 {
+            let waited = Duration::from_millis(2 * (count % 2));
+            gauge.received(Time(1_000_000 + 1000 * count), waited, 1000 - HEADERS_BYTES);
+        }
+        assert!(gauge.drowned_at().is_some());
     }
 
     #[test]

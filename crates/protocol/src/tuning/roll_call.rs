@@ -23,7 +23,7 @@ pub const TALLIES_MAX: u128 = 6 * crate::DEADLINE.as_micros() / TALLY_GAP.as_mic
 pub const TALLY_GAP: Duration = ms(10);
 /// The time between anybody else's.
 pub const TALLY_GAP_OTHERS: Duration = ms(40);
-/// How late a tally may be before the node assumes that it was not listening meanwhile.
+/// How late a tally may be, or a datagram be read, before the node assumes that it is not listening.
 pub const STALL_MAX: Duration = ms(100);
 /// The least time between repeated answers. A "no" that is not repeated lapses after two beats.
 pub const BEAT_MIN: Duration = ms(30);

@@ -22,6 +22,8 @@ struct Stage {
     /// Answers on their way: when they arrive, from whom, and what they say.
     flying: Vec<(Time, Who, Message)>,
     beating: Vec<(Who, Poll, Time)>,
+    /// How long every answer waits in the voter's socket, behind junk that is costly to check.
+    backlog: Duration,
 }
 
 impl Stage {
@@ -33,7 +35,8 @@ impl Stage {
         net.begin(0);
         let band = net.cast.column_band(voter, 0);
         wares.manifest().chain(wares.columns(band)).for_each(|it| net.say(NODES, voter, it));
-        Self { net, voter, wares, sample: Wares::sample, flying: Vec::new(), beating: Vec::new() }
+        let (flying, beating) = Default::default();
+        Self { net, voter, wares, sample: Wares::sample, flying, beating, backlog: ms(0) }
     }
 
     /// Plays the puppets for `span`.
@@ -63,9 +66,17 @@ impl Stage {
                 let status = Message::Status(Status { slot, nonce, holds, age_ms });
                 self.flying.push((now + delay, who, status));
             }
-            for (_, who, message) in self.flying.extract_if(.., |it| it.0 <= now) {
-                self.net.say(who, self.voter, message);
-            }
+            self.land();
+        }
+    }
+
+    fn land(&mut self) {
+        let (cast, now, waited) = (self.net.cast.clone(), self.net.now, self.backlog);
+        let landed = self.flying.extract_if(.., |it| it.0 + waited <= now);
+        let sealed = landed.map(|(_, who, it)| (who, cast.seal(who, self.voter, 0, &it)));
+        let junk = (!waited.is_zero()).then(|| (NODES, Default::default()));
+        for (who, bytes) in sealed.chain(junk) {
+            self.net.give(self.voter, Input::Datagram { from: cast.address(who), bytes, waited });
         }
     }
 
@@ -174,6 +185,14 @@ fn a_victim_whose_socket_overflows_is_not_fooled_by_what_gets_through() {
         stage.play(ms(20), |who| withholding(who).filter(|_| who % 5 < 3));
     }
     assert_eq!(stage.net.verdict(stage.voter, 0).unwrap().reason, Reason::RollCallFailed);
+}
+
+#[test]
+fn a_victim_that_is_kept_behind_with_its_socket_is_not_fooled_by_the_answers_that_seem_prompt() {
+    for backlog in [150, 250, 350].map(ms) {
+        let verdict = Stage { backlog, ..Stage::new() }.play_out(withholding);
+        assert_eq!(verdict.reason, Reason::RollCallFailed, "{backlog:?} behind");
+    }
 }
 
 #[test]
