@@ -122,6 +122,16 @@ pub struct Group {
     pub drown: Drown,
     /// The share of bands that a boycott leaves out, or of mates that are not favoured.
     pub starve_share: f64,
+    /// The share of its honest mates that an inciter asks to relay each parcel.
+    pub incite_share: f64,
+    /// It behaves well until this time in each slot.
+    pub from_ms: u64,
+    /// Parcels that it relays to each honest mate whatever else it does, to be taken for a worker.
+    pub bribes: u16,
+    /// Whether it also takes all that its honest mates will lend.
+    pub drains: bool,
+    /// Whether it also sends each parcel back to its relay.
+    pub echoes: bool,
 }
 
 /// Whom a `victims` group floods, to keep the noes from its victims.
@@ -315,6 +325,11 @@ impl Default for Group {
             flood_mbit: 1.0,
             drown: Drown::Nobody,
             starve_share: 0.04,
+            incite_share: 1.0,
+            from_ms: 0,
+            bribes: 0,
+            drains: false,
+            echoes: false,
         }
     }
 }

@@ -85,6 +85,8 @@ fn group(group: &Group) -> Checked {
     share("malicious.share", group.share)?;
     share("malicious.serve_share", group.serve_share)?;
     share("malicious.starve_share", group.starve_share)?;
+    share("malicious.incite_share", group.incite_share)?;
+    within("malicious.from_ms", group.from_ms, DELAY_MS)?;
     let rule = "not be \"committee\": groups are chosen before any committee is";
     require("malicious.placement", group.placement != Placement::Committee, rule)?;
     let [least, most] = group.delay_ms;

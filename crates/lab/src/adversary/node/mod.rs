@@ -11,15 +11,18 @@ mod mute;
 mod saboteur;
 mod slow;
 mod stage;
+mod tricks;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use larkspur_protocol::wire::Message;
 use larkspur_protocol::{Env, Input, Node, Party, Role, Time};
 
 pub(super) use self::mute::Mute;
 use self::stage::{Plot, Scene, Stage, is_help, is_question};
+use self::tricks::Tricks;
 use crate::cast::Cast;
 use crate::scenario::{Behaviour, Group, Target};
 
@@ -70,7 +73,7 @@ fn conduct_of(group: &Group) -> Box<dyn Conduct> {
         Behaviour::Boycott => Box::new(saboteur::Boycott::default()),
         Behaviour::Favour => Box::new(saboteur::Favouritism::default()),
         Behaviour::Incite => Box::new(saboteur::Incitement::default()),
-        Behaviour::Hush => Box::new(saboteur::Hush::default()),
+        Behaviour::Hush => Box::new(idlers::Turncoat),
     }
 }
 
@@ -88,7 +91,7 @@ impl Malicious {
     pub fn new(cast: &Arc<Cast>, number: u32, group: &Group, node: Node) -> Self {
         Self {
             node,
-            conduct: conduct_of(group),
+            conduct: Box::new(Tricks::around(conduct_of(group))),
             plot: Plot::new(cast.clone(), number, group.clone()),
             scenes: VecDeque::new(),
             acted_at: Time::default(),
@@ -119,7 +122,9 @@ impl Malicious {
         let (conduct, stage) = self.stage(env, message.slot())?;
         let Plot { group, dice, .. } = stage.plot;
         let is_spared = group.serve_share > 0.0 && dice.chance(group.serve_share);
-        (!is_spared && stage.mistreats(party)).then_some((conduct, stage))
+        let is_early = group.from_ms > 0
+            && stage.env.now < stage.scene.info.start + Duration::from_millis(group.from_ms);
+        (!is_spared && !is_early && stage.mistreats(party)).then_some((conduct, stage))
     }
 
     fn announced(&mut self, env: &mut Env, scene: Scene) {

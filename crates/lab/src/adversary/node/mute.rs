@@ -11,7 +11,7 @@ impl Mute {
     /// Whether `group` is silent always, and to everybody.
     pub fn suits(group: &Group) -> bool {
         group.behaviour == Behaviour::Silent
-            && (group.from_slot, &group.slots) == (0, &SlotSet::ALL)
+            && (group.from_slot, group.from_ms, &group.slots) == (0, 0, &SlotSet::ALL)
             && (group.target, group.serve_share) == (Target::All, 0.0)
     }
 }

@@ -6,16 +6,13 @@
 
 use larkspur_grid::Axis;
 use larkspur_protocol::wire::{Hop, Message};
-use larkspur_protocol::{Band, Party, Validator};
+use larkspur_protocol::{Band, Party};
 use rustc_hash::FxHashSet;
 
 use super::Conduct;
 use super::idlers::Turncoat;
-use super::stage::Stage;
+use super::stage::{Stage, is_relayed};
 use crate::dice::mix;
-
-/// Copies that are sent back to a relay.
-const ECHOES: usize = 2;
 
 /// Works well for all column bands but a few, and says "done" with the rest.
 ///
@@ -85,7 +82,9 @@ impl Conduct for Favouritism {
     }
 }
 
-/// Tells every honest mate that it is the relay of a piece, so that all of them relay it.
+/// Tells honest mates that each is the relay of a piece, so that all of them relay it.
+///
+/// Telling only a few gives less away, and may still make them suspect every request.
 #[derive(Default)]
 pub(super) struct Incitement {
     mates: FxHashSet<Party>,
@@ -101,49 +100,17 @@ impl Conduct for Incitement {
     }
 
     fn say(&mut self, stage: &mut Stage, to: Party, message: Message) -> Option<Message> {
+        let share = stage.plot.group.incite_share;
+        let is_incited =
+            self.mates.contains(&to) && (share >= 1.0 || stage.plot.dice.chance(share));
         match &message {
-            Message::Piece(piece) if self.mates.contains(&to) => {
+            Message::Piece(piece) if is_incited => {
                 Some(Message::Piece(piece.with_hop(Hop::ToRelay)))
             }
-            Message::Page(page) if self.mates.contains(&to) && page.hop() == Hop::ToMate => {
+            Message::Page(page) if is_incited && page.hop() == Hop::ToMate => {
                 Some(Message::Page(page.with_hop(Hop::ToRelay)))
             }
             _ => Turncoat.say(stage, to, message),
         }
-    }
-}
-
-/// Sends each piece straight back to the relay that it came from, as if mates had relayed it too.
-///
-/// A crowded relay takes copies to mean that its work is done, and drops its remaining mates.
-#[derive(Default)]
-pub(super) struct Hush {
-    mates: Vec<Validator>,
-}
-
-impl Conduct for Hush {
-    fn begin(&mut self, stage: &mut Stage) {
-        self.mates = stage.honest_mates();
-    }
-
-    fn hear(&mut self, stage: &mut Stage, from: Party, message: Message) -> Option<Message> {
-        let is_honest_relay =
-            |peer: &Validator| stage.env.view.address(*peer).map(Party::Guest) == Some(from);
-        if is_relayed(&message) && self.mates.iter().any(is_honest_relay) {
-            (0..ECHOES).for_each(|_| stage.send(from, message.clone()));
-        }
-        Turncoat.hear(stage, from, message)
-    }
-
-    fn say(&mut self, stage: &mut Stage, to: Party, message: Message) -> Option<Message> {
-        Turncoat.say(stage, to, message)
-    }
-}
-
-fn is_relayed(message: &Message) -> bool {
-    match message {
-        Message::Piece(piece) => piece.hop() == Hop::ToMate,
-        Message::Page(page) => page.hop() == Hop::ToMate,
-        _ => false,
     }
 }

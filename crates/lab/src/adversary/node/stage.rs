@@ -146,3 +146,12 @@ pub(super) fn is_question(message: &Message) -> bool {
 pub(super) fn is_help(message: &Message) -> bool {
     is_unasked_data(message) || matches!(message, Message::Done { .. })
 }
+
+/// Whether `message` is a piece or a page on its way from a relay to a mate.
+pub(super) fn is_relayed(message: &Message) -> bool {
+    match message {
+        Message::Piece(piece) => piece.hop() == Hop::ToMate,
+        Message::Page(page) => page.hop() == Hop::ToMate,
+        _ => false,
+    }
+}
