@@ -6,6 +6,8 @@ mod budgets;
 mod chain;
 mod door;
 mod encodings;
+mod mates;
+mod pairing;
 mod roll_call;
 mod slot;
 mod support;
