@@ -32,7 +32,7 @@ pub fn run(Arguments { scenario, run, threads }: Arguments) -> Outcome {
     let name = scenario.file_stem().unwrap_or_default().to_string_lossy().into_owned();
     let (folder, slots) = (run.out_dir(&name), cast.scenario().slots);
     let threads = threads.map_or(0, usize::from);
-    let options = Options { name, settings: run.settings(), threads, tamper: None };
+    let options = Options { name, settings: run.settings(), threads, ..Options::default() };
 
     let stop = if slots == 0 { stop_on_signal()? } else { Arc::default() };
     let (mut display, began) = (Display::new(slots), Instant::now());

@@ -36,13 +36,14 @@ use self::engine::Engine;
 use self::host::Host;
 pub use self::keys::stand_in_keys;
 use self::post::Post;
+pub use self::post::owner;
 use self::shelf::Shelf;
-use crate::actors::{Actors, Directory};
+use crate::actors::{Actors, Directory, MakeKeys};
 use crate::cast::{Cast, SLOT, Who, slot_start};
 use crate::records::{self, Entry, History, Mode, RecordsError};
 
 /// When slot 0 starts on the true clock. Any time would do that leaves room for skew.
-const GENESIS: Time = Time(1_800_000_000_000_000);
+pub const GENESIS: Time = Time(1_800_000_000_000_000);
 /// No packet is faster than this, even in a scenario with no latency, or time could not advance.
 const LOOKAHEAD_MIN: Duration = Duration::from_micros(100);
 
@@ -63,6 +64,8 @@ pub struct Options {
     pub threads: usize,
     /// For tests.
     pub tamper: Option<Tamper>,
+    /// Keys to use in place of the stand-ins.
+    pub keys: Option<MakeKeys>,
 }
 
 /// How far a run has come.
@@ -188,10 +191,11 @@ impl Stage {
         let cities = 0..cast.world().cities().len();
         let paths = cities.clone().flat_map(|from| cities.clone().map(move |to| (from, to)));
         let fastest = paths.map(|(from, to)| cast.one_way(from, to)).min().unwrap_or_default();
-        let directory = Directory::new(&cast, stand_in_keys, post::address);
+        let keys = options.keys.unwrap_or(stand_in_keys);
+        let directory = Directory::new(&cast, keys, post::address);
         Self {
             post: Post::new(&cast),
-            actors: Actors::new(Arc::new(cast), directory, GENESIS, stand_in_keys),
+            actors: Actors::new(Arc::new(cast), directory, GENESIS, keys),
             settings: options.settings,
             tamper: options.tamper.clone(),
             lookahead: fastest.max(LOOKAHEAD_MIN),

@@ -32,7 +32,8 @@ pub(super) fn address(who: Who) -> SocketAddr {
     SocketAddr::from((Ipv4Addr::from_bits(number.wrapping_add(10 << 24)), port))
 }
 
-fn owner(address: SocketAddr) -> Option<Who> {
+/// Whose simulated address that is.
+pub fn owner(address: SocketAddr) -> Option<Who> {
     let IpAddr::V4(ip) = address.ip() else { return None };
     let number = ip.to_bits().wrapping_sub(10 << 24);
     match address.port() {

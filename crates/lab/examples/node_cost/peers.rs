@@ -1,0 +1,182 @@
+//! Everybody but the real nodes, played by one thread with a socket for each.
+
+use std::collections::BTreeMap;
+use std::net::{SocketAddr, UdpSocket};
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use larkspur_grid::{Axis, CELL_BYTES, Grid, Line, LineId};
+use larkspur_lab::actors::Actors;
+use larkspur_lab::cast::{Who, slot_at};
+use larkspur_node::runtime::system_time;
+use larkspur_protocol::wire::{Cells, Datagram, Fetch, HEADERS_BYTES, Message, Seal, Status};
+use larkspur_protocol::{Keys, NOTICE, Time};
+use rustix::buffer::spare_capacity;
+use rustix::event::{Timespec, epoll};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::script::Cue;
+use crate::{Result, address};
+
+pub struct Peers {
+    actors: Actors,
+    /// Every line of every slot.
+    lines: BTreeMap<(u64, LineId), Line>,
+    /// In the order of their owners.
+    sockets: Vec<(Who, UdpSocket)>,
+    readable: OwnedFd,
+    /// The real nodes' numbers and keys. A pair's key is the same from either side.
+    real: BTreeMap<SocketAddr, (u32, Arc<dyn Keys>)>,
+    /// What is still to be sent, by its time and then in order.
+    agenda: BTreeMap<(Duration, usize), Cue>,
+    planned: usize,
+    datagrams: usize,
+    up_bytes: usize,
+}
+
+impl Peers {
+    pub fn new(actors: Actors, real: &[u32], script: Vec<Cue>) -> Result<Self> {
+        let most = getrlimit(Resource::Nofile).maximum;
+        setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
+        let known = |&node: &u32| (address(Who::Node(node)), (node, actors.keys(Who::Node(node))));
+        let mut peers = Self {
+            lines: all_lines(&actors)?,
+            sockets: Vec::new(),
+            readable: epoll::create(epoll::CreateFlags::CLOEXEC)?,
+            real: real.iter().map(known).collect(),
+            agenda: BTreeMap::new(),
+            planned: 0,
+            datagrams: 0,
+            up_bytes: 0,
+            actors,
+        };
+        peers.open_sockets()?;
+        script.into_iter().for_each(|cue| peers.take_cue(cue));
+        Ok(peers)
+    }
+
+    fn open_sockets(&mut self) -> Result {
+        let played = |who: &Who| !self.real.contains_key(&address(*who));
+        for who in self.actors.cast().validators().filter(played) {
+            let (socket, place) = (UdpSocket::bind(address(who))?, self.sockets.len() as u64);
+            let data = epoll::EventData::new_u64(place);
+            epoll::add(&self.readable, &socket, data, epoll::EventFlags::IN)?;
+            self.sockets.push((who, socket));
+            // Agreeing on keys in the middle of a slot would make the answers late.
+            let key = self.actors.contact(who).ok_or("a validator has a contact")?.credential.key;
+            self.real.values().for_each(|(_, keys)| _ = keys.shared(&key));
+        }
+        assert!(self.sockets.is_sorted_by_key(|it| it.0));
+        Ok(())
+    }
+
+    /// The real nodes will ask other questions than the simulated ones did, so answers are left out.
+    fn take_cue(&mut self, cue: Cue) {
+        let (message, introduce) = match Datagram::decode(cue.bytes) {
+            Ok(Datagram::Sealed(sealed)) => (sealed.message, sealed.credential.is_some()),
+            Ok(Datagram::Open(message)) => (message, false),
+            _ => return,
+        };
+        if !matches!(message, Message::Status(_) | Message::Cells(_)) {
+            self.plan(cue.at, (cue.from, cue.to), introduce, &message);
+        }
+    }
+
+    fn plan(&mut self, at: Duration, (from, to): (Who, u32), introduce: bool, message: &Message) {
+        let sender = &self.actors.contact(from).expect("a validator has a contact").credential;
+        let key = self.real[&address(Who::Node(to))].1.shared(&sender.key).expect("a sound key");
+        let (epoch, nonce) = (slot_at(at + NOTICE), self.planned as u16);
+        let bytes = Seal { key: &key, sender, introduce, epoch, nonce }.apply(message);
+        self.planned += 1;
+        self.agenda.insert((at, self.planned), Cue { at, from, to, bytes });
+    }
+
+    /// Plays until the lab time `until`. It never sleeps, so that no node pays for waking it.
+    pub fn play(&mut self, boot: Time, until: Duration) -> Result {
+        let mut events = Vec::with_capacity(16);
+        loop {
+            let now = system_time().since(boot);
+            if now >= until {
+                return Ok(());
+            }
+            while let Some(due) = self.agenda.first_entry().filter(|it| it.key().0 <= now) {
+                let Cue { from, to, bytes, .. } = due.remove();
+                if let Ok(place) = self.sockets.binary_search_by_key(&from, |it| it.0) {
+                    self.sockets[place].1.send_to(&bytes, address(Who::Node(to)))?;
+                    self.datagrams += 1;
+                }
+            }
+            epoll::wait(&self.readable, spare_capacity(&mut events), Some(&Timespec::default()))?;
+            events.drain(..).try_for_each(|event| self.hear(now, event.data.u64() as usize))?;
+        }
+    }
+
+    fn hear(&mut self, now: Duration, place: usize) -> Result {
+        let ((who, socket), mut buffer) = (&self.sockets[place], [0; 1500]);
+        let (who, (length, from)) = (*who, socket.recv_from(&mut buffer)?);
+        (self.datagrams, self.up_bytes) =
+            (self.datagrams + 1, self.up_bytes + length + HEADERS_BYTES);
+        let (cast, asker) = (self.actors.cast().clone(), self.real[&from].0);
+        let works = |node| cast.is_honest_node(node) && cast.is_steady(node, slot_at(now));
+        if let Ok(Datagram::Sealed(sealed)) =
+            Datagram::decode(Bytes::copy_from_slice(&buffer[..length]))
+            && let Some(rates) = cast.rates(who).filter(|_| who.node().is_some_and(works))
+        {
+            let mut at = now + 2 * cast.one_way(cast.city(who), cast.city(Who::Node(asker)));
+            for answer in self.answers(sealed.message) {
+                self.plan(at, (who, asker), false, &answer);
+                at += Duration::from_secs_f64(8.0 * 1500.0 / (rates.up_mbit * 1e6));
+            }
+        }
+        Ok(())
+    }
+
+    /// What a custodian that has its columns says to `question`.
+    fn answers(&self, question: Message) -> Vec<Message> {
+        let cells = |slot, line, first, count: u8, bare| {
+            let mut proven = self.lines[&(slot, line)].prove(first, count.into());
+            if bare {
+                proven.truncate(usize::from(count) * CELL_BYTES);
+            }
+            Message::Cells(Cells { slot, line, first, count, proven: proven.into() })
+        };
+        match question {
+            Message::Poll(poll) => {
+                let (slot, nonce) = (poll.slot, poll.nonce);
+                vec![Message::Status(Status { slot, nonce, holds: true, age_ms: 0 })]
+            }
+            Message::Ask { slot, position } => {
+                vec![cells(slot, LineId::Column(position.column), position.row.0, 1, false)]
+            }
+            Message::Fetch(Fetch { slot, line, lines, first, count, bare }) => {
+                (0..u16::from(lines))
+                    .map(|offset| LineId::new(line.axis(), line.index() + offset))
+                    .flat_map(|line| {
+                        (first & !1..first + count).step_by(2).map(move |at| (line, at))
+                    })
+                    .map(|(line, at)| cells(slot, line, at, 2, bare))
+                    .collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// The datagrams to and from the real nodes since the last call, and the bytes from them.
+    pub fn take_traffic(&mut self) -> (usize, usize) {
+        (std::mem::take(&mut self.datagrams), std::mem::take(&mut self.up_bytes))
+    }
+}
+
+fn all_lines(actors: &Actors) -> Result<BTreeMap<(u64, LineId), Line>> {
+    let (cast, chain, mut lines) = (actors.cast(), actors.chain(), BTreeMap::new());
+    for slot in 0..cast.scenario().slots {
+        let grid = Grid::commit(chain.slot(slot).context(&chain.network), &cast.blob(slot))?;
+        for index in 0..chain.network.side.get() as u16 {
+            let ids = [Axis::Row, Axis::Column].map(|axis| LineId::new(axis, index));
+            lines.extend(ids.map(|id| ((slot, id), grid.line(id))));
+        }
+    }
+    Ok(lines)
+}

@@ -1,0 +1,107 @@
+//! What reaches a few nodes in the simulator, and when.
+
+use std::net::SocketAddr;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Sender};
+use std::time::Duration;
+
+use bytes::Bytes;
+use larkspur_grid::Hash;
+use larkspur_lab::cast::{Cast, Who, slot_start};
+use larkspur_lab::sim;
+use larkspur_protocol::{Counters, Input, Keys, Machine, Output, PublicKey, SecretKey};
+use larkspur_protocol::{Signature, Time, Work};
+
+use crate::Result;
+
+/// One datagram's arrival.
+pub struct Cue {
+    /// In lab time.
+    pub at: Duration,
+    pub from: Who,
+    pub to: u32,
+    pub bytes: Bytes,
+}
+
+/// Simulates `cast`, and gives the arrivals at `nodes` in order of time.
+pub fn write(cast: Cast, nodes: &[u32]) -> Result<Vec<Cue>> {
+    eprintln!("simulating {} slots", cast.scenario().slots);
+    let ((cues, noted), nodes) = (mpsc::channel(), nodes.to_vec());
+    let tamper = move |who: Who, inner| -> Box<dyn Machine> {
+        match who.node().filter(|node| nodes.contains(node)) {
+            Some(node) => Box::new(Tapped { inner, node, cues: cues.clone() }),
+            None => inner,
+        }
+    };
+    let keys = |seed: &_| Arc::new(Signing(SecretKey::from_seed(seed))) as Arc<dyn Keys>;
+    let options =
+        sim::Options { tamper: Some(Arc::new(tamper)), keys: Some(keys), ..Default::default() };
+    sim::run(cast, &options, tempfile::tempdir()?.path(), |_| ControlFlow::Continue(()))?;
+    let mut script: Vec<_> = noted.try_iter().collect();
+    script.sort_by_key(|cue| cue.at);
+    Ok(script)
+}
+
+struct Tapped {
+    inner: Box<dyn Machine>,
+    node: u32,
+    cues: Sender<Cue>,
+}
+
+impl Tapped {
+    fn note(&self, now: Time, from: SocketAddr, bytes: &Bytes) {
+        let at = now.since(sim::GENESIS - slot_start(0));
+        if let Some(from @ (Who::Node(_) | Who::Builder(_))) = sim::owner(from) {
+            _ = self.cues.send(Cue { at, from, to: self.node, bytes: bytes.clone() });
+        }
+    }
+}
+
+impl Machine for Tapped {
+    fn handle(&mut self, now: Time, input: Input) {
+        if let Input::Datagram { from, bytes, .. } = &input {
+            self.note(now, *from, bytes);
+        }
+        self.inner.handle(now, input);
+    }
+
+    fn poll(&mut self, now: Time) -> Option<Output> {
+        self.inner.poll(now)
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        self.inner.wake_at()
+    }
+
+    fn take_work(&mut self) -> Work {
+        self.inner.take_work()
+    }
+
+    fn counters(&self) -> &Counters {
+        self.inner.counters()
+    }
+}
+
+/// Keys whose IDs and signatures are real, so that a real node has the same bands and accepts the
+/// same pieces. Their millions of agreements are not, so seals have to be made again.
+struct Signing(SecretKey);
+
+impl Keys for Signing {
+    fn public(&self) -> PublicKey {
+        self.0.public()
+    }
+
+    fn sign(&self, digest: &Hash) -> Signature {
+        self.0.sign(digest)
+    }
+
+    fn verify(&self, signer: &PublicKey, digest: &Hash, signature: &Signature) -> bool {
+        self.0.verify(signer, digest, signature)
+    }
+
+    fn shared(&self, peer: &PublicKey) -> Option<Hash> {
+        let own = self.public();
+        Some(std::array::from_fn(|index| own.0[index] ^ peer.0[index]))
+    }
+}
