@@ -22,7 +22,7 @@ const DISK: &str = "LARKSPUR_NODE_COST_DISK";
 pub fn run(actors: Actors, number: u32, boot: Time) -> Result {
     let setup = actors.setup(Who::Node(number), 0);
     warm_keys(setup.keys.clone(), setup.view.contacts().map(|it| it.credential.key).collect())?;
-    let mut udp = Udp::bind(address(Who::Node(number)))?;
+    let mut udp = Udp::bind(address(Who::Node(number)))?.frugal()?;
     let store = Store::open(Arc::new(RealFolder::open(std::env::var(DISK)?)?))?;
     let runtime = Runtime::with_disks(store.into())?;
     let (inlet, outlet, chain) = (runtime.handle(), runtime.handle(), actors.chain().clone());

@@ -50,7 +50,8 @@ pub enum RunError {
 
 /// Runs a node until SIGINT or SIGTERM.
 pub fn run_node(config: &Config) -> Result<(), RunError> {
-    let member = Member::new(config)?;
+    let mut member = Member::new(config)?;
+    member.udp = member.udp.frugal()?;
     let unusable = |error: &dyn std::fmt::Display| {
         WrongKey::new("data_dir", format_args!("{}: {error}", config.data_dir.display()))
     };

@@ -95,7 +95,7 @@ impl Bell {
         let bell = self.0.as_fd();
         let mut watched =
             [bell, socket.unwrap_or(bell)].map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
-        match poll(&mut watched, Some(&timeout)) {
+        match poll(&mut watched[..1 + usize::from(socket.is_some())], Some(&timeout)) {
             Ok(_) | Err(Errno::INTR) => {}
             Err(error) => return Err(error.into()),
         }

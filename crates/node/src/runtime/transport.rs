@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use larkspur_protocol::{Input, Time};
@@ -30,19 +30,41 @@ pub fn system_time() -> Time {
     Time(SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as u64))
 }
 
+/// How long a frugal socket lets datagrams gather after it has taken some in. A wake-up costs as
+/// much as several datagrams, and this adds about half as long to each of a slot's four hops.
+const GATHERING_MAX: Duration = Duration::from_millis(10);
+/// How fast small datagrams may fill the kernel's buffer, where each takes up about a kilobyte.
+const BUFFER_BYTES_PER_MS: usize = 200_000;
+/// How late its timers fire. It is within what the machine's pacing allows for.
+const TIMER_DELAY: Duration = Duration::from_micros(1500);
+
 /// A plain UDP socket, and the system's clock.
 #[derive(Debug)]
-pub struct Udp(Socket);
+pub struct Udp {
+    socket: Socket,
+    gathering: Duration,
+    timer_delay: Duration,
+    /// Whether the turn since the last wait has taken in a datagram.
+    is_busy: bool,
+}
 
 impl Udp {
     /// Listens on `address`.
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
-        Socket::bind(address).map(Self)
+        let (gathering, timer_delay) = Default::default();
+        Ok(Self { socket: Socket::bind(address)?, gathering, timer_delay, is_busy: false })
+    }
+
+    /// The same socket for a node, which gives a few milliseconds for far fewer wake-ups.
+    pub fn frugal(self) -> io::Result<Self> {
+        let room_ms = self.socket.buffer_bytes()? / BUFFER_BYTES_PER_MS;
+        let gathering = GATHERING_MAX.min(Duration::from_millis(room_ms as u64));
+        Ok(Self { gathering, timer_delay: TIMER_DELAY, ..self })
     }
 
     /// Where it listens.
     pub fn address(&self) -> io::Result<SocketAddr> {
-        self.0.address()
+        self.socket.address()
     }
 }
 
@@ -52,22 +74,28 @@ impl Transport for Udp {
     }
 
     fn receive(&mut self) -> io::Result<Option<Input>> {
-        if self.0.take_drops() > 0 {
+        if self.socket.take_drops() > 0 {
             return Ok(Some(Input::Overrun));
         }
-        let Some(Received { from, bytes, at }) = self.0.receive()? else { return Ok(None) };
+        let Some(Received { from, bytes, at }) = self.socket.receive()? else { return Ok(None) };
+        self.is_busy = true;
         Ok(Some(Input::Datagram { from, bytes, waited: system_time().since(at) }))
     }
 
     fn send(&mut self, to: SocketAddr, bytes: Bytes) {
-        self.0.send(to, bytes);
+        self.socket.send(to, bytes);
     }
 
     fn wait(&mut self, bell: &Bell, until: Option<Time>) -> io::Result<()> {
-        self.0.flush();
-        if self.0.has_unread() {
+        self.socket.flush();
+        if self.socket.has_unread() {
             return Ok(());
         }
-        bell.wait(Some(self.0.as_fd()), until.map(|until| until.since(system_time())))
+        let timer = until.map(|until| until.since(system_time()) + self.timer_delay);
+        if std::mem::take(&mut self.is_busy) && !self.gathering.is_zero() {
+            bell.wait(None, Some(timer.map_or(self.gathering, |timer| timer.min(self.gathering))))
+        } else {
+            bell.wait(Some(self.socket.as_fd()), timer)
+        }
     }
 }

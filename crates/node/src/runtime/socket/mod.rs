@@ -65,6 +65,11 @@ impl Socket {
         self.socket.local_addr()
     }
 
+    /// How much room the kernel has granted for datagrams that wait to be read.
+    pub fn buffer_bytes(&self) -> io::Result<usize> {
+        SockRef::from(&self.socket).recv_buffer_size()
+    }
+
     /// The next datagram, if one is waiting.
     pub fn receive(&mut self) -> io::Result<Option<Received>> {
         if self.unread.is_empty() && !std::mem::take(&mut self.drained) {
