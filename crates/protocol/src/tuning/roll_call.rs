@@ -59,9 +59,9 @@ pub const WIDE_LOOK_DELAY: Duration = ms(300);
 /// Answers that a node outside the committee paces itself for: enough to pass with two noes.
 pub const LOOK_OTHERS_ANSWERS: usize = 370;
 /// The time over which it gathers them. The longer, the lighter the load on shared hosts.
-pub const LOOK_OTHERS_SPAN: Range<Duration> = ms(500)..ms(1100);
+pub const LOOK_OTHERS_SPAN: Range<Duration> = ms(500)..ms(1400);
 /// When in the slot it aims to have polled: with time for slow answers, and then for a mishap.
-pub const LOOK_OTHERS_END: Duration = ms(3150);
+pub const LOOK_OTHERS_END: Duration = ms(3300);
 /// The longest time between two of its polls. Where all answer, there is little load to spread.
 pub const TRICKLE_GAP_MAX: Duration = ms(2);
 /// How long a poll stays in a sample with noes: the least span, the slow answers, and a little more.
