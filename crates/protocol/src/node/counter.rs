@@ -3,9 +3,12 @@
 //! A request is held until the columns are rebuilt, so a sample costs one hop after the data exists
 //! and nobody has to guess a time-out. The committee is served first. Within a class, everybody's
 //! first request comes before anybody's second, so asking for more only delays the asker.
+//!
+//! Outside the committee the newest request goes first. A flood piles up requests for seconds before
+//! there is anything to serve, while honest nodes ask when the data is out.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use larkspur_grid::{Axis, Line, LineId, Position};
@@ -21,13 +24,14 @@ use crate::{Band, Dropped, Env, Time, Validator};
 struct Request {
     /// How many this asker had made before.
     turn: u16,
+    since: Reverse<Time>,
     /// A random order, so that the custodians of a band do not all serve the same asker last.
     lot: u16,
     asker: Validator,
     position: Position,
 }
 
-type Queue = BinaryHeap<Reverse<Request>>;
+type Queue = BTreeSet<Request>;
 
 #[derive(Default)]
 pub(super) struct Counter {
@@ -55,14 +59,25 @@ impl Counter {
         if usize::from(*asked) >= budget {
             return Err(Dropped::OverBudget);
         }
-        let queue = match facts.info.in_committee(asker) {
-            true => &mut self.committee,
-            false if self.others.len() < ASKS_HELD_MAX => &mut self.others,
-            false => return Err(Dropped::QueueFull),
+        let (queue, since) = match facts.info.in_committee(asker) {
+            true => (&mut self.committee, Time::default()),
+            false => (&mut self.others, env.now),
         };
-        queue.push(Reverse(Request { turn: *asked, lot: env.rng.random(), asker, position }));
+        let (turn, since, lot) = (*asked, Reverse(since), env.rng.random());
+        queue.insert(Request { turn, since, lot, asker, position });
         *asked = asked.saturating_add(1);
+        if self.others.len() > ASKS_HELD_MAX {
+            self.others.pop_last();
+            return Err(Dropped::QueueFull);
+        }
         Ok(())
+    }
+
+    /// A member's first request. Malicious members make many, and the rest must not hold up the
+    /// pieces that weaker bands still wait for.
+    pub fn next_urgent(&mut self, facts: &Facts, lines: &[Arc<Line>]) -> Option<Addressed> {
+        self.committee.first().filter(|request| request.turn == 0)?;
+        self.next_for_committee(facts, lines)
     }
 
     /// `lines` is the band's columns, or empty until they have passed.
@@ -84,7 +99,7 @@ fn answer(queue: &mut Queue, facts: &Facts, lines: &[Arc<Line>]) -> Option<Addre
     if lines.is_empty() {
         return None;
     }
-    let Reverse(Request { asker, position, .. }) = queue.pop()?;
+    let Request { asker, position, .. } = queue.pop_first()?;
     let line = &lines[usize::from(position.column.0) % lines.len()];
     let (slot, first) = (facts.info.slot, position.row.0);
     let cells =

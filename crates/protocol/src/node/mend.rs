@@ -16,8 +16,8 @@ use super::mates::Mates;
 use super::pieces::PieceStock;
 use super::slot::{Addressed, Facts};
 use crate::tuning::{
-    MEND_FIRST, MEND_GAP, MEND_GAP_STARVED, MEND_MATES, MEND_PIECES_MAX, MEND_SETTLED,
-    MEND_STARVED_SHARE, MEND_WINDOW,
+    MATE_PIECES_MAX, MATE_PIECES_MODEST, MEND_FIRST, MEND_GAP, MEND_GAP_STARVED, MEND_MATES,
+    MEND_PIECES_MAX, MEND_SETTLED, MEND_STARVED_SHARE, MEND_WINDOW,
 };
 use crate::wire::{Hop, Message, Piece};
 use crate::{Env, Time, Validator};
@@ -74,6 +74,12 @@ impl Mend {
 
     pub fn next_request(&mut self) -> Option<Addressed> {
         self.requests.pop()
+    }
+
+    /// An answer for a mate that has not asked for much yet.
+    pub fn next_modest_answer(&mut self) -> Option<Addressed> {
+        let (&(budget, _), _) = self.answers.last_key_value()?;
+        (MATE_PIECES_MAX - budget < MATE_PIECES_MODEST).then(|| self.next_answer())?
     }
 
     pub fn next_answer(&mut self) -> Option<Addressed> {

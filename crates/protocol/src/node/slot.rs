@@ -368,17 +368,19 @@ impl LiveSlot {
         let message = (answers.next_urgent(env.now))
             .or_else(|| mates.next_message())
             .or_else(|| self.mend.next_request())
-            .or_else(|| counter.next_for_committee(facts, lines))
+            .or_else(|| counter.next_urgent(facts, lines))
             .or_else(|| facts.in_committee.then(|| quest.next_message(env, facts)).flatten())
             .or_else(|| self.pages.next_message())
             .or_else(|| spinner.next_urgent(env, pace))
             .or_else(|| relay.next_message(mates))
+            .or_else(|| counter.next_for_committee(facts, lines))
             .or_else(|| quest.next_message(env, facts))
             .or_else(|| spinner.next_message(env, pace))
             .or_else(|| archive.next_for_committee(env))
             .or_else(|| answers.next_message(env.now))
-            .or_else(|| self.mend.next_answer())
-            .or_else(|| counter.next_for_anybody(env.now, facts, lines));
+            .or_else(|| self.mend.next_modest_answer())
+            .or_else(|| counter.next_for_anybody(env.now, facts, lines))
+            .or_else(|| self.mend.next_answer());
         self.set_timer();
         message
     }

@@ -106,6 +106,9 @@ pub const MEND_STARVED_SHARE: f64 = 0.2;
 pub const MEND_PIECES_MAX: usize = 32;
 /// Pieces and pages that one mate may have in a slot.
 pub const MATE_PIECES_MAX: u16 = 96;
+/// How many of those go before the samples of nodes outside the committee: about what a mate needs
+/// if it gets nothing from the relays.
+pub const MATE_PIECES_MODEST: u16 = 24;
 /// When a node that still lacks the manifest starts to ask for it.
 pub const PAGES_OVERDUE: Duration = ms(1200);
 /// Mates, and other peers, asked for pages at once.
