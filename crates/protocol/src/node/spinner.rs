@@ -22,9 +22,8 @@ use super::pieces::PieceStock;
 use super::slot::{Addressed, Facts};
 use crate::seeding::{self, SeedShape};
 use crate::tuning::{
-    SPIN_EARLY, SPIN_GAP_EARLY, SPIN_GAP_EASY, SPIN_LINGER, SPIN_ROUNDS_EASY, SPIN_ROUNDS_LATE,
-    SPIN_ROUNDS_LEAN, SPIN_ROUNDS_URGENT, SPIN_SHARES_MAX, SPIN_VITAL, SPINS_MAX, SUPPLY_LEAN,
-    X_PAGE_GAP,
+    SPIN_GAP_EASY, SPIN_LINGER, SPIN_ROUNDS_EASY, SPIN_ROUNDS_LATE, SPIN_ROUNDS_LEAN,
+    SPIN_ROUNDS_URGENT, SPIN_SHARES_MAX, SPIN_VITAL, SPINS_MAX, SUPPLY_LEAN,
 };
 use crate::wire::{Hop, Message, Page, Piece, Seed, Warrant};
 use crate::{Band, Dropped, Env, EventKind, Op, Time, Validator};
@@ -37,7 +36,6 @@ enum Yarn {
         warrant: Box<Warrant>,
         strand: Strand,
         is_vital: bool,
-        is_early: bool,
     },
     Page(Page),
 }
@@ -63,10 +61,6 @@ impl Effort {
     const LEAN: Self = Self { rounds: SPIN_ROUNDS_LEAN, gap: Duration::ZERO };
     const EASY: Self = Self { rounds: SPIN_ROUNDS_EASY, gap: SPIN_GAP_EASY };
     const LATE: Self = Self { rounds: SPIN_ROUNDS_LATE, gap: SPIN_GAP_EASY };
-
-    fn unhurried(self) -> Self {
-        Self { gap: self.gap.max(SPIN_GAP_EARLY), ..self }
-    }
 }
 
 /// The effort that this node's own band calls for just now.
@@ -85,9 +79,10 @@ impl Pace {
             Some(at) if now >= at + linger => Effort::LATE,
             _ => effort,
         };
+        // The manifest is needed last, so its pages can always wait to avoid duplicates.
         Self {
             strands: until_after(pieces.completed_at()),
-            pages: until_after(pages.completed_at()),
+            pages: Effort { gap: SPIN_GAP_EASY, ..until_after(pages.completed_at()) },
         }
     }
 }
@@ -131,12 +126,7 @@ impl Spinner {
         let (warrant, strand) = (Box::new(warrant), Strand::extend(weave, index, &data));
         env.note(slot, EventKind::Spinning);
         let is_vital = SPIN_VITAL.contains(&(f64::from(index) / weave.needed() as f64));
-        let is_early = f64::from(index) < SPIN_EARLY * weave.needed() as f64;
-        self.start(
-            env,
-            facts,
-            Yarn::Strand { slot, used_rows, index, warrant, strand, is_vital, is_early },
-        );
+        self.start(env, facts, Yarn::Strand { slot, used_rows, index, warrant, strand, is_vital });
         Ok(())
     }
 
@@ -197,9 +187,8 @@ impl Spinner {
 impl Spin {
     fn effort(&self, pace: Pace) -> Effort {
         match self.yarn {
-            Yarn::Page(_) => Effort { gap: pace.pages.gap.max(X_PAGE_GAP), ..pace.pages },
+            Yarn::Page(_) => pace.pages,
             Yarn::Strand { is_vital: true, .. } => Effort::LEAN,
-            Yarn::Strand { is_early: true, .. } => pace.strands.unhurried(),
             Yarn::Strand { .. } => pace.strands,
         }
     }

@@ -59,12 +59,6 @@ pub const SPIN_ROUNDS_EASY: usize = 4;
 pub const SPIN_ROUNDS_LATE: usize = 2;
 /// The time between rounds in an easy slot: long enough for most relays to have heard the last.
 pub const SPIN_GAP_EASY: Duration = ms(180);
-/// The early strands, in multiples of the number needed. A lean slot lasts well beyond them.
-pub const SPIN_EARLY: f64 = 1.7;
-/// The time between their rounds, which spares the relays many duplicates.
-pub const SPIN_GAP_EARLY: Duration = ms(130);
-/// x
-pub const X_PAGE_GAP: Duration = ms(150);
 /// How long after its own band is done a spinner keeps going in a lean slot, for weaker bands.
 pub const SPIN_LINGER: Duration = ms(500);
 /// The vital strands, in multiples of the number needed. A healthy network is done before the
