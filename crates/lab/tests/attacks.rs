@@ -49,6 +49,12 @@ fn only_the_roll_call_saves_the_victims(name: &str, grid: usize) {
     assert!(undefended.summary.false_available > 0, "the victims never got their samples");
 }
 
+#[test]
+fn a_blob_that_leaks_from_doomed_keepers_is_called_available_only_if_it_outlives_them() {
+    let summary = passes(&public("attack-doomed-keepers", 32, None)).summary;
+    assert_eq!(summary.false_available, 0);
+}
+
 fn downloading() -> NodeSettings {
     NodeSettings { on_denial: OnDenial::Download, ..NodeSettings::default() }
 }
@@ -66,7 +72,7 @@ macro_rules! each {
 each! { only_the_roll_call_saves_the_victims;
     chosen_victims_are_not_fooled: "victims" at 32,
     nor_by_honest_holders_of_just_the_lines_they_ask_about: "attack-asked-lines" at 64,
-    nor_by_keepers_that_are_about_to_crash: "attack-doomed-keepers" at 32,
+    nor_by_keepers_that_are_about_to_crash: "attack-late-keepers" at 64,
     nor_by_columns_whose_rows_are_no_codewords: "attack-bad-rows" at 32,
     nor_in_a_view_that_lacks_a_third_of_the_honest: "attack-thin-view" at 64,
     nor_under_a_flood: "attack-drown-victims" at 64,

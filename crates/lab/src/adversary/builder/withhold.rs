@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use larkspur_grid::{Axis, Context, Grid, Line, LineId};
+use larkspur_grid::{Axis, CELL_BYTES, Context, Grid, Line, LineId};
 use larkspur_protocol::tuning::SPLIT;
 use larkspur_protocol::wire::{Cells, Hop, Message};
 use larkspur_protocol::{
@@ -34,6 +34,9 @@ use crate::scenario::{BuilderBehaviour, BuilderPlan, Tactic};
 
 /// A victim asks many colluders for the same cells. They are sent again only after this long.
 const REPEAT_GAP: Duration = Duration::from_millis(150);
+
+/// How long before the deadline late keepers have their bands. Voters give up 250 ms before it.
+const LATE_KEEPERS_LEAD: Duration = Duration::from_millis(550);
 
 /// One datagram's worth of cells for a victim: the line, the first cell and how many.
 type Favour = (Validator, LineId, u16, u8);
@@ -59,6 +62,7 @@ pub(super) struct Withholding {
     /// When each left, or `None` while it is in the queue.
     sent_at: FxHashMap<Favour, Option<Time>>,
     delivered: Vec<Band>,
+    courier_held_until: Option<Time>,
 }
 
 impl Withholding {
@@ -73,6 +77,7 @@ impl Withholding {
             favours: BTreeSet::new(),
             sent_at: FxHashMap::default(),
             delivered: Vec::new(),
+            courier_held_until: None,
         }
     }
 
@@ -90,7 +95,12 @@ impl Withholding {
         if self.guards_strands {
             released.into_iter().for_each(|band| self.deliver(env, band));
         }
-        if self.plan.tactic == Tactic::DoomedKeepers {
+        if self.plan.tactic == Tactic::LateKeepers {
+            let sending = stock_bits(env, kept.len()) / env.link.up_bits_per_s as f64;
+            let done_at = self.info.deadline() - LATE_KEEPERS_LEAD;
+            self.courier_held_until = Some(done_at - Duration::from_secs_f64(sending));
+        }
+        if matches!(self.plan.tactic, Tactic::DoomedKeepers | Tactic::LateKeepers) {
             kept.into_iter().for_each(|band| self.entrust_to_doomed(env, band));
         }
     }
@@ -110,7 +120,7 @@ impl Withholding {
         }
     }
 
-    /// The keeper is told that it asked for its pieces, so it does not pass them on.
+    /// The keeper is told that it asked for its pieces, so it passes them on only when asked.
     fn entrust_to_doomed(&mut self, env: &Env, band: Band) {
         let start = slot_start(self.info.slot);
         let is_doomed = |peer: &Validator| {
@@ -216,6 +226,21 @@ impl Trick for Withholding {
             return Some(favour);
         }
         let usual = std::iter::from_fn(|| honest.next_message(env)).find(|it| self.may_send(&it.1));
-        usual.or_else(|| self.stock.as_mut()?.courier.next_message())
+        let stock = self.stock.as_mut().filter(|_| self.courier_held_until.is_none());
+        usual.or_else(|| stock?.courier.next_message())
     }
+
+    fn tick(&mut self, env: &mut Env) {
+        self.courier_held_until.take_if(|until| *until <= env.now);
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        self.courier_held_until
+    }
+}
+
+/// About how much it takes to give one node each of `bands` whole bands, with all the headers.
+fn stock_bits(env: &Env, bands: usize) -> f64 {
+    let cells = bands * usize::from(Band::width(Axis::Column)) * env.network.side.half();
+    1.3 * (8 * CELL_BYTES * cells) as f64
 }
