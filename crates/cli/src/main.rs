@@ -3,6 +3,8 @@
 //! Each subcommand is one file in [`commands`]. It returns an [`exit::Outcome`], and this file
 //! turns that into the exit status: 0 for success, 1 for a failure and 2 for bad input.
 
+#[allow(unsafe_code)]
+mod allocator;
 mod commands;
 mod exit;
 mod remote;

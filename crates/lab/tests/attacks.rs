@@ -14,6 +14,10 @@ use larkspur_lab::sim::{self, Options};
 use larkspur_lab::world::World;
 use larkspur_protocol::{NodeSettings, OnDenial};
 
+/// The same as under `larkspur sim`, for its speed.
+#[global_allocator]
+static HEAP: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn public(name: &str, grid: usize, slots: Option<u64>) -> Scenario {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{name}.toml"));
     Scenario::load(&path).unwrap().with(Overrides { grid: Some(grid), slots, seed: None }).unwrap()

@@ -12,6 +12,10 @@ use larkspur_lab::swarm;
 use larkspur_lab::world::World;
 use rayon::prelude::*;
 
+/// The same as under `larkspur sim`, for its speed.
+#[global_allocator]
+static HEAP: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// The seeds of `larkspur swarm` that every test run repeats.
 const SWARM_SEEDS: std::ops::Range<u64> = 0..96;
 

@@ -83,7 +83,11 @@ impl Mend {
     }
 
     pub fn next_answer(&mut self) -> Option<Addressed> {
-        self.answers.pop_last().map(|((_, mate), parcel)| (mate, parcel))
+        // Changing a piece's hop copies it, and most of what a flood asks for is never sent.
+        self.answers.pop_last().map(|((_, mate), parcel)| match parcel {
+            Message::Piece(piece) => (mate, Message::Piece(piece.with_hop(Hop::ToAsker))),
+            page => (mate, page),
+        })
     }
 
     pub fn wake_at(&self) -> Option<Time> {
@@ -104,7 +108,7 @@ pub(super) fn choose(
         have.get(strand / 8).is_none_or(|byte| byte >> (strand % 8) & 1 == 0)
     });
     let chosen = useful.sample(&mut env.rng, usize::from(wanted).min(MEND_PIECES_MAX));
-    chosen.into_iter().map(|piece| piece.with_hop(Hop::ToAsker)).collect()
+    chosen.into_iter().cloned().collect()
 }
 
 /// Whether the flow has stopped, or much of it lately has had to be asked for.
