@@ -3,7 +3,7 @@
 //! A file is a series of gzip members, so it can be appended to an hour later and `zcat` still
 //! reads it as one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, BufRead, BufReader, ErrorKind, Write};
 use std::path::{Path, PathBuf};
@@ -69,6 +69,31 @@ impl History {
         Ok(())
     }
 
+    /// Moves all that the journals hold so far into the history, while their processes run. If this
+    /// process dies meanwhile, entries may be there twice, but none is lost.
+    pub fn collect(&mut self) -> Result<(), RecordsError> {
+        let mut journals = Vec::new();
+        // Measured backwards, so that no entry is taken without those that it has to follow.
+        for path in journal::paths(&self.folder)?.into_iter().rev() {
+            // Its first byte only ends a line. A file system without holes shows here, in time.
+            let length = fs::metadata(&path).map_err(RecordsError::at(&path))?.len();
+            journal::discard(&path, 0..length.min(1))?;
+            journals.insert(0, (path, length));
+        }
+        let mut slots = BTreeSet::new();
+        for (path, length) in &mut journals {
+            let (entries, end) = journal::read_until(path, *length)?;
+            entries.iter().try_for_each(|entry| self.append(entry))?;
+            slots.extend(entries.iter().map(|entry| entry.slot).filter(|&slot| slot < self.slots));
+            *length = end;
+        }
+        self.flush()?;
+        for path in slots.into_iter().map(|slot| slot_path(&self.folder, slot)) {
+            File::open(&path).and_then(|file| file.sync_all()).map_err(RecordsError::at(&path))?;
+        }
+        journals.iter().try_for_each(|(path, end)| journal::discard(path, 0..*end))
+    }
+
     /// Ends the run: moves every journal into the history, and writes `host.json` again. The
     /// processes that wrote the journals must have ended.
     pub fn close(mut self, host: &Host) -> Result<(), RecordsError> {
@@ -124,4 +149,37 @@ pub(super) fn read(folder: &Path, slot: u64) -> Result<Vec<Entry>, RecordsError>
         serde_json::from_str(&line).map_err(RecordsError::damaged(&path))
     };
     BufReader::new(MultiGzDecoder::new(file)).lines().map(parse).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::MetadataExt;
+
+    use super::*;
+    use crate::records::{Actor, Fact, Journal};
+
+    #[test]
+    fn a_journal_that_is_collected_as_it_is_written_stays_small_and_loses_nothing() {
+        let folder = tempfile::tempdir().unwrap();
+        let (folder, pending) = (folder.path(), BTreeMap::new());
+        fs::create_dir(folder.join(FOLDER)).unwrap();
+        let mut history = History { folder: folder.into(), slots: 1, pending, pending_bytes: 0 };
+        let mut journal = Journal::open(folder, "node-0").unwrap();
+        let path = journal::paths(folder).unwrap().remove(0);
+        let fact = || Fact::Custodian { row: 0, column: 0 };
+        let entry = |at_us| Entry { slot: 0, by: Actor::Node(0), at_us, fact: fact() };
+        for round in 0..20 {
+            journal.append((1000 * round..1000 * (round + 1)).map(entry)).unwrap();
+            history.collect().unwrap();
+            assert!(fs::metadata(&path).unwrap().blocks() * 512 <= 64 << 10);
+        }
+        // A line that is half written waits for its other half.
+        let (mut line, mut file) = (Vec::new(), File::options().append(true).open(&path).unwrap());
+        write_line(&mut line, &entry(20_000));
+        file.write_all(&line[..9]).unwrap();
+        history.collect().unwrap();
+        file.write_all(&line[9..]).unwrap();
+        history.close(&Host::default()).unwrap();
+        assert!(read(folder, 0).unwrap().into_iter().eq((0..=20_000).map(entry)));
+    }
 }

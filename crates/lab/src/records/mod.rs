@@ -13,7 +13,8 @@
 //! An [`Entry`] says who did what and when. Entries are filed under the slot that they are about,
 //! however late they happen, so both writing and checking need memory for one slot only. The
 //! simulator appends to the [`History`] directly. A real process may be killed at any moment, so it
-//! writes each entry through to its own [`Journal`], and its host collects those afterwards.
+//! writes each entry through to its own [`Journal`], and its host collects those afterwards or, in a
+//! run without an end, after every slot.
 //!
 //! Either way, a [`Recorder`] beside each machine makes the entries.
 //!

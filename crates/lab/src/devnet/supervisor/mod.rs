@@ -6,6 +6,7 @@
 //! A host that is started again with the same start time *resumes*: its nodes come back from their
 //! disks, its records go on, and whatever fell due while it was away is skipped.
 
+mod collector;
 mod faults;
 mod fleet;
 mod gateway;
@@ -29,6 +30,7 @@ use larkspur_protocol::{OnDenial, Time};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 
+use self::collector::Collector;
 use self::fleet::Fleet;
 use self::gateway::Gateway;
 pub use self::gateway::GatewayAddress;
@@ -122,9 +124,10 @@ pub fn run(options: &Options, stop: &AtomicBool, tell: &mut dyn FnMut(Progress))
     let serve = |claim| Gateway::start(claim, &actors, &layout, &data, &options.out);
     let _gateway = claim.map(serve).transpose()?;
     tell(Progress::Up { chain: plan.chain, gateway, slot_0_in: clock.until(slot_start(0)) });
+    let collector = Collector::start(history, clock, options.scenario.slots == 0);
     show.run(&news, stop, tell)?;
     show.close(&mut host)?;
-    Ok(history.close(&host)?)
+    Ok(collector.finish().close(&host)?)
 }
 
 /// Works out who runs where, and claims this host's addresses.
