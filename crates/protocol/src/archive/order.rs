@@ -41,7 +41,7 @@ impl Order {
 
     /// The first line that it takes to answer, unless it is for pages.
     pub fn source(&self) -> Option<LineId> {
-        self.cells.map(|fetch| if fetch.bare { column(fetch.first) } else { fetch.line })
+        self.cells.map(|it| if it.is_cut_from_columns() { column(it.first) } else { it.line })
     }
 
     /// The next datagram, passing over any for which the shelf does not have what it takes.
@@ -72,20 +72,17 @@ fn is_in_one_band(fetch: Fetch) -> bool {
         let width = Band::width(first.axis());
         (1..=width - first.index() % width).contains(&count)
     };
-    match fetch.bare {
-        true => {
-            (fetch.line.axis(), fetch.lines) == (Axis::Row, 1)
-                && fit(column(fetch.first), fetch.count)
-        }
+    match fetch.is_cut_from_columns() {
+        true => fetch.lines == 1 && fit(column(fetch.first), fetch.count),
         false => fit(fetch.line, fetch.lines.into()),
     }
 }
 
-/// The cells of `row` in column `first` and the next.
-fn bare_pair(now: Time, shelf: &mut Shelf, slot: u64, row: LineId, first: u16) -> Option<Vec<u8>> {
+/// Cell `first` of `line` and the next, both taken from columns.
+fn bare_pair(now: Time, shelf: &mut Shelf, slot: u64, line: LineId, first: u16) -> Option<Vec<u8>> {
     let mut pair = Vec::with_capacity(2 * CELL_BYTES);
-    for index in [first, first + 1] {
-        pair.extend_from_slice(shelf.line(now, slot, column(index))?.cell(row.index()));
+    for at in [first, first + 1].map(|index| line.position(index)) {
+        pair.extend_from_slice(shelf.line(now, slot, LineId::Column(at.column))?.cell(at.row.0));
     }
     Some(pair)
 }

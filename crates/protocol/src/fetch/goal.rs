@@ -17,8 +17,8 @@ pub(crate) enum Goal {
     /// An even line and the next, from the custodians of the lines that cross them. A unit is the
     /// pair of cells where one of those does.
     Across(LineId),
-    /// A row, from the custodians of the columns, at under half the cost of [`Goal::Across`]. A unit
-    /// is a pair of its cells with no proof, so one wrong unit has it refused at the end.
+    /// A column or a row, from the custodians of columns. A unit is a pair of its cells with no
+    /// proof, which saves bytes, but one wrong unit has the line refused at the end.
     Bare(LineId),
 }
 
@@ -47,7 +47,7 @@ impl Goal {
 
     /// Whether its units are spread over many bands, each of which has only a few.
     pub fn is_scattered(self) -> bool {
-        matches!(self, Self::Across(_) | Self::Bare(_))
+        matches!(self, Self::Across(_) | Self::Bare(LineId::Row(_)))
     }
 
     /// How many units there are, and how many are enough.
@@ -65,7 +65,9 @@ impl Goal {
         let (used, half) = (manifest.layout().used_rows(), manifest.context().side.half());
         let is_empty = |row: LineId| (used..half).contains(&row.index().into());
         match self {
-            Self::Line(LineId::Column(_)) => used.div_ceil(2)..half / 2,
+            Self::Line(LineId::Column(_)) | Self::Bare(LineId::Column(_)) => {
+                used.div_ceil(2)..half / 2
+            }
             Self::Across(LineId::Column(_)) => used..half,
             Self::Line(row) | Self::Bare(row) if is_empty(row) => 0..half / 2,
             Self::Across(row) if is_empty(row) => 0..half,
@@ -79,7 +81,9 @@ impl Goal {
             Self::Manifest => Holders::Anybody,
             Self::Line(line) => Holders::Of(Band::of_line(line)),
             Self::Across(line) => Holders::Of(Band::of_line(crossing(line, unit))),
-            Self::Bare(row) => Holders::Of(Band::of_line(crossing(row, 2 * unit))),
+            Self::Bare(line) => {
+                Holders::Of(Band::of_line(LineId::Column(line.position(2 * unit).column)))
+            }
         }
     }
 

@@ -3,8 +3,9 @@
 //! The link is booked when a request is made, for the units that are likely to come. Bookings that
 //! nothing came for are handed back, or loss and useless peers would leave part of the link idle.
 
-use larkspur_grid::Side;
+use larkspur_grid::{CELL_BYTES, Side};
 
+use super::Goal;
 use crate::Time;
 use crate::endpoint::Pacer;
 use crate::tuning::fetch::UNBOOKED_UNITS_MAX;
@@ -16,6 +17,8 @@ const UNIT_OVERHEAD_BYTES: usize = HEADERS_BYTES + 12;
 #[derive(Debug)]
 pub(super) struct Intake {
     pacer: Pacer,
+    side: Side,
+    /// The size of the units that were booked last.
     unit_bytes: f32,
     /// The units that were booked, less the datagrams that have come.
     booked_units: f32,
@@ -23,8 +26,7 @@ pub(super) struct Intake {
 
 impl Intake {
     pub fn new(side: Side, bits_per_s: u64) -> Self {
-        let unit_bytes = (side.proven_cells_bytes(2) + UNIT_OVERHEAD_BYTES) as f32;
-        Self { pacer: Pacer::new(bits_per_s), unit_bytes, booked_units: 0.0 }
+        Self { pacer: Pacer::new(bits_per_s), side, unit_bytes: 0.0, booked_units: 0.0 }
     }
 
     pub fn has_room(&mut self, now: Time) -> bool {
@@ -36,7 +38,12 @@ impl Intake {
         (!self.has_room(now)).then(|| self.pacer.wake_at())
     }
 
-    pub fn book(&mut self, now: Time, units: f32) {
+    pub fn book(&mut self, now: Time, goal: Goal, units: f32) {
+        let pair_bytes = match goal {
+            Goal::Bare(_) => 2 * CELL_BYTES,
+            _ => self.side.proven_cells_bytes(2),
+        };
+        self.unit_bytes = (pair_bytes + UNIT_OVERHEAD_BYTES) as f32;
         self.booked_units += units;
         self.pacer.sent(now, (units * self.unit_bytes) as usize);
     }

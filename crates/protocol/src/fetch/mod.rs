@@ -209,7 +209,7 @@ impl Fetcher {
         }
     }
 
-    /// Takes in a bare pair. Only a peer that was asked is given the chance to spoil a row.
+    /// Takes in a bare pair. Only a peer that was asked is given the chance to spoil a line.
     pub fn receive_bare(
         &mut self,
         now: Time,
@@ -235,7 +235,7 @@ impl Fetcher {
             while self.intake.has_room(now)
                 && let Some(request) = want.ask(now, &mut self.sources, with_spare)
             {
-                self.intake.book(now, request.expected_units);
+                self.intake.book(now, *goal, request.expected_units);
                 self.requests.push_back((request.to, goal.request(slot, request.units)));
             }
         }

@@ -90,6 +90,11 @@ impl Doors {
         Some((address, Datagram::Request(cookie, request)))
     }
 
+    /// Who was sought at `address`.
+    pub fn peer_at(&self, address: SocketAddr) -> Option<Validator> {
+        self.doors.get(&address).map(|door| door.peer)
+    }
+
     /// How many nodes have been asked for a cookie.
     pub fn asked(&self) -> usize {
         self.doors.values().filter(|door| door.knocked_at.is_some()).count()

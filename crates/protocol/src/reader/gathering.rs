@@ -11,7 +11,7 @@ use larkspur_grid::{Column, Line, LineId, Manifest, rebuild_blob};
 
 use super::Progress;
 use crate::fetch::Goal;
-use crate::tuning::reader::ACROSS_FIRST_COLUMNS_MAX;
+use crate::tuning::reader::{ACROSS_FIRST_COLUMNS_MAX, BARE_COLUMNS_MIN};
 use crate::{Op, Work};
 
 pub(super) struct Gathering {
@@ -41,6 +41,12 @@ impl Gathering {
 
     /// The cheapest way: each column from its own custodians.
     pub fn first_goals(&self) -> Vec<Goal> {
+        let is_long = self.lacking().count() >= BARE_COLUMNS_MIN;
+        self.lacking().map(if is_long { Goal::Bare } else { Goal::Line }).collect()
+    }
+
+    /// The same with proofs, for when a bare column has been spoilt.
+    pub fn proven_goals(&self) -> Vec<Goal> {
         self.lacking().map(Goal::Line).collect()
     }
 
@@ -91,7 +97,9 @@ impl Gathering {
     pub fn progress(&self, goals: impl Iterator<Item = (Goal, f64)>) -> Progress {
         let size = |column: Column| self.parts.get(&column).map_or(0, Range::len);
         let underway = goals.map(|(goal, share)| match goal {
-            Goal::Line(LineId::Column(column)) => (share * size(column) as f64) as usize,
+            Goal::Line(LineId::Column(column)) | Goal::Bare(LineId::Column(column)) => {
+                (share * size(column) as f64) as usize
+            }
             _ => 0,
         });
         let done_bytes = self.passed.keys().copied().map(size).chain(underway).sum();

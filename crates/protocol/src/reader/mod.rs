@@ -4,6 +4,8 @@
 //! on who built the slot, and nothing else. It gets the builder's signed header and the manifest
 //! from whoever is nearest, and then the columns that hold its bytes. If their custodians do not
 //! deliver, it rebuilds them from the rows, or the blob from any half of the columns.
+//!
+//! A long read checks each column as a whole, and asks for proofs only once one has been spoilt.
 
 mod doors;
 mod gathering;
@@ -23,7 +25,7 @@ pub use self::terms::{Progress, Read, ReadError, ReaderSetup, Retrieved};
 use crate::endpoint::Pacer;
 use crate::fetch::{Fetcher, Found, Goal, Holders, Subject};
 use crate::tuning::reader::{HEADER_PATIENCE, STALL};
-use crate::wire::Datagram;
+use crate::wire::{Datagram, Message};
 use crate::{Band, Counters, Dropped, Input, Keys, Machine, Network, Output, Purpose, Time, Work};
 
 /// One read. It needs only [`Input::Datagram`], and gives only [`Output::Send`].
@@ -100,6 +102,10 @@ impl Reader {
 
     fn receive(&mut self, now: Time, from: SocketAddr, bytes: Bytes) -> Result<(), Dropped> {
         match Datagram::decode(bytes).map_err(|_| Dropped::Malformed)? {
+            Datagram::Open(Message::Cells(cells)) if cells.is_bare() => {
+                let peer = self.doors.peer_at(from).ok_or(Dropped::Misdirected)?;
+                self.fetcher.receive_bare(now, peer, &cells, &mut self.work)
+            }
             Datagram::Open(message) => {
                 self.fetcher.receive(now, &message, &*self.keys, &mut self.work)
             }
@@ -147,9 +153,16 @@ impl Reader {
             Found::Manifest => goals = gathering.first_goals(),
             Found::Line(line) => {
                 self.fetcher.cancel(Goal::Line(line.id()));
+                self.fetcher.cancel(Goal::Bare(line.id()));
                 gathering.add(line);
             }
             Found::Refused(Goal::Line(line)) => gathering.refuse(line),
+            Found::Refused(Goal::Bare(_)) => {
+                self.counters.count(Dropped::Unverifiable);
+                goals = gathering.proven_goals();
+                let lines = goals.iter().flat_map(|goal| goal.lines());
+                lines.for_each(|line| self.fetcher.cancel(Goal::Bare(line)));
+            }
             Found::Refused(_) => {}
         }
         match gathering.assemble(&mut self.work) {

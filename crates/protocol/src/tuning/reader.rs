@@ -12,5 +12,8 @@ pub const KNOCK_AGAIN: Duration = ms(1000);
 pub const STALL: Duration = ms(1200);
 /// How long a header is sought: longer than a live slot can keep every uplink busy.
 pub const HEADER_PATIENCE: Duration = ms(6000);
+/// A read of this many columns asks for them without proofs, which are a fifth of the bytes. A
+/// shorter one is bound by round trips, and a spoilt column would add to those.
+pub const BARE_COLUMNS_MIN: usize = 8;
 /// Up to this many missing columns are sought in the rows before other columns stand in.
 pub const ACROSS_FIRST_COLUMNS_MAX: usize = 16;

@@ -91,7 +91,7 @@ pub struct Fetch {
     pub first: u16,
     /// How many cells of each.
     pub count: u16,
-    /// Whether the line is a row, to be cut from the recipient's columns and sent without paths.
+    /// Whether to leave out the paths. A row is then cut from the recipient's columns.
     pub bare: bool,
 }
 
@@ -119,6 +119,13 @@ pub struct Status {
     pub holds: bool,
     /// How long ago the poll arrived, so that the asker can tell a fresh answer from a stale one.
     pub age_ms: u16,
+}
+
+impl Fetch {
+    /// Whether it is for part of a row, and is answered from the columns that cross that part.
+    pub fn is_cut_from_columns(&self) -> bool {
+        self.bare && self.line.axis() == Axis::Row
+    }
 }
 
 impl Cells {
