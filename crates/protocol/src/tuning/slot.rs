@@ -78,7 +78,7 @@ pub const RELAY_CROWDED: usize = 5;
 /// Copies from mates at which a crowded relay drops a parcel that it has begun to pass on.
 pub const RELAY_COPIES_MAX: usize = 2;
 /// How long after it has enough pieces a node still relays new ones, for mates that lost some.
-pub const RELAY_LINGER_PIECES: Duration = ms(150);
+pub const RELAY_LINGER_PIECES: Duration = ms(60);
 /// The same for pages.
 pub const RELAY_LINGER_PAGES: Duration = ms(80);
 /// Parcels waiting to be relayed.
