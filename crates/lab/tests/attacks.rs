@@ -6,9 +6,10 @@
 use std::ops::ControlFlow;
 use std::path::Path;
 
+use larkspur_lab::breakdown::{Breakdown, MILESTONES};
 use larkspur_lab::cast::Cast;
-use larkspur_lab::check::{Check, Judgement, Scope, judge};
-use larkspur_lab::records::Run;
+use larkspur_lab::check::{Check, Judgement, Scope, Slot, judge};
+use larkspur_lab::records::{Phase, Run};
 use larkspur_lab::scenario::{Overrides, Scenario};
 use larkspur_lab::sim::{self, Options};
 use larkspur_lab::world::World;
@@ -29,11 +30,15 @@ fn written(text: &str) -> Scenario {
 }
 
 fn run(scenario: &Scenario, settings: NodeSettings) -> Judgement {
+    watch(scenario, settings, |_| {})
+}
+
+fn watch(scenario: &Scenario, settings: NodeSettings, each_slot: impl FnMut(&Slot)) -> Judgement {
     let cast = Cast::new(scenario.clone(), World::built_in()).unwrap();
     let (folder, options) =
         (tempfile::tempdir().unwrap(), Options { settings, threads: 2, ..Options::default() });
     sim::run(cast, &options, folder.path(), |_| ControlFlow::Continue(())).unwrap();
-    judge(&Run::open(&[folder.path()]).unwrap(), &Scope::default(), None, |_| {}).unwrap()
+    judge(&Run::open(&[folder.path()]).unwrap(), &Scope::default(), None, each_slot).unwrap()
 }
 
 fn passes_with(scenario: &Scenario, settings: NodeSettings) -> Judgement {
@@ -98,7 +103,26 @@ each! { |name, grid| passes(&public(name, grid, Some(1)));
     the_deadline_holds_against_relays_that_skip_the_committee: "attack-favour" at 64,
     the_deadline_holds_when_every_mate_is_asked_to_relay: "attack-incite" at 64,
     the_deadline_holds_when_relays_are_hushed: "attack-hush" at 64,
+    the_deadline_holds_when_relays_are_made_to_suspect_every_request: "attack-needle" at 64,
+    the_deadline_holds_when_those_who_mend_find_their_mates_drained: "attack-drain" at 64,
     the_deadline_holds_against_a_few_false_deniers: "deny-few" at 64,
+}
+
+/// The deadline alone shows slow mending only at full scale, where there is four times as much to
+/// mend. So what a member loses here must be within a quarter of the 2 s of slack there.
+#[test]
+fn members_whom_relays_skip_have_their_columns_soon_after_everybody_else() {
+    let rebuilt = MILESTONES.iter().position(|it| it.1 == Some(Phase::ColumnRebuilt)).unwrap();
+    let mut lag_ms = None;
+    let judgement =
+        watch(&public("attack-favour", 128, Some(1)), NodeSettings::default(), |slot| {
+            let Breakdown { committee, honest, .. } = Breakdown::of(slot);
+            let (last, usual) =
+                (committee[rebuilt].percentile(100), honest[rebuilt].percentile(50));
+            lag_ms = last.zip(usual).map(|(last, usual)| last - usual);
+        });
+    assert!(judgement.passed(), "{}", judgement.findings);
+    assert!(lag_ms.is_some_and(|lag_ms| lag_ms < 500), "the last member lags by {lag_ms:?} ms");
 }
 
 #[test]
