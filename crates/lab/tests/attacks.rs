@@ -126,6 +126,11 @@ fn members_whom_relays_skip_have_their_columns_soon_after_everybody_else() {
 }
 
 #[test]
+fn nodes_that_return_in_mid_slot_catch_up_before_their_noes_stall_the_committee() {
+    passes(&public("partition-heals", 32, None));
+}
+
+#[test]
 fn nobody_calls_a_withheld_blob_available() {
     passes(&public("withhold", 32, None));
 }

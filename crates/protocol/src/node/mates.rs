@@ -78,9 +78,12 @@ impl Mates {
     /// The same, but mostly those that have delivered. The others get a turn too, so that
     /// colluders cannot take every place by bringing a few pieces each.
     pub fn pick_workers(&self, env: &mut Env, count: usize) -> Vec<Validator> {
-        let present: Vec<_> = self.mates.iter().filter(|mate| mate.present).collect();
+        let present = self.mates.iter().filter(|mate| mate.present).count();
+        // If fewer have greeted us than are honest, it is we who were cut off.
+        let was_cut_off = present < self.mates.len() / 4;
+        let live: Vec<_> = self.mates.iter().filter(|mate| mate.present || was_cut_off).collect();
         let weight = |mate: &&Mate| if mate.delivered > 0 { WORKER_WEIGHT } else { 1.0 };
-        let picked = present.sample_weighted(&mut env.rng, count, weight);
+        let picked = live.sample_weighted(&mut env.rng, count, weight);
         picked.expect("the weights are positive").map(|mate| mate.peer).collect()
     }
 
