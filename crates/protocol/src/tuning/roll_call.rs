@@ -66,6 +66,12 @@ pub const LOOK_OTHERS_END: Duration = ms(3300);
 pub const TRICKLE_GAP_MAX: Duration = ms(2);
 /// How long a poll stays in a sample with noes: the least span, the slow answers, and a little more.
 pub const TRICKLE_MEMORY: Duration = ms(1050);
+/// How late a timer may fire on a host that has processors to spare.
+pub const TRICKLE_LAG_USUAL: Duration = ms(6);
+/// For each millisecond beyond that, a trickle pauses for this many.
+pub const TRICKLE_PAUSE_PER_LAG: u32 = 3;
+/// The longest pause at one tally. It leaves enough answers to hear that the link is up.
+pub const TRICKLE_PAUSE_MAX: Duration = ms(30);
 /// Answers that it must expect beyond its need before it stops: twice the estimate's deviation.
 pub const TRICKLE_SPARE_ANSWERS: usize = 24;
 /// Peers that it polls at most.

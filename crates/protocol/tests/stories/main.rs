@@ -4,6 +4,7 @@
 
 mod budgets;
 mod chain;
+mod crowded_host;
 mod door;
 mod encodings;
 mod mates;

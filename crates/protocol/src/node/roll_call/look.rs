@@ -18,8 +18,9 @@ use rustc_hash::FxHashMap;
 use super::{Manner, Threshold};
 use crate::node::slot::{Addressed, Facts};
 use crate::tuning::{
-    BEAT_MAX, BEAT_SLACK, BEATS_LAST, LOOK_OTHERS_ANSWERS, PROBES, ROUND_TRIP_MAX, SILENCE_MAX,
-    TALLY_GAP_OTHERS, TRICKLE_MEMORY, TRICKLE_SPARE_ANSWERS,
+    BEAT_MAX, BEAT_SLACK, BEATS_LAST, LOOK_OTHERS_ANSWERS, LOOK_OTHERS_SPAN, PROBES,
+    ROUND_TRIP_MAX, SILENCE_MAX, TALLY_GAP_OTHERS, TRICKLE_LAG_USUAL, TRICKLE_MEMORY,
+    TRICKLE_PAUSE_MAX, TRICKLE_PAUSE_PER_LAG, TRICKLE_SPARE_ANSWERS,
 };
 use crate::wire::{Message, Poll, Status};
 use crate::{Band, Dropped, Env, HeaderId, Heard, Time, Validator};
@@ -126,6 +127,16 @@ impl Look {
         let Entry { peer, nonce, .. } = self.entries[place];
         let beat_ms = self.manner.beat().map_or(0, |beat| beat.as_millis() as u8);
         Some((peer, Message::Poll(Poll { slot, header: self.header.tag(), nonce, beat_ms })))
+    }
+
+    /// A timer that fires `late` means a crowded host, whose other nodes may be members that still
+    /// need prompt beats. A trickle with time in hand then leaves out some of its polls.
+    pub fn give_way(&mut self, now: Time, late: Duration) {
+        let Manner::Trickle { until, .. } = self.manner else { return };
+        if self.wants_more() && now + LOOK_OTHERS_SPAN.start < until {
+            let pause = TRICKLE_PAUSE_PER_LAG * late.saturating_sub(TRICKLE_LAG_USUAL);
+            self.send_at = self.send_at.max(now - TALLY_GAP_OTHERS) + pause.min(TRICKLE_PAUSE_MAX);
+        }
     }
 
     fn wants_more(&self) -> bool {

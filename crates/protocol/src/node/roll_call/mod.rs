@@ -63,9 +63,11 @@ impl RollCall {
             return;
         }
         // After a pause the quick answers are in, and the slow ones are stale or lost.
-        if self.tally_at.is_some_and(|at| env.now.since(at) > STALL_MAX) {
+        let late = self.tally_at.map_or(Duration::ZERO, |at| env.now.since(at));
+        if late > STALL_MAX {
             env.note_stall();
         }
+        self.narrow.iter_mut().for_each(|look| look.give_way(env.now, late));
         self.tally(env, facts);
         if self.passed {
             return;
