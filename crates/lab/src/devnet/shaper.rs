@@ -24,6 +24,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use larkspur_node::runtime::{Bell, Received, Socket, Transport, system_time};
 use larkspur_protocol::{Input, Time};
+use rustc_hash::FxHashMap;
 use rustix::thread::set_current_timer_slack;
 
 use super::clock::Clock;
@@ -48,7 +49,7 @@ const PARTITIONED: [u8; 8] = *b"\xffcut off";
 
 /// The city at each address of the run.
 #[derive(Debug)]
-pub(super) struct Cities(Vec<(SocketAddrV4, u16)>);
+pub(super) struct Cities(FxHashMap<SocketAddrV4, u16>);
 
 impl Cities {
     pub(super) fn new(actors: &Actors) -> Self {
@@ -57,15 +58,12 @@ impl Cities {
             SocketAddr::V4(address) => Some((address, cast.city(who) as u16)),
             SocketAddr::V6(_) => None,
         };
-        let mut cities: Vec<_> = cast.validators().filter_map(place).collect();
-        cities.sort_unstable();
-        Self(cities)
+        Self(cast.validators().filter_map(place).collect())
     }
 
     fn of(&self, address: SocketAddr) -> Option<usize> {
         let SocketAddr::V4(address) = address else { return None };
-        let place = self.0.binary_search_by_key(&address, |entry| entry.0).ok()?;
-        Some(self.0[place].1.into())
+        self.0.get(&address).map(|&city| city.into())
     }
 }
 
