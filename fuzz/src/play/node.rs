@@ -5,6 +5,7 @@ use larkspur_grid::Axis;
 use larkspur_protocol::wire::Message;
 use larkspur_protocol::{Endpoint, EventKind, Node, NodeSettings, OnDenial, Reason, Verdict};
 
+use super::puppets::bare_pair;
 use super::{Play, Step, script};
 use crate::fixture::{NODES, WARES};
 use crate::support::{Net, Sent, Who, ms};
@@ -41,7 +42,10 @@ fn inspect(net: &Net, sent: &Sent) {
         }
         Some(Message::Cells(cells)) => {
             let grids = WARES[cells.slot as usize].iter();
-            let mut genuine = grids.map(|wares| wares.cells(cells.line, cells.first, cells.count));
+            let mut genuine = grids.map(|wares| match cells.is_bare() {
+                true => bare_pair(wares, cells.line, cells.first),
+                false => wares.cells(cells.line, cells.first, cells.count),
+            });
             assert!(genuine.any(|it| Some(it) == sent.message()), "{cells:?} are nobody's");
         }
         _ => {}
@@ -69,7 +73,7 @@ fn check_available(play: &Play, verdict: &Verdict) {
     assert!(verdict.reason != Reason::RollCallPassed || yeses >= NODES / 4, "only {yeses} yeses");
 }
 
-/// A slot and the fetching of its rows, a restart and its repair, and then some requests.
+/// A slot and the fetching of its row, a restart and its repair, and then some requests.
 pub fn scripts() -> Vec<Vec<u8>> {
     let greet = [(Step::Wait, [20, 2, 0]), (Step::Answer, [0; 3])].repeat(4);
     let seed = |settings, grid, denying| {
@@ -83,7 +87,9 @@ pub fn scripts() -> Vec<Vec<u8>> {
         let restart = [(Step::Own, [settings, 0, 0]), (Step::Answer, [63, 0, 0])];
         let mut seed = script(settings, &[&greet[..], &deliver, &answer, &restart].concat());
         seed.extend([Step::Say as u8, 1, 0, 5, 13, 0, 0, 2, 0]);
-        seed.extend([Step::Say as u8, 1, 0, 8, 14, 1, 0, 0, 0, 2, 0, 1]);
+        for (line, bare) in [(1, 0), (1, 1), (0, 1)] {
+            seed.extend([Step::Say as u8, 1, 0, 9, 14, line, 0, 0, 0, 2, 0, 1, bare]);
+        }
         seed
     };
     vec![seed(0, 0, 0), seed(3, 0, 0), seed(0, 0, 12), seed(1, 0, 12), seed(0, 2, 0)]

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use larkspur_grid::LineId;
 use larkspur_protocol::Time;
-use larkspur_protocol::wire::{Cookie, Datagram, Fetch, Hop, Message, Poll, Status};
+use larkspur_protocol::wire::{Cells, Cookie, Datagram, Fetch, Hop, Message, Poll, Status};
 
 use crate::fixture::NODES;
 use crate::support::{Net, Sent, Wares, Who};
@@ -82,6 +82,12 @@ impl Puppets {
     }
 }
 
+/// A pair of cells without its path.
+pub fn bare_pair(wares: &Wares, line: LineId, first: u16) -> Message {
+    let proven = [first, first + 1].map(|at| wares.grid.cell(line.position(at))).concat().into();
+    Message::Cells(Cells { slot: wares.slot, line, first, count: 2, proven })
+}
+
 fn reply(net: &Net, wares: &Wares, subject: Who, request: Message) -> Vec<Message> {
     match request {
         Message::Challenge(cookie) => vec![Message::Echo(cookie)],
@@ -100,6 +106,9 @@ fn reply(net: &Net, wares: &Wares, subject: Who, request: Message) -> Vec<Messag
         Message::Ask { position, .. } => vec![wares.sample(position)],
         Message::FetchPages { first, count, .. } => {
             (first..first + count).map(|at| wares.page(at.into(), Hop::ToAsker)).collect()
+        }
+        Message::Fetch(Fetch { line, first, count, bare: true, .. }) => {
+            (first..first + count).step_by(2).map(|at| bare_pair(wares, line, at)).collect()
         }
         Message::Fetch(Fetch { line, lines, first, count, .. }) => {
             let lines =
