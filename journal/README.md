@@ -7,6 +7,8 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 ## Getting the blob out
 
 - [Seeding: one strand to one node](seeding.md)
+- [Relaying by merit](relaying.md)
+- [Mending: always probe, and ask for stripes](mending.md)
 - [Column bands are four wide](band-width.md)
 - [The erasure code: our own Reed-Solomon over GF(2^16)](erasure-code.md)
 - [The commitment: Merkle trees and fingerprints](commitment.md)
@@ -16,6 +18,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 - [Sample requests are held, not retried](held-requests.md)
 - [The roll call counts answers, and the committee's beats](roll-call.md)
 - [The roll call's threshold, and false denial](denial.md)
+- [Under a flood, the order of the queues decides](floods.md)
 - [The verdict log: a plain file, not `redb`](verdict-log.md)
 
 ## Keeping and reading the hour

@@ -1,7 +1,7 @@
 # Column bands are four wide
 
 **Decision.** A column band is four columns, and a strand is half a row's worth of data. That is 0.35 s
-faster than bands of two, and it is why a node uploads 5.6 MB in a hostile slot, against a target of 4.
+faster than bands of two, and it is why a node uploads more than the target of 4 MB in a hostile slot.
 
 ## The problem
 
@@ -35,4 +35,5 @@ because each honest node serves 2.7 nodes. Samples, the roll call, spinning and 
 0.7 MB each.
 
 We looked at not relaying to mates that never deliver. Liars would then truthfully say "no" in the roll
-call, and an attack that costs bytes would become one that stalls the chain.
+call, and an attack that costs bytes would become one that stalls the chain. They are now
+served last, and the upload is down to about 4.4 MB ([relaying.md](relaying.md)).

@@ -33,6 +33,15 @@ so compare the last column.
 We expected a wider poll or a faster beat to gain 30 to 40 ms. Neither did. What remains is mostly the
 one-way delay from the last custodians, who are far away.
 
+**Counting bands as well as noes.** With 525 answers only 8 noes may stand, and one late band says 12, so the roll call
+waited for the very last band. Withholding needs 65 bands, so a second rule counts each band once, and allows 6. We expected
+that to gain 50 ms at once, and it gained nothing (2,494 ms against 2,495): the last noes came from stragglers in many bands.
+It matters with [relaying by merit](relaying.md), which gathers the stragglers in the few weakest bands. There, the median
+member's tally at 2,450 ms had 13 noes against 8 allowed, from 7 bands against 6.
+
+A wider poll with the same beat (2,000) and a faster beat (20 ms) each gained about 13 ms after that, for two thirds of the
+downlink and a third more packets. We left both.
+
 ## What went wrong
 
 Safety. None of these was found by the public scenarios; all came from reading the code to break it.

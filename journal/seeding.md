@@ -55,7 +55,8 @@ sharing of work, so there is nothing to betray.
 **With a 10 Gbit/s builder PANDAS wins**, for up to four times the builder's bytes. When the builder's
 link is not the limit, the nodes' are, and seeding straight to custodians spares them two hops. At full
 scale it had a median of 1,441 ms against our 1,663, but only 74% on time, most likely because our copy
-of it fetches only along columns. That miss should not be held against PANDAS.
+of it fetches only along columns. That miss should not be held against PANDAS. [Relaying by merit](relaying.md) has since
+taken our own median there to about 1,400 ms.
 
 ## What it costs
 
@@ -73,6 +74,10 @@ of it fetches only along columns. That miss should not be held against PANDAS.
   and feeding three cliques is the same 2.86 blobs.
 - **Stopping early on "done".** Liars can make every band look alike, so it gains nothing in the worst
   case. It is kept only to spare the builder's link in a healthy network.
+- **Far spinners first, and near ones last,** so that the last strands save a hop across the world. It would gain about
+  60 ms against attackers who are spread evenly, and lose 160 if they answer slowly so as to seem far (derived).
+- **Relays from any band,** so that no band is weak. A later relay keeps quiet because the piece has reached it, and it
+  reaches only the band's own custodians.
 - **Pieces straight from the builder in the last 400 ms.** They skip a hop and the rounds, at 40% of the
   efficiency. On paper that gains 60 to 100 ms if the switch is timed well, and loses more if it is not;
   the builder cannot know how hostile the slot is.
@@ -90,8 +95,6 @@ of it fetches only along columns. That miss should not be held against PANDAS.
   relay the same piece; and after we made relays drop a piece that kept coming in, an attacker could echo
   a relay's own piece back at it (2,349 against 1,894 ms, grid 64). A relay now gives up half-way only
   when its uplink is crowded.
-- **It is still false a third way, and that is not fixed.** In `attack-favour` colluders relay to every mate but the
-  committee. Honest relays keep quiet, and members must mend most of their pieces. At grid 64 that is a few dozen, and they
-  manage. At full scale their columns came at 4.2 s or never, their truthful noes were three times what the roll call
-  allows, and nobody was on time (simulated, c934f87). We had trusted the small grid. Our guess, untested, is that a
-  member's requests to mend wait behind its own poll of everybody, and that 32 pieces a request is too few.
+- **It was false a third way, too.** In `attack-favour` colluders relay to every mate but the committee, and honest
+  relays keep quiet. We had trusted the small grid, where it passed. At full scale nobody was on time, until
+  [mending](mending.md) was rebuilt.

@@ -40,6 +40,19 @@ headers and parity, about 50 ms (derived). Of the rest, some 350 ms is the speed
 that is neither is the rounds, and shortening those takes wider bands and more upload
 ([band-width.md](band-width.md)).
 
+## The second pass
+
+| Change | `hostile-turncoat`, p99 | |
+|---|---|---|
+| Before | 2,498 | |
+| Probing for missed pieces, and counting bands in the roll call | 2,503 | [mending.md](mending.md), [roll-call.md](roll-call.md) |
+| Relaying by merit | 2,433 | [relaying.md](relaying.md) |
+
+What is left for the slowest member is about 1,700 ms of seeding, 350 to a typical band, 170 more to the weakest, and
+150 for the last hop and the sync. Turncoats add 70, for their noes to lapse. Seven other settings (urgent rounds, the share
+at the back of a line, lingering, the age of mended pieces, the poll's width, the beat, when to ask ahead) each moved it by
+under 20 ms. One parity seed fewer would gain 14 ms at 1% loss and lose 200 at 3% (derived).
+
 ## On one real machine
 
 With 1,250 real processes on 32 cores, `hostile-liar --grid 64` had its samples at the simulated time and
