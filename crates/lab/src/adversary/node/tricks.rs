@@ -13,10 +13,12 @@ use rustc_hash::FxHashMap;
 
 use super::Conduct;
 use super::stage::{Stage, is_relayed};
-use crate::scenario::Behaviour;
+use crate::scenario::{Behaviour, Group};
 
 /// Copies that are sent back to a relay.
 const ECHOES: usize = 2;
+/// Bribes that a turncoat gives in any case, for it must first be counted on.
+const TURNCOAT_BRIBES: u16 = 3;
 /// When in the slot a drainer asks: from when there is something to lend, until it has had all.
 const DRAINS_MS: [u64; 5] = [500, 700, 900, 1100, 1300];
 
@@ -61,7 +63,9 @@ impl Conduct for Tricks {
         if stage.plot.group.drains {
             drain(stage, &mates);
         }
-        self.mates = mates.into_iter().map(|mate| (mate, stage.plot.group.bribes)).collect();
+        let Group { behaviour, bribes, .. } = stage.plot.group;
+        let least = if behaviour == Behaviour::Turncoat { TURNCOAT_BRIBES } else { 0 };
+        self.mates = mates.into_iter().map(|mate| (mate, bribes.max(least))).collect();
         self.conduct.begin(stage);
     }
 
