@@ -33,7 +33,8 @@ inputs 0.5%. The kernel is the cost, and of its parts only the wake-ups are the 
 | at most every 2 ms, each process in its own time (commit 4051d1d) | 44 and 41 ms | 933 and 866 ms |
 | **every 4 ms, all at the same instants** | 34 and 32 ms | 946 and 870 ms |
 
-The tick cannot grow further, because a node paces only 5 ms ahead of its uplink.
+The tick cannot grow further, because a node paces only 5 ms ahead of its uplink. But a node that is only receiving can
+sleep through several ([a-cheap-node.md](a-cheap-node.md)), which came after the figures here.
 
 | Honest node, shaping and records included | Grid 64 | 128 | 256 |
 |---|---|---|---|
@@ -65,6 +66,9 @@ chain followed it too, stepping it back would announce a slot twice, and a test 
 
 313 nodes kept time on 8 cores, so with no arguments a devnet takes at most 40 nodes for each core: grid 64 from 32 cores, 32
 from 16, and below that grid 16 with fewer nodes if need be. Held to two cores, it ran 80 nodes with a p99 of 1,094 ms.
+
+On 32 cores that size at first overloaded the host, and took 2.2 to 2.9 s. We made the nodes cheaper and kept the size. At df95488,
+`calm` at grid 64 kept the processors at most 77% busy and had a p99 of 1,141 ms (simulated: 987). Half the size had 962 (937), but a quarter of the blob.
 
 ## What went wrong
 

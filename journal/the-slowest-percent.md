@@ -67,7 +67,7 @@ showed two other things.
 
 We first let them wait 450 ms. At full scale that left only 98.5% of them on time in `hostile-silent`
 (simulated), because remote nodes were also throwing away 200 ms of good answers after every gap. The figures
-after both changes are in [docs/performance.md](../docs/performance.md).
+after both changes still missed, and [a-cheap-node.md](a-cheap-node.md) goes on from there.
 
 ## A change that cost 290 ms
 

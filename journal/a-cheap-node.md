@@ -1,0 +1,79 @@
+# A cheap node: fewer wake-ups, and fewer packets at one moment
+
+**Decision.** A node lets datagrams gather before it wakes for them. Nodes outside the committee poll only as much as they
+need, spread their questions over the time that they have, and give way when their host is crowded.
+
+Figures are real, from virtual machines (AMD EPYC), unless they say otherwise. "One host" is 1,250 processes at
+`--grid 64` on 32 cores. That host's speed varies with its neighbours, so a difference under 10% means nothing.
+
+## The problem
+
+On one host `hostile-liar` had 21 to 97% of its committee on time, and `calm` took 2.2 to 2.9 s where the simulator took 1.0.
+No function had more than 4% of the profile, and the kernel had over half. A chain of dependent loads explained that: one
+miss of the cache cost 200 to 330 ns, and with 39 processes to a core every wake-up starts cold. From the
+load in different phases, a datagram cost about 11 µs from sender to receiver and a wake-up about 50 (derived). So there was
+no hot spot to fix. What counted was how many of each there were, and when.
+
+## What we kept
+
+| Change | Why |
+|---|---|
+| After taking in datagrams, a devnet node sleeps for 12 ms unless it has something to send | Wake-ups while seeding fell from about 250 a second to 100. It adds delay, and never takes any away. |
+| The downlink's gauge goes by when a datagram arrived | Otherwise any batch looks like a flood. |
+| Beats keep to a grid | Each was timed from the last, so a timer 2 ms late made 30 ms into 36. The asker needs two in 70 ms. |
+| A trickle counts the answers that must be on their way, and stops at what the threshold needs | With the next change, 3.0 million packets in a slot and not 3.6 (simulated, grid 64). |
+| Questions begin at a random time after the data is out, and polls are paced to end by 3.3 s | They had all begun at 1.9 s, just as the committee finished. |
+| A trickle pauses when its timers are more than 6 ms late | See below. |
+| Malicious nodes do not sync | One disk took 200 ms for 1,250 syncs at once. It still does in `calm`, and that is most of its gap to the simulator. |
+
+`hostile-liar` on one host, five slots a run, where the simulator gave a p50 of 1,923 ms and a p99 of 2,179:
+
+| Version | Committee p50 | Committee p99 |
+|---|---|---|
+| all but the pause (df95488) | 1,906, 1,936 | 2,071, **3,219** |
+| a pause of up to 40 ms in each 40 | 1,999, 1,990, 2,006, 1,942, 1,911 | **2,563**, 2,051, 2,229, 2,428, 2,192 |
+
+With 87 verdicts, the p99 is the slowest member. Without the pause, one that was still waiting when the others began to poll
+waited until they had finished, and in one slot of an earlier run only 37% of all nodes were on time. With it, the
+host could be held to 26 cores and still had every node on time. We then limited the pause to 30 ms, and to while there is time
+in hand, so that a host that is crowded by something else does not stop the polls altogether.
+[docs/performance.md](../docs/performance.md) has the runs of that version.
+
+The price is paid outside the committee, where the median verdict now comes at 3.4 s and not 3.0, and at 2.4 s in `calm`.
+At full scale (simulated, one slot each, df95488), every honest node was on time in six of the `hostile-*` scenarios.
+
+## What did nothing, or harm
+
+These are settings, tried on one host with `hostile-liar`. None was committed.
+
+| Tried | CPU a slot, ms |
+|---|---|
+| nothing | 77 to 81, and 101 in the slot that went wrong |
+| `SCHED_BATCH` | 75 to 80 |
+| `SCHED_BATCH`, and link-time optimisation of the whole program | 79 to 83 |
+| `SCHED_BATCH`, and gathering for 24 ms | 73 to 78 |
+| no address randomisation, in the hope of sharing branch predictions | 94, against 93 on that day |
+| huge pages for the heap | 113, 9 MiB in place of 2, and the committee missed |
+
+- **A slower trickle first lost 3 to 9% of all nodes** at full scale (simulated). We blamed old polls passing out of the sample,
+  fixed that, and still lost 2 to 7%. The cause was spinners: their own polls waited behind 300 ms of late rounds, and the gap
+  sounded like a cut link. Questions now go before those rounds, and the pace follows the time that is left.
+- **A host whose processors were being taken away** cannot be helped. In two runs that waited 304 and 210 CPU-seconds for the
+  hypervisor, where 1 to 12 is usual, 21% and 61% of the committee was on time, and verdicts came up to 0.8 s after the deadline. At 58 s the
+  committee was on time and most other nodes were not. Nobody said a false "available".
+
+## One node at the full size
+
+`cargo run --release -p larkspur-lab --example node_cost -- scenarios/hostile-liar.toml` simulates the scenario, notes all that
+reaches twelve honest nodes, and plays it to twelve real processes. They are outside the committee, and have no HTTP service.
+
+| Scenario | Wakes | CPU a slot, mean of twelve | Peak resident memory | Datagrams |
+|---|---|---|---|---|
+| `hostile-liar`, a busy machine | for every datagram (cd299c9) | 277, 290 ms | 14.5 MiB | 12,000 |
+| the same | after gathering for 10 ms (0ba1deb) | 197 ms | 14.6 MiB | 11,500 |
+| `hostile-liar`, an idle machine, and cheaper rows | the same (df95488) | 166, 146, 123 ms | 13.9 MiB | 10,000 |
+| `calm`, an idle machine | the same | 69, 69 ms | 13.5 MiB | 4,500 |
+
+The goal is 100 ms and 20 MiB, so **a hostile slot misses on CPU**. Nearly half of it is `sendmmsg`, which on loopback includes
+delivering to the peer. Of the two fifths outside the kernel, single BLAKE3 blocks are 15%, finding a peer and its key 10%, the allocator
+about 10%, signatures 8% and the erasure code 4%. The rest of the way to 100 ms is fewer datagrams, of which relayed pieces and the roll call are most.
