@@ -78,7 +78,10 @@ class Chair:
 
     def admit(self):
         while True:
-            line = self.listener.accept()[0].makefile("rw")
+            try:
+                line = self.listener.accept()[0].makefile("rw")
+            except OSError:
+                return
             guest = threading.Thread(target=self.serve, args=[line], daemon=True)
             guest.start()
             self.guests.append(guest)
@@ -95,6 +98,9 @@ class Chair:
             if len(notes) < self.count:
                 self.change.wait_for(lambda: topic in self.closed, PATIENCE_S)
             if topic not in self.closed:
+                if not self.closed:
+                    # Or a host that has gone on to its next meeting would walk into this one.
+                    self.listener.shutdown(socket.SHUT_RDWR)
                 self.closed[topic], self.count = sorted(notes.items()), len(notes)
                 self.change.notify_all()
             return self.closed[topic]
