@@ -1,24 +1,34 @@
 # What broke on real machines
 
-Every figure here is real and scaled down, or simulated where it says so. The hosts were virtual machines (AMD EPYC) that
-share their processors with others, joined by a tunnel in user space with an MTU of 1,500. Their speeds differ by up to a
-factor of two, and some lost a fifth of their time to their neighbours. The builder had a host to itself. Clocks, found up to
-48 ms apart, were set from the builder's before each run.
+Every figure here is real, or simulated where it says so, and scaled down unless the grid is 512. The hosts were virtual machines
+(AMD EPYC) that share their processors with others, joined by a tunnel in user space with an MTU of 1,500. Their speeds differ by
+up to a factor of two, and some lost over a third of their time to their neighbours. The builder had a host to itself. Clocks, found
+up to 70 ms apart, were set from the builder's before each run.
 
-**The full size has not been run.** It needs about 250 machines of 8 cores. Our provider could not start 256 of them, nor, twenty
-minutes later, 128. The largest run is `calm` at grid 256: 5,000 processes and an 8 MiB blob. `hostile-liar` has passed only at grid 64.
+**The full size has run, and failed.** With 10,000 processes on 233 hosts, 87% of the committee was on time in `calm` and 16% in
+`hostile-liar`, because the hosts' tunnels could not carry the packets. Nobody was fooled. The largest size that passes is half of
+that: `hostile-liar` with 5,000 processes and an 8 MiB blob, on the same hosts. `victims` has run only at grid 64.
 
 ## Growing, beside the simulator
 
-Committee times in milliseconds. The simulator ran the same commit, scenario and seed.
+Committee times in milliseconds. The simulator ran the same commit, scenario and seed. All these runs passed every check. "Hosts"
+leaves out the builder's. From 5449b99 on, `tools/hosts/survey` weighted the hosts before the run, and left out those that it found
+unfit, which are in brackets.
 
-| Scenario, grid | Nodes, hosts x cores | Slots | Real p50, p99 | Simulated p50, p99 | Checks | Commit |
-|---|---|---|---|---|---|---|
-| `calm` 64 | 1,250 on 64 x 2 | 3 | p99 1,651 | p99 1,005 | pass | 4051d1d, the first that worked |
-| `calm` 128 | 2,500 on 64 x 8 | 2 | 1,026, 1,058 | 1,003, 1,038 | pass | abde083 |
-| `calm` 256 | 5,000 on 64 x 8 | 2 | 1,170, 1,611 | 1,033, 1,070 | pass | abde083 |
-| `hostile-liar` 64 | 1,250 on 30 x 8 | 5 | 1,826, 2,300 | 1,949, 2,096 | pass | b75e4fd |
-| `victims` 64 | 1,250 on 30 x 8 | 5 | p99 2,175; nobody fooled | | pass | b75e4fd |
+| Scenario, grid | Nodes | Hosts x cores | Slots | Real p50, p99 | Simulated p50, p99 | All honest nodes on time | Commit |
+|---|---|---|---|---|---|---|---|
+| `calm` 64 | 1,250 | 64 x 2 | 3 | p99 1,651 | p99 1,005 | | 4051d1d, the first that worked |
+| `calm` 128 | 2,500 | 64 x 8 | 2 | 1,026, 1,058 | 1,003, 1,038 | | abde083 |
+| `calm` 256 | 5,000 | 64 x 8 | 2 | 1,170, 1,611 | 1,033, 1,070 | | abde083 |
+| `hostile-liar` 64 | 1,250 | 30 x 8 | 5 | 1,826, 2,300 | 1,949, 2,096 | | b75e4fd |
+| `victims` 64 | 1,250 | 30 x 8 | 5 | p99 2,175; nobody fooled | | | b75e4fd |
+| `hostile-liar` 64 | 1,250 | 35 (1) x 4 | 3 | 1,856, 2,344 | 1,901, 2,103 | 99.7% | 5449b99 |
+| `withhold` 64 | 1,250 | 35 (1) x 4 | 6 | 939, 979; nobody fooled | 920, 955 | 100% | 5449b99 |
+| `forged` 64 | 1,250 | 35 (1) x 4 | 5 | 947, 991; nobody fooled | 924, 948 | 100% | 5449b99 |
+| `rough` 64 | 1,250 | 35 (1) x 4 | 6 | 1,483, 1,972; 3,029 reads | 1,435, 1,946 | 100% | 5449b99 |
+| `hostile-liar` 128 | 2,500 | 56 x 4 | 5 | 2,106, 2,328 | 2,185, 2,407 | 96.1% | f15d53e |
+| `hostile-liar` 128 | 2,500 | 51 (1) x 5 | 3 | 2,143, 2,193 | 1,935, 2,142 | 99.9% | 3946ee4 |
+| `hostile-liar` 256 | 5,000 | 233 (9) x 5 | 5 | 2,275, 2,380 | 2,197, 2,259 | 99.8% | 3946ee4 |
 
 These runs were worse:
 
@@ -30,13 +40,18 @@ These runs were worse:
 | `hostile-liar` 64 | 64 x 2 | 97.0% | 2 |
 | `hostile-liar` 64 | 64 x 8 | 93.9% | 3 |
 | `hostile-liar` 128 | 64 x 8 | 97.5% | 3 |
+| `hostile-liar` 64 | 51 (1) of four sizes | 85.5% | 1 and 2: see "Which hosts" |
+| `hostile-liar` 256 | 100 (2) x 5, while 60 more were starting | 98.5%, and 27% of all honest nodes | 4 |
+| **`calm` 512** | 233 (9) x 5 | **87.1%**; `decided` and `audit` failed too | 4 |
+| **`hostile-liar` 512** | 233 (9) x 5 | **16.4%** | 4 |
 
-No run had a false "available", a changed verdict or a wrong byte.
+No run had a false "available", a changed verdict or a wrong byte. Two more, `hostile-liar` and `victims` at grid 256 on 160 hosts,
+were void: their records showed hosts in different runs. We traced that to a race in our launcher, which is fixed.
 
 ## The causes
 
 We expected bytes and coding to be the limit. They never were: on hosts that kept up, columns were rebuilt about when the
-simulator said. Every miss that we looked at was waiting for the roll call.
+simulator said. Nearly every miss that we looked at was waiting for the roll call.
 
 1. **Small packets.** The roll call was a quarter of a node's bytes, but most of its packets, and they left in bursts at
    the rate of the link. With 78 nodes on a host, its interface dropped half of them at above 100,000 a second. Nodes then
@@ -51,11 +66,93 @@ simulator said. Every miss that we looked at was waiting for the roll call.
    datagrams arrived during a third. Every miss in both runs was on that host, whose nodes could not tell silence from a
    cut link and rightly refused. We had not removed it, so both runs failed. Without its nodes, the p99 was 2,142 ms at
    grid 64 (simulated: 2,094) and 2,563 at grid 128 (2,386). Later clusters were checked for this before they were used.
+   Of 242 hosts, at least 8 had such links.
+4. **Congestion that feeds itself.** This showed only with 5,000 nodes or more, and is the next section.
+
+## The full size
+
+Commit 3946ee4, five slots of each scenario, 43 nodes on a host on average. Of 242 hosts, four were left out because the provider
+reported their links as silent, and five by the survey. All of that was settled before the first run.
+
+| | `calm`, real | simulated | `hostile-liar`, real | simulated |
+|---|---|---|---|---|
+| Committee on time, by slot | 82, 86, 86, 92, 90% | 100% | 6, 21, 20, 9, 25% | 100% |
+| Committee p50 | 2,236 ms | 1,050 ms | a miss | 2,270 ms |
+| A member's column rebuilt, p50, by slot | 1,121 to 1,406 ms | 823 ms | 2,098 to 2,324 ms | 2,003 ms |
+| A node sent for the roll call | 640 to 940 kB | 95 kB | 750 to 950 kB | 317 kB |
+| Packets that the tunnels refused, a slot | 17 million | | 8 million | |
+| CPU for a node and slot (the goal is 100 ms) | 270 ms | | 249 ms | |
+| Memory, PSS (the goal is 20 MiB) | 11.7 MiB | | 10.6 MiB | |
+
+The simulated figures are of slot 0. The CPU time includes the lab's shaping and records, and the storm below. At grid 256, with
+no storm, it was 140 ms, so the goal would have been missed anyway.
+
+The data got through. Every blob was rebuilt from honest nodes, and in `hostile-liar` the median member had its column on time and
+all 7,002 audits passed. What failed was the roll call. This is the median host, in thousands of packets a second:
+
+| Half second ending at | 1.0 s | 1.5 | 2.0 | 2.5 | 3.0 | 3.5 | 4.0 | 4.5 | 5.0 |
+|---|---|---|---|---|---|---|---|---|---|
+| `calm` 512: sent | 47 | 43 | 83 | 103 | 101 | 102 | 105 | 93 | 63 |
+| received | 45 | 45 | 46 | 41 | 39 | 39 | 41 | 62 | 97 |
+| `hostile-liar` 512: sent | 20 | 21 | 42 | 62 | 99 | 104 | 102 | 76 | 36 |
+| received | 20 | 21 | 37 | 45 | 46 | 38 | 36 | 78 | 122 |
+| `hostile-liar` 256, which passed: sent | 6 | 6 | 15 | 23 | 44 | 21 | 0 | 1 | 3 |
+| received | 6 | 6 | 16 | 21 | 45 | 24 | 0 | 1 | 3 |
+
+While the nodes kept sending, a tunnel delivered about 45,000 packets a second, and its backlog arrived after the deadline. An answer
+that takes over 400 ms does not count, and rightly so. But a node cannot tell a slow network from silent peers, so it asks more:
+a member has its answers repeated, polls everybody, and replaces a look that heard too few. In `calm` that made 130 to 150 million
+packets a slot (*derived* from the count of the lab's 1% losses), where the simulator has 23 million. A third were for a look or a slot
+that had ended. The others' misses followed: only 3% of all honest nodes were on time.
+
+So the tunnels started it, but **the roll call answers congestion with more packets**, and that is a weakness of ours wherever many
+nodes share a bottleneck. The simulator gives each node a link of its own, and cannot show it. Reading the code afterwards, we found
+two things that must make it worse: a beating look that is replaced is not dismissed, and a finished one dismisses only the peers
+that it has heard. We have not measured their share.
+
+In `calm`, hosts stalled for up to 1.8 s. Three verdicts in 50,000 became durable only at 4.15 to 4.23 s, which fails `decided`, and
+13 custodians in 10,000 lacked their row at the audit after 12 s.
+
+**Our wrong guess.** With 52 peers a tunnel had carried 89,000 packets a second each way without a drop, so we sized the cluster for
+that. Under load it delivered less than 80,000 with 100 peers, and 45,000 with 232. We think that it batches packets by peer, but did not test that.
+A rehearsal with as many nodes on a host, but fewer hosts, therefore proves little.
+
+**What stopped the next try** was our budget for machines. They started one every three seconds and were paid for meanwhile, so
+gathering 243 cost more than the runs. Ten slots ran at full size, and none of `victims`. Earlier, requests for 256 and for 128 machines
+at once had failed; in steps of 50 to 80 they came. We would next try 500 hosts or more, or a network without a tunnel.
+
+## Which hosts
+
+One run of `hostile-liar` at grid 64 (5449b99) mixed four sizes, at about ten nodes a core:
+
+| Cores | Hosts | Time stolen at the peak, median host | Longest wait of a datagram, median host | Packets refused, median host | Honest nodes' p50 |
+|---|---|---|---|---|---|
+| 1 | 24 | 33% | 186 ms | 0 | a miss |
+| 2 | 14 | 27% | 101 ms | 0 | 3,377 ms |
+| **4** | 9 | 2% | 30 ms | 0 | 3,115 ms |
+| 8 | 4 | 1% | 16 ms | 142,000 | a miss |
+
+We had expected the smallest to be best, since each brings a tunnel of its own. But a busy small machine lost a third of its time,
+and a large one fills its tunnel at 130,000 packets a second with cores to spare. Dealing nodes out by speed alone also overloaded the fastest
+hosts' tunnels (the 96.1% above), so the survey caps a weight at 15% over the median.
 
 ## Limits from outside
 
-With `--no-shaping` and the network imposing every rate, the builder's included, as well as delay and loss, the p99 was
-1,450 ms against 1,458 with the lab's shaping ([devnet.md](devnet.md)). That builder had 4 Mbit/s; 500 needs the full size.
+**Every link.** With `--no-shaping` and the network imposing every rate, as well as delay and loss, the p99 of 47 nodes was
+1,450 ms against 1,458 with the lab's shaping ([devnet.md](devnet.md)).
+
+**The builder's 500 Mbit/s.** 1,250 honest nodes on 35 hosts took a full 32 MiB blob for three slots (5449b99). So few nodes keep the
+builder sending for 3.7 s. In the second run its host had `--no-shaping` and a cap from the provider, which cut a test stream of 650 Mbit/s to
+500.1. The builder paces itself in both.
+
+| Builder's link | Bytes sent, by slot | Columns rebuilt, p50 by slot | Committee p50, p99 | On time |
+|---|---|---|---|---|
+| shaped by the lab | 220, 228, 228 MB | 1,129, 969, 920 ms | 1,634, 3,198 ms | 99.3% |
+| capped from outside | 221, 228, 228 MB | 1,068, 926, 927 ms | 1,623, 2,412 ms | 100% |
+| simulated | | 813, 820, 827 ms | 1,030, 1,483 ms | 100% |
+
+The two real runs agree within 6% in bytes, columns and the median. Their p99s do not, and both trail the simulator: the nodes' hosts were
+89% busy and stalled for up to 0.9 s (cause 2). In slot 0 the builder also took 280 ms to commit, and later 100, where the simulator charges 56.
 
 ## Real faults
 
