@@ -43,8 +43,8 @@ sleep through several ([a-cheap-node.md](a-cheap-node.md)), which came after the
 | `hostile-liar`, CPU a slot | 74 ms | 97 ms | |
 | `hostile-liar`, memory | 2.6 MiB | 3.5 MiB | |
 
-The goal is 100 ms and 20 MiB at full size. An idle node with a view of 10,000 takes 5 MiB, so memory looks safe.
-The trend says that `hostile-liar` will miss the CPU goal. Agreeing on 10,000 keys took 1.1 s of CPU, once, on a busy
+The goal is 100 ms and 20 MiB at full size. [There](real-machines.md#the-full-size), memory met it and CPU did not.
+An idle node with a view of 10,000 takes 5 MiB. Agreeing on 10,000 keys took 1.1 s of CPU, once, on a busy
 machine.
 
 ## A power cut
