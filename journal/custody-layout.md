@@ -1,6 +1,6 @@
 # Custody on disk: one file for each band
 
-**Problem.** A node keeps four columns and two rows of 300 slots in at most 400 MB. It may answer a
+**Problem.** A node keeps four columns and a row of 300 slots in at most 400 MB. It may answer a
 roll call with "yes" only once its columns are synced, so that write is on the deadline's path.
 Nothing damaged may be served. The simulator must hold 10,000 such disks.
 
@@ -11,6 +11,9 @@ Nothing damaged may be served. The simulator must hold 10,000 such disks.
 | Whole lines with their trees | 1.8 MB | 550 MB |
 | **Half of each line, with the header and the manifest in both files** | 0.90 MB | 272 MB |
 | The same with one manifest | 0.84 MB | 255 MB |
+
+Those figures are for two rows. [With one](row-completion.md), the chosen layout takes 0.77 MB a slot
+and 232 MB an hour.
 
 The second copy of the manifest costs 17 MB and makes each file complete in itself. There is no
 index, no order among writes, and no checksum: loading extends every line again and checks it against

@@ -20,10 +20,31 @@ delivered. The round trip for the cookie, which a guest needs anyway, ranks the 
 | Whole blob, first version | 13 | 3.75 s (1.40 times) | | 4.06 s (1.51 times) |
 | 128 KiB, with the three fixes below (`c67ff48`) | 548 | 158 ms | 792 ms | 1,035 ms |
 | Whole blob, the same | 33 | 3.70 s (1.38 times) | | 4.12 s (1.54 times) |
+| 128 KiB, a later protocol and the same reader (`beb67f4`) | 548 | 157 ms | 790 ms | 1,031 ms |
+| Whole blob, the same | 33 | 3.70 s (1.38 times) | | 3.94 s (1.47 times) |
+| **128 KiB, with long reads bare** (`894d795`) | 548 | 153 ms | 711 ms | 1,126 ms |
+| **Whole blob, the same** | 33 | 3.03 s (1.13 times) | | 3.35 s (1.25 times) |
 
-The first run had half the share of whole blobs. The small read meets its target. The whole blob meets
-it at the median, and **misses it at worst**, by 0.1 s: proofs leave only 0.57 s for the round trips
-at the start and the end. Fetching cells while the manifest is still coming would save one of them.
+The first run had half the share of whole blobs. All have the scenario's own seed. `./bench reading`
+repeats them.
+
+## Long reads go without proofs
+
+With proofs, a whole blob had only 0.57 s for all its round trips, and met its target or missed it by
+luck. The plan was to fetch cells while the manifest is coming. **A trace showed that to be the wrong
+end:** 32 of 33 readers had the manifest within 140 ms, and most within 70. The slow ones lost up to
+250 ms on their last lapsed requests, or got a tenth more cells than they needed from custodians that
+the live slot had made late.
+
+The paths cost 0.67 s, and a reader checks each column against its root anyway. So a read of eight
+columns or more asks for none. One bad pair spoils a column without showing who sent it, which is why
+this was turned down at first. But the reader need not know: it drops its unfinished columns, and asks
+with proofs from then on. Against 60% `corrupt` nodes that happens in every read, and a whole blob
+takes 4.04 s at the median and 4.46 at worst (1.66 times; *simulated*, full scale, `163e332`). The old
+reader was not run against them, but was probably the quicker there. Short reads keep their proofs,
+since they are bound by round trips: 698 ms at p99 in that run.
+
+## What reads cost the committee
 
 `rough`'s reads leave the committee's p99 where it is: 1,938 ms with them and 1,943 ms without
 (*simulated, scaled down* to grid 64, six slots).
@@ -39,9 +60,6 @@ at the start and the end. Fetching cells while the manifest is still coming woul
   data columns. With a standing for each goal it found six in a like run.
 - **The downlink was booked for answers that never came**, and so stood partly idle. Such bookings
   are now handed back.
-
-Sending pairs without their paths, and checking only the column's root, would save a fifth of the
-bytes. It was not built: one bad pair would spoil a column without showing who sent it.
 
 ## The download after a denial
 

@@ -43,9 +43,24 @@ disk, and the fake disks keep one copy of each file, in a temporary file.
 Over the links it would be half of the 4 MB that a node may send in a slot, for something that is not the protocol's
 load. It still goes through the node's door, queues, pacer and disk.
 
-**The system's allocator stays.** With mimalloc preloaded, a slot of `hostile-liar` at grid 64 took 22.2 and 22.6 s of
-CPU against 26.9 and 29.1, and 14% more memory (real, alternating). One binary has one allocator, and a node's memory
-matters more than a fifth of the simulator's time. Preloading it is safe: the trace does not depend on it.
+**Two allocators in one binary.** A node's memory matters most, and the simulator's time. At first the system's
+allocator served both, since a binary has only one. But that one can choose, at the first allocation, by the subcommand.
+A node pays 36 KiB for carrying mimalloc unused. One slot of `hostile-liar` at grid 128 (real, six busy cores, one run each):
+
+| Allocator | CPU | Wall time | Peak memory |
+|---|---|---|---|
+| glibc | 80 s | 23.5 s | 0.87 GiB |
+| glibc, with large thread caches | 76 s | 21.9 s | 1.00 GiB |
+| the same, with huge pages | 65 s | 19.4 s | 1.02 GiB |
+| **mimalloc** | 57 s | 12.8 s | 0.94 GiB |
+
+After that the profile of `faults` is flat: seals take 8%, and nothing else more than 4.
+
+**A flood's memory was the protocol's.** `hostile-flood` took 20.6 GiB. A heap profile (grid 128) put 36% of the peak in
+one line: a node copied every piece that it queued for a mending mate, in order to change one byte, and flooders ask for
+far more than ever leaves. It now copies a piece as it leaves, which spares a real node too. Two slots at full scale
+(`3946ee4`) peak at 11.7 and 15.0 GiB, and take 1,780 s of CPU each. The largest parts left are the replay filters, the
+looks and the queues of mending.
 
 ## Wrong guesses
 
