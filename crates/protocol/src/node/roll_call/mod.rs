@@ -62,6 +62,11 @@ impl RollCall {
         if self.passed || self.closed || self.tally_at.is_some_and(|at| at > env.now) {
             return;
         }
+        // The error budget covers four seconds of tallies, and a builder can send early.
+        if env.now < facts.info.start {
+            self.tally_at = Some(facts.info.start);
+            return;
+        }
         // After a pause the quick answers are in, and the slow ones are stale or lost.
         let late = self.tally_at.map_or(Duration::ZERO, |at| env.now.since(at));
         if late > STALL_MAX {
