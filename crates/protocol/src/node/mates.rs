@@ -99,15 +99,10 @@ impl Mates {
         places
     }
 
-    /// The mate that a parcel seems to come from. Parcels have no seal, so this is only a hint.
-    pub fn sender(&self, from: Party) -> Option<Validator> {
-        let Party::Guest(address) = from else { return None };
-        self.mates.iter().find(|mate| mate.address == Some(address)).map(|mate| mate.peer)
-    }
-
-    /// Notes that `peer` has brought a new parcel.
-    pub fn delivered(&mut self, peer: Validator) {
-        if let Some(mate) = self.find(peer) {
+    /// Notes that a new parcel has come. It has no seal, so only its address says from whom.
+    pub fn delivered(&mut self, from: Party) {
+        let sender = self.mates.iter_mut().find(|it| it.address.map(Party::Guest) == Some(from));
+        if let Some(mate) = sender {
             mate.delivered = mate.delivered.saturating_add(1);
         }
     }

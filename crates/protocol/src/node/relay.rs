@@ -1,8 +1,7 @@
 //! Relaying: passing what a spinner sent on to every mate.
 //!
 //! Several custodians of a band get the same piece, in different rounds. One that has already had
-//! it from a mate stays quiet, and of two that learn of each other too late, one stops half-way.
-//! Colluders can use this to leave some mates out, and those then mend.
+//! it from a mate stays quiet. Colluders can use this to leave some mates out, and those then mend.
 //!
 //! In a band with few honest custodians the relays' uplinks are the limit, and most of what they
 //! send goes to mates that give nothing back. So every parcel goes first to the committee and to
@@ -15,11 +14,11 @@
 use super::mates::Mates;
 use super::slot::Addressed;
 use crate::tuning::{
-    RELAY_ASKS_SPARE, RELAY_BACK, RELAY_COPIES_MAX, RELAY_CROWDED, RELAY_EFFORT_INCITED,
-    RELAY_EFFORT_MAX, RELAY_LINGER_PAGES, RELAY_LINGER_PIECES, RELAY_QUEUE_MAX,
+    RELAY_ASKS_SPARE, RELAY_COPIES_MAX, RELAY_CROWDED, RELAY_EFFORT_INCITED, RELAY_EFFORT_MAX,
+    RELAY_LINGER_PAGES, RELAY_LINGER_PIECES, RELAY_QUEUE_MAX,
 };
 use crate::wire::{Hop, Message, Page, Piece};
-use crate::{Dropped, Env, Time, Validator};
+use crate::{Dropped, Env, Time};
 
 /// A piece or a page that has verified.
 pub(super) enum Parcel {
@@ -33,15 +32,6 @@ impl Parcel {
             Self::Piece(piece) => piece.hop(),
             Self::Page(page) => page.hop(),
         }
-    }
-
-    /// Whether `one` goes on and `other` stops, if both are relaying this. Each can work it out.
-    fn is_left_to(&self, one: Validator, other: Validator) -> bool {
-        let index = match self {
-            Self::Piece(piece) => piece.strand(),
-            Self::Page(page) => page.index(),
-        };
-        (one < other) == index.is_multiple_of(2)
     }
 
     fn is_in(&self, message: &Message) -> bool {
@@ -65,8 +55,6 @@ struct Duty {
     message: Message,
     /// The places of the mates that are still to get it, next last.
     waiting: Vec<u16>,
-    /// How many of those are at the back, and may be left to another relay.
-    back: usize,
     mates_passed: usize,
     copies_seen: usize,
 }
@@ -108,13 +96,12 @@ impl Relay {
             let front = RELAY_EFFORT_INCITED * self.seen / self.asked;
             waiting.drain(..waiting.len().saturating_sub(front));
         }
-        let back = (RELAY_BACK * waiting.len() as f64) as usize;
-        self.duties.push(Duty { message, waiting, back, mates_passed: 0, copies_seen: 0 });
+        self.duties.push(Duty { message, waiting, mates_passed: 0, copies_seen: 0 });
     }
 
-    /// Notes that a parcel has come again. It may be our own, echoed by an attacker, so it takes
-    /// us off the front of its line only when the uplink is crowded.
-    pub fn saw_again(&mut self, env: &Env, from: Option<Validator>, parcel: &Parcel) {
+    /// Notes that a parcel has come again. If we have begun to send it, it may be our own, echoed by
+    /// an attacker. So it then stops us only when the uplink is crowded.
+    pub fn saw_again(&mut self, parcel: &Parcel) {
         let is_crowded = self.duties.len() >= RELAY_CROWDED;
         let place = self.duties.iter().position(|duty| parcel.is_in(&duty.message));
         let Some(place) = place.filter(|_| parcel.hop() == Hop::ToMate) else { return };
@@ -122,8 +109,6 @@ impl Relay {
         duty.copies_seen += 1;
         if duty.mates_passed == 0 || is_crowded && duty.copies_seen >= RELAY_COPIES_MAX {
             self.duties.remove(place);
-        } else if from.is_some_and(|mate| parcel.is_left_to(mate, env.me.validator)) {
-            duty.waiting.drain(..std::mem::take(&mut duty.back).min(duty.waiting.len()));
         }
     }
 

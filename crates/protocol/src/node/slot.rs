@@ -225,13 +225,10 @@ impl LiveSlot {
     }
 
     fn pass_on(&mut self, env: &mut Env, from: Party, parcel: &Parcel, is_new: bool) {
-        let mate = self.mates.sender(from);
         if !is_new {
-            return self.relay.saw_again(env, mate, parcel);
+            return self.relay.saw_again(parcel);
         }
-        if let Some(mate) = mate {
-            self.mates.delivered(mate);
-        }
+        self.mates.delivered(from);
         let completed_at = match parcel {
             Parcel::Piece(_) => self.pieces.completed_at(),
             Parcel::Page(_) => self.pages.completed_at(),

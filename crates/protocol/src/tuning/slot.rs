@@ -64,8 +64,6 @@ pub const SPIN_LINGER: Duration = ms(500);
 /// The vital strands, in multiples of the number needed. A healthy network is done before the
 /// first, and one that is a third honest before the last.
 pub const SPIN_VITAL: std::ops::Range<f64> = 2.0..3.6;
-/// The share of a relay's mates, those of least merit, that it may leave to another relay.
-pub const RELAY_BACK: f64 = 0.55;
 /// Datagrams to relay for each parcel received, beyond which a node is being incited. A band that
 /// is a third honest needs 4, and one that is a sixth honest 8.
 pub const RELAY_EFFORT_MAX: usize = 10;

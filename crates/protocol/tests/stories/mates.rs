@@ -107,25 +107,13 @@ fn a_piece_goes_to_the_committee_then_to_those_who_brought_most_and_then_to_all_
 }
 
 #[test]
-fn of_two_relays_that_hear_each_other_one_goes_on_and_the_other_leaves_it_the_back_of_the_line() {
-    let line_after_a_copy_from = |place: fn(&[Who]) -> Who, strand| {
-        let mut stage = Stage::new();
-        stage.bring(NODES, strand, Hop::ToRelay);
-        stage.net.run_for(ms(20));
-        // A second copy does no more than the first, so echoes cannot stop a relay altogether.
-        (0..5).for_each(|_| stage.bring(place(&stage.mates), strand, Hop::ToMate));
-        stage.net.run_for(ms(400));
-        let line = as_set(&stage.relayed_to(strand));
-        assert!(line.is_superset(&as_set(&stage.members_and_others().0)));
-        assert!(line.len() > stage.mates.len() * 2 / 5);
-        line.len() == stage.mates.len()
-    };
-    for strand in [0, 1] {
-        let against_a_lower = line_after_a_copy_from(|mates| mates[0], strand);
-        let against_a_higher = line_after_a_copy_from(|mates| mates[mates.len() - 1], strand);
-        assert_ne!(against_a_lower, against_a_higher);
-        assert!(line_after_a_copy_from(|_| NODES, strand), "only a mate can be left anything");
-    }
+fn a_relay_that_has_begun_is_not_stopped_by_echoes_of_its_own_piece() {
+    let mut stage = Stage::new();
+    stage.bring(NODES, 0, Hop::ToRelay);
+    stage.net.run_for(ms(20));
+    stage.mates.clone().into_iter().for_each(|mate| stage.bring(mate, 0, Hop::ToMate));
+    stage.net.run_for(ms(400));
+    assert_eq!(as_set(&stage.relayed_to(0)), as_set(&stage.mates));
 }
 
 #[test]
