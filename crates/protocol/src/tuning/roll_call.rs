@@ -27,6 +27,9 @@ pub const TALLY_GAP_OTHERS: Duration = ms(40);
 pub const STALL_MAX: Duration = ms(100);
 /// The least time between repeated answers. A "no" that is not repeated lapses after two beats.
 pub const BEAT_MIN: Duration = ms(30);
+/// The least for a look that replaces a failed one. Where all answer, the quickest beat is 20
+/// million packets a second over the whole committee.
+pub const BEAT_RETRY: Duration = ms(90);
 /// The most, on a slow downlink.
 pub const BEAT_MAX: Duration = ms(250);
 /// Beats are multiples of this.

@@ -97,6 +97,26 @@ fn samples_and_yeses_make_available() {
     assert_eq!(verdict.reason, Reason::RollCallPassed);
 }
 
+#[test]
+fn a_peer_whose_beats_come_only_after_the_verdict_is_dismissed_too() {
+    let mut stage = Stage::new();
+    let straggler = (stage.voter + 1) % NODES;
+    while stage.beating.is_empty() {
+        stage.play(ms(10), |_| Some((false, ms(10))));
+    }
+    stage.flying.retain(|(_, who, _)| *who != straggler);
+    while stage.net.verdict(stage.voter, 0).is_none() {
+        stage.play(ms(10), |who| (who != straggler).then_some((true, ms(10))));
+    }
+    stage.play(ms(50), |_| None);
+    let (_, Poll { slot, nonce, .. }, _) =
+        *stage.beating.iter().find(|it| it.0 == straggler).unwrap();
+    let beat = Message::Status(Status { slot, nonce, holds: true, age_ms: 0 });
+    stage.net.say(straggler, stage.voter, beat);
+    stage.net.run_for(ms(10));
+    assert!(stage.net.mail(straggler).contains(&Message::Dismiss { slot }));
+}
+
 /// A machine that takes in its inputs, but is not polled until some time.
 struct Stalled(Box<dyn Machine>, Time);
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use super::are_paired;
+use super::manner::pairing;
 use crate::node::slot::Addressed;
 use crate::tuning::{BEAT_MIN, BEAT_STEP, BEATS_LAST, LOOKS_MAX, POLLS_HELD_MAX, ROUND_TRIP_MAX};
 use crate::wire::{Message, Poll, Status};
@@ -70,7 +70,7 @@ impl Answers {
         let turn = std::mem::replace(polls, *polls + 1);
         let from_committee = info.in_committee(asker);
         let question = Question { asker, poll, since: env.now, from_committee, turn };
-        if poll.beat_ms > 0 && from_committee && are_paired(env, info, asker) {
+        if poll.beat_ms > 0 && from_committee && pairing(env, info, asker).is_some() {
             self.beating.retain(|earlier| earlier.asker != asker);
             self.beating.push(question);
             if self.beat_at.is_none() {

@@ -315,7 +315,9 @@ impl Look {
         self.is_spent(now) && self.usable() < self.polled / 4
     }
 
-    pub fn answerers(&self) -> impl Iterator<Item = Validator> {
-        self.entries.iter().filter(|entry| entry.says != Says::Nothing).map(|entry| entry.peer)
+    /// The peers that were polled, and have or have not answered.
+    pub fn peers(&self, answered: bool) -> impl Iterator<Item = Validator> {
+        let chosen = move |entry: &&Entry| (entry.says != Says::Nothing) == answered;
+        self.entries[..self.polled].iter().filter(chosen).map(|entry| entry.peer)
     }
 }

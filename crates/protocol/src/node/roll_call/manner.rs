@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use crate::identity::digest;
 use crate::tuning::{
-    BEAT_DOWNLINK_SHARE, BEAT_MAX, BEAT_MIN, BEAT_STEP, BEATS_OWED, LOOK_OTHERS_ANSWERS,
-    LOOK_OTHERS_SPAN, TRICKLE_GAP_MAX,
+    BEAT_DOWNLINK_SHARE, BEAT_MAX, BEAT_STEP, BEATS_OWED, LOOK_OTHERS_ANSWERS, LOOK_OTHERS_SPAN,
+    TRICKLE_GAP_MAX,
 };
 use crate::wire::Status;
 use crate::{Env, SlotInfo, Time, Validator};
@@ -24,12 +24,13 @@ pub(super) enum Manner {
 }
 
 impl Manner {
-    /// The quickest beat that `peers` peers can keep up without crowding our downlink.
-    pub fn beating(env: &Env, peers: usize) -> Self {
+    /// The quickest beat that `peers` peers can keep up without crowding our downlink, if it is
+    /// no quicker than `least`.
+    pub fn beating(env: &Env, peers: usize, least: Duration) -> Self {
         let bits_per_beat = 8 * Status::PACKET_BYTES * peers.min(env.network.nodes as usize);
         let bits_per_s = BEAT_DOWNLINK_SHARE * env.link.down_bits_per_s.max(1) as f64;
         let steps = (bits_per_beat as f64 / bits_per_s / BEAT_STEP.as_secs_f64()).ceil() as u32;
-        Self::Beating(BEAT_STEP.saturating_mul(steps).clamp(BEAT_MIN, BEAT_MAX))
+        Self::Beating(BEAT_STEP.saturating_mul(steps).clamp(least, BEAT_MAX))
     }
 
     /// A trickle that gathers `lacking` answers `during` that time, as far as its pace allows, if
@@ -51,15 +52,23 @@ impl Manner {
     }
 }
 
-/// Whether this node and `peer` owe each other beats in this slot, if the asker is a member.
+/// The lot of this node and `peer`, if they are *paired*: if they owe each other beats in this slot,
+/// should the asker be a member.
 ///
 /// One poll buys many beats, so a malicious member must not get them from everybody. The pair's own
 /// key draws the lot: both can work it out, and nobody else learns whom a member listens to.
-pub(super) fn are_paired(env: &Env, info: &SlotInfo, peer: Validator) -> bool {
-    let key = env.view.contact(peer).and_then(|it| env.keys.shared(&it.credential.key));
-    key.is_some_and(|key| {
-        let lot = digest("larkspur beats v1", &[&key, &info.slot.to_le_bytes(), &info.randomness]);
-        u32::from_le_bytes(std::array::from_fn(|at| lot[at])) % env.network.nodes.max(1)
-            < BEATS_OWED
-    })
+pub(super) fn pairing(env: &Env, info: &SlotInfo, peer: Validator) -> Option<u32> {
+    let key = env.keys.shared(&env.view.contact(peer)?.credential.key)?;
+    let hash = digest("larkspur beats v1", &[&key, &info.slot.to_le_bytes(), &info.randomness]);
+    let lot = u32::from_le_bytes(std::array::from_fn(|at| hash[at]));
+    (lot % env.network.nodes.max(1) < BEATS_OWED).then_some(lot)
+}
+
+/// The `count` peers whom this node asks for beats. They are the same for every look in a slot, so
+/// that a new look takes over the beats of the last and does not add to them.
+pub(super) fn beaters(env: &Env, info: &SlotInfo, count: usize) -> Vec<Validator> {
+    let peers = env.view.contacts().map(|contact| contact.credential.validator);
+    let mut lots: Vec<_> = peers.filter_map(|it| Some((pairing(env, info, it)?, it))).collect();
+    lots.sort_unstable();
+    lots.into_iter().take(count).map(|(_, peer)| peer).collect()
 }

@@ -16,18 +16,21 @@ mod threshold;
 
 use std::time::Duration;
 
+use rustc_hash::FxHashSet;
+
 pub(super) use self::answers::Answers;
 pub(super) use self::epilogue::Epilogue;
 use self::look::Look;
-use self::manner::{Manner, are_paired};
+use self::manner::{Manner, beaters};
 pub use self::threshold::Threshold;
 use super::quest::Outlook;
 use super::slot::{Addressed, Facts};
 use crate::tuning::download::HOPELESS_NOES_SHARE;
 use crate::tuning::{
-    BEATS_LAST, LOOK_AHEAD, LOOK_COMMITTEE, LOOK_COMMITTEE_EASY, LOOK_GAP, LOOK_OTHERS_ANSWERS,
-    LOOK_OTHERS_DELAY, LOOK_OTHERS_END, LOOK_OTHERS_MAX, LOOK_OTHERS_SPAN, LOOKS_MAX,
-    ROUND_TRIP_MAX, STALL_MAX, SUPPLY_LEAN, TALLY_GAP, TALLY_GAP_OTHERS, WIDE_LOOK_DELAY,
+    BEAT_MIN, BEAT_RETRY, BEATS_LAST, LOOK_AHEAD, LOOK_COMMITTEE, LOOK_COMMITTEE_EASY, LOOK_GAP,
+    LOOK_OTHERS_ANSWERS, LOOK_OTHERS_DELAY, LOOK_OTHERS_END, LOOK_OTHERS_MAX, LOOK_OTHERS_SPAN,
+    LOOKS_MAX, ROUND_TRIP_MAX, STALL_MAX, SUPPLY_LEAN, TALLY_GAP, TALLY_GAP_OTHERS,
+    WIDE_LOOK_DELAY,
 };
 use crate::wire::{Message, Poll, Status};
 use crate::{Dropped, Env, EventKind, HeaderId, Heard, SlotInfo, Time, Validator};
@@ -47,6 +50,8 @@ pub(super) struct RollCall {
     closed: bool,
     tally_at: Option<Time>,
     dismissals: Vec<Validator>,
+    /// Peers that were asked for beats and had not been heard by the end. They may only be slow.
+    undismissed: FxHashSet<Validator>,
 }
 
 impl RollCall {
@@ -118,13 +123,18 @@ impl RollCall {
             Some(look) if look.is_beating() => {
                 look.is_older(env.now, BEATS_LAST) || look.is_thin(env.now)
             }
+            // The slot has turned out to be lean after all.
+            Some(_) if !is_easy => is_near,
             Some(look) => look.is_older(env.now, LOOK_GAP) && sampled_at.is_some(),
         };
         if is_due {
+            // A look that has failed may have failed for a crowded network, which beats add to.
+            let is_retry = is_easy || self.narrow.as_ref().is_some_and(Look::is_beating);
+            let least = if is_retry { BEAT_RETRY } else { BEAT_MIN };
             // Where nearly all say "yes", that settles it, and beats would be wasted.
             let (size, manner) = match is_easy && self.narrow.is_none() {
                 true => (LOOK_COMMITTEE_EASY, Manner::Once),
-                false => (LOOK_COMMITTEE, Manner::beating(env, LOOK_COMMITTEE)),
+                false => (LOOK_COMMITTEE, Manner::beating(env, LOOK_COMMITTEE, least)),
             };
             self.narrow = Some(self.take_look(env, subject, size, manner));
         }
@@ -162,10 +172,7 @@ impl RollCall {
     ) -> Look {
         self.looks_taken += 1;
         let chosen = match manner {
-            Manner::Beating(_) => {
-                let everybody = env.view.pick(&mut env.rng, usize::MAX).into_iter();
-                everybody.filter(|&peer| are_paired(env, info, peer)).take(size).collect()
-            }
+            Manner::Beating(_) => beaters(env, info, size),
             _ => env.view.pick(&mut env.rng, size),
         };
         Look::new(env, header, &chosen, manner)
@@ -182,7 +189,10 @@ impl RollCall {
         match looks.find(|look| look.has_asked(peer, status.nonce)) {
             Some(look) => look.answered(env, facts, peer, status),
             // Answers go on arriving for a while after their look is over.
-            None => Ok(()),
+            None => {
+                self.dismissals.extend(self.undismissed.take(&peer));
+                Ok(())
+            }
         }
     }
 
@@ -204,7 +214,8 @@ impl RollCall {
     pub fn close(&mut self) -> Heard {
         (self.wide, self.tally_at, self.closed) = (None, None, true);
         if let Some(look) = self.narrow.take().filter(Look::is_beating) {
-            self.dismissals = look.answerers().collect();
+            self.dismissals = look.peers(true).collect();
+            self.undismissed = look.peers(false).collect();
         }
         self.heard
     }
