@@ -18,7 +18,7 @@ no hot spot to fix. What counted was how many of each there were, and when.
 
 | Change | Why |
 |---|---|
-| After taking in datagrams, a devnet node sleeps for 12 ms unless it has something to send | Wake-ups while seeding fell from about 250 a second to 100. It adds delay, and never takes any away. |
+| After taking in datagrams, a devnet node sleeps for 12 ms unless it has something to send | It wakes about 100 times a second while seeding, where the tick allowed 250. It adds delay, and never takes any away. |
 | The downlink's gauge goes by when a datagram arrived | Otherwise any batch looks like a flood. |
 | Beats keep to a grid | Each was timed from the last, so a timer 2 ms late made 30 ms into 36. The asker needs two in 70 ms. |
 | A trickle counts the answers that must be on their way, and stops at what the threshold needs | With the next change, 3.0 million packets in a slot and not 3.6 (simulated, grid 64). |
@@ -32,19 +32,26 @@ no hot spot to fix. What counted was how many of each there were, and when.
 |---|---|---|
 | all but the pause (df95488) | 1,906, 1,936 | 2,071, **3,219** |
 | a pause of up to 40 ms in each 40 | 1,999, 1,990, 2,006, 1,942, 1,911 | **2,563**, 2,051, 2,229, 2,428, 2,192 |
+| as kept (765ffbf), where the simulator gave 1,900 and 2,024 | 1,907, 1,951, 1,951 | **2,484**, **2,972**, 2,279 |
 
 With 87 verdicts, the p99 is the slowest member. Without the pause, one that was still waiting when the others began to poll
 waited until they had finished, and in one slot of an earlier run only 37% of all nodes were on time. With it, the
 host could be held to 26 cores and still had every node on time. We then limited the pause to 30 ms, and to while there is time
 in hand, so that a host that is crowded by something else does not stop the polls altogether.
-[docs/performance.md](../docs/performance.md) has the runs of that version.
+Its two worse runs waited 36 and 18 CPU-seconds for the hypervisor, and had 97% and 81% of all nodes on time. So we cannot say
+whether the limit cost anything.
+
+**The p99 is still often more than 15% above the simulator's**, by one or two members who take about 400 ms longer than the rest.
+The one that we traced had taken an easy look before it knew the slot to be lean, and replaced it only once it had its samples.
+That is not fixed.
 
 The price is paid outside the committee, where the median verdict now comes at 3.4 s and not 3.0, and at 2.4 s in `calm`.
-At full scale (simulated, one slot each, df95488), every honest node was on time in six of the `hostile-*` scenarios.
+At full scale, 99.97% or more of all honest nodes were on time in every `hostile-*` scenario but `flood` (simulated, one slot each,
+at df95488 or later).
 
 ## What did nothing, or harm
 
-These are settings, tried on one host with `hostile-liar`. None was committed.
+These were tried on one host with `hostile-liar`. They are settings, and none was committed.
 
 | Tried | CPU a slot, ms |
 |---|---|
@@ -60,18 +67,21 @@ These are settings, tried on one host with `hostile-liar`. None was committed.
   sounded like a cut link. Questions now go before those rounds, and the pace follows the time that is left.
 - **A host whose processors were being taken away** cannot be helped. In two runs that waited 304 and 210 CPU-seconds for the
   hypervisor, where 1 to 12 is usual, 21% and 61% of the committee was on time, and verdicts came up to 0.8 s after the deadline. At 58 s the
-  committee was on time and most other nodes were not. Nobody said a false "available".
+  committee was on time and most other nodes were not. Nobody said a false "available". These were at 8805f1a, with
+  tracing added.
 
 ## One node at the full size
 
 `cargo run --release -p larkspur-lab --example node_cost -- scenarios/hostile-liar.toml` simulates the scenario, notes all that
 reaches twelve honest nodes, and plays it to twelve real processes. They are outside the committee, and have no HTTP service.
+The first two rows were measured before their commits were rebased onto other changes to the protocol.
 
 | Scenario | Wakes | CPU a slot, mean of twelve | Peak resident memory | Datagrams |
 |---|---|---|---|---|
 | `hostile-liar`, a busy machine | for every datagram (cd299c9) | 277, 290 ms | 14.5 MiB | 12,000 |
 | the same | after gathering for 10 ms (0ba1deb) | 197 ms | 14.6 MiB | 11,500 |
 | `hostile-liar`, an idle machine, and cheaper rows | the same (df95488) | 166, 146, 123 ms | 13.9 MiB | 10,000 |
+| the same, later | the same (765ffbf) | 140, 125, 110 ms | 14.0 MiB | 9,700 |
 | `calm`, an idle machine | the same | 69, 69 ms | 13.5 MiB | 4,500 |
 
 The goal is 100 ms and 20 MiB, so **a hostile slot misses on CPU**. Nearly half of it is `sendmmsg`, which on loopback includes

@@ -69,6 +69,7 @@ from 16, and below that grid 16 with fewer nodes if need be. Held to two cores, 
 
 On 32 cores that size at first overloaded the host, and took 2.2 to 2.9 s. We made the nodes cheaper and kept the size. At df95488,
 `calm` at grid 64 kept the processors at most 77% busy and had a p99 of 1,141 ms (simulated: 987). Half the size had 962 (937), but a quarter of the blob.
+With no arguments, at 765ffbf, two runs had every node on time and no warning, with a p99 of 1,480 and 1,130 ms.
 
 ## What went wrong
 
