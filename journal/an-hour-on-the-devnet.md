@@ -17,6 +17,48 @@ is why the grid is 16 and not 64.
 | Private memory of all processes, MiB | 528 | 581 | 604 | 609 | 610 |
 | All nodes' disks, MiB | 509 | 1,702 | 2,797 | 2,969 | 2,971 |
 
-Nothing drifts, and the disks level off at the hour. **Memory is not shown to be flat:** it grew by about 3 KiB a node
-each minute, and by half of that in the last two minutes, which is too short to tell. A longer run must settle it. The
-lab's own journals grow for as long as a run lasts.
+Nothing drifts, and the disks level off at the hour. Memory grew by about 3 KiB a node each minute, and by half of that
+in the last two minutes, which was too short to tell.
+
+## What grows
+
+**Nothing leaks in the protocol or the store.** Under a counting allocator, in virtual time, a node's heap at slots 384,
+448 and 512 is the same to within 0.9 KB (`crates/store/tests/memory.rs` keeps the first two). The 3 KiB a minute is
+about what the hour itself takes: a ledger entry, the chain's announcement and a verdict for each slot (*derived*).
+
+A real process also keeps the memory of the worst slot that it has had, because those small things pin glibc's heap.
+So it now trims the heap every five minutes, which takes 0.2 ms.
+
+## Ninety minutes
+
+Real, `--grid 16`, 450 slots with 30% liars, on the code of `5449b99` with only the trim added. A preloaded probe read each
+process's memory once a slot, and switched the trim off in 42 of the 313. The run had priority on six cores, which it
+shared with builds and simulations throughout, and from slot 270 with a devnet of 1,250 processes.
+
+| Slots from | 0 | 75 | 150 | 225 | 300 | 375 |
+|---|---|---|---|---|---|---|
+| Median of the slots' committee p99, ms | 1,170 | 1,154 | 1,144 | 1,179 | 1,175 | 1,203 |
+
+| KiB a node, mean of 25 slots from | 25 | 150 | 275 | 300 | 325 | 350 | 375 | 400 | 425 |
+|---|---|---|---|---|---|---|---|---|---|
+| Private memory | 1,585 | 1,752 | 1,849 | 1,867 | 1,877 | 1,890 | 1,940 | 1,954 | 1,996 |
+| The same, never trimmed | 1,611 | 1,821 | 1,930 | 1,944 | 1,955 | 1,975 | 2,026 | 2,050 | 2,098 |
+| Allocated, with glibc's caches | 705 | 838 | 936 | 946 | 950 | 953 | 956 | 958 | 972 |
+
+The disks held 2,969 MiB at slot 423 and 2,973 at the end, as they did at the hour in the first run.
+
+**Memory is nearly flat after the hour, and not quite.** What is allocated grows by 0.6 KiB a minute. Private memory
+grew by 4.7% in 20 minutes. Two thirds of that is one step at slot 384, when the verdict log is first rewritten and its
+thread touches fresh pages; it stood still from there to slot 429. The trim is worth 5%, less than was hoped. A run
+that shows a long level stretch would have to last two hours or more.
+
+**The run failed its checks.** The whole committee was on time in slots 0 to 430. From slot 429 the host's load average
+rose from 115 to 380, and datagrams waited up to 3 s for their processes. Nine verdicts came after the deadline, and four
+slots missed `expect.available`. No verdict was false or changed, and every blob was rebuilt. The last column above is
+that overload. The run was not repeated.
+
+## The lab's journals
+
+Under `--slots 0` they grew by about 480 KB a slot at this size until the run was stopped. Now the supervisor moves them
+into the history after every slot, and punches a hole where they were. Writers only append, so they need no lock and no
+rotation, and a paused one loses nothing. The history still grows, by 60 KB a slot, because every slot must be judged.
