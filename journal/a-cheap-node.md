@@ -33,17 +33,18 @@ no hot spot to fix. What counted was how many of each there were, and when.
 | all but the pause (df95488) | 1,906, 1,936 | 2,071, **3,219** |
 | a pause of up to 40 ms in each 40 | 1,999, 1,990, 2,006, 1,942, 1,911 | **2,563**, 2,051, 2,229, 2,428, 2,192 |
 | as kept (765ffbf), where the simulator gave 1,900 and 2,024 | 1,907, 1,951, 1,951 | **2,484**, **2,972**, 2,279 |
+| with later changes to relays and to members' retries (6d5fd32); simulated: 1,917 and 2,002 | 1,958, 1,934, 1,970 | 2,126, 2,134, 2,055 |
 
 With 87 verdicts, the p99 is the slowest member. Without the pause, one that was still waiting when the others began to poll
 waited until they had finished, and in one slot of an earlier run only 37% of all nodes were on time. With it, the
 host could be held to 26 cores and still had every node on time. We then limited the pause to 30 ms, and to while there is time
 in hand, so that a host that is crowded by something else does not stop the polls altogether.
-Its two worse runs waited 36 and 18 CPU-seconds for the hypervisor, and had 97% and 81% of all nodes on time. So we cannot say
+That version's two worse runs waited 36 and 18 CPU-seconds for the hypervisor, and had 97% and 81% of all nodes on time. So we cannot say
 whether the limit cost anything.
 
-**The p99 is still often more than 15% above the simulator's**, by one or two members who take about 400 ms longer than the rest.
+**Before 6d5fd32 the p99 was often more than 15% above the simulator's**, by one or two members who took about 400 ms longer than the rest.
 The one that we traced had taken an easy look before it knew the slot to be lean, and replaced it only once it had its samples.
-That is not fixed.
+We did not change that rule, and three runs without such a member do not show that it is gone.
 
 The price is paid outside the committee, where the median verdict now comes at 3.4 s and not 3.0, and at 2.4 s in `calm`.
 At full scale, 99.97% or more of all honest nodes were on time in every `hostile-*` scenario but `flood` (simulated, one slot each,
