@@ -85,6 +85,15 @@ def never_late(e):
             yield bool(synced) and synced[0] <= 1e6 * DEADLINE_S, (key, synced)
 
 
+@promise("2c", "no vote leaves after 4 s, however slow the disk", is_deadline=True)
+def votes_in_time(e):
+    for vote in e["vote"]:
+        start = vote["slot"] * SLOT_S
+        # A frozen host hands over an earlier vote late, and a wrong clock moves the deadline.
+        if all("disk" in it["what"] for it in e.faults(vote["witness"], start, vote["at"])):
+            yield vote["at"] <= start + DEADLINE_S, vote
+
+
 @promise("3a", "a verdict is on disk before it is voted, and stays there")
 def durable(e):
     for key, story in e.stories.items():
@@ -140,12 +149,30 @@ def on_time(e):
         yield sum(hits) >= 0.99 * len(hits), f"in all: {sum(hits)} of {len(hits)}"
 
 
-@promise("5", "data is served for the whole hour")
+@promise("5a", "data is served for the whole hour")
 def an_hour(e):
     for get in e["get"]:
         put = e.confirmed.get(get["commitment"])
         if put and get["why"] == "sweep" and get["status"] in (200, 404) and 3300 < get["at"] - put["began"]:
             yield get["status"] == 200, get
+
+
+@promise("5b", "any part of a blob is read from the custodians alone, and never wrongly")
+def any_part(e):
+    for read in e["range"]:
+        if "sha256" in read or read["why"] == "sweep":
+            yield read.get("sha256") == e.confirmed[read["commitment"]]["sha256"], read
+
+
+@promise("5c", "a node that has lost its lines fetches them again", is_deadline=True)
+def repaired(e):
+    return probes(e, "repair")
+
+
+@promise("5d", "audited custodians serve all their lines")
+def audited(e):
+    if e.expect["audit"]:
+        yield e.summary["checks"]["audit"], "audit"
 
 
 @promise("G1", "a confirmed put is in a blob that its gateway found available")
@@ -236,7 +263,12 @@ def chain(e):
         yield told["status"] in (NO_ANSWER, 204, 412, 503), told
 
 
-@promise("O", "a second process is locked out, and SIGTERM is a clean stop")
+@promise("H", "/health tells a waiting node from a ready one")
+def health(e):
+    return probes(e, "health")
+
+
+@promise("O", "a second process and an unknown key are refused, and SIGTERM is a clean stop")
 def operator(e):
     return probes(e, "operator")
 

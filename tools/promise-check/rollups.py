@@ -3,6 +3,7 @@
 A few modest senders put small payloads all the time. After the calm phase a hog offers more than the
 blobs hold, and a whale offers payloads of the largest size. Whatever is confirmed is asked of every
 gateway at once, again at random, and once more at the end, when every blob is also read whole.
+Some payloads are also read straight from the custodians, at the place that their commitment names.
 """
 
 import random
@@ -14,12 +15,14 @@ from concurrent.futures import ProcessPoolExecutor
 from multiprocessing import get_context
 from pathlib import Path
 
+from evidence import place_of
 from record import SLOT_S, call, in_background, sha256
 
 sys.path.append(str(Path(__file__).resolve().parents[2] / "tests/support"))
 from keccak import keccak256
 
 MAGIC = b"LARKSPR\x01"
+RANGES_AT_THE_END = 16
 
 
 def payloads_of(blob):
@@ -85,6 +88,20 @@ class Rollups:
                 commitment, why = commitment[:-16] + dice.randbytes(8).hex(), "never put"
             in_background(self.get, dice.choice(self.gateways), commitment, why)
 
+    def read_range(self, commitment, why):
+        place = place_of(commitment)
+        span = f"{place['offset']}..{place['offset'] + place['length']}"
+        data, error = self.read(self.gateways[0], place["slot"], "--range", span)
+        answer = {"error": error} if error else {"sha256": sha256(data)}
+        self.record.note("range", commitment=commitment, why=why, **answer)
+
+    def read_ranges(self, until_s):
+        dice = random.Random(f"{self.seed} ranges")
+        while self.record.now() < until_s:
+            time.sleep(1)
+            if placed := [it for it in self.confirmed if place_of(it)]:
+                self.read_range(dice.choice(placed), "later")
+
     def load(self, from_s, calm_until_s, until_s):
         self.record.note("calm", began=from_s, until=calm_until_s)
         small = (1024, max(1024, self.largest // 32))
@@ -94,6 +111,7 @@ class Rollups:
                    ("whale", (self.largest, self.largest), 4 * SLOT_S, calm_until_s)]
         for sender in senders:
             in_background(self.send, *sender, until_s)
+        in_background(self.read_ranges, until_s)
         self.record.sleep_until(from_s)
         self.probe(self.gateways[0])
         self.browse(until_s)
@@ -107,15 +125,19 @@ class Rollups:
         ]:
             self.record.expect("statuses", what, call(gateway, path, body)[0], [status])
 
-    def read_blob(self, gateway, slot):
-        command = [self.larkspur, "get", "--slot", str(slot), "--node", gateway]
+    def read(self, gateway, slot, *options):
+        """Bytes from a slot's custodians, and the error if there are none."""
+        command = [self.larkspur, "get", "--slot", str(slot), "--node", gateway, *options]
         try:
             done = subprocess.run(command, capture_output=True, timeout=25)
         except subprocess.TimeoutExpired:
-            return self.record.note("blob", slot=slot, error="no end after 25 s")
-        if done.returncode:
-            return self.record.note("blob", slot=slot, error=repr(done.stderr[-200:]))
-        blob = done.stdout
+            return None, "no end after 25 s"
+        return (None, repr(done.stderr[-200:])) if done.returncode else (done.stdout, None)
+
+    def read_blob(self, gateway, slot):
+        blob, error = self.read(gateway, slot)
+        if error:
+            return self.record.note("blob", slot=slot, error=error)
         self.record.note("blob", slot=slot, sha256=sha256(blob), payloads=payloads_of(blob))
 
     def sweep(self, patience_s):
@@ -134,6 +156,9 @@ class Rollups:
         work = [in_background(insist, it, owed[lane::8]) for it in self.gateways for lane in range(8)]
         time.sleep(3)  # `get --slot` does not try again, so let restarted gateways learn the slots.
         work += [in_background(self.read_blob, it, slot) for it in self.gateways[:2] for slot in slots]
+        longest = sorted(filter(place_of, owed), key=lambda it: -place_of(it)["length"])
+        spread = longest[::max(1, len(longest) // RANGES_AT_THE_END)]
+        work += [in_background(self.read_range, it, "sweep") for it in spread]
         for thread in work:
             thread.join(max(0, end_s - self.record.now()))
         self.hashers.shutdown()

@@ -102,6 +102,8 @@ class Witness:
         credential = bytes.fromhex(about["contact"]["credential"][2:])
         self.validator = str(int.from_bytes(credential[:4], "little"))
         slots = [self.seated(slot) for slot in self.chain.slots]
+        if self.call("/chain/v1/status")[1] == {"life": life, "joined": False, "latest_slot": None}:
+            self.record.expect("health", "before the join", call(self.url, "/health")[0], [206, 0])
         if self.life:
             stale = self.call("/chain/v1/join", {"life": self.life, "slots": []})[0]
             self.record.expect("chain", "a join for an earlier life", stale, [412, 0])
@@ -145,6 +147,7 @@ class Witness:
 
     def probe(self):
         """Wrong calls that must be refused. For a witness that is joined and left in peace."""
+        self.record.expect("health", "when all is well", call(self.url, "/health")[0], [200])
         slot = self.seated(self.chain.slots[self.told - 1])
         far = {**slot, "slot": "1000000", "start_unix_us": str(int(slot["start_unix_us"]) + 10**9)}
         for what, body, status in [
