@@ -56,7 +56,7 @@ found by reading, and each peer now gets its own.
 
 These gave the adversary three new tricks, which any behaviour can add: *bribes* (a few parcels, to be
 served first and asked for help), *draining* (borrow all that mates will lend) and *echoes* (send a parcel
-back, so that its relay drops the back of its line). None made a member late. Each figure is one simulated
+back, so that its relay drops the back of its line, a rule that has since gone: [relaying.md](relaying.md)). None made a member late. Each figure is one simulated
 slot on one seed, with 60% malicious and 5% crashed, so differences of a few tens of milliseconds mean little.
 
 | Adversary | Committee's p99, ms | Scale | Protocol at |

@@ -38,7 +38,7 @@ strands, by setting the other stripes' bits, so their answers never overlap.
 
 ## What else it changed
 
-- **Relays can be careless.** With a backstop that works, a relay may leave the back of its line to another, cut its
+- **Relays can be careless.** With a backstop that works, a relay may cut its
   line short when it is incited, and stop 60 ms after its band is done and not 150 ([relaying.md](relaying.md)).
 - **An attack stopped being one.** `attack-doomed-keepers` gives each band to one honest node that is about to crash,
   and its test asserted that nobody says "available". After this change 6 nodes of 250 did, and we took it for a safety

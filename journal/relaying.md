@@ -24,7 +24,7 @@ another slot moves them all by 100. Times in ms. The losers are in 1be4384.
 | 5 rounds, the front, the other rounds, the back | 2,223 | 2,349 | 2,496 | 2.57 MB |
 | The same, and one of two racing relays drops its back | 2,225 | 2,358 | 2,488 | 2.48 MB |
 | The same, and the back is held for 120 ms to find out | 2,245 | 2,370 | 2,498 | 2.42 MB |
-| **9 rounds, then by merit; a racing relay drops its back** | 2,260 | 2,386 | **2,433** | 2.52 MB |
+| **9 rounds, then by merit** (with the racing rule, since removed) | 2,260 | 2,386 | **2,433** | 2.52 MB |
 
 Merit gave the honest nodes their columns 100 to 150 ms sooner, and at first the verdict did not move at all. Turncoats say
 "no" until they have their own columns, they are at the back of every line, and the roll call waits for them. The orders
@@ -40,6 +40,11 @@ have had its columns sooner. It would take about 90 ms off the number and nothin
 
 ## What went wrong
 
+**The racing rule was a gain only against an adversary that did not know of it.** Once turncoats brought each honest mate
+three parcels, to get to the front, the p99 was 2,382 ms with the rule and 2,392 without. And echoing a relay's own parcel
+at it made it drop its back: mending doubled to 0.68 MB, and the last honest node had its columns 200 ms later. It is last
+in 163e332.
+
 **Merit made incitement fatal.** In `attack-incite`, colluders ask every honest mate to relay every piece. In a random order
 27 relays of one piece cover the band between them. In order of merit they all serve the same front, saturate their uplinks,
 and never reach the back, and no roll call had passed by 3.1 s. We thought of letting mending go first, but under a flood that
@@ -54,7 +59,7 @@ An honest node was to send at most 4 MB in `hostile-liar`. It sent 5.5. Simulate
 | Attempt | Saves | Costs | Kept |
 |---|---|---|---|
 | One row for each node and not two, fetched without proofs ([row-completion.md](row-completion.md)) | 0.57 MB | nothing | yes |
-| Merit, and racing relays | 0.25 MB | nothing | yes |
+| Merit, which silences later relays sooner | 0.2 MB | nothing | yes |
 | Fewer polls from outside the committee | 0.1 to 0.2 MB | nothing | yes |
 | 180 ms between the rounds of a page | 0.09 MB | the manifest is 80 ms later, which nothing waits for | yes |
 | Relays stop 60 ms after their band is done, and not 150 | 0.09 MB | nothing | yes |

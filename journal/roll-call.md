@@ -54,6 +54,8 @@ Safety. None of these was found by the public scenarios; all came from reading t
   The committee's now go first, and everybody's first before anybody's second.
 - **A slow clock** kept a node asking after the honest had moved on, so it heard only colluders. Nodes now
   answer for a slot until the chain itself has ended everybody's asking.
+- **An early builder** could start a node's tallies 8 s before the slot, and so treble those among which the
+  error budget is shared. None is taken before the start now.
 - **One nonce for a whole look** let a colluder whose poll was lost answer anyway.
 
 Speed:
@@ -64,3 +66,8 @@ Speed:
 - **Polling at link speed** is harmless in the simulator, where each node has its own link. On real hosts
   that carry many nodes it was most of the packets, all in the same 100 ms, and one hiccup restarted every
   look. Nodes outside the committee now trickle, and a hiccup spoils only the answers around it.
+- **It answered delay with more packets.** On crowded real hosts a member's first look failed, and it asked 1,500 other
+  peers for the quickest beat, and then again; those it had not yet heard were never dismissed
+  ([real-machines.md](real-machines.md)). A retry now asks the same peers, at a third of the rate, and whoever beats after
+  the verdict is dismissed. In the simulator that costs `hostile-silent` about 20 ms. **It has not been run at full size on
+  real machines**, so we do not know that it is enough.
