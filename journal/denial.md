@@ -38,6 +38,17 @@ In the worst view at full scale, a victim that polls 6%, 17% or all of its view 
 | | 22% | honest | none | |
 | `download` | 60% (`deny-most`, three seeds) | 5% down | all | 2,781 to 3,289 |
 
+At *full scale* (6d5fd32, one slot, one seed) there is more margin:
+
+| Deniers | The others | Committee on time | p99, ms |
+|---|---|---|---|
+| 4% (`deny-few`, whole, three seeds) | 56% liars, 5% down | all | 2,993 to 3,118 |
+| 6%, 8%, 10%, 12% | liars up to 60%, 5% down | all | 3,120, 3,229, 3,387, 3,418 |
+| 15% (`deny-some`, whole, three seeds) | honest | all | 2,665 to 2,687 |
+| 18% | honest | all | 2,725 |
+| 22% | honest | none | |
+| 60% (`deny-most` with `download`, whole, three seeds) | 5% down | all | 3,302 to 3,399 |
+
 Fewer are survived when 5% are down, because a peer that was not heard may be an honest denier.
 
 ## Victims fooled

@@ -108,7 +108,8 @@ that had ended. The others' misses followed: only 3% of all honest nodes were on
 So the tunnels started it, but **the roll call answers congestion with more packets**, and that is a weakness of ours wherever many
 nodes share a bottleneck. The simulator gives each node a link of its own, and cannot show it. Reading the code afterwards, we found
 two things that must make it worse: a beating look that is replaced is not dismissed, and a finished one dismisses only the peers
-that it has heard. We have not measured their share.
+that it has heard. We have not measured their share. Both are changed in 6d5fd32 ([roll-call.md](roll-call.md)), which has
+not run at this size.
 
 In `calm`, hosts stalled for up to 1.8 s. Three verdicts in 50,000 became durable only at 4.15 to 4.23 s, which fails `decided`, and
 13 custodians in 10,000 lacked their row at the audit after 12 s.
