@@ -20,6 +20,19 @@ is why the grid is 16 and not 64.
 Nothing drifts, and the disks level off at the hour. Memory grew by about 3 KiB a node each minute, and by half of that
 in the last two minutes, which was too short to tell.
 
+## `faults` at `--grid 64`
+
+Real, 1,250 processes on one machine of 32 cores, at 33e7339.
+
+| Run | The machine | Result |
+|---|---|---|
+| First | 26 cores, shared with simulations and a test suite | **Failed:** 56% of the committee on time, and late verdicts. Stopped after its ten slots. |
+| Three slots, to find the cause | The same | **Failed:** 3% on time. All 1,250 processes were waiting for a core for four seconds of each slot. |
+| Second | All 32 cores, with the other work paused but for a small devnet out of phase | **Passed** every check, with the audits at 59 minutes. Committee p99 1,645 ms; 4,553 audit cases and 4,220 reads. |
+
+The scenario and its seed were the same, and no run had a false "available". In one slot of the run that passed, only 3% of
+all nodes said "available", which no check forbids. That led to a fix ([mending.md](mending.md)).
+
 ## What grows
 
 **Nothing leaks in the protocol or the store.** Under a counting allocator, in virtual time, a node's heap at slots 384,
@@ -53,7 +66,7 @@ thread touches fresh pages; it stood still from there to slot 429. The trim is w
 that shows a long level stretch would have to last two hours or more.
 
 **The run failed its checks.** The whole committee was on time in slots 0 to 430. From slot 429 the host's load average
-rose from 115 to 380, and datagrams waited up to 3 s for their processes. Nine verdicts came after the deadline, and four
+rose from 115 to 380, as a large copy and the whole test suite began, and datagrams waited up to 3 s for their processes. Nine verdicts came after the deadline, and four
 slots missed `expect.available`. No verdict was false or changed, and every blob was rebuilt. The last column above is
 that overload. The run was not repeated.
 
