@@ -36,7 +36,7 @@ all nodes said "available", which no check forbids. That led to a fix ([mending.
 ## What grows
 
 **Nothing leaks in the protocol or the store.** Under a counting allocator, in virtual time, a node's heap at slots 384,
-448 and 512 is the same to within 0.9 KB (`crates/store/tests/memory.rs` keeps the first two). The 3 KiB a minute is
+448 and 512 is the same to within 1.1 KB (`crates/store/tests/memory.rs` keeps the first two). The 3 KiB a minute is
 about what the hour itself takes: a ledger entry, the chain's announcement and a verdict for each slot (*derived*).
 
 A real process also keeps the memory of the worst slot that it has had, because those small things pin glibc's heap.
@@ -65,8 +65,9 @@ grew by 4.7% in 20 minutes. Two thirds of that is one step at slot 384, when the
 thread touches fresh pages; it stood still from there to slot 429. The trim is worth 5%, less than was hoped. A run
 that shows a long level stretch would have to last two hours or more.
 
-**The run failed its checks.** The whole committee was on time in slots 0 to 430. From slot 429 the host's load average
-rose from 115 to 380, as a large copy and the whole test suite began, and datagrams waited up to 3 s for their processes. Nine verdicts came after the deadline, and four
+**The run failed its checks.** The whole committee was on time in slots 0 to 430. At slot 429 a copy of 10 GB and the
+whole test suite were started on the same host, and the swarm had just joined it on its cores. The load average
+rose from 115 to 380, and datagrams waited up to 3 s for their processes. Nine verdicts came after the deadline, and four
 slots missed `expect.available`. No verdict was false or changed, and every blob was rebuilt. The last column above is
 that overload. The run was not repeated.
 
