@@ -36,6 +36,9 @@ pub const BEAT_MAX: Duration = ms(250);
 pub const BEAT_STEP: Duration = ms(10);
 /// The share of a member's downlink that beats may take, if everybody polled answers.
 pub const BEAT_DOWNLINK_SHARE: f64 = 0.49;
+/// The beats that the whole committee may ask of one peer each second. It slows the beat only where
+/// the committee is a large share of the nodes.
+pub const BEATS_PER_S_MAX: u64 = 2000;
 /// What jitter may add to two beats.
 pub const BEAT_SLACK: Duration = ms(10);
 /// The longest silence in which a look still trusts its link. A cut does not silence near and far

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use crate::identity::digest;
 use crate::tuning::{
-    BEAT_DOWNLINK_SHARE, BEAT_MAX, BEAT_STEP, BEATS_OWED, LOOK_OTHERS_ANSWERS, LOOK_OTHERS_SPAN,
-    TRICKLE_GAP_MAX,
+    BEAT_DOWNLINK_SHARE, BEAT_MAX, BEAT_STEP, BEATS_OWED, BEATS_PER_S_MAX, LOOK_OTHERS_ANSWERS,
+    LOOK_OTHERS_SPAN, TRICKLE_GAP_MAX,
 };
 use crate::wire::Status;
 use crate::{Env, SlotInfo, Time, Validator};
@@ -24,12 +24,17 @@ pub(super) enum Manner {
 }
 
 impl Manner {
-    /// The quickest beat that `peers` peers can keep up without crowding our downlink, if it is
-    /// no quicker than `least`.
+    /// The quickest beat, down to `least`, that `peers` peers can keep up without crowding our
+    /// downlink, or being crowded themselves when the whole committee asks the same.
     pub fn beating(env: &Env, peers: usize, least: Duration) -> Self {
-        let bits_per_beat = 8 * Status::PACKET_BYTES * peers.min(env.network.nodes as usize);
+        let (nodes, committee) = (env.network.nodes.max(1), env.network.committee);
+        let peers = peers.min(nodes as usize);
         let bits_per_s = BEAT_DOWNLINK_SHARE * env.link.down_bits_per_s.max(1) as f64;
-        let steps = (bits_per_beat as f64 / bits_per_s / BEAT_STEP.as_secs_f64()).ceil() as u32;
+        let for_us = (8 * Status::PACKET_BYTES * peers) as f64 / bits_per_s;
+        let askers_each = u64::from(committee) * peers as u64 / u64::from(nodes);
+        let for_them = Duration::from_micros(askers_each * 1_000_000 / BEATS_PER_S_MAX);
+        let steps = (for_us / BEAT_STEP.as_secs_f64()).ceil() as u32;
+        let steps = steps.max(for_them.as_micros().div_ceil(BEAT_STEP.as_micros()) as u32);
         Self::Beating(BEAT_STEP.saturating_mul(steps).clamp(least, BEAT_MAX))
     }
 
