@@ -70,6 +70,9 @@ assertions on. `fuzz/run` repeats this. The grid is always the smallest, of side
 sanitizer held `node` to 46 runs a second against about 200, so it was used for only half of the
 targets, those of the grid's unsafe kernels among them.
 
+All 16 ran again for 600 s on the code of 6d5fd32, with the sanitizer and half a core each, and found nothing. That was far
+fewer runs: 6,450 for `node`, and 3.3 million for `datagram`.
+
 Earlier runs had two findings, whose inputs are in `fuzz/findings/`:
 
 - `gateway`, after 12 runs: a commitment whose range overflowed was clamped, and so had several

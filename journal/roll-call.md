@@ -71,3 +71,8 @@ Speed:
   ([real-machines.md](real-machines.md)). A retry now asks the same peers, at a third of the rate, and whoever beats after
   the verdict is dismissed. In the simulator that costs `hostile-silent` about 20 ms. **It has not been run at full size on
   real machines**, so we do not know that it is enough.
+- **The beat was bounded by the asker's downlink, and by nothing at the answerer.** The independent check ran a committee of
+  200 among 1,250 nodes, four times the usual share. Each node was asked for 5,000 beats a second (derived), the hosts' network
+  drowned, and 62% of the committee was on time. The simulator passed the same scenario. A beat is now slowed until a peer owes
+  at most 2,000 a second, which is what the full size asks anyway. The same plan on fresh hosts then had 100% on time (real,
+  bf58297, one run; [independent-check.md](independent-check.md)).
