@@ -9,6 +9,8 @@ had seen only one file of the lab's checks, for a review, and none of the system
 A devnet's nodes cannot be asked anything. So the checker adds *witnesses*: gateways that are run by hand,
 and whose consensus client it is. It seats them on the committee, and asks for all their verdicts every second.
 
+The check was made twice. [The second](#the-second-check), of the protocol as it now stands, is at the end.
+
 ## What is promised
 
 | | The promise | Where | Seen through |
@@ -18,12 +20,16 @@ and whose consensus client it is. It seats them on the committee, and asks for a
 | 1c | Whatever was called "available" can be read whole, always the same | promises.md | `get --slot`, twice, with the builder killed |
 | 2a | A steady member has a verdict by 4 s | promises.md | witnesses, `nodes.csv` |
 | 2b | No vote for a late verdict | promises.md | history |
+| 2c | No vote leaves after 4 s, however slow the disk | promises.md | when witnesses' votes arrive |
 | 3a | On disk before it is voted | promises.md | witnesses killed as they vote, history |
 | 3b | A verdict never changes | promises.md | witnesses, history |
 | 3c | No slot is decided that was announced before a start | chain-interface.md | witnesses with old and empty disks, history |
 | 3d | Votes verify by the documented recipe | chain-interface.md | its own BLAKE3 and Ed25519 |
 | 4 | 99% of the committee say "available" on time | promises.md | `nodes.csv` |
-| 5 | Data is served for an hour | promises.md | gets, in a run of that length |
+| 5a | Data is served for an hour ("5" in the first check) | promises.md | gets, in a run of that length |
+| 5b | Any part of a blob is read from the custodians, and never wrongly | promises.md | `get --slot --range`, against the bytes that were put |
+| 5c | Lost lines are fetched again, taken as within 60 s | promises.md | a wiped witness's files come back, byte for byte |
+| 5d | Audited custodians serve all their lines | lab.md | `summary.json` |
 | G1 | A confirmed put is in an available blob, where its commitment says | rollups.md | blobs, parsed by the documented format |
 | G2 | Any gateway gives it, with the builder gone | rollups.md | a last get of everything from everywhere |
 | G3 | A get gives the right bytes, and none for what was never put | rollups.md | gets |
@@ -33,7 +39,8 @@ and whose consensus client it is. It seats them on the committee, and asks for a
 | G7 | A busy client crowds out nobody, and the largest payload is not starved | rollups.md | no 429 for modest senders; the largest gets through |
 | G8 | A readable payload is held up only for "a few seconds" after a restart, taken as 15 | rollups.md | gets |
 | C | The chain interface refuses stale lives, contradictions and bad tokens | chain-interface.md | probes |
-| O | A second process is locked out, and SIGTERM exits with 0 | operating.md | probes |
+| H | `/health` tells a waiting node from a ready one | operating.md | probes |
+| O | A second process and an unknown key are refused, and SIGTERM exits with 0 | operating.md | probes |
 | L | The lab's own checks of safety pass | lab.md | `summary.json` |
 
 Not observable from outside: that draws are secret and uniform, the 1e-9, the bandwidth cap, and what
@@ -117,7 +124,7 @@ life. The second reached it at 4.17 s, in the slot with victims, and the delay i
 before them: "with the builder gone" rests on the runs on one machine. A host that is restarted after a cut is also
 wrongly reported by `larkspur check` as having been late.
 
-## After the last fixes
+## After the first check's fixes
 
 **G4.** A gateway no longer takes a slot to be absent until the chain has announced the next one. Just after a start,
 or when the chain shows its clock to be behind, it takes any announced slot to have started. With clocks 3 and 10 s
@@ -133,3 +140,90 @@ the path.
 `run-local` then ran on 44bce30, the last change to the code, with the binary replaced in mid run on purpose: 153 puts
 confirmed, 1,908 gets and 3,157 verdicts. Twenty lines held. Line 5 was not observable, and line 4 missed in slot 11 as
 before (29 of 35).
+
+## The second check
+
+Mending, relaying, the roll call, custody and the runtime had all changed, so somebody else repeated the check from the
+documents, without reading the system's code. It added lines 2c, 5b to 5d and H, an unknown key, damage to a tenth of
+the disks in `run-local`, and nodes that answer with wrong bytes, since long reads now go without proofs. The new lines
+were not tried against forged records.
+
+**In all eight runs, no verdict changed, no "available" was false, no confirmed payload was lost, no read gave a wrong
+byte and no 404 was wrong.** Deadlines were missed in seven. Line 5a was observed in none, since none lasted an hour.
+
+### On 32 machines (real, scaled down)
+
+`hosts.toml`: 1,250 nodes at grid 64 on 30 four-core virtual machines, one more for the builder and one for the clients,
+with an MTU of 1,500. That is the first check's scenario with 5% corrupt nodes added, on ten hosts fewer. In runs 1 and
+3, 23 of the hosts also ran `local.toml` for 15 slots, half a slot out of step.
+
+| Run | Commit | Slots | Puts confirmed | Gets | Verdicts heard | Committee on time | Violated |
+|---|---|---|---|---|---|---|---|
+| 1 | 6d5fd32 | 33 | 337 | 6,762 | 12,749 | **61.9%** | 4, 2a, 2c |
+| 2 | 6d5fd32 | 9 | 33 | 696 | 1,247 | **87.9%** | 4, 2a, 2c |
+| 3 | bf58297, with the fix | 33 | 430 | 8,250 | 14,945 | 100%, p99 1,853 ms | nothing |
+
+Runs 1 and 3 had one plan. These are run 3's times; run 1's were up to 6 s later.
+
+| Seconds | What was done to the machines |
+|---|---|
+| 49, 76 | Two lost power, each time within about a second of a witness's vote |
+| 63-76 | Two were frozen |
+| 98 | One lost power about a second after its vote, and came back with its disks emptied |
+| 101-124, 214-235 | Two were partitioned, and then two could send but not hear |
+| 125-136 | Two had disks of 100 operations a second, and then lost power |
+| 166-190 | Two lost power, and came back with clocks 10 s slow |
+| 190-213, 278-300 | One clock was 2 hours fast and one 3 s; later one was 10 s slow, with no restart |
+| 235, 257 | All 30 lost power at once |
+| 270-310 | One was replaced by a new machine with an empty disk; its records were carried over |
+| 339 | The builder was killed. Every payload was then got from all 8 gateways, and every available blob read twice |
+
+In run 1 the plan slipped, and most cuts came seconds after the votes. Run 2 was made for that: four cuts, each ordered about
+0.1 s after a witness's vote was heard and done within a second. One hit slow disks, and one all 30 hosts.
+
+**The stepped clocks gave no wrong 404.** While a gateway's clock was wrong, or in the 5 s after, it was asked for 104 (run 1)
+and 136 (run 3) Keccak payloads that had just been confirmed. It gave 78 and 118 of them. The rest got a 503, or no answer.
+
+**Promise 4 broke as soon as the blobs were full,** before any fault. In run 1 all the quarter-full slots passed, and in each
+full one 35 to 70% of the committee was on time. Members said such things as "the roll call heard 0 of 1261 peers". A node sent
+650 to 800 kB for the roll call, where the simulator's send 270 and pass (p99 1,416 ms), and about 900,000 packets a slot came
+too late to be of use. Eighteen hosts were overloaded in run 1, and none in run 2.
+
+**Promise 2 broke with it.** In runs 1 and 2, 22 and 1 steady members' verdicts became durable after 4 s, the latest at 4.19 s. None
+of those was voted. And 20 votes of witnesses, all "unavailable", reached the checker at 4.01 to 4.27 s. The logs of three witnesses
+in run 1 and of all four in run 2 have no vote after 3.9 s, so these were probably held up in the congested network.
+
+**The fix** (bf58297) bounds the beats that a committee asks of one peer. This scenario's committee is 16% of the nodes, four times
+the design's share. In run 3 a node sent about 220 kB for the roll call of a full slot, and no host was overloaded. That is one run,
+on fresh machines that may have been faster: a quarter-full slot cost a node 52 ms of CPU, against 63 in run 1. So it does not tell
+how much of the gain is the fix's. Nor is it known whether the first check's commit would have passed on 30 hosts.
+
+### On one machine (real, scaled down)
+
+The machine was shared with other heavy jobs, at a load of up to 700, and every run was reported as overloaded. Only the one on
+26 cores says much about deadlines. The first had the checker as it was, and the judge as it is.
+
+| Commit | Scenario | Cores | Longest lag | Puts confirmed | Committee on time | Violated |
+|---|---|---|---|---|---|---|
+| 6d5fd32 | `local` | 8 | 2.8 s | 52 | 46% | 4, 2a, 2c, G7 |
+| 6d5fd32 | `spoilers` | 8 | 2.6 s | 8 | 6% | 4, 2a, 2c, G6, G7 |
+| 6d5fd32 | `local` | 26 | 0.8 s | 130 | 97.6% | 4 in slot 11; 2a and 2c once |
+| bf58297 | `local` | 8 | 3.3 s | 11 | 34% | 4, 2a, 2c, G6, G7 |
+| bf58297 | `spoilers` | 8 | 2.4 s | 89 | 54% | 4, 2a, 2c, G6, G7 |
+
+G7 there is the largest payload: none of its four puts got an answer, among slots that failed and gateways that were killed.
+The one case of 2a and 2c on 26 cores is a witness whose log has its vote at 3.93 s, and which was heard at 4.13 and 4.23 s.
+In the simulator `spoilers` passes (6d5fd32, p99 1,804 ms). It has not had a real run on enough cores.
+
+### Slot 11 still misses
+
+| Where `local.toml` ran | Commit | On time in slot 11 |
+|---|---|---|
+| simulated | 6d5fd32 | 35 of 35 (it was 18) |
+| one machine, 26 cores | 6d5fd32 | **21 of 35** |
+| 23 machines | 6d5fd32 | **23 of 35** |
+| 23 machines | bf58297 | **30 of 35** |
+
+In these runs every other slot with an honest builder was on time. The misses that we read had heard "10 noes against 0 allowed", which is the
+limit that promises.md describes under "when more than 5% are in trouble". That the simulator passes this slot should not be
+taken as a fix.
