@@ -95,6 +95,7 @@ All of these are simulated. The full-scale runs of `faults` and `rough` used mea
 | `rough`, full scale (6472457) | every check holds; committee p99 2,026 ms; 99.5% of all steady honest nodes on time |
 | `larkspur swarm`, seeds 0 to 1,999 (6472457) | no failure, in 8,100 s of CPU |
 | the same, seeds 0 to 1,390 (6d5fd32) | no failure |
+| the same, seeds 1,390 to 1,999 (bf58297) | no failure |
 | the same, seeds 0 to 499 (3f75cfb) | no failure |
 | `rough` at grid 16, for 330 slots (an early protocol) | every check holds; 101 MiB at slot 15, 195 at slot 299 and 195 at slot 317 |
 
