@@ -11,7 +11,7 @@ import threading
 import time
 from urllib.parse import urlsplit
 
-SLOT_S, DEADLINE_S = 12, 4
+SLOT_S, DEADLINE_S, HOUR_S = 12, 4, 3600
 NO_ANSWER = 0
 BROKEN = (OSError, http.client.HTTPException)
 

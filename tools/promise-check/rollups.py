@@ -11,6 +11,7 @@ import struct
 import subprocess
 import sys
 import time
+from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from multiprocessing import get_context
 from pathlib import Path
@@ -41,7 +42,7 @@ class Rollups:
     def __init__(self, record, gateways, larkspur, seed):
         self.record, self.gateways, self.larkspur, self.seed = record, gateways, larkspur, seed
         self.largest = int(record.about["payload_bytes_max"])
-        self.confirmed, self.puts = [], []
+        self.confirmed, self.confirmed_in, self.puts = [], defaultdict(list), []
         # Keccak in Python is slow, and must not hold up the threads that take the times.
         self.hashers = ProcessPoolExecutor(4, get_context("spawn"))
 
@@ -55,6 +56,7 @@ class Rollups:
                          **answer)
         if status == 200:
             self.confirmed.append(body.hex())
+            self.confirmed_in[self.record.now() // SLOT_S].append(body.hex())
             for other in self.gateways:
                 in_background(self.get, other, body.hex(), "fresh")
 
@@ -88,12 +90,12 @@ class Rollups:
                 commitment, why = commitment[:-16] + dice.randbytes(8).hex(), "never put"
             in_background(self.get, dice.choice(self.gateways), commitment, why)
 
-    def read_range(self, commitment, why):
-        place = place_of(commitment)
+    def read_range(self, commitment, why, node=None):
+        place, began = place_of(commitment), self.record.now()
         span = f"{place['offset']}..{place['offset'] + place['length']}"
-        data, error = self.read(self.gateways[0], place["slot"], "--range", span)
+        data, error = self.read(node or self.gateways[0], place["slot"], "--range", span)
         answer = {"error": error} if error else {"sha256": sha256(data)}
-        self.record.note("range", commitment=commitment, why=why, **answer)
+        self.record.note("range", began=began, commitment=commitment, why=why, **answer)
 
     def read_ranges(self, until_s):
         dice = random.Random(f"{self.seed} ranges")
@@ -134,11 +136,12 @@ class Rollups:
             return None, "no end after 25 s"
         return (None, repr(done.stderr[-200:])) if done.returncode else (done.stdout, None)
 
-    def read_blob(self, gateway, slot):
+    def read_blob(self, gateway, slot, why="sweep"):
+        began = self.record.now()
         blob, error = self.read(gateway, slot)
         if error:
-            return self.record.note("blob", slot=slot, error=error)
-        self.record.note("blob", slot=slot, sha256=sha256(blob), payloads=payloads_of(blob))
+            return self.record.note("blob", began=began, slot=slot, why=why, error=error)
+        self.record.note("blob", began=began, slot=slot, why=why, sha256=sha256(blob), payloads=payloads_of(blob))
 
     def sweep(self, patience_s):
         """Asks every gateway for everything until it answers, and reads each blob twice."""

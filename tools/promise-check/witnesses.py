@@ -13,7 +13,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from record import BROKEN, call, connect, in_background
+from record import BROKEN, HOUR_S, SLOT_S, call, connect, in_background
 
 
 def configure(larkspur, folder, gateway, listen, secret_file, data_dir):
@@ -54,7 +54,7 @@ class Chain:
 class Witness:
     """The consensus client of one witness."""
 
-    def __init__(self, record, chain, url, secret_file):
+    def __init__(self, record, chain, url, secret_file, ask_every_s=1):
         self.record, self.chain, self.url = record, chain, url
         self.secret = bytes.fromhex(Path(secret_file).read_text().strip().removeprefix("0x"))
         self.life, self.validator, self.told = None, None, 0
@@ -62,7 +62,7 @@ class Witness:
         self.streams = {}
         self.on_vote = lambda: None
         in_background(self.drive)
-        in_background(self.ask)
+        in_background(self.ask, ask_every_s)
 
     def headers(self, age_s=0):
         def encode(data):
@@ -107,7 +107,8 @@ class Witness:
         if self.life:
             stale = self.call("/chain/v1/join", {"life": self.life, "slots": []})[0]
             self.record.expect("chain", "a join for an earlier life", stale, [412, 0])
-        status, _ = self.call("/chain/v1/join", {"life": life, "slots": slots})
+        last_hour = [it for it in slots if self.record.now() - int(it["slot"]) * SLOT_S < HOUR_S]
+        status, _ = self.call("/chain/v1/join", {"life": life, "slots": last_hour})
         self.record.note("join", witness=self.url, slots=len(slots), status=status)
         if status == 204:
             self.life, self.told = life, len(slots)
@@ -131,9 +132,9 @@ class Witness:
             said["missing_samples"] = len(said["missing_samples"])
         self.record.note(kind, witness=self.url, **said, **fields)
 
-    def ask(self):
+    def ask(self, every_s):
         while True:
-            time.sleep(1)
+            time.sleep(every_s)
             for slot in reversed(range(len(self.chain.slots))):
                 began = self.record.now()
                 status, said = self.call(f"/chain/v1/verdicts/{slot}")
