@@ -72,10 +72,15 @@ class HandRun:
         self.record.expect("operator", "a second process on one folder is refused", refused, [True])
 
     def start_with_a_wrong_key(self):
-        wrong = self.data.with_name("wrong.toml")
-        wrong.write_text("no_such_key = 1\n" + self.command[-1].read_text())
-        done = subprocess.run([*self.command[:-1], wrong], capture_output=True, timeout=10)
-        answer = [done.returncode, b"no_such_key" in done.stderr]
+        """With a folder and a port of its own, so that the key is the only reason to refuse."""
+        wrong, text = self.data.with_name("wrong.toml"), self.command[-1].read_text()
+        text = text.replace(self.url[7:], free_address()).replace(str(self.data), f"{self.data}-wrong")
+        wrong.write_text("no_such_key = 1\n" + text)
+        try:
+            done = subprocess.run([*self.command[:-1], wrong], capture_output=True, timeout=10)
+            answer = [done.returncode, b"no_such_key" in done.stderr]
+        except subprocess.TimeoutExpired:
+            answer = "it started"
         self.record.expect("operator", "an unknown key is refused by name", answer, [[2, True]])
 
     def custody(self):

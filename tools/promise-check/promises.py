@@ -4,11 +4,12 @@ import math
 from collections import defaultdict
 
 from evidence import place_of
-from record import DEADLINE_S, NO_ANSWER, SLOT_S
+from record import DEADLINE_S, HOUR_S, NO_ANSWER, OLD_S, SLOT_S
 from signatures import vote_verifies
 
 PROMISES = []
 OFFER_S, FEW_S = 96, 15
+FORGOTTEN_S, DELETED_S = HOUR_S + 30, HOUR_S + 60
 
 
 def promise(name, words, is_deadline=False):
@@ -52,11 +53,10 @@ def withheld(e):
 
 @promise("1c", 'whatever was called "available" is read whole with the builder gone, always the same')
 def retrievable(e):
-    called = {int(row["slot"]) for row in e.honest if row["verdict"] == "available"}
-    called |= {it["slot"] for it in e["verdict"] if it["available"]}
+    called, blobs = e.called_available(), e.blobs()
     for slot in sorted(called & {it["slot"] for it in e["blob"]}):
         errors = [it.get("error") for it in e["blob"] if it["slot"] == slot]
-        yield len({it["sha256"] for it in e.blobs()[slot]}) == 1, (slot, errors)
+        yield len({it["sha256"] for it in blobs[slot]}) == 1, (slot, errors)
 
 
 @promise("2a", "a steady member has a verdict by 4 s", is_deadline=True)
@@ -89,9 +89,22 @@ def never_late(e):
 def votes_in_time(e):
     for vote in e["vote"]:
         start = vote["slot"] * SLOT_S
-        # A frozen host hands over an earlier vote late, and a wrong clock moves the deadline.
-        if all("disk" in it["what"] for it in e.faults(vote["witness"], start, vote["at"])):
-            yield vote["at"] <= start + DEADLINE_S, vote
+        faults = e.faults(vote["witness"], start, start + DEADLINE_S)
+        is_in_time = vote["at"] <= start + DEADLINE_S
+        if is_in_time or not any(may_delay_a_vote(it, start) for it in faults):
+            yield is_in_time, vote
+    for key, story in e.stories.items():
+        for synced in [it for it in story if "synced" in it][:1]:
+            skew_us = synced["synced"]["own_us"] - synced["at_us"]
+            for vote in (it for it in story if "voted" in it):
+                yield vote["at_us"] + skew_us <= 1e6 * DEADLINE_S, (key, vote)
+
+
+def may_delay_a_vote(fault, start_s):
+    """A host that is frozen or cut off hands over an earlier vote late, and a wrong clock moves the deadline."""
+    if fault["what"] == "pause":
+        return fault["began"] > start_s
+    return "partition" in fault["what"] or "clock" in fault["what"]
 
 
 @promise("3a", "a verdict is on disk before it is voted, and stays there")
@@ -104,6 +117,7 @@ def durable(e):
         denials[denial["witness"], denial["slot"]].append(denial)
     for (witness, slot), (first, *_) in e.said().items():
         forgotten = [it for it in denials[witness, slot] if it["began"] > first["at"]
+                     and it["at"] - slot * SLOT_S < HOUR_S
                      and not any(f.get("disk_lost") for f in e.faults(witness, first["at"] - 1, it["at"]))]
         yield not forgotten, (first, forgotten[:1])
 
@@ -151,28 +165,67 @@ def on_time(e):
 
 @promise("5a", "data is served for the whole hour")
 def an_hour(e):
-    for get in e["get"]:
-        put = e.confirmed.get(get["commitment"])
-        if put and get["why"] == "sweep" and get["status"] in (200, 404) and 3300 < get["at"] - put["began"]:
-            yield get["status"] == 200, get
+    old = [it for it in e.gets_within_the_hour() if e.age(it["commitment"], it["began"]) >= OLD_S]
+    last = {(it["gateway"], it["commitment"], it["why"]): it for it in old}
+    for get in old:
+        is_last = get is last[get["gateway"], get["commitment"], get["why"]]
+        is_excused = get["why"] != "old" and e.faults(get["gateway"], get["began"] - FEW_S, get["at"])
+        if get["status"] in (200, 404) or (is_last and not is_excused):
+            yield get.get("sha256") == e.confirmed[get["commitment"]]["sha256"], get
+    if cold := [it for it in old if it["why"] == "old"]:
+        asked = {it["commitment"] for it in cold}
+        for commitment in e.confirmed.keys() - asked:
+            if e.age(commitment, cold[-1]["began"]) >= HOUR_S - 60:
+                yield False, f"no new gateway was asked for {commitment} in time"
+    blobs, called = e.blobs(), e.called_available()
+    for read in e["blob"]:
+        start = read["slot"] * SLOT_S
+        if read["slot"] in called and start + OLD_S <= read["at"] and read["began"] < start + HOUR_S:
+            yield "sha256" in read and read["sha256"] == blobs[read["slot"]][0]["sha256"], read
 
 
 @promise("5b", "any part of a blob is read from the custodians alone, and never wrongly")
 def any_part(e):
     for read in e["range"]:
-        if "sha256" in read or read["why"] == "sweep":
+        began = read.get("began", read["at"])
+        # During the faults, a reader learns its peers from the first gateway, which may be down.
+        is_excused = e.age(read["commitment"], began) >= HOUR_S or read["why"] == "later" and any(
+            e.faults(it["gateways"][0], began - FEW_S, read["at"]) for it in e["sweep"])
+        if "sha256" in read or not is_excused:
             yield read.get("sha256") == e.confirmed[read["commitment"]]["sha256"], read
+    for sweep in e["sweep"]:
+        if any(map(place_of, sweep["commitments"])):
+            yield any(it["why"] == "sweep" for it in e["range"]), "no read with the builder gone came to an end"
 
 
 @promise("5c", "a node that has lost its lines fetches them again", is_deadline=True)
 def repaired(e):
-    return probes(e, "repair")
+    return ((holds, it) for holds, it in probes(e, "repair") if not it["what"].startswith("which of 0 "))
 
 
 @promise("5d", "audited custodians serve all their lines")
 def audited(e):
     if e.expect["audit"]:
-        yield e.summary["checks"]["audit"], "audit"
+        yield e.summary["checks"]["audit"], "the lab's own check"
+    for slot, age_ms, node in sorted(e.audits_due):
+        audits = [it["audited"] for it in e.stories.get((slot, node), []) if "audited" in it]
+        missing = [it["missing"] for it in audits if it["age_ms"] == age_ms]
+        if missing or node not in e.on_restarted_hosts:
+            yield set(missing) == {0}, {"slot": slot, "age_ms": age_ms, "node": node, "missing": missing}
+
+
+@promise("5e", "after the hour data is deleted, and a get says so", is_deadline=True)
+def deleted(e):
+    for get in e["get"]:
+        if get["why"] == "expired" and e.age(get["commitment"], get["began"]) >= FORGOTTEN_S:
+            if not e.faults(get["gateway"], get["began"] - FEW_S, get["at"]):
+                # A Keccak may be in any blob, and a gateway that cannot read one of them is unsure.
+                yield get["status"] in ([404] if place_of(get["commitment"]) else [404, 503]), get
+    steady = {(f"run/data/node-{it['node']}", int(it["slot"])) for it in e.honest if it["steady"] == "1"}
+    for disk in e["disk"]:
+        is_up = disk["folder"].startswith("witness") or (disk["folder"], disk["at"] // SLOT_S) in steady
+        if is_up and disk["at"] > DELETED_S:
+            yield all(disk["at"] - slot * SLOT_S <= DELETED_S for slot in disk["oldest"]), disk
 
 
 @promise("G1", "a confirmed put is in a blob that its gateway found available")
@@ -207,10 +260,10 @@ def right_bytes(e):
             yield get["sha256"] == e.confirmed[get["commitment"]]["sha256"], get
 
 
-@promise("G4", "404 is never said of a confirmed payload")
+@promise("G4", "404 is never said of a confirmed payload within its hour")
 def certain(e):
-    for get in e["get"]:
-        if get["why"] != "never put" and get["status"] != NO_ANSWER:
+    for get in e.gets_within_the_hour():
+        if get["status"] != NO_ANSWER:
             yield get["status"] != 404, get
 
 
@@ -250,8 +303,8 @@ def fair(e):
 
 @promise("G8", "a payload in a readable blob is held up only for a few seconds after a restart", is_deadline=True)
 def not_held_up(e):
-    for get in e["get"]:
-        if get["why"] != "never put" and get["status"] != NO_ANSWER:
+    for get in e.gets_within_the_hour():
+        if get["status"] != NO_ANSWER:
             if not e.faults(get["gateway"], get["began"] - FEW_S, get["at"]):
                 yield get["status"] != 503, get
 
@@ -265,12 +318,19 @@ def chain(e):
 
 @promise("H", "/health tells a waiting node from a ready one")
 def health(e):
-    return probes(e, "health")
+    cases = [(holds, it) for holds, it in probes(e, "health") if not holds or it["got"] != NO_ANSWER]
+    is_each_seen = {200, 206} <= {it["got"] for _, it in cases}
+    return [(holds, it) for holds, it in cases if is_each_seen or not holds]
 
 
 @promise("O", "a second process and an unknown key are refused, and SIGTERM is a clean stop")
 def operator(e):
     return probes(e, "operator")
+
+
+@promise("K", "no part of the checker itself stopped on an error")
+def checker(e):
+    yield not e["mishap"], e["mishap"]
 
 
 @promise("L", "the lab's own checks of safety pass")

@@ -12,6 +12,7 @@ import time
 from urllib.parse import urlsplit
 
 SLOT_S, DEADLINE_S, HOUR_S = 12, 4, 3600
+OLD_S = HOUR_S - 300
 NO_ANSWER = 0
 BROKEN = (OSError, http.client.HTTPException)
 
@@ -58,6 +59,7 @@ class Record:
         start = int(fetch(gateway, "/v1/slots/0")["start_unix_us"]) / 1e6
         self.zero = time.monotonic() + start - time.time()
         self.file, self.lock = open(path, "w", buffering=1), threading.Lock()
+        threading.excepthook = self.note_mishap
         self.about = fetch(gateway, "/v1/node")
         self.note("network", start_unix_s=start, **self.about["network"],
                   payload_bytes_max=int(self.about["payload_bytes_max"]))
@@ -71,6 +73,10 @@ class Record:
     def note(self, kind, **fields):
         with self.lock:
             print(json.dumps({"kind": kind, "at": self.now(), **fields}), file=self.file)
+
+    def note_mishap(self, mishap):
+        """A thread that dies takes its probes with it, and their absence would look like success."""
+        self.note("mishap", thread=mishap.thread.name, error=repr(mishap.exc_value))
 
     def expect(self, promise, what, got, allowed):
         """Notes a probe whose right answers the documents list."""

@@ -120,9 +120,10 @@ class Witness:
                 if line.startswith("event:"):
                     topic = line[6:].strip()
                 elif line.startswith("data:"):
+                    heard_s = self.record.now()
                     if topic == "vote":
                         self.on_vote()
-                    self.note(topic, json.loads(line[5:]), how="event")
+                    self.note(topic, json.loads(line[5:]), how="event", at=heard_s)
         except BROKEN:
             pass
 
