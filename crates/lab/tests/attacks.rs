@@ -130,6 +130,19 @@ fn nodes_that_return_in_mid_slot_catch_up_before_their_noes_stall_the_committee(
     passes(&public("partition-heals", 32, None));
 }
 
+/// So many of a band are cut off together that they could take themselves for all of it, and they
+/// come back when the seeding is over.
+#[test]
+fn nodes_that_return_in_a_crowd_find_the_mates_that_they_never_heard_from() {
+    let text = "slots = 2
+        network = { nodes = 320, grid = 32, committee = 100 }
+        links.latency = '200ms'
+        malicious = [{ share = 0.3, behaviour = 'liar' }]
+        fault = [{ kind = 'partition', share = 0.35, at = '3s', for = '10s' }]
+        expect.available = 'all'";
+    passes(&Scenario::parse(text).unwrap());
+}
+
 #[test]
 fn nobody_calls_a_withheld_blob_available() {
     passes(&public("withhold", 32, None));

@@ -2,7 +2,8 @@
 //!
 //! The assignment is known eight seconds early. In that time a node greets the builder and its
 //! mates, and compares its list of mates with a few of them. That mends differing views where they
-//! matter, and weeds out the dead. A greeting proves nothing about honesty.
+//! matter, and weeds out the dead. A greeting proves nothing about honesty, and the lack of one may
+//! only mean that this node was cut off.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -125,13 +126,19 @@ impl Mates {
 
     /// The first greeting needs no reply, for a mate that knows us is about to send its own.
     fn greet(&mut self, facts: &Facts) {
-        let greeting = Message::Greet { slot: facts.info.slot, wants_reply: self.rounds_done > 0 };
+        let (slot, wants_reply) = (facts.info.slot, self.rounds_done > 0);
         if !self.builder_replied {
-            self.outbox.push_back((facts.info.builder.credential.validator, greeting.clone()));
+            let builder = facts.info.builder.credential.validator;
+            self.outbox.push_back((builder, Message::Greet { slot, wants_reply }));
         }
+        self.greet_absent(slot, wants_reply);
+    }
+
+    /// Greets the mates that have not been heard from.
+    pub fn greet_absent(&mut self, slot: u64, wants_reply: bool) {
         for mate in self.mates.iter_mut().filter(|mate| !mate.present) {
             mate.we_greeted = true;
-            self.outbox.push_back((mate.peer, greeting.clone()));
+            self.outbox.push_back((mate.peer, Message::Greet { slot, wants_reply }));
         }
     }
 

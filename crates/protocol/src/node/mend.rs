@@ -6,6 +6,10 @@
 //! *starved*, and asks more often, and for fresh pieces too.
 //!
 //! Each mate is asked for a different stripe of the strands, so the answers do not overlap.
+//!
+//! A node that is starved, or has had nothing at all, may have missed the greetings. Then no relay
+//! knows of it, and the mates that it knows were cut off with it, and are as hungry. So it goes on
+//! greeting the others until it is done.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -28,6 +32,8 @@ const STRANDS_AHEAD: usize = 256;
 pub(super) struct Mend {
     look_at: Option<Time>,
     probe_at: Time,
+    /// When next to greet the absent mates, once there has been cause to.
+    greet_at: Option<Time>,
     requests: Vec<Addressed>,
     /// Keyed by what was left of the mate's budget, so that whoever has asked least goes first.
     answers: BTreeMap<(u16, Validator), Message>,
@@ -36,10 +42,11 @@ pub(super) struct Mend {
 impl Mend {
     pub fn new(facts: &Facts) -> Self {
         let probe_at = facts.info.start + MEND_FIRST;
-        Self { look_at: Some(probe_at), probe_at, requests: Vec::new(), answers: BTreeMap::new() }
+        let (requests, answers) = Default::default();
+        Self { look_at: Some(probe_at), probe_at, greet_at: None, requests, answers }
     }
 
-    pub fn tick(&mut self, env: &mut Env, facts: &Facts, pieces: &PieceStock, mates: &Mates) {
+    pub fn tick(&mut self, env: &mut Env, facts: &Facts, pieces: &PieceStock, mates: &mut Mates) {
         if self.look_at.is_none_or(|at| at > env.now) {
             return;
         }
@@ -49,6 +56,10 @@ impl Mend {
             return;
         }
         self.probe_at = env.now + MEND_GAP;
+        if self.greet_at.map_or(is_starved || pieces.all().is_empty(), |at| at <= env.now) {
+            self.greet_at = Some(env.now + MEND_GAP);
+            mates.greet_absent(facts.info.slot, true);
+        }
         let settled_ms = if is_starved { 0 } else { MEND_SETTLED.as_millis() as u16 };
         let wanted = pieces.lacking().unwrap_or(MEND_PIECES_MAX).min(MEND_PIECES_MAX) as u16;
         let asked = mates.pick_workers(env, MEND_MATES);

@@ -255,7 +255,7 @@ impl LiveSlot {
 
     fn run_timers(&mut self, env: &mut Env, archive: &mut Archive) {
         self.mates.tick(env, &mut self.facts);
-        self.mend.tick(env, &self.facts, &self.pieces, &self.mates);
+        self.mend.tick(env, &self.facts, &self.pieces, &mut self.mates);
         self.pages.tick(env, &self.facts, &self.mates);
         self.spinner.tick(env.now);
         self.answers.tick(env.now);

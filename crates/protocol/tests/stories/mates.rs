@@ -27,6 +27,11 @@ struct Stage {
 impl Stage {
     /// Every mate has greeted the node, whose uplink takes about 5 ms for a piece.
     fn new() -> Self {
+        Self::greeted_by_every(1)
+    }
+
+    /// The same, but only one mate in `step` has greeted it.
+    fn greeted_by_every(step: usize) -> Self {
         let mut cast = Cast::new(NODES);
         cast.chain.network.committee = 16;
         let wares = Wares::new(&cast, 0, &blob(0));
@@ -37,7 +42,7 @@ impl Stage {
         net.start(NODE, Endpoint::new(setup, Node::new(NodeSettings::default())));
         net.announce(0);
         let greeting = Message::Greet { slot: 0, wants_reply: false };
-        mates.iter().for_each(|&mate| net.say(mate, NODE, greeting.clone()));
+        mates.iter().step_by(step).for_each(|&mate| net.say(mate, NODE, greeting.clone()));
         net.run_until(net.cast.chain.start_of(0));
         net.sent.clear();
         Self { net, wares, band, mates }
@@ -61,6 +66,13 @@ impl Stage {
 
     fn relayed_to(&self, strand: usize) -> Vec<Who> {
         self.recipients(&self.wares.piece(self.band, strand, Hop::ToMate))
+    }
+
+    /// Who is asked for a greeting in the next `span`.
+    fn greeted(&mut self, span: Duration) -> BTreeSet<Who> {
+        self.net.sent.clear();
+        self.net.run_for(span);
+        as_set(&self.recipients(&Message::Greet { slot: 0, wants_reply: true }))
     }
 
     /// The requests to mend in the next `span`: how settled a piece must be, and the bitmap.
@@ -174,6 +186,28 @@ fn a_node_whose_flow_stops_asks_until_it_has_enough_and_no_longer() {
     stage.wares.columns(stage.band).for_each(|piece| stage.net.say(NODES, NODE, piece));
     stage.net.run_for(ms(100));
     assert!(stage.requests(ms(1000)).is_empty());
+}
+
+#[test]
+fn a_node_that_has_had_nothing_greets_its_absent_mates_until_they_reply_or_it_is_done() {
+    let mut stage = Stage::greeted_by_every(2);
+    let absent: Vec<_> = stage.mates.iter().copied().skip(1).step_by(2).collect();
+    assert_eq!(stage.greeted(MEND_FIRST + MEND_GAP / 2), as_set(&absent));
+
+    stage.net.say(absent[0], NODE, Message::Greet { slot: 0, wants_reply: false });
+    stage.bring(absent[0], 0, Hop::ToMate);
+    assert_eq!(stage.greeted(MEND_GAP), as_set(&absent[1..]));
+
+    stage.wares.columns(stage.band).for_each(|piece| stage.net.say(NODES, NODE, piece));
+    assert!(stage.greeted(ms(1000)).is_empty());
+}
+
+#[test]
+fn a_node_that_is_fed_leaves_its_absent_mates_alone() {
+    let mut stage = Stage::greeted_by_every(2);
+    stage.net.run_for(MEND_FIRST - ms(10));
+    stage.bring(stage.mates[0], 0, Hop::ToMate);
+    assert!(stage.greeted(MEND_GAP / 4).is_empty());
 }
 
 #[test]
