@@ -216,3 +216,12 @@ fn colluders_can_fool_a_few_who_download_and_none_who_refuse() {
     assert_eq!(passes(&scenario).summary.victims_fooled, 0);
     assert_eq!(passes_with(&few, downloading()).summary.victims_fooled, 1);
 }
+
+/// No check would read the outcome, and the whole network would have to run on while it failed.
+#[test]
+fn a_victim_that_was_expected_to_be_fooled_sends_no_reader_after_the_blob() {
+    let mut scenario = public("attack-download", 64, Some(1));
+    scenario.builder[0].victims = 1;
+    let judgement = watch(&scenario, downloading(), |slot| assert_eq!(slot.rebuilds().count(), 0));
+    assert_eq!(judgement.summary.victims_fooled, 1);
+}

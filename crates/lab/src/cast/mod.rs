@@ -232,6 +232,12 @@ impl Cast {
         victims
     }
 
+    /// Whether the scenario expects that `node` may be fooled in `slot`, so that its "available"
+    /// calls for no rebuild.
+    pub fn is_excused(&self, node: u32, slot: u64) -> bool {
+        self.scenario.expect.only_victims.contains(slot) && self.victims(slot).contains(&node)
+    }
+
     /// The scenario's word on every node in `slot`, for the records.
     pub fn roster(&self, slot: u64) -> Roster {
         let (committee, victims) = (self.committee(slot), self.victims(slot));

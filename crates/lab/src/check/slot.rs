@@ -131,7 +131,7 @@ impl Slot {
     }
 
     /// Every attempt to rebuild a blob from honest nodes.
-    pub(super) fn rebuilds(&self) -> impl Iterator<Item = &Rebuilt> {
+    pub fn rebuilds(&self) -> impl Iterator<Item = &Rebuilt> {
         self.others.iter().filter_map(|entry| match &entry.fact {
             Fact::Rebuilt(rebuilt) => Some(rebuilt),
             _ => None,

@@ -289,9 +289,7 @@ impl Show {
         let Some(header) = available.map(HeaderId).filter(|_| !self.is_honest(slot)) else {
             return;
         };
-        let is_excused = self.cast.scenario().expect.only_victims.contains(slot)
-            && self.cast.victims(slot).contains(&node);
-        if !is_excused && self.vouched.insert((slot, header)) {
+        if !self.cast.is_excused(node, slot) && self.vouched.insert((slot, header)) {
             self.rebuild(slot, Some(header));
         }
     }

@@ -125,6 +125,7 @@ impl Host {
         if let (DiskRequest::RecordVerdict(verdict), Who::Node(node)) = (&request, self.who)
             && verdict.is_available()
             && stage.cast().is_honest(node)
+            && !stage.cast().is_excused(node, verdict.slot)
         {
             self.vouched.extend(verdict.header.map(|header| (verdict.slot, header)));
         }
