@@ -2,6 +2,9 @@
 //!
 //! No unit is ever asked of two sources at once. There are twice as many as it takes, so a unit
 //! that does not come is replaced by another, and counts all the same if it turns up late.
+//!
+//! The worse the answers, the more peers are asked, so a goal that nobody can serve would cost the
+//! most of all. One that has long asked in vain is therefore *dry*, and only probes until a unit comes.
 
 use std::ops::Range;
 
@@ -10,8 +13,8 @@ use larkspur_grid::{CELL_BYTES, Context, Manifest};
 use super::Goal;
 use super::source::{Experience, SourceId, Sources};
 use crate::tuning::fetch::{
-    ACROSS_ODDS_MIN, ACROSS_SPARE_UNITS, REQUEST_UNITS, SPARE_SHARE, TRIAL_ODDS, TRIAL_UNITS,
-    TRIALS_MAX,
+    ACROSS_ODDS_MIN, ACROSS_SPARE_UNITS, DRY_ASKS, DRY_GAP, REQUEST_UNITS, SPARE_SHARE, TRIAL_ODDS,
+    TRIAL_UNITS, TRIALS_MAX,
 };
 use crate::{Time, Validator};
 
@@ -65,6 +68,11 @@ pub(super) struct Want {
     cursor: u16,
     trials_passed: u32,
     trials_failed: u32,
+    /// When a unit last came, and how many of the requests made since then have lapsed.
+    delivered_at: Time,
+    asks_in_vain: u32,
+    /// When it may next ask, if that is so many that it is dry.
+    probe_at: Time,
 }
 
 impl Want {
@@ -86,6 +94,9 @@ impl Want {
             cursor,
             trials_passed: 0,
             trials_failed: 0,
+            delivered_at: Time::default(),
+            asks_in_vain: 0,
+            probe_at: Time::default(),
         }
     }
 
@@ -115,6 +126,7 @@ impl Want {
     pub fn add(&mut self, now: Time, sources: &mut Sources, unit: u16, bytes: &[u8]) {
         self.units[usize::from(unit)] = Unit::Here(bytes.into());
         self.lacking -= 1;
+        (self.delivered_at, self.asks_in_vain) = (now, 0);
         let Some(place) = self.asks.iter().position(|ask| ask.units.contains(&unit)) else {
             return;
         };
@@ -134,6 +146,7 @@ impl Want {
             let units = &mut self.units[ask.units.start.into()..ask.units.end.into()];
             units.iter_mut().filter(|unit| **unit == Unit::Owed).for_each(|it| *it = Unit::Wanted);
             self.trials_failed += u32::from(ask.is_trial);
+            self.asks_in_vain += u32::from(ask.sent_at > self.delivered_at);
             // Half is more than loss explains.
             if 2 * usize::from(ask.owed) > units.len() {
                 sources.get(ask.source).lapsed(ask.owed);
@@ -159,6 +172,12 @@ impl Want {
 
     /// The next request, if what is owed falls short. `with_spare` asks for enough to cover loss.
     pub fn ask(&mut self, now: Time, sources: &mut Sources, with_spare: bool) -> Option<Request> {
+        if self.asks_in_vain >= DRY_ASKS {
+            if now < self.probe_at {
+                return None;
+            }
+            self.probe_at = now + DRY_GAP;
+        }
         let Choice { source, units, trial_odds } = match self.goal.is_scattered() {
             true => self.choose_across(now, sources)?,
             false => self.choose_along(now, sources, with_spare)?,

@@ -26,6 +26,11 @@ pub const SPARE_SHARE: usize = 12;
 pub const ACROSS_SPARE_UNITS: usize = 6;
 /// The lowest odds that are put on a trial across lines, which bounds the surplus.
 pub const ACROSS_ODDS_MIN: f32 = 0.25;
+/// Requests that must go unanswered in a row before a goal is dry. Where a fifth of the peers
+/// serve, that happens less than once in a million times.
+pub const DRY_ASKS: u32 = 64;
+/// The least time between a dry goal's requests.
+pub const DRY_GAP: Duration = ms(60);
 /// The longest round trip that is waited for, and what an unknown one is taken to be.
 pub const ROUND_TRIP_MAX: Duration = super::ROUND_TRIP_MAX;
 /// What a request is given on top of its round trip, for jitter and a load from disk.
