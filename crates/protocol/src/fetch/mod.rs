@@ -12,6 +12,8 @@ mod among_peers;
 mod goal;
 mod intake;
 mod source;
+#[cfg(test)]
+mod tests;
 mod want;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -25,7 +27,7 @@ pub(crate) use self::goal::{Goal, Holders};
 use self::intake::Intake;
 use self::source::Sources;
 use self::want::Want;
-use crate::tuning::fetch::{PLAN_GAP, PLAN_GAP_MAX, TRIALS};
+use crate::tuning::fetch::{PLAN_GAP, PLAN_GAP_MAX, PLAN_GAP_SILENT, ROUND_TRIP_MAX, TRIALS};
 use crate::wire::{Cells, Message, Page};
 use crate::{Dropped, Header, HeaderId, Keys, Op, PublicKey, Time, Validator, Work};
 
@@ -186,7 +188,9 @@ impl Fetcher {
             self.ask(now, false);
             self.ask(now, true);
         }
-        let lapses = self.wants.values().filter_map(Want::next_lapse);
+        let is_silent = now.since(self.progressed_at) > ROUND_TRIP_MAX;
+        let soonest = if is_silent { now + PLAN_GAP_SILENT } else { now };
+        let lapses = self.wants.values().filter_map(Want::next_lapse).map(|at| at.max(soonest));
         let paced = self.intake.wake_at(now);
         let next = lapses.chain(paced).fold(now + PLAN_GAP_MAX, Time::min).max(now + PLAN_GAP);
         (self.planned_at, self.plan_at) = (now, (!self.wants.is_empty()).then_some(next));

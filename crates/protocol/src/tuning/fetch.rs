@@ -45,5 +45,7 @@ pub const REST_DOUBLINGS_MAX: u8 = 4;
 pub const REFILL_GAP: Duration = ms(250);
 /// The least time between rounds of planning, which then serve many datagrams each.
 pub const PLAN_GAP: Duration = ms(2);
+/// The same for replacing lapsed requests, once a whole round trip has brought nothing.
+pub const PLAN_GAP_SILENT: Duration = ms(50);
 /// The most, by when a peer may have rested.
 pub const PLAN_GAP_MAX: Duration = ms(250);

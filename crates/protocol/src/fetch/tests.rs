@@ -1,0 +1,56 @@
+//! What a fetch costs when nobody has what it wants.
+
+use larkspur_grid::{Axis, CELL_BYTES, LineId, Side};
+
+use super::*;
+use crate::Band;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// A fetch of two columns from the rows of a full grid, each of which has twenty mute custodians.
+struct Search {
+    fetcher: Fetcher,
+    goal: Goal,
+    now: Time,
+}
+
+impl Search {
+    fn new() -> Self {
+        let context = Context { chain: [0; 32], slot: 0, randomness: [0; 32], side: Side::MAX };
+        let subject = Subject { context, builder: PublicKey([0; 32]), header: None };
+        let mut fetcher = Fetcher::new(subject, 10_000_000, 0);
+        let bands = Band::all(Side::MAX, Axis::Row).flat_map(|band| [band; 20]);
+        for (band, peer) in bands.zip(0..) {
+            fetcher.add_source(Holders::Of(band), Validator(peer), None);
+        }
+        let (goal, now) = (Goal::across(LineId::new(Axis::Column, 0)), Time(0) + SECOND);
+        fetcher.want(now, goal, &mut Work::default());
+        Self { fetcher, goal, now }
+    }
+
+    /// How often it wakes in the next `span`, and how many requests it makes.
+    fn run_for(&mut self, span: Duration) -> (usize, usize) {
+        let (end, mut wakes, mut requests) = (self.now + span, 0, 0);
+        while let Some(at) = self.fetcher.wake_at().filter(|&at| at <= end) {
+            self.now = self.now.max(at);
+            self.fetcher.tick(self.now);
+            wakes += 1;
+            requests += std::iter::from_fn(|| self.fetcher.next_request()).count();
+        }
+        self.now = end;
+        (wakes, requests)
+    }
+}
+
+#[test]
+fn a_goal_that_nobody_serves_is_only_probed_until_a_unit_comes() {
+    let mut search = Search::new();
+    search.run_for(2 * SECOND);
+    let (wakes, requests) = search.run_for(10 * SECOND);
+    assert!(wakes <= 200, "it woke {wakes} times");
+    assert!((40..=170).contains(&requests), "it made {requests} requests");
+
+    search.fetcher.add(search.now, search.goal, 0, &[0; 2 * CELL_BYTES], &mut Work::default());
+    let (_, requests) = search.run_for(SECOND / 2);
+    assert!(requests >= 256, "it made {requests} requests");
+}
