@@ -158,6 +158,12 @@ pub struct Machines {
     pub builder_cores: usize,
     /// The median and the p99 of one sync, which is log-normal and capped at twice the p99.
     pub fsync_ms: [f64; 2],
+    /// How many network interfaces the nodes share; 0 for none.
+    pub racks: usize,
+    /// The packets that one of those takes in each second.
+    pub rack_packets_per_s: f64,
+    /// How long a packet may wait for that.
+    pub rack_queue_ms: f64,
 }
 
 /// The `[views]` table.
@@ -318,7 +324,7 @@ impl Default for LinkClass {
 
 impl Default for Machines {
     fn default() -> Self {
-        Self { node_cores: 4, builder_cores: 16, fsync_ms: [2.0, 20.0] }
+        Self { node_cores: 4, builder_cores: 16, fsync_ms: [2.0, 20.0], racks: 0, rack_packets_per_s: 45_000.0, rack_queue_ms: 1000.0 }
     }
 }
 

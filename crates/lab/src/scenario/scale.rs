@@ -14,6 +14,7 @@ impl Scenario {
             grid,
             ..before
         };
+        self.machines.racks = scaled(self.machines.racks, scale);
         self.links.builder_up_mbit *= builder_load(self.network) / builder_load(before);
 
         // Lines shrink and the samples do not.

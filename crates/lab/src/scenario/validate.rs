@@ -39,6 +39,9 @@ impl Scenario {
     fn validate_machines(&self) -> Checked {
         within("machines.node_cores", self.machines.node_cores, 1..=1024)?;
         within("machines.builder_cores", self.machines.builder_cores, 1..=1024)?;
+        within("machines.racks", self.machines.racks, 0..=1_000_000)?;
+        within("machines.rack_packets_per_s", self.machines.rack_packets_per_s, 1.0..=1e9)?;
+        within("machines.rack_queue_ms", self.machines.rack_queue_ms, 0.0..=60_000.0)?;
         let [median, p99] = self.machines.fsync_ms;
         let ordered = 0.0 <= median && median <= p99 && p99 <= 60_000.0;
         require("machines.fsync_ms", ordered, "be a median and a p99, in order, from 0 to 60000")

@@ -82,12 +82,14 @@ impl Engine {
     pub(super) fn run_until(&mut self, end: Duration, mut reached: impl FnMut(Duration)) {
         let mut due = Vec::new();
         loop {
-            let first = Duration::from_nanos(self.due_ns().min().unwrap_or(u64::MAX));
+            let first_ns = self.due_ns().chain(self.stage.post.racks_next_ns()).min();
+            let first = Duration::from_nanos(first_ns.unwrap_or(u64::MAX));
             if first >= end {
                 return;
             }
             let until = end.min(first + self.stage.lookahead);
             let until_ns = until.as_nanos() as u64;
+            self.stage.post.run_racks(until);
             due.clear();
             due.extend(self.due_ns().zip(0..).filter(|&(at_ns, _)| at_ns < until_ns));
             self.run_window(&mut due, until);

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `director` | acts out the scenario: the chain, blobs, faults, reads, audits and rebuilds |
 //! | `engine`, `post` | run the hosts in parallel, window by window, and carry their packets |
+//! | `rack` | a network interface that several nodes share |
 //! | `host` | drives one machine, with its link, clock, cores and `disk` |
 //! | `costs`, `keys` | charge for work, and stand in for signatures and key agreement |
 //! | `shelf` | keeps one copy of each line, so that 10,000 nodes fit in memory |
@@ -19,6 +20,7 @@ mod engine;
 mod host;
 mod keys;
 mod post;
+mod rack;
 mod shelf;
 
 use std::collections::VecDeque;

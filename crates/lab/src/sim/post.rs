@@ -12,9 +12,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use super::lock;
+use super::rack::Rack;
 use crate::cast::{Cast, Who};
 use crate::link::Flight;
 
@@ -50,8 +52,10 @@ pub(super) struct Packet {
     arrives_ns: u64,
     side: u64,
     pub(super) from: Who,
-    /// How many packets the sender had sent before.
-    serial: u64,
+    /// How many packets the sender had sent before, wrapping around.
+    serial: u32,
+    /// Whether its receiver's rack had no room for it. It goes on only to be counted.
+    pub(super) is_refused: bool,
     pub(super) bytes: Bytes,
 }
 
@@ -61,9 +65,14 @@ impl Packet {
             arrives_ns: flight.arrives.as_nanos() as u64,
             side: flight.side,
             from,
-            serial,
+            serial: serial as u32,
+            is_refused: false,
             bytes,
         }
+    }
+
+    pub(super) fn hold_until(&mut self, arrives: Duration) {
+        self.arrives_ns = arrives.as_nanos() as u64;
     }
 
     pub(super) fn flight(&self) -> Flight {
@@ -108,6 +117,8 @@ pub(super) struct Post {
     mailboxes: Vec<Mailbox>,
     /// When the first packet in each mailbox arrives, side by side so that a scan is quick.
     first_ns: Vec<AtomicU64>,
+    /// None, unless the scenario has nodes share them. They are dealt the nodes in turn.
+    racks: Vec<Mutex<Rack>>,
 }
 
 /// One to a cache line, so that threads that fill neighbours do not hinder each other.
@@ -118,7 +129,9 @@ struct Mailbox(Mutex<Vec<Packet>>);
 impl Post {
     pub(super) fn new(cast: &Cast) -> Self {
         let cities: Vec<u16> = cast.validators().map(|who| cast.city(who) as u16).collect();
+        let machines = &cast.scenario().machines;
         Self {
+            racks: (0..machines.racks).map(|_| Mutex::new(Rack::new(machines))).collect(),
             nodes: cast.nodes(),
             builders: cast.builders(),
             readers: FxHashMap::default(),
@@ -155,7 +168,25 @@ impl Post {
         Some(Stop { place, city: self.cities[place].into() })
     }
 
+    /// Sends a packet to the mailbox at `place`, through its owner's rack if there is one.
     pub(super) fn deliver(&self, place: usize, packet: Packet) {
+        match place.checked_rem(self.racks.len()).filter(|_| place < self.nodes as usize) {
+            Some(rack) => lock(&self.racks[rack]).expect(place, packet),
+            None => self.put(place, packet),
+        }
+    }
+
+    /// When the next packet reaches any rack, in nanoseconds.
+    pub(super) fn racks_next_ns(&self) -> Option<u64> {
+        self.racks.iter().map(|rack| lock(rack).next_ns()).min()
+    }
+
+    /// Has the racks hand on all that reaches them before `until`.
+    pub(super) fn run_racks(&self, until: Duration) {
+        self.racks.par_iter().with_min_len(8).for_each(|rack| lock(rack).run(self, until));
+    }
+
+    pub(super) fn put(&self, place: usize, packet: Packet) {
         let mut mailbox = lock(&self.mailboxes[place].0);
         if packet.arrives_ns < self.first_ns[place].load(Relaxed) {
             self.first_ns[place].store(packet.arrives_ns, Relaxed);

@@ -254,6 +254,9 @@ impl Host {
     fn take_packet(&mut self, now: Duration) {
         let packet = self.inbox.pop().expect("a packet is due");
         let Some(process) = &mut self.process else { return };
+        if packet.is_refused {
+            return self.recorder.dropped(self.clock(now), "rack", 1);
+        }
         let queue = match self.link.receive(packet.flight(), packet.bytes.len()) {
             Ok(through) if process.offer(through, packet.from, packet.bytes) => return,
             Ok(_) => "socket",

@@ -1,0 +1,54 @@
+//! Nodes that share a network interface, as they do when many run on one real machine.
+//!
+//! What limits such an interface is packets, not bytes. It takes in those of all its nodes in order
+//! of arrival, one at a time, before they reach the nodes' own downlinks. Nodes are not told of it.
+
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use super::post::{Packet, Post};
+use crate::scenario::Machines;
+
+#[derive(Debug)]
+pub(super) struct Rack {
+    per_packet: Duration,
+    wait_max: Duration,
+    free_at: Duration,
+    /// Packets that have not arrived yet, each with its node's place.
+    coming: BinaryHeap<(Packet, usize)>,
+}
+
+impl Rack {
+    pub(super) fn new(machines: &Machines) -> Self {
+        Self {
+            per_packet: Duration::from_secs_f64(1.0 / machines.rack_packets_per_s),
+            wait_max: Duration::from_secs_f64(machines.rack_queue_ms / 1e3),
+            free_at: Duration::ZERO,
+            coming: BinaryHeap::new(),
+        }
+    }
+
+    pub(super) fn expect(&mut self, place: usize, packet: Packet) {
+        self.coming.push((packet, place));
+    }
+
+    /// When the next packet arrives, in nanoseconds.
+    pub(super) fn next_ns(&self) -> u64 {
+        self.coming.peek().map_or(u64::MAX, |(packet, _)| packet.flight().arrives.as_nanos() as u64)
+    }
+
+    /// Hands on all that arrives before `until`. Whatever that is must have been sent by now.
+    pub(super) fn run(&mut self, post: &Post, until: Duration) {
+        while self.next_ns() < until.as_nanos() as u64 {
+            let (mut packet, place) = self.coming.pop().expect("a packet is due");
+            let arrives = packet.flight().arrives;
+            if self.free_at > arrives + self.wait_max {
+                packet.is_refused = true;
+            } else {
+                self.free_at = self.free_at.max(arrives) + self.per_packet;
+                packet.hold_until(self.free_at);
+            }
+            post.put(place, packet);
+        }
+    }
+}
