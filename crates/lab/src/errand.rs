@@ -20,8 +20,7 @@ pub const REBUILD_AGE_MAX: Duration = RETENTION.saturating_sub(Duration::from_se
 /// How long a reader tries: just under the 120 s that `reads_succeed` allows.
 const PATIENCE: Duration = Duration::from_secs(115);
 /// A reader's link is not shaped, but it paces itself as if it had this one.
-const READER_LINK: LinkRates =
-    LinkRates { up_bits_per_s: 100_000_000, down_bits_per_s: 100_000_000 };
+const READER_LINK: LinkRates = LinkRates::new(100_000_000, 100_000_000);
 
 /// One reader's job.
 #[derive(Clone, Copy, Debug)]

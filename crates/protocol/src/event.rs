@@ -48,6 +48,8 @@ pub enum EventKind {
     SamplesComplete,
     /// The roll call has passed.
     RollCallPassed(Heard),
+    /// The roll call has met a jam, and the node will ask for less in the coming slots.
+    Jammed,
     /// The node's rows, of this band, are on disk.
     RowsSynced(u16),
 }

@@ -134,6 +134,8 @@ pub struct Links {
     pub queue_ms: f64,
     /// Each node's clock is off by up to this much, either way.
     pub clock_skew_ms: f64,
+    /// What each node is told of its share of an interface's packets; 0 for nothing.
+    pub packets_per_s: u32,
 }
 
 /// One kind of link that nodes have.
@@ -312,6 +314,7 @@ impl Default for Links {
             loss_burst: 1.0,
             queue_ms: 100.0,
             clock_skew_ms: 0.0,
+            packets_per_s: 0,
         }
     }
 }
@@ -324,7 +327,14 @@ impl Default for LinkClass {
 
 impl Default for Machines {
     fn default() -> Self {
-        Self { node_cores: 4, builder_cores: 16, fsync_ms: [2.0, 20.0], racks: 0, rack_packets_per_s: 45_000.0, rack_queue_ms: 1000.0 }
+        Self {
+            node_cores: 4,
+            builder_cores: 16,
+            fsync_ms: [2.0, 20.0],
+            racks: 0,
+            rack_packets_per_s: 45_000.0,
+            rack_queue_ms: 1000.0,
+        }
     }
 }
 

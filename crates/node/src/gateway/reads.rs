@@ -41,7 +41,7 @@ pub fn read_from_custodians(
         // A reader signs nothing. It needs keys only to verify the builder's signature.
         keys: Arc::new(SecretKey::from_seed(&[0; 32])),
         view: View::new(peers, |_| true),
-        link: LinkRates { up_bits_per_s: bits_per_s, down_bits_per_s: bits_per_s },
+        link: LinkRates::new(bits_per_s, bits_per_s),
         secret: rand::random(),
     };
     let mut reader = Reader::new(setup, read);

@@ -6,6 +6,7 @@
 //! proven, by a challenge that runs alongside, and until then it is sent at most three times what
 //! it has sent.
 
+mod allowance;
 mod gauge;
 mod replay;
 mod role;
@@ -83,6 +84,7 @@ impl<R: Role> Endpoint<R> {
         if info.slot > self.epoch {
             self.epoch = info.slot;
             self.replays.age();
+            self.env.allowance.next_slot();
         }
     }
 

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 
+use super::allowance::Allowance;
 use super::gauge::Gauge;
 use crate::wire::Message;
 use crate::{
@@ -50,6 +51,15 @@ pub struct LinkRates {
     pub up_bits_per_s: u64,
     /// The most that it can receive.
     pub down_bits_per_s: u64,
+    /// Its share of the packets that an interface carries each way, if it is known to share one.
+    pub packets_per_s: Option<u32>,
+}
+
+impl LinkRates {
+    /// A link that only its bits limit.
+    pub const fn new(up_bits_per_s: u64, down_bits_per_s: u64) -> Self {
+        Self { up_bits_per_s, down_bits_per_s, packets_per_s: None }
+    }
 }
 
 /// What a machine is given when it starts.
@@ -91,6 +101,7 @@ pub struct Env {
     /// Outputs other than datagrams, waiting for the driver.
     pub outputs: VecDeque<Output>,
     pub(super) downlink: Gauge,
+    pub(super) allowance: Allowance,
     pub(super) hearsay: Vec<Contact>,
 }
 
@@ -110,6 +121,7 @@ impl Env {
             counters: Counters::default(),
             outputs: VecDeque::new(),
             downlink: Gauge::new(link.down_bits_per_s),
+            allowance: Allowance::new(link.packets_per_s),
             hearsay: Vec::new(),
         }
     }
@@ -132,6 +144,17 @@ impl Env {
     /// Notes that this machine was paused, or its clock leapt, which is as bad as drowning.
     pub(crate) fn note_stall(&mut self) {
         self.downlink.overrun(self.now);
+    }
+
+    /// The packets a second that it can count on each way, if it knows or suspects such a limit.
+    pub fn allowance(&self) -> Option<u32> {
+        self.allowance.packets_per_s()
+    }
+
+    /// Notes that packets are waiting in a long queue which is not our own link's.
+    pub(crate) fn note_jam(&mut self, slot: u64) {
+        self.note(slot, EventKind::Jammed);
+        self.allowance.jammed();
     }
 
     /// Has the endpoint check a contact that a peer passed on, and add it to the view if it holds.

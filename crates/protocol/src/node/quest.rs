@@ -16,7 +16,9 @@ use super::sampler::Sampler;
 use super::slot::{Addressed, Facts};
 use super::{NodeSettings, OnDenial};
 use crate::archive::Archive;
-use crate::tuning::{DEFERENCE_ENDS, DEFERENCE_MAX, RIPE_AT_LATEST, download};
+use crate::tuning::{
+    ASK_ALLOWANCE_SHARE, DEFERENCE_ENDS, DEFERENCE_MAX, RIPE_AT_LATEST, TALLY_GAP_OTHERS, download,
+};
 use crate::wire::{Cells, Message, Status};
 use crate::{Custody, Dropped, Env, HeaderId, Reason, Time, Validator, Verdict};
 
@@ -50,6 +52,8 @@ pub(super) struct Quest {
     /// When to act as if the data were out. It only ever moves earlier.
     ripe_at: Time,
     is_ripe: bool,
+    /// When the allowance has room for another question. A member's are not held to it.
+    ask_at: Time,
     sampler: Option<Sampler>,
     roll_call: RollCall,
     download: Option<Download>,
@@ -69,6 +73,7 @@ impl Quest {
             out_at: facts.info.start + RIPE_AT_LATEST,
             ripe_at: facts.info.start + RIPE_AT_LATEST,
             is_ripe: false,
+            ask_at: Time::default(),
             sampler: None,
             roll_call: RollCall::default(),
             download: None,
@@ -220,9 +225,19 @@ impl Quest {
     }
 
     pub fn next_message(&mut self, env: &Env, facts: &Facts) -> Option<Addressed> {
-        (self.sampler.as_mut().and_then(Sampler::next_message))
+        let allowance = env.allowance().filter(|_| !facts.in_committee);
+        if allowance.is_some() && (env.now < self.ask_at || self.roll_call.is_jammed()) {
+            return None;
+        }
+        let question = (self.sampler.as_mut().and_then(Sampler::next_message))
             .or_else(|| self.download.as_mut()?.next_message())
-            .or_else(|| self.roll_call.next_message(env, facts))
+            .or_else(|| self.roll_call.next_message(env, facts))?;
+        if let Some(rate) = allowance {
+            // Tallies wake us, so we may catch up on the time between two.
+            let gap = Duration::from_secs(1).div_f64(ASK_ALLOWANCE_SHARE * f64::from(rate));
+            self.ask_at = self.ask_at.max(env.now - TALLY_GAP_OTHERS) + gap;
+        }
+        Some(question)
     }
 
     pub fn wake_at(&self) -> Option<Time> {

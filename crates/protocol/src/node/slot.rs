@@ -60,6 +60,8 @@ pub(super) struct LiveSlot {
     quest: Quest,
     /// The verdict, from when it is reached until the next poll hands it to the disk.
     reached: Option<Verdict>,
+    /// The same verdict, from when it is synced until the next poll casts it.
+    to_vote: Option<SyncedVerdict>,
     /// When the columns and the verdict were handed to the disk, until it answers.
     columns_syncing: Option<Time>,
     verdict_syncing: Option<Time>,
@@ -96,6 +98,7 @@ impl LiveSlot {
             answers: Answers::default(),
             quest: Quest::new(env, &facts, settings, margin),
             reached: None,
+            to_vote: None,
             columns_syncing: None,
             verdict_syncing: None,
             slowest_sync: Duration::ZERO,
@@ -251,6 +254,7 @@ impl LiveSlot {
             self.run_timers(env, archive);
         }
         self.write_verdict(env);
+        self.vote(env);
     }
 
     fn run_timers(&mut self, env: &mut Env, archive: &mut Archive) {
@@ -263,7 +267,7 @@ impl LiveSlot {
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        Some(if self.reached.is_some() { Time(0) } else { self.wake_at })
+        Some(if self.reached.is_some() || self.to_vote.is_some() { Time(0) } else { self.wake_at })
     }
 
     /// Takes every step that has become possible.
@@ -322,12 +326,16 @@ impl LiveSlot {
     pub fn verdict_recorded(&mut self, env: &mut Env, result: &Result<SyncedVerdict, DiskError>) {
         let since = self.verdict_syncing.take();
         self.synced(env.now, since);
-        if let Ok(synced) = result
-            && self.facts.in_committee
+        self.to_vote = result.as_ref().ok().filter(|_| self.facts.in_committee).cloned();
+    }
+
+    /// It can stall between the disk's answer and the next poll, too.
+    fn vote(&mut self, env: &mut Env) {
+        if let Some(synced) = self.to_vote.take()
             && env.now <= self.facts.info.deadline()
         {
             env.work.add(Op::Sign, 1);
-            let vote = Vote::sign(&*env.keys, &env.network.chain, env.me, synced);
+            let vote = Vote::sign(&*env.keys, &env.network.chain, env.me, &synced);
             env.outputs.push_back(Output::Vote(Box::new(vote)));
         }
     }

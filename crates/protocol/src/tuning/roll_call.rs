@@ -88,3 +88,20 @@ pub const LOOK_OTHERS_DELAY: Duration = ms(330);
 pub const LOOKS_MAX: usize = 6;
 /// Polls from outside the committee that a node remembers in order to follow "no" with "yes".
 pub const POLLS_HELD_MAX: usize = 2048;
+
+// Where packets are scarcer than bits.
+
+/// The share of its allowance that the whole committee's beats may take from one peer.
+pub const BEAT_ALLOWANCE_SHARE: f64 = 0.25;
+/// The share that a node outside the committee spends on questions. Their answers take as much.
+pub const ASK_ALLOWANCE_SHARE: f64 = 0.4;
+/// The polls from which a look judges whether there is a jam.
+pub const JAM_POLLS_MIN: usize = 160;
+/// The share of them answered in time below which there is one. The honest alone give a third.
+pub const JAM_PROMPT_SHARE: f64 = 0.2;
+/// The packets a second that a node then allows itself: about the least that a hostile slot needs.
+pub const ALLOWANCE_AFTER_JAM: u32 = 1000;
+/// What that grows by in each slot.
+pub const ALLOWANCE_REGROWTH: u32 = 20;
+/// Where it is forgotten, having long ceased to slow anything but the beats.
+pub const ALLOWANCE_AMPLE: u32 = 4000;

@@ -163,6 +163,19 @@ fn available_is_not_written_late_by_a_node_that_stalls_just_as_it_is_convinced()
 }
 
 #[test]
+fn no_vote_is_cast_late_by_a_node_that_stalls_just_as_its_verdict_is_synced() {
+    let mut stage = Stage::new();
+    stage.net.hosts[stage.voter].disk.delay = ms(50);
+    while stage.net.verdict(stage.voter, 0).is_none() {
+        stage.play(ms(10), |_| Some((true, ms(100))));
+    }
+    let (until, voter) = (stage.net.now + ms(4000), &mut stage.net.hosts[stage.voter]);
+    voter.machine = Some(Box::new(Stalled(voter.machine.take().unwrap(), until)));
+    stage.net.run_until(until + ms(100));
+    assert!(stage.net.hosts[stage.voter].votes.is_empty());
+}
+
+#[test]
 fn silent_peers_do_not_stall_the_roll_call() {
     let verdict = Stage::new().play_out(|who| (who % 5 >= 3).then_some((true, ms(100))));
     assert_eq!(verdict.reason, Reason::RollCallPassed);

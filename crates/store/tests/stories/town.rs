@@ -20,7 +20,7 @@ const READER: usize = NODES + 1;
 const STEP: Duration = Duration::from_millis(10);
 const DELAY: Duration = Duration::from_millis(30);
 const LOSS: f64 = 0.02;
-const LINK: LinkRates = LinkRates { up_bits_per_s: 25_000_000, down_bits_per_s: 50_000_000 };
+const LINK: LinkRates = LinkRates::new(25_000_000, 50_000_000);
 
 static KEYS: LazyLock<Vec<Arc<SecretKey>>> = LazyLock::new(|| {
     (0..=READER).map(|who| Arc::new(SecretKey::from_seed(&[who as u8; 32]))).collect()

@@ -18,9 +18,9 @@ use rustc_hash::FxHashMap;
 use super::{Manner, Threshold};
 use crate::node::slot::{Addressed, Facts};
 use crate::tuning::{
-    BEAT_MAX, BEAT_SLACK, BEATS_LAST, LOOK_OTHERS_ANSWERS, LOOK_OTHERS_SPAN, PROBES,
-    ROUND_TRIP_MAX, SILENCE_MAX, TALLY_GAP_OTHERS, TRICKLE_LAG_USUAL, TRICKLE_MEMORY,
-    TRICKLE_PAUSE_MAX, TRICKLE_PAUSE_PER_LAG, TRICKLE_SPARE_ANSWERS,
+    BEAT_MAX, BEAT_SLACK, BEATS_LAST, JAM_POLLS_MIN, JAM_PROMPT_SHARE, LOOK_OTHERS_ANSWERS,
+    LOOK_OTHERS_SPAN, PROBES, ROUND_TRIP_MAX, SILENCE_MAX, TALLY_GAP_OTHERS, TRICKLE_LAG_USUAL,
+    TRICKLE_MEMORY, TRICKLE_PAUSE_MAX, TRICKLE_PAUSE_PER_LAG, TRICKLE_SPARE_ANSWERS,
 };
 use crate::wire::{Message, Poll, Status};
 use crate::{Band, Dropped, Env, HeaderId, Heard, Time, Validator};
@@ -45,11 +45,17 @@ struct Entry {
     polled_at: Time,
     /// Its latest answer, and the one a beat before.
     heard_at: [Time; 2],
+    /// The latest answer that took too long on the way to count.
+    late_at: Time,
 }
 
 impl Entry {
     fn says_no(&self) -> bool {
         matches!(self.says, Says::No { .. })
+    }
+
+    fn is_due(&self, now: Time) -> bool {
+        now.since(self.polled_at) >= ROUND_TRIP_MAX
     }
 
     fn is_usable(&self) -> bool {
@@ -92,6 +98,7 @@ impl Look {
             is_spoilt: false,
             polled_at: Time::default(),
             heard_at: [Time::default(); 2],
+            late_at: Time::default(),
         };
         Self {
             header,
@@ -178,6 +185,8 @@ impl Look {
             let beat = self.manner.beat().unwrap_or_default();
             let is_new_beat = env.now.since(entry.heard_at[0]) >= beat / 2;
             entry.heard_at = [env.now, entry.heard_at[usize::from(!is_new_beat)]];
+        } else {
+            entry.late_at = env.now;
         }
         // A "yes" is for good: a "no" that comes after it was overtaken on the way.
         if status.holds {
@@ -246,15 +255,14 @@ impl Look {
     }
 
     fn tally_noes(&self, env: &Env, threshold: &Threshold) -> Option<(Heard, bool)> {
-        let is_due = |entry: &Entry| env.now.since(entry.polled_at) >= ROUND_TRIP_MAX;
-        let due = &self.asked()[..self.asked().partition_point(is_due)];
+        let due = &self.asked()[..self.asked().partition_point(|it| it.is_due(env.now))];
         // Honest peers stop beating a little after this. Colluders would not.
         let is_stale =
             self.is_beating() && self.is_older(env.now, BEATS_LAST + ROUND_TRIP_MAX - BEAT_MAX);
         if due.is_empty() || is_stale {
             return None;
         }
-        let window = self.manner.beat().map(|beat| env.now - (2 * beat + BEAT_SLACK));
+        let window = self.window(env.now);
         let is_recent = |at: Time| window.is_none_or(|since| at >= since);
         let mut noes_by_band = vec![0; Band::count(env.network.side, Axis::Column).into()];
         let mut answered = 0;
@@ -288,6 +296,11 @@ impl Look {
             && self.resumed_at.is_none_or(|at| at + settling < since)
     }
 
+    /// Since when an answer must have come to count, if they are repeated.
+    fn window(&self, now: Time) -> Option<Time> {
+        self.manner.beat().map(|beat| now - (2 * beat + BEAT_SLACK))
+    }
+
     fn asked(&self) -> &[Entry] {
         &self.entries[self.expired..self.polled]
     }
@@ -313,6 +326,20 @@ impl Look {
     /// Whether fewer answered in time than the honest alone would have: our own link failed us.
     pub fn is_thin(&self, now: Time) -> bool {
         self.is_spent(now) && self.usable() < self.polled / 4
+    }
+
+    /// Whether too few answer in time, and more do afterwards, though our own link has room. No
+    /// colluders can bring that about, since the honest alone are more than too few.
+    pub fn is_jammed(&self, env: &Env) -> bool {
+        let polled = &self.entries[..self.polled];
+        let due = &polled[..polled.partition_point(|it| it.is_due(env.now))];
+        let since = self.window(env.now).unwrap_or(self.began);
+        let in_time = |it: &Entry| it.is_prompt && it.heard_at[0] >= since;
+        let timely = count(due, in_time);
+        due.len() >= JAM_POLLS_MIN
+            && (timely as f64) < JAM_PROMPT_SHARE * due.len() as f64
+            && count(due, |it| it.late_at >= since && !in_time(it)) > timely
+            && !env.drowned_since(self.began)
     }
 
     /// The peers that were polled, and have or have not answered.

@@ -14,7 +14,7 @@ use larkspur_protocol::{SecretKey, Setup, Time, Validator, View};
 pub type Who = usize;
 
 /// Everybody's link.
-pub const LINK: LinkRates = LinkRates { up_bits_per_s: 25_000_000, down_bits_per_s: 50_000_000 };
+pub const LINK: LinkRates = LinkRates::new(25_000_000, 50_000_000);
 
 const GENESIS: Time = Time(1_800_000_000_000_000);
 

@@ -1,0 +1,32 @@
+//! How many packets a second a machine can count on, where that is a tighter limit than its bits.
+//!
+//! Nodes that share a host or a router share its limit on packets, and most of a slot's packets are
+//! small. A node may be told its share. If it is not, it assumes a small one once it has met a jam,
+//! and forgets that by degrees. Only what it *asks* is held to the allowance, never what it owes.
+
+use crate::tuning::{ALLOWANCE_AFTER_JAM, ALLOWANCE_AMPLE, ALLOWANCE_REGROWTH};
+
+#[derive(Debug, Default)]
+pub(super) struct Allowance {
+    told: Option<u32>,
+    assumed: Option<u32>,
+}
+
+impl Allowance {
+    pub fn new(told: Option<u32>) -> Self {
+        Self { told, assumed: None }
+    }
+
+    pub fn packets_per_s(&self) -> Option<u32> {
+        self.told.into_iter().chain(self.assumed).min().map(|rate| rate.max(1))
+    }
+
+    pub fn jammed(&mut self) {
+        self.assumed = Some(ALLOWANCE_AFTER_JAM);
+    }
+
+    pub fn next_slot(&mut self) {
+        let grown = self.assumed.map(|rate| rate + ALLOWANCE_REGROWTH);
+        self.assumed = grown.filter(|&rate| rate < ALLOWANCE_AMPLE);
+    }
+}
