@@ -6,7 +6,7 @@
 
 use crate::tuning::{ALLOWANCE_AFTER_JAM, ALLOWANCE_AMPLE, ALLOWANCE_REGROWTH};
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct Allowance {
     told: Option<u32>,
     assumed: Option<u32>,
@@ -28,5 +28,22 @@ impl Allowance {
     pub fn next_slot(&mut self) {
         let grown = self.assumed.map(|rate| rate + ALLOWANCE_REGROWTH);
         self.assumed = grown.filter(|&rate| rate < ALLOWANCE_AMPLE);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_jam_is_forgotten_within_the_hour_and_what_was_told_is_not() {
+        for told in [None, Some(500), Some(2000)] {
+            let mut allowance = Allowance::new(told);
+            allowance.jammed();
+            let least = told.unwrap_or(u32::MAX).min(ALLOWANCE_AFTER_JAM);
+            assert_eq!(allowance.packets_per_s(), Some(least));
+            (0..300).for_each(|_| allowance.next_slot());
+            assert_eq!(allowance.packets_per_s(), told);
+        }
     }
 }

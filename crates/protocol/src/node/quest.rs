@@ -226,7 +226,7 @@ impl Quest {
 
     pub fn next_message(&mut self, env: &Env, facts: &Facts) -> Option<Addressed> {
         let allowance = env.allowance().filter(|_| !facts.in_committee);
-        if allowance.is_some() && (env.now < self.ask_at || self.roll_call.is_jammed()) {
+        if allowance.is_some() && env.now < self.ask_at {
             return None;
         }
         let question = (self.sampler.as_mut().and_then(Sampler::next_message))

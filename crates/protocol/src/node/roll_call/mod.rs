@@ -125,7 +125,6 @@ impl RollCall {
         let is_easy = outlook.supply.is_none_or(|supply| supply >= SUPPLY_LEAN);
         let is_due = match &self.narrow {
             None => is_near,
-            Some(look) if self.is_jammed => look.is_beating() || look.is_older(env.now, LOOK_GAP),
             Some(look) if look.is_beating() => {
                 look.is_older(env.now, BEATS_LAST) || look.is_thin(env.now)
             }
@@ -138,20 +137,16 @@ impl RollCall {
             let is_retry = is_easy || self.narrow.as_ref().is_some_and(Look::is_beating);
             let least = if is_retry { BEAT_RETRY } else { BEAT_MIN };
             // Where nearly all say "yes", that settles it, and beats would be wasted.
-            let (size, manner) = if is_easy && self.narrow.is_none() {
-                (LOOK_COMMITTEE_EASY, Manner::Once)
-            } else if self.is_jammed {
-                // Beats only save time, and here they would keep up the jam.
-                self.end_narrow_look();
-                (LOOK_COMMITTEE, Manner::Once)
-            } else {
-                (LOOK_COMMITTEE, Manner::beating(env, LOOK_COMMITTEE, least))
+            let (size, manner) = match is_easy && self.narrow.is_none() {
+                true => (LOOK_COMMITTEE_EASY, Manner::Once),
+                false => (LOOK_COMMITTEE, Manner::beating(env, LOOK_COMMITTEE, least)),
             };
             self.narrow = Some(self.take_look(env, subject, size, manner));
         }
         let is_held_up = sampled_at.is_some_and(|at| env.now >= at + WIDE_LOOK_DELAY)
             && self.narrow.as_ref().is_some_and(|look| look.is_older(env.now, ROUND_TRIP_MAX));
-        let is_affordable = env.allowance().is_none_or(|rate| env.network.nodes <= 2 * rate);
+        // Polling everybody must fit into two seconds of the allowance.
+        let is_affordable = env.allowance().is_none_or(|rate| env.network.nodes / 2 <= rate);
         if is_held_up
             && is_affordable
             && self.wide.as_ref().is_none_or(|look| look.is_spent(env.now))
@@ -215,11 +210,6 @@ impl RollCall {
         self.passed
     }
 
-    /// Whether, in this slot, its answers have stood in a long queue.
-    pub fn is_jammed(&self) -> bool {
-        self.is_jammed
-    }
-
     /// Whether the last tally failed for its noes, and not merely for want of answers.
     pub fn is_denied(&self) -> bool {
         self.heard.noes > self.heard.noes_allowed
@@ -233,22 +223,18 @@ impl RollCall {
     /// Ends the roll call, and says what it heard last.
     pub fn close(&mut self) -> Heard {
         (self.wide, self.tally_at, self.closed) = (None, None, true);
-        self.end_narrow_look();
-        self.heard
-    }
-
-    fn end_narrow_look(&mut self) {
         if let Some(look) = self.narrow.take().filter(Look::is_beating) {
             self.dismissals = look.peers(true).collect();
             self.undismissed = look.peers(false).collect();
         }
+        self.heard
     }
 
     pub fn next_message(&mut self, env: &Env, facts: &Facts) -> Option<Addressed> {
         let slot = facts.info.slot;
         let mut looks = self.narrow.iter_mut().chain(&mut self.wide).filter(|_| !self.passed);
-        let dismissal = self.dismissals.pop().map(|peer| (peer, Message::Dismiss { slot }));
-        dismissal.or_else(|| looks.find_map(|look| look.next_poll(env.now, slot)))
+        let poll = looks.find_map(|look| look.next_poll(env.now, slot));
+        poll.or_else(|| Some((self.dismissals.pop()?, Message::Dismiss { slot })))
     }
 
     pub fn wake_at(&self) -> Option<Time> {
