@@ -90,6 +90,46 @@ fn a_seed_gives_the_same_run_on_any_number_of_threads() {
     assert_ne!(run(2, 3).2.trace_hash, alone.2.trace_hash);
 }
 
+/// `crowded-hosts`, scaled down. A smaller network sends fewer packets, so its racks take fewer.
+fn crowded(packets_per_s: u32) -> Scenario {
+    let mut scenario =
+        public("crowded-hosts", Overrides { grid: Some(32), ..Overrides::default() });
+    (scenario.machines.rack_packets_per_s, scenario.links.packets_per_s) =
+        (25_000.0, packets_per_s);
+    scenario
+}
+
+#[test]
+fn a_committee_on_crowded_hosts_is_on_time_if_told_its_share_and_on_any_number_of_threads() {
+    let run = |threads| simulate_until(crowded(580), threads, |_| false).passed().finished;
+    assert_eq!(run(1), run(3));
+}
+
+#[test]
+fn nodes_on_crowded_hosts_that_are_told_nothing_learn_from_the_first_jam() {
+    let expecting = |slots: &str| {
+        let mut scenario = crowded(0);
+        scenario.expect.available = slots.parse().unwrap();
+        simulate(scenario)
+    };
+    assert!(!expecting("0").judgement.passed(), "there was no jam to learn from");
+    expecting("1-2").passed();
+}
+
+#[test]
+fn colluders_who_answer_late_cannot_feign_a_jam() {
+    let text = "slots = 2\nfault = [{ share = 0.05 }]\nexpect.available = '1'
+        malicious = [{ behaviour = 'slow', delays = 'all', delay_ms = [400, 700] }]";
+    let overrides = Overrides { grid: Some(64), ..Overrides::default() };
+    let outcome = simulate(Scenario::parse(text).unwrap().with(overrides).unwrap()).passed();
+    // With the allowance that follows a jam, hardly anybody outside the committee would be.
+    assert!(
+        outcome.judgement.summary.honest_on_time >= Some(0.99),
+        "{:?}",
+        outcome.judgement.summary
+    );
+}
+
 #[test]
 fn the_deadline_holds_at_full_scale_against_liars() {
     let scenario = public("hostile-liar", Overrides { slots: Some(1), ..Overrides::default() });

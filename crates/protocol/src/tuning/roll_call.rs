@@ -99,9 +99,9 @@ pub const ASK_ALLOWANCE_SHARE: f64 = 0.4;
 pub const JAM_POLLS_MIN: usize = 160;
 /// The share of them answered in time below which there is one. The honest alone give a third.
 pub const JAM_PROMPT_SHARE: f64 = 0.2;
-/// The packets a second that a node then allows itself: about the least that a hostile slot needs.
+/// The packets a second that a node then allows itself: enough for the committee in a hostile slot.
 pub const ALLOWANCE_AFTER_JAM: u32 = 1000;
 /// What that grows by in each slot.
 pub const ALLOWANCE_REGROWTH: u32 = 20;
-/// Where it is forgotten, having long ceased to slow anything but the beats.
+/// Where it is forgotten: about what everybody needs to be on time in a hostile slot.
 pub const ALLOWANCE_AMPLE: u32 = 4000;
