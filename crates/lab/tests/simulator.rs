@@ -95,13 +95,13 @@ fn crowded(packets_per_s: u32) -> Scenario {
     let mut scenario =
         public("crowded-hosts", Overrides { grid: Some(32), ..Overrides::default() });
     (scenario.machines.rack_packets_per_s, scenario.links.packets_per_s) =
-        (25_000.0, packets_per_s);
+        (20_000.0, packets_per_s);
     scenario
 }
 
 #[test]
 fn a_committee_on_crowded_hosts_is_on_time_if_told_its_share_and_on_any_number_of_threads() {
-    let run = |threads| simulate_until(crowded(580), threads, |_| false).passed().finished;
+    let run = |threads| simulate_until(crowded(465), threads, |_| false).passed().finished;
     assert_eq!(run(1), run(3));
 }
 

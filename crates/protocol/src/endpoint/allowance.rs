@@ -2,9 +2,10 @@
 //!
 //! Nodes that share a host or a router share its limit on packets, and most of a slot's packets are
 //! small. A node may be told its share. If it is not, it assumes a small one once it has met a jam,
-//! and forgets that by degrees. Only what it *asks* is held to the allowance, never what it owes.
+//! halves that at each further jam, and forgets it by degrees. Only what it *asks* is held to the
+//! allowance, never what it owes.
 
-use crate::tuning::{ALLOWANCE_AFTER_JAM, ALLOWANCE_AMPLE, ALLOWANCE_REGROWTH};
+use crate::tuning::{ALLOWANCE_AFTER_JAM, ALLOWANCE_AMPLE, ALLOWANCE_MIN, ALLOWANCE_REGROWTH};
 
 #[derive(Debug)]
 pub(super) struct Allowance {
@@ -22,7 +23,8 @@ impl Allowance {
     }
 
     pub fn jammed(&mut self) {
-        self.assumed = Some(ALLOWANCE_AFTER_JAM);
+        let halved = self.assumed.map_or(u32::MAX, |rate| rate / 2);
+        self.assumed = Some(halved.clamp(ALLOWANCE_MIN, ALLOWANCE_AFTER_JAM));
     }
 
     pub fn next_slot(&mut self) {

@@ -106,7 +106,7 @@ impl Quest {
 
     pub fn status(
         &mut self,
-        env: &Env,
+        env: &mut Env,
         facts: &Facts,
         peer: Validator,
         status: Status,

@@ -97,11 +97,15 @@ pub const BEAT_ALLOWANCE_SHARE: f64 = 0.25;
 pub const ASK_ALLOWANCE_SHARE: f64 = 0.4;
 /// The polls from which a look judges whether there is a jam.
 pub const JAM_POLLS_MIN: usize = 160;
-/// The share of them answered in time below which there is one. The honest alone give a third.
-pub const JAM_PROMPT_SHARE: f64 = 0.2;
+/// The share of them answered in time below which there may be. The honest alone give a third.
+pub const JAM_TIMELY_SHARE: f64 = 0.2;
+/// The late answers that must follow, to show that the link was not just cut.
+pub const JAM_LATE_MIN: usize = 32;
 /// The packets a second that a node then allows itself: enough for the committee in a hostile slot.
 pub const ALLOWANCE_AFTER_JAM: u32 = 1000;
-/// What that grows by in each slot.
+/// The least to which further jams bring that: enough to go on noticing them.
+pub const ALLOWANCE_MIN: u32 = 400;
+/// What it grows by in each slot.
 pub const ALLOWANCE_REGROWTH: u32 = 20;
 /// Where it is forgotten: about what everybody needs to be on time in a hostile slot.
 pub const ALLOWANCE_AMPLE: u32 = 4000;

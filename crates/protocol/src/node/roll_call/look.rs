@@ -18,9 +18,9 @@ use rustc_hash::FxHashMap;
 use super::{Manner, Threshold};
 use crate::node::slot::{Addressed, Facts};
 use crate::tuning::{
-    BEAT_MAX, BEAT_SLACK, BEATS_LAST, JAM_POLLS_MIN, JAM_PROMPT_SHARE, LOOK_OTHERS_ANSWERS,
-    LOOK_OTHERS_SPAN, PROBES, ROUND_TRIP_MAX, SILENCE_MAX, TALLY_GAP_OTHERS, TRICKLE_LAG_USUAL,
-    TRICKLE_MEMORY, TRICKLE_PAUSE_MAX, TRICKLE_PAUSE_PER_LAG, TRICKLE_SPARE_ANSWERS,
+    BEAT_MAX, BEAT_SLACK, BEATS_LAST, LOOK_OTHERS_ANSWERS, LOOK_OTHERS_SPAN, PROBES,
+    ROUND_TRIP_MAX, SILENCE_MAX, TALLY_GAP_OTHERS, TRICKLE_LAG_USUAL, TRICKLE_MEMORY,
+    TRICKLE_PAUSE_MAX, TRICKLE_PAUSE_PER_LAG, TRICKLE_SPARE_ANSWERS,
 };
 use crate::wire::{Message, Poll, Status};
 use crate::{Band, Dropped, Env, HeaderId, Heard, Time, Validator};
@@ -45,8 +45,6 @@ struct Entry {
     polled_at: Time,
     /// Its latest answer, and the one a beat before.
     heard_at: [Time; 2],
-    /// The latest answer that took too long on the way to count.
-    late_at: Time,
 }
 
 impl Entry {
@@ -98,7 +96,6 @@ impl Look {
             is_spoilt: false,
             polled_at: Time::default(),
             heard_at: [Time::default(); 2],
-            late_at: Time::default(),
         };
         Self {
             header,
@@ -160,13 +157,14 @@ impl Look {
         Some((self.probed - 1, ROUND_TRIP_MAX / self.polled.min(PROBES) as u32))
     }
 
+    /// Takes in an answer, and says whether it came in time.
     pub fn answered(
         &mut self,
         env: &Env,
         facts: &Facts,
         peer: Validator,
         status: Status,
-    ) -> Result<(), Dropped> {
+    ) -> Result<bool, Dropped> {
         let place = self.places.get(&peer).map(|&place| place as usize);
         let entry =
             &mut self.entries[place.filter(|&it| it < self.polled).ok_or(Dropped::Misdirected)?];
@@ -185,8 +183,6 @@ impl Look {
             let beat = self.manner.beat().unwrap_or_default();
             let is_new_beat = env.now.since(entry.heard_at[0]) >= beat / 2;
             entry.heard_at = [env.now, entry.heard_at[usize::from(!is_new_beat)]];
-        } else {
-            entry.late_at = env.now;
         }
         // A "yes" is for good: a "no" that comes after it was overtaken on the way.
         if status.holds {
@@ -196,7 +192,7 @@ impl Look {
             entry.says =
                 Says::No { band: Band::assigned(&facts.context, &key, Axis::Column).index };
         }
-        Ok(())
+        Ok(is_fresh)
     }
 
     /// What the look has heard and whether that passes, if it is not too early to say.
@@ -328,18 +324,12 @@ impl Look {
         self.is_spent(now) && self.usable() < self.polled / 4
     }
 
-    /// Whether too few answer in time, and more do afterwards, though our own link has room. No
-    /// colluders can bring that about, since the honest alone are more than too few.
-    pub fn is_jammed(&self, env: &Env) -> bool {
+    /// How many peers have had time to answer, and how many of them have done so, or still do.
+    pub fn attendance(&self, now: Time) -> (usize, usize) {
         let polled = &self.entries[..self.polled];
-        let due = &polled[..polled.partition_point(|it| it.is_due(env.now))];
-        let since = self.window(env.now).unwrap_or(self.began);
-        let in_time = |it: &Entry| it.is_prompt && it.heard_at[0] >= since;
-        let timely = count(due, in_time);
-        due.len() >= JAM_POLLS_MIN
-            && (timely as f64) < JAM_PROMPT_SHARE * due.len() as f64
-            && count(due, |it| it.late_at >= since && !in_time(it)) > timely
-            && !env.drowned_since(self.began)
+        let due = &polled[..polled.partition_point(|it| it.is_due(now))];
+        let since = self.window(now).unwrap_or(self.began);
+        (due.len(), count(due, |it| it.is_prompt && it.heard_at[0] >= since))
     }
 
     /// The peers that were polled, and have or have not answered.

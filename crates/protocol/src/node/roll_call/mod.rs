@@ -10,6 +10,7 @@
 
 mod answers;
 mod epilogue;
+mod jam;
 mod look;
 mod manner;
 mod threshold;
@@ -20,6 +21,7 @@ use rustc_hash::FxHashSet;
 
 pub(super) use self::answers::Answers;
 pub(super) use self::epilogue::Epilogue;
+use self::jam::Jam;
 use self::look::Look;
 use self::manner::{Manner, beaters};
 pub use self::threshold::Threshold;
@@ -48,7 +50,7 @@ pub(super) struct RollCall {
     heard: Heard,
     passed: bool,
     closed: bool,
-    is_jammed: bool,
+    jam: Jam,
     tally_at: Option<Time>,
     dismissals: Vec<Validator>,
     /// Peers that were asked for beats and had not been heard by the end. They may only be slow.
@@ -83,9 +85,8 @@ impl RollCall {
         if self.passed {
             return;
         }
-        if !self.is_jammed && self.narrow.as_ref().is_some_and(|look| look.is_jammed(env)) {
-            self.is_jammed = true;
-            env.note_jam(facts.info.slot);
+        if let Some((due, timely)) = self.narrow.as_ref().map(|look| look.attendance(env.now)) {
+            self.jam.tallied(due, timely);
         }
         if self.looks_taken < LOOKS_MAX {
             let subject = (&*facts.info, header);
@@ -190,20 +191,25 @@ impl RollCall {
 
     pub fn answered(
         &mut self,
-        env: &Env,
+        env: &mut Env,
         facts: &Facts,
         peer: Validator,
         status: Status,
     ) -> Result<(), Dropped> {
         let mut looks = self.narrow.iter_mut().chain(&mut self.wide);
-        match looks.find(|look| look.has_asked(peer, status.nonce)) {
-            Some(look) => look.answered(env, facts, peer, status),
-            // Answers go on arriving for a while after their look is over.
+        let is_late = match looks.find(|look| look.has_asked(peer, status.nonce)) {
+            Some(look) => !look.answered(env, facts, peer, status)?,
+            // Answers go on arriving after their look is over. If not held back, they were slow.
             None => {
                 self.dismissals.extend(self.undismissed.take(&peer));
-                Ok(())
+                Duration::from_millis(status.age_ms.into()) < BEAT_MIN
             }
+        };
+        let is_own_fault = env.drowned_since(facts.info.start);
+        if is_late && !is_own_fault && !self.passed && self.jam.late_answer() {
+            env.note_jam(facts.info.slot);
         }
+        Ok(())
     }
 
     pub fn has_passed(&self) -> bool {
