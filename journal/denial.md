@@ -68,11 +68,21 @@ closest calls in a poll of everybody, over three seeds (one for the lossy link):
 | The victim is flooded | 75 | no answer is trusted |
 | The deniers are flooded, at 25 Mbit/s from each colluder | 137 | 63 |
 
-With `download`, `attack-download` fooled 0 of 3 victims in its first slot and 2 of 5 in its second,
-where their samples were held back. A single victim is always within reach, and a test shows it. This
-grid can give up only 31 columns, and the first three victims used them up between them before any had
-all of its own. At full scale 255 columns are enough for about 22 victims of 16 columns, or 44 of 8
-(*derived*).
+With `download` victims are fooled, as the setting warns. The builder can give up 255 columns, which is enough
+for about 22 victims of 16 columns, or 44 of 8 (*derived*). *Simulated at full scale* (2be8c4b, one seed each):
+
+| With `download` | Victims fooled | Checks |
+|---|---|---|
+| `attack-download`, slot 0 | **20 of 20** | pass: it expects that, and nobody else was fooled |
+| `attack-download`, slot 1, where the samples are held back | **12 of 40** (14 with a draft of that commit) | pass |
+| `victims`, slot 0: the builder alone (0bc31c0) | 0 of 20 | |
+| `victims`, slot 1: with 60% colluding (0bc31c0) | **3 of 20** | `none_available` and `retrievable` **fail**: it expects promise 1b |
+| `withhold`, slots 0 and 1 | it has none, and nobody was fooled | pass |
+| `deny-most`, slot 0 | it has none; all members on time, p99 3,417 ms | pass |
+
+`victims` withholds only half of the cells, so it has fewer columns to give up. Scaled down, `attack-download` fooled 0 of 3
+and 2 of 5, which flatters the setting: that grid can give up only 31 columns, and the first three victims used them up between them
+before any had all of its own. A single victim is always within reach, and a test shows it.
 
 ## What it does not withstand
 

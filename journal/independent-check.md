@@ -227,3 +227,6 @@ In the simulator `spoilers` passes (6d5fd32, p99 1,804 ms). It has not had a rea
 In these runs every other slot with an honest builder was on time. The misses that we read had heard "10 noes against 0 allowed", which is the
 limit that promises.md describes under "when more than 5% are in trouble". That the simulator passes this slot should not be
 taken as a fix.
+
+The cause was found later, and it was not that limit alone: ten nodes of one band had come back together, and asked only each
+other for pieces. [mending.md](mending.md#those-who-come-back-in-a-crowd) has the fix, and one real run with 35 of 35.

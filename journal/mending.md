@@ -50,3 +50,37 @@ strands, by setting the other stripes' bits, so their answers never overlap.
   "available". A partition had ended 2 s into it. Its nodes had missed the greetings, so they had no mates to mend from,
   and said "no" to the end. With a tenth of the nodes coming back after one second, beside 50% turncoats, only 27% of the
   committee was on time (`partition-heals`, simulated, `--grid 32`). Such a node now asks the mates in its view, and it is 100%.
+
+## Those who come back in a crowd
+
+**The problem.** In slot 11 of `tools/promise-check/local.toml`, 8% of the nodes come back from a partition after one
+second. On the devnet members then heard "10 noes against 0 allowed", and 21 to 30 of 35 were on time. The simulator had all 35.
+
+We first blamed the full disks, of which there happen to be ten, and then the load. It was neither. Ten of the nodes that were cut
+off shared one band, so each was greeted by nine mates. That is a quarter of the band, which was the very test by which a node
+decided that it had *not* been cut off. So they asked only each other for pieces, to the end of the slot. Their manifests had come at 1.3 s.
+The simulator's stand-in keys deal the bands differently. Given such a crowd, it fails in the same way.
+
+| Option | |
+|---|---|
+| A higher bar than a quarter | Not built. With 65% silent or down, only a third greet a node that is well. And any bar leaves a crowd that is just over it. |
+| Always ask absent mates too | Not built. Among silent nodes it wastes probes in every slot, and relays would still not know of the node. |
+| Take the builder's reply as the sign of a working link | Not built. It misses a cut that begins just after that reply. |
+| **A node that has had nothing, or is starved, greets its absent mates again, four times a second** | The replies show it whom to ask, and its greetings put it on the relays' lists. A node that is fed sends none. |
+
+| | Before (c9ae0be) | After |
+|---|---|---|
+| *Simulated, scaled down:* 320 nodes, 30% liars, a fifth come back; six seeds | | a draft of fe41919 |
+| The last of them has its columns | never, in all six | 1,664 to 1,960 ms |
+| Members on time | 61 of 251 | all 251 |
+| *Real, scaled down:* slot 11, one machine, 12 cores, no clients; one run | | 2be8c4b |
+| The last of them has its columns | never, for those ten | 1,956 ms |
+| Members on time | 29 of 35 | all 35, p99 2,055 ms |
+| *Simulated, full scale:* committee p99, one slot | | 2be8c4b |
+| `hostile-liar` | 2,308 ms | 2,308 ms |
+| `hostile-turncoat` | 2,407 ms | 2,381 ms |
+
+**Both real runs failed `decided`,** in the slots whose blob is withheld: 4 verdicts before and 16 after became durable late,
+at up to 4.17 s. The hypervisor kept a half and two thirds of the processors' time from them, and they lagged by up to 1.1 and 2.4 s.
+With the clients of `run-local`, on 8 cores and before the change, slot 11 also missed because members lagged too much to
+trust any answer. This change does nothing for that.

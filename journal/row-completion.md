@@ -74,3 +74,36 @@ older than the current one competes for the 3%.
 Attempts at a slot without a header come after 2, 14, 98 and 686 s, so that an absent builder costs
 little. A node that was cut off for 14 minutes then never asked again. Now the first header after a
 gap makes it try the whole gap afresh.
+
+## Asking for what nobody has
+
+**The problem.** `attack-download` with `--on-denial download` was stopped at full scale after 20 minutes. We suspected the
+download, or a livelock. It was two other things:
+
+- The simulator sent a reader after every blob that an honest node had called available, even if that was only a victim, whom
+  the checks excuse. The devnet did not. The reader tried for its 115 s, and meanwhile the whole network ran on.
+- In that time every node made its later attempts at the slot. The worse the answers, the more peers a fetch asks, so an attempt
+  at a blob that nobody has was the dearest of all. A real node paid that too, in each withheld slot.
+
+The simulator now leaves out that reader. A goal that has made 64 requests in a row in vain is *dry*, and makes one every
+60 ms until a unit comes. And once a whole round trip has brought nothing, lapsed requests are replaced every 50 ms, not every 2.
+
+| *Simulated, scaled down* to grid 128: one slot, all of it withheld | An honest node sends for custody | The simulator's CPU, one run each |
+|---|---|---|
+| Before (c9ae0be) | 133 kB | 103 s |
+| Dry goals (0bc31c0) | 99 kB | 85 s |
+| **And fewer wake-ups** (2be8c4b) | 93 kB | 72 s |
+
+It matters more on a larger grid. At the full size, one goal across 512 mute rows made 10,456 requests in ten seconds, and woke
+1,888 times. A test now holds it to 170 and 200. The price is that a node whose link returns in mid attempt may have to
+wait for its next one.
+
+Such slots are still the slowest to simulate. Where a fooled node is *not* excused, the rebuild must be tried, and the
+network runs on meanwhile. These are *simulated at full scale*, on 8 or 12 cores that were shared with other runs, and of whose time the
+hypervisor kept much. The results are in [denial.md](denial.md#victims-fooled).
+
+| | Processor time | The wait |
+|---|---|---|
+| One slot of `hostile-liar`, for comparison (2be8c4b) | 403 s | 3 minutes |
+| `attack-download`, two slots (2be8c4b) | 1,437 s | 8 minutes |
+| `victims` with `download`, two slots and a rebuild that fails (0bc31c0) | 3,257 s | 24 minutes, half of them after the last slot |
