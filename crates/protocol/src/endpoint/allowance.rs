@@ -19,7 +19,12 @@ impl Allowance {
     }
 
     pub fn packets_per_s(&self) -> Option<u32> {
-        self.told.into_iter().chain(self.assumed).min().map(|rate| rate.max(1))
+        self.told
+            .into_iter()
+            .chain(self.assumed)
+            .min()
+            .filter(|&rate| rate < ALLOWANCE_AMPLE)
+            .map(|rate| rate.max(1))
     }
 
     pub fn jammed(&mut self) {
@@ -28,8 +33,7 @@ impl Allowance {
     }
 
     pub fn next_slot(&mut self) {
-        let grown = self.assumed.map(|rate| rate + ALLOWANCE_REGROWTH);
-        self.assumed = grown.filter(|&rate| rate < ALLOWANCE_AMPLE);
+        self.assumed = self.assumed.map(|rate| rate.saturating_add(ALLOWANCE_REGROWTH));
     }
 }
 

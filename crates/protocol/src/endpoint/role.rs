@@ -146,7 +146,7 @@ impl Env {
         self.downlink.overrun(self.now);
     }
 
-    /// The packets a second that it can count on each way, if it knows or suspects such a limit.
+    /// The packets a second that it can count on each way, if it has cause to think them few.
     pub fn allowance(&self) -> Option<u32> {
         self.allowance.packets_per_s()
     }

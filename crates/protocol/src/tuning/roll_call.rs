@@ -91,9 +91,8 @@ pub const POLLS_HELD_MAX: usize = 2048;
 
 // Where packets are scarcer than bits.
 
-/// The share of its allowance that the whole committee's beats may take from one peer.
-pub const BEAT_ALLOWANCE_SHARE: f64 = 0.25;
-/// The share that a node outside the committee spends on questions. Their answers take as much.
+/// The share of its allowance that a node outside the committee spends on questions.
+/// Their answers take as much again.
 pub const ASK_ALLOWANCE_SHARE: f64 = 0.4;
 /// The polls from which a look judges whether there is a jam.
 pub const JAM_POLLS_MIN: usize = 160;
@@ -107,5 +106,5 @@ pub const ALLOWANCE_AFTER_JAM: u32 = 1000;
 pub const ALLOWANCE_MIN: u32 = 400;
 /// What it grows by in each slot.
 pub const ALLOWANCE_REGROWTH: u32 = 20;
-/// Where it is forgotten: about what everybody needs to be on time in a hostile slot.
+/// Where an allowance ceases to matter: about what everybody needs to be on time in a hostile slot.
 pub const ALLOWANCE_AMPLE: u32 = 4000;

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use crate::identity::digest;
 use crate::tuning::{
-    BEAT_ALLOWANCE_SHARE, BEAT_DOWNLINK_SHARE, BEAT_MAX, BEAT_STEP, BEATS_OWED, BEATS_PER_S_MAX,
-    LOOK_OTHERS_ANSWERS, LOOK_OTHERS_SPAN, TRICKLE_GAP_MAX,
+    BEAT_DOWNLINK_SHARE, BEAT_MAX, BEAT_STEP, BEATS_OWED, BEATS_PER_S_MAX, LOOK_OTHERS_ANSWERS,
+    LOOK_OTHERS_SPAN, TRICKLE_GAP_MAX,
 };
 use crate::wire::Status;
 use crate::{Env, SlotInfo, Time, Validator};
@@ -32,10 +32,7 @@ impl Manner {
         let bits_per_s = BEAT_DOWNLINK_SHARE * env.link.down_bits_per_s.max(1) as f64;
         let for_us = (8 * Status::PACKET_BYTES * peers) as f64 / bits_per_s;
         let askers_each = u64::from(committee) * peers as u64 / u64::from(nodes);
-        // Our own allowance is the best guess at theirs.
-        let allowed = env.allowance().map(|rate| (BEAT_ALLOWANCE_SHARE * f64::from(rate)) as u64);
-        let beats_per_s = allowed.unwrap_or(u64::MAX).clamp(1, BEATS_PER_S_MAX);
-        let for_them = Duration::from_micros(askers_each * 1_000_000 / beats_per_s);
+        let for_them = Duration::from_micros(askers_each * 1_000_000 / BEATS_PER_S_MAX);
         let steps = (for_us / BEAT_STEP.as_secs_f64()).ceil() as u32;
         let steps = steps.max(for_them.as_micros().div_ceil(BEAT_STEP.as_micros()) as u32);
         Self::Beating(BEAT_STEP.saturating_mul(steps).clamp(least, BEAT_MAX))
