@@ -54,6 +54,10 @@ Dropping the page cache needs root. So in a devnet, appended bytes stay in the p
 kill loses them. That does not tear writes or lose renames; the simulator's disk does both. Real power cuts are in
 [real-machines.md](real-machines.md).
 
+Malicious nodes skip the real sync (1a1cf76). No fault strikes them and no check reads their disks, and an honest node's sync
+no longer queues behind theirs, as it would not on a machine of its own. [A review](independent-check.md#malicious-nodes-that-do-not-sync)
+says what that changes.
+
 A fault that waits for a vote has to strike within microseconds, so the node hands in its vote, writes its journal
 and kills itself.
 

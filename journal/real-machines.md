@@ -13,7 +13,7 @@ that: `hostile-liar` with 5,000 processes and an 8 MiB blob, on the same hosts. 
 
 Committee times in milliseconds. The simulator ran the same commit, scenario and seed. All these runs passed every check. "Hosts"
 leaves out the builder's. From 5449b99 on, `tools/hosts/survey` weighted the hosts before the run, and left out those that it found
-unfit, which are in brackets.
+unfit, which are in brackets. At f15d53e and 3946ee4, malicious nodes [did not sync](devnet.md#a-power-cut).
 
 | Scenario, grid | Nodes | Hosts x cores | Slots | Real p50, p99 | Simulated p50, p99 | All honest nodes on time | Commit |
 |---|---|---|---|---|---|---|---|
