@@ -9,7 +9,8 @@ had seen only one file of the lab's checks, for a review, and none of the system
 A devnet's nodes cannot be asked anything. So the checker adds *witnesses*: gateways that are run by hand,
 and whose consensus client it is. It seats them on the committee, and asks for all their verdicts every second.
 
-The check was made twice. [The second](#the-second-check), of the protocol as it now stands, is at the end.
+The check was made three times. [The second](#the-second-check) followed large changes to the protocol.
+[The third](#the-third-check) lasted an hour, and also checked the checker.
 
 ## What is promised
 
@@ -20,16 +21,17 @@ The check was made twice. [The second](#the-second-check), of the protocol as it
 | 1c | Whatever was called "available" can be read whole, always the same | promises.md | `get --slot`, twice, with the builder killed |
 | 2a | A steady member has a verdict by 4 s | promises.md | witnesses, `nodes.csv` |
 | 2b | No vote for a late verdict | promises.md | history |
-| 2c | No vote leaves after 4 s, however slow the disk | promises.md | when witnesses' votes arrive |
+| 2c | No vote leaves after 4 s, however slow the disk | promises.md | when witnesses' votes arrive, history |
 | 3a | On disk before it is voted | promises.md | witnesses killed as they vote, history |
 | 3b | A verdict never changes | promises.md | witnesses, history |
 | 3c | No slot is decided that was announced before a start | chain-interface.md | witnesses with old and empty disks, history |
 | 3d | Votes verify by the documented recipe | chain-interface.md | its own BLAKE3 and Ed25519 |
 | 4 | 99% of the committee say "available" on time | promises.md | `nodes.csv` |
-| 5a | Data is served for an hour ("5" in the first check) | promises.md | gets, in a run of that length |
+| 5a | Data is served for an hour ("5" in the first check) | promises.md | new gateways and readers, from 55 minutes on |
 | 5b | Any part of a blob is read from the custodians, and never wrongly | promises.md | `get --slot --range`, against the bytes that were put |
 | 5c | Lost lines are fetched again, taken as within 60 s | promises.md | a wiped witness's files come back, byte for byte |
-| 5d | Audited custodians serve all their lines | lab.md | `summary.json` |
+| 5d | Audited custodians serve all their lines | lab.md | history, `summary.json` |
+| 5e | After the hour data is deleted, and a get says 404 | architecture.md, rollups.md | gets, the nodes' folders |
 | G1 | A confirmed put is in an available blob, where its commitment says | rollups.md | blobs, parsed by the documented format |
 | G2 | Any gateway gives it, with the builder gone | rollups.md | a last get of everything from everywhere |
 | G3 | A get gives the right bytes, and none for what was never put | rollups.md | gets |
@@ -41,6 +43,7 @@ The check was made twice. [The second](#the-second-check), of the protocol as it
 | C | The chain interface refuses stale lives, contradictions and bad tokens | chain-interface.md | probes |
 | H | `/health` tells a waiting node from a ready one | operating.md | probes |
 | O | A second process and an unknown key are refused, and SIGTERM exits with 0 | operating.md | probes |
+| K | No part of the checker itself stopped on an error | | the record |
 | L | The lab's own checks of safety pass | lab.md | `summary.json` |
 
 Not observable from outside: that draws are secret and uniform, the 1e-9, the bandwidth cap, and what
@@ -146,7 +149,7 @@ before (29 of 35).
 Mending, relaying, the roll call, custody and the runtime had all changed, so somebody else repeated the check from the
 documents, without reading the system's code. It added lines 2c, 5b to 5d and H, an unknown key, damage to a tenth of
 the disks in `run-local`, and nodes that answer with wrong bytes, since long reads now go without proofs. The new lines
-were not tried against forged records.
+were not tried against forged records until [the third check](#can-the-judge-fail).
 
 **In all eight runs, no verdict changed, no "available" was false, no confirmed payload was lost, no read gave a wrong
 byte and no 404 was wrong.** Deadlines were missed in seven. Line 5a was observed in none, since none lasted an hour.
@@ -230,3 +233,90 @@ taken as a fix.
 
 The cause was found later, and it was not that limit alone: ten nodes of one band had come back together, and asked only each
 other for pieces. [mending.md](mending.md#those-who-come-back-in-a-crowd) has the fix, and one real run with 35 of 35.
+
+## The third check
+
+A third person, who wrote neither the system nor the checker, ran it for an hour, read the second check's lines, and reviewed
+one change to the lab.
+
+### The hour (real, scaled down)
+
+`run-hour` ran once, at c9ae0be, for 66 minutes: 160 nodes at grid 16, with 30% liars, 5% corrupt nodes and 5% crashed. Restarts, wiped and
+old disks, pauses, partitions and full disks went on throughout. It had five cores, of whose time the hypervisor took 45%, and its
+disks were in memory. A rehearsal of three minutes with 200 nodes had overloaded them, hence the size.
+
+**Promise 5 held.** In the audits at 59 minutes, only 6 or 7 of the 80 honest nodes had been untouched in the slot and still had their
+first disk. The lab rebuilt those four blobs from honest nodes alone. Our own reads may also have been served by the 24 nodes that
+collude only in slot 9, since no fault strikes them.
+
+| What was asked | Result |
+|---|---|
+| 227 payloads at 55 to 59 minutes, from six gateways that had never run before | All were right. A new gateway said 503 for up to 7.4 s. |
+| 44 blobs at that age, by new readers | All 96 reads were right. |
+| 140 payloads at 59:53, from four gateways, and their 27 blobs | All 560 gets and 27 reads were right. |
+| 118 payloads at 60:30 | 436 gets said 404, and 33 said 503. Three got no answer, from a gateway that had been hit. |
+| The disks, after 61 minutes | None of the running nodes had a slot that old. |
+| A wiped witness, eleven times | All its files came back: 24 in 7 s, and at the last 524 in 41 s. |
+| Audits at 12 s, 30 and 59 minutes | 267, 79 and 27 custodians served all their lines. |
+| 1,471 younger payloads, with the builder killed | Each came from all four gateways. |
+
+The 503s were for Keccak commitments, and ended when the two withheld slots were an hour old, as rollups.md says. Of 1,630 confirmed
+payloads none was lost, no 404 came within the hour, no verdict changed and no "available" was false.
+
+**Lines 4, 2a and 2c were violated,** and the run was reported as overloaded, with a lag of 2.8 s.
+
+- In slot 21, 8 of 16 members were on time. We were judging older records on the same cores just then, which may be why.
+  The other 312 slots with an honest builder passed, for 99.85% in all and a p99 of 2,343 ms.
+- Eleven verdicts were late, at 4.14 s at most: ten in the slot with victims, and one in slot 21.
+- Three votes, all "unavailable", left or were heard at 4.04 to 4.19 s.
+
+The run does not show the hour at a larger size, on real disks, or with the builder gone for all of it. Only the first 46 slots
+grew old enough to be read at 55 minutes. The changes after c9ae0be, to fetching among others, have not had an hour.
+
+### Can the judge fail?
+
+`forge` plants 28 forgeries, one at a time, and `tests/promise-judge` runs it on a made-up record. Of the 24 for lines
+that the second check had, its judge **missed 14**. All 28 are caught now.
+
+| Line | What it let through | Now |
+|---|---|---|
+| 2c | A late vote from a witness that was then killed, or had been frozen since before the slot. Any late vote of a devnet's node. | Only a fault that can delay an earlier vote excuses one. Every honest vote in the history counts. |
+| 5a | All seven forgeries. It saw only the last sweep's gets, ignored a 503, and counted from the put. | Every get and blob from 55 minutes on, counted from the slot's start. None may be left unasked. |
+| 5b | Any failed read during the faults. A sweep in which no read ended. | A failure is excused only if the reader's node was hit. |
+| 5c | A witness that had no files to lose. | That is not a case. |
+| 5d | Whatever the lab's own check overlooked. | It also reads each custodian's audit. |
+| H | No answer, in place of 206, counted as held. | It holds only if both answers were seen. |
+| O | The node with an unknown key shared a running node's folder and port, so it had other reasons to stop. Had it kept running, the probe would have died unrecorded. | It has its own, and a start is an offence. |
+| K | A thread of the checker that died took its probes with it. | That is an offence. |
+
+The gaps in 5c, H and O were found by reading, and have no forgery. Each forgery was also caught in the record of
+the hour, or in that of a `run-local`.
+
+No line sees *damaged* custody being repaired, or `/health` answering 503, so both were tried once by hand. A node that was
+restarted had its ten damaged files back in 7 s. One that kept running, and that nobody read from, still had nine damaged after four minutes:
+it had not found them. `/health` said 503 within half a minute of the chain's falling silent.
+
+**The stricter 2c found a broken promise: votes did leave after 4 s.** A node compared the time with the deadline when its sync
+returned, then took in its waiting datagrams, and only then handed out the vote. On an overloaded host that can take a second or more.
+The seven records that were kept from the second check have 105 such votes in 8,171, the latest at 5.6 s; eight were "available".
+Run 3, on hosts that kept up, has none. Each was of a verdict that had been synced in time, so none was false. (One more case is
+the judge's error: a clock was stepped between a sync and its vote.) At c9ae0be, `run-local` on four cores had 42 in 658. That run lagged by
+4.6 s and had 36% of the committee on time; it violated 4, 2a, 2c, G6 and G7, and nothing else.
+
+After the fix (734971a, run at 4c21fac), the same run on the same cores had **no late vote among the history's 651**, with a like lag. Line 2c still
+failed: 8 of 27 votes of witnesses were heard at 4.3 to 4.7 s, though their logs have each by 3.9 s, and the checker shared those cores.
+The same five lines were violated, with 29% of the committee on time.
+
+### Malicious nodes that do not sync
+
+Since 1a1cf76 a devnet's malicious nodes skip the real sync. **No test became less strict, but timings became easier.**
+
+- In a traced slot, each of 16 honest nodes made eight syncs, and each of 16 malicious ones none. Faults strike only honest
+  nodes, and only their disks are checked. No devnet that `./test` starts has a malicious node.
+- A real power cut could have lost the adversary its files. In run 3 above, all 751 malicious nodes were sending again after
+  both cuts of all hosts.
+- Honest nodes now share their host's disk with fewer syncs, 60% fewer in `hostile-liar`, and a malicious node that behaves
+  says "yes" one sync sooner. A node with a disk of its own would have the first anyway. Neither was measured by itself.
+
+Only [a-cheap-node.md](a-cheap-node.md) had said so, while performance.md set a version with this change beside one without it.
+That page, lab.md and the journals of the devnet and of the real machines now say it. No simulated figure is touched.
