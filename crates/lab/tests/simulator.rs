@@ -117,17 +117,33 @@ fn nodes_on_crowded_hosts_that_are_told_nothing_learn_from_the_first_jam() {
 }
 
 #[test]
-fn colluders_who_answer_late_cannot_feign_a_jam() {
-    let text = "slots = 2\nfault = [{ share = 0.05 }]\nexpect.available = '1'
-        malicious = [{ behaviour = 'slow', delays = 'all', delay_ms = [400, 700] }]";
-    let overrides = Overrides { grid: Some(64), ..Overrides::default() };
-    let outcome = simulate(Scenario::parse(text).unwrap().with(overrides).unwrap()).passed();
-    // With the allowance that follows a jam, hardly anybody outside the committee would be.
-    assert!(
-        outcome.judgement.summary.honest_on_time >= Some(0.99),
-        "{:?}",
-        outcome.judgement.summary
+fn a_partition_that_heals_during_the_roll_call_is_not_taken_for_a_jam() {
+    let cut =
+        |lasts| format!("{{ kind = 'partition', share = 0.05, at = '2.2s', for = '{lasts}ms' }}");
+    let cuts = [500, 800, 1100, 1400].map(cut).join(", ");
+    everybody_is_on_time_afterwards(
+        2,
+        &format!("fault = [{cuts}]\nmalicious = [{{ share = 0.5 }}]"),
     );
+}
+
+#[test]
+fn colluders_who_answer_late_cannot_feign_a_jam() {
+    everybody_is_on_time_afterwards(
+        1,
+        "fault = [{ share = 0.05 }]
+        malicious = [{ behaviour = 'slow', delays = 'all', delay_ms = [400, 700] }]",
+    );
+}
+
+/// With the allowance that follows a jam, hardly anybody outside the committee would be.
+fn everybody_is_on_time_afterwards(slot: u64, text: &str) {
+    let slots = slot + 1;
+    let scenario =
+        Scenario::parse(&format!("slots = {slots}\nexpect.available = '{slot}'\n{text}")).unwrap();
+    let overrides = Overrides { grid: Some(64), ..Overrides::default() };
+    let summary = simulate(scenario.with(overrides).unwrap()).passed().judgement.summary;
+    assert!(summary.honest_on_time >= Some(0.99), "{summary:?}");
 }
 
 #[test]

@@ -98,8 +98,9 @@ pub const ASK_ALLOWANCE_SHARE: f64 = 0.4;
 pub const JAM_POLLS_MIN: usize = 160;
 /// The share of them answered in time below which there may be. The honest alone give a third.
 pub const JAM_TIMELY_SHARE: f64 = 0.2;
-/// The late answers that must follow, to show that the link was not just cut.
-pub const JAM_LATE_MIN: usize = 32;
+/// The late answers that must follow, to show that the link was not just cut. In a deep jam most
+/// are lost, so they are few.
+pub const JAM_LATE_MIN: usize = 3;
 /// The packets a second that a node then allows itself: enough for the committee in a hostile slot.
 pub const ALLOWANCE_AFTER_JAM: u32 = 1000;
 /// The least to which further jams bring that: enough to go on noticing them.

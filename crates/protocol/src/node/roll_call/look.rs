@@ -157,7 +157,7 @@ impl Look {
         Some((self.probed - 1, ROUND_TRIP_MAX / self.polled.min(PROBES) as u32))
     }
 
-    /// Takes in an answer, and says whether it came in time.
+    /// Takes in an answer, and says whether it was surely more than a round trip on its way.
     pub fn answered(
         &mut self,
         env: &Env,
@@ -166,8 +166,8 @@ impl Look {
         status: Status,
     ) -> Result<bool, Dropped> {
         let place = self.places.get(&peer).map(|&place| place as usize);
-        let entry =
-            &mut self.entries[place.filter(|&it| it < self.polled).ok_or(Dropped::Misdirected)?];
+        let place = place.filter(|&it| it < self.polled).ok_or(Dropped::Misdirected)?;
+        let entry = &mut self.entries[place];
         let waited = env.now.since(entry.polled_at);
         let is_fresh = waited <= ROUND_TRIP_MAX + Duration::from_millis(status.age_ms.into());
         entry.is_prompt |= waited <= ROUND_TRIP_MAX;
@@ -192,7 +192,7 @@ impl Look {
             entry.says =
                 Says::No { band: Band::assigned(&facts.context, &key, Axis::Column).index };
         }
-        Ok(is_fresh)
+        Ok(!is_fresh && place >= self.probed)
     }
 
     /// What the look has heard and whether that passes, if it is not too early to say.
@@ -330,6 +330,12 @@ impl Look {
         let due = &polled[..polled.partition_point(|it| it.is_due(now))];
         let since = self.window(now).unwrap_or(self.began);
         (due.len(), count(due, |it| it.is_prompt && it.heard_at[0] >= since))
+    }
+
+    /// The nonces that were sent only once, a round trip ago or more, and have not come back in time.
+    pub fn overdue(&self) -> impl Iterator<Item = u32> {
+        let asked_once = self.entries[self.probed..self.polled].iter();
+        asked_once.filter(|it| it.is_due(self.tallied_at) && !it.is_prompt).map(|it| it.nonce)
     }
 
     /// The peers that were polled, and have or have not answered.

@@ -145,7 +145,7 @@ impl RollCall {
                 false if !may_beat => (LOOK_COMMITTEE, Manner::Once),
                 false => (LOOK_COMMITTEE, Manner::beating(env, LOOK_COMMITTEE, least)),
             };
-            self.narrow = Some(self.take_look(env, subject, size, manner));
+            self.take_narrow_look(env, subject, size, manner);
         }
         let is_held_up = sampled_at.is_some_and(|at| env.now >= at + WIDE_LOOK_DELAY)
             && self.narrow.as_ref().is_some_and(|look| look.is_older(env.now, ROUND_TRIP_MAX));
@@ -174,7 +174,12 @@ impl RollCall {
         };
         let until = (subject.0.start + LOOK_OTHERS_END).min(env.now + LOOK_OTHERS_SPAN.end);
         let manner = Manner::trickle(answering, LOOK_OTHERS_ANSWERS, env.now..until);
-        self.narrow = Some(self.take_look(env, subject, LOOK_OTHERS_MAX, manner));
+        self.take_narrow_look(env, subject, LOOK_OTHERS_MAX, manner);
+    }
+
+    fn take_narrow_look(&mut self, env: &mut Env, subject: Subject, size: usize, manner: Manner) {
+        self.jam.look_ended(self.narrow.iter().flat_map(Look::overdue));
+        self.narrow = Some(self.take_look(env, subject, size, manner));
     }
 
     fn take_look(
@@ -201,11 +206,11 @@ impl RollCall {
     ) -> Result<(), Dropped> {
         let mut looks = self.narrow.iter_mut().chain(&mut self.wide);
         let is_late = match looks.find(|look| look.has_asked(peer, status.nonce)) {
-            Some(look) => !look.answered(env, facts, peer, status)?,
-            // Answers go on arriving after their look is over. If not held back, they were slow.
+            Some(look) => look.answered(env, facts, peer, status)?,
+            // Answers go on arriving for a while after their look is over.
             None => {
                 self.dismissals.extend(self.undismissed.take(&peer));
-                Duration::from_millis(status.age_ms.into()) < BEAT_MIN
+                self.jam.is_late(status)
             }
         };
         let is_own_fault = env.drowned_since(facts.info.start);
@@ -232,6 +237,7 @@ impl RollCall {
     /// Ends the roll call, and says what it heard last.
     pub fn close(&mut self) -> Heard {
         (self.wide, self.tally_at, self.closed) = (None, None, true);
+        self.jam.look_ended(self.narrow.iter().flat_map(Look::overdue));
         if let Some(look) = self.narrow.take().filter(Look::is_beating) {
             self.dismissals = look.peers(true).collect();
             self.undismissed = look.peers(false).collect();
