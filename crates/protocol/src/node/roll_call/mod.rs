@@ -124,15 +124,15 @@ impl RollCall {
         let sending = Duration::from_millis(1000 * poll_bits / env.link.up_bits_per_s.max(1));
         let is_near = outlook.is_within(LOOK_AHEAD + sending);
         let is_easy = outlook.supply.is_none_or(|supply| supply >= SUPPLY_LEAN);
-        // Beats only save time, and even the slowest are several times a tight allowance.
-        let may_beat = env.allowance().is_none();
+        // Even the slowest beats, or one look at everybody, are several times a tight allowance.
+        let may_spend = env.allowance().is_none();
         let is_due = match &self.narrow {
             None => is_near,
             Some(look) if look.is_beating() => {
                 look.is_older(env.now, BEATS_LAST) || look.is_thin(env.now)
             }
             // The slot has turned out to be lean after all.
-            Some(_) if !is_easy && may_beat => is_near,
+            Some(_) if !is_easy && may_spend => is_near,
             Some(look) => look.is_older(env.now, LOOK_GAP) && sampled_at.is_some(),
         };
         if is_due {
@@ -142,19 +142,14 @@ impl RollCall {
             // Where nearly all say "yes", that settles it, and beats would be wasted.
             let (size, manner) = match is_easy && self.narrow.is_none() {
                 true => (LOOK_COMMITTEE_EASY, Manner::Once),
-                false if !may_beat => (LOOK_COMMITTEE, Manner::Once),
+                false if !may_spend => (LOOK_COMMITTEE, Manner::Once),
                 false => (LOOK_COMMITTEE, Manner::beating(env, LOOK_COMMITTEE, least)),
             };
             self.take_narrow_look(env, subject, size, manner);
         }
         let is_held_up = sampled_at.is_some_and(|at| env.now >= at + WIDE_LOOK_DELAY)
             && self.narrow.as_ref().is_some_and(|look| look.is_older(env.now, ROUND_TRIP_MAX));
-        // Polling everybody must fit into two seconds of the allowance.
-        let is_affordable = env.allowance().is_none_or(|rate| env.network.nodes / 2 <= rate);
-        if is_held_up
-            && is_affordable
-            && self.wide.as_ref().is_none_or(|look| look.is_spent(env.now))
-        {
+        if is_held_up && may_spend && self.wide.as_ref().is_none_or(|look| look.is_spent(env.now)) {
             self.wide = Some(self.take_look(env, subject, usize::MAX, Manner::Once));
         }
     }
