@@ -117,10 +117,8 @@ impl Node {
         }
         self.next_slot = Some(info.slot.saturating_add(1));
         let is_full = self.live.len() == SLOTS_LIVE_MAX;
-        if let Some((info, answers)) =
-            self.live.pop_front_if(|_| is_full).map(LiveSlot::into_answers)
-        {
-            self.epilogue.take_over(info, answers);
+        if let Some(oldest) = self.live.pop_front_if(|_| is_full) {
+            oldest.end(&mut self.epilogue);
         }
         self.live.push_back(LiveSlot::new(env, info, self.settings, self.margin));
     }
@@ -133,8 +131,7 @@ impl Node {
     fn retire(&mut self, slot: LiveSlot) {
         let wanted = (2 * slot.slowest_sync()).max(self.margin.mul_f32(0.9));
         self.margin = wanted.clamp(VERDICT_MARGIN_MIN, VERDICT_MARGIN_MAX);
-        let (info, answers) = slot.into_answers();
-        self.epilogue.take_over(info, answers);
+        slot.end(&mut self.epilogue);
     }
 }
 
@@ -153,6 +150,10 @@ impl Role for Node {
             ) => self.archive.receive(env, from, message),
             Some(Message::Poll(poll)) if let Party::Peer(peer) = from => {
                 self.epilogue.polled(env, peer, poll).unwrap_or_else(|it| env.counters.count(it));
+            }
+            Some(Message::Status(status)) => {
+                self.epilogue.straggler(env, status);
+                env.counters.count(Dropped::Misdirected);
             }
             Some(_) => env.counters.count(Dropped::Misdirected),
             None => {}

@@ -11,7 +11,7 @@ use rand::RngExt;
 
 use super::download::Download;
 use super::pieces::PieceStock;
-use super::roll_call::RollCall;
+use super::roll_call::{Jam, RollCall};
 use super::sampler::Sampler;
 use super::slot::{Addressed, Facts};
 use super::{NodeSettings, OnDenial};
@@ -217,6 +217,10 @@ impl Quest {
         self.download = None;
         let missing = self.sampler.as_mut().map(Sampler::give_up).unwrap_or_default();
         Some(Verdict { slot, header, reason, missing, heard: self.roll_call.close() })
+    }
+
+    pub fn into_jam(self) -> Jam {
+        self.roll_call.into_jam()
     }
 
     /// Ends the quest with no verdict at all.

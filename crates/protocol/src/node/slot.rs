@@ -16,7 +16,7 @@ use super::pages::{PageStock, Seen};
 use super::pieces::PieceStock;
 use super::quest::Quest;
 use super::relay::{Parcel, Relay};
-use super::roll_call::Answers;
+use super::roll_call::{Answers, Epilogue};
 use super::spinner::{Pace, Spinner};
 use crate::archive::Archive;
 use crate::tuning::AFTERMATH;
@@ -121,9 +121,9 @@ impl LiveSlot {
         now >= self.facts.info.live_until()
     }
 
-    /// All that outlives the slot outside the archive.
-    pub fn into_answers(self) -> (Arc<SlotInfo>, Answers) {
-        (self.facts.info, self.answers)
+    /// Hands over all that outlives the slot outside the archive.
+    pub fn end(self, epilogue: &mut Epilogue) {
+        epilogue.take_over(self.facts.info, self.answers, self.quest.into_jam());
     }
 
     /// The longest that the disk took in this slot. One that never answered took too long.

@@ -7,23 +7,33 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use super::Answers;
+use super::{Answers, Jam};
 use crate::node::slot::Addressed;
 use crate::tuning::SLOTS_LIVE_MAX;
-use crate::wire::Poll;
+use crate::wire::{Poll, Status};
 use crate::{Dropped, Env, SlotInfo, Time, Validator};
 
 #[derive(Default)]
 pub(in crate::node) struct Epilogue {
     slots: VecDeque<(Arc<SlotInfo>, Answers)>,
+    /// The signs of a jam in the last of them.
+    jam: Jam,
 }
 
 impl Epilogue {
-    pub fn take_over(&mut self, info: Arc<SlotInfo>, answers: Answers) {
+    pub fn take_over(&mut self, info: Arc<SlotInfo>, answers: Answers, jam: Jam) {
         if self.slots.len() > SLOTS_LIVE_MAX {
             self.slots.pop_front();
         }
         self.slots.push_back((info, answers.pared()));
+        self.jam = jam;
+    }
+
+    /// Takes in an answer to our own roll call, which can now only show a jam.
+    pub fn straggler(&mut self, env: &mut Env, status: Status) {
+        if let Some((info, _)) = self.slots.back().filter(|(info, _)| info.slot == status.slot) {
+            self.jam.straggler(env, info, status);
+        }
     }
 
     pub fn polled(&mut self, env: &Env, asker: Validator, poll: Poll) -> Result<(), Dropped> {

@@ -10,10 +10,11 @@ use rustc_hash::FxHashSet;
 
 use crate::tuning::{BEAT_MIN, JAM_LATE_MIN, JAM_POLLS_MIN, JAM_TIMELY_SHARE};
 use crate::wire::Status;
+use crate::{Env, SlotInfo};
 
-/// The signs in one slot. They outlast a look, since in a deep jam its answers do.
+/// The signs in one slot. They outlast its looks and the slot itself, as a deep jam's answers do.
 #[derive(Default)]
-pub(super) struct Jam {
+pub(in crate::node) struct Jam {
     is_starved: bool,
     /// Late answers since a look last heard enough.
     late: usize,
@@ -37,13 +38,21 @@ impl Jam {
         }
     }
 
-    /// Whether an answer to a look that has ended is late, and not because it was held back.
-    pub fn is_late(&mut self, status: Status) -> bool {
-        self.overdue.remove(&status.nonce) && Duration::from_millis(status.age_ms.into()) < BEAT_MIN
+    /// Takes in an answer to a look that has ended. It is late unless it was held back.
+    pub fn straggler(&mut self, env: &mut Env, info: &SlotInfo, status: Status) {
+        let held = Duration::from_millis(status.age_ms.into());
+        if self.overdue.remove(&status.nonce) && held < BEAT_MIN {
+            self.late_answer(env, info);
+        }
     }
 
-    /// Counts a late answer, and says whether it is the one that shows a jam.
-    pub fn late_answer(&mut self) -> bool {
+    pub fn late_answer(&mut self, env: &mut Env, info: &SlotInfo) {
+        if !env.drowned_since(info.start) && self.is_shown_by_one_more() {
+            env.note_jam(info.slot);
+        }
+    }
+
+    fn is_shown_by_one_more(&mut self) -> bool {
         self.late += 1;
         let is_shown = self.is_starved && self.late >= JAM_LATE_MIN;
         is_shown && !std::mem::replace(&mut self.is_reported, true)
@@ -57,7 +66,7 @@ mod tests {
     fn reports(timely: usize, late: usize) -> usize {
         let mut jam = Jam::default();
         jam.tallied(1000, timely);
-        (0..late).filter(|_| jam.late_answer()).count()
+        (0..late).filter(|_| jam.is_shown_by_one_more()).count()
     }
 
     #[test]

@@ -21,7 +21,7 @@ use rustc_hash::FxHashSet;
 
 pub(super) use self::answers::Answers;
 pub(super) use self::epilogue::Epilogue;
-use self::jam::Jam;
+pub(super) use self::jam::Jam;
 use self::look::Look;
 use self::manner::{Manner, beaters};
 pub use self::threshold::Threshold;
@@ -106,7 +106,7 @@ impl RollCall {
             let Some((heard, passed)) = look.tally(env, threshold) else { continue };
             (self.heard, self.passed) = (heard, passed);
             if passed {
-                self.tally_at = None;
+                (self.tally_at, self.jam) = (None, Jam::default());
                 return env.note(facts.info.slot, EventKind::RollCallPassed(heard));
             }
         }
@@ -200,19 +200,23 @@ impl RollCall {
         status: Status,
     ) -> Result<(), Dropped> {
         let mut looks = self.narrow.iter_mut().chain(&mut self.wide);
-        let is_late = match looks.find(|look| look.has_asked(peer, status.nonce)) {
-            Some(look) => look.answered(env, facts, peer, status)?,
+        match looks.find(|look| look.has_asked(peer, status.nonce)) {
+            Some(look) => {
+                if look.answered(env, facts, peer, status)? {
+                    self.jam.late_answer(env, &facts.info);
+                }
+            }
             // Answers go on arriving for a while after their look is over.
             None => {
                 self.dismissals.extend(self.undismissed.take(&peer));
-                self.jam.is_late(status)
+                self.jam.straggler(env, &facts.info, status);
             }
-        };
-        let is_own_fault = env.drowned_since(facts.info.start);
-        if is_late && !is_own_fault && !self.passed && self.jam.late_answer() {
-            env.note_jam(facts.info.slot);
         }
         Ok(())
+    }
+
+    pub fn into_jam(self) -> Jam {
+        self.jam
     }
 
     pub fn has_passed(&self) -> bool {
