@@ -9,8 +9,8 @@ had seen only one file of the lab's checks, for a review, and none of the system
 A devnet's nodes cannot be asked anything. So the checker adds *witnesses*: gateways that are run by hand,
 and whose consensus client it is. It seats them on the committee, and asks for all their verdicts every second.
 
-The check was made three times. [The second](#the-second-check) followed large changes to the protocol.
-[The third](#the-third-check) lasted an hour, and also checked the checker.
+The check was made four times. [The second](#the-second-check) followed large changes to the protocol.
+[The third](#the-third-check) lasted an hour, and also checked the checker. [The fourth](#the-fourth-check) followed the packet allowance.
 
 ## What is promised
 
@@ -320,3 +320,62 @@ Since 1a1cf76 a devnet's malicious nodes skip the real sync. **No test became le
 
 Only [a-cheap-node.md](a-cheap-node.md) had said so, while performance.md set a version with this change beside one without it.
 That page, lab.md and the journals of the devnet and of the real machines now say it. No simulated figure is touched.
+
+## The fourth check
+
+A fourth person repeated the check at 7015f94, with the checker unchanged, and then read the roll call's latest changes.
+**No verdict changed, no "available" was false, no confirmed payload was lost, and no steady member was late.** Line G7 was
+violated, and the reading found a way to feign a jam.
+
+### On 12 machines (real, scaled down)
+
+Ten virtual machines of two or four cores ran the nodes, one the builder and one the clients, with an MTU of 1,500. The last run had
+four hosts fewer. Each run was made once, and no host was overloaded.
+
+| Scenario | Nodes | Slots | Puts confirmed | Gets | Verdicts heard | Committee on time | Violated |
+|---|---|---|---|---|---|---|---|
+| `hosts.toml`, `--grid 16` | 313 | 33 | 320 | 7,133 | 14,017 | 100%, p99 1,479 ms | G7 |
+| `local.toml`, with no clients | 320 | 15 | | | | 100%, p99 1,643 ms | none of the lab's checks |
+| 40% liars and 5% corrupt, grid 16 | 160 | 13 | 78 | 1,701 | 2,048 | 100%, p99 1,010 ms | nothing |
+
+**Slot 11 of `local.toml` passed,** with 35 of 35, for the first time on several machines.
+
+In the first run the faults struck four hosts in turn, each with 5% of the nodes, a gateway and a witness: six power cuts, of which two
+emptied the disk and one followed a slow disk; pauses of 13 s and 1 s; a partition, and one in one direction; and clocks 10 s slow and
+2 hours fast. All ten hosts lost power twice. Then the builder was killed, and every payload came back from each of nine gateways.
+
+That plan slipped by up to 11 s, so only one cut came right after a vote. The last run was added for that: five cuts, each ordered
+within 10 ms of hearing a witness's vote and done in about a second. One emptied the disk, one hit a slow disk, and two hit all six hosts.
+
+None of the nine gateways counted a jam in the first run. A devnet's other nodes do not record one. Three votes were heard at 10 s,
+from witnesses whose clocks were 10 s slow. Lines 5a, 5c, 5e and O were not observed.
+
+**G7: the largest payload was starved.** None of its five puts was confirmed. Four were at gateways that lost power first, and one of
+those had reached a blob. The fifth, at a gateway that nothing touched, got a 503 after 96 s, while five addresses kept every blob full.
+The likely cause is that its turn lies a blob ahead for each client of its gateway, and that the queue's clock moves the slower, the more
+gateways are busy. So a put can lapse before its turn.
+
+### Colluders alone could feign a jam (simulated, scaled down)
+
+A node suspects a jam when under a fifth of 160 or more polls are answered in time, since the honest alone give a third. But in the worst view
+that assumption E allows they give 27%, and a short run of polls then falls below a fifth by chance. Colluders can supply the late answers.
+
+With `views = { known = 0.7, malicious_always_known = true }`, 5% crashed, and 60% who delay everything by 400 to 700 ms, at grid 64 and seed 1,
+two of about 420 honest nodes outside the committee said "unavailable" in every slot after the first, but for one in which one of them was a member.
+They were polling at the pace of an allowance, which takes half an hour to be forgotten. With silent colluders, or full views, none
+did so in ten slots. The committee was on time throughout. `colluders_who_answer_late_cannot_feign_a_jam` has full views and allows 1%, so it cannot see this.
+
+We found no way from the allowance to a false "available". It changes when polls are sent and which looks are taken, and no rule by which one passes.
+
+### A changed test
+
+The racks of the two tests of crowded hosts went from 25,000 packets a second to 20,000, and the told share from 580 to 465, because
+the committee had survived slot 0 and the test needs it to miss. **That is as strict or stricter:** no assertion changed, and the nodes
+must do the same with a fifth less. The old figures were also run on this commit (simulated, scaled down):
+
+| Racks | Told | Members on time in slot 0 | In slots 1 and 2 |
+|---|---|---|---|
+| 25,000 | 580 | 6 of 6 | 21 of 21 |
+| 25,000 | nothing | 6 of 6 | 21 of 21 |
+| 22,500 | nothing | 5 of 6 | 21 of 21 |
+| 20,000 | nothing | 3 of 6 | 21 of 21 |
