@@ -39,6 +39,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 - [Where the slowest 1% spend their time](the-slowest-percent.md)
 - [A cheap node: fewer wake-ups, and fewer packets at one moment](a-cheap-node.md)
 - [What broke on real machines](real-machines.md)
+- [Crowded hosts: an allowance of packets](crowded-hosts.md)
 
 ## The lab and the attacks
 

@@ -55,7 +55,7 @@ simulator said. Nearly every miss that we looked at was waiting for the roll cal
 
 1. **Small packets.** The roll call was a quarter of a node's bytes, but most of its packets, and they left in bursts at
    the rate of the link. With 78 nodes on a host, its interface dropped half of them at above 100,000 a second. Nodes then
-   polled again, and sent 400 kB for the roll call where the simulator's sent 80. The simulator has no shared interface,
+   polled again, and sent 400 kB for the roll call where the simulator's sent 80. The simulator had no shared interface,
    and could not show this. Nodes outside the committee now poll in a trickle, and the hosts' queues are longer. After both,
    78 nodes on a host passed at grid 256.
 2. **Stalls.** A node that was not listening for 100 ms must not trust what it heard, so it looked again from the start.
@@ -106,10 +106,10 @@ packets a slot (*derived* from the count of the lab's 1% losses), where the simu
 that had ended. The others' misses followed: only 3% of all honest nodes were on time.
 
 So the tunnels started it, but **the roll call answers congestion with more packets**, and that is a weakness of ours wherever many
-nodes share a bottleneck. The simulator gives each node a link of its own, and cannot show it. Reading the code afterwards, we found
+nodes share a bottleneck. The simulator gave each node a link of its own, and could not show it. Reading the code afterwards, we found
 two things that must make it worse: a beating look that is replaced is not dismissed, and a finished one dismisses only the peers
-that it has heard. We have not measured their share. Both are changed in 6d5fd32 ([roll-call.md](roll-call.md)), which has
-not run at this size.
+that it has heard. We have not measured their share. Both are changed in 6d5fd32 ([roll-call.md](roll-call.md)). Once the
+simulator had shared interfaces, it showed that this was not enough: [crowded-hosts.md](crowded-hosts.md) goes on from there.
 
 In `calm`, hosts stalled for up to 1.8 s. Three verdicts in 50,000 became durable only at 4.15 to 4.23 s, which fails `decided`, and
 13 custodians in 10,000 lacked their row at the audit after 12 s.
@@ -120,7 +120,7 @@ A rehearsal with as many nodes on a host, but fewer hosts, therefore proves litt
 
 **What stopped the next try** was our budget for machines. They started one every three seconds and were paid for meanwhile, so
 gathering 243 cost more than the runs. Ten slots ran at full size, and none of `victims`. Earlier, requests for 256 and for 128 machines
-at once had failed; in steps of 50 to 80 they came. We would next try 500 hosts or more, or a network without a tunnel.
+at once had failed; in steps of 50 to 80 they came. We would next try the same hosts with `--packets-per-s 1000`.
 
 ## Which hosts
 

@@ -69,8 +69,8 @@ Speed:
 - **It answered delay with more packets.** On crowded real hosts a member's first look failed, and it asked 1,500 other
   peers for the quickest beat, and then again; those it had not yet heard were never dismissed
   ([real-machines.md](real-machines.md)). A retry now asks the same peers, at a third of the rate, and whoever beats after
-  the verdict is dismissed. In the simulator that costs `hostile-silent` about 20 ms. **It has not been run at full size on
-  real machines**, so we do not know that it is enough.
+  the verdict is dismissed. In the simulator that costs `hostile-silent` about 20 ms. That was not enough:
+  see [crowded-hosts.md](crowded-hosts.md).
 - **The beat was bounded by the asker's downlink, and by nothing at the answerer.** The independent check ran a committee of
   200 among 1,250 nodes, four times the usual share. Each node was asked for 5,000 beats a second (derived), the hosts' network
   drowned, and 62% of the committee was on time. The simulator passed the same scenario. A beat is now slowed until a peer owes
