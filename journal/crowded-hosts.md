@@ -34,14 +34,14 @@ Simulated, full scale, racks as above, one slot and one seed each, with every no
 |---|---|---|---|---|---|
 | No racks, for comparison | 1,090 | 2,308 | not run | 2,407 | |
 | Beats every 240 ms; others ask at 65% of the allowance | 99.0% | 2,333 | not run | 94.2% | |
-| The same at 40% | 99.5% | not run | **88%** | 97.8% | 0554260 |
+| The same at 40% | 99.5% | not run | **88%** | 97.8% | 4c21fac |
 | And a jammed member stops its beats, and jammed others stop asking | 99.5% | not run | not run | 97.1% | 734971a |
 | **No beats, and a new poll every 800 ms** | 1,916 | 2,825 | 2,899 | 2,987 | bc7a48d |
 
 **Reacting within the slot gained nothing.** A node needs 400 ms to know that an answer is late, by when the queue is as long. And
 much of what fills a host's queue is sent by strangers, whose own answers come promptly. Only room left by everybody helps.
 
-**Slow beats looked right, and were not.** They cost `hostile-liar` almost nothing, and we believed them for half an hour. But its
+**Slow beats looked right, and were not.** They cost `hostile-liar` almost nothing, and we believed them for a while. But its
 liars never answer. We wrote the scenario with liars who do, by mistake, and kept it: six members at 6,000 packets a second each still
 fill a host. Beats only ever saved time. A single poll is as safe, and costs a peer one or two packets.
 
