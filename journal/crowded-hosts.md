@@ -51,8 +51,8 @@ everybody would add to `hostile-turncoat`, which is within 70 ms of being the nu
 
 ## Noticing a jam
 
-Nobody should need a setting to get a working network, so a node that is told nothing watches for one sign: under a fifth of its
-polls are answered in time, some are answered later, and its own link has room. The honest alone are a third, so colluders cannot
+Nobody should need a setting to get a working network, so a node that is told nothing watches for one sign: far fewer of its
+polls are answered in time than the honest alone would answer, some are answered later, and its own link has room. Colluders cannot
 feign the first part. It then assumes 1,000 packets a second, halves that at each further jam, and forgets it over half an hour.
 The slot with the jam is lost.
 
@@ -66,6 +66,10 @@ Simulated, `crowded-hosts` at grid 32 with racks of 20,000, members missed in th
 | **The same, heard after the slot too** | 0, 0, 0, 0, 0, 0 | |
 
 We first blamed the figure of 1,000, and tried 700 and 500. Neither made a difference that we could see.
+
+"Far fewer" was at first under a fifth, since the honest are a third. The [independent check](independent-check.md) showed that
+late colluders could then feign a jam after all. In the worst view the honest are 26%, and among 160 polls luck took about one node in a
+hundred below a fifth. The bar now allows for both.
 
 The first version of the test had racks of 25,000, which did not jam in its first slot, so we narrowed them.
 

@@ -96,8 +96,10 @@ pub const POLLS_HELD_MAX: usize = 2048;
 pub const ASK_ALLOWANCE_SHARE: f64 = 0.4;
 /// The polls from which a look judges whether there is a jam.
 pub const JAM_POLLS_MIN: usize = 160;
-/// The share of them answered in time below which there may be. The honest alone give a third.
-pub const JAM_TIMELY_SHARE: f64 = 0.2;
+/// The share of them that the honest alone answer in time, in the worst view and with the worst loss.
+pub const JAM_HONEST_SHARE: f64 = 0.26;
+/// How far luck may leave them short of that, in square roots of the polls: over five deviations.
+pub const JAM_LUCK: f64 = 2.3;
 /// The late answers that must follow, to show that the link was not just cut. In a deep jam most
 /// are lost, so they are few.
 pub const JAM_LATE_MIN: usize = 3;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 
-use crate::tuning::{BEAT_MIN, JAM_LATE_MIN, JAM_POLLS_MIN, JAM_TIMELY_SHARE};
+use crate::tuning::{BEAT_MIN, JAM_HONEST_SHARE, JAM_LATE_MIN, JAM_LUCK, JAM_POLLS_MIN};
 use crate::wire::Status;
 use crate::{Env, SlotInfo};
 
@@ -27,7 +27,8 @@ impl Jam {
     /// Of `due` peers who have had time to answer, `timely` have.
     pub fn tallied(&mut self, due: usize, timely: usize) {
         if due >= JAM_POLLS_MIN {
-            self.is_starved = (timely as f64) < JAM_TIMELY_SHARE * due as f64;
+            let due = due as f64;
+            self.is_starved = (timely as f64) < JAM_HONEST_SHARE * due - JAM_LUCK * due.sqrt();
             self.late = if self.is_starved { self.late } else { 0 };
         }
     }
@@ -63,14 +64,21 @@ impl Jam {
 mod tests {
     use super::*;
 
-    fn reports(timely: usize, late: usize) -> usize {
+    fn reports((timely, due): (usize, usize), late: usize) -> usize {
         let mut jam = Jam::default();
-        jam.tallied(1000, timely);
+        jam.tallied(due, timely);
         (0..late).filter(|_| jam.is_shown_by_one_more()).count()
     }
 
     #[test]
     fn neither_a_cut_nor_slow_colluders_are_a_jam() {
-        assert_eq!([reports(0, 1), reports(330, 600), reports(50, 600)], [0, 0, 1]);
+        assert_eq!(reports((50, 1000), 600), 1);
+        assert_eq!(reports((0, 1000), 1), 0);
+        assert_eq!(reports((330, 1000), 600), 0);
+    }
+
+    #[test]
+    fn nor_is_bad_luck_in_a_view_that_lacks_many_honest_nodes() {
+        assert_eq!(reports((20, 160), 100), 0);
     }
 }
