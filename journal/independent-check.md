@@ -379,3 +379,20 @@ must do the same with a fifth less. The old figures were also run on this commit
 | 25,000 | nothing | 6 of 6 | 21 of 21 |
 | 22,500 | nothing | 5 of 6 | 21 of 21 |
 | 20,000 | nothing | 3 of 6 | 21 of 21 |
+
+## After the last fix
+
+The check was repeated at 8ed3de0, with the checker unchanged: `run-local`, once, on one machine of 32 cores (real, scaled down).
+**No line was violated.** It had 137 puts confirmed, 1,752 gets and 2,771 verdicts heard. The committee was on time throughout
+(p99 1,707 ms), with 35 of 35 in slot 11. Lines 5a, 5d and 5e were not observed. The hypervisor took 16% of the processors on average
+and 56% at worst, and the run warned of a lag of 663 ms.
+
+**The feigned jam is fixed.** In the scenario above, with seeds 1, 2 and 3, no steady honest node missed in any of ten slots: 0 of 4,370
+verdicts each time (simulated, scaled down). The arithmetic holds too. In the worst view, with the worst loss, the honest answer 25.8% of
+the polls, and the bar lies 5.2 deviations below 26%. The chance of falling under it is below one in a million for each tally; at 160
+polls it was 3%. The price is that a look of 160 polls now notices a jam only when under 8% answer in time. The simulator's test still has
+full views, so only a unit test guards this.
+
+**G7 is not fixed.** It held in this run, where one put of the largest payload was confirmed, in 13.8 s. But the queue is unchanged, and the
+run on 12 machines that starved it was not repeated. [rollups.md](../docs/rollups.md) now states the limit in place of the promise.
+The checker's line stays as it was, so expect `hosts.toml` to violate it again.
