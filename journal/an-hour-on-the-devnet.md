@@ -71,6 +71,27 @@ rose from 115 to 380, and datagrams waited up to 3 s for their processes. Nine v
 slots missed `expect.available`. No verdict was false or changed, and every blob was rebuilt. The last column above is
 that overload. The run was not repeated.
 
+## A hundred and eight minutes
+
+Real, `--grid 16`, the same scenario for 540 slots, at c9ae0be, by `tools/soak/run`. The machine had six cores and nothing else to do.
+**Every check passed,** and every honest node was on time in every slot.
+
+| Slots from | 0 | 90 | 180 | 270 | 360 | 450 |
+|---|---|---|---|---|---|---|
+| Median of the slots' committee p99, ms | 1,134 | 1,134 | 1,127 | 1,117 | 1,119 | 1,131 |
+
+| Mean of ten minutes from | 11 | 31 | 51 | 61 | 71 | 81 | 91 | 101 (eight) |
+|---|---|---|---|---|---|---|---|---|
+| Anonymous memory of all processes, MiB | 534 | 565 | 590 | 604 | 613 | 624 | 633 | 634 |
+| All nodes' disks, MiB | 668 | 1,530 | 2,391 | 2,603 | 2,603 | 2,603 | 2,604 | 2,604 |
+
+The p99, the disks and the number of open files do not drift. **Memory is level from 90 minutes, and not from 60.** Between the two it
+rises by 5%, or 95 KiB a node, nearly all in two steps: 22 MiB at minute 77 and 9 at minute 90. Those are when the verdict log is first
+and next rewritten. The third rewrite, at minute 103, left no step.
+
+A first attempt **failed** and was stopped after 95 slots. It ran on a machine that we were also using for simulations, and that lost up to
+45% of its time to the hypervisor. In two slots, 2 and 3 members missed. We moved the run, and changed only its length.
+
 ## The lab's journals
 
 Under `--slots 0` they grew by about 480 KB a slot at this size until the run was stopped. Now the supervisor moves them
