@@ -54,7 +54,7 @@ everybody would add to `hostile-turncoat`, which is within 70 ms of being the nu
 Nobody should need a setting to get a working network, so a node that is told nothing watches for one sign: far fewer of its
 polls are answered in time than the honest alone would answer, some are answered later, and its own link has room. Colluders cannot
 feign the first part. It then assumes 1,000 packets a second, halves that at each further jam, and forgets it over half an hour.
-The slot with the jam is lost.
+The slot with the jam is lost, and sometimes more.
 
 Simulated, `crowded-hosts` at grid 32 with racks of 20,000, members missed in the slot *after* the first jam, of about nine:
 
@@ -73,7 +73,32 @@ hundred below a fifth. The bar now allows for both.
 
 The first version of the test had racks of 25,000, which did not jam in its first slot, so we narrowed them.
 
-@RESULTS@
+## Results
+
+At 7015f94. The lower bar came afterwards; it left the six seeds above as they were, and these runs were not repeated.
+
+**Simulated, full scale,** with the racks above and each scenario's own seed:
+
+| Scenario | Told | Committee on time, by slot | Committee p99 | All honest nodes on time |
+|---|---|---|---|---|
+| `calm` | 1,000 | 100% in all three | 1,867 ms | 100% |
+| `hostile-liar` | 1,000 | 100% in all five | 2,796 ms | 3 to 4% |
+| `victims` | 1,000 | nobody fooled in four; 100% in the honest one | 2,715 ms | 3% |
+| `calm` | nothing | **98%, 98.5%** | a miss | 80% |
+| `hostile-liar` | nothing | **0%,** 100%, 100% | a miss | 0 to 4% |
+
+So tell them. In `calm` one jam did not teach enough: we think that only the nodes of the worst hosts notice it, while the others go on filling those hosts.
+
+**Real, scaled down.** `tools/hosts/crowd` ran `hostile-liar` at grid 32, which is 625 processes, behind 15 interfaces that the kernel
+held to 20,000 packets a second. Old and new ran alternately, three times each:
+
+| | Members on time in slots 0 to 3, of 9, 7, 7 and 9 | Committee p99, ms | Packets dropped |
+|---|---|---|---|
+| Before (c9ae0be) | 5, 5, 6, 9; and 5, 5, 7, 9; and 5, 2, 6, 9 | a miss | 2.8 to 3.5 million |
+| Told nothing | 5, 7, 7, 9 each time | a miss | 0.4 to 0.6 million |
+| Told 465 (three slots) | all, each time | 2,350, 2,442, 2,482 | none |
+
+Slow beats (4c21fac) passed this too, and sooner: 2,006 to 2,214 ms. We pay that to survive liars who answer.
 ## What it costs
 
 - **In a hostile slot, nodes outside the committee are late.** They need about 1,500 questions in little over a second, which takes
