@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use larkspur_protocol::Reason;
+use larkspur_protocol::{Ground, Reason};
 
 use crate::TARGETS;
 use crate::play::{builder, node, reader};
@@ -37,8 +37,8 @@ fn no_finding_comes_back() {
 #[test]
 fn the_state_machines_seeds_reach_their_goals() {
     let reasons: Vec<_> = node::scripts().iter().map(|it| node::play(it)[0].reason).collect();
-    let (passed, failed) = (Reason::RollCallPassed, Reason::RollCallFailed);
-    let downloaded = Reason::ColumnsDownloaded;
+    let (passed, failed) = (Reason::Available(Ground::Counted), Reason::RollCallFailed);
+    let downloaded = Reason::Available(Ground::Held);
     assert_eq!(reasons[..4], [passed, downloaded, failed, downloaded]);
     // The second script's node knows 16 validators, of whom withholding need not leave any a
     // denier. No roll call may pass on so few, so it downloads, and fails if it is set to refuse.

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use larkspur_grid::{Axis, LineId};
 use larkspur_protocol::wire::{Channel, Cookie, Datagram, Hop, Message};
-use larkspur_protocol::{Band, Heard, Reason, Verdict};
+use larkspur_protocol::{Band, Ground, Heard, Reason, Verdict};
 
 use crate::fixture::{honest, population};
 
@@ -63,7 +63,7 @@ pub fn verdicts() -> Vec<Vec<u8>> {
 /// "Available" in even slots, and "unavailable" in odd ones.
 pub fn some_verdict(slot: u64) -> Verdict {
     let (reason, missing) = match slot % 2 {
-        0 => (Reason::RollCallPassed, vec![]),
+        0 => (Reason::Available(Ground::Counted), vec![]),
         _ => (Reason::SamplesMissing, vec![LineId::new(Axis::Row, 1).position(2)]),
     };
     Verdict { slot, header: Some(honest().id), reason, missing, heard: Heard::default() }

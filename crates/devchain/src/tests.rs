@@ -7,8 +7,8 @@ use std::sync::{Arc, mpsc};
 
 use larkspur_grid::Side;
 use larkspur_protocol::{
-    AddressBook, DevChain, HeaderId, Heard, Input, Keys, NOTICE, Network, Reason, SecretKey,
-    SlotBuilder, SyncedVerdict, Time, Validator, ValidatorSet, Verdict, Vote,
+    AddressBook, DevChain, Ground, HeaderId, Heard, Input, Keys, NOTICE, Network, Reason,
+    SecretKey, SlotBuilder, SyncedVerdict, Time, Validator, ValidatorSet, Verdict, Vote,
 };
 use tempfile::{NamedTempFile, TempDir};
 
@@ -35,7 +35,8 @@ fn deciding_here(log: &NamedTempFile) -> Deciding {
 
 impl Fixture {
     fn vote(&self, slot: u64, header: Option<HeaderId>) -> std::io::Result<()> {
-        let reason = if header.is_some() { Reason::RollCallPassed } else { Reason::NoHeader };
+        let reason =
+            if header.is_some() { Reason::Available(Ground::Counted) } else { Reason::NoHeader };
         let verdict =
             Verdict { slot, header, reason, missing: Vec::new(), heard: Heard::default() };
         let (voter, synced) =

@@ -18,8 +18,8 @@ use larkspur_lab::scenario::Scenario;
 use larkspur_lab::sim::{self, Options, Tamper, stand_in_keys};
 use larkspur_lab::world::World;
 use larkspur_protocol::{
-    Counters, DiskReply, DiskRequest, Event, EventKind, HeaderId, Heard, Input, Machine, Output,
-    Purpose, Reason, SyncedVerdict, Time, Validator, Verdict, Vote, Work,
+    Counters, DiskReply, DiskRequest, Event, EventKind, Ground, HeaderId, Heard, Input, Machine,
+    Output, Purpose, Reason, SyncedVerdict, Time, Validator, Verdict, Vote, Work,
 };
 
 const NETWORK: &str = "
@@ -251,7 +251,7 @@ fn flip_a_bit(bytes: &[u8], index: usize) -> bytes::Bytes {
 }
 
 fn record_available(slot: u64, header: HeaderId) -> Output {
-    let (header, reason) = (Some(header), Reason::RollCallPassed);
+    let (header, reason) = (Some(header), Reason::Available(Ground::Counted));
     let verdict = Verdict { slot, header, reason, missing: Vec::new(), heard: Heard::default() };
     Output::Disk(DiskRequest::RecordVerdict(verdict))
 }

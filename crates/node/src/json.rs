@@ -266,8 +266,7 @@ impl SlotJson {
 /// The name of a verdict's reason, in JSON and in metrics.
 pub(crate) fn reason_name(reason: Reason) -> &'static str {
     match reason {
-        Reason::RollCallPassed => "roll_call_passed",
-        Reason::ColumnsDownloaded => "columns_downloaded",
+        Reason::Available(ground) => ground.name(),
         Reason::NoHeader => "no_header",
         Reason::Equivocation => "equivocation",
         Reason::BadEncoding => "bad_encoding",

@@ -48,6 +48,10 @@ pub enum EventKind {
     SamplesComplete,
     /// The roll call has passed.
     RollCallPassed(Heard),
+    /// The node has the whole blob of this header on its disk, whatever its verdict was.
+    Confirmed(HeaderId),
+    /// The node set out to fetch the whole blob, and the slot ended before it had it.
+    Unconfirmed,
     /// The node's rows, of this band, are on disk.
     RowsSynced(u16),
     /// Lines that the node had on disk have turned out to be damaged or gone.

@@ -116,6 +116,7 @@ pub use endpoint::{Endpoint, Env, LinkRates, Party, Role, Setup};
 pub use event::{Backlog, Counters, Dropped, Event, EventKind, Publication, Purpose};
 pub use header::{Header, HeaderId, HeaderTag};
 pub use identity::{Contact, Identity, Keys, PublicKey, SecretKey, Signature, Validator};
+pub use larkspur_verdict::{Ground, Silence};
 pub use machine::{Computed, Input, Job, Machine, Op, Output, Work};
 pub use node::{Node, NodeSettings, OnDenial, roll_call};
 pub use reader::{Progress, Read, ReadError, Reader, ReaderSetup, Retrieved};

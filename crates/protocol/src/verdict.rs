@@ -7,18 +7,17 @@ use std::fmt;
 
 use bytes::BufMut;
 use larkspur_grid::{Column, Hash, Position, Row};
+use larkspur_verdict::Ground;
 
 use crate::identity::digest;
 use crate::wire::{Cursor, Malformed};
 use crate::{HeaderId, Keys, Signature, Validator, ValidatorSet};
 
-/// Why a node decided as it did. Only `RollCallPassed` and `ColumnsDownloaded` mean "available".
+/// Why a node decided as it did. Every reason but the first means "unavailable".
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reason {
-    /// Every sample verified, and the roll call passed.
-    RollCallPassed,
-    /// Every sample verified, and so did the columns fetched when the roll call was denied.
-    ColumnsDownloaded,
+    /// Every sample verified, and this ground shows that the blob can be rebuilt.
+    Available(Ground),
     /// No header and manifest arrived.
     NoHeader,
     /// The builder signed two headers.
@@ -35,16 +34,21 @@ pub enum Reason {
 
 impl Reason {
     /// Every reason, in the order of their codes.
-    pub const ALL: [Reason; 8] = [
-        Self::RollCallPassed,
-        Self::ColumnsDownloaded,
+    pub const ALL: [Reason; 9] = [
+        Self::Available(Ground::Silence),
+        Self::Available(Ground::Held),
         Self::NoHeader,
         Self::Equivocation,
         Self::BadEncoding,
         Self::SamplesMissing,
         Self::RollCallFailed,
         Self::Late,
+        Self::Available(Ground::Counted),
     ];
+
+    fn code(self) -> u8 {
+        Self::ALL.iter().position(|&it| it == self).expect("every reason is listed") as u8
+    }
 }
 
 /// What a roll call heard.
@@ -83,7 +87,12 @@ impl Verdict {
 
     /// Whether it says "available".
     pub fn is_available(&self) -> bool {
-        matches!(self.reason, Reason::RollCallPassed | Reason::ColumnsDownloaded)
+        self.ground().is_some()
+    }
+
+    /// What its "available" rests on, or `None` if it says "unavailable".
+    pub fn ground(&self) -> Option<Ground> {
+        if let Reason::Available(ground) = self.reason { Some(ground) } else { None }
     }
 
     /// The encoding on disk.
@@ -92,7 +101,7 @@ impl Verdict {
         out.put_u64_le(self.slot);
         out.put_u8(self.header.is_some().into());
         out.put_slice(&self.header.map_or([0; 32], |id| id.0));
-        out.put_u8(self.reason as u8);
+        out.put_u8(self.reason.code());
         let Heard { polled, answered, noes, noes_allowed } = self.heard;
         [polled, answered, noes, noes_allowed].into_iter().for_each(|n| out.put_u32_le(n));
         let missing = &self.missing[..self.missing.len().min(Self::MISSING_MAX)];
@@ -129,8 +138,12 @@ impl fmt::Display for Verdict {
              and {noes} noes against {noes_allowed} allowed"
         );
         match self.reason {
-            Reason::RollCallPassed => write!(f, "available: all samples verified, and {heard}"),
-            Reason::ColumnsDownloaded => write!(f, "available: whole columns passed after {heard}"),
+            Reason::Available(Ground::Held) => {
+                write!(f, "available (held): all samples verified, and the whole blob is on disk")
+            }
+            Reason::Available(ground) => {
+                write!(f, "available ({ground}): all samples verified, and {heard}")
+            }
             Reason::NoHeader => write!(f, "unavailable: no header arrived"),
             Reason::Equivocation => write!(f, "unavailable: the builder signed two headers"),
             Reason::BadEncoding => write!(f, "unavailable: a column failed the encoding check"),

@@ -3,7 +3,9 @@
 
 use larkspur_grid::Axis;
 use larkspur_protocol::wire::Message;
-use larkspur_protocol::{Endpoint, EventKind, Node, NodeSettings, OnDenial, Reason, Verdict};
+use larkspur_protocol::{
+    Endpoint, EventKind, Ground, Node, NodeSettings, OnDenial, Reason, Verdict,
+};
 
 use super::peers::bare_pair;
 use super::{Play, Step, script};
@@ -74,7 +76,7 @@ fn check_available(play: &Play, verdict: &Verdict) {
     let committee = play.net.population.committee(verdict.slot);
     let from_members = yeses.iter().filter(|(_, who)| committee.contains(who)).count();
     let is_enough = yeses.len() >= NODES / 4 || (!committee.contains(&NODE) && from_members >= 2);
-    assert!(verdict.reason != Reason::RollCallPassed || is_enough, "only {yeses:?} said yes");
+    assert!(verdict.ground() == Some(Ground::Held) || is_enough, "only {yeses:?} said yes");
 }
 
 /// A slot and the fetching of its row, a restart and its repair, and then some requests.

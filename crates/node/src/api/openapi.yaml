@@ -465,7 +465,7 @@ components:
         available: { type: boolean }
         header: { $ref: "#/components/schemas/HashOrNull" }
         reason:
-          enum: [roll_call_passed, columns_downloaded, no_header, equivocation, bad_encoding,
+          enum: [held, counted, silence, no_header, equivocation, bad_encoding,
                  samples_missing, roll_call_failed, late]
         explanation: { type: string }
         missing_samples:

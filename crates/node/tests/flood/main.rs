@@ -13,7 +13,7 @@ use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 
 use larkspur_protocol::wire::Message;
-use larkspur_protocol::{Input, Reason, SecretKey, Time};
+use larkspur_protocol::{Ground, Input, Reason, SecretKey, Time};
 
 use self::hostile::Hostile;
 use self::support::{Fixtures, Population, TestNet, Who, blob, ms};
@@ -120,10 +120,10 @@ fn a_million_hostile_datagrams_leave_memory_flat_and_verdicts_right() {
 
     let header = |slot| Some(Fixtures::new(&siege.net.population, slot, &blob(0)).id);
     let expected = [
-        (Reason::RollCallPassed, header(0)),
+        (Reason::Available(Ground::Counted), header(0)),
         (Reason::NoHeader, None),
         (Reason::SamplesMissing, header(2)),
-        (Reason::RollCallPassed, header(3)),
+        (Reason::Available(Ground::Counted), header(3)),
     ];
     assert_eq!(verdicts.iter().map(|it| (it.reason, it.header)).collect::<Vec<_>>(), expected);
 }

@@ -4,6 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use larkspur_grid::{Line, LineId, Manifest};
+use larkspur_verdict::Silence;
 
 use crate::{RETENTION, Seeding};
 
@@ -32,6 +33,8 @@ impl fmt::Display for OnDenial {
 pub struct NodeSettings {
     /// How long to keep and serve each slot's lines. By default it is [`RETENTION`].
     pub retention: Duration,
+    /// Whether it may say "available" on the ground of silence.
+    pub silence: Silence,
     /// See [`OnDenial`].
     pub on_denial: OnDenial,
     /// How it seeds, if it is a builder.
@@ -72,6 +75,7 @@ impl Default for NodeSettings {
         let (retention, on_denial) = (RETENTION, OnDenial::default());
         Self {
             retention,
+            silence: Silence::default(),
             on_denial,
             seeding: Seeding::Auto,
             #[cfg(feature = "unsafe-switches")]

@@ -71,7 +71,7 @@ impl LiveSlot {
         Self {
             spread: Spread::new(env, &slot, settings.column_check()),
             sample_server: SampleServer::default(),
-            roll_call: RollCall::new(env, &slot),
+            roll_call: RollCall::new(env, &slot, settings.silence),
             decider: Some(Decider::new(&slot, settings, margin)),
             out_at: slot.info.start + OUT_AT_LATEST,
             supply_heeded_at: slot.info.start + env.rng.random_range(SUPPLY_HEEDED),

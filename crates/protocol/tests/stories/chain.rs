@@ -2,7 +2,7 @@
 
 #![allow(clippy::disallowed_methods, reason = "votes are made here without a verdict log")]
 
-use larkspur_protocol::{HeaderId, Heard, NOTICE, Reason, SyncedVerdict, VoteTally};
+use larkspur_protocol::{Ground, HeaderId, Heard, NOTICE, Reason, SyncedVerdict, VoteTally};
 use larkspur_protocol::{Verdict, Vote, VoteError};
 
 use crate::support::{Population, Who, ms};
@@ -47,10 +47,10 @@ fn each_slot_draws_its_own_committee_with_nobody_twice() {
 fn a_vote_counts_once_and_its_first_word_stands() {
     let (population, mut tally, members) = tally();
     let mut add = |who, reason| tally.add(&*population.keys[0], &vote(&population, who, 0, reason));
-    assert_eq!(add(members[0], Reason::RollCallPassed), Ok(()));
-    assert_eq!(add(members[0], Reason::RollCallPassed), Ok(()));
+    assert_eq!(add(members[0], Reason::Available(Ground::Counted)), Ok(()));
+    assert_eq!(add(members[0], Reason::Available(Ground::Counted)), Ok(()));
     assert_eq!(add(members[1], Reason::SamplesMissing), Ok(()));
-    assert_eq!(add(members[1], Reason::RollCallPassed), Err(VoteError::Contradicts));
+    assert_eq!(add(members[1], Reason::Available(Ground::Counted)), Err(VoteError::Contradicts));
     assert_eq!((tally.cast(), tally.available()), (2, 1));
 }
 
@@ -59,7 +59,7 @@ fn votes_from_outside_the_committee_or_the_slot_do_not_count() {
     let (population, mut tally, members) = tally();
     let outsider = population.nodes().find(|who| !members.contains(who)).unwrap();
     for (who, slot) in [(outsider, 0), (members[0], 1)] {
-        let vote = vote(&population, who, slot, Reason::RollCallPassed);
+        let vote = vote(&population, who, slot, Reason::Available(Ground::Counted));
         assert_eq!(tally.add(&*population.keys[0], &vote), Err(VoteError::NotInCommittee));
     }
 }

@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use larkspur_grid::{Column, Position, Row};
 use larkspur_protocol::wire::{Channel, Datagram, Message, VERSION};
-use larkspur_protocol::{HeaderId, Heard, Reason, Validator, Verdict};
+use larkspur_protocol::{Ground, HeaderId, Heard, Reason, Validator, Verdict};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -71,7 +71,8 @@ fn a_verdict_has_its_pinned_bytes() {
 
 #[test]
 fn available_without_a_header_is_not_a_verdict() {
-    let nameless = Verdict { header: None, reason: Reason::RollCallPassed, ..verdict() };
+    let nameless =
+        Verdict { header: None, reason: Reason::Available(Ground::Counted), ..verdict() };
     assert!(Verdict::from_bytes(&nameless.to_bytes()).is_err());
 }
 

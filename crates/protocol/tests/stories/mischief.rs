@@ -57,7 +57,7 @@ fn damaged_copies_from_most_validators_cost_no_verdict_and_no_line() {
         run_with_rogues(&mut net, seed, |who| who < 14);
         for who in 14..NODES {
             let reason = net.verdict(who, 0).map(|it| it.reason);
-            assert_eq!(reason, Some(Reason::RollCallPassed), "{shape:?}");
+            assert!(matches!(reason, Some(Reason::Available(_))), "{shape:?}");
             let has = |axis| net.hosts[who].disk.bands.contains_key(&(0, axis));
             assert!(has(Axis::Column) && has(Axis::Row), "{shape:?}");
         }

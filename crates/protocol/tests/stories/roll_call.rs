@@ -6,7 +6,7 @@ use std::time::Duration;
 use larkspur_grid::{LineId, Position};
 use larkspur_protocol::roll_call::Schedule;
 use larkspur_protocol::wire::{Message, Poll, Witnesses};
-use larkspur_protocol::{Band, Counters, EventKind, Input, Machine, Output, Reason, Time};
+use larkspur_protocol::{Band, Counters, EventKind, Ground, Input, Machine, Output, Reason, Time};
 use larkspur_protocol::{Header, NOTICE, Op, SLOT, Verdict, Work};
 
 use crate::support::{Fixtures, Population, TestNet, Who, blob, ms};
@@ -155,19 +155,22 @@ fn silent_majority(who: Who) -> Peer {
 
 #[test]
 fn samples_and_yeses_make_available() {
-    assert_eq!(Stage::new().play_out(|_| Peer::Holds(ms(100))).reason, Reason::RollCallPassed);
+    assert_eq!(
+        Stage::new().play_out(|_| Peer::Holds(ms(100))).reason,
+        Reason::Available(Ground::Counted)
+    );
 }
 
 #[test]
 fn silent_peers_do_not_stall_the_roll_call() {
-    assert_eq!(Stage::new().play_out(silent_majority).reason, Reason::RollCallPassed);
+    assert_eq!(Stage::new().play_out(silent_majority).reason, Reason::Available(Ground::Silence));
 }
 
 #[test]
 fn a_truthful_no_that_is_never_taken_back_falls_out_of_the_window() {
     let mut stage = Stage::new();
     stage.play(ms(1500), |_| Peer::Lacks(ms(50)));
-    assert_eq!(stage.play_out(silent_majority).reason, Reason::RollCallPassed);
+    assert_eq!(stage.play_out(silent_majority).reason, Reason::Available(Ground::Silence));
 }
 
 /// A machine that takes in its inputs, but is not polled until some time.
@@ -237,7 +240,7 @@ fn a_victim_whose_samples_are_all_served_hears_the_honest_noes() {
 
 #[test]
 fn a_victim_is_fooled_if_no_honest_node_can_reach_it() {
-    assert_eq!(Stage::new().play_out(only_colluders).reason, Reason::RollCallPassed);
+    assert_eq!(Stage::new().play_out(only_colluders).reason, Reason::Available(Ground::Silence));
 }
 
 #[test]
@@ -276,7 +279,7 @@ fn forged_headers_cost_the_packet_path_nothing_and_a_stream_of_them_does_not_sta
         let forgery = Message::Header { slot: 0, header: Box::new(header) };
         stage.flying.push((stage.start + ms(25) * turn, who, forgery));
     }
-    assert_eq!(stage.play_out(silent_majority).reason, Reason::RollCallPassed);
+    assert_eq!(stage.play_out(silent_majority).reason, Reason::Available(Ground::Silence));
     assert_eq!(take_checks(&mut stage), 0);
 }
 
@@ -435,7 +438,7 @@ fn the_samples_in_a_dead_band_are_rebuilt_from_their_rows() {
     let own = stage.net.population.column_band(stage.voter, 0);
     let dead = Band { index: own.index ^ 1, ..own };
     stage.dead_band = Some(dead);
-    assert_eq!(stage.play_out(|_| Peer::Holds(ms(50))).reason, Reason::RollCallPassed);
+    assert_eq!(stage.play_out(|_| Peer::Holds(ms(50))).reason, Reason::Available(Ground::Counted));
     let mut rebuilt = 0;
     for event in &stage.net.hosts[stage.voter].events {
         if let EventKind::SampleVerified(position, cell) = &event.kind {

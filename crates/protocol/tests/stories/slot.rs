@@ -4,7 +4,9 @@ use larkspur_grid::{Axis, Column, Grid, Position, Row, Side, extend};
 use larkspur_protocol::tuning::sampling::VERDICT_MARGIN_MIN;
 use larkspur_protocol::wire::{BAND_CUSTODIANS, Poll, Witnesses};
 use larkspur_protocol::wire::{Hop, Message};
-use larkspur_protocol::{DEADLINE, EventKind, GRACE_PERIOD, Input, Reason, SlotInfo, VoteTally};
+use larkspur_protocol::{
+    DEADLINE, EventKind, GRACE_PERIOD, Ground, Input, Reason, SlotInfo, VoteTally,
+};
 
 use crate::support::{Fixtures, Population, Sent, TestNet, Who, blob, ms};
 
@@ -39,7 +41,10 @@ fn everybody_finds_an_honest_blob_available_and_holds_its_columns() {
     assert_eq!(votes_for(&net, 0), NODES / 2);
     for who in net.population.nodes() {
         let verdict = net.verdict(who, 0).unwrap();
-        assert_eq!((verdict.reason, verdict.header), (Reason::RollCallPassed, Some(fixtures.id)));
+        assert_eq!(
+            (verdict.reason, verdict.header),
+            (Reason::Available(Ground::Counted), Some(fixtures.id))
+        );
         let held = &net.hosts[who].disk.bands[&(0, Axis::Column)].lines;
         let assigned = net.population.column_band(who, 0).lines().map(|id| fixtures.grid.line(id));
         assert!(assigned.eq(held.iter().map(|line| (**line).clone())));
@@ -192,7 +197,7 @@ fn a_restarted_node_sits_out_the_slot_even_with_no_disk_and_joins_the_next() {
 
     assert_eq!(reason(&net, voter, 0), None);
     assert_eq!(net.hosts[voter].votes.iter().filter(|vote| vote.slot == 0).count(), 1);
-    assert_eq!(reason(&net, voter, 1), Some(Reason::RollCallPassed));
+    assert_eq!(reason(&net, voter, 1), Some(Reason::Available(Ground::Counted)));
 }
 
 #[test]

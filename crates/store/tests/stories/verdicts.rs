@@ -2,13 +2,13 @@
 
 use std::sync::{Arc, Barrier};
 
-use larkspur_protocol::{DiskError, DiskRequest, HeaderId, Heard, Reason, Verdict};
+use larkspur_protocol::{DiskError, DiskRequest, Ground, HeaderId, Heard, Reason, Verdict};
 use larkspur_store::{FakeFolder, Fault, Folder, RealFolder, Store};
 
 use crate::open;
 
 fn yes(slot: u64) -> Verdict {
-    let (header, reason) = (Some(HeaderId([7; 32])), Reason::RollCallPassed);
+    let (header, reason) = (Some(HeaderId([7; 32])), Reason::Available(Ground::Counted));
     Verdict { slot, header, reason, missing: Vec::new(), heard: Heard::default() }
 }
 

@@ -27,6 +27,7 @@ mod sources;
 use std::time::Duration;
 
 use larkspur_grid::{LineId, Position};
+use larkspur_verdict::Ground;
 
 use self::download::Download;
 pub(super) use self::sample_server::SampleServer;
@@ -125,8 +126,9 @@ impl Decider {
         let sampler = self.sampler.as_mut()?;
         sampler.advance(env, slot, estimate);
         let known = self.known.as_ref().filter(|_| sampler.is_complete())?;
-        if roll_call.has_passed() || !self.settings.needs_roll_call() {
-            return Some(Reason::RollCallPassed);
+        let unchecked = (!self.settings.needs_roll_call()).then_some(Ground::Silence);
+        if let Some(ground) = roll_call.ground().or(unchecked) {
+            return Some(Reason::Available(ground));
         }
         if self.settings.on_denial != OnDenial::Download || !slot.in_committee {
             return None;
@@ -137,7 +139,7 @@ impl Decider {
         }
         let lines = self.download.take_if(|download| download.advance(env))?.into_columns();
         archive.hand_on(env, &Custody { lines, ..known.clone() });
-        Some(Reason::ColumnsDownloaded)
+        Some(Reason::Available(Ground::Held))
     }
 
     fn what_is_lacking(&self, roll_call: &RollCall) -> Reason {
@@ -145,7 +147,7 @@ impl Decider {
             Some(sampler) if self.known.is_some() && !sampler.is_complete() => {
                 Reason::SamplesMissing
             }
-            Some(_) if self.known.is_some() && roll_call.has_passed() => Reason::Late,
+            Some(_) if self.known.is_some() && roll_call.ground().is_some() => Reason::Late,
             Some(_) if self.known.is_some() => Reason::RollCallFailed,
             _ => Reason::NoHeader,
         }

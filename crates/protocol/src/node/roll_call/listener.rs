@@ -20,7 +20,7 @@ use crate::tuning::roll_call::{
     DOWN_MAX, HEALTHY_MISSING, HEALTHY_WAIT, ONE_WAY_MAX, ROUND_TRIP_MAX, TALLY_GAP,
 };
 use crate::wire::Witnesses;
-use crate::{DEADLINE, Dropped, Env, HeaderTag, Heard, Time, Validator};
+use crate::{DEADLINE, Dropped, Env, Ground, HeaderTag, Heard, Time, Validator};
 
 /// The share of yeses from the committee that shows that its honest members have begun to pass.
 const MEMBERS_PASSED: f64 = 0.1;
@@ -235,22 +235,25 @@ impl Listener {
     }
 
     /// Takes a tally if one is due, and says whether the roll call has passed.
-    pub fn passes(&mut self, now: Time, bands: usize) -> bool {
+    pub fn passes(&mut self, now: Time, bands: usize) -> Option<Ground> {
         self.pollers().for_each(|poller| poller.tick(now));
         if !self.has_news || (self.tallied_at..self.tallied_at + TALLY_GAP).contains(&now) {
-            return false;
+            return None;
         }
         (self.has_news, self.tallied_at) = (false, now);
         let custodians = self.custodians.as_ref();
         let mut pollers = self.committee.iter().chain(custodians.map(|(poller, _)| poller));
-        let judgement = pollers.find_map(|poller| poller.passing_count(&self.rule)).or_else(|| {
+        let count = pollers.find_map(|poller| poller.passing_count(&self.rule));
+        let judgement = count.or_else(|| {
             let (poller, silence) = custodians.filter(|_| now <= self.listening_time.end)?;
             silence.best_window(&self.rule, bands, |index| poller.group_if_lacking(index))
         });
         if let Some(Judgement { found, allowed }) = judgement {
             (self.heard.noes, self.heard.noes_allowed) = (found, allowed);
         }
-        judgement.is_some_and(Judgement::passes)
+        judgement
+            .filter(|it| it.passes())
+            .map(|_| count.map_or(Ground::Silence, |_| Ground::Counted))
     }
 
     /// Whether the latest tally had too many noes, or the view is too thin for silence to pass.

@@ -44,6 +44,8 @@ mod witness;
 
 use std::sync::Arc;
 
+use larkspur_verdict::{Ground, Silence};
+
 use self::listener::Listener;
 pub use self::rule::{Count, Judgement, Premises, Rule, Tally};
 pub use self::schedule::Schedule;
@@ -70,7 +72,7 @@ enum Listening {
     NotYet(Vec<Validator>),
     Now(Box<Listener>),
     Over {
-        passed: bool,
+        ground: Option<Ground>,
         heard: Heard,
     },
 }
@@ -84,7 +86,8 @@ pub(super) struct RollCall {
     listening: Listening,
     /// The first tally that passed, and how many shown headers had been queued by then. Any of them
     /// may be a rival, so the roll call passes once they are checked. Later ones cannot delay it.
-    passing_tally: Option<(Heard, usize)>,
+    passing_tally: Option<(Ground, Heard, usize)>,
+    silence: Silence,
     /// One speaker for the members and one for the other listeners, as far as there are any.
     speakers: Vec<Speaker>,
     /// The header under which this node's columns are on disk, and since when.
@@ -99,7 +102,7 @@ pub(super) struct RollCall {
 
 impl RollCall {
     /// The roll call of a slot that is being announced now.
-    pub fn new(env: &Env, slot: &SlotContext) -> Self {
+    pub fn new(env: &Env, slot: &SlotContext, silence: Silence) -> Self {
         let (info, start) = (&slot.info, Start::new(&slot.info, env.now()));
         let (all, member_count) = (info.validators.len(), info.committee.len());
         let (members, others) =
@@ -113,6 +116,7 @@ impl RollCall {
             schedule: if slot.in_committee { members } else { others },
             listening: Listening::NotYet(env.view().peers(&info.validators).collect()),
             passing_tally: None,
+            silence,
             speakers: speakers
                 .map(|it| Speaker::new(info.clone(), it.0, it.1, start.earliest))
                 .collect(),
@@ -174,17 +178,19 @@ impl RollCall {
         }
         let Listening::Now(listener) = &mut self.listening else { return };
         listener.widen(env, slot, estimate);
-        if listener.passes(env.now(), slot.context.bands.into()) {
-            self.passing_tally.get_or_insert((listener.heard(), shown.queued));
+        if let Some(ground) = listener.passes(env.now(), slot.context.bands.into())
+            && (ground != Ground::Silence || self.silence == Silence::Trust)
+        {
+            self.passing_tally.get_or_insert((ground, listener.heard(), shown.queued));
         }
-        if let Some((heard, _)) = self.passing_tally.filter(|it| it.1 <= shown.checked) {
+        if let Some((ground, heard, _)) = self.passing_tally.filter(|it| it.2 <= shown.checked) {
             self.answers_as_member.vouch_for(header.id(&slot.context).tag(), *header);
-            self.pass(env, heard);
+            self.pass(env, ground, heard);
         }
     }
 
-    fn pass(&mut self, env: &mut Env, heard: Heard) {
-        self.listening = Listening::Over { passed: true, heard };
+    fn pass(&mut self, env: &mut Env, ground: Ground, heard: Heard) {
+        self.listening = Listening::Over { ground: Some(ground), heard };
         env.note(self.info.slot, EventKind::RollCallPassed(heard));
     }
 
@@ -195,7 +201,7 @@ impl RollCall {
         self.answers_to_members.vouch_for(tag, header);
         self.answers_to_others.vouch_for(tag, header);
         if !is_needed(slot.context.bands) && matches!(self.listening, Listening::NotYet(_)) {
-            self.pass(env, Heard::default());
+            self.pass(env, Ground::Held, Heard::default());
         }
     }
 
@@ -208,12 +214,13 @@ impl RollCall {
     /// Ends the listening, and says what was heard. The node goes on being a witness.
     pub fn stop_listening(&mut self) -> Heard {
         let heard = self.heard();
-        self.listening = Listening::Over { passed: self.has_passed(), heard };
+        self.listening = Listening::Over { ground: self.ground(), heard };
         heard
     }
 
-    pub fn has_passed(&self) -> bool {
-        matches!(self.listening, Listening::Over { passed: true, .. })
+    /// The ground on which the roll call has passed, if it has.
+    pub fn ground(&self) -> Option<Ground> {
+        if let Listening::Over { ground, .. } = self.listening { ground } else { None }
     }
 
     /// Whether the roll call is held up by what others say or hide, and not for want of time.
