@@ -16,7 +16,7 @@ use super::engine::Engine;
 use super::host::{Host, HostEvent};
 use crate::adversary::{self, Flood, JunkSource};
 use crate::audit::AUDIT_SPAN;
-use crate::population::{SLOT, Who, slot_at, slot_start};
+use crate::population::{SLOT, Strike, Who, slot_at, slot_start};
 use crate::reader_task::{REBUILD_AGE_MAX, ReadPurpose, ReaderTask};
 use crate::records::{Actor, Entry, Fact, Traffic};
 use crate::scenario::{FaultKind, OLD_DISK_AGE};
@@ -208,7 +208,12 @@ fn strike(engine: &mut Engine, period: &Range<Duration>) {
             );
         }
     }
-    for strike in population.strikes(period.clone()) {
-        engine.schedule(Who::Node(strike.node), strike.at, HostEvent::Strike(Box::new(strike)));
+    // A link is told a period ahead, so that a stall also holds what is in its queues by then.
+    let is_foretold = |it: &Strike| it.fault.kind.is_of_link() && it.armed_until.is_none();
+    for strike in population.strikes(period.start..period.end + SLOT) {
+        let at = if is_foretold(&strike) { strike.at - SLOT } else { strike.at };
+        if period.contains(&at) {
+            engine.schedule(Who::Node(strike.node), at, HostEvent::Strike(Box::new(strike)));
+        }
     }
 }

@@ -92,10 +92,7 @@ const INFO_FILE: &str = "devnet.json";
 /// Members are started as this very program, with [`SUBCOMMAND`](super::SUBCOMMAND). They die with
 /// the calling thread.
 pub fn run(options: &Options, stop: &AtomicBool, tell: &mut dyn FnMut(Progress)) -> Result<()> {
-    if !options.scenario.chain.is_reliable() {
-        let rule = "be left out of a devnet: only the simulator's chain can fail".into();
-        return Err(crate::scenario::ScenarioError::Invalid { key: "chain".into(), rule }.into());
-    }
+    options.scenario.validate_for_devnet()?;
     let (layout, listener, plan, population) = lay_out(options)?;
     let data = Data(std::path::absolute(&options.data).map_err(at(&options.data))?);
     let _lock = data.lock()?;

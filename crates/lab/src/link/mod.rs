@@ -8,11 +8,17 @@
 //!
 //! Losses come in runs along a sender's stream of packets, as on a poor first hop.
 
-use std::ops::Range;
+mod impairments;
+mod queue;
+#[cfg(test)]
+mod tests;
+
 use std::time::Duration;
 
 use larkspur_protocol::wire::HEADERS_BYTES;
 
+use self::impairments::Impairments;
+use self::queue::Queue;
 use crate::population::{Population, Strike, Who};
 use crate::rng::SeededRng;
 use crate::scenario::FaultKind;
@@ -62,11 +68,14 @@ pub struct Flight {
 pub struct Link {
     up: Queue,
     down: Queue,
+    /// The time that a byte takes on the scenario's downlink, which a crowd needs even if the link
+    /// is otherwise unshaped.
+    down_ns_per_byte: f64,
     /// The time to each city.
     one_way: Box<[Duration]>,
     jitter_ns: u64,
     loss: BurstLoss,
-    impairments: Vec<Impairment>,
+    impairments: Impairments,
     rng: SeededRng,
 }
 
@@ -75,20 +84,18 @@ impl Link {
     pub fn new(population: &Population, who: Who) -> Self {
         let (links, rates, city) =
             (&population.scenario().links, population.rates(who), population.city(who));
-        let queue = |mbit: Option<f64>| Queue {
-            ns_per_byte: mbit.map_or(0.0, |mbit| 8e3 / mbit),
-            wait_max: Duration::from_secs_f64(links.queue_ms / 1e3),
-            free_at: Duration::ZERO,
-        };
+        let wait_max = Duration::from_secs_f64(links.queue_ms / 1e3);
+        let down = Queue::new(rates.map(|it| it.down_mbit), wait_max, links.framing_bytes);
         Self {
-            up: queue(rates.map(|rates| rates.up_mbit)),
-            down: queue(rates.map(|rates| rates.down_mbit)),
+            up: Queue::new(rates.map(|it| it.up_mbit), wait_max, 0),
+            down_ns_per_byte: down.ns_per_byte,
+            down,
             one_way: (0..population.world().cities().len())
                 .map(|to| population.one_way(city, to))
                 .collect(),
             jitter_ns: (links.jitter_ms * 1e6) as u64,
             loss: BurstLoss::new(links.loss, links.loss_burst),
-            impairments: Vec::new(),
+            impairments: Impairments::default(),
             rng: population.rng("link", who.code()),
         }
     }
@@ -100,17 +107,15 @@ impl Link {
         Self { loss: BurstLoss::new(0.0, 1.0), ..self }
     }
 
-    /// Applies a `partition` or `degrade` that begins at `began`, which may lie ahead. Other kinds
-    /// of fault leave the link alone.
+    /// Applies a fault that is set off at `began`, which may lie ahead, if it is a fault of the link.
     pub fn impair(&mut self, strike: &Strike, began: Duration) {
-        let effect = match strike.fault.kind {
-            FaultKind::Partition => Effect { side: strike.draw, ..Effect::NONE },
-            FaultKind::Degrade => {
-                Effect { rate: strike.fault.rate, loss: strike.fault.loss, side: 0 }
-            }
-            _ => return,
-        };
-        self.impairments.push(Impairment { during: began..began + strike.fault.lasts.0, effect });
+        match strike.fault.kind {
+            FaultKind::Crowd if strike.fault.load == 0.0 => return,
+            FaultKind::Crowd => self.down.ns_per_byte = self.down_ns_per_byte,
+            kind if !kind.is_of_link() => return,
+            _ => {}
+        }
+        self.impairments.add(strike, began);
     }
 
     /// Sends a UDP payload of `len` bytes towards `city`. Calls must come in order of `now`.
@@ -125,8 +130,8 @@ impl Link {
         if len + HEADERS_BYTES > PACKET_BYTES_MAX {
             return Err(Dropped::Oversize);
         }
-        let effect = self.effect(now);
-        let left = self.up.pass(now, len, effect.rate).ok_or(Dropped::Uplink)?;
+        let effect = self.impairments.effect(now);
+        let left = self.up.pass(now, len, &self.impairments).ok_or(Dropped::Uplink)?;
         if self.loss.strikes(&mut self.rng) || effect.loses(&mut self.rng) {
             return Err(Dropped::Path);
         }
@@ -142,52 +147,43 @@ impl Link {
     /// Takes in a UDP payload of `len` bytes, and says when its last bit is through. Calls must
     /// come in order of arrival.
     pub fn receive(&mut self, flight: Flight, len: usize) -> Result<Duration, Dropped> {
-        let effect = self.effect(flight.arrives);
+        let effect = self.impairments.effect(flight.arrives);
         if effect.side != flight.side {
             return Err(Dropped::Partition);
         }
         if effect.loses(&mut self.rng) {
             return Err(Dropped::Path);
         }
-        self.down.pass(flight.arrives, len, effect.rate).ok_or(Dropped::Downlink)
+        self.admit_crowds(flight.arrives);
+        self.down.pass(flight.arrives, len, &self.impairments).ok_or(Dropped::Downlink)
+    }
+
+    /// Whether a detour is in force at `now`.
+    pub fn has_detour(&self, now: Duration) -> bool {
+        self.impairments.in_force(FaultKind::Detour, now).next().is_some()
+    }
+
+    /// How much longer a packet from another region takes, if it would have arrived at `now`.
+    pub fn detour(&mut self, now: Duration, is_colluders: bool) -> Result<Duration, Dropped> {
+        let (delay, loss) = self.impairments.detour(now, is_colluders);
+        if loss > 0.0 && self.rng.chance(loss) { Err(Dropped::Path) } else { Ok(delay) }
     }
 
     /// The time from which the downlink's queue has room for another packet.
     pub fn room_at(&self) -> Duration {
-        self.down.free_at.saturating_sub(self.down.wait_max)
+        self.down.room_at()
     }
 
-    /// All that impairs the link at `now`, taken together.
-    fn effect(&mut self, now: Duration) -> Effect {
-        // The two directions keep their own order of time, so leave the other some slack.
-        self.impairments.retain(|it| now < it.during.end + Duration::from_secs(60));
-        let in_force = self.impairments.iter().filter(|it| it.during.contains(&now));
-        in_force.fold(Effect::NONE, |all, Impairment { effect, .. }| Effect {
-            rate: all.rate * effect.rate,
-            loss: all.loss + effect.loss,
-            side: all.side ^ effect.side,
-        })
-    }
-}
-
-/// A first-in, first-out queue that drains at a fixed rate. Only the time at which it will be empty
-/// need be kept.
-#[derive(Debug)]
-struct Queue {
-    ns_per_byte: f64,
-    wait_max: Duration,
-    free_at: Duration,
-}
-
-impl Queue {
-    /// When a packet that is offered at `now` is through, unless there is no room for it.
-    fn pass(&mut self, now: Duration, len: usize, rate: f64) -> Option<Duration> {
-        if rate == 0.0 || self.free_at > now + self.wait_max {
-            return None;
+    /// Offers the downlink the crowds' packets up to `now`. A crowd is a Poisson stream of full
+    /// packets. That has no memory, so those which would find the queue full can be skipped.
+    fn admit_crowds(&mut self, now: Duration) {
+        const LEN: usize = PACKET_BYTES_MAX - HEADERS_BYTES;
+        while let Some((crowd, at, load)) = self.impairments.next_of_crowds(now) {
+            let gap = self.down.time_for(LEN, load).mul_f64(self.rng.exponential());
+            self.down.pass(at, LEN, &self.impairments);
+            let next = at.max(self.down.room_at()) + gap.max(Duration::from_nanos(1));
+            self.impairments.advance_crowd(crowd, next);
         }
-        let takes = (len + HEADERS_BYTES) as f64 * self.ns_per_byte / rate;
-        self.free_at = self.free_at.max(now) + Duration::from_nanos(takes as u64);
-        Some(self.free_at)
     }
 }
 
@@ -212,80 +208,5 @@ impl BurstLoss {
     fn strikes(&mut self, rng: &mut SeededRng) -> bool {
         self.losing = rng.chance(if self.losing { self.go_on } else { self.begin });
         self.losing
-    }
-}
-
-#[derive(Debug)]
-struct Impairment {
-    during: Range<Duration>,
-    effect: Effect,
-}
-
-#[derive(Clone, Copy, Debug)]
-struct Effect {
-    rate: f64,
-    loss: f64,
-    side: u64,
-}
-
-impl Effect {
-    const NONE: Self = Self { rate: 1.0, loss: 0.0, side: 0 };
-
-    fn loses(&self, rng: &mut SeededRng) -> bool {
-        self.loss > 0.0 && rng.chance(self.loss)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::population::slot_start;
-    use crate::scenario::Scenario;
-    use crate::world::World;
-
-    const FULL: usize = PACKET_BYTES_MAX - HEADERS_BYTES;
-
-    fn population(text: &str) -> Population {
-        let text = format!("links.latency = '80ms'\nlinks.jitter_ms = 0\n{text}");
-        Population::new(Scenario::parse(&text).unwrap(), World::built_in()).unwrap()
-    }
-
-    #[test]
-    fn a_burst_is_paced_until_the_queue_is_full() {
-        let mut link = Link::new(&population("links.loss = 0"), Who::Node(0));
-        let fates: Vec<_> = (0..300).map(|_| link.send(Duration::ZERO, FULL, 0)).collect();
-        // 1,500 B take 480 us at 25 Mbit/s, so 100 ms hold 208 behind the one being sent.
-        assert_eq!(fates[1].unwrap().arrives, Duration::from_micros(40_960));
-        assert!(fates[208].is_ok());
-        assert_eq!(fates[209], Err(Dropped::Uplink));
-        assert_eq!(link.send(slot_start(0), FULL + 1, 0), Err(Dropped::Oversize));
-    }
-
-    #[test]
-    fn losses_have_the_share_and_the_run_length_asked_for() {
-        let mut link =
-            Link::new(&population("links.loss = 0.03\nlinks.loss_burst = 3"), Who::Node(0));
-        let lost: Vec<bool> =
-            (0..1_000_000).map(|ms| link.send(Duration::from_millis(ms), 1, 0).is_err()).collect();
-        let losses = lost.iter().filter(|&&lost| lost).count();
-        let runs = lost.windows(2).filter(|pair| pair == &[false, true]).count();
-        assert!(losses.abs_diff(30_000) < 1500 && runs.abs_diff(10_000) < 500, "{losses} {runs}");
-    }
-
-    #[test]
-    fn a_partition_cuts_off_the_builder_until_it_ends() {
-        let population = population("links.loss = 0\n[[fault]]\nkind = 'partition'");
-        let strikes = population.strikes(slot_start(0)..slot_start(1));
-        let [mut one, mut other] = [&strikes[0], &strikes[1]].map(|strike| {
-            let mut link = Link::new(&population, Who::Node(strike.node));
-            link.impair(strike, strike.at);
-            link
-        });
-        let mut builder = Link::new(&population, Who::Builder(0));
-        let mut reaches =
-            |from: &mut Link, at| one.receive(from.send(at, 1, 0).unwrap(), 1).is_ok();
-        assert!(reaches(&mut other, slot_start(0)));
-        assert!(!reaches(&mut builder, slot_start(0)));
-        assert!(reaches(&mut builder, slot_start(1)));
     }
 }
