@@ -12,6 +12,7 @@ use larkspur_protocol::{
     SlotBuilder, Time, Validator, ValidatorSet, View,
 };
 
+use crate::adversary::PooledColumns;
 use crate::population::{Population, Who};
 use crate::sharing::SharedPieces;
 
@@ -67,6 +68,7 @@ pub struct Participants {
     /// Keys that were made ahead of time.
     prepared: BTreeMap<Who, Arc<dyn Keys>>,
     shared_pieces: Option<Arc<SharedPieces>>,
+    pooled_columns: Arc<PooledColumns>,
 }
 
 impl std::fmt::Debug for Participants {
@@ -117,6 +119,7 @@ impl Participants {
             make_keys,
             prepared: BTreeMap::new(),
             shared_pieces: None,
+            pooled_columns: Arc::default(),
         }
     }
 
@@ -133,6 +136,10 @@ impl Participants {
 
     pub(crate) fn shared_pieces(&self) -> Option<Arc<SharedPieces>> {
         self.shared_pieces.clone()
+    }
+
+    pub(crate) fn pooled_columns(&self) -> Arc<PooledColumns> {
+        self.pooled_columns.clone()
     }
 
     /// The contacts of all members.

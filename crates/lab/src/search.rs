@@ -39,6 +39,8 @@ const CHOICES: &[&[&str]] = &[
     &["last_word = false", "last_word = true"],
     &["forges_ms = [0, 0]", "forges_ms = [2000, 2380]", "forges_ms = [2300, 2680]"],
     &["baits = false", "baits = true"],
+    &["drips_ms = [0, 0]", "drips_ms = [1000, 2250]", "drips_ms = [1000, 2450]"],
+    &["drip_gap_ms = 50", "drip_gap_ms = 90", "drip_gap_ms = 250"],
     &["focus_share = 0.04", "focus_share = 0.25", "focus_share = 1.0"],
     &["herd_share = 0.0", "herd_share = 0.03", "herd_share = 0.25"],
     &["page_burst_ms = 0", "page_burst_ms = 550"],

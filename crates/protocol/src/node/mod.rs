@@ -29,6 +29,7 @@ use std::time::Duration;
 
 use self::restart_guard::RestartGuard;
 use self::roll_call::RollCall;
+pub use self::decide::precedence::lot as sample_lot;
 pub use self::settings::{NodeSettings, OnDenial};
 use self::slot::LiveSlot;
 use self::spread::{CheckedHeaders, RebuiltColumns};

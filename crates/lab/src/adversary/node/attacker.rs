@@ -10,7 +10,9 @@ use larkspur_protocol::{
     Band, Custody, DiskReply, Env, Header, Input, Party, Signature, SlotInfo, Time, Validator,
 };
 
+use super::drip::PooledColumns;
 use crate::adversary::targets::weakest_bands;
+use crate::participants::Participants;
 use crate::population::{Population, Who};
 use crate::rng::SeededRng;
 use crate::scenario::{Group, Target};
@@ -49,6 +51,7 @@ impl SlotState {
 /// What a malicious node keeps from slot to slot.
 pub(super) struct Memory {
     pub population: Arc<Population>,
+    pub pooled: Arc<PooledColumns>,
     pub group: Group,
     pub rng: SeededRng,
     /// A well-formed signature, for forgeries.
@@ -59,9 +62,19 @@ pub(super) struct Memory {
 }
 
 impl Memory {
-    pub fn new(population: Arc<Population>, number: u32, group: Group) -> Self {
+    pub fn new(participants: &Participants, number: u32, group: Group) -> Self {
+        let (population, pooled) =
+            (participants.population().clone(), participants.pooled_columns());
         let rng = population.rng("malice", number.into());
-        Self { population, group, rng, signature: None, waiting: BTreeMap::new(), queued: 0 }
+        Self {
+            population,
+            pooled,
+            group,
+            rng,
+            signature: None,
+            waiting: BTreeMap::new(),
+            queued: 0,
+        }
     }
 
     pub fn next_due(&self) -> Option<Time> {

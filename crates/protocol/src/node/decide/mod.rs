@@ -18,7 +18,7 @@
 //! (2018).
 
 mod download;
-mod precedence;
+pub(super) mod precedence;
 mod row;
 mod sample_server;
 mod sampler;

@@ -10,7 +10,7 @@ use crate::identity::digest;
 use crate::{SlotInfo, Validator};
 
 /// The lot of `asker` with `custodian` in a slot. The lowest goes first.
-pub(super) fn lot(info: &SlotInfo, asker: Validator, custodian: Validator) -> u16 {
+pub fn lot(info: &SlotInfo, asker: Validator, custodian: Validator) -> u16 {
     let pair = [asker.0.to_le_bytes(), custodian.0.to_le_bytes()];
     let hash = digest("larkspur sample lot v1", &[&info.randomness, pair.as_flattened()]);
     u16::from_le_bytes([hash[0], hash[1]])
