@@ -49,7 +49,7 @@ spec:
             - |
               seq -f 'larkspur-devnet-%g.larkspur-devnet' 0 $((${HOSTS} - 1)) > hosts
               while read -r host; do until getent hosts "$host"; do sleep 1; done; done < hosts
-              exec larkspur devnet /scenarios/hostile-liar.toml --grid ${GRID} \
+              exec larkspur devnet /scenarios/liveness/hostile-liar.toml --grid ${GRID} \
                 --hosts hosts --host-index "$JOB_COMPLETION_INDEX" --start-at ${START_AT} \
                 --data /data/disks --out "/records/host-$JOB_COMPLETION_INDEX"
           # There is no CPU limit, because throttling would show as late verdicts.

@@ -73,7 +73,7 @@ These were tried on one host with `hostile-liar`. They are settings, and none wa
 
 ## One node at the full size
 
-`cargo run --release -p larkspur-lab --example node_cost -- scenarios/hostile-liar.toml` simulates the scenario, notes all that
+`cargo run --release -p larkspur-lab --example node_cost -- scenarios/liveness/hostile-liar.toml` simulates the scenario, notes all that
 reaches twelve honest nodes, and plays it to twelve real processes. They are outside the committee, and have no HTTP service.
 The first two rows were measured before their commits were rebased onto other changes to the protocol.
 

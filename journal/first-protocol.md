@@ -120,6 +120,6 @@ The machine has little to spare, and earlier runs were worse. At 765ffbf three p
 **For 108 minutes** (`tools/soak/run`, 313 processes, 30% liars, c9ae0be) every node was on time, the p99 did not drift, and the disks
 were flat after the hour. Memory rose by another 5%, and was level from 90 minutes ([journal](an-hour-on-the-devnet.md)).
 
-**One node at the full size.** `cargo run --release -p larkspur-lab --example node_cost -- scenarios/hostile-liar.toml` plays a
+**One node at the full size.** `cargo run --release -p larkspur-lab --example node_cost -- scenarios/liveness/hostile-liar.toml` plays a
 simulated network's traffic to twelve real processes, none of them in the committee. Against liars each took a mean of 110 to 166 ms
 of CPU a slot (six slots, at df95488 and 765ffbf), which **misses** the goal of 100. In `calm` it took 69 ms. The most memory that any had resident was 14.3 MiB.

@@ -74,7 +74,7 @@ four has chosen victims. Every check passed, every honest node was on time, and 
 At the other end, one slot of `hostile-liar` with 20,000 nodes passes in 2,449 ms (seed 961). The first attempt at that run
 was killed for lack of memory on a machine of 32 GB. It fits there with `MIMALLOC_PURGE_DELAY=0`.
 
-*Real*, `scenarios/full-blob.toml`: eight nodes, a gateway and the builder on 8 cores put the full 32 MiB on every disk with a
+*Real*, `scenarios/real/full-blob.toml`: eight nodes, a gateway and the builder on 8 cores put the full 32 MiB on every disk with a
 committee p99 of 3,199, 2,678 and 1,847 ms in the three slots (c8176d2). That host was overloaded, and a node took 2 s of CPU a
 slot and 440 MiB. A wide band was then decoded and checked on the packet thread, which stopped it for several hundred milliseconds.
 That [broke two promises](independent-attack.md), and the workers now do it.

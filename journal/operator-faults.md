@@ -40,7 +40,7 @@ The `[chain]` table lets it skip slots, stall, and reach each node late, out of 
 node may know less than it had told the last run. Three in four of the random runs now have such a chain, drawn with dice of its own,
 so the rest of each seed's scenario is what it was.
 
-With the [clock's guard](deciding-once.md) taken out, 6 of the first 150 runs fail, and so does `scenarios/bad-chain.toml` at grid 64
+With the [clock's guard](deciding-once.md) taken out, 6 of the first 150 runs fail, and so does `scenarios/faults/bad-chain.toml` at grid 64
 (*simulated*). So the lab would now have found the double votes.
 
 The first 600 with the guard had 18 failures, all false alarms. The lab's dishonest builder took its plan from the latest announcement to *arrive*, so

@@ -12,7 +12,7 @@ replaced by another. A peer is first asked for two pairs, and is counted on only
 delivered. The round trip for the cookie, which a guest needs anyway, ranks the peers by distance.
 
 *Simulated*, full scale, 60% liars and 5% down, reading while the next slot runs
-(`scenarios/reads.toml`):
+(`scenarios/custody/reads.toml`):
 
 | | Reads | p50 | p99 | Worst |
 |---|---|---|---|---|

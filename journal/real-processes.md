@@ -10,7 +10,7 @@ CPU-seconds that the hypervisor kept from a run. Every run is listed. [overload.
 ## 1,250 processes (real, scaled down)
 
 ```sh
-target/release/larkspur devnet scenarios/calm.toml --grid 64 --seed 101 --no-gateway
+target/release/larkspur devnet scenarios/liveness/calm.toml --grid 64 --seed 101 --no-gateway
 ```
 
 The versions took turns, with seeds 101, 102 and 103, each built from its own checkout. The [baseline](baseline.md), 4051d1d, has no `--no-gateway`.
@@ -66,7 +66,7 @@ lost on their way to honest nodes in a first slot are not ruled out. The next st
 ## The full blob (real, eight validators)
 
 ```sh
-cargo run --release -- devnet scenarios/full-blob.toml
+cargo run --release -- devnet scenarios/real/full-blob.toml
 ```
 
 It takes a minute, and all seven runs passed every check. In the third of each three, a put of 33,554,384 bytes was confirmed in 14 s and read back in 0.2 s.

@@ -48,7 +48,7 @@ client does the equation itself on the library's points.
 
 ## The live test
 
-Four bands need 256 validators, and `scenarios/light-client.toml` has just that many, at side 32. With 75 samples each, on four
+Four bands need 256 validators, and `scenarios/real/light-client.toml` has just that many, at side 32. With 75 samples each, on four
 shared cores, only 33 to 64% of the committee was on time. Their own sampling is not what is tested, so the scenario
 gives them 12, and the client still draws 75. The test asserts no deadline, and reads only a slot that the chain has accepted. It
 also asserts that the client was sent corrupt cells: 35 and 40 of its requests were ended by one, in two runs.

@@ -43,7 +43,8 @@ pub fn scenario(input: &[u8]) {
 
 pub fn scenarios() -> Vec<Vec<u8>> {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../scenarios");
-    let mut files: Vec<_> = folder.read_dir().unwrap().map(|it| it.unwrap().path()).collect();
+    let folders = folder.read_dir().unwrap().flat_map(|it| it.unwrap().path().read_dir());
+    let mut files: Vec<_> = folders.flatten().map(|it| it.unwrap().path()).collect();
     files.sort();
     files.iter().filter_map(|file| std::fs::read(file).ok()).collect()
 }

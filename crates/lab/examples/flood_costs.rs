@@ -1,7 +1,7 @@
 //! What each kind of hostile datagram costs a committee member in the middle of a slot.
 //!
 //! ```text
-//! cargo run --release -p larkspur-lab --example flood_costs -- scenarios/hostile-liar.toml
+//! cargo run --release -p larkspur-lab --example flood_costs -- scenarios/liveness/hostile-liar.toml
 //! ```
 //!
 //! It simulates the scenario until the member is busy collecting pieces, and then times the

@@ -3,8 +3,9 @@
 //! An attack that fails proves nothing unless it could have worked. So each attack on safety is
 //! also run against nodes that lack the defence, and must then succeed.
 
+mod common;
+
 use std::ops::ControlFlow;
-use std::path::Path;
 
 use larkspur_lab::breakdown::{Breakdown, MILESTONES};
 use larkspur_lab::check::{Check, Judgement, Scope, Slot, judge};
@@ -20,8 +21,7 @@ use larkspur_protocol::{NodeSettings, OnDenial};
 static HEAP: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn public(name: &str, grid: usize, slots: Option<u64>) -> Scenario {
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{name}.toml"));
-    Scenario::load(&path).unwrap().with(Overrides { grid: Some(grid), slots, seed: None }).unwrap()
+    common::scenario(name).with(Overrides { grid: Some(grid), slots, seed: None }).unwrap()
 }
 
 fn written(text: &str) -> Scenario {

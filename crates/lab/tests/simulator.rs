@@ -1,7 +1,8 @@
 //! Whole runs in the simulator, judged by the checks.
 
+mod common;
+
 use std::ops::ControlFlow;
-use std::path::Path;
 
 use larkspur_lab::check::{Check, Judgement, Scope, Slot, judge};
 use larkspur_lab::population::{Population, slot_start};
@@ -53,8 +54,7 @@ impl Outcome {
 }
 
 fn public(name: &str, overrides: Overrides) -> Scenario {
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{name}.toml"));
-    Scenario::load(&path).unwrap().with(overrides).unwrap()
+    common::scenario(name).with(overrides).unwrap()
 }
 
 fn small(text: &str) -> Scenario {

@@ -18,7 +18,7 @@ use crate::run_options::RunOptions;
 use larkspur_daemon::exit::{Failure, Outcome};
 
 /// What runs when no scenario is named.
-const DEFAULT_SCENARIO: &str = include_str!("../../../../scenarios/devnet.toml");
+const DEFAULT_SCENARIO: &str = include_str!("../../../../scenarios/real/devnet.toml");
 /// What `--grid` scales down when no scenario is named: 10,000 honest nodes.
 const FULL_SCENARIO: &str = "slots = 3\nexpect.available = 'all'\nexpect.audit = '0'";
 

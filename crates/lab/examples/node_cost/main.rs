@@ -1,7 +1,7 @@
 //! What a real node process costs at the full size, measured on one machine.
 //!
 //! ```text
-//! cargo run --release -p larkspur-lab --example node_cost -- scenarios/hostile-liar.toml [SLOTS]
+//! cargo run --release -p larkspur-lab --example node_cost -- scenarios/liveness/hostile-liar.toml [SLOTS]
 //! ```
 //!
 //! One machine cannot run 10,000 nodes in real time, so this goes in two steps:

@@ -2,9 +2,9 @@ use super::*;
 
 #[test]
 fn every_public_scenario_loads_scales_and_survives_a_round_trip() {
-    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
-    let paths = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
-    for path in paths.filter(|path| path.extension().is_some_and(|kind| kind == "toml")) {
+    let folders = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").read_dir().unwrap();
+    let files = folders.flat_map(|folder| folder.unwrap().path().read_dir()).flatten();
+    for path in files.map(|file| file.unwrap().path()) {
         let scenario = Scenario::load(&path).unwrap();
         let small = scenario.with(Overrides { grid: Some(32), ..Overrides::default() }).unwrap();
         assert_eq!(Scenario::parse(&small.to_toml()).unwrap(), small, "{}", path.display());

@@ -27,9 +27,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use self::decide::precedence::lot as sample_lot;
 use self::restart_guard::RestartGuard;
 use self::roll_call::RollCall;
-pub use self::decide::precedence::lot as sample_lot;
 pub use self::settings::{NodeSettings, OnDenial};
 use self::slot::LiveSlot;
 use self::spread::{CheckedHeaders, RebuiltColumns};
