@@ -13,7 +13,7 @@ const TIMELINE_MS = 5000;
 interface SlotOutcome {
   slot: string;
   start_unix_us: string;
-  verdict: { available: boolean; after_ms: string } | null;
+  verdict: { available: boolean; ground: string | null; after_ms: string } | null;
   decision: { header: string | null; votes: string; after_ms: string; length: string | null } | null;
 }
 
@@ -55,6 +55,10 @@ function timeCell({ verdict, decision }: SlotOutcome): HTMLElement {
   return element("td", {}, track(marks), small(words.join(" · ") || "–"));
 }
 
+function groundCell({ verdict }: SlotOutcome): HTMLElement {
+  return element("td", {}, verdict?.ground ?? small("–"));
+}
+
 function fillCell({ decision }: SlotOutcome, network: Network): HTMLElement {
   if (!decision?.length) return element("td", {}, track({}), small("–"));
   const length = Number(decision.length);
@@ -81,6 +85,7 @@ function row(outcome: SlotOutcome, network: Network): HTMLElement {
     slot,
     decisionCell(outcome, start, network),
     timeCell(outcome),
+    groundCell(outcome),
     fillCell(outcome, network),
   );
 }

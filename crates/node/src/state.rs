@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use larkspur_protocol::{
-    AddressBook, Backlog, Decision, DiskError, DiskReply, Event, EventKind, Input, NOTICE, Output,
-    RETENTION, SLOT, SlotInfo, SyncedVerdict, Time, ValidatorSet, Verdict, Vote,
+    AddressBook, Backlog, Decision, DiskError, DiskReply, Event, EventKind, Ground, Input, NOTICE,
+    Output, RETENTION, SLOT, SlotInfo, SyncedVerdict, Time, ValidatorSet, Verdict, Vote,
 };
 use tokio::sync::{broadcast, watch};
 
@@ -198,7 +198,8 @@ impl NodeState {
     }
 
     fn record(&self, now: Time, verdict: &Verdict) {
-        tracing::info!(slot = verdict.slot, available = verdict.is_available(), "{verdict}");
+        let (available, ground) = (verdict.is_available(), verdict.ground().map(Ground::name));
+        tracing::info!(slot = verdict.slot, available, ground, "{verdict}");
         self.snapshot.send_modify(|snapshot| {
             keep(&mut snapshot.verdicts, verdict.slot, verdict.clone());
             keep(&mut snapshot.synced_at, verdict.slot, now);

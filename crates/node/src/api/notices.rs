@@ -9,7 +9,7 @@ use axum::response::sse::{Event, KeepAlive, Sse};
 use axum::routing::get;
 use axum::{Json, Router};
 use futures_util::{Stream, StreamExt, stream};
-use larkspur_protocol::{Heard, Verdict, Vote};
+use larkspur_protocol::{Ground, Heard, Verdict, Vote};
 use serde_json::{Value, json};
 
 use crate::json::{Decimal, Hex, reason_name};
@@ -87,6 +87,7 @@ fn verdict_json(verdict: &Verdict) -> Value {
     json!({
         "slot": Decimal(verdict.slot),
         "available": verdict.is_available(),
+        "ground": verdict.ground().map(Ground::name),
         "header": verdict.header.map(|header| Hex(header.0)),
         "reason": reason_name(verdict.reason),
         "explanation": verdict.to_string(),

@@ -446,8 +446,11 @@ components:
         verdict:
           description: The gateway's own, if it is a validator and has synced one since it started.
           type: [object, "null"]
-          required: [available, after_ms]
-          properties: { available: { type: boolean }, after_ms: *decimal }
+          required: [available, ground, after_ms]
+          properties:
+            available: { type: boolean }
+            ground: { $ref: "#/components/schemas/Ground" }
+            after_ms: *decimal
         decision:
           description: The chain's, once the gateway has heard it.
           type: [object, "null"]
@@ -457,12 +460,19 @@ components:
             votes: *decimal
             after_ms: *decimal
             length: { $ref: "#/components/schemas/DecimalOrNull", description: "The blob's bytes, once the gateway has read its table." }
+    Ground:
+      description: |
+        What an "available" rests on besides the node's samples, or null for "unavailable". `held`: the
+        whole blob is on its disk. `counted`: more peers said "yes" than could if the blob were withheld.
+        `silence`: few peers said "not yet", which means something only if the node's link and clock work.
+      enum: [held, counted, silence, null]
     Verdict:
       type: object
-      required: [slot, available, header, reason, explanation, missing_samples, roll_call]
+      required: [slot, available, ground, header, reason, explanation, missing_samples, roll_call]
       properties:
         slot: *decimal
         available: { type: boolean }
+        ground: { $ref: "#/components/schemas/Ground" }
         header: { $ref: "#/components/schemas/HashOrNull" }
         reason:
           enum: [held, counted, silence, no_header, equivocation, bad_encoding,

@@ -9,7 +9,7 @@ use axum::extract::State;
 use axum::response::Html;
 use axum::routing::get;
 use axum::{Json, Router};
-use larkspur_protocol::{SlotInfo, Time};
+use larkspur_protocol::{Ground, SlotInfo, Time};
 use serde::Serialize;
 
 use crate::gateway::Gateway;
@@ -31,6 +31,7 @@ struct SlotOutcome {
 #[derive(Serialize)]
 struct OwnVerdict {
     available: bool,
+    ground: Option<&'static str>,
     after_ms: Decimal<u64>,
 }
 
@@ -76,6 +77,7 @@ fn outcome(snapshot: &Snapshot, info: &SlotInfo) -> SlotOutcome {
         start_unix_us: Decimal(info.start.0),
         verdict: verdict.map(|(verdict, synced)| OwnVerdict {
             available: verdict.is_available(),
+            ground: verdict.ground().map(Ground::name),
             after_ms: after_ms(synced),
         }),
         decision: decision.map(|(decision, heard)| ChainDecision {

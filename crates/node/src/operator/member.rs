@@ -44,7 +44,8 @@ pub fn run_node(config: &Config, feed: Option<&dyn ChainFeed>) -> Result<(), Run
         config::OnDenial::Download => OnDenial::Download,
     };
     let retention = Duration::from_secs(config.custody_s.into());
-    let node = Node::new(NodeSettings { on_denial, retention, ..NodeSettings::default() });
+    let silence = config.silence.into();
+    let node = Node::new(NodeSettings { on_denial, retention, silence, ..NodeSettings::default() });
     member.run(node, runtime, state, Job::Node(watch))
 }
 

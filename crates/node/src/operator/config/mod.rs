@@ -47,6 +47,9 @@ pub struct Config {
     /// Which promise to keep when many peers deny having their columns.
     #[serde(default)]
     pub on_denial: OnDenial,
+    /// Whether a node may say "available" because few peers have said "not yet".
+    #[serde(default)]
+    pub silence: Silence,
     /// How a builder gets its blob to the custodians.
     #[serde(default)]
     pub seeding: Seeding,
@@ -101,6 +104,7 @@ impl Config {
             data_dir,
             custody_s: default_custody_s(),
             on_denial,
+            silence: Silence::default(),
             seeding: Seeding::default(),
             network,
             chain,

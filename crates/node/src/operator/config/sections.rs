@@ -22,6 +22,26 @@ pub enum OnDenial {
     Download,
 }
 
+/// The values of `silence`, which [`larkspur_protocol::Silence`] explains.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Silence {
+    /// Say "available" on any of the three grounds.
+    #[default]
+    Trust,
+    /// Say "available" only if the blob is held or counted.
+    Ignore,
+}
+
+impl From<Silence> for larkspur_protocol::Silence {
+    fn from(silence: Silence) -> Self {
+        match silence {
+            Silence::Trust => Self::Trust,
+            Silence::Ignore => Self::Ignore,
+        }
+    }
+}
+
 /// The values of `seeding`, which [`larkspur_protocol::Seeding`] explains.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
