@@ -5,6 +5,8 @@
 
 mod format;
 mod offer_server;
+#[cfg(test)]
+mod policies;
 mod queue;
 
 pub use self::format::{Digest, Table, is_bundle, payload_bytes_max};
