@@ -40,6 +40,7 @@ pub(crate) struct Gauges {
     pub view_share: f64,
     pub backlog: Backlog,
     pub queued_bytes: usize,
+    pub blob_bytes_max: usize,
 }
 
 /// The counters and histograms of a process.
@@ -149,6 +150,8 @@ impl Metrics {
         now.gauge("custody_backlog_slots", gauges.backlog.pending, "Slots still to be restored.");
         now.gauge("custody_lost_slots", gauges.backlog.lost, "Slots found to be beyond repair.");
         now.gauge("builder_queued_bytes", gauges.queued_bytes, "Payloads that wait for a blob.");
+        let help = "The most that the next blob may hold. It is lower while blobs are denied.";
+        now.gauge("builder_blob_limit_bytes", gauges.blob_bytes_max, help);
         let families = [self.registry.gather(), now.0.gather()].concat();
         TextEncoder::new().encode_to_string(&families).expect("every family has a name and a value")
     }

@@ -129,6 +129,7 @@ impl Parts {
             gateway: self.gateway.as_ref().map(|it| it.retrieval.status()).unwrap_or_default(),
             backlog: self.state.read(|snapshot| snapshot.backlog).unwrap_or_default(),
             queued_bytes: self.offers.as_ref().map_or(0, |offers| offers.queued_bytes()),
+            blob_bytes_max: self.offers.as_ref().map_or(0, |offers| offers.blob_bytes_max()),
         }
     }
 }

@@ -1,12 +1,12 @@
 //! Many clients' payloads in one blob.
 //!
 //! Payloads reach a builder through its [`OfferServer`], and wait there in a fair queue. The builder
-//! packs them behind a [`Table`], by which anybody who can read the blob can find them.
+//! packs them behind a [`Table`], by which anybody who can read the blob can find them. While
+//! full blobs are being denied, it keeps them small.
 
+mod denial;
 mod format;
 mod offer_server;
-#[cfg(test)]
-mod policies;
 mod queue;
 
 pub use self::format::{Digest, Table, is_bundle, payload_bytes_max};

@@ -6,8 +6,9 @@
 //!
 //! `PUT /offers/{client}/{digest}` queues the body. With no body it renews an earlier offer, so a
 //! payload that has to wait is uploaded only once. The answer is 202, or 404 for a renewal of
-//! something that is not here, 400 for a wrong digest, 401 for an unknown gateway, 413, or 503 if
-//! too much comes before it. `?urgent` puts the payload ahead of that gateway's busy clients.
+//! something that is not here, 400 for a wrong digest, 401 for an unknown gateway, 413 if it is too
+//! large for the next blobs, or 503 if too much comes before it. `?urgent` puts the payload ahead of
+//! that gateway's busy clients.
 //!
 //! A 202 promises nothing. The queue is in memory, and gateways go by what they find in blobs.
 
@@ -24,10 +25,11 @@ use axum::http::StatusCode;
 use axum::routing::put;
 use axum::{Extension, Router};
 use larkspur_grid::Side;
-use larkspur_protocol::PublicKey;
+use larkspur_protocol::{Decision, PublicKey};
 
+use super::denial::{Outcome, Outcomes};
 use super::format::{Digest, Payload, pack, payload_bytes_max};
-use super::queue::{Full, Queue, Sender};
+use super::queue::{Queue, Refusal, Sender};
 use crate::json::Hex;
 use crate::listener::Party;
 use crate::listener::http::{self, Caller, Problem};
@@ -49,18 +51,23 @@ pub struct OfferServer {
     gateways: Gateways,
     uploads: Uploads,
     queue: Mutex<Queue>,
+    holdable_bytes: usize,
+    outcomes: Mutex<Outcomes>,
 }
 
 impl OfferServer {
-    /// Starts to take offers at `address`, on a thread of its own. `seed` is the builder's key.
+    /// Starts to take offers at `address`, on a thread of its own. `seed` is the builder's key,
+    /// and `holdable_bytes` is the largest blob that members can fetch whole before the deadline.
     pub fn start(
         address: SocketAddr,
         side: Side,
         seed: &[u8; 32],
         gateways: Gateways,
+        holdable_bytes: usize,
     ) -> io::Result<Arc<Self>> {
         let uploads = Uploads::new(payload_bytes_max(side));
-        let server = Arc::new(Self { gateways, uploads, queue: Mutex::new(Queue::new(side)) });
+        let (queue, outcomes) = (Mutex::new(Queue::new(side)), Mutex::default());
+        let server = Arc::new(Self { gateways, uploads, queue, holdable_bytes, outcomes });
         let routes = Router::new().route("/offers/{client}/{digest}", put(offer));
         let (listener, tls) = (TcpListener::bind(address)?, SelfSigned::new(seed).acceptor());
         let serving =
@@ -70,6 +77,32 @@ impl OfferServer {
             .name("offers".into())
             .spawn(move || runtime.block_on(serving))?;
         Ok(server)
+    }
+
+    /// Takes in the chain's decision on any builder's slot. After one that accepts no blob, the next
+    /// blobs are kept small enough to be held. Decisions may come in any order, and more than once.
+    pub fn heed(&self, decision: &Decision) {
+        let (slot, builder) = (decision.info.slot, decision.info.builder.validator);
+        let outcome = Outcome { builder, is_accepted: decision.accepted.is_some() };
+        let mut outcomes = self.outcomes.lock().unwrap_or_else(PoisonError::into_inner);
+        if !outcomes.add(slot, outcome) {
+            return;
+        }
+        let mut queue = self.queue();
+        let before = queue.blob_bytes_max();
+        queue.keep_small(outcomes.pause(), self.holdable_bytes);
+        match queue.blob_bytes_max() {
+            bytes if bytes < before => {
+                tracing::warn!(slot, bytes, "a slot may have been denied, so blobs are kept small");
+            }
+            bytes if bytes > before => tracing::info!(slot, bytes, "blobs may be full again"),
+            _ => {}
+        }
+    }
+
+    /// The most bytes that the next blob may have.
+    pub fn blob_bytes_max(&self) -> usize {
+        self.queue().blob_bytes_max()
     }
 
     /// The next blob: a bundle of the payloads whose turn it is, laid over the start of `filler`.
@@ -131,8 +164,12 @@ async fn offer(
             return Err(Problem::bad_request("the digest is not the Keccak-256 of the body"));
         }
         let queued = server.queue().push(payload, Sender { gateway, client }, Instant::now());
-        queued
-            .map_err(|Full| Problem::new(StatusCode::SERVICE_UNAVAILABLE, "the queue is full"))?;
+        queued.map_err(|refusal| match refusal {
+            Refusal::Full => Problem::new(StatusCode::SERVICE_UNAVAILABLE, "the queue is full"),
+            Refusal::TooLarge => {
+                Problem::new(StatusCode::PAYLOAD_TOO_LARGE, "blobs are kept small for now")
+            }
+        })?;
     } else if !server.queue().renew(digest, Instant::now()) {
         return Err(Problem::new(StatusCode::NOT_FOUND, "no such payload is waiting"));
     }

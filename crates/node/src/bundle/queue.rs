@@ -13,6 +13,9 @@
 //! A busy client's payloads all become urgent, so *light* clients go first even then, as sparse
 //! flows do in FQ-CoDel (RFC 8290).
 //!
+//! While the builder keeps its blobs small, a payload that does not fit the next one has the last
+//! turn, so that it holds up nobody.
+//!
 //! Invariants: a digest is queued once, and at most `BLOBS_MAX` blobs' worth is waiting.
 
 use std::cmp::Reverse;
@@ -28,7 +31,7 @@ use crate::listener::Party;
 
 /// How many full blobs may wait.
 const BLOBS_MAX: usize = 5;
-/// How many full blobs may come before a new payload, unless its client is light. Later arrivals
+/// How many blobs may come before a new payload, unless its client is light. Later arrivals
 /// pass it, so behind more it would wait longer than a gateway's clients do by default.
 const BLOBS_AHEAD_MAX: usize = 2;
 /// How long an offer stands. By then its gateway has renewed it, or has gone to another builder.
@@ -43,9 +46,14 @@ pub(crate) struct Sender {
     pub client: u64,
 }
 
-/// The queue is full of payloads whose turn comes earlier.
+/// Why a payload was not queued.
 #[derive(Debug, PartialEq, Eq)]
-pub(crate) struct Full;
+pub(crate) enum Refusal {
+    /// The queue is full of payloads whose turn comes earlier.
+    Full,
+    /// The next blobs are kept small, and the payload fits none of them.
+    TooLarge,
+}
 
 #[derive(Debug)]
 struct Waiting {
@@ -57,10 +65,18 @@ struct Waiting {
     is_urgent: bool,
 }
 
+impl Waiting {
+    fn fits(&self, blob_bytes: usize) -> bool {
+        HEAD_BYTES + ENTRY_BYTES + self.payload.bytes.len() <= blob_bytes
+    }
+}
+
 /// The payloads that wait for a blob.
 #[derive(Debug)]
 pub(crate) struct Queue {
     side: Side,
+    /// The most bytes that each of the next blobs may have.
+    next_blobs: [usize; BLOBS_AHEAD_MAX],
     /// In order of arrival.
     waiting: Vec<Waiting>,
     gateway_debts: Debts<Party>,
@@ -70,7 +86,20 @@ pub(crate) struct Queue {
 impl Queue {
     pub fn new(side: Side) -> Self {
         let (waiting, client_debts) = Default::default();
-        Self { side, waiting, gateway_debts: Debts(HashMap::new()), client_debts }
+        let next_blobs = [side.capacity_bytes(); BLOBS_AHEAD_MAX];
+        Self { side, next_blobs, waiting, gateway_debts: Debts(HashMap::new()), client_debts }
+    }
+
+    /// Limits the next `blobs` blobs to `bytes` each, until this is called again.
+    pub fn keep_small(&mut self, blobs: usize, bytes: usize) {
+        let full = self.side.capacity_bytes();
+        let small = bytes.clamp(HEAD_BYTES, full);
+        self.next_blobs = std::array::from_fn(|blob| if blob < blobs { small } else { full });
+    }
+
+    /// The most bytes that the next blob may have.
+    pub fn blob_bytes_max(&self) -> usize {
+        self.next_blobs[0]
     }
 
     /// The bytes that are waiting.
@@ -93,30 +122,34 @@ impl Queue {
 
     /// Adds a payload, unless it is here already or its turn is too far off. A full queue drops
     /// those whose turn is last.
-    pub fn push(&mut self, payload: Payload, sender: Sender, now: Instant) -> Result<(), Full> {
+    pub fn push(&mut self, payload: Payload, sender: Sender, now: Instant) -> Result<(), Refusal> {
         let digest = payload.digest;
         if self.renew(digest, now) {
             return Ok(());
         }
         self.drop_lapsed(now);
         let cost = charged_bytes(self.side, payload.bytes.len());
-        self.waiting.push(Waiting { payload, sender, cost, offered: now, is_urgent: false });
+        let newest = Waiting { payload, sender, cost, offered: now, is_urgent: false };
+        if !self.next_blobs.iter().any(|&bytes| newest.fits(bytes)) {
+            return Err(Refusal::TooLarge);
+        }
+        self.waiting.push(newest);
         if self.is_newest_hopeless(sender) {
             self.waiting.pop();
-            return Err(Full);
+            return Err(Refusal::Full);
         }
         let mut room = BLOBS_MAX * self.side.capacity_bytes();
         if self.waiting.iter().map(|it| it.cost).sum::<usize>() > room {
             let fits = |it: &Waiting| room.checked_sub(it.cost).map(|left| room = left).is_some();
             self.waiting = self.split(fits).0;
         }
-        if self.renew(digest, now) { Ok(()) } else { Err(Full) }
+        if self.renew(digest, now) { Ok(()) } else { Err(Refusal::Full) }
     }
 
     /// Takes as much as fits a blob, in turn.
     pub fn take(&mut self, now: Instant) -> Vec<Payload> {
         self.drop_lapsed(now);
-        let (mut room, mut entries) = (self.side.capacity_bytes() - HEAD_BYTES, 0);
+        let (mut room, mut entries) = (self.blob_bytes_max() - HEAD_BYTES, 0);
         let (taken, left) = self.split(|it| {
             let bytes = ENTRY_BYTES + it.payload.bytes.len();
             let fits = bytes <= room && entries < ENTRIES_MAX;
@@ -132,7 +165,7 @@ impl Queue {
 
     /// Whether too much comes before the payload that `sender` has just added.
     fn is_newest_hopeless(&self, sender: Sender) -> bool {
-        let (newest, most) = (self.waiting.len() - 1, BLOBS_AHEAD_MAX * self.side.capacity_bytes());
+        let (newest, most) = (self.waiting.len() - 1, self.next_blobs.iter().sum::<usize>());
         let cost = |index: usize| self.waiting[index].cost;
         let ahead = || self.turns().into_iter().take_while(|&index| index != newest);
         (0..newest).map(cost).sum::<usize>() > most
@@ -173,7 +206,8 @@ impl Queue {
         let gateway_debt = |gateway| self.gateway_debts.of(gateway);
         let client_debt =
             |it: Sender| self.client_debts.get(&it.gateway).map_or(0, |debts| debts.of(it.client));
-        let mut turns: Vec<_> = (0..self.waiting.len()).collect();
+        let (mut turns, too_large): (Vec<_>, Vec<_>) =
+            (0..self.waiting.len()).partition(|&it| self.waiting[it].fits(self.blob_bytes_max()));
         let may_lead = |index: &usize| {
             let sender = self.waiting[*index].sender;
             gateway_debt(sender.gateway).max(client_debt(sender)) < self.side.capacity_bytes() / 2
@@ -189,7 +223,7 @@ impl Queue {
         });
         self.sort_by_start(&mut turns, |it| it.gateway, gateway_debt);
         turns.sort_by_key(|index| Some(*index) != lead);
-        turns
+        [turns, too_large].concat()
     }
 
     /// Sorts payloads by their account's debt plus its payloads that come before them in `turns`.
@@ -199,7 +233,7 @@ impl Queue {
         account: impl Fn(Sender) -> K,
         debt: impl Fn(K) -> usize,
     ) {
-        let (mut ends, mut starts) = (HashMap::new(), vec![0; turns.len()]);
+        let (mut ends, mut starts) = (HashMap::new(), vec![0; self.waiting.len()]);
         for &index in &*turns {
             let Waiting { sender, cost, .. } = self.waiting[index];
             let end = ends.entry(account(sender)).or_insert_with(|| debt(account(sender)));
@@ -251,116 +285,4 @@ impl<K: Copy + Eq + Hash + 'static> Debts<K> {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::bundle::payload_bytes_max;
-
-    /// Offers payloads that begin with their gateway's number, to a builder of 32 KiB blobs.
-    struct Bench {
-        queue: Queue,
-        now: Instant,
-        serial: u32,
-    }
-
-    impl Bench {
-        fn new() -> Self {
-            Self { queue: Queue::new(Side::MIN), now: Instant::now(), serial: 0 }
-        }
-
-        fn offer(&mut self, gateway: u8, client: u64, length: usize) -> Result<(), Full> {
-            self.serial += 1;
-            let mut bytes = [&[gateway][..], &self.serial.to_le_bytes()].concat();
-            bytes.resize(length, 0);
-            let sender = Sender { gateway: Party::Key([gateway; 32]), client };
-            self.queue.push(Payload::new(bytes.into()), sender, self.now)
-        }
-
-        /// The gateway and the length of each payload of the next blob.
-        fn next_blob(&mut self) -> Vec<(u8, usize)> {
-            self.queue.take(self.now).iter().map(|it| (it.bytes[0], it.bytes.len())).collect()
-        }
-
-        fn next_blob_has_from(&mut self, gateway: u8) -> usize {
-            self.next_blob().iter().filter(|(from, _)| *from == gateway).count()
-        }
-    }
-
-    #[test]
-    fn a_hog_that_has_filled_the_queue_is_refused_and_a_latecomer_is_in_the_next_blob() {
-        let mut bench = Bench::new();
-        while bench.offer(1, 0, 4000).is_ok() {}
-        assert!(bench.queue.bytes() <= BLOBS_MAX * Side::MIN.capacity_bytes());
-        (0..4).for_each(|_| bench.offer(2, 0, 4000).unwrap());
-        assert_eq!(bench.next_blob_has_from(2), 4);
-    }
-
-    #[test]
-    fn a_gateway_that_invents_a_client_for_each_payload_still_gets_only_half() {
-        let mut bench = Bench::new();
-        (0..20).for_each(|client| _ = bench.offer(1, client, 4000));
-        (0..20).for_each(|_| _ = bench.offer(2, 0, 4000));
-        assert_eq!(bench.next_blob_has_from(2), 4);
-    }
-
-    #[test]
-    fn a_payload_as_large_as_a_blob_is_not_starved_by_small_ones() {
-        let mut bench = Bench::new();
-        bench.offer(1, 0, payload_bytes_max(Side::MIN)).unwrap();
-        let waited = (0..10).position(|_| {
-            bench.offer(2, 0, 100).unwrap();
-            bench.next_blob_has_from(1) == 1
-        });
-        assert_eq!(waited, Some(0));
-    }
-
-    #[test]
-    fn nor_by_busy_clients_at_its_own_gateway_and_at_four_others() {
-        let (mut bench, largest) = (Bench::new(), payload_bytes_max(Side::MIN));
-        for slot in 0..8 {
-            (0..100)
-                .for_each(|it| _ = bench.offer(it % 5, (it % 4).into(), 500 + it as usize * 20));
-            if slot == 7 {
-                bench.offer(0, 9, largest).unwrap();
-            }
-            assert_eq!(bench.next_blob().contains(&(0, largest)), slot == 7);
-        }
-    }
-
-    #[test]
-    fn whole_blobs_get_their_share_of_the_bytes_and_no_more() {
-        let (mut bench, mut bytes) = (Bench::new(), [0; 4]);
-        for _ in 0..100 {
-            _ = bench.offer(0, 0, payload_bytes_max(Side::MIN));
-            _ = bench.offer(1, 0, 30_000);
-            (0..40).for_each(|it| _ = bench.offer(2 + it % 2, 0, 1000));
-            bench.next_blob().into_iter().for_each(|(from, length)| bytes[from as usize] += length);
-        }
-        let share = |own: usize| 100 * own / bytes.iter().sum::<usize>();
-        assert!(bytes.iter().all(|&own| (22..=28).contains(&share(own))), "{bytes:?}");
-    }
-
-    #[test]
-    fn urgent_payloads_pass_their_own_gateways_others_and_nobody_elses() {
-        let mut bench = Bench::new();
-        (0..8).for_each(|_| bench.offer(1, 0, 3999).unwrap());
-        for digest in bench.queue.waiting.iter().map(|it| it.payload.digest).collect::<Vec<_>>() {
-            bench.queue.make_urgent(Party::Key([1; 32]), digest);
-        }
-        (1..9).for_each(|client| bench.offer(1, client, 3998).unwrap());
-        (0..8).for_each(|_| bench.offer(2, 0, 4000).unwrap());
-        assert_eq!(bench.next_blob(), [[(1, 3999); 4], [(2, 4000); 4]].concat());
-    }
-
-    #[test]
-    fn an_offer_counts_once_and_lapses_unless_it_is_renewed() {
-        let (mut queue, now) = (Queue::new(Side::MIN), Instant::now());
-        let sender = Sender { gateway: Party::Key([1; 32]), client: 0 };
-        let [kept, left] = ["kept", "left"].map(|text| Payload::new(text.into()));
-        for payload in [&kept, &kept, &left] {
-            queue.push(payload.clone(), sender, now).unwrap();
-        }
-        assert!(queue.renew(kept.digest, now + SLOT));
-        assert_eq!(queue.take(now + OFFER_STANDS), [kept]);
-        assert_eq!(queue.bytes(), 0);
-    }
-}
+mod tests;

@@ -42,6 +42,8 @@ pub(crate) enum PutRefusal {
     QuotaSpent(Duration),
     #[error("more is waiting than the next blobs hold")]
     Overloaded,
+    #[error("full blobs are failing, so builders keep them small; try again, or split the payload")]
+    TooLargeForNow,
     #[error("no blob has taken a payload of this gateway lately")]
     Stuck,
     #[error("no builder is taking this gateway's offers; its log says why")]

@@ -30,8 +30,22 @@ pub(super) enum Answer {
     Queued,
     /// The builder says that the next blobs are spoken for.
     Full,
+    /// The builder says that the next blobs are kept too small for the payload.
+    TooLarge,
     /// The builder cannot be reached, is not who the chain says, or does not know this gateway.
     None,
+}
+
+impl Answer {
+    /// What a builder means by `status`, if it is one that takes this gateway's offers.
+    fn from_status(status: StatusCode) -> Option<Self> {
+        match status {
+            StatusCode::ACCEPTED => Some(Self::Queued),
+            StatusCode::SERVICE_UNAVAILABLE => Some(Self::Full),
+            StatusCode::PAYLOAD_TOO_LARGE => Some(Self::TooLarge),
+            _ => None,
+        }
+    }
 }
 
 /// The gateway's connections to builders.
@@ -80,9 +94,9 @@ impl Builders {
             }
         };
         let why = match timeout(UPLOAD_TIMEOUT, exchange).await {
-            Ok(Ok(status @ (StatusCode::ACCEPTED | StatusCode::SERVICE_UNAVAILABLE))) => {
+            Ok(Ok(status)) if let Some(answer) = Answer::from_status(status) => {
                 *self.outage() = None;
-                return if status.is_success() { Answer::Queued } else { Answer::Full };
+                return answer;
             }
             Ok(Ok(StatusCode::UNAUTHORIZED)) => "this node's key is not in its `gateways`".into(),
             Ok(Ok(status)) => format!("it answered {status}"),
@@ -149,7 +163,7 @@ mod tests {
         let key = |seed| SecretKey::from_seed(&[seed; 32]).public();
         let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
         let listed = Gateways::Only([key(2)].into());
-        let server = OfferServer::start(address, Side::MIN, &[1; 32], listed).unwrap();
+        let server = OfferServer::start(address, Side::MIN, &[1; 32], listed, 4096).unwrap();
         let offer = async |gateway, builder| {
             let builder = SlotBuilder { key: key(builder), address, ..testing::BUILDER };
             let info = SlotInfo { builder, ..testing::slot(0, Time(0)) };

@@ -87,8 +87,10 @@ impl Gateway {
             let is_urgent = info.deadline() + 2 * SLOT > give_up;
             let answer = self.offer(&info, client, payload, is_urgent).await?;
             // Only a newcomer is turned away, so that one builder cannot end the puts that wait.
-            if answer == Answer::Full && is_first_slot {
-                return Err(PutRefusal::Overloaded);
+            match answer {
+                Answer::Full if is_first_slot => return Err(PutRefusal::Overloaded),
+                Answer::TooLarge if is_first_slot => return Err(PutRefusal::TooLargeForNow),
+                _ => {}
             }
             // The blob is worth a look even after a refusal: an earlier offer may have stood.
             if let Some(place) = self.retrieval.blobs.confirm(info.slot, payload).await {

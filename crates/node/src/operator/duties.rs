@@ -1,4 +1,4 @@
-//! The tasks that feed a machine from what the chain has said: a node's decisions, and a builder's
+//! The tasks that feed a machine from what the chain has said: its decisions, and a builder's
 //! blobs.
 
 use std::collections::BTreeSet;
@@ -34,6 +34,19 @@ pub(super) async fn pass_on_decisions(state: NodeState, send_input: InputSender)
         let inputs;
         (inputs, told) = news.await;
         if inputs.into_iter().try_for_each(&*send_input).is_err() {
+            return;
+        }
+    }
+}
+
+/// Tells a builder's queue of each decision of the chain, so that it knows when to keep blobs small.
+pub(super) async fn heed_decisions(offers: Arc<OfferServer>, state: NodeState) {
+    let mut changes = state.changes();
+    loop {
+        let all: Vec<_> = state.read(|snapshot| snapshot.decisions.iter().cloned().collect());
+        // The newest go first, so that an hour's old pauses are not gone through again at a start.
+        all.iter().rev().for_each(|decision| offers.heed(decision));
+        if changes.changed().await.is_err() {
             return;
         }
     }

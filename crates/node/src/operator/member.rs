@@ -57,9 +57,9 @@ pub fn run_builder(config: &Config, feed: Option<&dyn ChainFeed>) -> Result<(), 
     let member = Member::new(config, feed)?;
     let _log = log::start(config.log);
     let gateways = access::gateways(&config.builder, config.link.listen)?;
-    let offers =
-        OfferServer::start(member.udp.address()?, member.network.side, &member.seed, gateways)
-            .map_err(|error| InvalidSetting::new("link.listen", error))?;
+    let (address, holdable) = (member.udp.address()?, config.holdable_bytes.unwrap_or(4 << 20));
+    let offers = OfferServer::start(address, member.network.side, &member.seed, gateways, holdable)
+        .map_err(|error| InvalidSetting::new("link.listen", error))?;
     let state = NodeState::new();
     state.restore_verdicts(Ok(Vec::new()));
     member.run(
@@ -175,6 +175,7 @@ impl<'a> Member<'a> {
         match job {
             Job::Node(_) => tokio::spawn(duties::pass_on_decisions(state, send_input)),
             Job::Builder(offers) => {
+                tokio::spawn(duties::heed_decisions(offers.clone(), state.clone()));
                 tokio::spawn(duties::publish(contact, offers, state, send_input))
             }
         };

@@ -117,7 +117,14 @@ pub fn run_member(config: &str) -> Result<()> {
         let address = participants.contact(who).expect("a builder has a contact").address;
         let side = participants.chain().network.side;
         let offers =
-            OfferServer::start(address, side, &seed, Gateways::Any).map_err(doing(address))?;
+            OfferServer::start(address, side, &seed, Gateways::Any, small_blob_bytes(&population))
+                .map_err(doing(address))?;
+        let heeding = offers.clone();
+        let following = ChainClient(plan.chain).follow_decisions(move |decision| {
+            heeding.heed(&decision);
+            Ok(())
+        });
+        following.map_err(doing("starting a thread"))?;
         thread::spawn(move || supply_blobs(&population, builder, clock, &offers, &handle));
     }
     let following = ChainClient(plan.chain).follow(move |input| handle.input(input));
@@ -155,6 +162,14 @@ fn runtime(
     let folder = VolatileFolder::new(real, full, population.is_honest(node));
     let store = Store::open(Arc::new(folder)).map_err(io::Error::other).map_err(at(&path))?;
     Runtime::with_disks(Disks::from(store)).map_err(doing("starting a runtime"))
+}
+
+/// The size to which a builder keeps its blobs while they are denied. It limits only the payloads of
+/// clients: a blob is never smaller than the scenario says.
+fn small_blob_bytes(population: &Population) -> usize {
+    let scenario = population.scenario();
+    let filled = (0..scenario.blob.fill.len()).map(|slot| population.blob_len(slot as u64));
+    filled.fold(scenario.network.grid.pow(2) * 16, usize::max)
 }
 
 /// Gives a builder the blob of each of its slots, as that slot starts. It is the scenario's,

@@ -50,6 +50,9 @@ pub struct Config {
     /// Whether a node may say "available" because few peers have said "not yet".
     #[serde(default)]
     pub silence: Silence,
+    /// The largest blob that a member can fetch whole before the deadline. A builder falls back to
+    /// this size while full blobs are denied.
+    pub holdable_bytes: Option<usize>,
     /// How a builder gets its blob to the custodians.
     #[serde(default)]
     pub seeding: Seeding,
@@ -105,6 +108,7 @@ impl Config {
             custody_s: default_custody_s(),
             on_denial,
             silence: Silence::default(),
+            holdable_bytes: None,
             seeding: Seeding::default(),
             network,
             chain,
@@ -169,6 +173,11 @@ impl Config {
                 (28..=160).contains(&gateway.patience_s),
                 "gateway.patience_s",
                 "must be from 28 to 160",
+            ),
+            (
+                self.holdable_bytes.is_none_or(|it| it >= 1024),
+                "holdable_bytes",
+                "must be 1024 or more",
             ),
             (net.committee > 0, "network.committee", "must not be 0"),
             (

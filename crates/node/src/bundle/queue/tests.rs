@@ -1,0 +1,128 @@
+use super::*;
+use crate::bundle::payload_bytes_max;
+
+/// Offers payloads that begin with their gateway's number, to a builder of 32 KiB blobs.
+struct Bench {
+    queue: Queue,
+    now: Instant,
+    serial: u32,
+}
+
+impl Bench {
+    fn new() -> Self {
+        Self { queue: Queue::new(Side::MIN), now: Instant::now(), serial: 0 }
+    }
+
+    fn offer(&mut self, gateway: u8, client: u64, length: usize) -> Result<(), Refusal> {
+        self.serial += 1;
+        let mut bytes = [&[gateway][..], &self.serial.to_le_bytes()].concat();
+        bytes.resize(length, 0);
+        let sender = Sender { gateway: Party::Key([gateway; 32]), client };
+        self.queue.push(Payload::new(bytes.into()), sender, self.now)
+    }
+
+    /// The gateway and the length of each payload of the next blob.
+    fn next_blob(&mut self) -> Vec<(u8, usize)> {
+        self.queue.take(self.now).iter().map(|it| (it.bytes[0], it.bytes.len())).collect()
+    }
+
+    fn next_blob_has_from(&mut self, gateway: u8) -> usize {
+        self.next_blob().iter().filter(|(from, _)| *from == gateway).count()
+    }
+}
+
+#[test]
+fn a_hog_that_has_filled_the_queue_is_refused_and_a_latecomer_is_in_the_next_blob() {
+    let mut bench = Bench::new();
+    while bench.offer(1, 0, 4000).is_ok() {}
+    assert!(bench.queue.bytes() <= BLOBS_MAX * Side::MIN.capacity_bytes());
+    (0..4).for_each(|_| bench.offer(2, 0, 4000).unwrap());
+    assert_eq!(bench.next_blob_has_from(2), 4);
+}
+
+#[test]
+fn a_gateway_that_invents_a_client_for_each_payload_still_gets_only_half() {
+    let mut bench = Bench::new();
+    (0..20).for_each(|client| _ = bench.offer(1, client, 4000));
+    (0..20).for_each(|_| _ = bench.offer(2, 0, 4000));
+    assert_eq!(bench.next_blob_has_from(2), 4);
+}
+
+#[test]
+fn a_payload_as_large_as_a_blob_is_not_starved_by_small_ones() {
+    let mut bench = Bench::new();
+    bench.offer(1, 0, payload_bytes_max(Side::MIN)).unwrap();
+    let waited = (0..10).position(|_| {
+        bench.offer(2, 0, 100).unwrap();
+        bench.next_blob_has_from(1) == 1
+    });
+    assert_eq!(waited, Some(0));
+}
+
+#[test]
+fn nor_by_busy_clients_at_its_own_gateway_and_at_four_others() {
+    let (mut bench, largest) = (Bench::new(), payload_bytes_max(Side::MIN));
+    for slot in 0..8 {
+        (0..100).for_each(|it| _ = bench.offer(it % 5, (it % 4).into(), 500 + it as usize * 20));
+        if slot == 7 {
+            bench.offer(0, 9, largest).unwrap();
+        }
+        assert_eq!(bench.next_blob().contains(&(0, largest)), slot == 7);
+    }
+}
+
+#[test]
+fn whole_blobs_get_their_share_of_the_bytes_and_no_more() {
+    let (mut bench, mut bytes) = (Bench::new(), [0; 4]);
+    for _ in 0..100 {
+        _ = bench.offer(0, 0, payload_bytes_max(Side::MIN));
+        _ = bench.offer(1, 0, 30_000);
+        (0..40).for_each(|it| _ = bench.offer(2 + it % 2, 0, 1000));
+        bench.next_blob().into_iter().for_each(|(from, length)| bytes[from as usize] += length);
+    }
+    let share = |own: usize| 100 * own / bytes.iter().sum::<usize>();
+    assert!(bytes.iter().all(|&own| (22..=28).contains(&share(own))), "{bytes:?}");
+}
+
+#[test]
+fn urgent_payloads_pass_their_own_gateways_others_and_nobody_elses() {
+    let mut bench = Bench::new();
+    (0..8).for_each(|_| bench.offer(1, 0, 3999).unwrap());
+    for digest in bench.queue.waiting.iter().map(|it| it.payload.digest).collect::<Vec<_>>() {
+        bench.queue.make_urgent(Party::Key([1; 32]), digest);
+    }
+    (1..9).for_each(|client| bench.offer(1, client, 3998).unwrap());
+    (0..8).for_each(|_| bench.offer(2, 0, 4000).unwrap());
+    assert_eq!(bench.next_blob(), [[(1, 3999); 4], [(2, 4000); 4]].concat());
+}
+
+#[test]
+fn a_payload_that_a_small_blob_cannot_take_waits_and_holds_up_nobody() {
+    let mut bench = Bench::new();
+    bench.offer(1, 0, 30_000).unwrap();
+    bench.queue.keep_small(6, 4096);
+    assert_eq!(bench.offer(1, 0, 20_000), Err(Refusal::TooLarge));
+    (0..4).for_each(|_| bench.offer(1, 0, 1000).unwrap());
+    (0..4).for_each(|_| bench.offer(2, 0, 1000).unwrap());
+    assert_eq!(bench.next_blob(), [(1, 1000), (1, 1000), (2, 1000)]);
+
+    bench.queue.keep_small(1, 4096);
+    bench.offer(2, 0, 20_000).unwrap();
+    assert_eq!(bench.next_blob().len(), 3);
+    bench.queue.keep_small(0, 4096);
+    assert!(bench.next_blob().contains(&(1, 30_000)));
+    assert_eq!(bench.next_blob(), [(2, 20_000)]);
+}
+
+#[test]
+fn an_offer_counts_once_and_lapses_unless_it_is_renewed() {
+    let (mut queue, now) = (Queue::new(Side::MIN), Instant::now());
+    let sender = Sender { gateway: Party::Key([1; 32]), client: 0 };
+    let [kept, left] = ["kept", "left"].map(|text| Payload::new(text.into()));
+    for payload in [&kept, &kept, &left] {
+        queue.push(payload.clone(), sender, now).unwrap();
+    }
+    assert!(queue.renew(kept.digest, now + SLOT));
+    assert_eq!(queue.take(now + OFFER_STANDS), [kept]);
+    assert_eq!(queue.bytes(), 0);
+}
