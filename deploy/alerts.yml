@@ -20,7 +20,7 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: The node has no chain or no peers. /health says which.
+          summary: The node has no chain, or cannot decide the next slot. /health says why.
 
       - alert: LarkspurCustodyBehind
         expr: larkspur_custody_backlog_slots > 0

@@ -14,6 +14,8 @@ def verdicts():
 
 reached = wait_for("every node has decided two slots", verdicts)
 check(not any(verdict["available"] for verdict in reached), 'none says "available"')
-check(any(it["reason"] == "roll_call_failed" for it in reached), "although their samples came")
+check(any(it["header"] and not it["missing_samples"] for it in reached), "although their samples came")
+check({it["reason"] for it in reached} == {"thin_view"}, "each blames its view")
+check(not fleet.chain.votes, "and abstains")
 check({node.health() for node in fleet.nodes} == {206}, "and none is ready")
 passed()

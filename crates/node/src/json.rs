@@ -273,5 +273,6 @@ pub(crate) fn reason_name(reason: Reason) -> &'static str {
         Reason::SamplesMissing => "samples_missing",
         Reason::RollCallFailed => "roll_call_failed",
         Reason::Late => "late",
+        Reason::ThinView => "thin_view",
     }
 }

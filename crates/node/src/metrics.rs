@@ -5,6 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use larkspur_protocol::readiness::Abstention;
 use larkspur_protocol::wire::HEADERS_BYTES;
 use larkspur_protocol::{
     Backlog, Counters, DiskReply, Dropped, Event, EventKind, Input, Output, Purpose, Reason, Time,
@@ -12,14 +13,14 @@ use larkspur_protocol::{
 };
 use prometheus::core::Collector;
 use prometheus::{
-    Gauge, HistogramOpts, HistogramVec, IntCounter, IntCounterVec, IntGauge, Opts, Registry,
-    TextEncoder,
+    Gauge, HistogramOpts, HistogramVec, IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts,
+    Registry, TextEncoder,
 };
 
 use crate::gateway::GatewayStatus;
 use crate::json::reason_name;
 use crate::runtime::Observer;
-use crate::state::NodeState;
+use crate::state::{NodeState, Outlook};
 
 /// The buckets of the time to a verdict. One ends at exactly 4 s, which makes "on time" a count and
 /// not an estimate.
@@ -32,6 +33,7 @@ const CALL_BUCKETS_S: [f64; 10] = [0.25, 0.5, 1.0, 2.0, 4.0, 8.0, 12.0, 16.0, 28
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Gauges {
     pub ready: bool,
+    pub outlook: Option<Outlook>,
     pub disk_failing: bool,
     pub slot: Option<u64>,
     pub peers: usize,
@@ -91,6 +93,14 @@ impl Definitions {
     fn gauge(&self, name: &str, value: usize, help: &str) {
         self.add(IntGauge::new(name, help)).set(value as i64);
     }
+
+    /// A gauge that is 1 or 0 for each value of one `label`.
+    fn flags(&self, name: &str, label: &str, values: &[(&str, bool)], help: &str) {
+        let gauges = self.add(IntGaugeVec::new(Opts::new(name, help), &[label]));
+        values
+            .iter()
+            .for_each(|&(value, is_set)| gauges.with_label_values(&[value]).set(is_set.into()));
+    }
 }
 
 impl Metrics {
@@ -137,6 +147,9 @@ impl Metrics {
     pub fn render(&self, gauges: Gauges) -> String {
         let now = Definitions::new();
         now.gauge("ready", gauges.ready.into(), "Whether /health answers 200.");
+        let cause = gauges.outlook.and_then(|it| it.abstention).map(Abstention::name);
+        let causes = Abstention::NAMES.map(|name| (name, cause == Some(name)));
+        now.flags("abstaining", "cause", &causes, "Why the node cannot decide the next slot.");
         now.gauge("disk_failing", gauges.disk_failing.into(), "Whether the disk is failing.");
         now.gauge("latest_slot", gauges.slot.unwrap_or(0) as usize, "The last slot announced.");
         now.gauge("peers", gauges.peers, "Peers whose address is checked.");

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use larkspur_protocol::readiness::Abstention;
 use larkspur_protocol::{
     AddressBook, Backlog, Decision, DiskError, DiskReply, Event, EventKind, Ground, Input, NOTICE,
     Output, RETENTION, SLOT, SlotInfo, SyncedVerdict, Time, ValidatorSet, Verdict, Vote,
@@ -31,6 +32,16 @@ pub(crate) enum Notice {
     Vote(Vote),
 }
 
+/// The outcome of a node's readiness test, for the next slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Outlook {
+    pub slot: u64,
+    /// Whether the node is one of that slot's validators.
+    pub is_validator: bool,
+    /// Why it cannot decide the slot, if it cannot.
+    pub abstention: Option<Abstention>,
+}
+
 /// What a process knows of the chain and of its own machine, as of one moment.
 #[derive(Debug, Default)]
 pub(crate) struct Snapshot {
@@ -46,6 +57,8 @@ pub(crate) struct Snapshot {
     pub decided_at: BTreeMap<u64, Time>,
     /// A recent copy of the validated part of the view.
     pub peers: Arc<AddressBook>,
+    /// Whether a node can decide the next slot. `None` until it has joined, and for a builder.
+    pub outlook: Option<Outlook>,
     /// The custody that a node has yet to restore. `None` until it has joined, and for a builder.
     pub backlog: Option<Backlog>,
     /// The number after the last slot that was already announced when this run joined the chain.
@@ -165,6 +178,10 @@ impl NodeState {
 
     pub fn set_peers(&self, mut peers: Arc<AddressBook>) {
         self.snapshot.send_modify(|snapshot| std::mem::swap(&mut snapshot.peers, &mut peers));
+    }
+
+    pub fn set_outlook(&self, outlook: Outlook) {
+        self.snapshot.send_modify(|snapshot| snapshot.outlook = Some(outlook));
     }
 
     /// Notes the backlog. It is logged at its first slot, every twenty after that, and its last.

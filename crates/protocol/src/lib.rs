@@ -118,7 +118,7 @@ pub use header::{Header, HeaderId, HeaderTag};
 pub use identity::{Contact, Identity, Keys, PublicKey, SecretKey, Signature, Validator};
 pub use larkspur_verdict::{Ground, Silence};
 pub use machine::{Computed, Input, Job, Machine, Op, Output, Work};
-pub use node::{Node, NodeSettings, OnDenial, roll_call, sample_lot};
+pub use node::{Node, NodeSettings, OnDenial, readiness, roll_call, sample_lot};
 pub use reader::{Progress, Read, ReadError, Reader, ReaderSetup, Retrieved};
 pub use registry::Registry;
 pub use share::Share;

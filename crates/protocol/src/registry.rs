@@ -68,6 +68,11 @@ impl Registry {
         self.sets.range(..=slot).next_back().map(|(_, set)| set)
     }
 
+    /// The set of `slot`, or else the first that the chain has named for a later one.
+    pub fn set_from(&self, slot: u64) -> Option<&Arc<ValidatorSet>> {
+        self.set_of(slot).or(self.sets.values().next())
+    }
+
     /// The key of a validator or a builder.
     pub fn key(&self, validator: Validator) -> Option<&PublicKey> {
         let named = self.sets.values().rev().find_map(|set| set.named_key(validator));

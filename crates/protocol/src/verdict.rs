@@ -30,11 +30,13 @@ pub enum Reason {
     RollCallFailed,
     /// Everything came, but too late for "available" to be on disk by the deadline.
     Late,
+    /// Something did not come, but the node knew too few peers to tell whose fault that was.
+    ThinView,
 }
 
 impl Reason {
     /// Every reason, in the order of their codes.
-    pub const ALL: [Reason; 9] = [
+    pub const ALL: [Reason; 10] = [
         Self::Available(Ground::Silence),
         Self::Available(Ground::Held),
         Self::NoHeader,
@@ -44,6 +46,7 @@ impl Reason {
         Self::RollCallFailed,
         Self::Late,
         Self::Available(Ground::Counted),
+        Self::ThinView,
     ];
 
     fn code(self) -> u8 {
@@ -93,6 +96,11 @@ impl Verdict {
     /// What its "available" rests on, or `None` if it says "unavailable".
     pub fn ground(&self) -> Option<Ground> {
         if let Reason::Available(ground) = self.reason { Some(ground) } else { None }
+    }
+
+    /// Whether it says only that the node could not know. Such a verdict is never voted.
+    pub fn abstains(&self) -> bool {
+        self.reason == Reason::ThinView
     }
 
     /// The encoding on disk.
@@ -152,6 +160,7 @@ impl fmt::Display for Verdict {
             }
             Reason::RollCallFailed => write!(f, "unavailable: {heard}"),
             Reason::Late => write!(f, "unavailable: everything came, but too late"),
+            Reason::ThinView => write!(f, "abstained: too few of the validators were in the view"),
         }
     }
 }

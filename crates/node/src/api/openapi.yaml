@@ -120,7 +120,7 @@ paths:
       summary: Whether the node is ready
       responses:
         "200": { description: Ready., content: &health { application/json: { schema: { $ref: "#/components/schemas/Health" } } } }
-        "206": { description: "Waiting for the chain, for peers, or for its custody to be restored.", content: *health }
+        "206": { description: "It cannot decide the next slot, or is waiting for the chain, for peers, or for its custody to be restored.", content: *health }
         "503": { description: "The disk is failing or hung, or the chain is silent.", content: *health }
   /metrics:
     get:
@@ -350,8 +350,11 @@ components:
       properties: { code: { type: integer }, message: { type: string } }
     Health:
       $ref: "#/components/schemas/Error"
-      required: [latest_slot, peers, backlog_slots, lost_slots]
+      required: [abstaining, latest_slot, peers, backlog_slots, lost_slots]
       properties:
+        abstaining:
+          description: Why the node cannot decide the next slot, if it cannot.
+          enum: [null, restarted, thin_view]
         latest_slot: { $ref: "#/components/schemas/DecimalOrNull" }
         peers: *decimal
         backlog_slots: *decimal
@@ -476,7 +479,7 @@ components:
         header: { $ref: "#/components/schemas/HashOrNull" }
         reason:
           enum: [held, counted, silence, no_header, equivocation, bad_encoding,
-                 samples_missing, roll_call_failed, late]
+                 samples_missing, roll_call_failed, late, thin_view]
         explanation: { type: string }
         missing_samples:
           description: Pairs of a row and a column.

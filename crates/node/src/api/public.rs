@@ -14,8 +14,8 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use futures_util::stream;
-use larkspur_protocol::tuning::roll_call::DOWN_MAX;
-use larkspur_protocol::{DiskError, Identity, Network, SlotInfo, roll_call};
+use larkspur_protocol::readiness::{Abstention, can_reach_custodians};
+use larkspur_protocol::{DiskError, Identity, SlotInfo};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -26,7 +26,7 @@ use crate::json::{ContactJson, Decimal, Hex, IdentityJson, NetworkJson, SlotJson
 use crate::listener::http::Problem;
 use crate::metrics::{Gauges, Metrics};
 use crate::runtime::system_time;
-use crate::state::{NodeState, Snapshot};
+use crate::state::{NodeState, Outlook, Snapshot};
 
 /// A node's description of itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,8 +51,6 @@ pub(crate) struct Parts {
     pub state: NodeState,
     pub metrics: Arc<Metrics>,
     pub disk: Option<DiskWatch>,
-    /// Whether this is a node that says "available" only if its roll call passes.
-    pub relies_on_roll_call: bool,
     pub gateway: Option<Arc<Gateway>>,
     pub offers: Option<Arc<OfferServer>>,
 }
@@ -82,34 +80,23 @@ enum Unready {
     NotJoined,
     #[error("waiting for peers: too few of the validators are in the view")]
     ThinView,
+    #[error("cannot decide slot {0}: {1}")]
+    Abstaining(u64, Abstention),
     #[error("restoring custody")]
     Restoring,
 }
 
 impl Parts {
-    /// Whether too few of the latest slot's validators are in the view.
-    ///
-    /// A roll call cannot pass while all that a node knows may be colluding or down. Without one,
-    /// a node asks only for what silent colluders cannot deny it: 70% of the honest who are up.
-    fn is_view_thin(&self, snapshot: &Snapshot) -> bool {
-        let network = Network::from(self.about.network);
-        let latest = snapshot.slots.values().next_back();
-        let has_roll_call =
-            latest.is_some_and(|it| roll_call::is_needed(it.context(&network).bands));
-        let unreliable = network.colluders_max.get() + DOWN_MAX;
-        let needs_roll_call = has_roll_call && self.relies_on_roll_call;
-        snapshot.view_share() < if needs_roll_call { unreliable } else { 0.7 * (1.0 - unreliable) }
-    }
-
     fn unready(&self) -> Option<Unready> {
         let disk = self.disk.as_ref().and_then(|disk| disk.trouble()).map(Unready::Disk);
         disk.or(self.state.read(|snapshot| match snapshot.next_start_min {
             None => Some(Unready::NotJoined),
             Some(_) if !snapshot.is_current(system_time()) => Some(Unready::ChainSilent),
-            Some(_) if self.is_view_thin(snapshot) => Some(Unready::ThinView),
-            Some(_) if self.disk.is_none() => None,
+            Some(_) if self.disk.is_some() => unready_node(snapshot),
             Some(_) => {
-                snapshot.backlog.is_none_or(|it| it.pending > 0).then_some(Unready::Restoring)
+                let has_peers =
+                    can_reach_custodians(&self.about.network.into(), snapshot.view_share());
+                (!has_peers).then_some(Unready::ThinView)
             }
         }))
     }
@@ -122,6 +109,7 @@ impl Parts {
         Gauges {
             view_share: self.state.read(|snapshot| snapshot.view_share()),
             ready: unready.is_none(),
+            outlook: self.state.read(|snapshot| snapshot.outlook),
             disk_failing: matches!(unready, Some(Unready::Disk(_))),
             slot,
             peers,
@@ -134,18 +122,29 @@ impl Parts {
     }
 }
 
+/// Why a node that follows the chain is not ready: it must be able to decide the next slot, and
+/// hold its custody of the earlier ones.
+fn unready_node(snapshot: &Snapshot) -> Option<Unready> {
+    match snapshot.outlook {
+        None => Some(Unready::NotJoined),
+        Some(Outlook { slot, abstention: Some(why), .. }) => Some(Unready::Abstaining(slot, why)),
+        Some(_) => snapshot.backlog.is_none_or(|it| it.pending > 0).then_some(Unready::Restoring),
+    }
+}
+
 async fn health(State(parts): State<Arc<Parts>>) -> impl IntoResponse {
-    let (unready, Gauges { slot, peers, backlog, .. }) = (parts.unready(), parts.gauges());
+    let (unready, Gauges { slot, peers, backlog, outlook, .. }) = (parts.unready(), parts.gauges());
     let status = match unready {
         None => StatusCode::OK,
-        Some(Unready::NotJoined | Unready::ThinView | Unready::Restoring) => {
-            StatusCode::PARTIAL_CONTENT
-        }
+        Some(
+            Unready::NotJoined | Unready::ThinView | Unready::Abstaining(..) | Unready::Restoring,
+        ) => StatusCode::PARTIAL_CONTENT,
         Some(Unready::Disk(_) | Unready::ChainSilent) => StatusCode::SERVICE_UNAVAILABLE,
     };
     let body = json!({
         "code": status.as_u16(),
         "message": unready.map_or("ready".into(), |why| why.to_string()),
+        "abstaining": outlook.and_then(|it| it.abstention).map(Abstention::name),
         "latest_slot": slot.map(Decimal),
         "peers": Decimal(peers),
         "backlog_slots": Decimal(backlog.pending),

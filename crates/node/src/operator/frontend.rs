@@ -17,7 +17,7 @@ use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
 use super::chain_feed::ChainFeed;
-use super::config::{Chain, Config, OnDenial, bits};
+use super::config::{Chain, Config, bits};
 use super::{access, files};
 use crate::api::chain::ChainApi;
 use crate::api::public::Parts;
@@ -140,9 +140,7 @@ impl Frontend<'_> {
             Some(Job::Builder(offers)) => (None, Some(offers.clone())),
             None => (None, None),
         };
-        let relies_on_roll_call =
-            disk.is_some() && matches!(self.config.on_denial, OnDenial::Refuse);
-        let parts = Parts { about, state, metrics, disk, relies_on_roll_call, gateway, offers };
+        let parts = Parts { about, state, metrics, disk, gateway, offers };
         Ok(api::public::routes(parts)
             .merge(alt_da.unwrap_or_default())
             .merge(page.unwrap_or_default()))

@@ -16,7 +16,7 @@ use larkspur_store::{RealFolder, Store};
 use super::chain_feed::ChainFeed;
 use super::config::{self, Config};
 use super::frontend::{Frontend, Job, Server};
-use super::{access, capacity, duties, files, log, peers};
+use super::{access, capacity, duties, files, log, outlook, peers};
 use crate::bundle::OfferServer;
 use crate::discovery::Discovery;
 use crate::disk_watch;
@@ -46,6 +46,7 @@ pub fn run_node(config: &Config, feed: Option<&dyn ChainFeed>) -> Result<(), Run
     let retention = Duration::from_secs(config.custody_s.into());
     let silence = config.silence.into();
     let node = Node::new(NodeSettings { on_denial, retention, silence, ..NodeSettings::default() });
+    outlook::track(runtime.handle(), state.clone())?;
     member.run(node, runtime, state, Job::Node(watch))
 }
 

@@ -15,6 +15,7 @@ mod frontend;
 mod gateway;
 mod log;
 mod member;
+mod outlook;
 mod peers;
 
 pub use self::chain_feed::ChainFeed;

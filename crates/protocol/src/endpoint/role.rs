@@ -150,6 +150,11 @@ impl Env {
         &self.view
     }
 
+    /// Everybody whom the chain has named.
+    pub(crate) fn registry(&self) -> &Registry {
+        &self.registry
+    }
+
     /// This machine's secret key, and the means to check others' signatures.
     pub fn keys(&self) -> &dyn Keys {
         &*self.keys

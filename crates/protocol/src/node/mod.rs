@@ -7,6 +7,7 @@
 //! | Module | What it does |
 //! |---|---|
 //! | `restart_guard` | says which slots this run of the node may decide |
+//! | `readiness` | says whether the node can decide a slot, or must abstain |
 //! | `spread` | turns the builder's seeds into this node's columns, and helps the others to |
 //! | `decide` | draws, serves and checks samples, and reaches this node's verdict |
 //! | `roll_call` | learns whether honest nodes hold the blob, and tells others of this one |
@@ -17,6 +18,7 @@
 
 mod context;
 mod decide;
+pub mod readiness;
 mod restart_guard;
 pub mod roll_call;
 mod settings;
@@ -28,6 +30,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use self::decide::precedence::lot as sample_lot;
+use self::readiness::Readiness;
 use self::restart_guard::RestartGuard;
 use self::roll_call::RollCall;
 pub use self::settings::{NodeSettings, OnDenial};
@@ -44,6 +47,8 @@ pub struct Node {
     settings: NodeSettings,
     /// Which slots this run of the node may decide; `None` before it has joined.
     guard: Option<RestartGuard>,
+    /// The announced slot that starts last, and what the node had to go on when it heard of it.
+    latest: Option<(Arc<SlotInfo>, Readiness)>,
     live: VecDeque<LiveSlot>,
     /// How long before the deadline to give up, so that "unavailable" is on disk in time.
     margin: Duration,
@@ -60,11 +65,23 @@ impl Node {
         Self {
             settings,
             guard: None,
+            latest: None,
             live,
             margin: VERDICT_MARGIN_MIN,
             lingering: VecDeque::new(),
             archive,
         }
+    }
+
+    /// The node's readiness for the next slot to reach its deadline after `now`, which may be yet
+    /// to be announced. There is none before the node has joined, and been told of validators.
+    pub fn readiness(&self, env: &Env, now: Time) -> Option<Readiness> {
+        if let Some((_, readiness)) = self.latest.as_ref().filter(|it| now < it.0.deadline()) {
+            return Some(*readiness);
+        }
+        let slot = self.guard.as_ref()?.next_slot();
+        let validators = env.registry().set_from(slot)?;
+        Some(Readiness::new(env, self.settings, (slot, validators), true))
     }
 
     fn joined(&mut self, env: &mut Env, announced: &[Arc<SlotInfo>]) {
@@ -78,12 +95,17 @@ impl Node {
     fn announced(&mut self, env: &mut Env, info: Arc<SlotInfo>) {
         let Some(guard) = &mut self.guard else { return };
         let may_decide = guard.admit(env.now(), &info);
+        let readiness =
+            Readiness::new(env, self.settings, (info.slot, &info.validators), may_decide);
+        if self.latest.as_ref().is_none_or(|(latest, _)| latest.start < info.start) {
+            self.latest = Some((info.clone(), readiness));
+        }
         // Slots are announced so early that most restarts fall between an announcement and its
         // slot. The node must not decide that one, but its band need not lose a custodian.
         if !may_decide && (env.now() >= info.start || self.live_slot(info.slot).is_some()) {
             return;
         }
-        if !info.validators.contains(env.me().validator) {
+        if !readiness.is_validator {
             return;
         }
         let is_full = self.live.len() == SLOTS_LIVE_MAX;
@@ -91,7 +113,7 @@ impl Node {
             self.linger(oldest);
         }
         debug_assert!(self.live_slot(info.slot).is_none(), "no slot is live twice");
-        let slot = LiveSlot::new(env, info, self.settings, self.margin);
+        let slot = LiveSlot::new(env, info, readiness, self.settings, self.margin);
         self.live.push_back(if may_decide { slot } else { slot.without_verdict() });
         debug_assert!(self.live.len() <= SLOTS_LIVE_MAX);
     }

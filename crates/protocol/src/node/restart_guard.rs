@@ -32,6 +32,11 @@ impl RestartGuard {
         Self { next_slot: 0, joined_at: now }
     }
 
+    /// The lowest slot number that has not been ruled out.
+    pub fn next_slot(&self) -> u64 {
+        self.next_slot
+    }
+
     /// Rules out the slot of `info`, and all before it.
     pub fn rule_out(&mut self, info: &SlotInfo) {
         self.next_slot = self.next_slot.max(info.slot.saturating_add(1));

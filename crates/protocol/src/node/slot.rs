@@ -15,6 +15,7 @@ use rand::RngExt;
 
 use super::context::{Addressed, Estimate, SlotContext};
 use super::decide::{Decider, SampleServer};
+use super::readiness::Readiness;
 use super::roll_call::RollCall;
 use super::settings::NodeSettings;
 use super::spread::{CheckedHeaders, Milestone, Priority, RebuiltColumns, Spread};
@@ -30,6 +31,7 @@ use crate::{
 /// A node's state in one slot that is in progress.
 pub(super) struct LiveSlot {
     slot: SlotContext,
+    readiness: Readiness,
     spread: Spread,
     sample_server: SampleServer,
     roll_call: RollCall,
@@ -57,6 +59,7 @@ impl LiveSlot {
     pub fn new(
         env: &mut Env,
         info: Arc<SlotInfo>,
+        readiness: Readiness,
         settings: NodeSettings,
         margin: Duration,
     ) -> Self {
@@ -81,6 +84,7 @@ impl LiveSlot {
             verdict_syncing: None,
             slowest_sync: Duration::ZERO,
             wake_at: env.now(),
+            readiness,
             slot,
         }
     }
@@ -240,7 +244,7 @@ impl LiveSlot {
         self.reached = Some(Verdict {
             slot: self.number(),
             header: self.spread.header().map(|header| header.id(&self.slot.context)),
-            reason,
+            reason: self.readiness.qualify(reason),
             missing: decider.into_missing(),
             heard: self.roll_call.stop_listening(),
         });
@@ -266,7 +270,8 @@ impl LiveSlot {
     pub fn verdict_recorded(&mut self, env: &mut Env, result: &Result<SyncedVerdict, DiskError>) {
         let since = self.verdict_syncing.take();
         self.synced(env.now(), since);
-        self.to_vote = result.as_ref().ok().filter(|_| self.slot.in_committee).cloned();
+        let is_voted = |it: &&SyncedVerdict| self.slot.in_committee && !it.verdict().abstains();
+        self.to_vote = result.as_ref().ok().filter(is_voted).cloned();
     }
 
     /// Signs the synced verdict, unless the deadline has passed. The clock is read again here,

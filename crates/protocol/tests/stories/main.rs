@@ -9,6 +9,7 @@ mod encodings;
 mod endpoint;
 mod mates;
 mod mischief;
+mod readiness;
 mod restarts;
 mod roll_call;
 mod serving;

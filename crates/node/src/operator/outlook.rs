@@ -1,0 +1,54 @@
+//! Telling a node's operator whether it can decide the next slot.
+//!
+//! The machine holds the facts, and its vote goes by [`Readiness::abstention`]. This module runs the
+//! same test on the same facts, for the log, `/health` and the metrics.
+
+use std::time::Duration;
+use std::{io, thread};
+
+use larkspur_protocol::readiness::{Abstention, Readiness};
+use larkspur_protocol::{Endpoint, Node};
+
+use crate::runtime::Handle;
+use crate::state::{NodeState, Outlook};
+
+/// How often the machine is asked. It bounds how far `/health` lags behind the test.
+const ASK_EVERY: Duration = Duration::from_millis(200);
+
+/// Starts a thread that keeps the node state's [`Outlook`] up to date, until the machine stops.
+pub(super) fn track(machine: Handle<Endpoint<Node>>, state: NodeState) -> io::Result<()> {
+    let track = move || {
+        let mut tested = None;
+        while let Ok(readiness) = machine.ask(|node, now| node.role().readiness(node.env(), now)) {
+            if let Some(readiness) = readiness.filter(|&it| tested.replace(it) != Some(it)) {
+                let outlook = test(&readiness);
+                log_change(state.read(|snapshot| snapshot.outlook), outlook);
+                state.set_outlook(outlook);
+            }
+            thread::sleep(ASK_EVERY);
+        }
+    };
+    thread::Builder::new().name("outlook".into()).spawn(track).map(drop)
+}
+
+fn test(readiness: &Readiness) -> Outlook {
+    let Readiness { slot, is_validator, .. } = *readiness;
+    Outlook { slot, is_validator, abstention: readiness.abstention() }
+}
+
+/// Logs each slot that the node cannot decide, and the first that it can.
+fn log_change(before: Option<Outlook>, now: Outlook) {
+    let kind = |it: Outlook| (it.is_validator, it.abstention.map(Abstention::name));
+    let (slot, is_new_kind) = (now.slot, before.map(kind) != Some(kind(now)));
+    match now.abstention {
+        _ if !now.is_validator && is_new_kind => {
+            tracing::info!(slot, "this node is not among the next slot's validators");
+        }
+        _ if !now.is_validator => {}
+        Some(why) if is_new_kind || before.is_some_and(|it| it.slot != slot) => {
+            tracing::warn!(slot, cause = why.name(), "cannot decide the next slot: {why}");
+        }
+        None if is_new_kind => tracing::info!(slot, "can decide the next slot"),
+        _ => {}
+    }
+}

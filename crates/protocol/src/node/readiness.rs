@@ -1,0 +1,124 @@
+//! The one test of whether a node can decide a slot. It gates the node's vote, and its operator
+//! sees the same test as the node's health.
+//!
+//! A node that fails it *abstains*: it casts no "unavailable", which would blame the builder for
+//! the node's own state. It does all its duties to others as usual.
+//!
+//! | [`Abstention`] | What the node records |
+//! |---|---|
+//! | `Restarted` | Nothing, since an earlier run may have recorded a verdict. |
+//! | `ThinView` | A verdict by the deadline, as always. If it has to give up, the reason is [`Reason::ThinView`], which is not voted. |
+//!
+//! A thin view does not excuse a node from its verdict, because peers can cause one and keep it up.
+//!
+//! Invariant: the test never leads to "available". It can only keep a vote back.
+
+use super::roll_call;
+use super::settings::{NodeSettings, OnDenial};
+use crate::tuning::VIEW_HONEST_SHARE_MIN;
+use crate::tuning::roll_call::DOWN_MAX;
+use crate::{Env, Network, Reason, ValidatorSet, column_bands};
+
+/// Why a node cannot decide a slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Abstention {
+    /// An earlier run of the node may have decided the slot.
+    #[error("the slot was announced before this run of the node joined, or after a later slot")]
+    Restarted,
+    /// With so few peers, a healthy slot looks no different from a withheld blob.
+    #[error("too few of the validators are in the view: {known} of {validators}")]
+    ThinView {
+        /// The validators in the view, counting this node.
+        known: u32,
+        /// The slot's validators.
+        validators: u32,
+    },
+}
+
+impl Abstention {
+    /// Every [`Abstention::name`].
+    pub const NAMES: [&str; 2] = ["restarted", "thin_view"];
+
+    /// Its name in metrics and in JSON.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Restarted => "restarted",
+            Self::ThinView { .. } => "thin_view",
+        }
+    }
+}
+
+/// What a node has to go on in one slot. It is fixed when the slot is announced, because the roll
+/// call counts only on the peers that were known by then.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Readiness {
+    /// The slot.
+    pub slot: u64,
+    /// Whether the node is one of the slot's validators. If not, it has nothing to decide.
+    pub is_validator: bool,
+    /// Whether the restart guard lets this run of the node decide the slot.
+    is_admitted: bool,
+    validators: u32,
+    /// How many of them are in the view, besides this node.
+    known: u32,
+    network: Network,
+    settings: NodeSettings,
+}
+
+impl Readiness {
+    /// The node's readiness for `slot`, which has these `validators`, if it were announced now.
+    pub(super) fn new(
+        env: &Env,
+        settings: NodeSettings,
+        (slot, validators): (u64, &ValidatorSet),
+        is_admitted: bool,
+    ) -> Self {
+        Self {
+            slot,
+            is_validator: validators.contains(env.me().validator),
+            is_admitted,
+            validators: validators.len() as u32,
+            known: env.view().peers(validators).count() as u32,
+            network: env.network(),
+            settings,
+        }
+    }
+
+    /// The test: why the node cannot decide the slot, or `None` if it can.
+    pub fn abstention(&self) -> Option<Abstention> {
+        let known = self.known + u32::from(self.is_validator);
+        if self.is_validator && !self.is_admitted {
+            Some(Abstention::Restarted)
+        } else if !self.is_view_enough(f64::from(known) / f64::from(self.validators)) {
+            Some(Abstention::ThinView { known, validators: self.validators })
+        } else {
+            None
+        }
+    }
+
+    /// The reason to record for a verdict that was reached for `reason`. That something did not
+    /// come says nothing about the builder if the node knew too few peers to hear it from.
+    pub(super) fn qualify(&self, reason: Reason) -> Reason {
+        let is_for_want =
+            matches!(reason, Reason::NoHeader | Reason::SamplesMissing | Reason::RollCallFailed);
+        if is_for_want && self.abstention().is_some() { Reason::ThinView } else { reason }
+    }
+
+    /// Whether a view with this `share` of the validators can lead to "available". A roll call
+    /// cannot pass while all that a node knows may be colluding or down.
+    fn is_view_enough(&self, share: f64) -> bool {
+        let Network { side, band_custodians, colluders_max, .. } = self.network;
+        let needs_roll_call = self.settings.on_denial == OnDenial::Refuse
+            && roll_call::is_needed(column_bands(side, self.validators, band_custodians));
+        match needs_roll_call {
+            true => share >= colluders_max.get() + DOWN_MAX,
+            false => can_reach_custodians(&self.network, share),
+        }
+    }
+}
+
+/// Whether a view with this `share` of the validators will do for sending and fetching data, which
+/// is all that a builder or a reader needs. It asks for no more than silent colluders must leave.
+pub fn can_reach_custodians(network: &Network, share: f64) -> bool {
+    share >= VIEW_HONEST_SHARE_MIN * (1.0 - network.colluders_max.get() - DOWN_MAX)
+}

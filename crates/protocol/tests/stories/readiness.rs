@@ -1,0 +1,68 @@
+//! A node that cannot know abstains, and says so beforehand.
+
+use larkspur_protocol::readiness::Abstention;
+use larkspur_protocol::{Endpoint, Input, Machine, NOTICE, Node, Reason, Time};
+
+use crate::support::{Population, TestNet, blob, ms};
+
+/// Enough validators for a roll call against the default share of colluders.
+const NODES: usize = 300;
+
+fn abstention(node: &Endpoint<Node>, now: Time) -> (u64, Option<Abstention>) {
+    let readiness = node.role().readiness(node.env(), now).expect("it has joined");
+    (readiness.slot, readiness.abstention())
+}
+
+#[test]
+fn a_member_whose_view_is_too_thin_records_why_in_time_and_casts_no_vote() {
+    let outcome = |known: usize| {
+        let mut net = TestNet::new(Population::new(NODES));
+        let voter = net.population.committee(0)[0];
+        net.start_node(voter, |peer| peer < known);
+        net.begin(0);
+        net.finish();
+        (net.verdict(voter, 0).expect("it has a verdict").reason, net.hosts[voter].votes.len())
+    };
+    assert_eq!(outcome(NODES / 2), (Reason::ThinView, 0));
+    assert_eq!(outcome(NODES), (Reason::NoHeader, 1));
+}
+
+#[test]
+fn a_member_that_finds_its_peers_only_after_the_announcement_does_not_vote_against_the_blob() {
+    let mut net = TestNet::running(40);
+    let voter = net.population.committee(0)[0];
+    net.start_node(voter, |_| false);
+    net.announce(0);
+    for peer in net.population.nodes() {
+        net.give(voter, Input::Peer(net.population.contacts[peer]));
+    }
+    net.run_until(net.population.chain.start_of(0));
+    net.give(net.population.builder, Input::Blob { slot: 0, bytes: blob(0) });
+    net.finish();
+    assert!(net.verdict(voter, 0).is_some());
+    assert!(net.hosts[voter].votes.iter().all(|vote| vote.available.is_some()));
+
+    net.publish(1, blob(1));
+    net.finish();
+    assert!(net.hosts[voter].votes.last().is_some_and(|it| it.slot == 1 && it.available.is_some()));
+}
+
+#[test]
+fn a_restarted_node_is_not_ready_until_the_slot_that_it_may_not_decide_is_over() {
+    let population = Population::new(NODES);
+    let mut node = Endpoint::new(population.setup(0, |_| true), Node::new(<_>::default()));
+    let [first, second] = [0, 1].map(|slot| population.chain.slot(slot));
+    let joined_at = first.start - ms(5000);
+    assert_eq!(node.role().readiness(node.env(), joined_at), None);
+
+    node.handle(joined_at, Input::Joined(vec![first.clone()]));
+    for now in [joined_at, first.start, first.deadline() - ms(1)] {
+        assert_eq!(abstention(&node, now), (0, Some(Abstention::Restarted)));
+    }
+    assert_eq!(abstention(&node, first.deadline()), (1, None));
+    // A slot that is announced twice is still decided.
+    for _ in 0..2 {
+        node.handle(second.start - NOTICE, Input::Slot(second.clone()));
+        assert_eq!(abstention(&node, second.start), (1, None));
+    }
+}

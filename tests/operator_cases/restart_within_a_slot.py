@@ -1,0 +1,44 @@
+"""Nodes restart early in a slot, so that they know nobody when the next is announced. None votes against it."""
+
+# Runs alone: a roll call takes 256 validators.
+
+import time
+
+from fleet import Fleet, each
+from harness import check, passed, wait_for
+
+fleet = Fleet(size=256, gateways=0)
+fleet.wait_slots()
+restarted = {number: fleet.nodes[number] for number in range(0, 256, 16)}
+
+
+def restart(place, node):
+    time.sleep(0.2 + 2.9 * place / len(restarted))
+    node.kill()
+    node.start()
+    fleet.chain.join(node.api)
+
+
+def votes(slot):
+    """Whether each of the restarted nodes that voted on `slot` said "available"."""
+    return [vote["available"] for voter, vote in fleet.chain.votes[slot].items() if int(voter) in restarted]
+
+
+fleet.sleep_until_next_start()
+slot = len(fleet.chain.slots)
+each(lambda it: restart(*it), list(enumerate(restarted.values())))
+wait_for("the next slot is over", lambda: fleet.slots_run > slot)
+check(fleet.chain.decisions[str(slot)]["accepted"], "the chain accepted its blob")
+check(all(votes(slot)), f'none of them voted "unavailable" {votes(slot)}')
+
+answers = [(node, node.ask(f"/chain/v1/verdicts/{slot}")) for node in restarted.values()]
+unsure = [node for node, (status, verdict) in answers if status == 200 and verdict["reason"] == "thin_view"]
+check(unsure, f"{len(unsure)} of them abstained for a thin view")
+said_so = [any(it.get("cause") == "thin_view" and it["slot"] == slot for it in node.log()) for node in unsure]
+check(all(said_so), "and had said so in their logs")
+
+fleet.wait_until_ready(list(restarted.values()))
+slot = len(fleet.chain.slots)
+wait_for("another slot is over", lambda: fleet.slots_run > slot)
+check(votes(slot) and all(votes(slot)), 'once they are ready, its members among them vote "available"')
+passed()

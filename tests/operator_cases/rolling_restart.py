@@ -1,0 +1,30 @@
+"""Nodes restart one at a time, each once the last answers /health with 200. No slot loses more than one."""
+
+import json
+
+from fleet import Fleet
+from harness import call, check, passed, wait_for
+
+fleet = Fleet()
+fleet.wait_slots()
+first_slot, causes = len(fleet.chain.slots), set()
+
+
+def is_ready(node):
+    status, body = call(node.port, "/health")
+    causes.add(json.loads(body).get("abstaining"))
+    return status == 200
+
+
+for node in fleet.nodes[:5]:
+    node.kill()
+    node.start()
+    fleet.join([node])
+    wait_for(f"ready: {node.name}", lambda node=node: is_ready(node))
+fleet.wait_slots(2)
+
+for slot in range(first_slot - 1, fleet.slots_run):
+    missed = [node.name for node in fleet.nodes if node.ask(f"/chain/v1/verdicts/{slot}")[0] != 200]
+    check(len(missed) <= 1, f"at most one node has no verdict on slot {slot} {missed}")
+check("restarted" in causes, "meanwhile /health said why each was not ready")
+passed()
