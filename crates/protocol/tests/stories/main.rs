@@ -12,6 +12,7 @@ mod mischief;
 mod readiness;
 mod restarts;
 mod roll_call;
+mod samples;
 mod serving;
 mod slot;
 mod support;

@@ -16,6 +16,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use larkspur_grid::{Column, Line, LineId, Manifest, Position, Row};
+use rustc_hash::FxHashSet;
 
 use super::row::RowRepair;
 use super::sources::SampleSources;
@@ -34,6 +35,9 @@ pub(super) struct Sampler {
     manifest: Option<Arc<Manifest>>,
     /// Answers that came before the manifest, and cannot be checked yet.
     unchecked: Vec<(Validator, Cells)>,
+    /// The requests made before the manifest that have no answer in `unchecked`. Each request has
+    /// room for one answer, so no peer can take up another's.
+    awaited: FxHashSet<(Validator, Position)>,
     drawn: usize,
     missing: Vec<Position>,
     sources: SampleSources,
@@ -72,6 +76,7 @@ impl Sampler {
             asking: if slot.in_committee { ASKING_COMMITTEE } else { ASKING_OTHERS },
             manifest: None,
             unchecked: Vec::new(),
+            awaited: FxHashSet::default(),
             drawn,
             missing,
             sources: SampleSources::default(),
@@ -90,7 +95,7 @@ impl Sampler {
 
     /// Takes the manifest of the header that the samples were drawn for.
     pub fn set_manifest(&mut self, env: &mut Env, slot: &SlotContext, manifest: Arc<Manifest>) {
-        self.manifest = Some(manifest);
+        (self.manifest, self.awaited) = (Some(manifest), FxHashSet::default());
         for (from, cells) in std::mem::take(&mut self.unchecked) {
             self.arrived(env, slot, from, cells).unwrap_or_else(|it| env.counters.count(it));
         }
@@ -163,6 +168,7 @@ impl Sampler {
                 if round < custodians.len() {
                     let custodian = custodians[(self.asked + round) % custodians.len()];
                     self.queue.push_back((custodian, position));
+                    self.awaited.extend(self.manifest.is_none().then_some((custodian, position)));
                 }
             }
         }
@@ -195,9 +201,9 @@ impl Sampler {
             return Ok(());
         }
         let Some(manifest) = self.manifest.clone() else {
-            let has_room = self.unchecked.len() < RETRY_REQUESTS;
+            let has_room = self.awaited.remove(&(from, position));
             self.unchecked.extend(has_room.then_some((from, cells)));
-            return has_room.then_some(()).ok_or(Dropped::QueueFull);
+            return has_room.then_some(()).ok_or(Dropped::OverBudget);
         };
         env.work.add(Op::CheckProof, 1);
         let verified = manifest.verify(cells.line, cells.first, 1, &cells.proven);
