@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::tuning::archive::slots_kept;
-use crate::{Contradiction, Identity, PublicKey, RETENTION, SlotInfo, Validator, ValidatorSet};
+use crate::{
+    Contact, Contradiction, Identity, PublicKey, RETENTION, SlotInfo, Validator, ValidatorSet,
+};
 
 /// Everybody whom the chain has named for the last hour or for the future, and for which slots.
 ///
@@ -21,7 +23,7 @@ pub struct Registry {
     /// By first slot.
     sets: BTreeMap<u64, Arc<ValidatorSet>>,
     /// The builder of each slot that has been announced.
-    builders: BTreeMap<u64, Validator>,
+    builders: BTreeMap<u64, Contact>,
     builder_keys: BTreeMap<Validator, PublicKey>,
 }
 
@@ -57,7 +59,7 @@ impl Registry {
             return Err(Contradiction::OtherKey(builder.validator));
         }
         self.add_set(set)?;
-        self.builders.entry(info.slot).or_insert(builder.validator);
+        self.builders.entry(info.slot).or_insert(info.builder.contact());
         self.builder_keys.insert(builder.validator, builder.key);
         self.forget_before(self.oldest_kept());
         Ok(())
@@ -82,8 +84,19 @@ impl Registry {
     /// The key of `validator`, if it is one of the validators of `slot` or is its builder.
     pub fn key_in_slot(&self, slot: u64, validator: Validator) -> Option<&PublicKey> {
         self.set_of(slot)?.key(validator).or_else(|| {
-            self.builder_keys.get(self.builders.get(&slot).filter(|&&it| it == validator)?)
+            self.builder_of(slot).filter(|it| it.validator == validator)?;
+            self.builder_keys.get(&validator)
         })
+    }
+
+    /// The builder of `slot`, at the address that the chain has given, if it has been announced.
+    pub fn builder_of(&self, slot: u64) -> Option<Contact> {
+        self.builders.get(&slot).copied()
+    }
+
+    /// Whether `number` is a validator in any set, and so has a node that speaks under that number.
+    pub fn is_validator(&self, number: Validator) -> bool {
+        self.sets.values().any(|set| set.contains(number))
     }
 
     /// The oldest slot of the last hour. Slots are counted, as custody counts them, because their
@@ -118,8 +131,8 @@ impl Registry {
             self.sets = self.sets.split_off(&first_slot);
         }
         while let Some(entry) = self.builders.first_entry().filter(|it| *it.key() < oldest) {
-            let builder = entry.remove();
-            if self.builders.values().all(|&other| other != builder) {
+            let builder = entry.remove().validator;
+            if self.builders.values().all(|other| other.validator != builder) {
                 self.builder_keys.remove(&builder);
             }
         }

@@ -135,4 +135,10 @@ impl Role for Builder {
         let (to, message) = self.publisher.as_mut()?.next_message(env)?;
         Some((Party::Peer(to), message))
     }
+
+    /// A validator that builds has two addresses under one number. Peers must keep its node's, and
+    /// they have the builder's from the chain.
+    fn proves_its_address(&self, env: &Env) -> bool {
+        !env.registry().is_validator(env.me().validator)
+    }
 }

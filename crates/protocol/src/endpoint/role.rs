@@ -43,6 +43,11 @@ pub trait Role: Send {
     /// The most urgent message. This is called only when the uplink is free, so queues stay in the
     /// role, where they can be reordered and cancelled until the last moment.
     fn next_message(&mut self, env: &mut Env) -> Option<(Party, Message)>;
+
+    /// Whether this machine answers challenges, and so becomes its number's entry in peers' views.
+    fn proves_its_address(&self, _env: &Env) -> bool {
+        true
+    }
 }
 
 /// The rates of a machine's own link.
@@ -176,8 +181,11 @@ impl Env {
     }
 
     /// Adds a slot's builder to the view. Its address comes from the chain, and needs no proof.
+    /// If it is a validator too, the view has the address of its node, which is another.
     pub(crate) fn add_builder(&mut self, builder: &SlotBuilder) {
-        self.view.add_validated(builder.contact());
+        if !self.registry.is_validator(builder.validator) {
+            self.view.add_validated(builder.contact());
+        }
     }
 
     /// Hands a request to the disk. Any reply comes as [`Input::Disk`].

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use larkspur_protocol::wire::{Hop, Message};
-use larkspur_protocol::{Builder, Endpoint, Input, LinkRates, Seeding, Setup};
+use larkspur_protocol::{Builder, Endpoint, Input, LinkRates, Seeding, Setup, SlotBuilder};
 
 use crate::support::{LINK, Population, TestNet, Who, blob, ms};
 
@@ -81,4 +81,31 @@ fn once_every_band_is_done_the_builder_tells_its_distributors_and_sends_nothing_
     for who in distributors {
         assert_eq!(net.mail(who), [Message::Done { slot: 0 }]);
     }
+}
+
+#[test]
+fn a_validator_can_build_from_another_address_and_its_node_keeps_its_own() {
+    const BOTH: Who = 7;
+    let mut population = Population::new(NODES);
+    let (me, address) = (population.identity(BOTH), population.address(BUILDER));
+    population.chain.builders = vec![SlotBuilder { validator: me.validator, key: me.key, address }];
+    let setup = Setup { address, ..population.setup(BOTH, |_| false) };
+    let mut net = TestNet::new(population);
+    (0..NODES).for_each(|who| net.start_node(who, |_| true));
+    net.start(BUILDER, Endpoint::new(setup, Builder::new()));
+    // The builder looks for the validators before any slot has given them its address.
+    (0..NODES).for_each(|who| net.give(BUILDER, Input::Peer(net.population.contacts[who])));
+
+    for slot in 0..2 {
+        net.publish(slot, blob(0));
+        net.finish();
+        assert!((0..NODES).all(|who| net.verdict(who, slot).is_some_and(|it| it.is_available())));
+    }
+    let to_builder = net.mail(BUILDER);
+    assert!(to_builder.iter().any(|it| matches!(it, Message::Done { .. })));
+    let is_for_a_builder = |it: &Message| {
+        matches!(it, Message::Challenge(_) | Message::Echo(_))
+            || matches!(it, Message::Greet { .. } | Message::Done { .. })
+    };
+    assert_eq!(to_builder.into_iter().find(|it| !is_for_a_builder(it)), None);
 }
