@@ -69,7 +69,8 @@ pub enum EventKind {
 pub struct Backlog {
     /// Slots that the node has yet to check on its disk, or to fetch again.
     pub pending: usize,
-    /// Slots that no peer has served in several fair attempts. The node still tries now and then.
+    /// Slots that are known to have had a blob, and that no peer has served in several fair
+    /// attempts. The node still tries now and then.
     pub lost: usize,
 }
 

@@ -121,6 +121,12 @@ impl Entry {
         self.is_owed(now) && self.misses < MISSES_TO_GIVE_UP
     }
 
+    /// Whether the node has given up on a blob that is known to have existed. A slot with no header
+    /// and no decision may never have had one.
+    fn is_lost(&self, now: Time) -> bool {
+        self.header.is_some() && self.is_owed(now) && !self.is_pending(now)
+    }
+
     /// Makes the next attempt soon, because something has changed.
     pub fn retry_soon(&mut self, now: Time) {
         (self.due_at, self.attempts) = (self.due_at.min(now.max(self.info.live_until())), 0);
@@ -213,14 +219,10 @@ impl Inventory {
 
     /// The slots whose lines should be on disk at `now`, and are not.
     pub fn backlog(&self, now: Time) -> Backlog {
-        let owed = self.in_custody(now).filter(|entry| entry.is_owed(now));
-        owed.fold(Backlog::default(), |Backlog { pending, lost }, entry| {
-            let is_pending = entry.is_pending(now);
-            Backlog {
-                pending: pending + usize::from(is_pending),
-                lost: lost + usize::from(!is_pending),
-            }
-        })
+        Backlog {
+            pending: self.in_custody(now).filter(|entry| entry.is_pending(now)).count(),
+            lost: self.in_custody(now).filter(|entry| entry.is_lost(now)).count(),
+        }
     }
 
     /// Notes the end of a repair, and puts off the next. `was_in_vain` says that it ran to its end

@@ -47,7 +47,17 @@ fn a_node_that_is_cut_off_gives_up_on_nothing() {
 fn blobs_that_everybody_has_lost_are_found_to_be_beyond_repair() {
     let mut net = TestNet::new(12);
     net.run_until(30);
-    (0..NODES).for_each(|who| wipe(&mut net, who));
+    let accepted = [0, 1, 2].map(|slot| {
+        let context = net.context(slot);
+        let held = CustodyStore::load(&net.hosts[0].folder, context, Axis::Column).unwrap();
+        (slot, Some(held.header.id(&context)))
+    });
+    for who in 0..NODES {
+        wipe(&mut net, who);
+        for (slot, accepted) in accepted {
+            net.give(who, Input::Decided { slot, accepted });
+        }
+    }
     net.run_until(120);
     assert!(net.hosts.iter().all(|host| host.backlog == Backlog { pending: 0, lost: 3 }));
 }
