@@ -3,42 +3,68 @@
 //! What a member must carry depends on the number of validators, which its configuration does not
 //! know. So it is checked when the member joins the chain, and again for every later set.
 
+use std::collections::BTreeSet;
+
 use larkspur_protocol::capacity::{self, Resource, Shortfall};
-use larkspur_protocol::{LinkRates, Network};
+use larkspur_protocol::{LinkRates, Network, Validator, ValidatorSet};
 
 use crate::error::InvalidSetting;
 use crate::state::NodeState;
 
-/// One of the checks in [`capacity`], given the number of validators and the link.
-pub(super) type Check = fn(&Network, u32, LinkRates) -> Result<(), Shortfall>;
+/// What a member's link must carry.
+#[derive(Clone, Copy)]
+pub(super) enum Duty {
+    /// The lines of this validator, in the sets that have it.
+    Custodian(Validator),
+    Builder,
+}
 
-/// The check for a node.
-pub(super) const CUSTODIAN: Check = capacity::check_custodian;
-/// The check for a builder.
-pub(super) const BUILDER: Check = capacity::check_builder;
+impl Duty {
+    fn applies_to(self, set: &ValidatorSet) -> bool {
+        match self {
+            Self::Custodian(me) => set.contains(me),
+            Self::Builder => true,
+        }
+    }
 
-/// Ends, with the setting to change, only if the newest set at the time of joining fails `check`.
+    fn check(
+        self,
+        network: &Network,
+        set: &ValidatorSet,
+        link: LinkRates,
+    ) -> Result<(), Shortfall> {
+        match self {
+            Self::Custodian(_) => capacity::check_custodian(network, set.len() as u32, link),
+            Self::Builder => capacity::check_builder(network, set.len() as u32, link),
+        }
+    }
+}
+
+/// Ends, with the setting to change, only if the link is too slow for the first set that the member
+/// has to serve after it joins.
 ///
-/// A later set that fails is logged as an error. The member goes on, because a chain that shrinks
-/// too far is better served late than not at all.
+/// A later set that fails is logged as an error, whether it was named before the join or after. The
+/// member goes on, because a chain that shrinks too far is better served late than not at all.
 pub(super) async fn watch(
     state: NodeState,
     network: Network,
     link: LinkRates,
-    check: Check,
+    duty: Duty,
 ) -> InvalidSetting {
-    let mut checked = None;
+    let mut checked = BTreeSet::new();
     loop {
-        let newest = state.wait_for(|snapshot| {
-            let set = snapshot.first_slot_after_join.and(snapshot.sets.values().next_back())?;
-            (checked != Some(set.first_slot())).then(|| set.clone())
+        let unchecked = state.wait_for(|snapshot| {
+            let latest = snapshot.first_slot_after_join?.saturating_sub(1);
+            let from = snapshot.set_of(latest).map_or(0, |set| set.first_slot());
+            let mut sets = snapshot.sets.range(from..).map(|(_, set)| set);
+            sets.find(|set| duty.applies_to(set) && !checked.contains(&set.first_slot())).cloned()
         });
-        let set = newest.await;
-        let is_first = checked.replace(set.first_slot()).is_none();
-        match check(&network, set.len() as u32, link).map_err(setting_to_change) {
+        let set = unchecked.await;
+        let (first_slot, is_first) = (set.first_slot(), checked.is_empty());
+        checked.insert(first_slot);
+        match duty.check(&network, &set, link).map_err(setting_to_change) {
             Err(problem) if is_first => return problem,
             Err(problem) => {
-                let first_slot = set.first_slot();
                 tracing::error!(first_slot, %problem, "the next validator set will miss deadlines");
             }
             Ok(()) => {}

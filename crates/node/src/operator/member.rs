@@ -13,6 +13,7 @@ use larkspur_protocol::{
 };
 use larkspur_store::{RealFolder, Store};
 
+use super::capacity::Duty;
 use super::chain_feed::ChainFeed;
 use super::config::{self, Config};
 use super::frontend::{Frontend, Job, Server};
@@ -111,13 +112,18 @@ impl<'a> Member<'a> {
     ) -> Result<(), RunError> {
         let threads =
             tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+        // On an error this is dropped first. `threads` would wait for ever for a task that waits
+        // for the machine, which has not begun to run.
+        let runtime = runtime;
         let metrics = Arc::new(Metrics::new());
         state.set_peers(self.peers.clone());
-        let check =
-            if matches!(job, Job::Node(_)) { capacity::CUSTODIAN } else { capacity::BUILDER };
+        let duty = match job {
+            Job::Node(_) => Duty::Custodian(self.contact.validator),
+            Job::Builder(_) => Duty::Builder,
+        };
         let server =
             threads.block_on(self.start_services(runtime.handle(), &state, &metrics, job))?;
-        let watch = capacity::watch(state.clone(), self.network, self.config.link.rates(), check);
+        let watch = capacity::watch(state.clone(), self.network, self.config.link.rates(), duty);
         let (handle, (refuse, refusal)) = (runtime.handle(), mpsc::channel());
         threads.spawn(async move {
             _ = refuse.send(watch.await);
