@@ -6,7 +6,7 @@ use clap::{Args, ValueEnum};
 use larkspur_lab::population::Population;
 use larkspur_lab::scenario::{Overrides, Scenario};
 use larkspur_lab::world::World;
-use larkspur_protocol::{NodeSettings, Seeding};
+use larkspur_protocol::{NodeSettings, Seeding, Silence};
 
 use larkspur_daemon::exit::{Failure, Outcome};
 
@@ -31,6 +31,9 @@ pub struct RunOptions {
     /// What a committee member does when many peers deny having their columns
     #[arg(long, value_enum, default_value_t = OnDenial::Refuse)]
     pub on_denial: OnDenial,
+    /// Whether nodes may say "available" because few peers deny it: trust or ignore
+    #[arg(long, value_name = "HOW", default_value_t = Silence::Trust)]
+    pub silence: Silence,
     /// How the builder seeds: auto, strands (through distributors) or direct (straight to relays)
     #[arg(long, value_name = "HOW", default_value_t = Seeding::Auto)]
     pub seeding: Seeding,
@@ -70,7 +73,12 @@ impl RunOptions {
             OnDenial::Refuse => larkspur_protocol::OnDenial::Refuse,
             OnDenial::Download => larkspur_protocol::OnDenial::Download,
         };
-        NodeSettings { on_denial, seeding: self.seeding, ..NodeSettings::default() }
+        NodeSettings {
+            on_denial,
+            silence: self.silence,
+            seeding: self.seeding,
+            ..NodeSettings::default()
+        }
     }
 
     /// The folder for the records of a run called `name`.

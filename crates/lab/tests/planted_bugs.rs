@@ -12,14 +12,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_lab::check::{Check, Judgement, Scope, judge};
-use larkspur_lab::population::{Population, Who};
+use larkspur_lab::population::{Population, SLOT, Who};
 use larkspur_lab::records::Run;
 use larkspur_lab::scenario::Scenario;
 use larkspur_lab::sim::{self, Options, Tamper, stand_in_keys};
 use larkspur_lab::world::World;
 use larkspur_protocol::{
     Counters, DiskReply, DiskRequest, Event, EventKind, Ground, HeaderId, Heard, Input, Machine,
-    Output, Purpose, Reason, SyncedVerdict, Time, Validator, Verdict, Vote, Work,
+    NodeSettings, Output, Purpose, Reason, Silence, SyncedVerdict, Time, Validator, Verdict, Vote,
+    Work,
 };
 
 const NETWORK: &str = "
@@ -37,7 +38,7 @@ const CULPRIT: u32 = 7;
 fn sampled_catches_a_node_that_does_not_wait_for_its_samples() {
     let judgement = plant(CALM, &[CULPRIT], |node, output| {
         if let Output::Event(Event { slot, kind: EventKind::SamplesDrawn(header, _) }) = output {
-            node.outputs.push_back(record_available(slot, header));
+            node.outputs.push_back(record_available(slot, header, Ground::Counted));
         }
         Some(output)
     });
@@ -119,7 +120,7 @@ fn unchanged_catches_a_node_that_decides_again_after_losing_its_disk() {
         input => vec![(now, input)],
     };
     let bug = Bug { input: forgets_that_it_may_have_voted, output: |_, output| Some(output) };
-    let judgement = plant_bug(scenario, &everybody(), bug);
+    let judgement = plant_bug(scenario, Silence::Trust, &everybody(), bug);
     assert_caught(&judgement, Check::Unchanged, "and \"unavailable\" at");
 }
 
@@ -138,7 +139,11 @@ fn retrievable_and_audit_catch_custody_that_was_never_written() {
         }
         _ => Some(output),
     });
-    assert_caught(&judgement, Check::Retrievable, "was called available, but not rebuilt");
+    assert_caught(
+        &judgement,
+        Check::Retrievable,
+        "was called available or confirmed, but not rebuilt",
+    );
     assert_caught(&judgement, Check::Audit, "did not serve");
     assert_eq!(judgement.summary.false_available, 120);
 }
@@ -168,13 +173,140 @@ fn none_available_and_only_victims_catch_a_node_that_trusts_the_header() {
         );
         let judgement = plant(&scenario, &[CULPRIT], |node, output| {
             if let Output::Event(Event { slot, kind: EventKind::ManifestKnown(header) }) = output {
-                node.outputs.push_back(record_available(slot, header));
+                node.outputs.push_back(record_available(slot, header, Ground::Counted));
             }
             Some(output)
         });
         assert_caught(&judgement, check, "node 7 said \"available\"");
         assert_eq!(judgement.summary.false_available, 1);
     }
+}
+
+/// A withheld blob, in a slot that `only_by_silence` judges. Every node is a victim if `victims` is
+/// 60, and a `fault` that changes nothing touches every node.
+fn withheld(victims: u32, fault: &str) -> String {
+    format!(
+        "slots = 1
+        builder = [{{ behaviour = 'victims', victims = {victims}, other_victims = {victims} }}]
+        fault = [{{ kind = '{fault}', share = 1.0, for = '1ms' }}]
+        expect.only_by_silence = 'all'"
+    )
+}
+
+/// Says "available" on a ground as soon as it has the manifest, and may claim to have the blob.
+fn trust_the_header(node: &mut Buggy, output: &Output, ground: Ground, confirms: bool) {
+    if let &Output::Event(Event { slot, kind: EventKind::ManifestKnown(header) }) = output {
+        node.outputs.push_back(record_available(slot, header, ground));
+        let confirmation = Output::Event(Event { slot, kind: EventKind::Confirmed(header) });
+        node.outputs.extend(confirms.then_some(confirmation));
+    }
+}
+
+const FOOLED_BY_SILENCE: OutputBug = |node, output| {
+    trust_the_header(node, &output, Ground::Silence, false);
+    Some(output)
+};
+
+#[test]
+fn only_by_silence_counts_a_victim_on_a_faulty_link_and_sends_no_reader_after_its_blob() {
+    let judgement = plant(&withheld(60, "stall"), &[CULPRIT], FOOLED_BY_SILENCE);
+    // It did not wait for its samples either.
+    assert_eq!(judgement.findings.failed(), [Check::Sampled]);
+    assert_eq!((judgement.summary.victims_fooled, judgement.summary.false_available), (1, 0));
+}
+
+#[test]
+fn only_by_silence_catches_a_node_that_is_fooled_in_any_other_way() {
+    let by_count: OutputBug = |node, output| {
+        trust_the_header(node, &output, Ground::Counted, false);
+        Some(output)
+    };
+    for (scenario, silence, bug, words) in [
+        (withheld(0, "stall"), Silence::Trust, FOOLED_BY_SILENCE, "is no victim"),
+        (withheld(60, "pause"), Silence::Trust, FOOLED_BY_SILENCE, "no fault touched its link"),
+        (withheld(60, "stall"), Silence::Trust, by_count, "not on the ground of silence"),
+        (withheld(60, "stall"), Silence::Ignore, FOOLED_BY_SILENCE, "is set to ignore silence"),
+    ] {
+        let judgement = plant_bug(&scenario, silence, &[CULPRIT], Bug::in_outputs(bug));
+        assert_caught(&judgement, Check::OnlyBySilence, words);
+        assert_eq!((judgement.summary.victims_fooled, judgement.summary.false_available), (0, 1));
+    }
+}
+
+#[test]
+fn only_by_silence_and_retrievable_catch_a_fooled_node_that_confirms() {
+    let judgement = plant(&withheld(60, "stall"), &[CULPRIT], |node, output| {
+        trust_the_header(node, &output, Ground::Silence, true);
+        Some(output)
+    });
+    assert_caught(&judgement, Check::OnlyBySilence, "then confirmed it");
+    assert_caught(&judgement, Check::Retrievable, "but not rebuilt");
+}
+
+#[test]
+fn retrievable_catches_a_node_that_confirms_a_withheld_blob_whatever_its_verdict() {
+    let scenario = "slots = 1\nbuilder = [{ behaviour = 'withhold' }]";
+    let judgement = plant(scenario, &[CULPRIT], |node, output| {
+        if let Output::Event(Event { slot, kind: EventKind::ManifestKnown(header) }) = output {
+            let kind = EventKind::Confirmed(header);
+            node.outputs.push_back(Output::Event(Event { slot, kind }));
+        }
+        Some(output)
+    });
+    assert_caught(&judgement, Check::Retrievable, "but not rebuilt");
+    assert!(!judgement.findings.to_string().contains("nobody tried"));
+}
+
+/// Gives every "available" the ground of silence, and confirms it this long afterwards.
+fn confirm_after(node: &mut Buggy, output: Output, delay: Duration) -> Option<Output> {
+    match output {
+        Output::Disk(DiskRequest::RecordVerdict(Verdict {
+            slot, header: Some(header), ..
+        })) => {
+            let confirmation = Output::Event(Event { slot, kind: EventKind::Confirmed(header) });
+            node.put_off = Some((node.now + delay, confirmation));
+            Some(record_available(slot, header, Ground::Silence))
+        }
+        Output::Event(Event { kind: EventKind::Confirmed(_), .. }) => None,
+        output => Some(output),
+    }
+}
+
+#[test]
+fn confirmed_catches_members_that_have_the_blob_only_after_the_slot() {
+    let scenario = "slots = 1\nexpect.confirmed = 'all'";
+    let in_time = plant(scenario, &everybody(), |it, output| confirm_after(it, output, SLOT / 2));
+    assert!(in_time.passed(), "{}", in_time.findings);
+    let (summary, members) = (&in_time.summary, in_time.summary.grounds.committee);
+    assert_eq!((members.silence, members.confirmed), (60, 60));
+    assert!(summary.confirmed_p99_ms.is_some_and(|ms| (6000..10_000).contains(&ms)));
+
+    let late = plant(scenario, &everybody(), |it, output| confirm_after(it, output, SLOT));
+    assert_caught(&late, Check::Confirmed, "60 of 60 members");
+}
+
+#[test]
+fn grounded_catches_a_node_that_passes_by_the_silence_that_it_should_ignore() {
+    let bug = Bug::in_outputs(|node, output| confirm_after(node, output, Duration::ZERO));
+    let judgement = plant_bug(CALM, Silence::Ignore, &[CULPRIT], bug);
+    assert_caught(
+        &judgement,
+        Check::Grounded,
+        "node 7 said \"available\" on the ground of silence",
+    );
+}
+
+#[test]
+fn available_unsteady_catches_members_that_give_up_on_a_link_that_was_touched() {
+    let scenario = "
+        slots = 1
+        fault = [{ kind = 'stall', share = 1.0, for = '1ms' }]
+        expect.available_unsteady = 'all'
+    ";
+    let judgement = plant(scenario, &everybody(), |_, output| {
+        (!matches!(output, Output::Send { .. })).then_some(output)
+    });
+    assert_caught(&judgement, Check::Available, "members with a verdict missed");
 }
 
 #[test]
@@ -194,7 +326,15 @@ fn reads_succeed_catches_custodians_that_ignore_readers() {
 #[derive(Clone, Copy)]
 struct Bug {
     input: fn(Time, Input) -> Vec<(Time, Input)>,
-    output: fn(&mut Buggy, Output) -> Option<Output>,
+    output: OutputBug,
+}
+
+type OutputBug = fn(&mut Buggy, Output) -> Option<Output>;
+
+impl Bug {
+    fn in_outputs(output: OutputBug) -> Self {
+        Self { input: |now, input| vec![(now, input)], output }
+    }
 }
 
 /// A real node with a [`Bug`].
@@ -250,23 +390,19 @@ fn flip_a_bit(bytes: &[u8], index: usize) -> bytes::Bytes {
     bytes.into()
 }
 
-fn record_available(slot: u64, header: HeaderId) -> Output {
-    let (header, reason) = (Some(header), Reason::Available(Ground::Counted));
+fn record_available(slot: u64, header: HeaderId, ground: Ground) -> Output {
+    let (header, reason) = (Some(header), Reason::Available(ground));
     let verdict = Verdict { slot, header, reason, missing: Vec::new(), heard: Heard::default() };
     Output::Disk(DiskRequest::RecordVerdict(verdict))
 }
 
 /// Plants a bug that leaves inputs alone.
-fn plant(
-    scenario: &str,
-    nodes: &[u32],
-    output: fn(&mut Buggy, Output) -> Option<Output>,
-) -> Judgement {
-    plant_bug(scenario, nodes, Bug { input: |now, input| vec![(now, input)], output })
+fn plant(scenario: &str, nodes: &[u32], output: OutputBug) -> Judgement {
+    plant_bug(scenario, Silence::Trust, nodes, Bug::in_outputs(output))
 }
 
-fn plant_bug(scenario: &str, nodes: &[u32], bug: Bug) -> Judgement {
-    let control = simulate(scenario, None);
+fn plant_bug(scenario: &str, silence: Silence, nodes: &[u32], bug: Bug) -> Judgement {
+    let control = simulate(scenario, silence, None);
     assert!(control.passed(), "the run fails even without the bug:\n{}", control.findings);
 
     let culprits: Vec<Who> = nodes.iter().copied().map(Who::Node).collect();
@@ -276,14 +412,15 @@ fn plant_bug(scenario: &str, nodes: &[u32], bug: Bug) -> Judgement {
         }
         Box::new(Buggy { inner, bug, now: Time(0), outputs: VecDeque::new(), put_off: None })
     };
-    simulate(scenario, Some(Arc::new(tamper)))
+    simulate(scenario, silence, Some(Arc::new(tamper)))
 }
 
-fn simulate(scenario: &str, tamper: Option<Tamper>) -> Judgement {
+fn simulate(scenario: &str, silence: Silence, tamper: Option<Tamper>) -> Judgement {
     let scenario = Scenario::parse(&format!("{NETWORK}{scenario}")).unwrap();
     let population = Population::new(scenario, World::open(None).unwrap()).unwrap();
     let (folder, options) = (tempfile::tempdir().unwrap(), Options::default());
-    let options = Options { threads: 2, tamper, ..options };
+    let settings = NodeSettings { silence, ..NodeSettings::default() };
+    let options = Options { threads: 2, tamper, settings, ..options };
     sim::run(population, &options, folder.path(), |_| ControlFlow::Continue(())).unwrap();
     judge(&Run::open(&[folder.path()]).unwrap(), &Scope::default(), None, |_| {}).unwrap()
 }

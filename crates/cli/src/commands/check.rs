@@ -69,7 +69,8 @@ fn judge_aloud(run: &Run, scope: &Scope, out: Option<&Path>) -> Outcome {
         println!("warning: {warning}");
     }
     print!("{}", judgement.findings);
-    if !run.setup.expect.only_victims.0.is_empty() {
+    let expect = &run.setup.expect;
+    if !expect.only_victims.0.is_empty() || !expect.only_by_silence.0.is_empty() {
         println!("victims fooled: {}", judgement.summary.victims_fooled);
     }
     println!("{}", judgement.summary);

@@ -91,6 +91,7 @@ impl Arguments {
             scenario: population.scenario().clone(),
             on_denial: self.run.settings().on_denial,
             seeding: self.run.seeding,
+            silence: self.run.silence,
             shaping: !self.no_shaping,
             local_flood: self.local_flood,
             gateway: (!self.no_gateway)

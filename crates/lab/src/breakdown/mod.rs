@@ -4,7 +4,7 @@ mod text;
 
 use std::collections::BTreeMap;
 
-use crate::check::{Histogram, Node, Slot};
+use crate::check::{ByGroup, Census, Histogram, Node, Outcomes, Slot};
 use crate::records::{Entry, Fact, Phase};
 
 /// The milestones of a node's slot. `None` stands for the durable "available" that ends it.
@@ -36,6 +36,12 @@ pub struct Breakdown {
     pub waits_of_committee_ms: Option<[i64; WAITS.len()]>,
     /// How long the committee's slowest 1% spent on each of the [`WAITS`], on average.
     pub waits_of_slowest_ms: Option<[i64; WAITS.len()]>,
+    /// What all honest nodes decided, steady or not, and on which grounds.
+    pub grounds: ByGroup<Outcomes>,
+    /// When the members that passed by silence had the whole blob.
+    pub confirmations: Histogram,
+    /// What a node sent of each kind of message, on average.
+    pub sent_by_kind: ByGroup<Census>,
     /// When each column band's custodians had rebuilt it, by the band's first column.
     pub columns: BTreeMap<u32, Histogram>,
     /// When each row band's custodians had it on disk, by the band's first row.
@@ -74,8 +80,15 @@ impl Breakdown {
         let committee: Vec<&Node> = slot.committee().collect();
         let uploads: Vec<_> = honest.iter().map(|node| node.up_bytes()).collect();
         let builder_upload = slot.builder_up_bytes().into_iter();
+        let (mut grounds, mut sent) =
+            (ByGroup::<Outcomes>::default(), ByGroup::<Census>::default());
+        grounds.add(slot);
+        sent.add(slot);
         Self {
             slot: slot.number,
+            grounds,
+            confirmations: slot.trusting().map(Node::confirmed_ms).collect(),
+            sent_by_kind: sent.per_node(),
             committee: milestones(&committee),
             honest: milestones(&honest),
             waits_of_honest_ms: mean_waits(&honest, 100),

@@ -3,11 +3,12 @@
 use std::fmt::{self, Display, Formatter};
 
 use super::{Breakdown, Bytes, MILESTONES, WAITS};
-use crate::check::Histogram;
+use crate::check::{Histogram, Outcomes};
 
 impl Display for Breakdown {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
         self.write_milestones(out)?;
+        self.write_grounds(out)?;
         self.write_reads(out)?;
         self.write_slowest(out)?;
         self.write_bytes(out)
@@ -32,6 +33,23 @@ impl Breakdown {
             writeln!(out)?;
         }
         Ok(())
+    }
+
+    fn write_grounds(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let (times, grounds) = (&self.confirmations, &self.grounds);
+        if times.total() > 0 {
+            let (total, never) = (times.total(), times.misses());
+            let name = "confirmed";
+            writeln!(
+                out,
+                "  {name:<16}{}  over {total} on silence; never: {never}",
+                percentiles(times)
+            )?;
+        }
+        let [voters, others] = [grounds.committee, grounds.others].map(|outcomes| {
+            list(Outcomes::NAMES.into_iter().zip(outcomes.counts()).filter(|&(_, count)| count > 0))
+        });
+        writeln!(out, "  all honest voters: {voters}; others: {others}")
     }
 
     fn write_reads(&self, out: &mut Formatter<'_>) -> fmt::Result {
@@ -59,6 +77,18 @@ impl Breakdown {
         let (down, up) = (self.download, self.upload_total);
         let purposes = list(self.upload.iter().map(|(purpose, bytes)| (purpose, bytes)));
         writeln!(out, "  a node's kB, mean/max: down {down}, up {up} ({purposes})")?;
+
+        for (who, census) in
+            [("voter", &self.sent_by_kind.committee), ("other", &self.sent_by_kind.others)]
+        {
+            let kinds =
+                census.before_deadline.iter().map(|(kind, it)| (kind, it.datagrams.round()));
+            writeln!(
+                out,
+                "  datagrams by the deadline, per {who}: {}",
+                list(kinds.filter(|it| it.1 > 0.0))
+            )?;
+        }
 
         let [committed, seeded] = [self.committed_ms, self.seeded_ms].map(milliseconds);
         let sent = list(self.builder_upload.iter().map(|(purpose, sent)| (purpose, sent / 1000)));

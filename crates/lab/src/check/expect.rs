@@ -6,15 +6,17 @@ use super::findings::{Case, Check, Findings, require};
 use super::histogram::Histogram;
 use super::hosts::Scope;
 use super::slot::{Node, Slot};
-use crate::records::{Audited, Expectations, Fact, Read};
+use crate::records::{Audited, Expectations, Fact, Ground, Read, SLOT_US, Setup};
 
 const READ_US_MAX: i64 = 120_000_000;
 /// A margin for rounding. In floating point `1.0 - 0.99` is slightly more than 0.01, which must not
 /// allow another miss.
 const ROUNDING: f64 = 1e-9;
+/// The share of the members that pass by silence who must confirm within the slot.
+const CONFIRMING_SHARE: f64 = 0.99;
 
-pub(super) fn check(slot: &Slot, expect: &Expectations, findings: &mut Findings) {
-    let subject = format!("slot {}:", slot.number);
+pub(super) fn check(slot: &Slot, setup: &Setup, findings: &mut Findings) {
+    let (subject, expect) = (format!("slot {}:", slot.number), &setup.expect);
     if expect.available.contains(slot.number) {
         let members = few_misses(slot.committee().collect(), "members", expect.min_share);
         findings.case(Check::Available, &subject, members);
@@ -23,6 +25,11 @@ pub(super) fn check(slot: &Slot, expect: &Expectations, findings: &mut Findings)
             findings.case(Check::Available, &subject, all);
         }
     }
+    if expect.available_unsteady.contains(slot.number) {
+        let members = slot.honest().filter(|it| it.standing.committee && it.durable().is_some());
+        let case = few_misses(members.collect(), "members with a verdict", expect.min_share);
+        findings.case(Check::Available, &subject, case);
+    }
     if expect.none_available.contains(slot.number) {
         slot.honest().for_each(|node| findings.case(Check::NoneAvailable, node, not_fooled(node)));
     }
@@ -30,6 +37,14 @@ pub(super) fn check(slot: &Slot, expect: &Expectations, findings: &mut Findings)
         for node in slot.honest().filter(|node| !node.standing.victim) {
             findings.case(Check::OnlyVictims, node, not_fooled(node));
         }
+    }
+    if expect.only_by_silence.contains(slot.number) {
+        for node in slot.honest() {
+            findings.case(Check::OnlyBySilence, node, only_by_silence(node, setup));
+        }
+    }
+    if expect.confirmed.contains(slot.number) {
+        findings.case(Check::Confirmed, &subject, confirmed(slot));
     }
     if expect.audit.contains(slot.number) {
         expect.audit_ages_ms.iter().for_each(|&age_ms| audit(slot, age_ms, findings));
@@ -78,6 +93,45 @@ fn describe_miss(node: &Node) -> String {
 
 fn not_fooled(node: &Node) -> Case {
     node.said_available().map_or(Ok(()), |verdict| Err(format!("said {verdict}")))
+}
+
+/// Whether the scenario lets `node` be fooled in the way that it was, if it was.
+pub(super) fn is_excused(node: &Node, setup: &Setup) -> bool {
+    let expect = &setup.expect;
+    expect.only_victims.contains(node.slot) && node.standing.victim
+        || expect.only_by_silence.contains(node.slot) && only_by_silence(node, setup).is_ok()
+}
+
+/// If the node was fooled, it was in the one way that the ground of silence admits.
+fn only_by_silence(node: &Node, setup: &Setup) -> Case {
+    let Some(verdict) = node.said_available() else { return Ok(()) };
+    let conditions = [
+        (node.standing.victim, "is no victim"),
+        (node.standing.link_struck, "no fault touched its link"),
+        (node.ground() == Some(Ground::Silence), "not on the ground of silence"),
+        (setup.trusts_silence, "is set to ignore silence"),
+        (node.confirmed_ms().is_none(), "then confirmed it"),
+    ];
+    let holds = |(holds, or_else)| require(holds, || format!("said {verdict}, and {or_else}"));
+    conditions.into_iter().try_for_each(holds)
+}
+
+/// Nearly all members that passed by silence had that very blob before the next slot.
+fn confirmed(slot: &Slot) -> Case {
+    let has_confirmed = |node: &Node| {
+        let said = node.said_available().and_then(|verdict| verdict.commitment);
+        node.confirmations().any(|(name, at_ms)| Some(name) == said && at_ms <= SLOT_US / 1000)
+    };
+    let total = slot.trusting().count();
+    let misses: Vec<_> = slot.trusting().filter(|node| !has_confirmed(node)).collect();
+    // The share is of the whole committee, so one host alone may have the one miss.
+    let allowed = ((1.0 - CONFIRMING_SHARE) * total as f64) as usize + usize::from(slot.partial);
+    require(misses.len() <= allowed, || {
+        let (count, first) = (misses.len(), misses[0].number);
+        format!(
+            "{count} of {total} members that passed by silence did not confirm in time, among them node {first}"
+        )
+    })
 }
 
 fn read_succeeded(slot: &Slot, read: &Read) -> Case {

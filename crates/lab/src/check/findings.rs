@@ -9,10 +9,12 @@ use crate::records::Expectations;
 const OFFENCES_KEPT_MAX: usize = 5;
 
 /// Everything that a run can be held to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 #[expect(missing_docs, reason = "`Check::claim` says what each one means")]
 pub enum Check {
     Sampled,
+    Grounded,
     Decided,
     DurableFirst,
     Unchanged,
@@ -22,6 +24,8 @@ pub enum Check {
     Available,
     NoneAvailable,
     OnlyVictims,
+    OnlyBySilence,
+    Confirmed,
     Audit,
     ReadsSucceed,
 }
@@ -29,35 +33,27 @@ pub enum Check {
 impl Check {
     /// The check's name in `summary.json`.
     pub fn name(self) -> &'static str {
-        match self {
-            Self::Sampled => "sampled",
-            Self::Decided => "decided",
-            Self::DurableFirst => "durable_first",
-            Self::Unchanged => "unchanged",
-            Self::Retrievable => "retrievable",
-            Self::NoWrongBytes => "no_wrong_bytes",
-            Self::Complete => "complete",
-            Self::Available => "available",
-            Self::NoneAvailable => "none_available",
-            Self::OnlyVictims => "only_victims",
-            Self::Audit => "audit",
-            Self::ReadsSucceed => "reads_succeed",
-        }
+        self.into()
     }
 
     /// What is true if the check passes.
     pub fn claim(self) -> &'static str {
         match self {
             Self::Sampled => "Before each “available”, every sample had arrived and was right.",
+            Self::Grounded => "Each “available” rests on a ground that its node may use.",
             Self::Decided => "The committee decided by 4 s, and no “available” was begun later.",
             Self::DurableFirst => "No vote left before its verdict was synced.",
             Self::Unchanged => "No node showed two verdicts for one slot.",
-            Self::Retrievable => "Honest nodes alone yield every blob that was called available.",
+            Self::Retrievable => {
+                "Honest nodes alone yield each blob called available, or confirmed."
+            }
             Self::NoWrongBytes => "No wrong cell was served by an honest node, or accepted.",
             Self::Complete => "Every host and slot is on record, and the records agree.",
             Self::Available => "Enough of the committee said “available” on time.",
             Self::NoneAvailable => "Nobody said “available” in the slots that forbid it.",
             Self::OnlyVictims => "Nobody but the builder's victims was fooled.",
+            Self::OnlyBySilence => "Only victims with a faulty link were fooled, and by silence.",
+            Self::Confirmed => "Members that passed by silence had the whole blob by 12 s.",
             Self::Audit => "Custodians served their full lines, and the blob was rebuilt.",
             Self::ReadsSucceed => "Every read returned its bytes within 120 s.",
         }
@@ -89,12 +85,22 @@ pub struct Findings(BTreeMap<Check, Finding>);
 impl Findings {
     pub(super) fn new(expect: &Expectations) -> Self {
         use Check::*;
-        let always =
-            [Sampled, Decided, DurableFirst, Unchanged, Retrievable, NoWrongBytes, Complete];
+        let always = [
+            Sampled,
+            Grounded,
+            Decided,
+            DurableFirst,
+            Unchanged,
+            Retrievable,
+            NoWrongBytes,
+            Complete,
+        ];
         let asked = [
             (Available, !expect.available.0.is_empty()),
             (NoneAvailable, !expect.none_available.0.is_empty()),
             (OnlyVictims, !expect.only_victims.0.is_empty()),
+            (OnlyBySilence, !expect.only_by_silence.0.is_empty()),
+            (Confirmed, !expect.confirmed.0.is_empty()),
             (Audit, !expect.audit.0.is_empty()),
             (ReadsSucceed, expect.reads_succeed),
         ];

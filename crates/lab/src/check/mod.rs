@@ -4,10 +4,11 @@
 //! and holds it against the scenario and against what the builder really committed to, so a bug in
 //! the logic cannot excuse itself. Missing evidence is never a pass.
 //!
-//! The run is read one [`Slot`] at a time. The six checks that hold in every run are in
+//! The run is read one [`Slot`] at a time. The checks that hold in every run are in
 //! `standing`, those of the scenario's `[expect]` table in `expect`, and those on the records
 //! themselves in `hosts` and `table`.
 
+mod census;
 mod expect;
 mod findings;
 mod histogram;
@@ -21,6 +22,7 @@ mod tests;
 
 use std::path::Path;
 
+pub use census::{ByGroup, Census, Outcomes};
 pub use findings::{Check, Finding, Findings};
 pub use histogram::Histogram;
 pub use hosts::{Removal, Scope};
@@ -70,10 +72,10 @@ pub fn judge(
             continue;
         };
         standing::check(&slot, &run.setup, &mut findings);
-        expect::check(&slot, &run.setup.expect, &mut findings);
+        expect::check(&slot, &run.setup, &mut findings);
         tables.iter_mut().try_for_each(|table| table.compare(&slot, &mut findings))?;
         new_table.iter_mut().try_for_each(|table| table.append(&slot))?;
-        tally.add(&slot, &run.setup.expect);
+        tally.add(&slot, &run.setup);
         visit(&slot);
     }
     expect::check_share(&tally.committee, &run.setup.expect, scope, &mut findings);

@@ -5,8 +5,8 @@ use std::fmt;
 
 use super::hosts::Coverage;
 use crate::records::{
-    Actor, Committed, DEADLINE_US, Digest, Entry, Fact, NodeStatus, Phase, Read, Rebuilt, Setup,
-    Verdict,
+    Actor, Committed, DEADLINE_US, Digest, Entry, Fact, Ground, NodeStatus, Phase, Read, Rebuilt,
+    Setup, Verdict,
 };
 
 /// Everything that is on record about one slot.
@@ -84,6 +84,11 @@ impl Slot {
         self.steady().filter(|node| node.standing.committee)
     }
 
+    /// The steady honest members whose "available" rests on silence, and who should confirm it.
+    pub fn trusting(&self) -> impl Iterator<Item = &Node> {
+        self.committee().filter(|node| node.ground() == Some(Ground::Silence))
+    }
+
     /// The node with this number, if it is being judged.
     pub fn node(&self, number: u32) -> Option<&Node> {
         let index = self.nodes.binary_search_by_key(&number, |node| node.number).ok()?;
@@ -155,9 +160,7 @@ impl Node {
     /// That is rounded up, so that nobody is rounded into being on time.
     pub fn durable(&self) -> Option<(Verdict, i64)> {
         self.entries.iter().find_map(|entry| match entry.fact {
-            Fact::Synced { verdict, .. } => {
-                Some((verdict, entry.at_us.saturating_add(999).div_euclid(1000)))
-            }
+            Fact::Synced { verdict, .. } => Some((verdict, rounded_up_ms(entry))),
             _ => None,
         })
     }
@@ -179,6 +182,28 @@ impl Node {
     /// The first "available" that it showed anywhere, however late.
     pub fn said_available(&self) -> Option<Verdict> {
         self.facts().filter_map(Fact::shown).find(Verdict::is_available)
+    }
+
+    /// What its "available" rests on, if it showed one.
+    pub fn ground(&self) -> Option<Ground> {
+        let said = self.said_available()?;
+        self.facts().find_map(|fact| match *fact {
+            Fact::Writing { verdict, ground, .. } if verdict == said => ground,
+            _ => None,
+        })
+    }
+
+    /// The commitments whose whole blobs it had on disk, each with when, in milliseconds.
+    pub(super) fn confirmations(&self) -> impl Iterator<Item = (Digest, i64)> {
+        self.entries.iter().filter_map(|entry| match entry.fact {
+            Fact::Confirmed(commitment) => Some((commitment, rounded_up_ms(entry))),
+            _ => None,
+        })
+    }
+
+    /// When it first had a whole blob on disk, in milliseconds.
+    pub fn confirmed_ms(&self) -> Option<i64> {
+        self.confirmations().next().map(|(_, at_ms)| at_ms)
     }
 
     /// Why it said "unavailable", if it did.
@@ -218,6 +243,10 @@ impl fmt::Display for Node {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(out, "slot {}: node {}", self.slot, self.number)
     }
+}
+
+fn rounded_up_ms(entry: &Entry) -> i64 {
+    entry.at_us.saturating_add(999).div_euclid(1000)
 }
 
 fn reached_ms<'a>(mut entries: impl Iterator<Item = &'a Entry>, phase: Phase) -> Option<i64> {

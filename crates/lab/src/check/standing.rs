@@ -1,17 +1,19 @@
-//! The six checks that hold in every run, whatever the scenario.
+//! The checks that hold in every run, whatever the scenario.
 
 use std::collections::BTreeSet;
 
+use super::expect::is_excused;
 use super::findings::{Case, Check, Findings, require};
 use super::slot::{Node, Slot};
 use crate::records::{
-    Actor, Audited, Cells, DEADLINE_US, Digest, Entry, Expectations, Fact, Setup, Verdict,
+    Actor, Audited, Cells, DEADLINE_US, Digest, Entry, Fact, Ground, Setup, Verdict,
 };
 
 pub(super) fn check(slot: &Slot, setup: &Setup, findings: &mut Findings) {
     for node in slot.honest() {
         if let Some(verdict) = node.said_available() {
             findings.case(Check::Sampled, node, sampled(slot, node, verdict, setup.samples));
+            findings.case(Check::Grounded, node, grounded(node, setup));
         }
         if node.standing.steady {
             findings.case(Check::Decided, node, decided(node));
@@ -32,7 +34,7 @@ pub(super) fn check(slot: &Slot, setup: &Setup, findings: &mut Findings) {
             findings.case(Check::NoWrongBytes, subject, case);
         }
     }
-    for commitment in owed_commitments(slot, &setup.expect) {
+    for commitment in owed_commitments(slot, setup) {
         let subject = format_args!("slot {}: the blob of {commitment}", slot.number);
         findings.case(Check::Retrievable, subject, retrievable(slot, commitment));
     }
@@ -63,6 +65,13 @@ fn sampled(slot: &Slot, node: &Node, verdict: Verdict, samples: u32) -> Case {
     };
     require(truth.grid.checksum(drawn.iter().copied()) == Some(evidence.checksum), || {
         format!("said {verdict} on samples that do not match it")
+    })
+}
+
+fn grounded(node: &Node, setup: &Setup) -> Case {
+    let ground = node.ground().ok_or("said \"available\" on no ground")?;
+    require(setup.trusts_silence || ground != Ground::Silence, || {
+        "said \"available\" on the ground of silence, which it is set to ignore".into()
     })
 }
 
@@ -125,10 +134,10 @@ fn unchanged(node: &Node) -> Case {
 }
 
 /// The commitments whose blobs honest nodes must be able to yield.
-fn owed_commitments(slot: &Slot, expect: &Expectations) -> BTreeSet<Digest> {
-    let victims_aside = expect.only_victims.contains(slot.number);
-    let witnesses = slot.honest().filter(|node| !(victims_aside && node.standing.victim));
-    let owed = witnesses.filter_map(|node| node.said_available()?.commitment);
+fn owed_commitments(slot: &Slot, setup: &Setup) -> BTreeSet<Digest> {
+    let witnesses = slot.honest().filter(|node| !is_excused(node, setup));
+    let vouched = witnesses.filter_map(|node| node.said_available()?.commitment);
+    let owed = vouched.chain(slot.honest().flat_map(Node::confirmations).map(|(name, _)| name));
     // One host alone cannot know whether another did the rebuilding.
     owed.filter(|&name| !slot.partial || slot.rebuilds().any(|it| it.commitment == name)).collect()
 }
@@ -141,7 +150,7 @@ pub(super) fn retrievable(slot: &Slot, commitment: Digest) -> Case {
     let Some(&blob) = blobs.first() else {
         let reason = attempts().filter_map(|it| it.blob.as_ref().err()).last();
         let reason = reason.map_or("nobody tried", String::as_str);
-        return Err(format!("was called available, but not rebuilt: {reason}"));
+        return Err(format!("was called available or confirmed, but not rebuilt: {reason}"));
     };
     require(blobs.len() == 1, || format!("was rebuilt in {} different ways", blobs.len()))?;
     let is_right = slot.committed(commitment).map_or(slot.partial, |truth| truth.blob == blob);

@@ -5,11 +5,13 @@ use std::fmt;
 
 use serde::Serialize;
 
+use super::census::{ByGroup, Census, Outcomes, datagrams_before_deadline};
+use super::expect::is_excused;
 use super::findings::Findings;
 use super::histogram::Histogram;
 use super::slot::{Node, Slot};
 use super::standing;
-use crate::records::{Digest, Expectations, Host, Mode, Run};
+use crate::records::{Digest, Host, Mode, Run, Setup};
 
 /// A run's figures. Percentiles and shares are over the steady honest nodes in the slots of
 /// `expect.available`. A percentile of `None` is infinite, and a share of `None` is over nobody.
@@ -23,6 +25,8 @@ pub struct Summary {
     pub world: String,
     /// The seed.
     pub seed: u64,
+    /// The nodes' `silence` setting: `trust` or `ignore`.
+    pub silence: &'static str,
     /// The committee's median time to a durable "available".
     pub committee_p50_ms: Option<i64>,
     /// The committee's 99th percentile time to a durable "available", which is the project's main
@@ -38,14 +42,24 @@ pub struct Summary {
     pub honest_on_time: Option<f64>,
     /// Honest "available" verdicts that the scenario forbids, or whose blob could not be rebuilt.
     pub false_available: u64,
-    /// Victims that said "available" in the slots of `expect.only_victims`.
+    /// Victims that said "available" where `only_victims` or `only_by_silence` lets them.
     pub victims_fooled: u64,
+    /// What all honest nodes decided in all slots, on which grounds, and how many confirmed.
+    pub grounds: ByGroup<Outcomes>,
+    /// The median time to a confirmation, over the steady members that passed by silence.
+    pub confirmed_p50_ms: Option<i64>,
+    /// The 99th percentile of that time.
+    pub confirmed_p99_ms: Option<i64>,
     /// What the builder sent, slot by slot.
     pub builder_up_bytes: Vec<u64>,
     /// How many datagrams anybody sent, slot by slot.
     pub packets_by_slot: Vec<u64>,
     /// What an honest node sent in a slot, on average.
     pub honest_up_bytes_mean: u64,
+    /// How many datagrams a steady honest node sent before the deadline, slot by slot, on average.
+    pub honest_datagrams_before_deadline: Vec<u64>,
+    /// What a steady honest node sent in a slot, by kind of message, on average over all slots.
+    pub sent_by_kind: ByGroup<Census>,
     /// Whether each check holds.
     pub checks: BTreeMap<&'static str, bool>,
     /// How many cases broke each check.
@@ -92,11 +106,15 @@ pub(super) struct Tally {
     builder_up_bytes: Vec<u64>,
     packets_by_slot: Vec<u64>,
     honest_up_bytes: u64,
+    grounds: ByGroup<Outcomes>,
+    confirmed: Histogram,
+    datagrams_before_deadline: Vec<u64>,
+    sent_by_kind: ByGroup<Census>,
 }
 
 impl Tally {
-    pub(super) fn add(&mut self, slot: &Slot, expect: &Expectations) {
-        if expect.available.contains(slot.number) {
+    pub(super) fn add(&mut self, slot: &Slot, setup: &Setup) {
+        if setup.expect.available.contains(slot.number) {
             self.committee.extend(slot.committee().map(Node::on_time_ms));
             self.honest.extend(slot.steady().map(Node::on_time_ms));
             self.honest_up_bytes +=
@@ -107,17 +125,22 @@ impl Tally {
         self.merely_late +=
             slot.committee().filter(|it| standing::is_merely_late(it)).count() as u64;
         self.cut_short += slot.committee().filter(|it| it.standing.cut_short).count() as u64;
-        self.count_the_fooled(slot, expect);
+        self.grounds.add(slot);
+        self.confirmed.extend(slot.trusting().map(Node::confirmed_ms));
+        self.datagrams_before_deadline.push(datagrams_before_deadline(slot));
+        self.sent_by_kind.add(slot);
+        self.count_the_fooled(slot, setup);
     }
 
-    fn count_the_fooled(&mut self, slot: &Slot, expect: &Expectations) {
-        let only_victims = expect.only_victims.contains(slot.number);
-        let forbidden = only_victims || expect.none_available.contains(slot.number);
+    fn count_the_fooled(&mut self, slot: &Slot, setup: &Setup) {
+        let expect = &setup.expect;
+        let forbidding = [&expect.none_available, &expect.only_victims, &expect.only_by_silence];
+        let forbidden = forbidding.iter().any(|slots| slots.contains(slot.number));
         let tried: BTreeSet<Digest> = slot.rebuilds().map(|it| it.commitment).collect();
         let is_lost = |name| tried.contains(&name) && standing::retrievable(slot, name).is_err();
         for node in slot.honest() {
             let Some(verdict) = node.said_available() else { continue };
-            if only_victims && node.standing.victim {
+            if is_excused(node, setup) {
                 self.victims_fooled += 1;
             } else if forbidden || verdict.commitment.is_none_or(is_lost) {
                 self.false_available += 1;
@@ -131,6 +154,7 @@ impl Tally {
             scenario: run.setup.scenario.clone(),
             world: run.setup.world.clone(),
             seed: run.setup.seed,
+            silence: if run.setup.trusts_silence { "trust" } else { "ignore" },
             committee_p50_ms: self.committee.percentile(50),
             committee_p99_ms: self.committee.percentile(99),
             committee_on_time: self.committee.share_present(),
@@ -139,6 +163,11 @@ impl Tally {
             honest_on_time: self.honest.share_present(),
             false_available: self.false_available,
             victims_fooled: self.victims_fooled,
+            grounds: self.grounds,
+            confirmed_p50_ms: self.confirmed.percentile(50),
+            confirmed_p99_ms: self.confirmed.percentile(99),
+            honest_datagrams_before_deadline: self.datagrams_before_deadline,
+            sent_by_kind: self.sent_by_kind.per_node(),
             builder_up_bytes: self.builder_up_bytes,
             packets_by_slot: self.packets_by_slot,
             honest_up_bytes_mean: self.honest_up_bytes / self.honest.total().max(1),

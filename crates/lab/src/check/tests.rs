@@ -37,7 +37,7 @@ impl Fixture {
             nodes: NODES,
             grid: 16,
             samples: 3,
-            on_denial: "refuse".into(),
+            trusts_silence: true,
             hosts,
             expect,
         };
@@ -54,7 +54,7 @@ impl Fixture {
         let facts = [
             Fact::Drew(drawn.into_iter().collect()),
             Fact::Sampled(Sampled { missing: CellSet::default(), checksum, drew_late: false }),
-            Fact::Writing { verdict, own_us, excuse: None },
+            Fact::Writing { verdict, own_us, ground: Some(Ground::Counted), excuse: None },
             Fact::Synced { verdict, own_us },
             Fact::Voted(verdict),
         ];
@@ -224,8 +224,8 @@ fn the_table_follows_the_contract_and_cannot_be_improved_by_hand() {
     let table = fs::read_to_string(folder.join("nodes.csv")).unwrap();
     assert_eq!(table.lines().count(), 1 + fixture.setup.nodes as usize);
     assert!(table.starts_with(
-        "slot,node,role,committee,steady,victim,verdict,durable_ms,up_bytes,down_bytes\n\
-         0,0,honest,1,1,0,available,2000,0,0\n"
+        "slot,node,role,committee,steady,victim,verdict,durable_ms,ground,confirmed_ms,up_bytes,down_bytes\n\
+         0,0,honest,1,1,0,available,2000,counted,,0,0\n"
     ));
 
     fs::write(folder.join("nodes.csv"), table.replacen(",2000,", ",1000,", 1)).unwrap();

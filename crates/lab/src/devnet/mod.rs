@@ -52,6 +52,8 @@ pub struct Options {
     pub on_denial: OnDenial,
     /// The builders' `seeding` setting.
     pub seeding: larkspur_protocol::Seeding,
+    /// The nodes' `silence` setting.
+    pub silence: larkspur_protocol::Silence,
     /// Whether the lab shapes the links. If not, they are left to the real network.
     pub shaping: bool,
     /// Whether floods at a builder come from its own host, and not from the attackers'.

@@ -38,6 +38,7 @@ pub(super) struct Plan {
     pub(super) world: Option<PathBuf>,
     pub(super) downloads_on_denial: bool,
     pub(super) seeding: String,
+    pub(super) silence: String,
     pub(super) shaping: bool,
     pub(super) local_flood: bool,
     /// The folder of the records.
@@ -55,7 +56,8 @@ impl Plan {
         let on_denial =
             if self.downloads_on_denial { OnDenial::Download } else { OnDenial::Refuse };
         let seeding = self.seeding.parse().unwrap_or_default();
-        NodeSettings { on_denial, seeding, ..NodeSettings::default() }
+        let silence = self.silence.parse().expect("the supervisor wrote it");
+        NodeSettings { on_denial, seeding, silence, ..NodeSettings::default() }
     }
 
     pub(super) fn participants(

@@ -272,7 +272,10 @@ impl Population {
     /// Whether the scenario expects that `node` may be fooled in `slot`, so that its "available"
     /// calls for no rebuild.
     pub fn is_excused(&self, node: u32, slot: u64) -> bool {
-        self.scenario.expect.only_victims.contains(slot) && self.victims(slot).contains(&node)
+        let expect = &self.scenario.expect;
+        let may_be_fooled = expect.only_victims.contains(slot)
+            || expect.only_by_silence.contains(slot) && self.is_link_struck(node, slot);
+        may_be_fooled && self.victims(slot).contains(&node)
     }
 
     /// Every node's role and steadiness in `slot`, for the records. The `drowned`, which are in
@@ -285,6 +288,7 @@ impl Population {
             steady: self.is_steady(node, slot) && drowned.binary_search(&node).is_err(),
             victim: victims.binary_search(&node).is_ok(),
             cut_short: self.is_cut_short(node, slot),
+            link_struck: self.is_link_struck(node, slot),
         };
         (0..self.nodes()).map(standing).collect()
     }

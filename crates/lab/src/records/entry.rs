@@ -63,6 +63,9 @@ pub enum Fact {
         verdict: Verdict,
         /// Microseconds since the slot's start, on the node's own clock.
         own_us: i64,
+        /// For "available", what that rests on.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        ground: Option<Ground>,
         /// For "unavailable", why.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         excuse: Option<String>,
@@ -74,6 +77,8 @@ pub enum Fact {
         /// Microseconds since the slot's start, on the node's own clock.
         own_us: i64,
     },
+    /// A node has the whole blob of this commitment on its disk.
+    Confirmed(Digest),
     /// A vote left a node.
     Voted(Verdict),
     /// A node showed a verdict other than in a vote.
@@ -132,8 +137,9 @@ impl Fact {
 }
 
 /// "Available" or not.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
 #[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
 pub enum Answer {
     /// The blob can be had.
     Available,
@@ -141,10 +147,17 @@ pub enum Answer {
     Unavailable,
 }
 
-impl fmt::Display for Answer {
-    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        out.write_str(if *self == Self::Available { "available" } else { "unavailable" })
-    }
+/// What an "available" rests on, besides the node's samples.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Ground {
+    /// The node has the whole blob.
+    Held,
+    /// More peers said "yes" than colluders could have supplied.
+    Counted,
+    /// Few peers said "not yet" while it listened.
+    Silence,
 }
 
 /// A node's verdict on a slot.
@@ -234,11 +247,27 @@ pub struct Traffic {
     pub up: BTreeMap<String, u64>,
     /// Datagrams sent.
     pub packets: u64,
+    /// What an honest node sent from the slot's start to its deadline, by kind of message. Slot 0
+    /// also has what came before it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub before_deadline: BTreeMap<String, Sent>,
+    /// What it sent in the rest of the slot.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub after_deadline: BTreeMap<String, Sent>,
     /// Bytes received.
     pub down: u64,
     /// Packets dropped, by the queue that dropped them.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub drops: BTreeMap<String, u64>,
+}
+
+/// Some datagrams, and their bytes with IP and UDP headers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Sent<T = u64> {
+    /// How many datagrams.
+    pub datagrams: T,
+    /// How many bytes.
+    pub bytes: T,
 }
 
 /// One custodian's audit.

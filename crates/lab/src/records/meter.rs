@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 
 use larkspur_protocol::{Counters, Dropped, Purpose};
 
-use super::Traffic;
+use super::{Sent, Traffic};
 
 #[derive(Debug, Default)]
 pub(super) struct Meter {
     up: [u64; Purpose::ALL.len()],
     packets: u64,
+    /// What was sent of each kind of message, before the deadline and after it.
+    kinds: [BTreeMap<&'static str, Sent>; 2],
     down: u64,
     drops: BTreeMap<&'static str, u64>,
     /// The machine's own running counts, as last read.
@@ -20,6 +22,12 @@ impl Meter {
     pub(super) fn sent(&mut self, purpose: Purpose, bytes: usize) {
         self.up[purpose as usize] += bytes as u64;
         self.packets += 1;
+    }
+
+    pub(super) fn sent_kind(&mut self, kind: &'static str, bytes: usize, is_late: bool) {
+        let sent = self.kinds[usize::from(is_late)].entry(kind).or_default();
+        sent.datagrams += 1;
+        sent.bytes += bytes as u64;
     }
 
     pub(super) fn received(&mut self, bytes: usize) {
@@ -45,13 +53,17 @@ impl Meter {
 
     /// What has been counted since the last call, if anything has.
     pub(super) fn take(&mut self) -> Option<Traffic> {
-        let Self { up, packets, down, drops, .. } =
+        let Self { up, packets, kinds, down, drops, .. } =
             std::mem::replace(self, Self { counters: self.counters, ..Self::default() });
         let up = Purpose::ALL.map(|(purpose, name)| (name, up[purpose as usize]));
         let owned = |(name, amount): (&str, u64)| (amount > 0).then(|| (name.to_owned(), amount));
+        let [before_deadline, after_deadline] =
+            kinds.map(|it| it.into_iter().map(|(kind, sent)| (kind.to_owned(), sent)).collect());
         let traffic = Traffic {
             up: up.into_iter().filter_map(owned).collect(),
             packets,
+            before_deadline,
+            after_deadline,
             down,
             drops: drops.into_iter().filter_map(owned).collect(),
         };

@@ -34,8 +34,8 @@ mod truth;
 use std::path::{Path, PathBuf};
 
 pub use entry::{
-    Actor, Answer, Audited, Committed, Entry, Fact, Phase, Place, Read, Rebuilt, Sampled, Traffic,
-    Verdict,
+    Actor, Answer, Audited, Committed, Entry, Fact, Ground, Phase, Place, Read, Rebuilt, Sampled,
+    Sent, Traffic, Verdict,
 };
 pub use evidence::{CellSet, Cells, Digest, Tag};
 pub use history::History;

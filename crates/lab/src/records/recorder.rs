@@ -14,13 +14,13 @@ use larkspur_grid::{Axis, CELL_BYTES, Side};
 use larkspur_protocol::wire::{self, Datagram, HEADERS_BYTES, Message};
 use larkspur_protocol::{
     self as protocol, Band, Counters, DiskReply, DiskRequest, Event, EventKind, Input, Network,
-    Output, PublicKey, Publication, Purpose, SlotInfo, Time,
+    Output, PublicKey, Publication, SlotInfo, Time,
 };
 
 use super::evidence::{Cells, Tag, checksum};
 use super::meter::Meter;
 use super::truth::position;
-use super::{Actor, Committed, Entry, Fact, Phase, SLOT_US, Sampled, Verdict};
+use super::{Actor, Committed, DEADLINE_US, Entry, Fact, Ground, Phase, SLOT_US, Sampled, Verdict};
 
 /// When in a slot the sums first become entries: soon, because a killed process loses them, but
 /// safely after the deadline, because writing them takes time.
@@ -113,9 +113,7 @@ impl Recorder {
         match output {
             Output::Send { bytes, purpose, .. } => {
                 self.meter.sent(*purpose, bytes.len() + HEADERS_BYTES);
-                let may_hold_cells =
-                    matches!(purpose, Purpose::Sample | Purpose::Custody | Purpose::Read);
-                if may_hold_cells && self.honest.is_some() {
+                if self.honest.is_some() {
                     self.sent(now, bytes);
                 }
             }
@@ -215,13 +213,17 @@ impl Recorder {
 
     fn sent(&mut self, now: Time, bytes: &Bytes) {
         let message = match Datagram::decode(bytes.clone()) {
-            Ok(Datagram::Open(message)) => message,
-            Ok(Datagram::FromPeer(datagram)) => datagram.message,
-            _ => return,
+            Ok(Datagram::Open(message) | Datagram::Request(_, message)) => Ok(message),
+            Ok(Datagram::FromPeer(datagram)) => Ok(datagram.message),
+            Ok(Datagram::Cookie(_)) => Err("cookie"),
+            Err(_) => Err("malformed"),
         };
+        let kind = message.as_ref().map_or_else(|&kind| kind, Into::into);
+        let is_late = self.own_us(now, self.metered_slot) - self.clock_offset_us > DEADLINE_US;
+        self.meter.sent_kind(kind, bytes.len() + HEADERS_BYTES, is_late);
         match message {
-            Message::Ask { slot, .. } => self.notes(slot).has_sampled = true,
-            Message::Cells(cells) => {
+            Ok(Message::Ask { slot, .. }) => self.notes(slot).has_sampled = true,
+            Ok(Message::Cells(cells)) => {
                 let side = self.network.side;
                 let served = &mut self.notes(cells.slot).served;
                 served.extend(tagged(side, &cells));
@@ -235,6 +237,7 @@ impl Recorder {
 
     fn writing(&mut self, now: Time, verdict: &protocol::Verdict) {
         let excuse = (!verdict.is_available()).then(|| verdict.to_string());
+        let ground = verdict.ground().map(Ground::from);
         let (slot, verdict) = (verdict.slot, Verdict::from(verdict));
         if verdict.is_available() && self.honest.is_some() {
             let Notes { samples, drew_late, .. } = self.notes(slot);
@@ -245,7 +248,11 @@ impl Recorder {
             };
             self.note(now, slot, Fact::Sampled(sampled));
         }
-        self.note(now, slot, Fact::Writing { verdict, own_us: self.own_us(now, slot), excuse });
+        self.note(
+            now,
+            slot,
+            Fact::Writing { verdict, own_us: self.own_us(now, slot), ground, excuse },
+        );
     }
 
     fn event(&mut self, now: Time, &Event { slot, ref kind }: &Event) {
@@ -258,6 +265,7 @@ impl Recorder {
             EventKind::Published(it) => self.notes(slot).published.push(it.as_ref().clone()),
             EventKind::SeedingEnded { .. } => self.flush_notes(now, slot),
             _ if self.honest.is_none() => {}
+            &EventKind::Confirmed(header) => self.note(now, slot, Fact::Confirmed(header.into())),
             EventKind::SamplesDrawn(_, drawn) => {
                 let drawn = || drawn.iter().map(|&at| position(side, at));
                 let notes = self.notes(slot);

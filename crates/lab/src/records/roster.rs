@@ -15,25 +15,36 @@ pub struct NodeStatus {
     pub victim: bool,
     /// It is steady, but its clock is slow, and a fault stops it or its disk before that shows 4 s.
     pub cut_short: bool,
+    /// A fault of its link touches it from 12 s before the start to 4 s after.
+    pub link_struck: bool,
 }
+
+const DIGITS: &[u8; 64] = b"0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ+/";
 
 impl NodeStatus {
     fn to_digit(self) -> char {
-        let flags = [self.cut_short, self.victim, self.steady, self.committee, self.honest];
+        let flags = [
+            self.link_struck,
+            self.cut_short,
+            self.victim,
+            self.steady,
+            self.committee,
+            self.honest,
+        ];
         let bits = flags.into_iter().fold(0, |bits, flag| bits << 1 | usize::from(flag));
-        char::from(b"0123456789abcdefghijklmnopqrstuv"[bits])
+        char::from(DIGITS[bits])
     }
 
     fn from_digit(digit: u8) -> Option<Self> {
-        let bits = char::from(digit).to_digit(32)?;
-        let [honest, committee, steady, victim, cut_short] =
-            [1, 2, 4, 8, 16].map(|bit| bits & bit != 0);
-        Some(Self { honest, committee, steady, victim, cut_short })
+        let bits = DIGITS.iter().position(|&it| it == digit)?;
+        let [honest, committee, steady, victim, cut_short, link_struck] =
+            [1, 2, 4, 8, 16, 32].map(|bit| bits & bit != 0);
+        Some(Self { honest, committee, steady, victim, cut_short, link_struck })
     }
 }
 
-/// Every node's [`NodeStatus`], by number. It is written as one digit in base 32 for each node: 1 for
-/// honest, plus 2 for committee, 4 for steady, 8 for victim and 16 for cut short.
+/// Every node's [`NodeStatus`], by number. It is written as one digit in base 64 for each node: 1 for
+/// honest, plus 2 for committee, 4 for steady, 8 for victim, 16 for cut short and 32 for a struck link.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roster(String);
 

@@ -40,8 +40,8 @@ pub struct Setup {
     pub grid: u32,
     /// How many cells each node must sample.
     pub samples: u32,
-    /// The `on_denial` setting.
-    pub on_denial: String,
+    /// Whether nodes may say "available" on the ground of silence.
+    pub trusts_silence: bool,
     /// How many hosts share the run.
     pub hosts: u32,
     /// The scenario's `[expect]` table.
@@ -61,6 +61,13 @@ pub struct Expectations {
     pub none_available: Slots,
     /// Slots in which no honest node but a victim may.
     pub only_victims: Slots,
+    /// Slots in which only a victim whose link a fault touches may, on the ground of silence, and
+    /// if it never confirms.
+    pub only_by_silence: Slots,
+    /// Slots in which the members that pass by silence must have the whole blob by the slot's end.
+    pub confirmed: Slots,
+    /// Slots in which the honest members that reach a verdict must say "available", steady or not.
+    pub available_unsteady: Slots,
     /// Slots that are audited.
     pub audit: Slots,
     /// The ages at which they are.

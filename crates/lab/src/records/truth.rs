@@ -4,7 +4,7 @@ use larkspur_grid::{CELL_BYTES, Column, Grid, Position, Row, Side};
 use larkspur_node::bundle::is_bundle;
 use larkspur_protocol::{self as protocol, HeaderId, Publication, Vote};
 
-use super::{Answer, Committed, Digest, Tag, Verdict};
+use super::{Answer, Committed, Digest, Ground, Tag, Verdict};
 
 /// The number by which the records know a cell's position.
 pub fn position(side: Side, Position { row, column }: Position) -> u32 {
@@ -23,6 +23,16 @@ impl From<&protocol::Verdict> for Verdict {
             Self { answer: Answer::Available, commitment: verdict.header.map(Digest::from) }
         } else {
             Self { answer: Answer::Unavailable, commitment: None }
+        }
+    }
+}
+
+impl From<protocol::Ground> for Ground {
+    fn from(ground: protocol::Ground) -> Self {
+        match ground {
+            protocol::Ground::Held => Self::Held,
+            protocol::Ground::Counted => Self::Counted,
+            protocol::Ground::Silence => Self::Silence,
         }
     }
 }

@@ -24,16 +24,27 @@ pub(super) fn waits(slot: &Breakdown) -> String {
 }
 
 fn wait_bar(group: &str, waits_ms: [i64; WAITS.len()]) -> String {
-    let part = |((wait_ms, class), name): ((i64, &str), &str)| {
-        let percent = wait_ms as f64 * 1e5 / DEADLINE_US as f64;
-        let label =
-            if percent < LABELLED_PERCENT_MIN { String::new() } else { count(wait_ms as u64) };
-        let style = format!("width:{percent:.2}%");
-        format!(r#"<i class="{class}" style="{style}" title="{name}: {wait_ms} ms">{label}</i>"#)
-    };
-    let parts: String = waits_ms.into_iter().zip(WAIT_CLASSES).zip(WAITS).map(part).collect();
+    let parts = WAIT_CLASSES.into_iter().zip(WAITS).zip(waits_ms.map(|ms| ms as u64));
     let total = seconds(Some(waits_ms.iter().sum()));
-    format!(r#"<div class="wait"><p>{group}<b>{total}</b></p><div>{parts}</div></div>"#)
+    stacked("timed", group, &total, DEADLINE_US as u64 / 1000, parts)
+}
+
+/// A bar of `parts`, each a class, a name and an amount, on a track that stands for `whole`.
+pub(super) fn stacked<'a>(
+    class: &str,
+    heading: &str,
+    figure: &str,
+    whole: u64,
+    parts: impl Iterator<Item = ((&'a str, &'a str), u64)>,
+) -> String {
+    let part = |((class, name), amount): ((&str, &str), u64)| {
+        let percent = amount as f64 * 100.0 / whole.max(1) as f64;
+        let label = if percent < LABELLED_PERCENT_MIN { String::new() } else { count(amount) };
+        let style = format!("width:{percent:.2}%");
+        format!(r#"<i class="{class}" style="{style}" title="{name}: {amount}">{label}</i>"#)
+    };
+    let parts: String = parts.map(part).collect();
+    format!(r#"<div class="stack {class}"><p>{heading}<b>{figure}</b></p><div>{parts}</div></div>"#)
 }
 
 /// What an honest node sent, by purpose.
@@ -56,12 +67,12 @@ pub(super) fn builder_bytes(slot: &Breakdown) -> String {
         + &note(&format!("Packets dropped: {drops}."))
 }
 
-fn note(html: &str) -> String {
+pub(super) fn note(html: &str) -> String {
     format!(r#"<p class="note">{html}</p>"#)
 }
 
 /// A name from the records, as a reader would write it.
-fn words(name: &str) -> String {
+pub(super) fn words(name: &str) -> String {
     escape(&name.replace('_', " "))
 }
 

@@ -5,6 +5,7 @@
 //! [`breakdown`](crate::breakdown) work out, and computes nothing of its own.
 
 mod bars;
+mod census;
 mod grid;
 mod page;
 mod svg;

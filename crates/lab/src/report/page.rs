@@ -3,7 +3,7 @@
 use larkspur_grid::CELL_BYTES;
 
 use super::svg::{count, escape, seconds};
-use super::{bars, grid, times};
+use super::{bars, census, grid, times};
 use crate::breakdown::Breakdown;
 use crate::check::{Check, Finding, Judgement, Summary};
 use crate::records::{Mode, Setup};
@@ -53,15 +53,15 @@ fn facts(setup: &Setup, slots: usize) -> String {
         (Mode::Devnet, hosts) => format!("Real processes on {hosts} hosts"),
     };
     let Setup { grid, seed, .. } = setup;
-    let (nodes, world, on_denial) =
-        (count(setup.nodes), world(&setup.world), escape(&setup.on_denial));
+    let (nodes, world) = (count(setup.nodes), world(&setup.world));
+    let silence = if setup.trusts_silence { "trusted" } else { "ignored" };
     let blob = match (*grid as usize / 2).pow(2) * CELL_BYTES {
         bytes @ ..0x10_0000 => format!("{} KiB", bytes >> 10),
         bytes => format!("{} MiB", bytes >> 20),
     };
     format!(
         "<b>{mode}</b> · {nodes} nodes · {grid} × {grid} cells · blobs of up to {blob} · \
-         {slots} slots · seed {seed} · {world} · on denial: {on_denial}"
+         {slots} slots · seed {seed} · {world} · silence {silence}"
     )
 }
 
@@ -121,9 +121,19 @@ fn panel(slot: &Breakdown, side: u32) -> String {
     let node = card("Bytes by purpose", "Mean, and in pale the most.", &bars::node_bytes(slot));
     let builder =
         card("The builder's bytes", "With IP and UDP headers.", &bars::builder_bytes(slot));
+    let grounds = card(
+        "What the verdicts rest on",
+        "All honest nodes, steady or not.",
+        &census::grounds(slot),
+    );
+    let kinds = card(
+        "What a node sends, by kind of message",
+        "Mean over the steady honest nodes, with IP and UDP headers.",
+        &census::kinds(slot),
+    );
     format!(
-        r#"<div id="slot-{}" class="slot">{curves}{grid}<div class="pair">{waits}{table}</div>
-<div class="pair">{node}{builder}</div></div>"#,
+        r#"<div id="slot-{}" class="slot">{curves}{grounds}{grid}<div class="pair">{waits}{table}</div>
+{kinds}<div class="pair">{node}{builder}</div></div>"#,
         slot.slot
     )
 }

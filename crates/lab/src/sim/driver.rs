@@ -13,7 +13,7 @@ use larkspur_protocol::HeaderId;
 use larkspur_protocol::wire::HEADERS_BYTES;
 
 use super::engine::Engine;
-use super::host::{Host, HostEvent};
+use super::host::{Host, HostEvent, Probes};
 use crate::adversary::{self, Flood, JunkSource};
 use crate::audit::AUDIT_SPAN;
 use crate::population::{SLOT, Strike, Who, slot_at, slot_start};
@@ -54,10 +54,13 @@ impl Driver {
         self.slots = Some(self.slots.map_or(slots, |planned| planned.min(slots)));
     }
 
-    pub(super) fn owe(&mut self, vouched: impl IntoIterator<Item = (u64, HeaderId)>) {
+    /// Takes note of the blobs that honest nodes have vouched for or confirmed in the last period.
+    pub(super) fn owe(&mut self, probes: &[Probes]) {
         self.vouches.clear();
-        vouched.into_iter().for_each(|it| *self.vouches.entry(it).or_default() += 1);
-        self.owed.extend(self.vouches.keys());
+        for &vouch in probes.iter().flat_map(|it| &it.vouched) {
+            *self.vouches.entry(vouch).or_default() += 1;
+        }
+        self.owed.extend(self.vouches.keys().chain(probes.iter().flat_map(|it| &it.confirmed)));
     }
 
     /// When the last slot ends or the last audit is due.

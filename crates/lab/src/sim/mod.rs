@@ -117,8 +117,7 @@ pub fn run(
 ) -> Result<Finished, SimError> {
     let threads = if options.threads > 0 { options.threads } else { useful_threads(&population) };
     let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build()?;
-    let setup =
-        population.setup(Mode::Sim, &options.name, &options.settings.on_denial.to_string(), 1);
+    let setup = population.setup(Mode::Sim, &options.name, options.settings.silence, 1);
     let host =
         records::Host { nodes: (0..population.nodes()).collect(), ..records::Host::default() };
     let mut history = History::create(folder, &setup, &host).map_err(SimError::Folder)?;
@@ -166,7 +165,7 @@ fn play(
         }
         let probes = engine.visit(Host::probes);
         let is_busy = probes.iter().any(|probes| probes.is_busy);
-        driver.owe(probes.into_iter().flat_map(|probes| probes.vouched));
+        driver.owe(&probes);
         is_over = !is_busy && !driver.has_plans(&engine, period.start);
         if is_over {
             engine.visit(|host| host.finish(period.start));

@@ -15,8 +15,9 @@ use super::{
 };
 use crate::{Contact, Header, HeaderTag, Purpose, Validator};
 
-/// Everything that one party can say to another.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// Everything that one party can say to another. It converts into the name of its kind.
+#[derive(Clone, Debug, PartialEq, Eq, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 #[expect(missing_docs, reason = "each variant's comment explains its fields")]
 pub enum Message {
     /// "Are you really at this address?"

@@ -55,6 +55,8 @@ pub(super) enum Notice {
     Ready(Who),
     /// An honest node's verdict is durable.
     Decided(Decision),
+    /// An honest node has the whole blob of this header.
+    Confirmed { slot: u64, header: [u8; 32] },
     /// A fault that waited for this node's vote has struck.
     Struck { node: u32, draw: u64, began: Duration },
 }

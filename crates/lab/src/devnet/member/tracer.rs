@@ -136,8 +136,14 @@ impl Observer for Tracer {
         if matches!(output, Output::Disk(_) | Output::Vote(_)) {
             self.write_journal();
         }
-        if let Output::Event(Event { slot, kind: EventKind::Published(_) }) = output {
-            self.record_commitment(now, *slot);
+        if let &Output::Event(Event { slot, ref kind }) = output {
+            match kind {
+                EventKind::Published(_) => self.record_commitment(now, slot),
+                EventKind::Confirmed(header) if self.honest.is_some() => {
+                    Notice::Confirmed { slot, header: header.0 }.send();
+                }
+                _ => {}
+            }
         }
         let Output::Vote(vote) = output else { return };
         let strikes = self.local_faults.take_armed();

@@ -28,7 +28,6 @@ use crate::participants::Participants;
 use crate::population::{DEADLINE, Population, SLOT, Who, slot_start};
 use crate::reader_task::{REBUILD_AGE_MAX, ReadPurpose, ReaderTask};
 use crate::records::{Actor, Entry, Fact, Host, Journal};
-use crate::scenario::BuilderBehaviour;
 
 /// The name of the supervisor's own journal. Journals are collected in order of name, and what a
 /// disk showed must come after what its node did.
@@ -218,7 +217,14 @@ impl EventLoop {
             }
             News::Notice(Notice::Decided(decision)) => {
                 self.board.iter_mut().filter_map(|board| board.add(&decision)).for_each(tell);
-                self.hold_to_account(&decision);
+                let Decision { node, slot, available, .. } = decision;
+                if let Some(header) = available.filter(|_| !self.population.is_excused(node, slot))
+                {
+                    self.hold_to_account(slot, HeaderId(header));
+                }
+            }
+            News::Notice(Notice::Confirmed { slot, header }) => {
+                self.hold_to_account(slot, HeaderId(header));
             }
         }
         Ok(())
@@ -311,12 +317,9 @@ impl EventLoop {
         self.note([Entry { slot, by: Actor::Lab, at_us: age.as_micros() as i64, fact }])
     }
 
-    /// Has a dishonest builder's blob rebuilt if an honest node has called it available.
-    fn hold_to_account(&mut self, &Decision { node, slot, available, .. }: &Decision) {
-        let Some(header) = available.map(HeaderId).filter(|_| !self.is_honest(slot)) else {
-            return;
-        };
-        if !self.population.is_excused(node, slot) && self.vouched.insert((slot, header)) {
+    /// Has a dishonest builder's blob rebuilt, which an honest node has called available or confirmed.
+    fn hold_to_account(&mut self, slot: u64, header: HeaderId) {
+        if !self.is_honest(slot) && self.vouched.insert((slot, header)) {
             self.rebuild(slot, Some(header));
         }
     }
@@ -336,7 +339,7 @@ impl EventLoop {
     }
 
     fn is_honest(&self, slot: u64) -> bool {
-        self.population.scenario().builder_plan(slot).behaviour == BuilderBehaviour::Honest
+        self.population.scenario().builder_plan(slot).is_honest()
     }
 
     fn note(&mut self, entries: impl IntoIterator<Item = Entry>) -> Result<()> {

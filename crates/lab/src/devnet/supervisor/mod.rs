@@ -157,6 +157,7 @@ fn lay_out(options: &Options) -> Result<(Layout, TcpListener, Plan, Arc<Populati
         world: options.world.clone(),
         downloads_on_denial: options.on_denial == OnDenial::Download,
         seeding: options.seeding.to_string(),
+        silence: options.silence.to_string(),
         shaping: options.shaping,
         local_flood: options.local_flood,
         out: options.out.clone(),
@@ -184,8 +185,7 @@ fn open_records(
     boot: Option<Time>,
 ) -> Result<(History, Host)> {
     let Rank { index, count } = Rank::of(options);
-    let mut setup =
-        population.setup(Mode::Devnet, &options.name, &options.on_denial.to_string(), count);
+    let mut setup = population.setup(Mode::Devnet, &options.name, options.silence, count);
     // Hosts may well keep one world in different places.
     setup.world = Path::new(&setup.world).file_name().unwrap_or_default().display().to_string();
     let earlier = read_json::<DevnetInfo>(&options.out.join(INFO_FILE)).ok();
