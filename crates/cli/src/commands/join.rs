@@ -9,7 +9,7 @@ use clap::Args;
 use larkspur_devchain::ChainClient;
 use larkspur_lab::devnet::UNSHAPED_MBIT;
 use larkspur_node::operator::config::{Chain, Config, HTTP_PORT};
-use larkspur_node::operator::files::read_secret;
+use larkspur_node::operator::key;
 use larkspur_protocol::{Contact, Keys, SecretKey};
 
 use larkspur_daemon::exit::{Failure, Outcome};
@@ -22,6 +22,9 @@ pub struct Arguments {
     /// The new node's key, from keygen
     #[arg(long, value_name = "FILE", default_value = "node.key")]
     key: PathBuf,
+    /// The file with that key's password, if it has one
+    #[arg(long, value_name = "FILE")]
+    password_file: Option<PathBuf>,
     /// The configuration to write; an existing file is never replaced
     #[arg(long, value_name = "FILE", default_value = "node.toml")]
     config: PathBuf,
@@ -51,13 +54,17 @@ pub fn run(arguments: Arguments) -> Outcome {
 
 fn configure(arguments: &Arguments) -> Outcome<Config> {
     let key_file = path::absolute(&arguments.key).map_err(Failure::bad_input)?;
-    let key = SecretKey::from_seed(&read_secret(&key_file).map_err(Failure::bad_input)?).public();
+    let password_file = arguments.password_file.as_ref().map(path::absolute).transpose();
+    let password_file = password_file.map_err(Failure::bad_input)?;
+    let seed = key::read(&key_file, password_file.as_deref()).map_err(Failure::bad_input)?;
+    let key = SecretKey::from_seed(&seed).public();
     let about = arguments.remote.client()?.about()?;
     let (Some(chain), Some(boot), Some(contact)) = (about.dev_chain, about.record, about.contact)
     else {
         return Err(Failure::bad_input("that node is not a devnet's, or does not run discovery"));
     };
     let mut config = Config::new(key_file, None, about.network.into(), Chain::Dev(chain));
+    config.key_password_file = password_file;
     config.data_dir = PathBuf::from(arguments.config.file_stem().unwrap_or_default());
     config.data_dir.add_extension("data");
     config.http.listen.set_port(arguments.http_port);

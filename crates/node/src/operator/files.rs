@@ -10,23 +10,22 @@ use larkspur_store::{Folder, RealFolder};
 
 use crate::json::{ContactJson, Hex};
 
-/// Reads 32 bytes of hex: a key, or a JWT secret as consensus clients write it.
+/// Reads a secret that is shared with a client: an API key, or a JWT secret as consensus clients
+/// write it.
 pub fn read_secret(path: &Path) -> io::Result<[u8; 32]> {
     let text = fs::read_to_string(path).map_err(|error| about(path, error))?;
-    let secret = format!("0x{}", text.trim().trim_start_matches("0x")).parse::<Hex<32>>();
-    Ok(secret.map_err(|_| about(path, io::Error::other("expected 64 hex digits")))?.0)
+    parse_secret(&text).ok_or_else(|| about(path, io::Error::other("expected 64 hex digits")))
 }
 
-/// Makes a secret, in a new file that only its owner can read. It never replaces one.
-pub fn create_secret(path: &Path) -> io::Result<[u8; 32]> {
-    let secret = rand::random();
-    let written = OpenOptions::new()
-        .write(true)
-        .create_new(true)
-        .mode(0o600)
-        .open(path)
-        .and_then(|mut file| writeln!(file, "{}", Hex(secret)).and_then(|()| file.sync_all()));
-    written.map(|()| secret).map_err(|error| about(path, error))
+/// Reads 32 bytes of hex, with or without `0x`.
+pub(super) fn parse_secret(text: &str) -> Option<[u8; 32]> {
+    format!("0x{}", text.trim().trim_start_matches("0x")).parse().ok().map(|Hex(secret)| secret)
+}
+
+/// Writes and syncs a new file that only its owner can read. It never replaces one.
+pub(super) fn create_private(path: &Path, text: &str) -> io::Result<()> {
+    let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+    file.write_all(text.as_bytes()).and_then(|()| file.sync_all())
 }
 
 /// Reads a list of peers, which is JSON as `/v1/peers` gives it.

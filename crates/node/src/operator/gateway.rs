@@ -15,7 +15,7 @@ use tokio::time::sleep;
 use super::chain_feed::ChainFeed;
 use super::config::Config;
 use super::frontend::Frontend;
-use super::{files, log, peers};
+use super::{log, peers};
 use crate::api::Client;
 use crate::error::{InvalidSetting, RunError};
 use crate::metrics::Metrics;
@@ -35,8 +35,7 @@ pub fn run_gateway(config: &Config, feed: Option<&dyn ChainFeed>) -> Result<(), 
     }
     let mut config = config.clone();
     config.gateway.enabled = true;
-    let seed =
-        files::read_secret(&config.key_file).map_err(|it| InvalidSetting::new("key_file", it))?;
+    let seed = config.read_key()?;
     // No validator set is expected to have this number.
     let me = Identity { validator: Validator(u32::MAX), key: SecretKey::from_seed(&seed).public() };
     let state = NodeState::new();

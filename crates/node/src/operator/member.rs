@@ -17,7 +17,7 @@ use super::capacity::Duty;
 use super::chain_feed::ChainFeed;
 use super::config::{self, Config};
 use super::frontend::{Frontend, Job, Server};
-use super::{access, capacity, duties, files, log, outlook, peers};
+use super::{access, capacity, duties, log, outlook, peers};
 use crate::bundle::OfferServer;
 use crate::discovery::Discovery;
 use crate::disk_watch;
@@ -86,8 +86,7 @@ struct Member<'a> {
 
 impl<'a> Member<'a> {
     fn new(config: &'a Config, feed: Option<&'a dyn ChainFeed>) -> Result<Self, RunError> {
-        let seed = files::read_secret(&config.key_file)
-            .map_err(|it| InvalidSetting::new("key_file", it))?;
+        let seed = config.read_key()?;
         let (keys, network) = (Arc::new(SecretKey::from_seed(&seed)), config.network.into());
         let peers = Arc::new(peers::first_addresses(config)?);
         let udp =

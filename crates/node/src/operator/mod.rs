@@ -13,6 +13,7 @@ mod duties;
 pub mod files;
 mod frontend;
 mod gateway;
+pub mod key;
 mod log;
 mod member;
 mod outlook;

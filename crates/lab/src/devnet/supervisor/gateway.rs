@@ -18,7 +18,8 @@ use std::time::Duration;
 
 use larkspur_devchain::ChainClient;
 use larkspur_node::operator::config::{Chain, Config, HTTP_PORT};
-use larkspur_node::operator::files::{create_secret, write_peers};
+use larkspur_node::operator::files::write_peers;
+use larkspur_node::operator::key;
 
 use crate::devnet::hosts::Layout;
 use crate::devnet::plan::Data;
@@ -103,7 +104,9 @@ fn configure(
 ) -> io::Result<PathBuf> {
     _ = fs::remove_dir_all(folder);
     fs::create_dir_all(folder)?;
-    let key = real_keys(&create_secret(&folder.join("node.key"))?).public();
+    let seed = key::generate();
+    key::create(&folder.join("node.key"), seed, None).map_err(io::Error::other)?;
+    let key = real_keys(&seed).public();
     write_peers(&folder.join("peers.json"), participants.book().contacts())?;
 
     let (network, chain) = (participants.chain().network, layout.chain.into());

@@ -9,6 +9,7 @@ use larkspur_protocol::{Network, RETENTION, Validator};
 use serde::{Deserialize, Serialize};
 
 pub use self::sections::*;
+use super::key::{self, KeyError};
 use crate::error::InvalidSetting;
 use crate::gateway::ArchiveConfig;
 use crate::json::NetworkJson;
@@ -36,6 +37,8 @@ pub enum ConfigError {
 pub struct Config {
     /// The file with this process's secret key.
     pub key_file: PathBuf,
+    /// The file with the password of that key, unless it has none or systemd provides it.
+    pub key_password_file: Option<PathBuf>,
     /// The number that the chain has given this process's key. A gateway needs none.
     pub validator: Option<u32>,
     /// Where a node keeps its verdicts and its custody.
@@ -103,6 +106,7 @@ impl Config {
         let (data_dir, network) = (default_data_dir(), net.into());
         Self {
             key_file,
+            key_password_file: None,
             validator: validator.map(|number| number.0),
             data_dir,
             custody_s: default_custody_s(),
@@ -129,6 +133,7 @@ impl Config {
         let jwt =
             if let Chain::JwtSecretFile(file) = &mut config.chain { Some(file) } else { None };
         let others = jwt.into_iter().chain(&mut config.discovery.peers_file);
+        let others = others.chain(&mut config.key_password_file);
         let tls =
             config.http.tls.iter_mut().flat_map(|it| [&mut it.certificate_file, &mut it.key_file]);
         let others =
@@ -138,6 +143,14 @@ impl Config {
         }
         config.archive.resolve(folder);
         Ok(config)
+    }
+
+    /// Reads this process's secret key.
+    pub fn read_key(&self) -> Result<[u8; 32], InvalidSetting> {
+        key::read(&self.key_file, self.key_password_file.as_deref()).map_err(|error| match error {
+            KeyError::Locked(_) => InvalidSetting::new("key_password_file", error),
+            _ => InvalidSetting::new("key_file", error),
+        })
     }
 
     /// Writes the configuration as the text of a file.
