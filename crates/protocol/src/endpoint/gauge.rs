@@ -5,8 +5,11 @@
 use std::time::Duration;
 
 use crate::Time;
-use crate::tuning::{DROWNED_BACKLOG, DROWNED_SHARE, PACER_LEAD, PACER_SHARE};
+use crate::tuning::{DROWNED_BACKLOG, DROWNED_SHARE, FRAMING_BYTES_MAX, PACER_LEAD, PACER_SHARE};
 use crate::wire::HEADERS_BYTES;
+
+/// How far off the gap between two arrivals can be, since clocks count whole microseconds.
+const GAP_ROUNDING: Duration = Duration::from_micros(2);
 
 /// A model of a link's queue: when a link of a given rate will have carried all that it was given.
 #[derive(Debug)]
@@ -22,9 +25,10 @@ impl LinkQueue {
         Self { ns_per_byte, clear_at_ns: 0, last: Time::default() }
     }
 
-    fn add(&mut self, now: Time, payload_bytes: usize) {
+    /// Adds a packet that takes as long as `bytes` do, headers included.
+    fn add(&mut self, now: Time, bytes: f64) {
         self.follow_clock(now);
-        let cost_ns = (payload_bytes + HEADERS_BYTES) as f64 * self.ns_per_byte;
+        let cost_ns = bytes * self.ns_per_byte;
         self.clear_at_ns =
             self.clear_at_ns.max(u128::from(now.0) * 1000) + u128::from(cost_ns as u64);
     }
@@ -61,7 +65,7 @@ impl Pacer {
     }
 
     pub fn sent(&mut self, now: Time, payload_bytes: usize) {
-        self.0.add(now, payload_bytes);
+        self.0.add(now, (payload_bytes + HEADERS_BYTES) as f64);
     }
 
     /// Takes back bytes that were counted and never crossed the link.
@@ -102,11 +106,25 @@ impl Downlink {
         if self.model.ahead_of(arrived).is_zero() {
             self.idle_at = arrived;
         }
-        self.model.add(arrived, payload_bytes);
+        self.model.add(arrived, self.framed_bytes(arrived.since(self.model.last), payload_bytes));
         if self.model.ahead_of(arrived) > DROWNED_BACKLOG {
             self.model.clear_at_ns = u128::from((arrived + DROWNED_BACKLOG).0) * 1000;
             self.full_at = self.full_at.filter(|&at| at <= now).max(Some(arrived));
         }
+    }
+
+    /// The most that a datagram can have taken of the link, in bytes, if it came off it `gap` after
+    /// the one before.
+    ///
+    /// A node is not told what framing its link adds, and that can double the size of a small
+    /// datagram. But no datagram was on the link for longer than the gap before it. A gap that is
+    /// too short even without framing shows only that the stamps are coarse, and bounds nothing.
+    fn framed_bytes(&self, gap: Duration, payload_bytes: usize) -> f64 {
+        let bytes_in =
+            |time: Duration| time.as_nanos() as f64 / (self.model.ns_per_byte * DROWNED_SHARE);
+        let bare = (payload_bytes + HEADERS_BYTES) as f64;
+        let most = bare + FRAMING_BYTES_MAX as f64;
+        if bytes_in(gap + GAP_ROUNDING) < bare { most } else { bytes_in(gap).clamp(bare, most) }
     }
 
     /// Notes that the operating system has dropped datagrams, at some time up to `now`.
@@ -132,6 +150,9 @@ impl Downlink {
 
 #[cfg(test)]
 mod tests {
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
     use super::*;
 
     /// Whether 200 datagrams of 1 ms each, `gap` apart and read fifty at once, drown the link.
@@ -141,6 +162,41 @@ mod tests {
             gauge.received(Time(1_000_000) + gap * 50 * batch, gap * left, 1000 - HEADERS_BYTES);
         }
         gauge.was_full_since(Time(0))
+    }
+
+    /// Whether a link of 50 Mbit/s that adds `framing` bytes reads as full within 100 ms, if it is
+    /// offered datagrams of `len` bytes at random moments, at `load` times its rate. Arrivals are
+    /// stamped to the next `stamp_us`.
+    fn reads_full(framing: usize, len: usize, load: f64, stamp_us: u64) -> bool {
+        let takes_us = (len + HEADERS_BYTES + framing) as f64 * 8.0 / 50.0;
+        let (mut gauge, mut rng) = (Downlink::new(50_000_000), ChaCha8Rng::seed_from_u64(1));
+        let (mut offered_us, mut through_us) = (0.0, 0.0_f64);
+        while through_us < 100_000.0 {
+            offered_us -= rng.random::<f64>().ln() * takes_us / load;
+            through_us = through_us.max(offered_us) + takes_us;
+            let stamp = Time((through_us as u64).next_multiple_of(stamp_us));
+            gauge.received(stamp, Duration::ZERO, len);
+        }
+        gauge.was_full_since(Time(0))
+    }
+
+    /// No framing; Ethernet's, without and with its preamble; PPPoE over IPv6; and a tunnel.
+    const FRAMINGS: [usize; 5] = [0, 18, 38, 70, 100];
+
+    #[test]
+    fn a_full_link_reads_as_full_whatever_its_framing_and_however_coarse_its_stamps() {
+        for (framing, len) in FRAMINGS.into_iter().flat_map(|it| [(it, 0), (it, 64), (it, 1400)]) {
+            for stamp_us in [1, 10, 50, 2000] {
+                assert!(reads_full(framing, len, 2.0, stamp_us), "{framing} {len} {stamp_us}");
+            }
+        }
+    }
+
+    #[test]
+    fn small_datagrams_at_half_the_rate_do_not_read_as_a_full_link() {
+        for (framing, len) in FRAMINGS.into_iter().flat_map(|it| [(it, 32), (it, 64)]) {
+            assert!(!reads_full(framing, len, 0.5, 1), "{framing} {len}");
+        }
     }
 
     #[test]

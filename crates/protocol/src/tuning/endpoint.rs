@@ -11,6 +11,9 @@ pub const PACER_SHARE: f64 = 0.995;
 pub const PACER_LEAD: Duration = ms(5);
 /// A downlink that is busier than this share for long may be dropping datagrams.
 pub const DROWNED_SHARE: f64 = 0.9;
+/// The most that a downlink is taken to carry with each datagram besides IPv4 and UDP headers.
+/// Ethernet adds 38 B with its preamble and gap, and IPv6, VLANs, PPPoE or a tunnel add to that.
+pub const FRAMING_BYTES_MAX: usize = 100;
 /// The backlog of the model link above which the downlink counts as full. A full link exceeds it
 /// after 72 ms, before a usual queue overflows.
 pub const DROWNED_BACKLOG: Duration = ms(8);
