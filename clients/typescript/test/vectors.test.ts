@@ -125,6 +125,10 @@ const RUNNERS: Record<string, (input: Json) => unknown> = {
     assert.equal(hex(encodeDatagram(datagram)), input.datagram);
     if (datagram.envelope !== "peer") return datagram;
     const { envelope, sender, message } = datagram;
+    if (message.kind === "Hello") {
+      const [to, from] = [addressText(message.to), message.from.map(addressText)];
+      return { envelope, sender, message: { ...message, to, from } };
+    }
     if (message.kind !== "Introduce") return { envelope, sender, message };
     const contacts = message.contacts.map(({ validator, address }) => ({
       validator: String(validator),

@@ -79,9 +79,9 @@ fn messages(piece: Piece, page: Page) -> Vec<(&'static str, Message)> {
     let poll = Poll { slot, witnesses: Witnesses::Custodians, header: [0; 20], nonce: 0 };
     let header = Header { signature: Signature([1; 64]), ..page.header() };
     let forged = Page::new(Hop::ToMate, slot, page.index(), &header, page.proven());
+    let anywhere = std::net::SocketAddr::from(([192, 0, 2, 1], 9300));
     vec![
-        ("Challenge", Message::Challenge(Cookie::default())),
-        ("Echo", Message::Echo(Cookie::default())),
+        ("Hello", Hello::new(anywhere, anywhere).into()),
         ("Greet", Message::Greet { slot }),
         ("Mates", Message::Mates { slot, known: Vec::new() }),
         ("Repair for none", repair(0, 0)),

@@ -201,7 +201,7 @@ impl Participants {
             network: self.chain.network,
             keys: self.keys(who),
             me,
-            address: self.contact(who).expect("a validator").address,
+            addresses: self.contact(who).expect("a validator").address.into(),
             view: self.view(who),
             link: LinkRates {
                 up_bits_per_s: (rates.up_mbit * 1e6) as u64,

@@ -92,7 +92,10 @@ impl std::fmt::Debug for Publication {
 /// What a datagram is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Purpose {
-    /// Greetings, introductions, address checks and "done" notices.
+    /// The proof of an address. A driver sends these from a port that no peer ever sends to, so
+    /// that a NAT which lets only replies in does not let them in either.
+    Hello,
+    /// Greetings, introductions and "done" notices.
     Greeting,
     /// Pages of the manifest.
     Manifest,
@@ -116,7 +119,8 @@ pub enum Purpose {
 
 impl Purpose {
     /// Every purpose, with its name in records and metrics.
-    pub const ALL: [(Purpose, &str); 10] = [
+    pub const ALL: [(Purpose, &str); 11] = [
+        (Self::Hello, "hello"),
         (Self::Greeting, "greeting"),
         (Self::Manifest, "manifest"),
         (Self::Seed, "seed"),

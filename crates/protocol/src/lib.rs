@@ -55,7 +55,7 @@
 //!     network,
 //!     keys: keys[0].clone(),
 //!     me,
-//!     address: "192.0.2.2:9000".parse()?,
+//!     addresses: "192.0.2.2:9000".parse::<std::net::SocketAddr>()?.into(),
 //!     view: View::new(Arc::default(), |_| true),
 //!     link: LinkRates::new(25_000_000, 50_000_000),
 //!     secret: [9; 32],
@@ -79,6 +79,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod addresses;
 mod archive;
 mod assignment;
 mod builder;
@@ -106,13 +107,14 @@ mod view;
 mod vote_tally;
 pub mod wire;
 
+pub use addresses::Addresses;
 pub use assignment::{Band, column_bands};
 pub use builder::{Builder, Seeding};
 pub use chain::{FIRST_UNSEATED, Network, SlotBuilder, SlotInfo, draw_committee};
 pub use decision::{Certificate, Decision, SlotCodec};
 pub use dev_chain::DevChain;
 pub use disk::{Custody, DiskError, DiskReply, DiskRequest};
-pub use endpoint::{Endpoint, Env, LinkRates, Party, Role, Setup};
+pub use endpoint::{Endpoint, Env, LinkRates, OwnAddress, Party, Role, Setup};
 pub use event::{Backlog, Counters, Dropped, Event, EventKind, Publication, Purpose};
 pub use header::{Header, HeaderId, HeaderTag};
 pub use identity::{Contact, Identity, Keys, PublicKey, SecretKey, Signature, Validator};

@@ -16,7 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::{
-    Contact, Counters, DiskReply, DiskRequest, Event, HeaderId, Purpose, SlotInfo, Time,
+    Addresses, Contact, Counters, DiskReply, DiskRequest, Event, HeaderId, Purpose, SlotInfo, Time,
     ValidatorSet, Vote,
 };
 
@@ -70,6 +70,9 @@ pub enum Input {
     Overrun,
     /// Discovery has heard of a peer. It joins the view once it has proven its address.
     Peer(Contact),
+    /// Where peers can now reach this machine. It must come from the operator, the network
+    /// interface or the router, and never from peers.
+    Addresses(Addresses),
     /// The disk has finished a request.
     Disk(DiskReply),
     /// A [`Job`] has finished.

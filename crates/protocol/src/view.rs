@@ -4,7 +4,7 @@
 //! process can share, and grows as validators prove their addresses. It holds only addresses: the
 //! chain says who the validators are, and what their keys are.
 //!
-//! Invariant: a view has one address at most for each validator.
+//! Invariant: a view sends to one address at most for each validator.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -95,6 +95,8 @@ pub struct View {
     book: Arc<AddressBook>,
     listed: FixedBitSet,
     learned: FxHashMap<Validator, Learned>,
+    /// Where peers say that they are in their other IP family. It is kept only to be passed on.
+    second_addresses: FxHashMap<Validator, SocketAddr>,
 }
 
 impl View {
@@ -103,12 +105,18 @@ impl View {
         let size = book.contacts.len();
         let mut listed = FixedBitSet::with_capacity(size);
         listed.extend((0..size).filter(|&place| lists(place)));
-        Self { book, listed, learned: FxHashMap::default() }
+        Self { book, listed, learned: FxHashMap::default(), second_addresses: FxHashMap::default() }
     }
 
     /// Every peer whose address is validated, whichever slots it has a part in.
     pub fn contacts(&self) -> impl Iterator<Item = &Contact> {
         self.listed.ones().map(|place| &self.book.contacts[place]).chain(self.learned_contacts())
+    }
+
+    /// The unproven addresses that peers have named in the IP family that this view does not use
+    /// for them.
+    pub fn second_contacts(&self) -> impl Iterator<Item = Contact> {
+        self.second_addresses.iter().map(|(&validator, &address)| Contact { validator, address })
     }
 
     /// Those of `validators` whose address is validated, in ascending order.
@@ -156,6 +164,14 @@ impl View {
         }
     }
 
+    /// Notes which address `peer` has named in its other IP family, if any.
+    pub(crate) fn set_second_address(&mut self, peer: Validator, address: Option<SocketAddr>) {
+        match address {
+            Some(address) => self.second_addresses.insert(peer, address),
+            None => self.second_addresses.remove(&peer),
+        };
+    }
+
     /// Lets `bytes` more be sent to a peer whose address is not yet validated.
     pub(crate) fn credit(&mut self, contact: Contact, bytes: usize) {
         let peer = contact.validator;
@@ -193,6 +209,7 @@ impl View {
     /// Forgets the learned peers for which `is_named` is false, so that a view stays bounded.
     pub(crate) fn retain(&mut self, is_named: impl Fn(Validator) -> bool) {
         self.learned.retain(|&peer, _| is_named(peer));
+        self.second_addresses.retain(|&peer, _| is_named(peer));
     }
 
     /// A peer's address, whether or not it is validated.

@@ -17,7 +17,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use bytes::Bytes;
-use larkspur_protocol::wire::{Cookie, Datagram, HEADERS_BYTES, Hop, Message, VERSION};
+use larkspur_protocol::wire::{Cookie, Hello, Datagram, HEADERS_BYTES, Hop, Message, VERSION};
 use larkspur_protocol::{Input, NOTICE, Time};
 
 use self::peers::ScriptedPeers;
@@ -224,7 +224,7 @@ impl Play {
         let Ok(Datagram::FromPeer(authentic)) = Datagram::decode(bytes.into()) else { return };
         let message = match authentic.message {
             // The fuzzer sees what is compared, and could learn the spoofed address's cookie.
-            Message::Echo(_) => Message::Echo(Cookie::default()),
+            Message::Hello(hello) => Hello { echo: Cookie::default(), ..*hello }.into(),
             message => message,
         };
         self.peers.note(who, &message);

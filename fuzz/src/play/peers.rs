@@ -7,7 +7,7 @@ use larkspur_grid::LineId;
 use larkspur_protocol::wire::{Cells, Cookie, Datagram, Fetch, Hop, Message, Poll};
 
 use crate::fixture::NODES;
-use crate::support::{Fixtures, Sent, TestNet, Who};
+use crate::support::{answer_to, Fixtures, Sent, TestNet, Who};
 
 /// Requests that wait for an answer. It keeps a run short.
 const WAITING_MAX: usize = 256;
@@ -58,10 +58,8 @@ impl ScriptedPeers {
                         said.push((who, Message::Yes { slot, nonce }));
                     }
                     Message::Poll(Poll { slot, .. }) => said.push((who, Message::NotYet { slot })),
-                    Message::Challenge(cookie) => {
-                        let [from, to] = [who, subject].map(|it| net.population.address(it));
-                        said.push((who, Message::Echo(cookie.echo(from, to))));
-                    }
+                    Message::Hello(hello) if hello.is_settled => {}
+                    Message::Hello(hello) => said.push((who, answer_to(&hello).into())),
                     other => said.extend(
                         reply(net, fixtures, subject, other).into_iter().map(|it| (who, it)),
                     ),

@@ -41,6 +41,16 @@ const address = union("family", {
   6: [1, struct({ ip: fixed(16), port: u16 })],
 });
 
+/** One address at most of each family, in the order of the families. */
+const ownAddresses = mapped(
+  list(address),
+  (addresses) => {
+    demand(["", "4", "6", "46"].includes(addresses.map(({ family }) => family).join("")), "malformed");
+    return addresses;
+  },
+  (addresses) => addresses,
+);
+
 /** A request, followed by the zeros that pay for the datagrams that it asks for. */
 function paid<T>(request: Codec<T>, asked: (request: T) => number): Codec<T> {
   const paddingBytes = (value: T) => 80 * Math.max(0, Math.min(asked(value), ANSWERS_MAX) - 1);
@@ -79,8 +89,7 @@ const answer = union("kind", ANSWERS);
 const anyMessage = union("kind", {
   ...REQUESTS,
   ...ANSWERS,
-  Challenge: [0, struct({ cookie })],
-  Echo: [1, struct({ cookie })],
+  Hello: [0, struct({ cookie, echo: cookie, settled: flag, to: address, from: ownAddresses })],
   Greet: [2, struct({ slot })],
   Mates: [3, struct({ slot, known: list(u32) })],
   Introduce: [4, struct({ slot, contacts: list(struct({ validator: u32, address })) })],

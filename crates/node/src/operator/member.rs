@@ -149,7 +149,7 @@ impl<'a> Member<'a> {
             network: self.network,
             keys: self.keys.clone(),
             me: self.identity(),
-            address: self.contact.address,
+            addresses: self.contact.address.into(),
             view: View::new(self.peers.clone(), |_| true),
             link: self.config.link.rates(),
             secret: rand::random(),

@@ -28,7 +28,7 @@ mod workers;
 use std::io;
 use std::time::Duration;
 
-use larkspur_protocol::{Input, Machine, Output, Time};
+use larkspur_protocol::{Input, Machine, Output, Purpose, Time};
 
 pub use self::agreement::KeyAgreement;
 pub use self::batching::{Batching, RECEIVE_TIME_MAX, SOCKET_BUFFER_BYTES, Sleep};
@@ -156,6 +156,9 @@ impl<M: Machine + ?Sized + 'static, T: Transport, O: Observer> Turn<'_, M, T, O>
         while let Some(output) = self.machine.poll(now) {
             self.observer.output(now, &output);
             match output {
+                Output::Send { to, bytes, purpose: Purpose::Hello } => {
+                    self.transport.send_as_stranger(to, bytes);
+                }
                 Output::Send { to, bytes, .. } => self.transport.send(to, bytes),
                 Output::Disk(request) => {
                     workers.ask_disk(request).into_iter().for_each(|it| self.feed(Input::Disk(it)));

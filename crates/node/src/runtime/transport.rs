@@ -1,7 +1,7 @@
 //! A machine's network and clock, behind one seam.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::AsFd;
 
 use bytes::Bytes;
@@ -10,7 +10,7 @@ use larkspur_protocol::{Input, Time};
 use super::batching::{Batching, Sleep};
 use super::clock::system_time;
 use super::handle::Waker;
-use super::socket::{Received, Socket};
+use super::socket::{Received, Socket, bind_udp};
 
 /// Where a machine's datagrams and its time come from.
 pub trait Transport {
@@ -23,6 +23,12 @@ pub trait Transport {
     /// Sends a datagram, by the next [`Transport::flush`] at the latest. It may be lost.
     fn send(&mut self, to: SocketAddr, bytes: Bytes);
 
+    /// Sends a datagram from a port to which nobody sends, so that no NAT takes it for a reply. A
+    /// transport with no NAT anywhere need not tell the two ports apart.
+    fn send_as_stranger(&mut self, to: SocketAddr, bytes: Bytes) {
+        self.send(to, bytes);
+    }
+
     /// Hands over the datagrams that have been sent.
     fn flush(&mut self);
 
@@ -34,6 +40,8 @@ pub trait Transport {
 #[derive(Debug)]
 pub struct Udp {
     socket: Socket,
+    /// The socket of [`Transport::send_as_stranger`]. Nothing is read from it.
+    side_socket: UdpSocket,
     batching: Batching,
     /// Whether the turn since the last wait has taken in a datagram.
     is_busy: bool,
@@ -42,7 +50,9 @@ pub struct Udp {
 impl Udp {
     /// Listens on `address`.
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
-        Ok(Self { socket: Socket::bind(address)?, batching: Batching::EAGER, is_busy: false })
+        let socket = Socket::bind(address)?;
+        let side_socket = bind_udp(SocketAddr::new(address.ip(), 0))?;
+        Ok(Self { socket, side_socket, batching: Batching::EAGER, is_busy: false })
     }
 
     /// Makes this socket a node's, which accepts a few milliseconds of delay for far fewer
@@ -73,6 +83,12 @@ impl Transport for Udp {
 
     fn send(&mut self, to: SocketAddr, bytes: Bytes) {
         self.socket.send(to, bytes);
+    }
+
+    fn send_as_stranger(&mut self, to: SocketAddr, bytes: Bytes) {
+        if let Err(error) = self.side_socket.send_to(&bytes, to) {
+            tracing::debug!(%to, %error, "datagram refused");
+        }
     }
 
     fn flush(&mut self) {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use larkspur_grid::{Axis, LineId};
 use larkspur_protocol::Validator;
 use larkspur_protocol::wire::{
-    Cookie, DATAGRAM_BYTES_MAX, Datagram, Fetch, Message, Poll, VERSION, Witnesses,
+    Cookie, DATAGRAM_BYTES_MAX, Datagram, Fetch, Hello, Message, Poll, VERSION, Witnesses,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -93,7 +93,10 @@ impl Hostile {
     fn treason(&mut self, slot: u64) -> Vec<u8> {
         let about = if self.rng.random() { slot } else { self.rng.random::<u32>().into() };
         let message = match self.rng.random_range(0..7) {
-            0 => Message::Challenge(Cookie(self.rng.random())),
+            0 => {
+                let discard = std::net::SocketAddr::from(([127, 0, 0, 1], 9));
+                Hello { cookie: Cookie(self.rng.random()), ..Hello::new(discard, discard) }.into()
+            }
             1 => Message::Greet { slot: about },
             2 => Message::Mates { slot: about, known: vec![self.anybody()] },
             3 => Message::FetchPages { slot: about, first: 0, count: u16::MAX },

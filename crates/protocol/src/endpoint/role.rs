@@ -11,10 +11,12 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 
 use super::gauge::Downlink;
+use super::own_address::OwnAddress;
 use crate::wire::Message;
 use crate::{
-    Contact, Counters, DiskRequest, Event, EventKind, Identity, Input, Job, Keys, Network, Op,
-    Output, Registry, SlotBuilder, SyncedVerdict, Time, Validator, ValidatorSet, View, Vote, Work,
+    Addresses, Contact, Counters, DiskRequest, Event, EventKind, Identity, Input, Job, Keys,
+    Network, Op, Output, Registry, SlotBuilder, SyncedVerdict, Time, Validator, ValidatorSet, View,
+    Vote, Work,
 };
 
 /// Who a message is from, or for.
@@ -44,7 +46,7 @@ pub trait Role: Send {
     /// role, where they can be reordered and cancelled until the last moment.
     fn next_message(&mut self, env: &mut Env) -> Option<(Party, Message)>;
 
-    /// Whether this machine answers challenges, and so becomes its number's entry in peers' views.
+    /// Whether this machine answers hellos, and so becomes its number's entry in peers' views.
     fn proves_its_address(&self, _env: &Env) -> bool {
         true
     }
@@ -74,8 +76,8 @@ pub struct Setup {
     pub keys: Arc<dyn Keys>,
     /// Its number on the chain, and the public half of that key.
     pub me: Identity,
-    /// The address that its peers see its datagrams come from. They take it for no other.
-    pub address: SocketAddr,
+    /// Where its peers can reach it, until an [`Input::Addresses`] says otherwise.
+    pub addresses: Addresses,
     /// The peers that it is told of.
     pub view: View,
     /// Its link.
@@ -100,6 +102,7 @@ pub struct Env {
     pub(super) network: Network,
     pub(super) keys: Arc<dyn Keys>,
     pub(super) me: Identity,
+    pub(super) own: OwnAddress,
     pub(super) view: View,
     pub(super) link: LinkRates,
     /// Outputs other than datagrams, waiting for the driver.
@@ -111,7 +114,7 @@ pub struct Env {
 
 impl Env {
     pub(super) fn new(setup: Setup) -> Self {
-        let Setup { network, keys, me, mut view, link, secret, .. } = setup;
+        let Setup { network, keys, me, addresses, mut view, link, secret } = setup;
         view.forget(me.validator);
         Self {
             now: Time::default(),
@@ -119,6 +122,7 @@ impl Env {
             keys,
             me,
             registry: Registry::new(me),
+            own: OwnAddress::new(addresses),
             view,
             link,
             rng: ChaCha12Rng::from_seed(secret),
@@ -158,6 +162,32 @@ impl Env {
     /// Everybody whom the chain has named.
     pub(crate) fn registry(&self) -> &Registry {
         &self.registry
+    }
+
+    /// Where this machine can be reached, and who knows it.
+    pub fn own_address(&self) -> &OwnAddress {
+        &self.own
+    }
+
+    /// Those of `validators`, in ascending order, whom this machine has validated and who have
+    /// validated it at the address that it has now.
+    pub fn settled_peers(&self, validators: &ValidatorSet) -> impl Iterator<Item = Validator> {
+        self.view.peers(validators).filter(|&peer| !self.own.is_untold(peer))
+    }
+
+    /// Those of [`Env::settled_peers`] that would be heard if they spoke unasked. Only their
+    /// silence means anything, and only for as long as [`Env::moves`] stays the same.
+    ///
+    /// A machine that does not know its own IP address has none. It could move without noticing,
+    /// and then colluders alone would follow it, and tell it that all is well.
+    pub fn witnesses(&self, validators: &ValidatorSet) -> impl Iterator<Item = Validator> {
+        let is_sure = self.own.given().are_sure();
+        self.settled_peers(validators).filter(move |_| is_sure)
+    }
+
+    /// How many times this machine's addresses have changed.
+    pub fn moves(&self) -> u32 {
+        self.own.moves()
     }
 
     /// This machine's secret key, and the means to check others' signatures.

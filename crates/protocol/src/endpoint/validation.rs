@@ -1,87 +1,67 @@
-//! What waits on the proof of an address: challenges, echoes, and messages that are too large to
-//! send before it.
+//! What waits on the proof of an address: hellos, and messages that are too large to send before it.
 //!
 //! Invariant: each validator has its own bounded entry, and one place in the queue. So whatever
 //! some validators send, another's entry is never dropped, and waits for one turn of each at most.
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
-use std::net::SocketAddr;
 
 use rustc_hash::FxHashMap;
 
 use crate::tuning::PARKED_MAX;
 use crate::wire::{Cookie, Message};
-use crate::{Contact, Dropped, Validator};
+use crate::{Addresses, Contact, Dropped, Validator};
 
-/// One step of proving an address.
+/// The hellos that are due to one validator.
 #[derive(Clone, Copy, Debug)]
-pub(super) enum Step {
-    /// Ask the peer to prove its address.
-    Challenge,
-    /// Prove ours, with the peer's cookie.
-    Echo(Cookie),
+pub(super) struct Pending {
+    /// Each of these gets one.
+    pub to: Addresses,
+    /// The cookie of the validator's own hello, if they answer one.
+    pub echo: Option<Cookie>,
+    /// Whether to ask for an answer even at an address that is validated.
+    pub asks: bool,
 }
 
-/// The steps that are due for one validator, at the address that it last used.
-#[derive(Debug)]
-struct Pending {
-    address: SocketAddr,
-    echo: Option<Cookie>,
-    challenge: bool,
-}
-
-/// The steps that are due, and the messages that are parked.
+/// The hellos that are due, and the messages that are parked.
 #[derive(Debug, Default)]
 pub(super) struct Validation {
     pending: FxHashMap<Validator, Pending>,
     order: VecDeque<Validator>,
-    /// The echo of the entry whose challenge has just been taken.
-    second_step: Option<(Contact, Step)>,
+    /// The second hello of the entry that has just been taken.
+    second: Option<(Contact, Pending)>,
     parked: FxHashMap<Validator, Vec<Message>>,
     released: VecDeque<(Validator, Message)>,
 }
 
 impl Validation {
-    /// Queues a step for the address that a datagram of `to`'s own came from. It replaces the same
-    /// step, and any step for another address but the proven one, `home`. A third party can pass on
-    /// a datagram, and if that cancelled an echo, we would count on a peer that does not know us.
-    pub fn queue(&mut self, to: Contact, home: Option<SocketAddr>, step: Step) {
-        let blank = Pending { address: to.address, echo: None, challenge: false };
-        let pending = match self.pending.entry(to.validator) {
-            Entry::Occupied(same) if same.get().address == to.address => same.into_mut(),
-            Entry::Occupied(proven) if Some(proven.get().address) == home => return,
-            Entry::Occupied(elsewhere) => Entry::Occupied(elsewhere).insert_entry(blank).into_mut(),
-            Entry::Vacant(vacant) => {
-                self.order.push_back(to.validator);
-                vacant.insert(blank)
+    /// Queues hellos for `peer`. Only an answer to a hello of the peer's own replaces what is
+    /// queued, so that a third party cannot cancel one by giving another address.
+    pub fn queue(&mut self, peer: Validator, new: Pending) {
+        match self.pending.entry(peer) {
+            Entry::Occupied(mut old) => {
+                let kept = if new.echo.is_some() { new } else { *old.get() };
+                old.insert(Pending { asks: new.asks || old.get().asks, ..kept });
             }
-        };
-        match step {
-            Step::Challenge => pending.challenge = true,
-            Step::Echo(cookie) => pending.echo = Some(cookie),
+            Entry::Vacant(vacant) => {
+                self.order.push_back(peer);
+                vacant.insert(new);
+            }
         }
     }
 
-    /// Queues a challenge for an address that a third party gave. It displaces nothing.
-    pub fn queue_unverified(&mut self, to: Contact) {
-        if !self.pending.contains_key(&to.validator) {
-            self.queue(to, None, Step::Challenge);
-        }
-    }
-
-    /// The next step to take. A challenge goes before an echo, so that a peer which has had our
-    /// echo has most likely been asked for its own.
-    pub fn next_step(&mut self) -> Option<(Contact, Step)> {
-        if let Some(echo) = self.second_step.take() {
-            return Some(echo);
+    /// Where the next hello goes, and the entry that it comes from.
+    pub fn next_hello(&mut self) -> Option<(Contact, Pending)> {
+        if let Some(second) = self.second.take() {
+            return Some(second);
         }
         debug_assert_eq!(self.order.len(), self.pending.len(), "each has one place in the queue");
         let validator = self.order.pop_front()?;
         let pending = self.pending.remove(&validator).expect("each in the queue has an entry");
-        let to = Contact { validator, address: pending.address };
-        self.second_step = pending.echo.map(|cookie| (to, Step::Echo(cookie)));
-        if pending.challenge { Some((to, Step::Challenge)) } else { self.second_step.take() }
+        let mut hellos = pending.to.iter().map(|address| (Contact { validator, address }, pending));
+        let first = hellos.next().expect("an entry has an address");
+        self.second = hellos.next();
+        Some(first)
     }
 
     /// Keeps `message` until `peer` has proven its address.

@@ -59,7 +59,7 @@ pub struct Readiness {
     /// Whether the restart guard lets this run of the node decide the slot.
     is_admitted: bool,
     validators: u32,
-    /// How many of them are in the view, besides this node.
+    /// How many of them are in the view and reach this node where it now is.
     known: u32,
     network: Network,
     settings: NodeSettings,
@@ -78,7 +78,7 @@ impl Readiness {
             is_validator: validators.contains(env.me().validator),
             is_admitted,
             validators: validators.len() as u32,
-            known: env.view().peers(validators).count() as u32,
+            known: env.settled_peers(validators).count() as u32,
             network: env.network(),
             settings,
         }

@@ -23,8 +23,13 @@ pub const AMPLIFICATION_MAX: usize = 3;
 pub const STATELESS_REPLIES_MAX: usize = 256;
 /// Messages that may wait for one peer to prove its address.
 pub const PARKED_MAX: usize = 4;
-/// The share of the uplink in which challenges, echoes and parked messages go ahead of all else.
+/// The share of the uplink in which hellos and parked messages go ahead of all else.
 pub const VALIDATION_SHARE: f64 = 0.1;
+/// The most slots between two hellos to a peer that has not answered since this machine moved.
+pub const TELLING_GAP_SLOTS_MAX: u32 = 64;
+/// The fewest slots between two rounds of hellos to all peers on the mere hint of a move. One liar
+/// can cause such a round, which takes two small datagrams for each validator.
+pub const HINTED_ROUND_GAP_SLOTS: u32 = 2;
 /// Tags that the replay filter keeps for one slot, shared equally among the validators. At full
 /// size each gets 52, which is more than one honest peer sends of anything but data.
 pub const REPLAY_TAGS_MAX: usize = 1 << 19;

@@ -63,12 +63,15 @@ impl<'a> Cursor<'a> {
     }
 
     pub fn contact(&mut self) -> Result<Contact, Malformed> {
-        let validator = self.validator()?;
+        Ok(Contact { validator: self.validator()?, address: self.address()? })
+    }
+
+    pub fn address(&mut self) -> Result<SocketAddr, Malformed> {
         let ip = match self.bool()? {
             false => IpAddr::from(self.array::<4>()?),
             true => IpAddr::from(self.array::<16>()?),
         };
-        Ok(Contact { validator, address: SocketAddr::new(ip, self.u16()?) })
+        Ok(SocketAddr::new(ip, self.u16()?))
     }
 
     /// Values of one kind, up to the end.
@@ -93,6 +96,11 @@ impl<'a> Cursor<'a> {
 /// Writes what [`Cursor::contact`] reads.
 pub fn put_contact(out: &mut Vec<u8>, Contact { validator, address }: &Contact) {
     out.put_u32_le(validator.0);
+    put_address(out, *address);
+}
+
+/// Writes what [`Cursor::address`] reads.
+pub fn put_address(out: &mut Vec<u8>, address: SocketAddr) {
     out.put_u8(address.is_ipv6().into());
     match address.ip() {
         IpAddr::V4(ip) => out.put_slice(&ip.octets()),

@@ -10,7 +10,7 @@ use larkspur_grid::{Axis, CELL_BYTES, Column, LineId, Position, Row};
 use super::chunk::{PAGE, PIECE};
 use super::cursor::put_contact;
 use super::{
-    Cookie, Cursor, DATAGRAM_PRICE_BYTES, Hop, MANIFEST_LANE, Malformed, Page, Piece,
+    Cursor, DATAGRAM_PRICE_BYTES, Hello, Hop, MANIFEST_LANE, Malformed, Page, Piece,
     REQUEST_DATAGRAMS_MAX,
 };
 use crate::{Contact, Header, HeaderTag, Purpose, Validator};
@@ -20,11 +20,9 @@ use crate::{Contact, Header, HeaderTag, Purpose, Validator};
 #[strum(serialize_all = "snake_case")]
 #[expect(missing_docs, reason = "each variant's comment explains its fields")]
 pub enum Message {
-    /// "Are you really at this address?"
-    Challenge(Cookie),
-    /// "Yes: here is what you sent there."
-    Echo(Cookie),
-    /// "This is my address, which you may need in this slot."
+    /// "This is where to reach me. Show me that you are where I have sent this."
+    Hello(Box<Hello>),
+    /// "You may need my address in this slot: ask for it if you lack it."
     Greet { slot: u64 },
     /// "These are the mates whose addresses I have; tell me of others."
     Mates { slot: u64, known: Vec<Validator> },
@@ -141,6 +139,12 @@ pub enum Witnesses {
     Committee,
 }
 
+impl From<Hello> for Message {
+    fn from(hello: Hello) -> Self {
+        Self::Hello(Box::new(hello))
+    }
+}
+
 impl Declined {
     /// The size of a datagram that carries a [`Message::Decline`] and its MAC.
     pub const DATAGRAM_BYTES: usize = 27;
@@ -170,7 +174,7 @@ impl Message {
     /// The slot that it is about.
     pub fn slot(&self) -> Option<u64> {
         match self {
-            Self::Challenge(_) | Self::Echo(_) => None,
+            Self::Hello(_) => None,
             Self::Piece(piece) => Some(piece.slot()),
             Self::Page(page) => Some(page.slot()),
             Self::Greet { slot, .. }
@@ -194,7 +198,8 @@ impl Message {
     /// What it is for, between validators.
     pub fn purpose(&self) -> Purpose {
         match self {
-            Self::Challenge(_) | Self::Echo(_) | Self::Done { .. } => Purpose::Greeting,
+            Self::Hello(_) => Purpose::Hello,
+            Self::Done { .. } => Purpose::Greeting,
             Self::Greet { .. } | Self::Mates { .. } | Self::Introduce { .. } => Purpose::Greeting,
             Self::Seed(_) => Purpose::Seed,
             Self::Piece(piece) => match piece.hop() {
@@ -247,8 +252,7 @@ impl Message {
 
     fn kind(&self) -> u8 {
         match self {
-            Self::Challenge(_) => 0,
-            Self::Echo(_) => 1,
+            Self::Hello(_) => 0,
             Self::Greet { .. } => 2,
             Self::Mates { .. } => 3,
             Self::Introduce { .. } => 4,
@@ -278,7 +282,7 @@ impl Message {
             out.put_u32_le(slot as u32);
         }
         match self {
-            Self::Challenge(cookie) | Self::Echo(cookie) => out.put_slice(&cookie.0),
+            Self::Hello(hello) => hello.encode(out),
             Self::Mates { known, .. } => known.iter().for_each(|mate| out.put_u32_le(mate.0)),
             Self::Introduce { contacts, .. } => contacts.iter().for_each(|it| put_contact(out, it)),
             Self::Seed(seed) => {
@@ -326,8 +330,7 @@ impl Message {
     pub(super) fn decode(datagram: &Bytes, body: &[u8]) -> Result<Self, Malformed> {
         let mut input = Cursor::new(body);
         let message = match input.u8()? {
-            0 => Self::Challenge(Cookie(input.array()?)),
-            1 => Self::Echo(Cookie(input.array()?)),
+            0 => Self::Hello(Box::new(Hello::decode(&mut input)?)),
             PIECE => return Piece::decode(datagram.slice_ref(body)).map(Self::Piece),
             PAGE => return Page::decode(datagram.slice_ref(body)).map(Self::Page),
             kind => Self::decode_in_slot(kind, input.slot()?, &mut input, datagram)?,

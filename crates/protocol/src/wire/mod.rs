@@ -8,18 +8,17 @@
 //! `spec/datagrams.md` specifies every byte.
 
 mod chunk;
-mod cookie;
 mod cursor;
 mod datagram;
+mod hello;
 mod limits;
 mod mac;
 mod message;
 
-pub(crate) use self::cookie::address_bytes;
 pub use chunk::{Hop, Page, Piece, StrandProof};
-pub use cookie::Cookie;
-pub use cursor::{Cursor, Malformed, put_contact};
+pub use cursor::{Cursor, Malformed, put_address, put_contact};
 pub use datagram::Datagram;
+pub use hello::{Cookie, Hello};
 pub use limits::*;
 pub use mac::{Channel, PeerDatagram};
 pub use message::{Cells, Declined, Fetch, Message, Poll, Seed, Witnesses};

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use larkspur_protocol::wire::{Hop, Message};
-use larkspur_protocol::{Builder, Endpoint, Input, LinkRates, Seeding, Setup, SlotBuilder};
+use larkspur_protocol::{
+    Addresses, Builder, Endpoint, Input, LinkRates, Seeding, Setup, SlotBuilder,
+};
 
 use crate::support::{LINK, Population, TestNet, Who, blob, ms};
 
@@ -89,7 +91,7 @@ fn a_validator_can_build_from_another_address_and_its_node_keeps_its_own() {
     let mut population = Population::new(NODES);
     let (me, address) = (population.identity(BOTH), population.address(BUILDER));
     population.chain.builders = vec![SlotBuilder { validator: me.validator, key: me.key, address }];
-    let setup = Setup { address, ..population.setup(BOTH, |_| false) };
+    let setup = Setup { addresses: Addresses::from(address), ..population.setup(BOTH, |_| false) };
     let mut net = TestNet::new(population);
     (0..NODES).for_each(|who| net.start_node(who, |_| true));
     net.start(BUILDER, Endpoint::new(setup, Builder::new()));
@@ -104,7 +106,7 @@ fn a_validator_can_build_from_another_address_and_its_node_keeps_its_own() {
     let to_builder = net.mail(BUILDER);
     assert!(to_builder.iter().any(|it| matches!(it, Message::Done { .. })));
     let is_for_a_builder = |it: &Message| {
-        matches!(it, Message::Challenge(_) | Message::Echo(_))
+        matches!(it, Message::Hello(_))
             || matches!(it, Message::Greet { .. } | Message::Done { .. })
     };
     assert_eq!(to_builder.into_iter().find(|it| !is_for_a_builder(it)), None);

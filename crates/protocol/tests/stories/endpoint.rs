@@ -5,11 +5,11 @@ use std::net::SocketAddr;
 
 use larkspur_grid::{Axis, LineId};
 use larkspur_protocol::tuning::REPLAY_TAGS_MAX;
-use larkspur_protocol::wire::{Cells, Cookie, Datagram, HEADERS_BYTES, Hop, Message, Page};
+use larkspur_protocol::wire::{Cells, Cookie, Datagram, HEADERS_BYTES, Hello, Hop, Message, Page};
 use larkspur_protocol::{Dropped, Endpoint, Env, Input, Party, Role, Time, Validator};
 use larkspur_protocol::{Header, Machine, NOTICE, Node, NodeSettings, Op, Signature};
 
-use crate::support::{Fixtures, LINK, Population, Sent, TestNet, Who, blob, ms};
+use crate::support::{Fixtures, LINK, Population, Sent, TestNet, Who, answer_to, blob, ms};
 
 const NODE: Who = 0;
 const FRIEND: Who = 1;
@@ -79,20 +79,26 @@ fn replies_in(sent: &[Sent]) -> usize {
     sent.iter().filter(|it| it.message() == Some(gift())).count()
 }
 
-fn challenge(sent: &[Sent]) -> Cookie {
-    let cookie = sent.iter().find_map(|it| match it.message() {
-        Some(Message::Challenge(cookie)) => Some(cookie),
-        _ => None,
-    });
-    cookie.expect("the node sent a challenge")
+fn challenge(sent: &[Sent]) -> Hello {
+    sent.iter().find_map(Sent::hello).expect("the node sent a hello")
+}
+
+/// A hello to the node that names the address `from`, and asks for an answer.
+fn hello(net: &TestNet, from: SocketAddr) -> Hello {
+    Hello { cookie: Cookie([9; 8]), ..Hello::new(from, net.population.address(NODE)) }
+}
+
+/// Has `who` send the node such a hello, from its own address.
+fn say_hello(net: &mut TestNet, who: Who) {
+    net.say(who, NODE, hello(net, net.population.address(who)).into());
 }
 
 fn on_the_wire(sent: &[Sent]) -> usize {
     sent.iter().map(|it| it.bytes.len() + HEADERS_BYTES).sum()
 }
 
-fn echo_as(net: &mut TestNet, who: Who, from: SocketAddr, cookie: Cookie) -> Vec<Sent> {
-    knock_as(net, who, from, Message::Echo(cookie.echo(from, net.population.address(NODE))))
+fn echo_as(net: &mut TestNet, who: Who, from: SocketAddr, hello: Hello) -> Vec<Sent> {
+    knock_as(net, who, from, Hello { from: from.into(), ..answer_to(&hello) }.into())
 }
 
 #[test]
@@ -174,7 +180,8 @@ fn a_datagram_works_once_however_many_slots_pass() {
 fn a_spoofed_address_is_sent_at_most_three_times_what_it_sent() {
     let mut net = generous();
     let (mut received, mut sent) = (0, 0);
-    let messages = [request(50), Message::Challenge(Cookie([1; 8])), Message::Echo(Cookie([1; 8]))];
+    let asking = hello(&net, elsewhere());
+    let messages = [request(50), asking.into(), Hello { is_settled: true, ..asking }.into()];
     for (round, message) in messages.iter().cycle().take(300).enumerate() {
         let bytes = net.population.datagram([STRANGER, FRIEND][round % 2], NODE, 0, message);
         received += bytes.len() + HEADERS_BYTES;
@@ -195,8 +202,10 @@ fn a_cookie_for_one_address_does_not_prove_another() {
 #[test]
 fn a_peer_that_moves_is_followed_only_after_it_echoes_from_there() {
     let mut net = generous();
-    let first = knock_as(&mut net, FRIEND, elsewhere(), request(1));
-    assert_eq!((replies_in(&first), net.mail(FRIEND)), (0, vec![gift()]));
+    let named = hello(&net, elsewhere());
+    let first = knock_as(&mut net, FRIEND, elsewhere(), named.into());
+    let second = knock_as(&mut net, FRIEND, elsewhere(), request(1));
+    assert_eq!((replies_in(&second), net.mail(FRIEND)), (0, vec![gift()]));
 
     echo_as(&mut net, FRIEND, elsewhere(), challenge(&first));
     assert_eq!(replies_in(&knock_as(&mut net, FRIEND, elsewhere(), request(1))), 1);
@@ -204,12 +213,11 @@ fn a_peer_that_moves_is_followed_only_after_it_echoes_from_there() {
 }
 
 #[test]
-fn a_challenge_is_echoed_to_where_it_came_from() {
+fn a_hello_is_answered_at_the_address_that_it_names_wherever_it_came_from() {
     let mut net = generous();
-    let cookie = Cookie([9; 8]);
-    let replies = knock_as(&mut net, FRIEND, elsewhere(), Message::Challenge(cookie));
-    let echo = cookie.echo(net.population.address(NODE), elsewhere());
-    assert!(replies.iter().any(|it| it.message() == Some(Message::Echo(echo))));
+    let asking = hello(&net, net.population.address(STRANGER));
+    assert!(knock_as(&mut net, STRANGER, elsewhere(), asking.into()).is_empty());
+    assert_eq!(challenge(&net.take_sent(net.population.address(STRANGER))).echo, asking.cookie);
 }
 
 #[test]
@@ -250,7 +258,7 @@ fn a_flood_of_challenges_leaves_most_of_the_uplink_to_the_role() {
     let mut net = generous();
     net.say(FRIEND, NODE, request(10_000));
     for _ in 0..200 {
-        (0..60).for_each(|_| net.say(FRIEND, NODE, Message::Challenge(Cookie::default())));
+        (0..60).for_each(|_| say_hello(&mut net, FRIEND));
         net.run_for(ms(1));
     }
     let sent = net.take_sent(net.population.address(FRIEND));
@@ -275,9 +283,8 @@ fn a_validators_flood_makes_nobody_elses_datagram_replayable() {
 fn a_validators_flood_displaces_nobody_elses_challenge_or_parked_answer() {
     let (mut net, newcomer) = (generous(), 3);
     let flood = |net: &mut TestNet| {
-        for message in
-            [request(10), Message::Challenge(Cookie::default())].iter().cycle().take(2000)
-        {
+        let asking = hello(net, net.population.address(STRANGER));
+        for message in [request(10), asking.into()].iter().cycle().take(2000) {
             net.say(STRANGER, NODE, message.clone());
         }
     };
@@ -326,8 +333,8 @@ fn answers_that_waited_for_many_echoes_at_once_leave_most_of_the_uplink_to_the_r
     net.run_for(ms(100));
     for who in strangers {
         let home = net.population.address(who);
-        let echo = challenge(&net.take_sent(home)).echo(home, net.population.address(NODE));
-        net.say(who, NODE, Message::Echo(echo));
+        let echo = answer_to(&challenge(&net.take_sent(home)));
+        net.say(who, NODE, echo.into());
     }
     net.say(FRIEND, NODE, request(10_000));
     net.run_for(ms(200));
@@ -341,7 +348,9 @@ fn a_peers_datagram_that_a_third_party_passes_on_does_not_cancel_the_echo_to_tha
     let setup = net.population.setup(NODE, |it| it == FRIEND);
     net.start(NODE, Endpoint::new(setup, Generous::default()));
     // The strangers' challenges keep the friend's waiting.
-    (FRIEND..200).rev().for_each(|who| net.say(who, NODE, Message::Challenge(Cookie::default())));
-    knock_as(&mut net, FRIEND, elsewhere(), Message::Challenge(Cookie::default()));
-    assert!(matches!(net.mail(FRIEND)[..], [Message::Echo(_)]));
+    (FRIEND..200).rev().for_each(|who| say_hello(&mut net, who));
+    let genuine = hello(&net, net.population.address(FRIEND));
+    let passed_on = Hello { cookie: Cookie([1; 8]), to: elsewhere(), ..genuine };
+    knock_as(&mut net, FRIEND, elsewhere(), passed_on.into());
+    assert!(matches!(&net.mail(FRIEND)[..], [Message::Hello(it)] if it.echo == genuine.cookie));
 }

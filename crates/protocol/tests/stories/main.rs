@@ -2,6 +2,7 @@
 //!
 //! Every test goes through [`larkspur_protocol::Machine`] and the wire, as a driver would.
 
+mod addresses;
 mod budgets;
 mod builder;
 mod chain;

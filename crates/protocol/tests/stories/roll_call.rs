@@ -9,7 +9,7 @@ use larkspur_protocol::wire::{Message, Poll, Witnesses};
 use larkspur_protocol::{Band, Counters, EventKind, Ground, Input, Machine, Output, Reason, Time};
 use larkspur_protocol::{Header, NOTICE, Op, SLOT, Verdict, Work};
 
-use crate::support::{Fixtures, Population, TestNet, Who, blob, ms};
+use crate::support::{Fixtures, Population, TestNet, Who, answer_to, blob, ms};
 
 const NODES: usize = 320;
 const STEP: Duration = ms(10);
@@ -469,16 +469,11 @@ fn a_victim_does_not_count_on_validators_that_it_met_after_the_bands_were_known(
     let introduce = |net: &mut TestNet, voter| {
         net.begin(0);
         for who in (0..NODES).filter(|&who| who % 5 >= 3 && who != voter) {
-            let address = net.population.address(who);
             net.give(voter, Input::Peer(net.population.contacts[who]));
             net.run_for(ms(1));
             for message in net.mail(who) {
-                let Message::Challenge(cookie) = message else { continue };
-                net.say(
-                    who,
-                    voter,
-                    Message::Echo(cookie.echo(address, net.population.address(voter))),
-                );
+                let Message::Hello(hello) = message else { continue };
+                net.say(who, voter, answer_to(&hello).into());
             }
         }
     };

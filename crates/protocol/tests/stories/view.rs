@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use larkspur_grid::Axis;
-use larkspur_protocol::wire::Message;
 use larkspur_protocol::{Band, Contact, Identity, Input, Validator, View};
 use larkspur_protocol::{Endpoint, Node, NodeSettings, SecretKey, Setup};
 
@@ -57,12 +56,12 @@ fn two_mates_who_have_never_heard_of_each_other_meet_before_the_slot() {
     net.begin(0);
     for (from, to) in [(one, other), (other, one)] {
         let mut sent = net.take_sent(net.population.address(to)).into_iter();
-        assert!(sent.any(|it| it.from == from && matches!(it.message(), Some(Message::Echo(_)))));
+        assert!(sent.any(|it| it.from == from && it.hello().is_some_and(|it| it.is_settled)));
     }
 }
 
 #[test]
-fn a_third_party_that_passes_on_challenges_does_not_come_between_two_validators() {
+fn a_third_party_that_passes_on_hellos_does_not_come_between_two_validators() {
     let mut net = TestNet::new(Population::new(4));
     let (newcomer, peer, middle) = (0, 1, ([192, 0, 2, 1], 53).into());
     net.start_node(newcomer, |_| false);
@@ -108,8 +107,8 @@ fn nor_does_one_that_has_searched_for_two_addresses_of_its_own() {
 fn a_node_that_is_wrong_about_its_own_address_counts_on_nobody() {
     let mut net = TestNet::new(Population::new(4));
     let (node, peer) = (0, 1);
-    let setup =
-        Setup { address: ([192, 0, 2, 1], 53).into(), ..net.population.setup(node, |_| false) };
+    let addresses = std::net::SocketAddr::from(([192, 0, 2, 1], 53)).into();
+    let setup = Setup { addresses, ..net.population.setup(node, |_| false) };
     net.start(node, Endpoint::new(setup, Node::new(NodeSettings::default())));
     net.start_node(peer, |_| false);
     net.give(node, Input::Peer(net.population.contacts[peer]));

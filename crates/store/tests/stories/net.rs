@@ -89,8 +89,15 @@ fn endpoint<R: Role>(
     let secret = *blake3::hash(format!("{who} {now:?}").as_bytes()).as_bytes();
     let (keys, me) = (KEYS[who].clone(), identity(who));
     let view = View::new(book.clone(), |_| true);
-    let setup =
-        Setup { network: chain.network, keys, me, address: address(who), view, link: LINK, secret };
+    let setup = Setup {
+        network: chain.network,
+        keys,
+        me,
+        addresses: address(who).into(),
+        view,
+        link: LINK,
+        secret,
+    };
     let mut endpoint = Endpoint::new(setup, role);
     let announced = 0..chain.announced_by(now).map_or(0, |newest| newest + 1);
     endpoint

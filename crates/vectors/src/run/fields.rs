@@ -21,8 +21,10 @@ pub fn of_datagram(datagram: &Datagram) -> Value {
 
 pub fn of_message(message: &Message) -> Value {
     let mut fields = match message {
-        Message::Challenge(cookie) => json!({"kind": "Challenge", "cookie": hex(cookie.0)}),
-        Message::Echo(cookie) => json!({"kind": "Echo", "cookie": hex(cookie.0)}),
+        Message::Hello(it) => json!({
+            "kind": "Hello", "cookie": hex(it.cookie.0), "echo": hex(it.echo.0),
+            "settled": it.is_settled, "to": it.to, "from": it.from.iter().collect::<Vec<_>>(),
+        }),
         Message::Greet { .. } => json!({"kind": "Greet"}),
         Message::Mates { known, .. } => {
             json!({"kind": "Mates", "known": known.iter().map(|it| it.0).collect::<Value>()})

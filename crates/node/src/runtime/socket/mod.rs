@@ -9,7 +9,7 @@ use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
 
 use bytes::Bytes;
-use socket2::{SockAddr, SockRef};
+use socket2::{Domain, SockAddr, SockRef, Type};
 
 use self::sys::BATCH;
 pub use self::sys::Received;
@@ -31,8 +31,7 @@ pub struct Socket {
 impl Socket {
     /// Listens on `address`.
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
-        let socket = UdpSocket::bind(address)?;
-        socket.set_nonblocking(true)?;
+        let socket = bind_udp(address)?;
         SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
         SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
         sys::enable_timestamps(socket.as_fd())?;
@@ -111,6 +110,18 @@ impl AsFd for Socket {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.socket.as_fd()
     }
+}
+
+/// A socket at `address` that never blocks. At `[::]` it serves both IP families, whatever the
+/// system's default is.
+pub fn bind_udp(address: SocketAddr) -> io::Result<UdpSocket> {
+    let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+    if address.is_ipv6() {
+        socket.set_only_v6(false)?;
+    }
+    socket.set_nonblocking(true)?;
+    socket.bind(&address.into())?;
+    Ok(socket.into())
 }
 
 fn is_passing(error: &io::Error) -> bool {

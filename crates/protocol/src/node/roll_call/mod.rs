@@ -84,6 +84,8 @@ pub(super) struct RollCall {
     /// The schedule on which this node listens.
     schedule: Schedule,
     listening: Listening,
+    /// [`Env::moves`] when the witnesses were chosen. If the node moves, they speak to nobody.
+    moves: u32,
     /// The first tally that passed, and how many shown headers had been queued by then. Any of them
     /// may be a rival, so the roll call passes once they are checked. Later ones cannot delay it.
     passing_tally: Option<(Ground, Heard, usize)>,
@@ -114,7 +116,8 @@ impl RollCall {
             info: info.clone(),
             start,
             schedule: if slot.in_committee { members } else { others },
-            listening: Listening::NotYet(env.view().peers(&info.validators).collect()),
+            listening: Listening::NotYet(env.witnesses(&info.validators).collect()),
+            moves: env.moves(),
             passing_tally: None,
             silence,
             speakers: speakers
@@ -179,7 +182,8 @@ impl RollCall {
         let Listening::Now(listener) = &mut self.listening else { return };
         listener.widen(env, slot, estimate);
         if let Some(ground) = listener.passes(env.now(), slot.context.bands.into())
-            && (ground != Ground::Silence || self.silence == Silence::Trust)
+            && (ground != Ground::Silence
+                || (self.silence == Silence::Trust && self.moves == env.moves()))
         {
             self.passing_tally.get_or_insert((ground, listener.heard(), shown.queued));
         }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 pub use disk::Disk;
 pub use fixtures::{DISTRIBUTOR, Fixtures, blob};
-pub use net::{LATENCY, Sent, TestNet};
+pub use net::{LATENCY, Sent, TestNet, answer_to};
 pub use population::{LINK, Population, Who};
 
 /// So many milliseconds.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use larkspur_protocol::wire::{DATAGRAM_BYTES_MAX, Datagram, Message};
+use larkspur_protocol::wire::{DATAGRAM_BYTES_MAX, Datagram, Hello, Message};
 use larkspur_protocol::{Builder, Dropped, Endpoint, Event, Input, Machine, NOTICE, Node};
 use larkspur_protocol::{NodeSettings, Output, Time, Verdict, Vote};
 
@@ -40,6 +40,17 @@ impl Sent {
             Datagram::Cookie(_) => None,
         }
     }
+
+    pub fn hello(&self) -> Option<Hello> {
+        let Message::Hello(hello) = self.message()? else { return None };
+        Some(*hello)
+    }
+}
+
+/// What a scripted peer says to `hello`: that it is where that was sent, and has validated its sender.
+pub fn answer_to(hello: &Hello) -> Hello {
+    let to = hello.from.iter().next().expect("a machine has an address");
+    Hello { echo: hello.cookie, is_settled: true, ..Hello::new(hello.to, to) }
 }
 
 #[derive(Default)]
@@ -49,6 +60,8 @@ pub struct Host {
     pub paused_until: Time,
     /// How far its clock is behind.
     pub clock_lag: Duration,
+    /// Where it is, if that is no longer where the population says.
+    pub moved_to: Option<SocketAddr>,
     /// How long its workers take for a job.
     pub job_delay: Duration,
     pub disk: Disk,
@@ -66,6 +79,8 @@ pub struct TestNet {
     pub sent: Vec<Sent>,
     /// Says which datagrams are lost.
     pub loses: Box<dyn FnMut(&Sent) -> bool>,
+    /// Further addresses, and whose they are.
+    pub also_at: Vec<(SocketAddr, Who)>,
     inputs: BTreeMap<(Time, u64), (Who, Input)>,
     inputs_made: u64,
 }
@@ -79,6 +94,7 @@ impl TestNet {
             hosts: population.contacts.iter().map(|_| Host::default()).collect(),
             sent: Vec::new(),
             loses: Box::new(|_| false),
+            also_at: Vec::new(),
             inputs: BTreeMap::new(),
             inputs_made: 0,
             population: Arc::new(population),
@@ -267,8 +283,12 @@ impl TestNet {
 
     fn send(&mut self, sent: Sent) {
         assert!(sent.bytes.len() <= DATAGRAM_BYTES_MAX, "{sent:?} would be fragmented");
-        if let Some(to) = self.population.at(sent.to).filter(|_| !(self.loses)(&sent)) {
-            let (from, bytes) = (self.population.address(sent.from), sent.bytes.clone());
+        let stayed = self.population.at(sent.to).filter(|&it| self.hosts[it].moved_to.is_none());
+        let at = stayed.or_else(|| self.hosts.iter().position(|it| it.moved_to == Some(sent.to)));
+        let at = at.or_else(|| Some(self.also_at.iter().find(|it| it.0 == sent.to)?.1));
+        if let Some(to) = at.filter(|_| !(self.loses)(&sent)) {
+            let from = self.hosts[sent.from].moved_to.unwrap_or(self.population.address(sent.from));
+            let bytes = sent.bytes.clone();
             self.give_at(self.now + LATENCY, to, Input::datagram(from, bytes));
         }
         self.sent.push(sent);

@@ -113,7 +113,7 @@ impl Population {
             network: self.network,
             keys: self.keys[who].clone(),
             me: self.identity(who),
-            address: self.address(who),
+            addresses: self.address(who).into(),
             view: View::new(self.book.clone(), knows),
             link: LINK,
             secret: seed("secret", who),

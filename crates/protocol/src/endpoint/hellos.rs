@@ -1,0 +1,176 @@
+//! The exchange of hellos, by which two validators learn and prove each other's addresses.
+//!
+//! A peer's address is the one that the peer itself names, under its MAC, once a cookie that was
+//! sent there has come back. Where its datagrams come from does not count: a NAT may send from one
+//! port and forward another, and a third party can pass a datagram on. Four hellos settle a pair:
+//!
+//! ```text
+//! A -> B   my addresses, a cookie         to any address that A has heard of for B
+//! B -> A   my addresses, a cookie, echo   to the addresses that A named; A validates B
+//! A -> B   echo, settled                  B validates A, and knows that A reaches it
+//! B -> A   settled                        A knows that B reaches it
+//! ```
+//!
+//! A machine that moves starts this again with every peer. Invariants:
+//! - A peer is validated only at an address that it has named. If it named no IP address, then
+//!   only at the source of a hello that it sent straight to this machine.
+//! - A hello says "settled" only to the address at which its recipient is validated.
+
+use std::net::SocketAddr;
+
+use super::validation::Pending;
+use super::{Endpoint, Env, Outgoing, Role};
+use crate::wire::Hello;
+use crate::{Addresses, Contact, Purpose, SlotInfo, Validator};
+
+impl<R: Role> Endpoint<R> {
+    /// Asks a validated peer to show that it can still reach this machine. Its answer is counted
+    /// in [`OwnAddress::answers`](super::OwnAddress::answers).
+    pub fn ask_to_be_reached(&mut self, peer: Validator) {
+        if let Some(home) = self.env.view.validated_address(peer) {
+            self.validation.queue(peer, Pending { to: home.into(), echo: None, asks: true });
+        }
+    }
+
+    pub(super) fn receive_hello(&mut self, from: Contact, hello: &Hello) {
+        let (peer, named) = (from.validator, self.usable_addresses(from.address, hello));
+        let home = self.env.view.validated_address(peer);
+        let proven = preferred(named, home)
+            .find(|&address| Some(address) != home && self.is_cookie(hello.echo, address));
+        if let Some(address) = proven {
+            self.env.view.add_validated(Contact { address, ..from });
+            self.validation.release(peer);
+        }
+        if !self.role.proves_its_address(&self.env) {
+            return;
+        }
+        if home.is_none() && proven.is_some() {
+            self.env.own.met(peer);
+        }
+        let home = proven.or(home);
+        if let Some(home) = home.filter(|&home| named.contains(home)) {
+            self.env.view.set_second_address(
+                peer,
+                hello
+                    .from
+                    .iter()
+                    .find(|it| it.is_ipv4() != home.is_ipv4() && !it.ip().is_unspecified()),
+            );
+        }
+        let is_direct = self.env.own.may_be(hello.to);
+        if hello.is_settled && is_direct && home.is_some() {
+            self.env.own.reached(peer, hello.to);
+        }
+        let has_moved = !named.is_empty() && home.is_none_or(|home| !named.contains(home));
+        let to: Addresses = match named.is_empty() {
+            true => home.into_iter().collect(),
+            false => preferred(named, home).chain(home.filter(|_| !has_moved)).collect(),
+        };
+        if !to.is_empty() && (!hello.is_settled || proven.is_some() || has_moved) {
+            // A cookie that was sent to somebody else's address proves nothing of ours.
+            let echo = is_direct.then_some(hello.cookie);
+            self.validation.queue(peer, Pending { to, echo, asks: false });
+        }
+        self.follow_hints();
+    }
+
+    /// The addresses that `hello`, which came from `source`, names and this machine can send to.
+    ///
+    /// The source stands in for an unspecified IP address only if the hello was sent straight here.
+    /// Otherwise the source may be a third party that has passed it on.
+    fn usable_addresses(&self, source: SocketAddr, hello: &Hello) -> Addresses {
+        let fill_in = |named: SocketAddr| match named.ip().is_unspecified() {
+            false => Some(named),
+            true => (source.is_ipv4() == named.is_ipv4() && self.env.own.is_mine(hello.to))
+                .then(|| SocketAddr::new(source.ip(), named.port())),
+        };
+        hello.from.iter().filter(|&it| self.can_send_to(it)).filter_map(fill_in).collect()
+    }
+
+    fn can_send_to(&self, address: SocketAddr) -> bool {
+        self.env.own.given().like(address).is_some()
+    }
+
+    /// Looks for a validated peer at the IP address that its datagram came from, once in a slot, if
+    /// that is not the one at its `home`. A peer that does not know its address finds out in no
+    /// other way that it has moved.
+    pub(super) fn notice_source(&mut self, from: Contact, home: SocketAddr) {
+        let address = SocketAddr::new(from.address.ip(), home.port());
+        if address != home
+            && address.is_ipv4() == home.is_ipv4()
+            && self.sought.insert(from.validator)
+        {
+            self.greet(Contact { address, ..from });
+        }
+    }
+
+    /// Tries an address that a third party gave, unless all is settled with that peer.
+    pub(super) fn follow_up(&mut self, contact: Contact) {
+        let (env, peer) = (&self.env, contact.validator);
+        let is_settled = env.view.is_validated(peer) && !env.own.is_untold(peer);
+        if peer != env.me.validator && !is_settled && env.registry.key(peer).is_some() {
+            self.greet(contact);
+        }
+    }
+
+    /// Starts an exchange of hellos with `to`.
+    pub(super) fn greet(&mut self, to: Contact) {
+        if self.can_send_to(to.address) {
+            let pending = Pending { to: to.address.into(), echo: None, asks: false };
+            self.validation.queue(to.validator, pending);
+        }
+    }
+
+    /// Takes this machine's addresses from its driver, and tells every peer if they have changed.
+    pub(super) fn set_addresses(&mut self, addresses: Addresses) {
+        if self.env.own.set(addresses) {
+            self.tell_everybody();
+        }
+    }
+
+    /// Tells again, as the slot of `info` is announced, the peers that have not answered.
+    pub(super) fn tell_again(&mut self, info: &SlotInfo) {
+        let Env { own, network, registry, .. } = &mut self.env;
+        own.count_reports_among(info.validators.clone(), network.colluders_max);
+        let due = own.next_slot(|peer| registry.key(peer).is_some());
+        due.into_iter().for_each(|peer| self.ask_to_be_reached(peer));
+        self.sought = Default::default();
+        self.follow_hints();
+    }
+
+    fn follow_hints(&mut self) {
+        if self.env.own.is_round_due() {
+            self.tell_everybody();
+        }
+    }
+
+    fn tell_everybody(&mut self) {
+        let mut peers: Vec<_> = self.env.view.contacts().map(|it| it.validator).collect();
+        peers.sort_unstable();
+        self.env.own.begin_round(peers.iter().copied());
+        peers.into_iter().for_each(|peer| self.ask_to_be_reached(peer));
+    }
+
+    /// The next hello that is due.
+    pub(super) fn next_hello(&mut self) -> Option<Outgoing> {
+        loop {
+            let (Contact { validator, address }, pending) = self.validation.next_hello()?;
+            let is_home = self.env.view.validated_address(validator) == Some(address);
+            let hello = Hello {
+                cookie: self.cookie_key.cookie(address, self.latest_slot),
+                echo: pending.echo.unwrap_or_default(),
+                is_settled: is_home && !pending.asks,
+                to: address,
+                from: self.env.own.given(),
+            };
+            if let Some(bytes) = self.encode(validator, &hello.into()) {
+                return Some((address, bytes, Purpose::Hello));
+            }
+        }
+    }
+}
+
+/// Those of a peer's `named` addresses that are better than its `home`: all, if it has left that.
+fn preferred(named: Addresses, home: Option<SocketAddr>) -> impl Iterator<Item = SocketAddr> {
+    named.iter().take_while(move |&address| Some(address) != home)
+}
