@@ -70,7 +70,7 @@ fn judge_aloud(run: &Run, scope: &Scope, out: Option<&Path>) -> Outcome {
     }
     print!("{}", judgement.findings);
     let expect = &run.setup.expect;
-    if !expect.only_victims.0.is_empty() || !expect.only_by_silence.0.is_empty() {
+    if !expect.only_victims.is_empty() || !expect.only_by_silence.is_empty() {
         println!("victims fooled: {}", judgement.summary.victims_fooled);
     }
     println!("{}", judgement.summary);

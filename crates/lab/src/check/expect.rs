@@ -6,7 +6,8 @@ use super::findings::{Case, Check, Findings, require};
 use super::histogram::Histogram;
 use super::hosts::Scope;
 use super::slot::{Node, Slot};
-use crate::records::{Audited, Expectations, Fact, Ground, Read, SLOT_US, Setup};
+use crate::records::{Audited, Fact, Ground, Read, SLOT_US, Setup};
+use crate::scenario::Expect;
 
 const READ_US_MAX: i64 = 120_000_000;
 /// A margin for rounding. In floating point `1.0 - 0.99` is slightly more than 0.01, which must not
@@ -47,7 +48,7 @@ pub(super) fn check(slot: &Slot, setup: &Setup, findings: &mut Findings) {
         findings.case(Check::Confirmed, &subject, confirmed(slot));
     }
     if expect.audit.contains(slot.number) {
-        expect.audit_ages_ms.iter().for_each(|&age_ms| audit(slot, age_ms, findings));
+        expect.audit_ages.iter().for_each(|age| audit(slot, age.0.as_millis() as u64, findings));
     }
     for entry in slot.others.iter().filter(|_| expect.reads_succeed) {
         if let Fact::Read(read) = &entry.fact {
@@ -60,7 +61,7 @@ pub(super) fn check(slot: &Slot, setup: &Setup, findings: &mut Findings) {
 /// Holds the committee's times in all the slots of `expect.available` to the share together.
 pub(super) fn check_share(
     committee: &Histogram,
-    expect: &Expectations,
+    expect: &Expect,
     scope: &Scope,
     findings: &mut Findings,
 ) {

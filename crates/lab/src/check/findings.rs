@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use crate::records::Expectations;
+use crate::scenario::Expect;
 
 /// How many offences of one kind are spelled out. The first few are enough to start debugging.
 const OFFENCES_KEPT_MAX: usize = 5;
@@ -83,7 +83,7 @@ impl Finding {
 pub struct Findings(BTreeMap<Check, Finding>);
 
 impl Findings {
-    pub(super) fn new(expect: &Expectations) -> Self {
+    pub(super) fn new(expect: &Expect) -> Self {
         use Check::*;
         let always = [
             Sampled,
@@ -96,12 +96,12 @@ impl Findings {
             Complete,
         ];
         let asked = [
-            (Available, !expect.available.0.is_empty()),
-            (NoneAvailable, !expect.none_available.0.is_empty()),
-            (OnlyVictims, !expect.only_victims.0.is_empty()),
-            (OnlyBySilence, !expect.only_by_silence.0.is_empty()),
-            (Confirmed, !expect.confirmed.0.is_empty()),
-            (Audit, !expect.audit.0.is_empty()),
+            (Available, !expect.available.is_empty()),
+            (NoneAvailable, !expect.none_available.is_empty()),
+            (OnlyVictims, !expect.only_victims.is_empty()),
+            (OnlyBySilence, !expect.only_by_silence.is_empty()),
+            (Confirmed, !expect.confirmed.is_empty()),
+            (Audit, !expect.audit.is_empty()),
             (ReadsSucceed, expect.reads_succeed),
         ];
         let asked = asked.into_iter().filter_map(|(check, asked)| asked.then_some(check));

@@ -9,6 +9,7 @@ use tempfile::TempDir;
 
 use super::*;
 use crate::records::*;
+use crate::scenario::Expect;
 
 const NODES: u32 = 200;
 const CELLS: u32 = 16 * 16;
@@ -26,8 +27,7 @@ struct Fixture {
 
 impl Fixture {
     fn new(hosts: u32) -> Self {
-        let expect =
-            Expectations { available: Slots(vec![(0, 0)]), min_share: 0.99, ..Default::default() };
+        let expect = Expect { available: "0".parse().unwrap(), ..Expect::default() };
         let setup = Setup {
             mode: Mode::Devnet,
             scenario: "<fixture>".into(),

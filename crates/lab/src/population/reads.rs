@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use super::{CELL_BYTES, Population, SLOT, slot_start};
 use crate::rng::SeededRng;
-use crate::scenario::BuilderBehaviour;
 
 const AGE_MAX: Duration = Duration::from_secs(59 * 60);
 
@@ -44,7 +43,7 @@ impl Population {
         let newest_first: Vec<u64> = (0..during)
             .rev()
             .take_while(|&slot| at - slot_start(slot) <= AGE_MAX)
-            .filter(|&slot| self.scenario.builder_plan(slot).behaviour == BuilderBehaviour::Honest)
+            .filter(|&slot| self.scenario.builder_plan(slot).is_honest())
             .collect();
         let slot = newest_first[zipf(rng, newest_first.len(), reads.zipf)?];
         let blob_len = self.blob_len(slot);

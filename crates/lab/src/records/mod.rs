@@ -44,7 +44,7 @@ pub use recorder::Recorder;
 pub use roster::{NodeStatus, Roster};
 pub use run::Run;
 pub(crate) use setup::write_json;
-pub use setup::{Expectations, Host, Mode, Setup, Slots};
+pub use setup::{Host, Mode, Setup};
 pub use truth::position;
 
 /// The length of a slot, in microseconds.

@@ -7,6 +7,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::RecordsError;
+use crate::scenario::Expect;
 
 pub(super) const SETUP_FILE: &str = "run.json";
 pub(super) const HOST_FILE: &str = "host.json";
@@ -45,46 +46,7 @@ pub struct Setup {
     /// How many hosts share the run.
     pub hosts: u32,
     /// The scenario's `[expect]` table.
-    pub expect: Expectations,
-}
-
-/// A scenario's `[expect]` table.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Expectations {
-    /// Slots in which steady honest committee nodes must say "available" on time.
-    pub available: Slots,
-    /// The share of them that must.
-    pub min_share: f64,
-    /// The share of all steady honest nodes that must, in each of those slots.
-    pub min_honest_share: f64,
-    /// Slots in which no honest node may say "available".
-    pub none_available: Slots,
-    /// Slots in which no honest node but a victim may.
-    pub only_victims: Slots,
-    /// Slots in which only a victim whose link a fault touches may, on the ground of silence, and
-    /// if it never confirms.
-    pub only_by_silence: Slots,
-    /// Slots in which the members that pass by silence must have the whole blob by the slot's end.
-    pub confirmed: Slots,
-    /// Slots in which the honest members that reach a verdict must say "available", steady or not.
-    pub available_unsteady: Slots,
-    /// Slots that are audited.
-    pub audit: Slots,
-    /// The ages at which they are.
-    pub audit_ages_ms: Vec<u64>,
-    /// Whether every read must return its bytes in time.
-    pub reads_succeed: bool,
-}
-
-/// A set of slots, as inclusive ranges. "All" is `(0, u64::MAX)`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Slots(pub Vec<(u64, u64)>);
-
-impl Slots {
-    /// Whether `slot` is in the set.
-    pub fn contains(&self, slot: u64) -> bool {
-        self.0.iter().any(|&(first, last)| (first..=last).contains(&slot))
-    }
+    pub expect: Expect,
 }
 
 /// How one host fared. It is written at the start, and again at the end.

@@ -47,7 +47,7 @@ fn a_bad_scenario_gets_one_line_that_names_the_problem() {
 #[test]
 fn slot_sets_and_times_mean_what_they_say() {
     let set: SlotSet = "0-2, 7".parse().unwrap();
-    assert_eq!(set.below(9).collect::<Vec<_>>(), [0, 1, 2, 7]);
+    assert_eq!((0..9).filter(|&slot| set.contains(slot)).collect::<Vec<_>>(), [0, 1, 2, 7]);
     for (text, millis) in [("200ms", 200), ("1.5s", 1500), ("59m", 3_540_000)] {
         assert_eq!(text.parse::<Span>().unwrap().0, Duration::from_millis(millis));
     }

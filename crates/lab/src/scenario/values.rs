@@ -6,6 +6,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use strum::IntoEnumIterator;
 
 /// A string that is not what its key wants.
 #[derive(Debug, thiserror::Error)]
@@ -55,10 +56,9 @@ impl SlotSet {
         self.ranges.as_ref().is_none_or(|ranges| ranges.iter().any(|range| range.contains(&slot)))
     }
 
-    /// The first and the last slot of each of its ranges.
-    pub fn bounds(&self) -> Vec<(u64, u64)> {
-        let ranges = self.ranges.as_deref().unwrap_or(&[0..=u64::MAX]);
-        ranges.iter().map(|range| (*range.start(), *range.end())).collect()
+    /// Whether the set has no slot.
+    pub fn is_empty(&self) -> bool {
+        *self == Self::NONE
     }
 
     /// The greatest member that is less than `end`.
@@ -66,11 +66,6 @@ impl SlotSet {
         let ranges = self.ranges.as_deref().unwrap_or(&[0..=u64::MAX]);
         let begun = ranges.iter().filter(|range| *range.start() < end);
         begun.map(|range| (*range.end()).min(end - 1)).max()
-    }
-
-    /// The members that are less than `end`, in order.
-    pub fn below(&self, end: u64) -> impl DoubleEndedIterator<Item = u64> {
-        (0..end).filter(|&slot| self.contains(slot))
     }
 }
 
@@ -137,7 +132,8 @@ impl fmt::Display for Span {
 }
 
 /// A part of the world.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::Display, strum::EnumIter)]
+#[strum(serialize_all = "kebab-case")]
 #[allow(missing_docs, reason = "the names say it all")]
 pub enum Region {
     Europe,
@@ -148,31 +144,13 @@ pub enum Region {
     Africa,
 }
 
-impl Region {
-    const NAMES: [(Self, &str); 6] = [
-        (Self::Europe, "europe"),
-        (Self::NorthAmerica, "north-america"),
-        (Self::Asia, "asia"),
-        (Self::Oceania, "oceania"),
-        (Self::SouthAmerica, "south-america"),
-        (Self::Africa, "africa"),
-    ];
-}
-
 impl FromStr for Region {
     type Err = ValueError;
 
     fn from_str(text: &str) -> Result<Self, ValueError> {
-        let found = Self::NAMES.iter().find(|(_, name)| *name == text);
-        found.map(|&(region, _)| region).ok_or_else(|| {
+        Self::iter().find(|region| region.to_string() == text).ok_or_else(|| {
             not(text, "a region (europe, north-america, asia, oceania, south-america or africa)")
         })
-    }
-}
-
-impl fmt::Display for Region {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(Self::NAMES[*self as usize].1)
     }
 }
 

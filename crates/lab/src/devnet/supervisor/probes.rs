@@ -149,19 +149,9 @@ impl ProbeContext {
         let (chain, now) = (self.participants.chain(), self.clock.now());
         let context = chain.slot(slot).context(&chain.network);
         let begin = |&node: &u32| {
-            let contact = self.participants.contact(Who::Node(node))?;
-            Some((
-                contact.address,
-                (
-                    node,
-                    Audit::new(
-                        now,
-                        context,
-                        &self.participants.identity(Who::Node(node))?.key,
-                        age,
-                    ),
-                ),
-            ))
+            let (who, participants) = (Who::Node(node), &self.participants);
+            let audit = Audit::new(now, context, &participants.identity(who)?.key, age);
+            Some((participants.contact(who)?.address, (node, audit)))
         };
         let audits = nodes.iter().filter_map(begin).collect();
         let mut auditor = Auditor::new(self.clock, audits);
