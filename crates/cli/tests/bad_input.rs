@@ -23,3 +23,8 @@ fn a_folder_without_a_run_is_named() {
     assert_refused(&["check", "no/such/folder"], "no/such/folder");
     assert_refused(&["report", "src"], "src holds no run");
 }
+
+#[test]
+fn a_devnet_refuses_what_only_the_simulator_can_play() {
+    assert_refused(&["devnet", "../../scenarios/safety/detour.toml", "--grid", "16"], "detour");
+}

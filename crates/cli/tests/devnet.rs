@@ -14,7 +14,8 @@ network = { nodes = 48, grid = 16, committee = 16, samples = 20 }
 ";
 
 /// The checks that must hold however slow the machine is.
-const TIMELESS: [&str; 5] = ["sampled", "durable_first", "unchanged", "no_wrong_bytes", "complete"];
+const TIMELESS: [&str; 6] =
+    ["sampled", "grounded", "durable_first", "unchanged", "no_wrong_bytes", "complete"];
 
 fn larkspur(folder: &Path, arguments: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_larkspur"));
@@ -73,6 +74,29 @@ fn nodes_that_lose_power_as_they_vote_never_change_their_verdicts() {
     assert_safe(&out);
     assert!(verdicts(&out) > 48);
     assert!(!pids(&out).iter().any(runs));
+}
+
+#[test]
+fn nodes_behind_a_stalled_or_crowded_link_get_no_blob_and_the_records_say_what_the_rest_sent() {
+    let faults = "links.framing_bytes = 18
+        chain.lag_ms = 1000
+        fault = [
+            { kind = 'stall', share = 0.1, for = '6s' },
+            { kind = 'crowd', share = 0.1, for = '6s', load = 5000 },
+        ]";
+    let folder = folder_with(&(SMALL.to_owned() + faults));
+    let run = "devnet s.toml --out out --slots 1 --silence ignore";
+    larkspur(folder.path(), run).status().unwrap();
+    let out = folder.path().join("out");
+    assert_safe(&out);
+    let table = fs::read_to_string(out.join("nodes.csv")).unwrap();
+    let rows = table.lines().map(|row| row.split(',').collect::<Vec<_>>());
+    let struck: Vec<_> = rows.filter(|row| row[4] == "0").collect();
+    assert!(struck.len() >= 5 && struck.iter().all(|row| row[6] != "available"), "{struck:?}");
+    let summary = json(&out.join("summary.json")).unwrap();
+    assert_eq!(summary["silence"], "ignore");
+    let greetings = &summary["sent_by_kind"]["others"]["before_deadline"]["greet"];
+    assert!(greetings["datagrams"].as_f64() > Some(0.0), "{summary:#}");
 }
 
 #[test]

@@ -6,7 +6,7 @@
 //!
 //! | What a scenario asks for | How it is done |
 //! |---|---|
-//! | links, partitions, clock skew | in each member, by the `shaper` under its runtime |
+//! | links, their faults, clock skew | in each member, by the `shaper` under its runtime |
 //! | a power cut | `SIGKILL`, to a member that keeps unsynced writes in its own memory |
 //! | a pause | `SIGSTOP` and `SIGCONT` |
 //! | a wiped or an old disk | the member's folder is removed, or swapped for an earlier copy |

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::SlotSet;
 
-/// The faults of the simulator's chain. By default it has none.
+/// The faults of the chain. By default it has none, and a devnet's can only lag.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Chain {

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use larkspur_devchain::ChainClient;
 use larkspur_node::bundle::{Gateways, OfferServer};
-use larkspur_node::runtime::{Disks, Handle, KeyAgreement, Runtime};
+use larkspur_node::runtime::{Disks, Handle, KeyAgreement, Runtime, Stopped};
 use larkspur_protocol::{Input, Machine};
 use larkspur_store::{RealFolder, Store};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
@@ -115,7 +115,7 @@ pub fn run_member(config: &str) -> Result<()> {
 
     let handle = runtime.handle();
     if let Who::Builder(builder) = who {
-        let handle = handle.clone();
+        let (population, handle) = (population.clone(), handle.clone());
         let address = participants.contact(who).expect("a builder has a contact").address;
         let side = participants.chain().network.side;
         let offers =
@@ -129,11 +129,35 @@ pub fn run_member(config: &str) -> Result<()> {
         following.map_err(doing("starting a thread"))?;
         thread::spawn(move || supply_blobs(&population, builder, clock, &offers, &handle));
     }
-    let following = ChainClient(plan.chain).follow(move |input| handle.input(input));
+    let following = ChainClient(plan.chain)
+        .follow(move |input| pass_on(input, &population, who, clock, &handle));
     following.map_err(doing("starting a thread"))?;
     runtime
         .run(&mut *machine, &mut shaper, &mut (tracer, agreement))
         .map_err(doing("using the network"))
+}
+
+/// Passes on what the chain says, and an announcement only once the lagging client of `who` would.
+fn pass_on(
+    input: Input,
+    population: &Population,
+    who: Who,
+    clock: Clock,
+    handle: &Handle<dyn Machine>,
+) -> Result<(), Stopped> {
+    let announcement = match &input {
+        Input::Slot(info) if population.scenario().chain.lag_ms > 0 => {
+            population.announcement(who, info.slot)
+        }
+        _ => None,
+    };
+    let Some(announcement) = announcement else { return handle.input(input) };
+    let handle = handle.clone();
+    thread::spawn(move || {
+        clock.sleep_until(announcement.at);
+        handle.input(input)
+    });
+    Ok(())
 }
 
 /// Has the kernel kill this process when the supervisor dies, which may have happened already.
