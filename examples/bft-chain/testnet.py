@@ -5,10 +5,14 @@
 """
 
 import argparse
+import contextlib
+import fcntl
+import http.client
 import itertools
 import json
 import os
 import shutil
+import signal
 import subprocess
 import sys
 import time
@@ -20,6 +24,8 @@ GRID = 128
 # How long after the processes start slot 1 does: its 8 s of notice, and time to find peers.
 FIRST_SLOT_AFTER_S = 14
 BUILDERS_FROM = 1000
+# Clear of 3100 to 3102, which a devnet and those who join it use.
+FIRST_PORT = 3200
 
 
 def build(package, *options):
@@ -79,14 +85,26 @@ gateway.enabled = {json.dumps(self.role == "node")}
         return [json.loads(line) for line in (self.folder / "chain.out").read_text().split("\n")[:-1]]
 
     def record(self):
-        """Waits for its Larkspur process to answer, and gives its boot address."""
+        """Waits for its Larkspur process to answer, and gives its boot address.
+
+        Another process may have the port, so only an answer with this member's key counts.
+        """
         direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        while self.processes[0].poll() is None:
-            try:
-                return json.load(direct.open(f"http://127.0.0.1:{self.port}/v1/node"))["record"]
-            except OSError:
-                time.sleep(0.05)
-        sys.exit((self.folder / "larkspur.log").read_text())
+        while True:
+            self.exit_if_failed()
+            with contextlib.suppress(OSError, ValueError, http.client.HTTPException):
+                about = json.load(direct.open(f"http://127.0.0.1:{self.port}/v1/node", timeout=1))
+                if about.get("key") == self.identity["key"]:
+                    return about["record"]
+            time.sleep(0.05)
+
+    def exit_if_failed(self):
+        """Ends the script, with the process's last words, if one of its processes has failed."""
+        for name, process in zip(["larkspur", "chain"], self.processes):
+            # A negative status is a signal: the user may kill a member to see what happens.
+            if (process.poll() or 0) > 0:
+                last_words = (self.folder / f"{name}.log").read_text().splitlines()[-3:]
+                sys.exit("\n".join([f"the {name} process in {self.folder} has failed:", *last_words]))
 
     def _spawn(self, name, *command):
         with open(self.folder / f"{name}.out", "a") as out, open(self.folder / f"{name}.log", "a") as log:
@@ -148,15 +166,34 @@ def describe(block):
     return line
 
 
+@contextlib.contextmanager
+def fresh(folder):
+    """Empties `folder` of any earlier run, however that ended, and keeps other runs out of it."""
+    marker = folder / "testnet.lock"
+    if not marker.exists() and any(folder.glob("*")):
+        sys.exit(f"{folder} has files that are not a testnet's; remove it, or choose another --folder")
+    folder.mkdir(parents=True, exist_ok=True)
+    with open(marker, "w") as lock:
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            sys.exit(f"a testnet is running in {folder}; choose another --folder and --port")
+        for path in set(folder.iterdir()) - {marker}:
+            (shutil.rmtree if path.is_dir() else os.remove)(path)
+        yield folder
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("--validators", type=int, default=5, metavar="N")
     parser.add_argument("--folder", type=Path, default=Path("runs/bft-chain"), metavar="DIR")
-    parser.add_argument("--port", type=int, default=3100, metavar="P", help="the first port, and the first gateway's")
+    parser.add_argument("--port", type=int, default=FIRST_PORT, metavar="P", help="the first port, a gateway's")
     options = parser.parse_args()
-    if (options.folder / "genesis.json").exists():
-        shutil.rmtree(options.folder)
-    with Testnet(options.folder, itertools.count(options.port).__next__, options.validators) as net:
+    # The members would otherwise outlive this script, and keep their ports.
+    for stop in signal.SIGTERM, signal.SIGHUP:
+        signal.signal(stop, signal.default_int_handler)
+    ports = itertools.count(options.port)
+    with fresh(options.folder) as folder, Testnet(folder, ports.__next__, options.validators) as net:
         validators = [net.add("node", number) for number in range(options.validators)]
         builder = net.add("builder", BUILDERS_FROM)
         net.start(validators, [builder])
@@ -166,6 +203,8 @@ def main():
             for block in builder.blocks()[shown:]:
                 print(describe(block), flush=True)
                 shown += 1
+            for member in net.members:
+                member.exit_if_failed()
             time.sleep(0.1)
 
 

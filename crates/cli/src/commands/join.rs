@@ -28,9 +28,9 @@ pub struct Arguments {
     /// The configuration to write; an existing file is never replaced
     #[arg(long, value_name = "FILE", default_value = "node.toml")]
     config: PathBuf,
-    /// The new node's HTTP port
-    #[arg(long, value_name = "PORT", default_value_t = HTTP_PORT + 1)]
-    http_port: u16,
+    /// The HTTP port [default: 3101, or 3102 with --gateway-only]
+    #[arg(long, value_name = "PORT")]
+    http_port: Option<u16>,
     /// Make the new node a gateway too
     #[arg(long)]
     gateway: bool,
@@ -67,7 +67,9 @@ fn configure(arguments: &Arguments) -> Outcome<Config> {
     config.key_password_file = password_file;
     config.data_dir = PathBuf::from(arguments.config.file_stem().unwrap_or_default());
     config.data_dir.add_extension("data");
-    config.http.listen.set_port(arguments.http_port);
+    // The devnet's own gateway has `HTTP_PORT`, and a user may run both kinds of newcomer beside it.
+    let usual_port = HTTP_PORT + if arguments.gateway_only { 2 } else { 1 };
+    config.http.listen.set_port(arguments.http_port.unwrap_or(usual_port));
     if arguments.gateway_only {
         config.gateway.nodes = vec![arguments.remote.node.clone()];
         return Ok(config);
