@@ -22,6 +22,12 @@ groups:
         annotations:
           summary: The node has no chain, or cannot decide the next slot. /health says why.
 
+      - alert: LarkspurUpgradeNeeded
+        expr: larkspur_upgrade_needed == 1
+        labels: { severity: page }
+        annotations:
+          summary: The chain has named a version of the protocol that this program lacks. /health says from which slot.
+
       - alert: LarkspurCustodyBehind
         expr: larkspur_custody_backlog_slots > 0
         for: 15m

@@ -33,6 +33,8 @@ const CALL_BUCKETS_S: [f64; 10] = [0.25, 0.5, 1.0, 2.0, 4.0, 8.0, 12.0, 16.0, 28
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Gauges {
     pub ready: bool,
+    /// The first slot whose version of the protocol this program lacks.
+    pub upgrade_by_slot: Option<u64>,
     pub outlook: Option<Outlook>,
     pub disk_failing: bool,
     pub slot: Option<u64>,
@@ -150,6 +152,8 @@ impl Metrics {
         let cause = gauges.outlook.and_then(|it| it.abstention).map(Abstention::name);
         let causes = Abstention::NAMES.map(|name| (name, cause == Some(name)));
         now.flags("abstaining", "cause", &causes, "Why the node cannot decide the next slot.");
+        let help = "Whether the chain has named a version of the protocol that this program lacks.";
+        now.gauge("upgrade_needed", gauges.upgrade_by_slot.is_some().into(), help);
         now.gauge("disk_failing", gauges.disk_failing.into(), "Whether the disk is failing.");
         now.gauge("latest_slot", gauges.slot.unwrap_or(0) as usize, "The last slot announced.");
         now.gauge("peers", gauges.peers, "Peers whose address is checked.");

@@ -91,9 +91,20 @@ impl Snapshot {
 
     /// The share of the latest slot's validators that are in the view, counting this node.
     pub fn view_share(&self) -> f64 {
-        let latest = self.slots.keys().next_back().and_then(|&slot| self.set_of(slot));
-        let Some(set) = latest.or(self.sets.values().next()) else { return 0.0 };
+        let Some(set) = self.latest_set() else { return 0.0 };
         ((self.peers.count_among(set) + 1) as f64 / set.len() as f64).min(1.0)
+    }
+
+    /// The validator set of the latest slot, or the first set if no slot has been announced.
+    pub fn latest_set(&self) -> Option<&Arc<ValidatorSet>> {
+        let latest = self.slots.keys().next_back().and_then(|&slot| self.set_of(slot));
+        latest.or(self.sets.values().next())
+    }
+
+    /// The first set, from the latest slot's on, whose version of the protocol this program lacks.
+    pub fn unknown_set(&self) -> Option<&Arc<ValidatorSet>> {
+        let sets = self.sets.range(self.latest_set()?.first_slot()..);
+        sets.map(|(_, set)| set).find(|set| !set.is_version_known())
     }
 
     /// The validator set that the chain has named for `slot`.

@@ -99,6 +99,7 @@ impl SlotCodec {
             out.put_u64_le(set.first_slot());
             put_identities(out, &set.iter().collect::<Vec<_>>());
             put_identities(out, set.builders());
+            out.put_u8(set.version());
         }
         out.put_u64_le(info.slot);
         out.put_u64_le(info.start.0);
@@ -113,7 +114,8 @@ impl SlotCodec {
     pub fn decode(&mut self, input: &mut Cursor) -> Result<SlotInfo, Malformed> {
         if input.bool()? {
             let set = ValidatorSet::new(input.u64()?, identities(input)?).map_err(|_| Malformed)?;
-            self.set = Some(set.with_builders(identities(input)?).map_err(|_| Malformed)?.into());
+            let set = set.with_builders(identities(input)?).map_err(|_| Malformed)?;
+            self.set = Some(set.with_version(input.u8()?).into());
         }
         Ok(SlotInfo {
             validators: self.set.clone().ok_or(Malformed)?,

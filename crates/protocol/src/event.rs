@@ -139,6 +139,8 @@ impl Purpose {
 pub enum Dropped {
     /// It could not be parsed.
     Malformed,
+    /// It claims to be from a validator, and has a version of the protocol that this program lacks.
+    UnknownVersion,
     /// Its MAC or its cookie is wrong, or the chain has given its sender no part in its slot.
     Unauthenticated,
     /// It has been seen before.
@@ -157,8 +159,9 @@ pub enum Dropped {
 
 impl Dropped {
     /// Every cause, with its name in records and metrics.
-    pub const ALL: [(Dropped, &str); 8] = [
+    pub const ALL: [(Dropped, &str); 9] = [
         (Self::Malformed, "malformed"),
+        (Self::UnknownVersion, "unknown_version"),
         (Self::Unauthenticated, "unauthenticated"),
         (Self::Replayed, "replayed"),
         (Self::Unverifiable, "unverifiable"),

@@ -10,6 +10,7 @@
 
 use std::fmt;
 
+use crate::wire::VERSION;
 use crate::{Identity, PublicKey, Validator};
 
 /// How the chain's input contradicts itself, or what the chain said before.
@@ -33,9 +34,13 @@ pub enum Contradiction {
 ///
 /// They are the slot's custodians, the only nodes that are given strands or are heard in its roll
 /// call, and those from whom its committee is drawn.
+///
+/// A set also names the version of the protocol that its slots have. Sets are named well ahead, so
+/// a node learns in good time that it must be upgraded.
 #[derive(Clone, PartialEq, Eq)]
 pub struct ValidatorSet {
     first_slot: u64,
+    version: u8,
     /// Ascending, and apart from the keys so that a search touches little memory.
     numbers: Vec<Validator>,
     keys: Vec<PublicKey>,
@@ -61,7 +66,7 @@ impl ValidatorSet {
         }
         debug_assert!(members.is_sorted_by(|a, b| a.validator < b.validator));
         let (numbers, keys) = members.iter().map(|it| (it.validator, it.key)).unzip();
-        Ok(Self { first_slot, numbers, keys, builders: Vec::new() })
+        Ok(Self { first_slot, version: VERSION, numbers, keys, builders: Vec::new() })
     }
 
     /// The same set, which also names those outside it who may build its slots. That gives them
@@ -78,6 +83,21 @@ impl ValidatorSet {
             self.builders.insert(place, builder);
         }
         Ok(self)
+    }
+
+    /// The same set, for slots that have this `version` of the protocol.
+    pub fn with_version(self, version: u8) -> Self {
+        Self { version, ..self }
+    }
+
+    /// The version of the protocol that its slots have.
+    pub fn version(&self) -> u8 {
+        self.version
+    }
+
+    /// Whether this program implements that version. If not, it takes no part in the set's slots.
+    pub fn is_version_known(&self) -> bool {
+        self.version == VERSION
     }
 
     /// The builders that it names, in ascending order of their numbers.

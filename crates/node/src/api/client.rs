@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use larkspur_protocol::{Contact, SlotInfo};
+use larkspur_protocol::{Contact, SlotInfo, ValidatorSet};
 use reqwest::Certificate;
 use reqwest::blocking::RequestBuilder;
 use serde::Deserialize;
@@ -30,6 +30,9 @@ pub enum ClientError {
     /// The node's answer is not what was asked for.
     #[error("{0} gave a wrong answer")]
     Wrong(String),
+    /// The slot has this version of the protocol, which this program does not implement.
+    #[error("the slot has version {0} of the protocol, and this program must be upgraded")]
+    UnknownVersion(u8),
 }
 
 #[derive(Deserialize)]
@@ -96,7 +99,9 @@ impl Client {
     pub fn slot(&self, slot: u64) -> Result<SlotInfo, ClientError> {
         let text: SlotJson = self.json(&format!("/v1/slots/{slot}"))?;
         let set: ValidatorSetJson = self.json(&format!("/v1/slots/{slot}/validators"))?;
-        Ok(text.with(Arc::new(set.try_into().map_err(|_| self.wrong())?)))
+        let set = ValidatorSet::try_from(set).map_err(|_| self.wrong())?;
+        set.is_version_known().then_some(()).ok_or(ClientError::UnknownVersion(set.version()))?;
+        Ok(text.with(Arc::new(set)))
     }
 
     fn put_at(&self, path: &str, digest: Digest, body: Vec<u8>) -> Result<Commitment, ClientError> {

@@ -121,7 +121,7 @@ paths:
       responses:
         "200": { description: Ready., content: &health { application/json: { schema: { $ref: "#/components/schemas/Health" } } } }
         "206": { description: "It cannot decide the next slot, or is waiting for the chain, for peers, or for its custody to be restored.", content: *health }
-        "503": { description: "The disk is failing or hung, or the chain is silent.", content: *health }
+        "503": { description: "The disk is failing or hung, the chain is silent, or this program must be upgraded.", content: *health }
   /metrics:
     get:
       tags: [node]
@@ -350,11 +350,14 @@ components:
       properties: { code: { type: integer }, message: { type: string } }
     Health:
       $ref: "#/components/schemas/Error"
-      required: [abstaining, latest_slot, peers, backlog_slots, lost_slots]
+      required: [abstaining, upgrade_by_slot, latest_slot, peers, backlog_slots, lost_slots]
       properties:
         abstaining:
           description: Why the node cannot decide the next slot, if it cannot.
-          enum: [null, restarted, thin_view]
+          enum: [null, unknown_version, restarted, thin_view]
+        upgrade_by_slot:
+          description: The first slot whose version of the protocol this program lacks, if one has been named.
+          $ref: "#/components/schemas/DecimalOrNull"
         latest_slot: { $ref: "#/components/schemas/DecimalOrNull" }
         peers: *decimal
         backlog_slots: *decimal
@@ -405,6 +408,10 @@ components:
       required: [first_slot, validators]
       properties:
         first_slot: *decimal
+        version:
+          description: The version of the protocol that its slots have, up to 255. It is 1 if it is left out.
+          type: string
+          pattern: "^(0|[1-9][0-9]{0,2})$"
         validators:
           type: array
           minItems: 1

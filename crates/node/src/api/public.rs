@@ -22,7 +22,7 @@ use serde_json::json;
 use crate::bundle::OfferServer;
 use crate::disk_watch::DiskWatch;
 use crate::gateway::Gateway;
-use crate::json::{ContactJson, Decimal, Hex, IdentityJson, NetworkJson, SlotJson};
+use crate::json::{ContactJson, Decimal, FIRST_VERSION, Hex, IdentityJson, NetworkJson, SlotJson};
 use crate::listener::http::Problem;
 use crate::metrics::{Gauges, Metrics};
 use crate::runtime::system_time;
@@ -76,6 +76,10 @@ enum Unready {
     Disk(DiskError),
     #[error("the chain has stopped announcing slots")]
     ChainSilent,
+    #[error(
+        "the chain has moved to version {0} of the protocol, and this program must be upgraded"
+    )]
+    Outdated(u8),
     #[error("waiting for the chain's first answer")]
     NotJoined,
     #[error("waiting for peers: too few of the validators are in the view")]
@@ -92,6 +96,11 @@ impl Parts {
         disk.or(self.state.read(|snapshot| match snapshot.next_start_min {
             None => Some(Unready::NotJoined),
             Some(_) if !snapshot.is_current(system_time()) => Some(Unready::ChainSilent),
+            Some(_)
+                if let Some(set) = snapshot.latest_set().filter(|it| !it.is_version_known()) =>
+            {
+                Some(Unready::Outdated(set.version()))
+            }
             Some(_) if self.disk.is_some() => unready_node(snapshot),
             Some(_) => {
                 let has_peers =
@@ -109,6 +118,7 @@ impl Parts {
         Gauges {
             view_share: self.state.read(|snapshot| snapshot.view_share()),
             ready: unready.is_none(),
+            upgrade_by_slot: self.state.read(|it| it.unknown_set().map(|set| set.first_slot())),
             outlook: self.state.read(|snapshot| snapshot.outlook),
             disk_failing: matches!(unready, Some(Unready::Disk(_))),
             slot,
@@ -133,18 +143,22 @@ fn unready_node(snapshot: &Snapshot) -> Option<Unready> {
 }
 
 async fn health(State(parts): State<Arc<Parts>>) -> impl IntoResponse {
-    let (unready, Gauges { slot, peers, backlog, outlook, .. }) = (parts.unready(), parts.gauges());
+    let (unready, Gauges { slot, peers, backlog, outlook, upgrade_by_slot, .. }) =
+        (parts.unready(), parts.gauges());
     let status = match unready {
         None => StatusCode::OK,
         Some(
             Unready::NotJoined | Unready::ThinView | Unready::Abstaining(..) | Unready::Restoring,
         ) => StatusCode::PARTIAL_CONTENT,
-        Some(Unready::Disk(_) | Unready::ChainSilent) => StatusCode::SERVICE_UNAVAILABLE,
+        Some(Unready::Disk(_) | Unready::ChainSilent | Unready::Outdated(_)) => {
+            StatusCode::SERVICE_UNAVAILABLE
+        }
     };
     let body = json!({
         "code": status.as_u16(),
         "message": unready.map_or("ready".into(), |why| why.to_string()),
         "abstaining": outlook.and_then(|it| it.abstention).map(Abstention::name),
+        "upgrade_by_slot": upgrade_by_slot.map(Decimal),
         "latest_slot": slot.map(Decimal),
         "peers": Decimal(peers),
         "backlog_slots": Decimal(backlog.pending),
@@ -186,7 +200,11 @@ async fn slot(State(parts): State<Arc<Parts>>, slot: SlotPath) -> Result<Json<Sl
 
 async fn validators(State(parts): State<Arc<Parts>>, slot: SlotPath) -> Result<Response, Problem> {
     let set = announced(&parts, slot)?.validators.clone();
-    let before = format!(r#"{{"first_slot":"{}","validators":["#, set.first_slot());
+    let version = match set.version() {
+        FIRST_VERSION => String::new(),
+        later => format!(r#""version":"{later}","#),
+    };
+    let before = format!(r#"{{"first_slot":"{}",{version}"validators":["#, set.first_slot());
     let entries = (0..set.numbers().len()).filter_map(move |index| {
         let validator = set.numbers()[index];
         Some(IdentityJson::from(Identity { validator, key: *set.key(validator)? }))

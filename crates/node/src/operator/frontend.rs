@@ -18,7 +18,7 @@ use tokio::time::timeout;
 
 use super::chain_feed::ChainFeed;
 use super::config::{Chain, Config, bits};
-use super::{access, files};
+use super::{access, files, versions};
 use crate::api::chain::ChainApi;
 use crate::api::public::Parts;
 use crate::api::{self, About};
@@ -85,6 +85,7 @@ impl Frontend<'_> {
             .map_err(|it| InvalidSetting::new("http.listen", format!("{listen}: {it}")))?;
         let (tls, address) = (access::tls(&self.config.http)?, listener.local_addr()?);
         let routes = self.follow_chain()?.merge(self.routes(job, contact, record)?);
+        tokio::spawn(versions::warn_of_upgrade(self.state.clone()));
         let closing = on_signal(stop)?;
         let routes = routes.layer(middleware::from_fn_with_state(closing.clone(), unless_closing));
         let mut signalled = closing.clone();

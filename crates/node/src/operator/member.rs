@@ -17,6 +17,7 @@ use super::capacity::Duty;
 use super::chain_feed::ChainFeed;
 use super::config::{self, Config};
 use super::frontend::{Frontend, Job, Server};
+use super::versions::PeerVersions;
 use super::{access, capacity, duties, log, outlook, peers};
 use crate::bundle::OfferServer;
 use crate::discovery::Discovery;
@@ -131,7 +132,10 @@ impl<'a> Member<'a> {
 
         let agreement = KeyAgreement::start(self.keys.clone())?;
         let mut machine = Endpoint::new(self.setup(), role);
-        let mut observers = ((self.feed, agreement), (state.clone(), Meter(metrics, state)));
+        let mut observers = (
+            ((self.feed, agreement), PeerVersions::default()),
+            (state.clone(), Meter(metrics, state)),
+        );
         runtime.run(&mut machine, &mut self.udp, &mut observers)?;
 
         if let Ok(problem) = refusal.try_recv() {

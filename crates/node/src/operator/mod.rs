@@ -18,6 +18,7 @@ mod log;
 mod member;
 mod outlook;
 mod peers;
+mod versions;
 
 pub use self::chain_feed::ChainFeed;
 pub use self::config::Config;

@@ -33,7 +33,8 @@ pub(super) struct Entry {
     pub holdings: [Holding; 2],
     /// When next to fetch what is lacking.
     pub due_at: Time,
-    /// Whether the node is in the slot's validator set. If not, the slot only marks time.
+    /// Whether the node is in the slot's validator set, and knows its version of the protocol. If
+    /// not, the slot only marks time.
     is_custodian: bool,
     outcome: Option<Outcome>,
     /// Whether the node may have held lines of this slot before it restarted or its disk failed it.
@@ -169,7 +170,8 @@ impl Inventory {
     /// An earlier run may have saved lines of a slot that `is_inherited`.
     pub fn announce(&mut self, env: &Env, info: &Arc<SlotInfo>, due_at: Time, is_inherited: bool) {
         let bands = Band::both_assigned(&info.context(&env.network()), &env.me().key);
-        let is_custodian = info.validators.contains(env.me().validator);
+        let is_custodian =
+            info.validators.contains(env.me().validator) && info.validators.is_version_known();
         let entry = self.entries.entry(info.slot).or_insert(Entry {
             info: info.clone(),
             header: None,

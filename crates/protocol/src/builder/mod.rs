@@ -73,7 +73,8 @@ impl Builder {
     }
 
     fn announced(&mut self, env: &Env, info: Arc<SlotInfo>) {
-        if self.is_news(&info) && info.builder.validator == env.me().validator {
+        let is_ours = info.builder.validator == env.me().validator;
+        if self.is_news(&info) && is_ours && info.validators.is_version_known() {
             if self.upcoming.len() == SLOTS_LIVE_MAX {
                 self.upcoming.pop_front();
             }

@@ -105,7 +105,7 @@ impl Node {
         if !may_decide && (env.now() >= info.start || self.live_slot(info.slot).is_some()) {
             return;
         }
-        if !readiness.is_validator {
+        if !readiness.is_validator || !info.validators.is_version_known() {
             return;
         }
         let is_full = self.live.len() == SLOTS_LIVE_MAX;

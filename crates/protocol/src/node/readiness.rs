@@ -2,10 +2,11 @@
 //! sees the same test as the node's health.
 //!
 //! A node that fails it *abstains*: it casts no "unavailable", which would blame the builder for
-//! the node's own state. It does all its duties to others as usual.
+//! the node's own state. It still does what it can for others.
 //!
 //! | [`Abstention`] | What the node records |
 //! |---|---|
+//! | `UnknownVersion` | Nothing. It takes no part in the slot at all. |
 //! | `Restarted` | Nothing, since an earlier run may have recorded a verdict. |
 //! | `ThinView` | A verdict by the deadline, as always. If it has to give up, the reason is [`Reason::ThinView`], which is not voted. |
 //!
@@ -17,11 +18,15 @@ use super::roll_call;
 use super::settings::{NodeSettings, OnDenial};
 use crate::tuning::VIEW_HONEST_SHARE_MIN;
 use crate::tuning::roll_call::DOWN_MAX;
+use crate::wire::VERSION;
 use crate::{Env, Network, Reason, ValidatorSet, column_bands};
 
 /// Why a node cannot decide a slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Abstention {
+    /// The slot has this version of the protocol, which the node does not implement.
+    #[error("it has version {0} of the protocol, and this program must be upgraded")]
+    UnknownVersion(u8),
     /// An earlier run of the node may have decided the slot.
     #[error("the slot was announced before this run of the node joined, or after a later slot")]
     Restarted,
@@ -37,11 +42,12 @@ pub enum Abstention {
 
 impl Abstention {
     /// Every [`Abstention::name`].
-    pub const NAMES: [&str; 2] = ["restarted", "thin_view"];
+    pub const NAMES: [&str; 3] = ["unknown_version", "restarted", "thin_view"];
 
     /// Its name in metrics and in JSON.
     pub fn name(self) -> &'static str {
         match self {
+            Self::UnknownVersion(_) => "unknown_version",
             Self::Restarted => "restarted",
             Self::ThinView { .. } => "thin_view",
         }
@@ -58,6 +64,7 @@ pub struct Readiness {
     pub is_validator: bool,
     /// Whether the restart guard lets this run of the node decide the slot.
     is_admitted: bool,
+    version: u8,
     validators: u32,
     /// How many of them are in the view and reach this node where it now is.
     known: u32,
@@ -77,6 +84,7 @@ impl Readiness {
             slot,
             is_validator: validators.contains(env.me().validator),
             is_admitted,
+            version: validators.version(),
             validators: validators.len() as u32,
             known: env.settled_peers(validators).count() as u32,
             network: env.network(),
@@ -87,7 +95,9 @@ impl Readiness {
     /// The test: why the node cannot decide the slot, or `None` if it can.
     pub fn abstention(&self) -> Option<Abstention> {
         let known = self.known + u32::from(self.is_validator);
-        if self.is_validator && !self.is_admitted {
+        if self.version != VERSION {
+            Some(Abstention::UnknownVersion(self.version))
+        } else if self.is_validator && !self.is_admitted {
             Some(Abstention::Restarted)
         } else if !self.is_view_enough(f64::from(known) / f64::from(self.validators)) {
             Some(Abstention::ThinView { known, validators: self.validators })

@@ -11,6 +11,7 @@ use bytes::{BufMut, Bytes};
 
 use super::mac::FROM_PEER;
 use super::{Cookie, Cursor, DATAGRAM_BYTES_MAX, Malformed, Message, PeerDatagram, VERSION};
+use crate::Validator;
 
 const REQUEST: u8 = 1;
 const COOKIE: u8 = 2;
@@ -55,6 +56,14 @@ impl Datagram {
         };
         input.end()?;
         Ok(parsed)
+    }
+
+    /// The version and the claimed sender of a validator's datagram, if the version is not ours.
+    /// Every version keeps these first six bytes.
+    pub fn other_version(datagram: &[u8]) -> Option<(u8, Validator)> {
+        let &[version, envelope, ref sender @ ..] = datagram.first_chunk::<6>()?;
+        let sender = Validator(u32::from_le_bytes(*sender));
+        (version != VERSION && envelope == FROM_PEER).then_some((version, sender))
     }
 
     /// The bytes to send.

@@ -23,7 +23,7 @@ pub use limits::*;
 pub use mac::{Channel, PeerDatagram};
 pub use message::{Cells, Declined, Fetch, Message, Poll, Seed, Witnesses};
 
-/// The version of the format.
+/// The version of the protocol that this program implements. Every datagram begins with it.
 pub const VERSION: u8 = 1;
 
 /// The highest slot number that a datagram can name. At one slot in 12 s it is 1,600 years away.

@@ -1,7 +1,10 @@
 //! A node that cannot know abstains, and says so beforehand.
 
+use std::sync::Arc;
+
 use larkspur_protocol::readiness::Abstention;
-use larkspur_protocol::{Endpoint, Input, Machine, NOTICE, Node, Reason, Time};
+use larkspur_protocol::wire::VERSION;
+use larkspur_protocol::{Endpoint, Input, Machine, NOTICE, Node, Reason, Time, ValidatorSet};
 
 use crate::support::{Population, TestNet, blob, ms};
 
@@ -64,5 +67,25 @@ fn a_restarted_node_is_not_ready_until_the_slot_that_it_may_not_decide_is_over()
     for _ in 0..2 {
         node.handle(second.start - NOTICE, Input::Slot(second.clone()));
         assert_eq!(abstention(&node, second.start), (1, None));
+    }
+}
+
+#[test]
+fn nobody_takes_part_in_a_slot_of_an_unknown_version_and_all_do_in_the_next() {
+    let mut population = Population::new(40).with_set(1, 0..40);
+    let first = &mut population.chain.sets[0];
+    *first = Arc::new(ValidatorSet::clone(first).with_version(VERSION + 1));
+    let mut net = TestNet::new(population);
+    net.population.nodes().for_each(|who| net.start_node(who, |_| true));
+    net.start_builder();
+
+    net.publish(0, blob(0));
+    net.finish();
+    assert!(net.sent.is_empty());
+    net.publish(1, blob(1));
+    net.finish();
+    assert!(net.sent.iter().all(|it| it.message().and_then(|it| it.slot()) != Some(0)));
+    for who in net.population.nodes() {
+        assert!(net.verdict(who, 0).is_none() && net.verdict(who, 1).unwrap().is_available());
     }
 }
