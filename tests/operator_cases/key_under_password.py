@@ -18,7 +18,8 @@ def openssl(*arguments):
 
 
 def public_by_openssl(file):
-    return "0x" + openssl("pkey", "-in", file, "-passin", "file:node.password", "-pubout", "-outform", "der")[-32:].hex()
+    encoded = openssl("pkey", "-in", file, "-passin", "file:node.password", "-pubout", "-outform", "der")
+    return "0x" + encoded[-32:].hex()
 
 
 def check_refused(what, *words):
