@@ -27,6 +27,7 @@ since changed, which [Plain names](names.md) translates.
 - [Under a flood, the order of the queues decides](floods.md)
 - [The verdict log: a plain file, not `redb`](verdict-log.md)
 - [Three guards against a second verdict](deciding-once.md)
+- [A node that cannot know abstains](abstaining.md)
 
 ## Who is heard
 
@@ -56,6 +57,8 @@ since changed, which [Plain names](names.md) translates.
 - [A real chain: the example on Malachite](a-real-chain.md)
 - [Faults on the operator's path](operator-faults.md)
 - [Discovery](discovery.md)
+- [The chain names the protocol's version](versions.md)
+- [Keys under a password, and running what is in deploy/](keys-and-deployment.md)
 
 ## Speed
 

@@ -78,7 +78,7 @@ replaced, a committee of 100, blobs of 128 KiB, two builders and four gateways. 
 
 | Line | Offences | Why | Now |
 |---|---|---|---|
-| 4a | One slot had 98 of 100. | Both members had started 14 s before it, among the 40%. They logged their peers 1.4 s after the announcement, and a roll call counts only those known by then. They said "unavailable". | **Open**, and safe |
+| 4a | One slot had 98 of 100. | Both members had started 14 s before it, among the 40%. They logged their peers 1.4 s after the announcement, and a roll call counts only those known by then. They said "unavailable". | Safe. They now [abstain](abstaining.md). |
 | 5d | 5 of 27,576 | Nodes that were cut off between their columns and their row got the row 83 to 119 s after the heal, and were "ready" meanwhile. The waits between attempts were 2, 14 and 98 s. | Fixed in 30f09b9 |
 | 5e | 1,272 of 3,480 | The store spares the newest 302 slots *on disk*, so each slot with no blob keeps an old one longer: up to 34 slots here. | Harmless. operating.md now says so, and the line stays. |
 | G7, G7b | 65 of 3,273 modest puts were refused at once, and 2 lapsed. | Probably because a whole blob puts its gateway in debt, and its modest keys wait with it, as in [simulation](overload.md). | **Open** |
