@@ -8,7 +8,7 @@ use larkspur_store::{FakeFolder, Fault, Folder, RealFolder, Store};
 use crate::open;
 
 fn yes(slot: u64) -> Verdict {
-    let (header, reason) = (Some(HeaderId([7; 32])), Reason::Available(Ground::Counted));
+    let (header, reason) = (Some(HeaderId([7; 32])), Reason::Available(Ground::Silence));
     Verdict { slot, header, reason, missing: Vec::new(), heard: Heard::default() }
 }
 
