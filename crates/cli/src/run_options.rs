@@ -2,11 +2,11 @@
 
 use std::path::{Path, PathBuf};
 
-use clap::{Args, ValueEnum};
+use clap::Args;
 use larkspur_lab::population::Population;
 use larkspur_lab::scenario::{Overrides, Scenario};
 use larkspur_lab::world::World;
-use larkspur_protocol::{NodeSettings, Seeding, Silence};
+use larkspur_protocol::{Confirm, NodeSettings, Seeding, Silence};
 
 use larkspur_daemon::exit::{Failure, Outcome};
 
@@ -28,24 +28,15 @@ pub struct RunOptions {
     /// Folder with cities.csv and rtt_ms.csv [default: a built-in world]
     #[arg(long, value_name = "DIR")]
     pub world: Option<PathBuf>,
-    /// What a committee member does when many peers deny having their columns
-    #[arg(long, value_enum, default_value_t = OnDenial::Refuse)]
-    pub on_denial: OnDenial,
+    /// When nodes fetch the whole blob after their verdict: never, as-needed or always
+    #[arg(long, value_name = "WHEN", default_value_t = Confirm::AsNeeded)]
+    pub confirm: Confirm,
     /// Whether nodes may say "available" because few peers deny it: trust or ignore
     #[arg(long, value_name = "HOW", default_value_t = Silence::Trust)]
     pub silence: Silence,
     /// How the builder seeds: auto, strands (through distributors) or direct (straight to relays)
     #[arg(long, value_name = "HOW", default_value_t = Seeding::Auto)]
     pub seeding: Seeding,
-}
-
-/// The choice between never being fooled and never being stalled by false denials.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
-pub enum OnDenial {
-    /// Say "unavailable"
-    Refuse,
-    /// Fetch secretly chosen columns, and say "available" if they pass
-    Download,
 }
 
 impl RunOptions {
@@ -69,12 +60,8 @@ impl RunOptions {
 
     /// What every node is set to.
     pub fn settings(&self) -> NodeSettings {
-        let on_denial = match self.on_denial {
-            OnDenial::Refuse => larkspur_protocol::OnDenial::Refuse,
-            OnDenial::Download => larkspur_protocol::OnDenial::Download,
-        };
         NodeSettings {
-            on_denial,
+            confirm: self.confirm,
             silence: self.silence,
             seeding: self.seeding,
             ..NodeSettings::default()

@@ -66,7 +66,7 @@ pub use grid::{Cells, Grid, extend};
 pub use hash::{Hash, ShortHash};
 pub use inclusion::Inclusion;
 pub use layout::{Layout, parity_columns};
-pub use line::{Line, rebuild_blob};
+pub use line::{Line, other_columns, rebuild_blob};
 pub use manifest::{Manifest, VerifiedCells};
 pub use pages::{
     PAGE_SHARD_BYTES, Pages, check_page, page_count, pages_needed, proven_page_bytes, verify_page,

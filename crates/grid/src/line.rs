@@ -4,7 +4,7 @@ use std::fmt;
 
 use crate::error::expect_length;
 use crate::tree::LineTree;
-use crate::{CELL_BYTES, Error, Hash, LineId, Manifest, Result, Side, code};
+use crate::{Axis, CELL_BYTES, Error, Hash, LineId, Manifest, Result, Side, code};
 
 /// All the cells of one line, which match its committed root.
 #[derive(Clone, PartialEq, Eq)]
@@ -138,6 +138,31 @@ pub fn rebuild_blob<'a>(
     }
     blob.truncate(layout.length());
     Ok(blob)
+}
+
+/// Works out the columns that are not among `columns`, which must be half of those that passed
+/// under `manifest`. Any that the builder has committed to wrongly are left out.
+pub fn other_columns<'a>(
+    manifest: &Manifest,
+    columns: impl IntoIterator<Item = &'a Line>,
+) -> Result<Vec<Line>> {
+    let (side, columns) = (manifest.context().side, Vec::from_iter(columns));
+    let all = (0..side.get() as u16).map(|index| LineId::new(Axis::Column, index));
+    let lacking = all.filter(|&id| columns.iter().all(|column| column.id() != id));
+    let mut halves: Vec<_> = lacking.map(|id| (id, Vec::new())).collect();
+    for row in 0..manifest.layout().used_rows() as u16 {
+        let cells = columns.iter().map(|column| (column.id().index(), column.cell(row)));
+        let cells =
+            code::encode(side.half(), CELL_BYTES, &decode_line(side, cells)?, 0..side.get());
+        for (id, half) in &mut halves {
+            half.extend_from_slice(&cells[usize::from(id.index()) * CELL_BYTES..][..CELL_BYTES]);
+        }
+    }
+    let passing = halves.into_iter().filter_map(|(id, mut half)| {
+        half.resize(side.half_line_bytes(), 0);
+        Line::from_data(manifest, id, &half).ok()
+    });
+    Ok(passing.collect())
 }
 
 /// The first half of a line, from any half of its cells.

@@ -14,7 +14,7 @@ use larkspur_lab::records::{Phase, Run};
 use larkspur_lab::scenario::{Overrides, Scenario};
 use larkspur_lab::sim::{self, Options};
 use larkspur_lab::world::World;
-use larkspur_protocol::{NodeSettings, OnDenial};
+use larkspur_protocol::{NodeSettings, Silence};
 
 /// The same as under `larkspur sim`, for its speed.
 #[global_allocator]
@@ -69,10 +69,6 @@ fn a_congested_host_does_not_let_a_victim_be_fooled() {
     let mut scenario = public("victims", 64, Some(3));
     (scenario.machines.racks, scenario.machines.rack_packets_per_s) = (29, 20_000.0);
     assert_eq!(run(&scenario, NodeSettings::default()).summary.false_available, 0);
-}
-
-fn downloading() -> NodeSettings {
-    NodeSettings { on_denial: OnDenial::Download, ..NodeSettings::default() }
 }
 
 /// One test for each scenario, so that they run side by side and fail by name.
@@ -222,28 +218,23 @@ fn sleepers_and_choosy_liars_misbehave_only_where_they_are_told_to() {
 }
 
 #[test]
-fn mass_denial_stalls_those_who_refuse_but_not_those_who_download() {
-    let scenario = public("deny-most", 64, Some(1));
+fn mass_denial_stalls_a_full_blob_but_not_one_that_can_be_held() {
+    let mut scenario = public("deny-most-small", 64, Some(1));
+    for silence in [Silence::Trust, Silence::Ignore] {
+        passes_with(&scenario, NodeSettings { silence, ..NodeSettings::default() });
+    }
+    scenario.blob.fill = vec![1.0];
     assert_eq!(run(&scenario, NodeSettings::default()).summary.committee_on_time, Some(0.0));
-    passes_with(&scenario, downloading());
-}
-
-#[test]
-fn colluders_can_fool_a_few_who_download_and_none_who_refuse() {
-    let scenario = public("attack-download", 64, Some(1));
-    let mut few = scenario.clone();
-    few.builder[0].victims = 1;
-    assert_eq!(passes(&scenario).summary.victims_fooled, 0);
-    assert_eq!(passes_with(&few, downloading()).summary.victims_fooled, 1);
 }
 
 /// No check would read the outcome, and the whole network would have to run on while it failed.
 #[test]
 fn a_victim_that_was_expected_to_be_fooled_sends_no_reader_after_the_blob() {
-    let mut scenario = public("attack-download", 64, Some(1));
-    scenario.builder[0].victims = 1;
-    let judgement = watch(&scenario, downloading(), |slot| assert_eq!(slot.rebuilds().count(), 0));
-    assert_eq!(judgement.summary.victims_fooled, 1);
+    let mut scenario = public("victims", 64, Some(2));
+    std::mem::swap(&mut scenario.expect.only_victims, &mut scenario.expect.none_available);
+    let undefended = NodeSettings { skip_roll_call: true, ..Default::default() };
+    let judgement = watch(&scenario, undefended, |slot| assert_eq!(slot.rebuilds().count(), 0));
+    assert!(judgement.summary.victims_fooled > 0);
 }
 
 /// Floods two members for 2 s at `load` times their downlink's rate. It gives the honest nodes that

@@ -10,6 +10,7 @@ use std::time::Duration;
 use larkspur_grid::Side;
 
 use crate::node::roll_call::{self, Premises, Rule, Schedule};
+use crate::tuning::blobs::HOLD_LINK_TIME;
 use crate::tuning::roll_call::DOWN_MAX;
 use crate::{LinkRates, Network, Share, column_bands};
 
@@ -19,7 +20,7 @@ const RELAYING_TIME: Duration = Duration::from_secs(2);
 const SEEDING_TIME: Duration = Duration::from_millis(2500);
 /// The part of a slot that a roll call can have, once the columns are out.
 const LISTENING_TIME: Duration = Duration::from_millis(1500);
-/// Bytes on the link for each byte of a piece, and for each byte of a strand.
+/// Bytes on the link for each byte of a piece or a proven pair, and for each byte of a strand.
 const PIECE_OVERHEAD: f64 = 1.3;
 const STRAND_OVERHEAD: f64 = 1.1;
 
@@ -85,7 +86,14 @@ pub fn check_builder(network: &Network, validators: u32, link: LinkRates) -> Res
     })
 }
 
-fn honest_share(network: &Network) -> f64 {
+/// The longest blob that a member with this downlink tries to hold before the deadline, whatever
+/// others say: a little over 4 MiB at 50 Mbit/s. After a denied slot, a builder keeps to it.
+pub fn holdable_bytes(down_bits_per_s: u64) -> usize {
+    (down_bits_per_s as f64 / 8.0 * HOLD_LINK_TIME.as_secs_f64() / PIECE_OVERHEAD) as usize
+}
+
+/// The share of the validators that neither collude nor are down, at the least.
+pub(crate) fn honest_share(network: &Network) -> f64 {
     1.0 - network.colluders_max.get() - DOWN_MAX
 }
 

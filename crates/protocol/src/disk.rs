@@ -3,14 +3,14 @@
 //! Verdicts and custody are independent: a driver runs them side by side, each in order, so that
 //! a verdict never waits behind a megabyte of lines.
 //!
-//! Invariant: a request has one reply at most, and a reply that reports a write comes after its
-//! sync.
+//! Invariant: a request has one reply at most, and a reply that reports something as durable comes
+//! after its sync.
 
 use std::sync::Arc;
 
 use larkspur_grid::{Axis, Context, Line, Manifest};
 
-use crate::{Header, SyncedVerdict, Verdict};
+use crate::{Header, HeaderId, SyncedVerdict, Verdict};
 
 /// Some of a slot's lines, with everything needed to check and prove them.
 #[derive(Clone)]
@@ -55,6 +55,18 @@ pub enum DiskRequest {
     LoadCustody(Context, Axis),
     /// Like [`DiskRequest::LoadCustody`], but from the device itself and not from a cache.
     ScrubCustody(Context, Axis),
+    /// Add these columns to the blob that is being fetched. Once it has half of all columns, sync
+    /// it, and keep it for as long as the slot's custody.
+    HoldColumns {
+        /// Columns that it does not have yet.
+        columns: Custody,
+        /// How many it has. With 0 a new blob begins, in place of any that is unfinished.
+        earlier: usize,
+    },
+    /// Say which whole blobs are on the disk.
+    ListBlobs,
+    /// Read a whole blob back, and work out the other half of its columns.
+    LoadBlob(Context),
     /// Delete the custody that is old by both of these measures. No reply.
     ExpireCustody {
         /// The oldest slot that the node knows of. It and all later ones are kept.
@@ -89,6 +101,13 @@ impl DiskRequest {
             Self::LoadCustody(context, axis) | Self::ScrubCustody(context, axis) => {
                 Some(DiskReply::CustodyLoaded { slot: context.slot, axis, result: Err(error) })
             }
+            Self::HoldColumns { columns, .. } => {
+                Some(DiskReply::ColumnsHeld { slot: columns.slot(), result: Err(error) })
+            }
+            Self::ListBlobs => Some(DiskReply::BlobsListed(Err(error))),
+            Self::LoadBlob(context) => {
+                Some(DiskReply::BlobLoaded { slot: context.slot, result: Err(error) })
+            }
             Self::PrepareVerdict
             | Self::PrepareCustody { .. }
             | Self::ExpireCustody { .. }
@@ -121,6 +140,23 @@ pub enum DiskReply {
         /// Which of its two bands.
         axis: Axis,
         /// Checked but for the header's signature. The driver may swap in equal copies.
+        result: Result<Custody, DiskError>,
+    },
+    /// The outcome of [`DiskRequest::HoldColumns`].
+    ColumnsHeld {
+        /// The slot.
+        slot: u64,
+        /// The blob's header if it is now whole and durable, or `None` if it takes more columns.
+        result: Result<Option<HeaderId>, DiskError>,
+    },
+    /// The outcome of [`DiskRequest::ListBlobs`]: the slot and the header of each.
+    BlobsListed(Result<Vec<(u64, HeaderId)>, DiskError>),
+    /// The outcome of [`DiskRequest::LoadBlob`].
+    BlobLoaded {
+        /// The slot.
+        slot: u64,
+        /// Every column that passes, which is half of them at least. They are checked but for the
+        /// header's signature, and the driver may swap in equal copies.
         result: Result<Custody, DiskError>,
     },
 }

@@ -48,9 +48,11 @@ pub enum EventKind {
     SamplesComplete,
     /// The roll call has passed.
     RollCallPassed(Heard),
+    /// The node has set out to fetch the whole blob. One of the next two follows.
+    Confirming,
     /// The node has the whole blob of this header on its disk, whatever its verdict was.
     Confirmed(HeaderId),
-    /// The node set out to fetch the whole blob, and the slot ended before it had it.
+    /// The node set out to fetch the whole blob, and its time ran out or its disk failed.
     Unconfirmed,
     /// The node's rows, of this band, are on disk.
     RowsSynced(u16),

@@ -12,9 +12,9 @@
 //! | `endpoint` | MACs, proof of addresses, and pacing |
 //! | `builder` | turns a blob into strands and pages |
 //! | `node` | the live slot, from the greetings to the verdict |
-//! | `archive` | serves, completes and repairs a node's lines for an hour |
+//! | `archive` | serves, completes and repairs a node's lines for an hour, and holds whole blobs |
 //! | `reader` | gets a blob back from its custodians |
-//! | `fetch` | asks custodians for lines, for `node`, `archive` and `reader` |
+//! | `fetch` | asks custodians for lines, for `archive` and `reader` |
 //! | [`tuning`] | every number that a node may choose for itself, with its reason |
 //! | `dev_chain` | slots made from a seed, for the lab and the tests |
 //!
@@ -120,7 +120,7 @@ pub use header::{Header, HeaderId, HeaderTag};
 pub use identity::{Contact, Identity, Keys, PublicKey, SecretKey, Signature, Validator};
 pub use larkspur_verdict::{Ground, Silence};
 pub use machine::{Computed, Input, Job, Machine, Op, Output, Work};
-pub use node::{Node, NodeSettings, OnDenial, readiness, roll_call, sample_lot};
+pub use node::{Confirm, Node, NodeSettings, readiness, roll_call, sample_lot};
 pub use reader::{Progress, Read, ReadError, Reader, ReaderSetup, Retrieved};
 pub use registry::Registry;
 pub use share::Share;

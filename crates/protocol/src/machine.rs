@@ -57,6 +57,15 @@ pub enum Input {
         /// The header of the blob that the chain accepted, or `None` if it accepted no blob.
         accepted: Option<HeaderId>,
     },
+    /// For a node: fetch the whole blob of a slot, which may be any of the last hour or the next.
+    ///
+    /// The answer is an [`Event`]: `Confirmed` if the blob is held, `Unconfirmed` if the slot has
+    /// not been announced, and otherwise `Confirming` and later one of those two. Asking again
+    /// before the outcome changes nothing, and asking after `Unconfirmed` tries again.
+    Confirm {
+        /// The slot.
+        slot: u64,
+    },
     /// A datagram has arrived.
     Datagram {
         /// Its claimed source.

@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use larkspur_grid::{Axis, CELL_BYTES, Context, Line, LineId, Manifest, parity_columns};
+use larkspur_grid::{Axis, CELL_BYTES, Context, Line, LineId, Manifest, Side, other_columns};
 use larkspur_protocol::{Band, Custody, Header};
 
 /// The bytes that start every file. The last is the format's version.
@@ -15,9 +15,12 @@ const MAGIC: [u8; 4] = *b"LkB1";
 
 /// The size of a file with a whole band of a full blob.
 pub(crate) fn length(context: &Context, axis: Axis) -> usize {
-    let side = context.side;
-    let lines =
-        usize::from(Band::width(context, axis)) * (size_of::<u16>() + side.half() * CELL_BYTES);
+    length_of_lines(context.side, Band::width(context, axis).into())
+}
+
+/// The size of a file with so many `lines` of a full blob.
+pub(crate) fn length_of_lines(side: Side, lines: usize) -> usize {
+    let lines = lines * (size_of::<u16>() + side.half() * CELL_BYTES);
     MAGIC.len() + Header::BYTES + Manifest::byte_length(side) + lines
 }
 
@@ -39,18 +42,33 @@ pub(crate) fn encode(custody: &Custody, axis: Axis) -> Option<Vec<u8>> {
         lines.sort_by_key(|line| line.id());
     }
     let mut bytes = Vec::with_capacity(length(custody.manifest.context(), axis));
-    bytes.extend_from_slice(&MAGIC);
-    bytes.extend_from_slice(&custody.header.to_bytes());
-    bytes.extend_from_slice(custody.manifest.as_bytes());
-    for line in lines {
-        bytes.extend_from_slice(&line.id().index().to_le_bytes());
-        bytes.extend_from_slice(&line.data()[..stored_bytes(&custody.manifest, axis)]);
-    }
+    bytes.extend(encode_start(custody));
+    lines.into_iter().for_each(|line| bytes.extend(encode_line(&custody.manifest, line)));
     Some(bytes)
+}
+
+/// What a file has before its first line.
+pub(crate) fn encode_start(custody: &Custody) -> Vec<u8> {
+    [&MAGIC[..], &custody.header.to_bytes(), custody.manifest.as_bytes()].concat()
+}
+
+/// What a file has for one line.
+pub(crate) fn encode_line(manifest: &Manifest, line: &Line) -> Vec<u8> {
+    let id = line.id();
+    [&id.index().to_le_bytes(), &line.data()[..stored_bytes(manifest, id.axis())]].concat()
 }
 
 /// The lines in `bytes`, if every one of them passes.
 pub(crate) fn decode(context: Context, axis: Axis, bytes: &[u8]) -> Option<Custody> {
+    decode_lines(context, axis, bytes, false)
+}
+
+/// Every column that passes, if `bytes` has half of them and every one of those does.
+pub(crate) fn decode_blob(context: Context, bytes: &[u8]) -> Option<Custody> {
+    decode_lines(context, Axis::Column, bytes, true)
+}
+
+fn decode_lines(context: Context, axis: Axis, bytes: &[u8], is_blob: bool) -> Option<Custody> {
     let (header, rest) = bytes.strip_prefix(&MAGIC)?.split_first_chunk()?;
     let header = Header::from_bytes(header);
     let (manifest, rest) = rest.split_at_checked(Manifest::byte_length(context.side))?;
@@ -64,14 +82,13 @@ pub(crate) fn decode(context: Context, axis: Axis, bytes: &[u8]) -> Option<Custo
         Line::from_data(&manifest, id, &half).ok().map(Arc::new)
     });
     let mut lines: Vec<_> = lines.collect::<Option<_>>()?;
-    let columns = || (0..context.side.get() as u16).map(|index| LineId::new(Axis::Column, index));
-    let is_data = lines.iter().map(|line| line.id()).eq(columns().take(context.side.half()));
-    if is_data && Band::new(&context, axis, 0).is_only {
-        let data: Vec<_> = lines.iter().map(|line| line.data()).collect();
-        let parity = columns().skip(data.len()).zip(parity_columns(manifest.layout(), &data));
-        // One that the builder has committed to wrongly cannot be held.
-        let parity = parity.filter_map(|(id, half)| Line::from_data(&manifest, id, &half).ok());
-        lines.extend(parity.map(Arc::new).collect::<Vec<_>>());
+    let is_half = lines.len() == context.side.half();
+    if is_half && (is_blob || Band::new(&context, axis, 0).is_only) {
+        let others = other_columns(&manifest, lines.iter().map(|line| &**line)).ok()?;
+        lines.extend(others.into_iter().map(Arc::new));
+        lines.sort_by_key(|line| line.id());
+    } else if is_blob {
+        return None;
     }
     Some(Custody { header, manifest: Arc::new(manifest), lines })
 }

@@ -13,12 +13,14 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 
 use larkspur_grid::{Axis, Context};
-use larkspur_protocol::{Band, Custody, DiskError, DiskReply, DiskRequest, Header};
+use larkspur_protocol::{Band, Custody, DiskError, DiskReply, DiskRequest, Header, HeaderId};
 
+use crate::blob_file::{self, Draft};
 use crate::health::Part;
 use crate::{File, Folder, Health, Lock, band_file};
 
 const DRAFT: &str = "custody.draft";
+const BLOB: &str = "blob";
 const EVIDENCE: &str = "evidence";
 /// How many empty files may wait for their columns: the live slot's, and the one announced during it.
 const PREPARED_MAX: usize = 2;
@@ -27,7 +29,7 @@ const PROBE_BYTES: usize = 64 << 10;
 /// How many files of evidence are kept. They outlive custody, and take a few hundred bytes each.
 const EVIDENCE_FILES_MAX: usize = 1024;
 
-/// A node's rows and columns, and any evidence against a builder.
+/// A node's rows and columns, the blobs that it holds, and any evidence against a builder.
 pub struct CustodyStore {
     folder: Arc<dyn Folder>,
     health: Health,
@@ -36,12 +38,14 @@ pub struct CustodyStore {
     /// Slots that were announced while no file could be made. They push out old ones all the same,
     /// or a full disk would stay full.
     unprepared: BTreeSet<u64>,
+    draft: Option<Draft>,
     _lock: Arc<Lock>,
 }
 
 impl CustodyStore {
     pub(crate) fn new(folder: Arc<dyn Folder>, lock: Arc<Lock>, health: Health) -> Self {
-        Self { folder, health, prepared: VecDeque::new(), unprepared: BTreeSet::new(), _lock: lock }
+        let (prepared, unprepared) = Default::default();
+        Self { folder, health, prepared, unprepared, draft: None, _lock: lock }
     }
 
     /// Runs a request, unless [`DiskRequest::is_for_verdicts`].
@@ -58,6 +62,16 @@ impl CustodyStore {
             DiskRequest::ScrubCustody(context, axis) => {
                 self.folder.evict(&band_name(context.slot, axis));
                 return self.execute(DiskRequest::LoadCustody(context, axis));
+            }
+            DiskRequest::HoldColumns { columns, earlier } => {
+                let result = self.hold(&columns, earlier);
+                return Some(DiskReply::ColumnsHeld { slot: columns.slot(), result });
+            }
+            DiskRequest::ListBlobs => return Some(DiskReply::BlobsListed(self.confirmed())),
+            DiskRequest::LoadBlob(context) => {
+                let result =
+                    blob_file::load(&*self.folder, context, &file_name(context.slot, BLOB));
+                return Some(DiskReply::BlobLoaded { slot: context.slot, result });
             }
             DiskRequest::PrepareCustody { slot } => {
                 self.prepare(slot).inspect_err(|_| _ = self.unprepared.insert(slot))
@@ -85,6 +99,22 @@ impl CustodyStore {
         })
     }
 
+    /// The slots whose whole blobs are durably on disk, in order, each with its header. A blob is
+    /// kept for as long as its slot's custody. One whose file cannot be read is left out.
+    pub fn confirmed(&self) -> Result<Vec<(u64, HeaderId)>, DiskError> {
+        let blob = |name: &String| {
+            let (slot, _) = parse_name(name).filter(|&(_, kind)| kind == BLOB)?;
+            Some((slot, blob_file::header(&*self.folder, name).ok()?))
+        };
+        let mut blobs: Vec<_> = self.folder.list()?.iter().filter_map(blob).collect();
+        blobs.sort_by_key(|&(slot, _)| slot);
+        // An earlier run may have been killed between naming a file and syncing that name.
+        if !blobs.is_empty() {
+            self.folder.sync()?;
+        }
+        Ok(blobs)
+    }
+
     /// The two headers that the builder of `slot` was seen to sign. Their signatures are unchecked.
     pub fn evidence(folder: &dyn Folder, slot: u64) -> Result<[Header; 2], DiskError> {
         match folder.read(&file_name(slot, EVIDENCE), 2 * Header::BYTES)?.as_chunks().0 {
@@ -99,6 +129,17 @@ impl CustodyStore {
             bytes.map_or(Ok(()), |bytes| self.write_band(custody.slot(), axis, &bytes))
         });
         self.health.note(Part::Custody, outcome)
+    }
+
+    fn hold(&mut self, columns: &Custody, earlier: usize) -> Result<Option<HeaderId>, DiskError> {
+        let name = file_name(columns.slot(), BLOB);
+        let outcome = blob_file::append(&*self.folder, &mut self.draft, (columns, earlier), &name);
+        if let Err(error) = &outcome {
+            // On a disk that is nearly full, the node's own columns need the room more.
+            blob_file::discard_draft(&*self.folder).ok();
+            tracing::warn!("the blob of slot {} cannot be kept: {error}", columns.slot());
+        }
+        outcome
     }
 
     /// `custody` with the lines of its band that are on disk already. A save replaces the file, so
@@ -156,7 +197,7 @@ impl CustodyStore {
         for name in &names {
             match parse_name(name) {
                 Some((slot, EVIDENCE)) => evidence.push(slot),
-                Some((slot, "rows" | "columns")) => bands.push((slot, name)),
+                Some((slot, "rows" | "columns" | BLOB)) => bands.push((slot, name)),
                 _ => {}
             }
         }

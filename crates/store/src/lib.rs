@@ -7,6 +7,7 @@
 //! | `lock` | nothing; whoever locks it owns the folder |
 //! | `verdicts` | the [`VerdictLog`] |
 //! | `SLOT.columns`, `SLOT.rows` | one band of the [`CustodyStore`] |
+//! | `SLOT.blob` | a whole blob, which the node has confirmed |
 //! | `SLOT.evidence` | two headers that one builder signed |
 //!
 //! The two stores share nothing but the folder and its [`Health`]. Each turns a request of the
@@ -15,6 +16,7 @@
 //! The feature `fake-disk` adds a folder in memory that loses power, for tests and the simulator.
 
 mod band_file;
+mod blob_file;
 mod custody;
 mod folder;
 mod health;

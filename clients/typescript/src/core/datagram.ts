@@ -101,6 +101,8 @@ const anyMessage = union("kind", {
   Yes: [11, struct({ slot, nonce: u32 })],
   NotYet: [12, struct({ slot })],
   Header: [15, struct({ slot, header })],
+  Offer: [20, struct({ slot, headerTag: fixed(20) })],
+  Accept: [21, struct({ slot, lacksManifest: flag })],
   Piece: [
     64,
     struct({ hop, slot, usedRows: u16, strand: u16, lane: u8, strandProof: fixed(148), proven: rest }),

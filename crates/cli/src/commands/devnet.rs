@@ -89,7 +89,7 @@ impl Arguments {
         let options = Options {
             name,
             scenario: population.scenario().clone(),
-            on_denial: self.run.settings().on_denial,
+            confirm: self.run.confirm,
             seeding: self.run.seeding,
             silence: self.run.silence,
             shaping: !self.no_shaping,

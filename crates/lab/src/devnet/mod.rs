@@ -28,7 +28,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
 use std::time::Duration;
 
-use larkspur_protocol::OnDenial;
+use larkspur_protocol::Confirm;
 
 pub use self::hosts::{Hosts, HostsError};
 pub use self::member::{SUBCOMMAND, die_with, run_member};
@@ -48,8 +48,8 @@ pub struct Options {
     pub scenario: Scenario,
     /// The world's folder, or `None` for the built-in one.
     pub world: Option<PathBuf>,
-    /// The `on_denial` setting.
-    pub on_denial: OnDenial,
+    /// The nodes' `confirm` setting.
+    pub confirm: Confirm,
     /// The builders' `seeding` setting.
     pub seeding: larkspur_protocol::Seeding,
     /// The nodes' `silence` setting.

@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use larkspur_protocol::wire::{Cursor, put_contact};
-use larkspur_protocol::{Contact, NodeSettings, OnDenial, PublicKey, Time, Validator};
+use larkspur_protocol::{Contact, NodeSettings, PublicKey, Time, Validator};
 use larkspur_store::{Folder, Lock, RealFolder};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -36,7 +36,7 @@ const DISK_PREFIX: &str = "node-";
 pub(super) struct Plan {
     pub(super) scenario: Scenario,
     pub(super) world: Option<PathBuf>,
-    pub(super) downloads_on_denial: bool,
+    pub(super) confirm: String,
     pub(super) seeding: String,
     pub(super) silence: String,
     pub(super) shaping: bool,
@@ -53,11 +53,10 @@ impl Plan {
     }
 
     pub(super) fn settings(&self) -> NodeSettings {
-        let on_denial =
-            if self.downloads_on_denial { OnDenial::Download } else { OnDenial::Refuse };
+        let confirm = self.confirm.parse().expect("the supervisor wrote it");
         let seeding = self.seeding.parse().unwrap_or_default();
         let silence = self.silence.parse().expect("the supervisor wrote it");
-        NodeSettings { on_denial, seeding, silence, ..NodeSettings::default() }
+        NodeSettings { confirm, seeding, silence, ..NodeSettings::default() }
     }
 
     pub(super) fn participants(

@@ -1,8 +1,22 @@
 //! `--grid`: the same scenario on a smaller grid, with its ratios kept.
 
-use super::{Network, Scenario};
+use larkspur_protocol::capacity;
+
+use super::{LinkClass, Network, Scenario};
 
 impl Scenario {
+    /// The longest blob that a node with a link of this `class` tries to hold before the deadline.
+    pub fn holdable_bytes_with(&self, class: LinkClass) -> usize {
+        let by_link = capacity::holdable_bytes((class.down_mbit * 1e6) as u64);
+        (by_link as f64 * self.links.holdable_share) as usize
+    }
+
+    /// The longest blob that every node tries to hold before the deadline.
+    pub fn holdable_bytes(&self) -> usize {
+        let each = self.links.classes.iter().map(|&class| self.holdable_bytes_with(class));
+        each.min().expect("a valid scenario has a class of links")
+    }
+
     /// Scales everything that depends on the grid's side to `grid`.
     pub(super) fn scale_to(&mut self, grid: usize) {
         let before = self.network;
@@ -23,6 +37,8 @@ impl Scenario {
             class.up_mbit *= node_load;
             class.down_mbit *= node_load;
         }
+        // Otherwise every blob would fit a downlink, and no small run would test the roll call.
+        self.links.holdable_share *= scale * scale / node_load;
         for group in &mut self.malicious {
             group.flood_mbit *= node_load;
         }

@@ -132,6 +132,7 @@ impl Disk {
         let Some((at, request)) = requests.front() else { return };
         let written = match request {
             DiskRequest::SaveCustody(custody) => copying(custody),
+            DiskRequest::HoldColumns { columns, .. } => copying(columns),
             _ => Duration::ZERO,
         };
         let (began, syncs) = (*free_at.max(at), syncs_for_sure(request).into());
@@ -158,8 +159,16 @@ fn copying(custody: &Custody) -> Duration {
 
 /// What reading and checking the lines in `reply` took.
 fn loading(reply: &DiskReply) -> Duration {
-    let DiskReply::CustodyLoaded { result: Ok(custody), .. } = reply else { return Duration::ZERO };
     let mut work = Work::default();
+    let custody = match reply {
+        DiskReply::CustodyLoaded { result: Ok(custody), .. } => custody,
+        DiskReply::BlobLoaded { result: Ok(blob), .. } => {
+            work.add(Op::Decode, blob.manifest.layout().length());
+            work.add(Op::Encode, blob.manifest.layout().length());
+            blob
+        }
+        _ => return Duration::ZERO,
+    };
     work.add(Op::BuildLine, custody.lines.len() * custody.manifest.context().side.get());
     copying(custody) + costs::of(work)
 }

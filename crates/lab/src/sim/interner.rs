@@ -25,7 +25,8 @@ impl Interner {
     /// Swaps whatever custody is in `reply` for the shared copies.
     pub(super) fn share(&self, reply: &mut DiskReply) {
         let (DiskReply::CustodySaved { custody, .. }
-        | DiskReply::CustodyLoaded { result: Ok(custody), .. }) = reply
+        | DiskReply::CustodyLoaded { result: Ok(custody), .. }
+        | DiskReply::BlobLoaded { result: Ok(custody), .. }) = reply
         else {
             return;
         };

@@ -8,14 +8,14 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use larkspur_protocol::{
-    AddressBook, Builder, Contact, Endpoint, Identity, Keys, Network, Node, NodeSettings, OnDenial,
-    Role, SecretKey, Setup, Validator, View,
+    AddressBook, Builder, Contact, Endpoint, Identity, Keys, Network, Node, NodeSettings, Role,
+    SecretKey, Setup, Validator, View,
 };
 use larkspur_store::{RealFolder, Store};
 
 use super::capacity::Duty;
 use super::chain_feed::ChainFeed;
-use super::config::{self, Config};
+use super::config::Config;
 use super::frontend::{Frontend, Job, Server};
 use super::versions::PeerVersions;
 use super::{access, capacity, duties, log, outlook, peers};
@@ -41,13 +41,9 @@ pub fn run_node(config: &Config, feed: Option<&dyn ChainFeed>) -> Result<(), Run
     let state = NodeState::new();
     let (disks, watch) = disk_watch::watch(store, state.clone());
     let runtime = Runtime::with_disks(disks)?;
-    let on_denial = match config.on_denial {
-        config::OnDenial::Refuse => OnDenial::Refuse,
-        config::OnDenial::Download => OnDenial::Download,
-    };
     let retention = Duration::from_secs(config.custody_s.into());
     let silence = config.silence.into();
-    let node = Node::new(NodeSettings { on_denial, retention, silence, ..NodeSettings::default() });
+    let node = Node::new(NodeSettings { retention, silence, ..NodeSettings::default() });
     outlook::track(runtime.handle(), state.clone())?;
     member.run(node, runtime, state, Job::Node(watch))
 }

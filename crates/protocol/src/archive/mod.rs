@@ -8,15 +8,16 @@
 //!   repairing after a restart, a wipe or damage, are the same [`RepairTask`]: fetch what is
 //!   lacking. What remains to be done is reported as the [`Backlog`].
 //! - Its [`Scrubber`] reads every file back every few minutes, to find damage.
+//! - It fetches, keeps and hands on the whole [`Blobs`] that the node holds.
 //! - It deletes what is more than an hour old.
 //!
 //! Invariants:
 //! - Only lines that have been checked against the builder's signed header are served or saved.
 //! - All lines that count for one slot are under one header: the accepted one, once that is known.
-//! - From just before a slot's start until just after its deadline the archive fetches nothing, and
-//!   the node sends its answers only when the live slot has nothing to say.
+//! - From just before a slot's start until just after its deadline the archive fetches nothing
+//!   unless the live slot lets it, and its answers go when the live slot has nothing better to say.
 
-mod handover;
+mod blobs;
 mod holding;
 mod inventory;
 mod repair;
@@ -31,16 +32,15 @@ use std::time::Duration;
 use larkspur_grid::Axis;
 use rand::RngExt;
 
-use self::handover::Handover;
+use self::blobs::Blobs;
 use self::inventory::Inventory;
 use self::repair::RepairTask;
 use self::scrub::Scrubber;
 use self::serve::{BandCache, Request, Scheduler};
 use crate::tuning::archive::{COMPLETION_SPREAD, slots_kept};
-use crate::wire::{Cells, Message};
+use crate::wire::{Cells, Declined, Message};
 use crate::{
-    Backlog, Custody, DiskReply, DiskRequest, Env, Input, OnDenial, Party, SlotInfo, Time,
-    Validator,
+    Backlog, Custody, DiskReply, DiskRequest, Dropped, Env, Input, Party, SlotInfo, Time, Validator,
 };
 
 /// A node's custody of the last hour's slots.
@@ -51,7 +51,7 @@ pub struct Archive {
     scheduler: Scheduler,
     repairs: Vec<RepairTask>,
     scrubber: Scrubber,
-    handover: Option<Handover>,
+    blobs: Blobs,
     /// Whether a load is with the disk. There is one at a time, so that the live slot's columns
     /// wait for at most one.
     is_loading: bool,
@@ -70,14 +70,14 @@ pub struct Archive {
 
 impl Archive {
     /// An archive that knows of no slot yet, and keeps each for `retention`.
-    pub fn new(on_denial: OnDenial, retention: Duration) -> Self {
+    pub fn new(retention: Duration) -> Self {
         Self {
             inventory: Inventory::new(retention),
             cache: BandCache::default(),
-            scheduler: Scheduler::new(on_denial),
+            scheduler: Scheduler::new(),
             repairs: Vec::new(),
             scrubber: Scrubber::default(),
-            handover: None,
+            blobs: Blobs::default(),
             is_loading: false,
             is_disk_failing: false,
             wants_proofs_until: Time::default(),
@@ -90,7 +90,11 @@ impl Archive {
     /// Takes note of the chain's announcements and decisions, and of the disk's replies.
     pub fn handle(&mut self, env: &mut Env, input: &Input) {
         match input {
-            Input::Joined(slots) => self.announce(env, slots, true),
+            Input::Joined(slots) => {
+                env.use_disk(DiskRequest::ListBlobs);
+                self.announce(env, slots, true);
+            }
+            &Input::Confirm { slot } => self.confirm(env, slot),
             Input::Slot(info) => self.announce(env, std::slice::from_ref(info), false),
             &Input::Decided { slot, accepted } => {
                 self.inventory.decided(env.now(), slot, accepted);
@@ -103,6 +107,15 @@ impl Archive {
             Input::Disk(DiskReply::CustodyLoaded { slot, axis, result }) => {
                 self.loaded(env, (*slot, *axis), result);
             }
+            Input::Disk(DiskReply::ColumnsHeld { slot, result }) => {
+                self.columns_held(env, *slot, result);
+            }
+            Input::Disk(DiskReply::BlobsListed(Ok(blobs))) => {
+                blobs.iter().for_each(|&(slot, header)| self.blob_on_disk(env, slot, header));
+            }
+            Input::Disk(DiskReply::BlobLoaded { slot, result }) => {
+                self.blob_loaded(env, *slot, result);
+            }
             _ => {}
         }
     }
@@ -113,37 +126,53 @@ impl Archive {
         self.keep(env, Axis::Column, custody);
     }
 
-    /// Takes columns that the live slot has downloaded, to send them to their custodians after it.
-    pub fn hand_on(&mut self, env: &mut Env, columns: &Custody) {
-        let entry = self.inventory.entries.get(&columns.slot());
-        self.handover = entry.map(|it| Handover::new(env, columns, &it.info));
+    /// Takes in a request for cells or pages, a step of a handover, or an answer that the live slot
+    /// has no use for.
+    pub fn receive(&mut self, env: &mut Env, from: Party, message: Message) {
+        let outcome = match (from, &message) {
+            (_, Message::Cells(Cells { count: 2, .. }) | Message::Page(_)) => {
+                self.receive_for_blobs(env, &message);
+                return self.receive_answer(env, from, &message);
+            }
+            (_, Message::Decline { .. }) => return self.receive_answer(env, from, &message),
+            // A sample that came too late, or twice.
+            (_, Message::Cells(_)) => Ok(()),
+            (Party::Peer(peer), Message::Offer { .. } | Message::Accept { .. }) => {
+                self.receive_handover(env, peer, &message)
+            }
+            _ => self.receive_request(env, from, &message),
+        };
+        outcome.unwrap_or_else(|cause| env.counters.count(cause));
     }
 
-    /// Takes in a request for cells or pages, or an answer that the live slot has no use for.
-    pub fn receive(&mut self, env: &mut Env, from: Party, message: Message) {
-        match message {
-            Message::Cells(Cells { count: 2, .. }) | Message::Page(_) | Message::Decline { .. } => {
-                self.receive_answer(env, from, &message);
-            }
-            // A sample that came too late, or twice.
-            Message::Cells(_) => {}
-            _ => {
-                let held = (&self.inventory, &mut self.cache);
-                let request = Request::new(env.network().side, &message);
-                let outcome = request.and_then(|it| self.scheduler.take(env, held, from, it));
-                outcome.unwrap_or_else(|cause| env.counters.count(cause));
-                self.load_for_requests(env);
-            }
+    fn receive_request(
+        &mut self,
+        env: &mut Env,
+        from: Party,
+        message: &Message,
+    ) -> Result<(), Dropped> {
+        let request = Request::new(env.network().side, message)?;
+        if Scheduler::can_answer(env, (&self.inventory, &mut self.cache), &request) {
+            let outcome =
+                self.scheduler.take(env, (&self.inventory, &mut self.cache), from, request);
+            self.load_for_requests(env);
+            return outcome;
         }
+        if self.needs_blob(env, &request) {
+            self.scheduler.decline(env, from, request.slot, Declined::Busy);
+            return Err(Dropped::QueueFull);
+        }
+        // Only a reader draws any conclusion from this.
+        if request.source().is_none() && matches!(from, Party::Reader(_)) {
+            self.scheduler.decline(env, from, request.slot, Declined::Absent);
+        }
+        Err(Dropped::Misdirected)
     }
 
     /// Runs the timers that are due.
     pub fn tick(&mut self, env: &mut Env) {
         self.scheduler.resume();
         self.load_for_requests(env);
-        if let Some(handover) = &mut self.handover {
-            handover.starts_at.take_if(|at| *at <= env.now());
-        }
         if self.review_at.is_some_and(|at| at <= env.now()) {
             self.review(env);
         }
@@ -154,29 +183,27 @@ impl Archive {
             }
         }
         self.finish_repairs(env);
+        self.tick_blobs(env);
     }
 
     /// When the next timer is due.
     pub fn wake_at(&self) -> Option<Time> {
         let repairs = self.repairs.iter().map(RepairTask::wake_at).min();
-        let handover = self.handover.as_ref().and_then(|handover| handover.starts_at);
-        Time::earliest([self.review_at, repairs, handover, self.scheduler.wake_at()])
+        Time::earliest([self.review_at, repairs, self.blobs.wake_at(), self.scheduler.wake_at()])
     }
 
-    /// The next cells for a committee member that downloads against the deadline.
-    pub fn next_for_committee(&mut self, env: &mut Env) -> Option<(Validator, Message)> {
-        match self.scheduler.next_for_committee(env, &mut self.cache)? {
-            (Party::Peer(member), cells) => Some((member, cells)),
-            (Party::Reader(_), _) => None,
-        }
+    /// The next datagram for the sake of holding a blob: a request of this node's own download, or
+    /// cells that it owes a member.
+    pub fn next_for_holding(&mut self, env: &mut Env) -> Option<(Validator, Message)> {
+        self.blobs.next_request().or_else(|| self.scheduler.next_for_member(env, &mut self.cache))
     }
 
-    /// The next message: its own small requests first, then answers, then any handover.
+    /// The next message: its own requests first, then answers, then any handover.
     pub fn next_message(&mut self, env: &mut Env) -> Option<(Party, Message)> {
-        let request = self.repairs.iter_mut().find_map(RepairTask::next_request);
-        request
+        (self.repairs.iter_mut().find_map(RepairTask::next_request))
+            .or_else(|| self.blobs.next_request().map(|(peer, it)| (Party::Peer(peer), it)))
             .or_else(|| self.scheduler.next_answer(env, &mut self.cache))
-            .or_else(|| self.handover.as_mut()?.next_message())
+            .or_else(|| self.next_for_handover(env))
     }
 
     fn announce(&mut self, env: &mut Env, slots: &[Arc<SlotInfo>], is_join: bool) {

@@ -28,6 +28,13 @@ impl Archive {
         self.cache.put(env.now(), axis, custody);
     }
 
+    /// Saves lines of one band that have been fetched, and starts to serve them.
+    pub(super) fn save(&mut self, env: &mut Env, custody: Custody) {
+        let Some(line) = custody.lines.first() else { return };
+        self.keep(env, line.id().axis(), custody.clone());
+        env.use_disk(DiskRequest::SaveCustody(custody));
+    }
+
     /// Takes the disk's answer to a save.
     pub(super) fn saved(&mut self, env: &mut Env, custody: &Custody, is_durable: bool) {
         let (Some(line), slot) = (custody.lines.first(), custody.slot()) else { return };

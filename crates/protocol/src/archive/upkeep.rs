@@ -3,45 +3,21 @@
 //! Invariant: no repair starts, and nothing is read back, from just before a slot's start until just
 //! after its deadline.
 
-use larkspur_grid::Axis;
-
 use super::Archive;
 use super::inventory::{AXES, Entry};
 use super::repair::RepairTask;
 use crate::tuning::archive::{
     CHECK_GAP, PROOFS_AFTER_BAD_CELLS, REPAIRS_MAX, SAVES_PENDING_MAX, STALL,
 };
-use crate::wire::{Cells, Message};
-use crate::{DiskRequest, Env, EventKind, Party, Time, Validator};
+use crate::wire::Message;
+use crate::{DiskRequest, Env, EventKind, Party, Time};
 
 impl Archive {
     /// Gives cells, a page or a refusal to the repair of their slot, if one is running.
     pub(super) fn receive_answer(&mut self, env: &mut Env, from: Party, message: &Message) {
-        if let (Party::Peer(peer), Message::Cells(cells)) = (from, message) {
-            self.expect_handover(env, peer, cells);
-        }
         if let Some(task) = self.repairs.iter_mut().find(|it| Some(it.slot) == message.slot()) {
             task.receive(env, from, message);
             self.finish_repairs(env);
-        }
-    }
-
-    /// Starts a repair, out of turn, to catch a column that a member is handing on.
-    fn expect_handover(&mut self, env: &mut Env, from: Validator, cells: &Cells) {
-        if self.repairs.iter().all(|task| task.slot != cells.slot)
-            && self.repairs.len() < REPAIRS_MAX
-            && let Some(entry) = self.inventory.current(env.now())
-            && (entry.info.slot == cells.slot && entry.info.live_until() <= env.now())
-            && entry.holding(Axis::Column).lacking().any(|line| line == cells.line)
-            && entry.info.in_committee(from)
-            && let Some(known) = self.cache.any(cells.slot)
-        {
-            self.repairs.push(RepairTask::new(
-                env,
-                entry,
-                Some(known),
-                env.now() < self.wants_proofs_until,
-            ));
         }
     }
 
@@ -62,7 +38,6 @@ impl Archive {
         self.report_backlog(env);
         if let Some(end) = self.inventory.quiet_until(now) {
             self.repairs.iter_mut().for_each(RepairTask::interrupt);
-            self.handover.take_if(|handover| handover.starts_at.is_none());
             self.review_at = Some(end);
             return;
         }
@@ -143,8 +118,7 @@ impl Archive {
         for place in 0..self.repairs.len() {
             for axis in AXES {
                 if let Some(custody) = self.repairs[place].take_band(axis) {
-                    self.keep(env, axis, custody.clone());
-                    env.use_disk(DiskRequest::SaveCustody(custody));
+                    self.save(env, custody);
                 }
             }
         }

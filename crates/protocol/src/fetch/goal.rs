@@ -8,7 +8,7 @@ use crate::wire::{Cells, Fetch, Message};
 use crate::{Band, Op, Work};
 
 /// One thing to fetch, and the way to it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Goal {
     /// The manifest, from anybody. A unit is a page.
     Manifest,

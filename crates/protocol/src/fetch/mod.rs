@@ -1,6 +1,6 @@
 //! Getting a slot's manifest and lines out of custodians, most of whom may be useless.
 //!
-//! One engine serves readers, row completion, repair and the download after a denial. Its owner
+//! One engine serves readers, row completion, repair and the download of a whole blob. Its owner
 //! names [`Goal`]s, supplies peers when it runs out of them, and carries its messages. The engine
 //! decides whom to ask for what, paces its requests so that the answers fit the downlink, checks
 //! all that comes against the builder's signed header, and hands back what it has [`Found`].
@@ -17,22 +17,26 @@ mod goal;
 mod source;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod throughput_tests;
 mod transfer;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_grid::{Context, Line, Manifest, verify_page};
+use indexmap::IndexMap;
+use larkspur_grid::{Axis, Context, Line, Manifest, verify_page};
+use rustc_hash::FxBuildHasher;
 
 pub(crate) use self::among_peers::NodeFetcher;
 use self::downlink::DownlinkWindow;
 pub(crate) use self::goal::{Goal, Holders};
 use self::source::Sources;
 use self::transfer::Transfer;
-use crate::tuning::fetch::{PLAN_GAP, PLAN_GAP_MAX, PLAN_GAP_SILENT, ROUND_TRIP_MAX, TRIALS};
+use crate::tuning::fetch::{PLAN_GAP, PLAN_GAP_MAX, PLAN_GAP_SILENT, ROUND_TRIP_MAX};
 use crate::wire::{Cells, Message, Page};
-use crate::{Dropped, Header, HeaderId, Keys, Op, PublicKey, Time, Validator, Work};
+use crate::{Band, Dropped, Header, HeaderId, Keys, Op, PublicKey, Time, Validator, Work};
 
 /// The slot that a fetch is about, and the builder's key and header that answers must match.
 #[derive(Clone, Copy, Debug)]
@@ -61,7 +65,8 @@ pub(crate) struct Fetcher {
     header: Option<Header>,
     manifest: Option<Arc<Manifest>>,
     saw_other_header: bool,
-    transfers: BTreeMap<Goal, Transfer>,
+    /// In the order in which they were wanted, which is their order of priority.
+    transfers: IndexMap<Goal, Transfer, FxBuildHasher>,
     sources: Sources,
     downlink: DownlinkWindow,
     offset: u16,
@@ -80,8 +85,8 @@ impl Fetcher {
             header: None,
             manifest: None,
             saw_other_header: false,
-            transfers: BTreeMap::new(),
-            sources: Sources::new(TRIALS),
+            transfers: IndexMap::default(),
+            sources: Sources::default(),
             downlink: DownlinkWindow::new(subject.context.side, down_bits_per_s),
             offset,
             planned_at: Time::default(),
@@ -90,12 +95,6 @@ impl Fetcher {
             requests: VecDeque::new(),
             found: VecDeque::new(),
         }
-    }
-
-    /// Sets how many peers are tried at first. More are needed when there is no time for a second
-    /// round.
-    pub fn set_trials(&mut self, trials: usize) {
-        self.sources.trials = trials;
     }
 
     /// Supplies a manifest that has been checked elsewhere, with its header.
@@ -119,7 +118,7 @@ impl Fetcher {
         self.saw_other_header
     }
 
-    /// Adds a goal. Any but [`Goal::Manifest`] needs the manifest to be known.
+    /// Adds a goal, after the others. Any but [`Goal::Manifest`] needs the manifest to be known.
     pub fn want(&mut self, now: Time, goal: Goal, work: &mut Work) {
         let (context, manifest) = (&self.subject.context, self.manifest.as_deref());
         self.transfers
@@ -132,9 +131,15 @@ impl Fetcher {
 
     /// Drops a goal, with whatever has come for it.
     pub fn cancel(&mut self, goal: Goal) {
-        if let Some(mut transfer) = self.transfers.remove(&goal) {
+        if let Some(mut transfer) = self.transfers.shift_remove(&goal) {
             transfer.excuse_all(&mut self.sources);
         }
+    }
+
+    /// Drops every goal, and the requests that have not left.
+    pub fn cancel_all(&mut self) {
+        self.transfers.drain(..).for_each(|(_, mut it)| it.excuse_all(&mut self.sources));
+        self.requests.clear();
     }
 
     /// The goals that have not ended, each with how much of it is here, from 0 to 1.
@@ -159,6 +164,17 @@ impl Fetcher {
             self.plan_soon();
         }
         is_new
+    }
+
+    /// Makes `peer` a proven source of pages and of every column, whatever it has done so far.
+    pub fn add_holder(&mut self, peer: Validator) {
+        let bands = Band::all(&self.subject.context, Axis::Column).map(Holders::Of);
+        for holders in bands.chain([Holders::Anybody]) {
+            self.sources.add(holders, peer, None);
+        }
+        let source = self.sources.prove(peer);
+        self.transfers.values_mut().for_each(|transfer| transfer.forgive(source));
+        self.plan_soon();
     }
 
     /// A group of holders in which every known peer has been tried, so that the owner should add

@@ -89,6 +89,10 @@ impl SourceHistory {
         *lapses = lapses.saturating_add(1);
     }
 
+    pub fn forget(&mut self, id: SourceId) {
+        self.0.remove(&id);
+    }
+
     fn trusts(&self, id: SourceId, source: &Source) -> bool {
         self.0.get(&id).map_or(source.is_proven, |&(lapses, _)| lapses == 0)
     }
@@ -114,15 +118,9 @@ pub(super) struct Sources {
     groups: FxHashMap<Holders, Group>,
     /// The groups in which everybody has been tried.
     pub run_out: Vec<Holders>,
-    /// How many of a group are tried at first.
-    pub trials: usize,
 }
 
 impl Sources {
-    pub fn new(trials: usize) -> Self {
-        Self { trials, ..Self::default() }
-    }
-
     /// Adds a source to a group, unless it is in it already.
     pub fn add(&mut self, holders: Holders, peer: Validator, round_trip: Option<Duration>) -> bool {
         let id = *self.ids.entry(peer).or_insert_with(|| {
@@ -156,6 +154,13 @@ impl Sources {
         if let Some(&id) = self.ids.get(&peer) {
             self.get(id).busy_until = now + BUSY_FOR;
         }
+    }
+
+    /// Counts on `peer`, which must be a source, as if it had delivered.
+    pub fn prove(&mut self, peer: Validator) -> SourceId {
+        let id = self.ids[&peer];
+        self.get(id).is_proven = true;
+        id
     }
 
     pub fn get(&mut self, id: SourceId) -> &mut Source {

@@ -15,7 +15,7 @@ use super::Goal;
 use super::source::{SourceHistory, SourceId, Sources};
 use crate::tuning::fetch::{
     ACROSS_ODDS_MIN, ACROSS_SPARE_UNITS, BACKOFF_GAP, BACKOFF_REQUESTS, REQUEST_UNITS, SPARE_SHARE,
-    TRIAL_ODDS, TRIAL_UNITS, TRIALS_MAX,
+    TRIAL_ODDS, TRIAL_UNITS, TRIALS, TRIALS_MAX,
 };
 use crate::{Time, Validator};
 
@@ -167,6 +167,12 @@ impl Transfer {
         }
     }
 
+    /// Forgets the requests that `source` has let lapse, and stops backing off.
+    pub fn forgive(&mut self, source: SourceId) {
+        self.history.forget(source);
+        self.asks_in_vain = 0;
+    }
+
     /// The units for which the downlink should still be reserved.
     pub fn reserved_units(&self) -> f32 {
         self.outstanding.iter().map(|ask| f32::from(ask.owed) * ask.odds).sum()
@@ -230,7 +236,7 @@ impl Transfer {
             None => {
                 // Useless peers have idle links, so they are quick to be first in the line. Each
                 // that fails therefore makes way for two.
-                let trials_max = (sources.trials + self.trials_failed as usize).min(TRIALS_MAX);
+                let trials_max = (TRIALS + self.trials_failed as usize).min(TRIALS_MAX);
                 let source = sources.unproven(now, holders, &self.history, trials_max)?;
                 let is_busy = sources.get(source).is_busy(now);
                 let units = self.run(first, if is_busy { REQUEST_UNITS } else { TRIAL_UNITS });

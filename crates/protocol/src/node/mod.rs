@@ -33,7 +33,7 @@ pub use self::decide::precedence::lot as sample_lot;
 use self::readiness::Readiness;
 use self::restart_guard::RestartGuard;
 use self::roll_call::RollCall;
-pub use self::settings::{NodeSettings, OnDenial};
+pub use self::settings::{Confirm, NodeSettings};
 use self::slot::LiveSlot;
 use self::spread::{CheckedHeaders, RebuiltColumns};
 use crate::archive::Archive;
@@ -60,8 +60,7 @@ pub struct Node {
 impl Node {
     /// A node that has yet to hear from the chain.
     pub fn new(settings: NodeSettings) -> Self {
-        let (live, archive) =
-            (VecDeque::new(), Archive::new(settings.on_denial, settings.retention));
+        let (live, archive) = (VecDeque::new(), Archive::new(settings.retention));
         Self {
             settings,
             guard: None,
@@ -113,6 +112,9 @@ impl Node {
             self.linger(oldest);
         }
         debug_assert!(self.live_slot(info.slot).is_none(), "no slot is live twice");
+        if self.settings.confirm == Confirm::Always {
+            self.archive.confirm(env, info.slot);
+        }
         let slot = LiveSlot::new(env, info, readiness, self.settings, self.margin);
         self.live.push_back(if may_decide { slot } else { slot.without_verdict() });
         debug_assert!(self.live.len() <= SLOTS_LIVE_MAX);
@@ -168,6 +170,8 @@ impl Role for Node {
                 | Message::FetchPages { .. }
                 | Message::Cells(_)
                 | Message::Decline { .. }
+                | Message::Offer { .. }
+                | Message::Accept { .. }
                 | Message::Page(_)),
             ) => self.archive.receive(env, from, message),
             Some(message) => {
@@ -195,6 +199,11 @@ impl Role for Node {
             Input::Disk(DiskReply::CustodySaved { custody, result }) => {
                 if let Some(live) = self.live_slot(custody.slot()) {
                     live.custody_saved(env, &custody, &result);
+                }
+            }
+            Input::Disk(DiskReply::ColumnsHeld { slot, result: Ok(Some(_)) }) => {
+                if let Some(live) = self.live.iter_mut().find(|live| live.number() == slot) {
+                    live.advance(env, &mut self.archive);
                 }
             }
             Input::Computed(result) => self.computed(env, result),

@@ -15,7 +15,7 @@
 //! Invariant: the test never leads to "available". It can only keep a vote back.
 
 use super::roll_call;
-use super::settings::{NodeSettings, OnDenial};
+use super::settings::NodeSettings;
 use crate::tuning::VIEW_HONEST_SHARE_MIN;
 use crate::tuning::roll_call::DOWN_MAX;
 use crate::wire::VERSION;
@@ -118,7 +118,7 @@ impl Readiness {
     /// cannot pass while all that a node knows may be colluding or down.
     fn is_view_enough(&self, share: f64) -> bool {
         let Network { side, band_custodians, colluders_max, .. } = self.network;
-        let needs_roll_call = self.settings.on_denial == OnDenial::Refuse
+        let needs_roll_call = self.settings.needs_roll_call()
             && roll_call::is_needed(column_bands(side, self.validators, band_custodians));
         match needs_roll_call {
             true => share >= colluders_max.get() + DOWN_MAX,

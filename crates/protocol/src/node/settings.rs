@@ -1,30 +1,44 @@
 //! The choices that a node's operator makes.
 
 use std::fmt;
+use std::str::FromStr;
 use std::time::Duration;
 
 use larkspur_grid::{Line, LineId, Manifest};
 use larkspur_verdict::Silence;
 
-use crate::{RETENTION, Seeding};
+use crate::tuning::blobs::HOLD_LINK_TIME;
+use crate::{LinkRates, RETENTION, Seeding, capacity};
 
-/// What a committee member does when its samples verify but too many peers say "no".
-///
-/// It cannot tell false deniers from the honest victims of a withholding builder, so it has to
-/// choose which promise to keep.
+/// In which slots a node fetches the whole blob after its verdict, without being asked.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum OnDenial {
-    /// Say "unavailable". Nobody is ever fooled, but enough false deniers can stall the chain.
+pub enum Confirm {
+    /// In none. A member that was fooled through its link then never finds out.
+    Never,
+    /// As a member, if it had all its samples and passed only by silence, or not at all.
     #[default]
-    Refuse,
-    /// Fetch some whole columns, and say "available" if they pass. False denial stalls nothing,
-    /// but a coalition with the builder can fool a few members.
-    Download,
+    AsNeeded,
+    /// In every slot, as an exchange or a bridge might.
+    Always,
 }
 
-impl fmt::Display for OnDenial {
+impl Confirm {
+    const NAMES: [(Self, &str); 3] =
+        [(Self::Never, "never"), (Self::AsNeeded, "as-needed"), (Self::Always, "always")];
+}
+
+impl fmt::Display for Confirm {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(if *self == Self::Refuse { "refuse" } else { "download" })
+        f.write_str(Self::NAMES[*self as usize].1)
+    }
+}
+
+impl FromStr for Confirm {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let named = Self::NAMES.into_iter().find(|&(_, name)| name == text);
+        named.map(|(it, _)| it).ok_or("must be `never`, `as-needed` or `always`")
     }
 }
 
@@ -35,8 +49,11 @@ pub struct NodeSettings {
     pub retention: Duration,
     /// Whether it may say "available" on the ground of silence.
     pub silence: Silence,
-    /// See [`OnDenial`].
-    pub on_denial: OnDenial,
+    /// In which slots it fetches the whole blob after its verdict.
+    pub confirm: Confirm,
+    /// The longest blob that it tries to hold before the deadline. By default that follows from its
+    /// downlink, by [`capacity::holdable_bytes`].
+    pub holdable_bytes: Option<usize>,
     /// How it seeds, if it is a builder.
     pub seeding: Seeding,
     /// Unsafe: decide on samples alone. It exists to show what the roll call prevents.
@@ -48,6 +65,15 @@ pub struct NodeSettings {
 }
 
 impl NodeSettings {
+    /// The time that the blob of `manifest` takes on `link`, if it is short enough to be held
+    /// before the deadline.
+    pub(super) fn time_to_hold(&self, link: LinkRates, manifest: &Manifest) -> Option<Duration> {
+        let by_link = || capacity::holdable_bytes(link.down_bits_per_s);
+        let (length, limit) =
+            (manifest.layout().length(), self.holdable_bytes.unwrap_or_else(by_link));
+        (length <= limit).then(|| HOLD_LINK_TIME.mul_f64(length as f64 / limit.max(1) as f64))
+    }
+
     /// Whether "available" waits for the roll call. Only the lab can make this false.
     pub(super) fn needs_roll_call(&self) -> bool {
         #[cfg(feature = "unsafe-switches")]
@@ -72,11 +98,11 @@ pub(super) type ColumnCheck = fn(&Manifest, LineId, &[u8]) -> larkspur_grid::Res
 
 impl Default for NodeSettings {
     fn default() -> Self {
-        let (retention, on_denial) = (RETENTION, OnDenial::default());
         Self {
-            retention,
+            retention: RETENTION,
             silence: Silence::default(),
-            on_denial,
+            confirm: Confirm::default(),
+            holdable_bytes: None,
             seeding: Seeding::Auto,
             #[cfg(feature = "unsafe-switches")]
             skip_roll_call: false,

@@ -32,12 +32,15 @@ use crate::{
 pub(super) struct LiveSlot {
     slot: SlotContext,
     readiness: Readiness,
+    settings: NodeSettings,
     spread: Spread,
     sample_server: SampleServer,
     roll_call: RollCall,
     /// What gathers the samples. It is `None` once the verdict is reached, or if this run of the
     /// node may not reach one.
     decider: Option<Decider>,
+    /// Whether the blob is known to be short enough for members to hold it before the deadline.
+    is_holdable: bool,
     /// When custodians were first seen to have their columns, or will be taken to have them.
     out_at: Time,
     /// From when the measured supply is acted on. Each node draws its own moment.
@@ -76,6 +79,7 @@ impl LiveSlot {
             sample_server: SampleServer::default(),
             roll_call: RollCall::new(env, &slot, settings.silence),
             decider: Some(Decider::new(&slot, settings, margin)),
+            is_holdable: false,
             out_at: slot.info.start + OUT_AT_LATEST,
             supply_heeded_at: slot.info.start + env.rng.random_range(SUPPLY_HEEDED),
             reached: None,
@@ -86,6 +90,7 @@ impl LiveSlot {
             wake_at: env.now(),
             readiness,
             slot,
+            settings,
         }
     }
 
@@ -187,7 +192,7 @@ impl LiveSlot {
     }
 
     /// Takes every step that has become possible.
-    fn advance(&mut self, env: &mut Env, archive: &mut Archive) {
+    pub fn advance(&mut self, env: &mut Env, archive: &mut Archive) {
         if let (Some(header), Some(decider)) = (self.spread.header(), &mut self.decider) {
             decider.header_known(env, &self.slot, header);
         }
@@ -202,7 +207,7 @@ impl LiveSlot {
             }
             let (slot, signs) = (&self.slot, (&estimate, &self.roll_call));
             let reason = self.decider.as_mut().and_then(|it| it.advance(env, slot, signs, archive));
-            reason.into_iter().for_each(|reason| self.decide(reason));
+            reason.into_iter().for_each(|reason| self.decide(env, archive, reason));
         }
         self.set_timer();
     }
@@ -224,9 +229,13 @@ impl LiveSlot {
     /// Acts on a milestone of the spreading.
     fn reach(&mut self, env: &mut Env, archive: &mut Archive, milestone: Milestone) {
         let custody = match milestone {
-            Milestone::BadEncoding => return self.decide(Reason::BadEncoding),
-            Milestone::Equivocation => return self.decide(Reason::Equivocation),
-            Milestone::ManifestKnown(custody) => custody,
+            Milestone::BadEncoding => return self.decide(env, archive, Reason::BadEncoding),
+            Milestone::Equivocation => return self.decide(env, archive, Reason::Equivocation),
+            Milestone::ManifestKnown(custody) => {
+                self.is_holdable =
+                    self.settings.time_to_hold(env.link(), &custody.manifest).is_some();
+                custody
+            }
             Milestone::ColumnsRebuilt(custody) => {
                 self.sample_server.set_columns(&custody.lines);
                 env.use_disk(DiskRequest::SaveCustody(custody.clone()));
@@ -239,8 +248,12 @@ impl LiveSlot {
     }
 
     /// Settles the verdict, unless it is settled already or this run may not reach one.
-    fn decide(&mut self, reason: Reason) {
+    fn decide(&mut self, env: &mut Env, archive: &mut Archive, reason: Reason) {
         let Some(decider) = self.decider.take() else { return };
+        if decider.leaves_doubt(&self.slot, reason) {
+            archive.confirm(env, self.number());
+        }
+        archive.release_downlink(env, self.number());
         self.reached = Some(Verdict {
             slot: self.number(),
             header: self.spread.header().map(|header| header.id(&self.slot.context)),
@@ -323,7 +336,7 @@ impl LiveSlot {
     /// members can ask for enough samples to break the polls' pace, which suspends the roll call.
     pub fn next_message(&mut self, env: &mut Env, archive: &mut Archive) -> Option<Addressed> {
         let (number, is_in_time) = (self.number(), env.now() < self.slot.info.deadline());
-        let Self { spread, sample_server, roll_call, decider, .. } = self;
+        let Self { spread, sample_server, roll_call, decider, is_holdable, .. } = self;
         let message = (spread.next_message(env, Priority::Control))
             .or_else(|| roll_call.next_poll(env))
             .or_else(|| sample_server.next_urgent(number))
@@ -331,7 +344,7 @@ impl LiveSlot {
             .or_else(|| spread.next_message(env, Priority::Forward))
             .or_else(|| roll_call.next_yes())
             .or_else(|| spread.next_message(env, Priority::Redundant))
-            .or_else(|| archive.next_for_committee(env))
+            .or_else(|| is_holdable.then(|| archive.next_for_holding(env)).flatten())
             .or_else(|| spread.next_message(env, Priority::Repair))
             .or_else(|| is_in_time.then(|| sample_server.next_answer(number)).flatten())
             .or_else(|| roll_call.next_header())

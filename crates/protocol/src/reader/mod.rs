@@ -3,7 +3,8 @@
 //! A reader has no key, and needs no special node. It trusts the chain's word
 //! on who built the slot, and nothing else. It gets the builder's signed header and the manifest
 //! from whoever is nearest, and then the columns that hold its bytes. If their custodians do not
-//! deliver, it rebuilds them from the rows, or the blob from any half of the columns.
+//! deliver, it rebuilds them from the rows, or the blob from any half of the columns. Its
+//! last resort is a member who holds the whole blob.
 //!
 //! A long read checks each column as a whole, and asks for proofs only once one has been spoilt.
 //!
@@ -13,6 +14,7 @@
 
 mod absence;
 mod cookies;
+mod holders;
 mod plan;
 mod terms;
 
@@ -26,6 +28,7 @@ use rand_chacha::ChaCha12Rng;
 
 use self::absence::AbsencePoll;
 use self::cookies::CookieJar;
+use self::holders::HolderSearch;
 use self::plan::ReadPlan;
 pub use self::terms::{Progress, Read, ReadError, ReaderSetup, Retrieved};
 use crate::endpoint::Pacer;
@@ -42,6 +45,7 @@ pub struct Reader {
     fetcher: Fetcher,
     cookies: CookieJar,
     absence: AbsencePoll,
+    holders: HolderSearch,
     plan: Option<ReadPlan>,
     uplink: Pacer,
     /// Whether the last poll stopped for the pacer, and not for want of requests.
@@ -67,6 +71,7 @@ impl Reader {
             fetcher: Fetcher::new(subject, link.down_bits_per_s, rng.random()),
             absence: AbsencePoll::new(&mut rng, &read.slot.validators, network.colluders_max),
             cookies: CookieJar::new(read.slot.clone(), view, custodians, rng),
+            holders: HolderSearch::default(),
             plan: None,
             uplink: Pacer::new(link.up_bits_per_s),
             is_paced: false,
@@ -123,6 +128,7 @@ impl Reader {
                 self.absence.heard(peer, reason);
                 if reason == Declined::Busy {
                     self.fetcher.receive_busy(now, peer);
+                    self.holders.declined(peer);
                 }
                 Ok(())
             }
@@ -134,6 +140,12 @@ impl Reader {
                     && let Some(peer) = self.cookies.peer_at(from)
                 {
                     self.absence.heard(peer, Declined::Absent);
+                }
+                if outcome.is_ok()
+                    && let Some(peer) = self.cookies.peer_at(from)
+                    && self.holders.answered(peer)
+                {
+                    self.fetcher.add_holder(peer);
                 }
                 outcome
             }
@@ -150,8 +162,11 @@ impl Reader {
         }
         if self.stalls_at() <= now {
             self.widened_at = now;
-            let goals = self.plan.as_mut().map(ReadPlan::further_goals);
-            self.pursue(now, goals.unwrap_or_default());
+            let goals = self.plan.as_mut().map(ReadPlan::further_goals).unwrap_or_default();
+            if goals.is_empty() {
+                self.seek_holders();
+            }
+            self.pursue(now, goals);
         }
         while let Some(found) = self.fetcher.next_found().filter(|_| !self.is_finished) {
             self.take_in(now, found);
@@ -166,6 +181,14 @@ impl Reader {
         while let Some(holders) = self.fetcher.next_shortage() {
             self.cookies.seek(now, holders, &mut self.fetcher);
         }
+    }
+
+    /// Asks every member for the first page, or for the first pair of a column that is lacking.
+    fn seek_holders(&mut self) {
+        let lacking = self.plan.as_ref().and_then(|plan| plan.lacking().next());
+        let question =
+            lacking.map_or(Goal::Manifest, Goal::Line).request(self.read.slot.slot, 0..1);
+        self.holders.begin_round(&self.read.slot.committee, &question);
     }
 
     fn pursue(&mut self, now: Time, goals: Vec<Goal>) {
@@ -218,10 +241,15 @@ impl Reader {
         let Progress { done_bytes, total_bytes } = self.progress();
         match self.fetcher.header() {
             Some(_) => ReadError::TimedOut { done_bytes, total_bytes },
-            None if !self.absence.is_conclusive() => ReadError::Unanswered { asked, busy, absent },
+            None if !self.is_absent() => ReadError::Unanswered { asked, busy, absent },
             None if self.fetcher.saw_other_header() => ReadError::OtherHeader,
             None => ReadError::NoManifest { asked, absent },
         }
+    }
+
+    /// Whether the validators' word is that there is no such blob.
+    fn is_absent(&self) -> bool {
+        self.absence.is_conclusive() && !self.holders.has_met_busy
     }
 
     fn stalls_at(&self) -> Time {
@@ -230,7 +258,7 @@ impl Reader {
 
     fn gives_up_at(&self) -> Time {
         let patience = match self.fetcher.header() {
-            None if self.absence.is_conclusive() => self.read.patience.min(HEADER_PATIENCE),
+            None if self.is_absent() => self.read.patience.min(HEADER_PATIENCE),
             _ => self.read.patience,
         };
         self.started_at.unwrap_or_default() + patience
@@ -239,7 +267,17 @@ impl Reader {
     fn next_datagram(&mut self, now: Time) -> Option<(SocketAddr, Datagram)> {
         let mut requests = std::iter::from_fn(|| self.fetcher.next_request());
         let request = requests.find_map(|(peer, request)| self.cookies.wrap(peer, request));
-        request.or_else(|| self.cookies.next_probe(now))
+        request.or_else(|| self.next_for_member(now)).or_else(|| self.cookies.next_probe(now))
+    }
+
+    /// The next question for a member. One that has given no cookie is probed for it instead.
+    fn next_for_member(&mut self, now: Time) -> Option<(SocketAddr, Datagram)> {
+        std::iter::from_fn(|| self.holders.next_question()).find_map(|(member, question)| {
+            self.cookies.wrap(member, question).or_else(|| {
+                self.cookies.probe(now, member);
+                None
+            })
+        })
     }
 }
 

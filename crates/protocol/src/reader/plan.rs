@@ -112,7 +112,8 @@ impl ReadPlan {
         Progress { done_bytes, total_bytes: self.bytes.len() }
     }
 
-    fn lacking(&self) -> impl Iterator<Item = LineId> {
+    /// The columns that hold the bytes, and have not passed.
+    pub fn lacking(&self) -> impl Iterator<Item = LineId> {
         let lacking = self.parts.keys().filter(|column| !self.passed.contains_key(column));
         lacking.map(|&column| LineId::Column(column))
     }

@@ -5,8 +5,8 @@
 //! [`crate::wire`], in [`crate::roll_call::Schedule`], and beside [`crate::DEADLINE`].
 
 pub mod archive;
+pub mod blobs;
 mod builder;
-pub mod download;
 mod endpoint;
 pub mod fetch;
 pub mod reader;

@@ -12,11 +12,8 @@ pub const CACHE_IDLE: Duration = ms(6000);
 /// make again.
 pub const PAGES_IDLE: Duration = ms(500);
 
-/// The share of the uplink for committee members that download.
-pub const MEMBERS_SHARE: f64 = 0.6;
-/// The requests of downloading members that may wait. An honest slot takes about a hundred
-/// datagrams from a custodian.
-pub const MEMBERS_WAITING_MAX: usize = 512;
+/// A member is owed a band once, and one datagram in this many again, for what is lost.
+pub const MEMBERS_SPARE_SHARE: usize = 8;
 /// The share of the uplink for readers and for repair. A flood can make a node spend no more.
 pub const OPEN_SHARE: f64 = 0.5;
 /// The requests of readers and for repair that may wait, for the uplink and again for the disk: a

@@ -57,6 +57,10 @@ pub enum Message {
     Fetch(Fetch),
     /// "I will not answer one of your requests for pages or cells."
     Decline { slot: u64, reason: Declined },
+    /// "I hold the whole blob of this header. Do you lack your columns?"
+    Offer { slot: u64, header: HeaderTag },
+    /// "I do: send them, after the manifest if I lack that too."
+    Accept { slot: u64, lacks_manifest: bool },
 }
 
 /// Why a node does not answer a request for pages or cells.
@@ -191,6 +195,8 @@ impl Message {
             | Self::Header { slot, .. }
             | Self::FetchPages { slot, .. }
             | Self::Decline { slot, .. }
+            | Self::Offer { slot, .. }
+            | Self::Accept { slot, .. }
             | Self::Fetch(Fetch { slot, .. }) => Some(*slot),
         }
     }
@@ -215,6 +221,7 @@ impl Message {
                 Purpose::RollCall
             }
             Self::Fetch(_) | Self::Cells(_) | Self::Decline { .. } => Purpose::Custody,
+            Self::Offer { .. } | Self::Accept { .. } => Purpose::Custody,
         }
     }
 
@@ -268,6 +275,8 @@ impl Message {
             Self::FetchPages { .. } => 13,
             Self::Fetch(_) => 14,
             Self::Decline { .. } => 16,
+            Self::Offer { .. } => 20,
+            Self::Accept { .. } => 21,
             Self::Page(_) => PAGE,
             Self::Piece(_) => PIECE,
         }
@@ -317,6 +326,8 @@ impl Message {
                 out.put_slice(&[fetch.lines, fetch.bare.into()]);
             }
             Self::Decline { reason, .. } => out.put_u8(*reason as u8),
+            Self::Offer { header, .. } => out.put_slice(header),
+            Self::Accept { lacks_manifest, .. } => out.put_u8((*lacks_manifest).into()),
             Self::Greet { .. }
             | Self::Done { .. }
             | Self::NotYet { .. }
@@ -388,6 +399,8 @@ impl Message {
                 let reason = if input.bool()? { Declined::Absent } else { Declined::Busy };
                 Self::Decline { slot, reason }
             }
+            20 => Self::Offer { slot, header: input.array()? },
+            21 => Self::Accept { slot, lacks_manifest: input.bool()? },
             _ => return Err(Malformed),
         })
     }

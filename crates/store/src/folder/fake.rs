@@ -15,7 +15,7 @@ use super::pool::Chunk;
 use super::{File, Folder, Lock, Pool};
 
 const SECTOR_BYTES: usize = 512;
-/// A file's first write goes to the pool if it is at least this long.
+/// A write goes to the pool if it is at least this long, and all earlier ones to its file did.
 const POOLED_BYTES_MIN: usize = 4096;
 
 /// A way for a disk to be out of order.
@@ -50,7 +50,7 @@ type Change = Vec<(Box<str>, Option<Inode>)>;
 
 #[derive(Clone, Default)]
 struct Contents {
-    head: Option<Arc<Chunk>>,
+    head: Vec<Arc<Chunk>>,
     tail: Vec<u8>,
     durable_bytes: usize,
     sync_failed: bool,
@@ -170,11 +170,12 @@ impl Contents {
     }
 
     fn len(&self) -> usize {
-        self.head.as_deref().map_or(0, Chunk::len) + self.tail.len()
+        self.head.iter().map(|chunk| chunk.len()).sum::<usize>() + self.tail.len()
     }
 
     fn bytes(&self) -> Vec<u8> {
-        let mut bytes = self.head.as_deref().map_or_else(Vec::new, Chunk::bytes);
+        let mut bytes = Vec::with_capacity(self.len());
+        self.head.iter().for_each(|chunk| bytes.extend(chunk.bytes()));
         bytes.extend_from_slice(&self.tail);
         bytes
     }
@@ -263,8 +264,8 @@ impl File for FakeFile {
         let mut state = locked(&self.folder.0);
         state.step(true)?;
         let mut contents = locked(&self.inode);
-        if contents.len() == 0 && bytes.len() >= POOLED_BYTES_MIN {
-            contents.head = Some(state.pool.share(bytes));
+        if contents.tail.is_empty() && bytes.len() >= POOLED_BYTES_MIN {
+            contents.head.push(state.pool.share(bytes));
         } else {
             contents.tail.extend_from_slice(bytes);
         }

@@ -105,9 +105,14 @@ fn endpoint<R: Role>(
     endpoint
 }
 
-/// The network is too small for a roll call to prove anything.
+/// The network is too small for a roll call to prove anything. A node fetches a whole blob only if
+/// a story asks it to.
 fn node() -> Node {
-    Node::new(NodeSettings { skip_roll_call: true, ..NodeSettings::default() })
+    Node::new(NodeSettings {
+        skip_roll_call: true,
+        confirm: Confirm::Never,
+        ..NodeSettings::default()
+    })
 }
 
 impl TestNet {

@@ -12,7 +12,7 @@ use crate::file::Plan;
 use crate::input::hex;
 
 /// One message of each kind, and the envelope other than 0 that may carry it.
-const MESSAGES: [(&str, &str, &str); 18] = [
+const MESSAGES: [(&str, &str, &str); 20] = [
     ("Hello", "00 0102030405060708 bb*8 01 00 0a000001 0201 00 00*4 0301 01 00*15 01 0401", ""),
     ("Greet", "02 09000000", ""),
     ("Mates", "03 09000000 01000000 02010000", ""),
@@ -29,6 +29,8 @@ const MESSAGES: [(&str, &str, &str); 18] = [
     ("Fetch", "0e 09000000 0b00 0600 0200 03 00 00*160", REQUEST),
     ("Header", "0f 09000000 dd*148", ""),
     ("Decline", "10 09000000 01", ANSWER),
+    ("Offer", "14 09000000 dd*20", ""),
+    ("Accept", "15 09000000 01", ""),
     ("Piece", "40 02 09000000 0001 0300 05 02010000 cc*64 dd*80 ee", ""),
     ("Page", "41 03 09000000 0300 dd*148 eeff", ANSWER),
 ];

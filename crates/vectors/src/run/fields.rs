@@ -68,6 +68,10 @@ pub fn of_message(message: &Message) -> Value {
         Message::Decline { reason, .. } => {
             json!({"kind": "Decline", "reason": if *reason == Declined::Busy { "busy" } else { "absent" }})
         }
+        Message::Offer { header, .. } => json!({"kind": "Offer", "header_tag": hex(header)}),
+        Message::Accept { lacks_manifest, .. } => {
+            json!({"kind": "Accept", "lacks_manifest": lacks_manifest})
+        }
         Message::Piece(it) => {
             let mut proof = Vec::new();
             it.proof().encode(&mut proof);

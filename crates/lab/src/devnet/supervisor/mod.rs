@@ -27,7 +27,7 @@ use std::time::Duration;
 
 use larkspur_devchain::{ChainClient, ChainServer, ChainSetup, Deciding, Finaliser};
 use larkspur_node::runtime::system_time;
-use larkspur_protocol::{OnDenial, Time};
+use larkspur_protocol::Time;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 
@@ -155,7 +155,7 @@ fn lay_out(options: &Options) -> Result<(Layout, TcpListener, Plan, Arc<Populati
     let mut plan = Plan {
         scenario: options.scenario.clone(),
         world: options.world.clone(),
-        downloads_on_denial: options.on_denial == OnDenial::Download,
+        confirm: options.confirm.to_string(),
         seeding: options.seeding.to_string(),
         silence: options.silence.to_string(),
         shaping: options.shaping,

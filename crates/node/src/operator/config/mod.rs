@@ -14,6 +14,10 @@ use crate::error::InvalidSetting;
 use crate::gateway::ArchiveConfig;
 use crate::json::NetworkJson;
 
+const ON_DENIAL_ADVICE: &str = "has been removed, so delete this line. A member that is denied now \
+    always fetches the whole blob, and a builder makes its blobs small enough for that: see \
+    `holdable_bytes` in deploy/node.toml";
+
 /// Why a configuration file was refused.
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
@@ -47,9 +51,9 @@ pub struct Config {
     /// For how many seconds a node keeps and serves its lines of a blob.
     #[serde(default = "default_custody_s")]
     pub custody_s: u32,
-    /// Which promise to keep when many peers deny having their columns.
-    #[serde(default)]
-    pub on_denial: OnDenial,
+    /// A key that has been removed. It is still read, so that the error can say what to do.
+    #[serde(default, skip_serializing)]
+    pub on_denial: Option<String>,
     /// Whether a node may say "available" because few peers have said "not yet".
     #[serde(default)]
     pub silence: Silence,
@@ -102,7 +106,7 @@ impl Config {
         net: Network,
         chain: Chain,
     ) -> Self {
-        let (on_denial, link, discovery, http, gateway, archive, builder, log) = Default::default();
+        let (link, discovery, http, gateway, archive, builder, log) = Default::default();
         let (data_dir, network) = (default_data_dir(), net.into());
         Self {
             key_file,
@@ -110,7 +114,7 @@ impl Config {
             validator: validator.map(|number| number.0),
             data_dir,
             custody_s: default_custody_s(),
-            on_denial,
+            on_denial: None,
             silence: Silence::default(),
             holdable_bytes: None,
             seeding: Seeding::default(),
@@ -179,6 +183,7 @@ impl Config {
         let samples_max = net.side.get().pow(2) as u32 / 2;
         let discovers = discovery.listen.is_some();
         let rules = [
+            (self.on_denial.is_none(), "on_denial", ON_DENIAL_ADVICE),
             (is_rate(link.up_mbit), "link.up_mbit", rate),
             (is_rate(link.down_mbit), "link.down_mbit", rate),
             (is_rate(gateway.read_mbit), "gateway.read_mbit", rate),

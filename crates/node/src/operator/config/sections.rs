@@ -11,17 +11,6 @@ use crate::json::Hex;
 /// The port that rollups expect a gateway on.
 pub const HTTP_PORT: u16 = 3100;
 
-/// The values of `on_denial`, which [`larkspur_protocol::OnDenial`] explains.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum OnDenial {
-    /// Say "unavailable".
-    #[default]
-    Refuse,
-    /// Fetch columns, and say "available" if they pass.
-    Download,
-}
-
 /// The values of `silence`, which [`larkspur_protocol::Silence`] explains.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]

@@ -1,6 +1,7 @@
 //! The few bands that are in memory, ready to be served. Everything here has been checked.
 //!
-//! Invariant: it holds [`CACHED_BANDS`] at most, and a request never displaces the pinned one.
+//! Invariant: it holds [`CACHED_BANDS`] at most, of which one at most is a whole blob, and a
+//! request for a band never displaces the pinned one.
 
 use std::sync::Arc;
 
@@ -8,7 +9,7 @@ use larkspur_grid::{Axis, Line, LineId, PAGE_SHARD_BYTES, Pages, page_count};
 
 use crate::tuning::serve::{CACHE_IDLE, CACHED_BANDS, PAGES_IDLE};
 use crate::wire::{Hop, Page};
-use crate::{Custody, Env, HeaderId, Op, Time};
+use crate::{Band, Custody, Env, HeaderId, Op, Time};
 
 /// One band in memory.
 #[derive(Debug)]
@@ -56,6 +57,18 @@ impl BandCache {
         debug_assert!(self.items.len() <= CACHED_BANDS);
     }
 
+    /// Adds the columns of a whole blob, in place of any other blob.
+    pub fn put_blob(&mut self, now: Time, blob: Custody) {
+        self.items.retain(|item| !item.is_wider_than_band());
+        self.put(now, Axis::Column, blob);
+    }
+
+    /// The columns of `slot`, if enough of them are in memory to rebuild its blob.
+    pub fn blob(&self, slot: u64) -> Option<&Custody> {
+        let mut of_slot = self.items.iter().map(|it| &it.custody).filter(|it| it.slot() == slot);
+        of_slot.find(|it| it.lines.len() >= it.manifest.context().side.half())
+    }
+
     /// Any band of `slot` that is in memory, for the sake of its header and manifest.
     pub fn any(&self, slot: u64) -> Option<&Custody> {
         self.items.iter().map(|item| &item.custody).find(|custody| custody.slot() == slot)
@@ -100,6 +113,10 @@ impl BandCache {
 }
 
 impl Item {
+    fn is_wider_than_band(&self) -> bool {
+        self.custody.lines.len() > Band::width(self.custody.manifest.context(), self.axis).into()
+    }
+
     fn is_pinned(&self, pinned: u64) -> bool {
         (self.custody.slot(), self.axis) == (pinned, Axis::Column)
     }

@@ -8,13 +8,14 @@
 //! again. This is the "speak-up" defence of Walfish and others (SIGCOMM 2006).
 //!
 //! Two kinds of request go ahead of that lottery, and the chain bounds both: the cells that a
-//! peer's own row needs ([`Quotas`]), and a committee member's download before its deadline.
+//! peer's own row needs ([`Quotas`]), and a member's download of the blob ([`MemberQueue`]).
 //!
 //! Invariant: the chance that a request is served does not depend on any earlier request from the
 //! same address, and nothing that an asker has done keeps its request ahead of a later one.
 
 mod cache;
 mod lottery;
+mod members;
 mod quota;
 mod request;
 
@@ -24,17 +25,15 @@ use larkspur_grid::Axis;
 
 pub(super) use self::cache::BandCache;
 use self::lottery::{Lottery, Ticket};
+use self::members::MemberQueue;
 use self::quota::Quotas;
 pub(super) use self::quota::is_assigned_server;
 pub(super) use self::request::Request;
 use super::inventory::{AXES, Entry, Inventory};
 use crate::endpoint::Pacer;
-use crate::tuning::serve::{
-    DECLINES_MAX, DECLINES_SHARE, LOAD_GAP, MEMBERS_SHARE, MEMBERS_WAITING_MAX, OPEN_SHARE,
-    WAITING_MAX,
-};
+use crate::tuning::serve::{DECLINES_MAX, DECLINES_SHARE, LOAD_GAP, OPEN_SHARE, WAITING_MAX};
 use crate::wire::{Declined, Message};
-use crate::{Dropped, Env, OnDenial, Party, Time};
+use crate::{Dropped, Env, Party, Time, Validator};
 
 /// A share of the uplink.
 #[derive(Debug)]
@@ -95,12 +94,10 @@ impl Class {
 /// Decides which requests for pages and cells are answered, and in what order.
 #[derive(Debug)]
 pub(super) struct Scheduler {
-    on_denial: OnDenial,
-    /// Committee members before their deadline, on a network where they may have to download.
-    members: Class,
     /// Requests that are within a quota, and so sure of an answer.
     granted: VecDeque<Ticket>,
     quotas: Quotas,
+    members: MemberQueue,
     /// Every other request, from validators and readers alike.
     open: Class,
     /// Requests for bands that are not in memory. They have a lottery of their own, for the disk.
@@ -115,10 +112,9 @@ pub(super) struct Scheduler {
 }
 
 impl Scheduler {
-    pub fn new(on_denial: OnDenial) -> Self {
+    pub fn new() -> Self {
         Self {
-            on_denial,
-            members: Class::new(MEMBERS_WAITING_MAX, MEMBERS_SHARE),
+            members: MemberQueue::default(),
             granted: VecDeque::new(),
             quotas: Quotas::default(),
             open: Class::new(WAITING_MAX, OPEN_SHARE),
@@ -131,8 +127,19 @@ impl Scheduler {
         }
     }
 
-    /// Takes a request, if the node has what it is for. An error names this or another request
-    /// that will not be answered.
+    /// Whether what `request` is for is in memory, or in one of the node's bands on disk.
+    pub fn can_answer(
+        env: &Env,
+        (inventory, cache): (&Inventory, &mut BandCache),
+        request: &Request,
+    ) -> bool {
+        let entry = inventory.entries.get(&request.slot);
+        entry
+            .is_some_and(|it| is_cached(env, cache, request) || axis_on_disk(it, request).is_some())
+    }
+
+    /// Takes a request that it [can answer](Self::can_answer). An error names this or another
+    /// request that will not be answered.
     pub fn take(
         &mut self,
         env: &mut Env,
@@ -140,34 +147,22 @@ impl Scheduler {
         party: Party,
         request: Request,
     ) -> Result<(), Dropped> {
-        let (slot, source) = (request.slot, request.source());
-        let is_cached = match source {
-            Some(line) => cache.line(env.now(), slot, line).is_some(),
-            None => cache.any(slot).is_some(),
-        };
-        let entry = inventory.entries.get(&slot);
-        let Some(entry) = entry.filter(|it| is_cached || axis_on_disk(it, &request).is_some())
-        else {
-            // Only a reader draws any conclusion from this.
-            if source.is_none() && matches!(party, Party::Reader(_)) {
-                self.decline(env, party, slot, Declined::Absent);
-            }
-            return Err(Dropped::Misdirected);
-        };
+        let (slot, is_cached) = (request.slot, is_cached(env, cache, &request));
+        let entry = inventory.entries.get(&slot).ok_or(Dropped::Misdirected)?;
         let is_current = inventory.current(env.now()).is_some_and(|it| it.info.slot == slot);
-        let may_download =
-            self.on_denial == OnDenial::Download && env.now() < entry.info.deadline();
         let to_load = axis_on_disk(entry, &request).filter(|_| !is_cached);
         let ticket = Ticket { party, request, to_load, since: env.now() };
         let loser = match party {
             _ if !is_cached => self.uncached.enter(env, ticket),
-            Party::Peer(peer) if may_download && entry.info.in_committee(peer) => {
-                self.members.waiting.enter(env, ticket)
-            }
             Party::Peer(peer)
                 if is_current && self.quotas.claim(env, entry, peer, &ticket.request) =>
             {
                 self.granted.push_back(ticket);
+                None
+            }
+            Party::Peer(peer)
+                if is_current && self.members.claim(env, (entry, cache), peer, &ticket.request) =>
+            {
                 None
             }
             _ => self.open.waiting.enter(env, ticket),
@@ -222,27 +217,27 @@ impl Scheduler {
         cache: &mut BandCache,
     ) -> Option<(Party, Message)> {
         (self.declines.pop_front())
-            .or_else(|| self.members.next_answer(env, cache))
             .or_else(|| self.next_granted(env, cache))
+            .or_else(|| self.next_for_member(env, cache).map(|(to, it)| (Party::Peer(to), it)))
             .or_else(|| self.open.next_answer(env, cache))
     }
 
-    /// The next datagram for a committee member that downloads against the deadline.
-    pub fn next_for_committee(
+    /// The next datagram that is owed to a member who fetches the whole blob.
+    pub fn next_for_member(
         &mut self,
         env: &mut Env,
         cache: &mut BandCache,
-    ) -> Option<(Party, Message)> {
+    ) -> Option<(Validator, Message)> {
         self.members.next_answer(env, cache)
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        Time::earliest([self.members.resume_at, self.open.resume_at, self.load_at])
+        Time::earliest([self.open.resume_at, self.load_at])
     }
 
     /// Clears every timer. Whatever still has to wait sets its own anew.
     pub fn resume(&mut self) {
-        (self.members.resume_at, self.open.resume_at, self.load_at) = (None, None, None);
+        (self.open.resume_at, self.load_at) = (None, None);
     }
 
     fn next_granted(&mut self, env: &mut Env, cache: &mut BandCache) -> Option<(Party, Message)> {
@@ -260,12 +255,20 @@ impl Scheduler {
         Dropped::QueueFull
     }
 
-    fn decline(&mut self, env: &Env, party: Party, slot: u64, reason: Declined) {
+    /// Tells `party` that a request will not be answered, if the budget for that has room.
+    pub fn decline(&mut self, env: &Env, party: Party, slot: u64, reason: Declined) {
         let pacer = self.decline_budget.pacer(env);
         if pacer.is_ready(env.now()) && self.declines.len() < DECLINES_MAX {
             pacer.sent(env.now(), Declined::DATAGRAM_BYTES);
             self.declines.push_back((party, Message::Decline { slot, reason }));
         }
+    }
+}
+
+fn is_cached(env: &Env, cache: &mut BandCache, request: &Request) -> bool {
+    match request.source() {
+        Some(line) => cache.line(env.now(), request.slot, line).is_some(),
+        None => cache.any(request.slot).is_some(),
     }
 }
 

@@ -1,7 +1,7 @@
 //! Reaching the verdict: everything between this node's header and its decision.
 //!
-//! "Available" takes every sample, and then either the roll call or, where denials stand and the
-//! setting allows it, a download. Whatever has not come by the time to give up means "unavailable".
+//! "Available" takes every sample, and then a ground: the roll call's, or the whole blob on disk.
+//! Whatever has not come by the time to give up means "unavailable".
 //!
 //! | Module | What it does |
 //! |---|---|
@@ -9,7 +9,6 @@
 //! | `row` | rebuilds a sample from its row when its column band does not answer |
 //! | `sample_server` | holds other nodes' requests for samples, and answers them |
 //! | `precedence`, `sources` | whom to ask first, and whom to serve first |
-//! | `download` | fetches whole columns if the roll call is denied and the setting says so |
 //!
 //! Invariant: a [`Decider`] gives one verdict at most, and never "available" while a sample is
 //! missing. The live slot asserts both as it hands the verdict to the disk.
@@ -17,7 +16,6 @@
 //! The sampling is that of Al-Bassam, Sonnino and Buterin, *Fraud and Data Availability Proofs*
 //! (2018).
 
-mod download;
 pub(super) mod precedence;
 mod row;
 mod sample_server;
@@ -26,19 +24,29 @@ mod sources;
 
 use std::time::Duration;
 
-use larkspur_grid::{LineId, Position};
+use larkspur_grid::{LineId, Manifest, Position};
 use larkspur_verdict::Ground;
 
-use self::download::Download;
 pub(super) use self::sample_server::SampleServer;
 use self::sampler::Sampler;
 use super::context::{Addressed, Estimate, SlotContext};
 use super::roll_call::RollCall;
-use super::settings::{NodeSettings, OnDenial};
+use super::settings::{Confirm, NodeSettings};
 use crate::archive::Archive;
-use crate::tuning::download::DELAY;
-use crate::wire::{Cells, Message};
+use crate::tuning::blobs::{HOLD_FROM, HOLD_OVERHEAD};
+use crate::wire::Cells;
 use crate::{Custody, Dropped, Env, Header, Reason, Time, Validator};
+
+/// Whether a member has made up its mind about fetching the whole blob before the deadline.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Holding {
+    /// Samples are missing, so the data may not be out.
+    NotYet,
+    /// It does at this time, unless the roll call has passed by then.
+    Due(Time),
+    /// The download has begun, or the blob is too long for the time that is left.
+    Settled,
+}
 
 /// The part of a live slot that gathers the samples, and says when there is ground for a verdict.
 pub(super) struct Decider {
@@ -47,9 +55,7 @@ pub(super) struct Decider {
     sampler: Option<Sampler>,
     /// The header and the manifest.
     known: Option<Custody>,
-    /// From when a denial leads to a download: a little after the last sample.
-    download_from: Option<Time>,
-    download: Option<Download>,
+    holding: Holding,
 }
 
 impl Decider {
@@ -62,8 +68,7 @@ impl Decider {
             give_up_at: slot.info.deadline() - if slot.in_committee { margin } else { margin / 4 },
             sampler: None,
             known: None,
-            download_from: None,
-            download: None,
+            holding: Holding::NotYet,
         }
     }
 
@@ -82,13 +87,10 @@ impl Decider {
         custody.lines.iter().for_each(|column| sampler.take_from(env, column));
     }
 
-    /// Whether `cells` may be a sample, which is one cell, or part of the download, which comes in
-    /// pairs. Nothing ties a row's tree to the columns, so one cell with a path in a row is neither.
+    /// Whether `cells` may be a sample. Nothing ties a row's tree to the columns, so a cell with a
+    /// path in a row is none.
     pub fn wants(&self, cells: &Cells) -> bool {
-        match cells.count {
-            1 => self.sampler.is_some() && matches!(cells.line, LineId::Column(_)),
-            count => count == 2 && self.download.is_some(),
-        }
+        self.sampler.is_some() && cells.count == 1 && matches!(cells.line, LineId::Column(_))
     }
 
     /// Takes in cells that [`Decider::wants`].
@@ -99,11 +101,7 @@ impl Decider {
         from: Validator,
         cells: Cells,
     ) -> Result<(), Dropped> {
-        match (cells.count, &mut self.sampler, &mut self.download) {
-            (1, Some(sampler), _) => sampler.arrived(env, slot, from, cells),
-            (_, _, Some(download)) => download.receive(env, &Message::Cells(cells)),
-            _ => Err(Dropped::Misdirected),
-        }
+        self.sampler.as_mut().ok_or(Dropped::Misdirected)?.arrived(env, slot, from, cells)
     }
 
     /// Whether any sample has verified, which shows that the data is out.
@@ -130,16 +128,36 @@ impl Decider {
         if let Some(ground) = roll_call.ground().or(unchecked) {
             return Some(Reason::Available(ground));
         }
-        if self.settings.on_denial != OnDenial::Download || !slot.in_committee {
-            return None;
+        if archive.held(slot.info.slot) == Some(known.header.id(&slot.context)) {
+            return Some(Reason::Available(Ground::Held));
         }
-        let is_due = env.now() >= *self.download_from.get_or_insert(env.now() + DELAY);
-        if is_due && roll_call.is_denied() && self.download.is_none() {
-            self.download = Some(Download::new(env, slot, known, self.give_up_at));
+        // With one or two bands, a node's own columns are the blob, and are on their way.
+        if self.holding != Holding::Settled && slot.in_committee && slot.context.bands > 2 {
+            let hold_at = slot.info.start + HOLD_FROM;
+            self.holding =
+                if env.now() < hold_at { Holding::Due(hold_at) } else { Holding::Settled };
+            if self.holding == Holding::Settled && self.can_hold_in_time(env, &known.manifest) {
+                archive.confirm(env, slot.info.slot);
+                archive.release_downlink(env, slot.info.slot);
+            }
         }
-        let lines = self.download.take_if(|download| download.advance(env))?.into_columns();
-        archive.hand_on(env, &Custody { lines, ..known.clone() });
-        Some(Reason::Available(Ground::Held))
+        None
+    }
+
+    /// Whether a download that began now could end before the time to give up. One that cannot
+    /// would only fill the downlink, and so keep the roll call from passing by silence.
+    fn can_hold_in_time(&self, env: &Env, manifest: &Manifest) -> bool {
+        let on_link = self.settings.time_to_hold(env.link(), manifest);
+        on_link.is_some_and(|it| env.now() + it + HOLD_OVERHEAD <= self.give_up_at)
+    }
+
+    /// Whether the blob should be fetched after a verdict for this `reason`. That is so for a member
+    /// that has all its samples, and either trusted its link or found no ground at all.
+    pub fn leaves_doubt(&self, slot: &SlotContext, reason: Reason) -> bool {
+        use Reason::{Available, RollCallFailed};
+        matches!(reason, Available(Ground::Silence) | RollCallFailed)
+            && slot.in_committee
+            && self.settings.confirm != Confirm::Never
     }
 
     fn what_is_lacking(&self, roll_call: &RollCall) -> Reason {
@@ -159,13 +177,12 @@ impl Decider {
     }
 
     pub fn next_request(&mut self) -> Option<Addressed> {
-        let sample = self.sampler.as_mut()?.next_request();
-        sample.or_else(|| self.download.as_mut()?.next_message())
+        self.sampler.as_mut()?.next_request()
     }
 
     pub fn wake_at(&self) -> Time {
         let sampler = self.sampler.as_ref().and_then(Sampler::wake_at);
-        let timers = [sampler, self.download.as_ref().and_then(Download::wake_at)];
-        Time::earliest(timers).map_or(self.give_up_at, |at| at.min(self.give_up_at))
+        let hold_at = if let Holding::Due(at) = self.holding { Some(at) } else { None };
+        Time::earliest([sampler, hold_at]).map_or(self.give_up_at, |at| at.min(self.give_up_at))
     }
 }

@@ -256,11 +256,6 @@ impl Listener {
             .map(|_| count.map_or(Ground::Silence, |_| Ground::Counted))
     }
 
-    /// Whether the latest tally had too many noes, or the view is too thin for silence to pass.
-    pub fn is_denied(&self) -> bool {
-        self.heard.noes > self.heard.noes_allowed || self.rule.windows().next().is_none()
-    }
-
     pub fn heard(&self) -> Heard {
         self.heard
     }

@@ -227,11 +227,6 @@ impl RollCall {
         if let Listening::Over { ground, .. } = self.listening { ground } else { None }
     }
 
-    /// Whether the roll call is held up by what others say or hide, and not for want of time.
-    pub fn is_denied(&self) -> bool {
-        matches!(&self.listening, Listening::Now(listener) if listener.is_denied())
-    }
-
     /// What has been heard so far, and how the latest tally was judged.
     pub fn heard(&self) -> Heard {
         match &self.listening {

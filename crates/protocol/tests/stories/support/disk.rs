@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use larkspur_grid::Axis;
+use larkspur_grid::{Axis, Context, other_columns};
 use larkspur_protocol::{Custody, DiskError, DiskReply, DiskRequest, Header};
 use larkspur_protocol::{SyncedVerdict, Verdict};
 
@@ -19,7 +19,19 @@ pub struct Disk {
     /// The slots for which it has been given a verdict, whether or not it could keep it.
     pub decided: BTreeSet<u64>,
     pub bands: BTreeMap<(u64, Axis), Custody>,
+    /// The columns of each blob that is held, or is being fetched.
+    pub blobs: BTreeMap<u64, Custody>,
     pub evidence: BTreeMap<u64, [Header; 2]>,
+}
+
+fn is_whole(blob: &Custody) -> bool {
+    blob.lines.len() == blob.manifest.context().side.half()
+}
+
+fn with_all_columns(blob: &Custody) -> Custody {
+    let others = other_columns(&blob.manifest, blob.lines.iter().map(|line| &**line)).unwrap();
+    let lines = blob.lines.iter().cloned().chain(others.into_iter().map(Into::into)).collect();
+    Custody { lines, ..blob.clone() }
 }
 
 impl Disk {
@@ -44,6 +56,23 @@ impl Disk {
                 let slot = context.slot;
                 let result = self.bands.get(&(slot, axis)).cloned().ok_or(DiskError::Missing);
                 return Some(DiskReply::CustodyLoaded { slot, axis, result });
+            }
+            DiskRequest::HoldColumns { mut columns, earlier } => {
+                let (slot, context) = (columns.slot(), *columns.manifest.context());
+                let before = self.blobs.remove(&slot).filter(|_| earlier > 0);
+                columns.lines.extend(before.into_iter().flat_map(|it| it.lines));
+                let header = is_whole(&columns).then(|| columns.header.id(&context));
+                self.blobs.extend(room.is_ok().then_some((slot, columns)));
+                return Some(DiskReply::ColumnsHeld { slot, result: room.map(|()| header) });
+            }
+            DiskRequest::ListBlobs => {
+                let whole = self.blobs.values().filter(|blob| is_whole(blob));
+                let blobs = whole.map(|it| (it.slot(), it.header.id(it.manifest.context())));
+                return Some(DiskReply::BlobsListed(Ok(blobs.collect())));
+            }
+            DiskRequest::LoadBlob(Context { slot, .. }) => {
+                let result = self.blobs.get(&slot).map(with_all_columns).ok_or(DiskError::Missing);
+                return Some(DiskReply::BlobLoaded { slot, result });
             }
             DiskRequest::SaveEvidence { slot, headers } => _ = self.evidence.insert(slot, *headers),
             DiskRequest::ExpireCustody { before, .. } => self.bands.retain(|it, _| it.0 >= before),

@@ -119,9 +119,12 @@ impl TestNet {
         self.give(who, Input::Joined(slots.collect()));
     }
 
+    /// Starts a node that, as at full size, can hold an eighth of a full blob before the deadline.
     pub fn start_node(&mut self, who: Who, knows: impl FnMut(Who) -> bool) {
         let setup = self.population.setup(who, knows);
-        self.start(who, Endpoint::new(setup, Node::new(NodeSettings::default())));
+        let holdable_bytes = Some(self.population.network.side.capacity_bytes() / 8);
+        let settings = NodeSettings { holdable_bytes, ..NodeSettings::default() };
+        self.start(who, Endpoint::new(setup, Node::new(settings)));
     }
 
     pub fn start_builder(&mut self) {

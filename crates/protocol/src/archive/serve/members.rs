@@ -1,0 +1,75 @@
+//! What a custodian owes the members who fetch the current slot's whole blob.
+//!
+//! Colluders have most of the seats, and may all ask for the blob whether or not they need it. So a
+//! member is owed only the custodian's own band, only once, and only by its few
+//! [assigned servers](is_assigned_server) in that band. The member that has claimed least is served
+//! first. Whatever else a member asks for takes its chance with everybody's requests.
+//!
+//! Invariant: before a member's n-th datagram, no other member is sent many more than n.
+
+use std::collections::BTreeMap;
+
+use larkspur_grid::Axis;
+use rustc_hash::FxHashMap;
+
+use super::{BandCache, Request, is_assigned_server};
+use crate::archive::inventory::Entry;
+use crate::tuning::serve::{MEMBERS_SPARE_SHARE, REQUEST_LIFE};
+use crate::wire::{Message, REQUEST_DATAGRAMS_MAX};
+use crate::{Env, Time, Validator};
+
+/// The requests of members that are within what they are owed.
+#[derive(Debug, Default)]
+pub(super) struct MemberQueue {
+    slot: u64,
+    /// The datagrams that each member has claimed in that slot.
+    claimed: FxHashMap<Validator, usize>,
+    /// Each request and when it came, by what its member had claimed before it.
+    waiting: BTreeMap<(usize, Validator), (Request, Time)>,
+}
+
+impl MemberQueue {
+    /// Queues `request` if `peer` is still owed all of it, and says whether it did.
+    pub fn claim(
+        &mut self,
+        env: &Env,
+        (entry, cache): (&Entry, &BandCache),
+        peer: Validator,
+        request: &Request,
+    ) -> bool {
+        if self.slot != request.slot {
+            *self = Self { slot: request.slot, ..Self::default() };
+        }
+        let (band, me) = (entry.holding(Axis::Column).band, env.me().validator);
+        let is_owed = request.source().is_some_and(|line| band.contains(line))
+            && entry.info.in_committee(peer)
+            && is_assigned_server(&env.network(), &entry.info, me, peer);
+        let Some(known) = cache.any(self.slot).filter(|_| is_owed) else { return false };
+        let pairs = usize::from(band.width) * known.manifest.layout().used_rows().div_ceil(2);
+        let quota = pairs + pairs / MEMBERS_SPARE_SHARE + usize::from(REQUEST_DATAGRAMS_MAX);
+        let claimed = self.claimed.entry(peer).or_default();
+        let is_within = *claimed + request.datagrams_left() <= quota;
+        if is_within {
+            self.waiting.insert((*claimed, peer), (request.clone(), env.now()));
+            *claimed += request.datagrams_left();
+        }
+        is_within
+    }
+
+    /// The next datagram, passing over requests that their members no longer wait for.
+    pub fn next_answer(
+        &mut self,
+        env: &mut Env,
+        cache: &mut BandCache,
+    ) -> Option<(Validator, Message)> {
+        loop {
+            let mut first = self.waiting.first_entry()?;
+            let (member, (request, since)) = (first.key().1, first.get_mut());
+            let is_awaited = env.now().since(*since) < REQUEST_LIFE;
+            match is_awaited.then(|| request.next_answer(env, cache)).flatten() {
+                Some(answer) => return Some((member, answer)),
+                None => first.remove(),
+            };
+        }
+    }
+}

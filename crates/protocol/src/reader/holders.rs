@@ -1,0 +1,42 @@
+//! Finding a member who holds the whole blob, when the custodians do not have it.
+//!
+//! A builder can give its blob to one member and to nobody else, and that member may then rightly
+//! say "available". So a read that has run out of other ways asks every member for one datagram of
+//! what it lacks. Whoever sends it is then asked for the rest.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use crate::Validator;
+use crate::wire::Message;
+
+/// A search among the members of a slot's committee.
+#[derive(Default)]
+pub(super) struct HolderSearch {
+    /// The members who have not answered this round.
+    open: BTreeSet<Validator>,
+    unsent: VecDeque<(Validator, Message)>,
+    /// Whether a member has said that it is busy, as a holder does while it loads its blob.
+    pub has_met_busy: bool,
+}
+
+impl HolderSearch {
+    /// Begins a round in which each of `members` is sent `question`.
+    pub fn begin_round(&mut self, members: &[Validator], question: &Message) {
+        self.open = members.iter().copied().collect();
+        self.unsent = members.iter().map(|&member| (member, question.clone())).collect();
+    }
+
+    pub fn next_question(&mut self) -> Option<(Validator, Message)> {
+        self.unsent.pop_front()
+    }
+
+    /// Notes that `peer` has sent data, and says whether that answers this round's question.
+    pub fn answered(&mut self, peer: Validator) -> bool {
+        self.open.remove(&peer)
+    }
+
+    /// Notes that `peer` has said that it is busy.
+    pub fn declined(&mut self, peer: Validator) {
+        self.has_met_busy |= self.open.contains(&peer);
+    }
+}

@@ -1,0 +1,40 @@
+//! Fetching whole blobs, and handing them on.
+
+use std::time::Duration;
+
+use super::ms;
+
+/// The time in a slot before which no member fetches the blob. A healthy slot has passed by count
+/// by then.
+pub const HOLD_FROM: Duration = ms(1200);
+/// The time on the downlink that the largest blob which can be held takes. The rest of the time
+/// until a member gives up goes to round trips, syncs, and colluders who answer in part.
+pub const HOLD_LINK_TIME: Duration = ms(900);
+/// The time that a download takes on top of its time on the link, at best: a round trip to find
+/// custodians that serve, one for the data, and two syncs.
+pub const HOLD_OVERHEAD: Duration = ms(400);
+/// A download's share of the downlink. The rest is for the roll call, and for the node's own row.
+pub const DOWNLINK_SHARE: f64 = 0.96;
+/// How long a download may take if it was asked for after its live slot. It has to pause for the
+/// live slots in between.
+pub const LATE_PATIENCE: Duration = ms(24_000);
+/// The least time between two loads of a whole blob, which keeps them to a tenth of a core.
+pub const LOAD_GAP: Duration = ms(3000);
+
+/// How long after the live slot a handover begins, so that custodians who were only late have had
+/// their columns from their mates.
+pub const HANDOVER_DELAY: Duration = ms(1500);
+/// How long after a slot's start its blob may be handed on. Four rounds of a full blob take two
+/// minutes of a usual uplink if everybody accepts.
+pub const HANDOVER_SPAN: Duration = ms(300_000);
+/// A handover leaves honest custodians short of half of the columns once in two to this power.
+pub const HANDOVER_FAILURE_BITS: f64 = 20.0;
+/// One datagram in this many is sent on top in a handover, against loss.
+pub const HANDOVER_SPARE_SHARE: usize = 32;
+/// The least time from a round's last offer to the next round: the longest round trip, twice.
+pub const ROUND_GAP: Duration = ms(800);
+/// How long a custodian waits for the rest of its band before it saves part of it.
+pub const INTAKE_PAUSE: Duration = ms(1000);
+/// Acceptances of one slot's offers that may wait for the uplink. In a live slot's time an honest
+/// network makes a custodian about ten offers.
+pub const ACCEPTANCES_MAX: usize = 64;
