@@ -34,3 +34,29 @@ tests:
           - exp_labels: { instance: a, severity: page }
             exp_annotations:
               summary: The disk is full, failing or hung, so custody or votes are being lost. The node recovers when the disk does.
+
+  - name: an archive that was mended warns, and one that cannot be pages once
+    interval: 1m
+    input_series:
+      - { series: 'larkspur_gateway_mended_total{instance="a"}', values: 0 0 1x3 }
+      - { series: 'larkspur_gateway_missed_slots_total{instance="a"}', values: 0x5 }
+      - { series: 'larkspur_gateway_damaged_slots{instance="a"}', values: 0x5 }
+      - { series: 'larkspur_gateway_damaged_slots{instance="b"}', values: 2x5 }
+      - { series: 'larkspur_ready{instance="b"}', values: 0x5 }
+      - { series: 'larkspur_disk_failing{instance="b"}', values: 0x5 }
+      - { series: 'larkspur_custody_backlog_slots{instance="b"}', values: 0x5 }
+    alert_rule_test:
+      - { eval_time: 4m, alertname: LarkspurNotReady, exp_alerts: [] }
+      - { eval_time: 4m, alertname: LarkspurArchiveIncomplete, exp_alerts: [] }
+      - eval_time: 4m
+        alertname: LarkspurArchiveMended
+        exp_alerts:
+          - exp_labels: { instance: a, severity: warn }
+            exp_annotations:
+              summary: The archive had lost or damaged something of the last hour. That is mended, but older slots cannot be.
+      - eval_time: 4m
+        alertname: LarkspurArchiveDamaged
+        exp_alerts:
+          - exp_labels: { instance: b, severity: page }
+            exp_annotations:
+              summary: The archive has lost something that no custodian gives back. Restore the slots that the log names from a backup.

@@ -16,7 +16,9 @@ groups:
           summary: The disk is full, failing or hung, so custody or votes are being lost. The node recovers when the disk does.
 
       - alert: LarkspurNotReady
-        expr: larkspur_ready == 0 and larkspur_disk_failing == 0 and larkspur_custody_backlog_slots == 0
+        expr: |
+          larkspur_ready == 0 and larkspur_disk_failing == 0 and larkspur_custody_backlog_slots == 0
+            unless larkspur_gateway_archive_failing == 1 unless larkspur_gateway_damaged_slots > 0
         for: 1m
         labels: { severity: page }
         annotations:
@@ -91,6 +93,25 @@ groups:
         labels: { severity: page }
         annotations:
           summary: The gateway's archive is failing or behind. A slot that is not archived within its hour is lost to it.
+
+      - alert: LarkspurArchiveDamaged
+        expr: larkspur_gateway_damaged_slots > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: The archive has lost something that no custodian gives back. Restore the slots that the log names from a backup.
+
+      - alert: LarkspurArchiveMended
+        expr: increase(larkspur_gateway_mended_total[1h]) > 0
+        labels: { severity: warn }
+        annotations:
+          summary: The archive had lost or damaged something of the last hour. That is mended, but older slots cannot be.
+
+      - alert: LarkspurArchiveIncomplete
+        expr: increase(larkspur_gateway_missed_slots_total[1h]) > 0
+        labels: { severity: warn }
+        annotations:
+          summary: A gateway that keeps everything did not copy a blob within its hour. The log names the slot.
 
       - alert: LarkspurDecisionsMissing
         expr: larkspur_decision_gaps > 0 or larkspur_gateway_unsure_slots > 0

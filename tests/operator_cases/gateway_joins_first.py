@@ -16,7 +16,7 @@ fleet.wait_slots()
 
 fleet.chain.unreachable = {member.api for member in everybody if member is not gateway}
 each(Member.kill, everybody)
-shutil.rmtree(gateway.data / "archive", ignore_errors=True)
+shutil.rmtree(gateway.archive)
 (gateway.data / "verdicts").unlink()
 each(Member.start, everybody)
 fleet.wait_slots()

@@ -6,6 +6,7 @@ import os
 from harness import folder, free_port, output
 
 CHAIN = "0x" + os.urandom(32).hex()
+GRID = 16
 secret = os.urandom(32)
 (folder / "jwt.hex").write_text(secret.hex())
 
@@ -14,7 +15,7 @@ def network(nodes):
     return f"""
 [network]
 chain = "{CHAIN}"
-grid = 16
+grid = {GRID}
 committee = {nodes // 2}
 samples = 75
 

@@ -23,6 +23,7 @@ class Member:
     def __init__(self, name, port, command="node"):
         self.name, self.port, self.command = name, port, command
         self.data, self.process = folder / f"{name}.data", None
+        self.archive = folder / f"{name}.archive"
         self.api = chain_client.Node(f"http://127.0.0.1:{port}", by_hand.secret)
 
     def add_config(self, text):
@@ -76,16 +77,21 @@ class Absent:
 
 
 class FaultyChain(chain_client.Chain):
-    """The example client, except that it drops all that is meant for the clients in `unreachable`."""
+    """The example client, except that it drops all that is meant for the clients in `unreachable`.
 
-    unreachable = frozenset()
+    Those in `forgetful` are told only of new decisions, as if the others were more than an hour old.
+    """
+
+    unreachable = forgetful = frozenset()
 
     def announce(self, member, slot):
         if member not in self.unreachable:
             super().announce(member, slot)
 
     def tell_decisions(self, member, slot):
-        if member not in self.unreachable:
+        if member in self.forgetful and member not in self.unreachable:
+            member.call("/chain/v1/decisions", self.decisions[slot])
+        elif member not in self.unreachable:
             super().tell_decisions(member, slot)
 
 
@@ -103,7 +109,7 @@ class Fleet:
         self.nodes = list(map(Member, names, ports))
         self.gateways = self.nodes[:gateways]
         for gateway in self.gateways:
-            gateway.add_config("\n[gateway]\nenabled = true\n")
+            gateway.add_config(f'\n[archive]\nlocation = "{gateway.archive.name}"\n[gateway]\nenabled = true\n')
         each(Member.start, self.nodes)
         running = [node.api for node in self.nodes]
         self.chain = FaultyChain(self.builder.api, running, running + [Absent(size + 1 + n) for n in range(absent)])
@@ -139,6 +145,16 @@ class Fleet:
     def wait_until_ready(self, members):
         names = members[0].name + (f" and {len(members) - 1} more" if members[1:] else "")
         wait_for(f"ready: {names}", lambda: all(member.health() == 200 for member in members))
+
+    def add_gateway(self, name, archive=None, more="", **options):
+        """Starts a gateway that is not a validator, on a folder of its own unless `archive` names one."""
+        location = archive or folder / f"{name}.archive"
+        nodes, table = [node.port for node in self.nodes[:2]], f'location = "{location}"\n{more}'
+        gateway = Member(name, by_hand.configure_gateway(name, len(self.nodes), nodes, table), "gateway")
+        gateway.archive = location
+        gateway.start(**options)
+        self.chain.add(gateway.api)
+        return gateway
 
     def put(self, payload):
         """Has the first gateway confirm `payload`, trying again if told to. Gives its commitment."""

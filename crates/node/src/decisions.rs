@@ -15,10 +15,10 @@ const AGE_MAX: Duration = RETENTION.saturating_add(SLOT);
 /// How a decision contradicts what the chain said before.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum Contradiction {
-    #[error("slot {0} has been announced with other values")]
-    Announcement(u64),
     #[error("it contradicts the decision on slot {0}, and decisions are final")]
     Decision(u64),
+    #[error("it contradicts what this gateway's archive has of slot {0}, and decisions are final")]
+    Ledger(u64),
 }
 
 /// Recent decisions, by slot.
@@ -43,6 +43,11 @@ impl Decisions {
             self.0.pop_first();
         }
         Ok(true)
+    }
+
+    /// Forgets the decision on `slot`, so that it is missing again.
+    pub fn remove(&mut self, slot: u64) {
+        self.0.remove(&slot);
     }
 
     /// The decision on `slot`.

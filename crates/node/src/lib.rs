@@ -6,7 +6,7 @@
 //! | Module | What it is |
 //! |---|---|
 //! | [`json`], `error` | how values are written in JSON and TOML, and why a process fails |
-//! | [`runtime`] | the event loop, the UDP socket, and the threads for disks and computation |
+//! | [`runtime`], `compute` | the event loop, the UDP socket, and the threads for disks and computation |
 //! | `decisions`, `state`, `disk_watch` | what a process knows of the chain, its machine and its disk |
 //! | [`listener`] | the accept loop, TLS and uploads, for every TCP port |
 //! | [`discovery`] | peers, from one boot address |
@@ -17,6 +17,7 @@
 
 pub mod api;
 pub mod bundle;
+mod compute;
 mod decisions;
 pub mod discovery;
 mod disk_watch;

@@ -17,7 +17,7 @@ use prometheus::{
     Registry, TextEncoder,
 };
 
-use crate::gateway::GatewayStatus;
+use crate::gateway::retrieval::keeper::ArchiveStatus;
 use crate::json::reason_name;
 use crate::runtime::Observer;
 use crate::state::{NodeState, Outlook};
@@ -40,7 +40,7 @@ pub(crate) struct Gauges {
     pub slot: Option<u64>,
     pub peers: usize,
     pub missing_decisions: usize,
-    pub gateway: GatewayStatus,
+    pub archive: ArchiveStatus,
     pub view_share: f64,
     pub backlog: Backlog,
     pub queued_bytes: usize,
@@ -158,10 +158,26 @@ impl Metrics {
         now.gauge("latest_slot", gauges.slot.unwrap_or(0) as usize, "The last slot announced.");
         now.gauge("peers", gauges.peers, "Peers whose address is checked.");
         now.gauge("decision_gaps", gauges.missing_decisions, "Gaps in the last hour's decisions.");
-        let GatewayStatus { unsure_slots, unarchived_slots, archive_is_failing } = gauges.gateway;
-        now.gauge("gateway_unsure_slots", unsure_slots as usize, "Slots that rule out a 404.");
-        now.gauge("gateway_unarchived_slots", unarchived_slots, "Slots waiting to be archived.");
-        now.gauge("gateway_archive_failing", archive_is_failing.into(), "Whether writes fail.");
+        let archive = gauges.archive;
+        now.gauge(
+            "gateway_unsure_slots",
+            archive.unsure_slots as usize,
+            "Slots that rule out a 404.",
+        );
+        now.gauge(
+            "gateway_unarchived_slots",
+            archive.unarchived_slots,
+            "Slots waiting to be archived.",
+        );
+        now.gauge(
+            "gateway_damaged_slots",
+            archive.damaged_slots,
+            "Slots that could not be mended.",
+        );
+        now.gauge("gateway_archive_failing", archive.is_failing.into(), "Whether requests fail.");
+        now.counter("gateway_mended_total", "Times that a slot was mended.").inc_by(archive.mended);
+        now.counter("gateway_missed_slots_total", "Slots not copied in time.")
+            .inc_by(archive.missed);
         let help = "The share of the validators whose address is checked.";
         now.add(Gauge::new("view_ratio", help)).set(gauges.view_share);
         now.gauge("custody_backlog_slots", gauges.backlog.pending, "Slots still to be restored.");

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use larkspur_protocol::readiness::Abstention;
 use larkspur_protocol::{
@@ -14,6 +14,7 @@ use larkspur_protocol::{
     Output, RETENTION, SLOT, SlotInfo, SyncedVerdict, Time, ValidatorSet, Verdict, Vote,
 };
 use tokio::sync::{broadcast, watch};
+use tokio::time::Instant;
 
 use crate::decisions::{Contradiction, Decisions};
 use crate::runtime::{Observer, system_time};
@@ -67,10 +68,9 @@ pub(crate) struct Snapshot {
     pub sets: BTreeMap<u64, Arc<ValidatorSet>>,
     /// The earliest start of a slot that is yet to be announced. `None` until the chain answers.
     pub next_start_min: Option<Time>,
-    /// When the latest slot was due to be announced, and when that was heard.
-    announced: Option<(Time, Instant)>,
-    /// Whether the latest announcement was heard as it happened, and not in the join after a start.
-    pub is_in_step: bool,
+    /// For each slot that was announced as it happened, and not in the join or after a later one:
+    /// when that was due, and when it was heard.
+    announced: BTreeMap<u64, (Time, Instant)>,
 }
 
 impl Snapshot {
@@ -79,9 +79,11 @@ impl Snapshot {
         self.next_start_min.is_some_and(|next_start_min| now < next_start_min)
     }
 
-    /// The time that it must at least be by the chain's word, whatever this machine's clock says.
-    pub fn chain_time(&self) -> Time {
-        self.announced.map_or(Time(0), |(due, heard)| due + heard.elapsed())
+    /// The time at `instant` by the chain's word, whatever this machine's clock says, or `None` until
+    /// a slot has been announced as it happened. It goes by the most punctual one of the last hour.
+    pub fn chain_time(&self, instant: Instant) -> Option<Time> {
+        let by = |&(due, heard): &(Time, Instant)| due + (instant - heard) - (heard - instant);
+        self.announced.values().map(by).max()
     }
 
     /// Whether a slot is being decided at `now`, so that all other traffic should wait.
@@ -107,6 +109,12 @@ impl Snapshot {
         sets.map(|(_, set)| set).find(|set| !set.is_version_known())
     }
 
+    /// The decisions that this node lacks and could take, newest first. It cannot take one whose
+    /// validator set it has forgotten, or was never given.
+    pub fn missing_decisions(&self) -> impl Iterator<Item = u64> {
+        self.decisions.missing().filter(|&slot| self.set_of(slot).is_some())
+    }
+
     /// The validator set that the chain has named for `slot`.
     pub fn set_of(&self, slot: u64) -> Option<&Arc<ValidatorSet>> {
         self.sets.range(..=slot).next_back().map(|(_, set)| set)
@@ -114,14 +122,12 @@ impl Snapshot {
 
     fn announce(&mut self, info: &Arc<SlotInfo>) {
         self.next_start_min = self.next_start_min.max(Some(info.start + SLOT));
-        if self.slots.last_key_value().is_none_or(|(&newest, _)| newest < info.slot) {
-            self.announced = Some((info.start - NOTICE, Instant::now()));
-        }
         self.sets.insert(info.validators.first_slot(), info.validators.clone());
         self.slots.insert(info.slot, info.clone());
         while let Some(oldest) = self.slots.first_entry()
             && oldest.get().start + SLOTS_KEPT < info.start
         {
+            self.announced.remove(oldest.key());
             self.sets = self.sets.split_off(&oldest.remove().validators.first_slot());
         }
     }
@@ -213,16 +219,18 @@ impl NodeState {
     pub fn decide(&self, decision: &Arc<Decision>) -> Result<bool, Contradiction> {
         let (slot, mut outcome) = (decision.info.slot, Ok(false));
         self.snapshot.send_if_modified(|snapshot| {
-            outcome = match snapshot.slots.get(&slot) {
-                Some(info) if *info != decision.info => Err(Contradiction::Announcement(slot)),
-                _ => snapshot.decisions.add(decision),
-            };
+            outcome = snapshot.decisions.add(decision);
             if outcome == Ok(true) {
                 keep(&mut snapshot.decided_at, slot, system_time());
             }
             outcome == Ok(true)
         });
         outcome.inspect_err(|conflict| tracing::warn!(slot, %conflict, "a decision was refused"))
+    }
+
+    /// Takes back the decision on `slot`, which has turned out to contradict a gateway's ledger.
+    pub fn retract(&self, slot: u64) {
+        self.snapshot.send_modify(|snapshot| snapshot.decisions.remove(slot));
     }
 
     fn record(&self, now: Time, verdict: &Verdict) {
@@ -252,8 +260,10 @@ impl Observer for NodeState {
                 snapshot.sets.entry(set.first_slot()).or_insert_with(|| set.clone());
             }),
             Input::Slot(info) => self.snapshot.send_modify(|snapshot| {
+                if snapshot.slots.last_key_value().is_none_or(|(&newest, _)| newest < info.slot) {
+                    snapshot.announced.insert(info.slot, (info.start - NOTICE, Instant::now()));
+                }
                 snapshot.announce(info);
-                snapshot.is_in_step = true;
             }),
             Input::Disk(DiskReply::VerdictRecorded { slot, result }) => match result {
                 Ok(synced) => self.record(now, synced.verdict()),

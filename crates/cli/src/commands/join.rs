@@ -67,6 +67,7 @@ fn configure(arguments: &Arguments) -> Outcome<Config> {
     config.key_password_file = password_file;
     config.data_dir = PathBuf::from(arguments.config.file_stem().unwrap_or_default());
     config.data_dir.add_extension("data");
+    config.archive.location = config.data_dir.with_extension("archive").display().to_string();
     // The devnet's own gateway has `HTTP_PORT`, and a user may run both kinds of newcomer beside it.
     let usual_port = HTTP_PORT + if arguments.gateway_only { 2 } else { 1 };
     config.http.listen.set_port(arguments.http_port.unwrap_or(usual_port));

@@ -1,5 +1,6 @@
 //! The subcommands, one to a file. Each has an `Arguments` type and a `run` function.
 
+mod begin_ledger;
 mod get;
 mod keygen;
 mod node;
@@ -25,6 +26,8 @@ pub enum Command {
     Builder(node::Arguments),
     /// Run a gateway for rollups, which need not be a validator
     Gateway(node::Arguments),
+    /// Say, once for each archive, from which slot on its gateways answer
+    BeginLedger(begin_ledger::Arguments),
     /// Check, offline, a proof that a payload was published
     Verify(verify::Arguments),
     /// Make a secret key
@@ -41,6 +44,7 @@ impl Command {
             Self::Node(arguments) => node::run(arguments, run_node, connect),
             Self::Builder(arguments) => node::run(arguments, run_builder, connect),
             Self::Gateway(arguments) => node::run(arguments, run_gateway, connect),
+            Self::BeginLedger(arguments) => begin_ledger::run(arguments),
             Self::Verify(arguments) => verify::run(arguments),
             Self::Keygen(arguments) => keygen::run(arguments),
         }

@@ -15,19 +15,34 @@ use tokio::time::Instant;
 
 use super::access::{ApiKeys, authorise};
 use crate::bundle::{Digest, Payload};
-use crate::gateway::{Client, Commitment, Gateway, GetRefusal, Proof, PutRefusal};
+use crate::gateway::retrieval::finder::GetRefusal;
+use crate::gateway::{Client, Commitment, Gateway, Proof, PutRefusal};
 use crate::listener::http::Problem;
 use crate::listener::uploads::{Uploads, drain};
 use crate::metrics::Metrics;
 
+/// The longest input that the OP Stack derives from under a Keccak commitment.
+pub(crate) const OP_NODE_INPUT_BYTES_MAX: usize = 130_672;
+
+/// The limits on what is put.
+struct Limits {
+    uploads: Uploads,
+    keccak_bytes_max: usize,
+}
+
 /// The routes of a gateway. All of them need one of `keys`, if there are any.
-pub(crate) fn routes(gateway: Arc<Gateway>, keys: ApiKeys, metrics: Arc<Metrics>) -> Router {
-    let uploads = Arc::new(Uploads::new(gateway.payload_bytes_max()));
+pub(crate) fn routes(
+    gateway: Arc<Gateway>,
+    keys: ApiKeys,
+    keccak_bytes_max: usize,
+    metrics: Arc<Metrics>,
+) -> Router {
+    let limits = Limits { uploads: Uploads::new(gateway.payload_bytes_max()), keccak_bytes_max };
     Router::new()
         .route("/put", post(put_generic))
         .route("/put/", post(put_generic))
         .route("/put/{commitment}", post(put_keccak))
-        .route_layer(Extension(uploads))
+        .route_layer(Extension(Arc::new(limits)))
         .route("/get/{commitment}", get(get_payload))
         .route("/proof/{commitment}", get(get_proof))
         .route_layer(middleware::from_fn_with_state(Arc::new(keys), authorise))
@@ -64,16 +79,16 @@ fn parse(path: CommitmentInPath) -> Result<Commitment, Problem> {
 
 async fn put_generic(
     State(gateway): State<Arc<Gateway>>,
-    Extension(uploads): Extension<Arc<Uploads>>,
+    Extension(limits): Extension<Arc<Limits>>,
     Extension(client): Extension<Client>,
     body: Body,
 ) -> Result<Vec<u8>, Problem> {
-    Ok(put(&gateway, &uploads, &client, body, None).await?.to_bytes())
+    Ok(put(&gateway, &limits, &client, body, None).await?.to_bytes())
 }
 
 async fn put_keccak(
     State(gateway): State<Arc<Gateway>>,
-    Extension(uploads): Extension<Arc<Uploads>>,
+    Extension(limits): Extension<Arc<Limits>>,
     Extension(client): Extension<Client>,
     path: CommitmentInPath,
     body: Body,
@@ -82,7 +97,7 @@ async fn put_keccak(
         let problem = Problem::bad_request("a client's own commitment is 0x00 and 64 hex digits");
         return Err(drain(body, problem).await);
     };
-    put(&gateway, &uploads, &client, body, Some(digest)).await?;
+    put(&gateway, &limits, &client, body, Some(digest)).await?;
     Ok(keccak.to_bytes())
 }
 
@@ -90,28 +105,34 @@ async fn get_payload(
     State(gateway): State<Arc<Gateway>>,
     path: CommitmentInPath,
 ) -> Result<Bytes, Problem> {
-    Ok(gateway.retrieval.finder.get(&parse(path)?).await?)
+    Ok(gateway.finder.get(&parse(path)?).await?)
 }
 
 async fn get_proof(
     State(gateway): State<Arc<Gateway>>,
     path: CommitmentInPath,
 ) -> Result<Json<Proof>, Problem> {
-    Ok(Json(gateway.retrieval.finder.prove(&parse(path)?).await?))
+    Ok(Json(gateway.finder.prove(&parse(path)?).await?))
 }
 
 async fn put(
     gateway: &Gateway,
-    uploads: &Uploads,
+    Limits { uploads, keccak_bytes_max }: &Limits,
     client: &Client,
     body: Body,
     claimed: Option<Digest>,
 ) -> Result<Commitment, Problem> {
-    let prospect = uploads.declared_bytes(&body).and_then(|it| Ok(gateway.would_take(client, it)?));
+    let is_usable = |bytes| match claimed {
+        Some(_) if bytes > *keccak_bytes_max => Err(too_long_for_keccak(*keccak_bytes_max)),
+        _ => Ok(bytes),
+    };
+    let declared = uploads.declared_bytes(&body).and_then(is_usable);
+    let prospect = declared.and_then(|bytes| Ok(gateway.would_take(client, bytes)?));
     if let Err(problem) = prospect {
         return Err(drain(body, problem).await);
     }
     let payload = Payload::hash(uploads.receive(client.party, body).await?).await;
+    is_usable(payload.bytes.len())?;
     if claimed.is_some_and(|digest| digest != payload.digest) {
         return Err(Problem::bad_request("the commitment is not the Keccak-256 of the body"));
     }
@@ -119,6 +140,15 @@ async fn put(
     let (slot, bytes) = (place.slot, payload.bytes.len());
     tracing::info!(slot, bytes, client = client.name, "confirmed a put");
     Ok(Commitment::Generic(place, payload.digest))
+}
+
+/// A rollup's batcher would take such a put for done, and its nodes would never derive from it.
+fn too_long_for_keccak(bytes_max: usize) -> Problem {
+    let message = format!(
+        "op-node skips inputs of over {OP_NODE_INPUT_BYTES_MAX} bytes under Keccak commitments, so \
+         this gateway takes at most {bytes_max}; use smaller frames, or a generic commitment"
+    );
+    Problem::new(StatusCode::PAYLOAD_TOO_LARGE, message)
 }
 
 async fn measure(State(metrics): State<Arc<Metrics>>, request: Request, next: Next) -> Response {

@@ -24,6 +24,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::{decisions, jwt, notices};
+use crate::gateway::Gateway;
 use crate::json::{Decimal, Hex, SlotJson, ValidatorSetJson};
 use crate::listener::Party;
 use crate::listener::http::{Caller, Problem, parse_json};
@@ -48,10 +49,12 @@ pub(crate) struct ChainApi {
     pub jwt_secret: [u8; 32],
     pub state: NodeState,
     pub send_input: InputSender,
+    pub gateway: Option<Arc<Gateway>>,
 }
 
-struct Session {
-    api: ChainApi,
+/// One life of the node, as its consensus client knows it.
+pub(super) struct Session {
+    pub api: ChainApi,
     life: Hex<16>,
     /// What the chain has said, which is `None` until the join. The lock also keeps inputs in order
     /// on their way to the machine.
@@ -60,13 +63,14 @@ struct Session {
 
 /// The routes for a consensus client.
 pub(crate) fn routes(api: ChainApi) -> Router {
-    let others = notices::routes(api.state.clone()).merge(decisions::routes(api.state.clone()));
+    let others = notices::routes(api.state.clone());
     let session = Arc::new(Session { api, life: Hex(rand::random()), told: Mutex::default() });
     Router::new()
         .route("/chain/v1/status", get(status))
         .route("/chain/v1/join", post(join))
         .route("/chain/v1/validators", post(name_validators))
         .route("/chain/v1/slots", post(announce))
+        .route("/chain/v1/decisions", post(decisions::decide))
         .with_state(session.clone())
         .merge(others)
         .route_layer(middleware::from_fn_with_state(session, authenticate))
@@ -159,6 +163,30 @@ impl Session {
         Ok(StatusCode::NO_CONTENT)
     }
 
+    /// Completes the slot of a decision, and checks it and its `previous` against the announcements.
+    pub fn decided_slot(
+        &self,
+        text: SlotJson,
+        previous: Option<u64>,
+    ) -> Result<Arc<SlotInfo>, Problem> {
+        let told = self.told.lock().unwrap_or_else(PoisonError::into_inner).clone();
+        let told = told.filter(|told| told.registry.set_of(text.slot()).is_some());
+        let told = told.ok_or_else(|| must_join("the node has no validator set for that slot"))?;
+        let info = self.complete(text, &told.registry)?;
+        let before = told.slots.range(..info.slot).next_back().map(|(&slot, _)| slot);
+        if let Some(skipped) = before.filter(|_| before > previous) {
+            return Err(refuse(Conflict::Skipped(skipped)));
+        }
+        told.with(vec![info.clone()]).map_err(refuse)?;
+        Ok(info)
+    }
+
+    /// Whether the chain has named the validators of `slot`, and the node still remembers them.
+    pub fn has_set_of(&self, slot: u64) -> bool {
+        let told = self.told.lock().unwrap_or_else(PoisonError::into_inner);
+        told.as_ref().is_some_and(|told| told.registry.set_of(slot).is_some())
+    }
+
     /// Gives a slot its validator set, and checks what can be checked of one slot alone.
     fn complete(&self, text: SlotJson, registry: &Registry) -> Result<Arc<SlotInfo>, Problem> {
         let set = registry.set_of(text.slot()).ok_or(Conflict::NoSet(text.slot()));
@@ -192,6 +220,8 @@ enum Conflict {
     TooClose(u64, u64),
     #[error("slot {0} has no validator set; post one to /chain/v1/validators first")]
     NoSet(u64),
+    #[error("`previous` skips slot {0}, which has been announced")]
+    Skipped(u64),
     #[error(transparent)]
     Validators(#[from] Contradiction),
 }

@@ -1,28 +1,22 @@
 //! The route by which a consensus client says what the chain decided.
 //!
-//! No verdict depends on it, and it needs only the slot's validator set. Its answer names the
-//! newest decision that the node lacks, so one loop in the client fills any gap, and a restarted
-//! node's whole hour.
+//! No verdict depends on it. Its answer names the newest decision that the node lacks, so one loop
+//! in the client fills any gap, and a restarted node's whole hour. A decision is checked against the
+//! announcements, a gateway's ledger and the other decisions before anything changes.
 
 use std::sync::Arc;
-use std::time::Duration;
 
+use axum::Json;
 use axum::body::Bytes;
 use axum::extract::State;
 use axum::http::StatusCode;
-use axum::routing::post;
-use axum::{Json, Router};
 use larkspur_protocol::{Certificate, Decision, HeaderId, Signature, Validator};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use super::chain::Session;
 use crate::json::{Decimal, Hex, SlotJson};
 use crate::listener::http::{Problem, parse_json};
-use crate::runtime::system_time;
-use crate::state::NodeState;
-
-/// How far this node's clock may be behind. A start beyond that is wrong, and would hide all gaps.
-const START_AHEAD_MAX: Duration = Duration::from_secs(60);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -59,23 +53,23 @@ impl From<CertificateJson> for Certificate {
     }
 }
 
-pub(super) fn routes(state: NodeState) -> Router {
-    Router::new().route("/chain/v1/decisions", post(decide)).with_state(state)
-}
-
-async fn decide(State(state): State<NodeState>, body: Bytes) -> Result<Json<Value>, Problem> {
+pub(super) async fn decide(
+    State(session): State<Arc<Session>>,
+    body: Bytes,
+) -> Result<Json<Value>, Problem> {
     let DecisionJson { slot, previous, accepted } = parse_json(&body)?;
-    let unknown = "the node has no validator set for that slot; read /chain/v1/status and join";
-    let set = state.read(|snapshot| snapshot.set_of(slot.slot()).cloned());
-    let set = set.ok_or(Problem::new(StatusCode::PRECONDITION_FAILED, unknown))?;
-    let decision = Decision {
-        info: Arc::new(slot.with(set)),
-        previous: previous.map(|slot| slot.0),
-        accepted: accepted.map(Certificate::from),
-    };
+    let previous = previous.map(|slot| slot.0);
+    let info = session.decided_slot(slot, previous)?;
+    let decision = Arc::new(Decision { info, previous, accepted: accepted.map(Certificate::from) });
     check(&decision).map_err(Problem::bad_request)?;
-    state.decide(&Arc::new(decision)).map_err(|it| Problem::new(StatusCode::CONFLICT, it))?;
-    let missing = state.read(|snapshot| snapshot.decisions.missing().next());
+    let conflict = |contradiction| Problem::new(StatusCode::CONFLICT, contradiction);
+    if let Some(gateway) = &session.api.gateway {
+        gateway.ledger.vet(&decision).await.map_err(conflict)?;
+    }
+    session.api.state.decide(&decision).map_err(conflict)?;
+    let missing = session.api.state.read(|snapshot| snapshot.decisions.missing().next());
+    // The client would be refused, were it asked for a slot whose validators the node does not have.
+    let missing = missing.filter(|&slot| session.has_set_of(slot));
     Ok(Json(json!({ "missing": missing.map(Decimal) })))
 }
 
@@ -83,8 +77,6 @@ fn check(Decision { info, previous, accepted }: &Decision) -> Result<(), &'stati
     let mut votes = accepted.iter().flat_map(|certificate| &certificate.votes);
     if previous.is_some_and(|previous| previous >= info.slot) {
         Err("`previous` must be an earlier slot")
-    } else if info.start > system_time() + START_AHEAD_MAX {
-        Err("the slot has not started")
     } else if accepted.as_ref().is_some_and(|certificate| certificate.votes.is_empty()) {
         Err("an accepted header needs votes")
     } else if votes.any(|(voter, _)| !info.in_committee(*voter)) {

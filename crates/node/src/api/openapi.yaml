@@ -120,7 +120,7 @@ paths:
       summary: Whether the node is ready
       responses:
         "200": { description: Ready., content: &health { application/json: { schema: { $ref: "#/components/schemas/Health" } } } }
-        "206": { description: "It cannot decide the next slot, or is waiting for the chain, for peers, or for its custody to be restored.", content: *health }
+        "206": { description: "It cannot decide the next slot, or is waiting for the chain, for peers, or for its custody to be restored. Or its gateway's archive is failing or damaged.", content: *health }
         "503": { description: "The disk is failing or hung, the chain is silent, or this program must be upgraded.", content: *health }
   /metrics:
     get:
@@ -254,7 +254,7 @@ paths:
         content: { application/json: { schema: { $ref: "#/components/schemas/Decision" } } }
       responses:
         "200":
-          description: Taken. `missing` is the newest decision of the last hour that the node lacks.
+          description: Taken. `missing` is the newest decision of the last hour that the node lacks and could take.
           content:
             application/json:
               schema:
@@ -334,7 +334,7 @@ components:
     slow: { description: The body took more than a minute to arrive., content: *error }
     contradiction: { description: It contradicts earlier input. Nothing has changed., content: *error }
     mustJoin: { description: The node has restarted. Read the status and join., content: *error }
-    tooLarge: { description: The payload does not fit a blob., content: *error }
+    tooLarge: { description: "The payload does not fit a blob, or is too long for a Keccak commitment.", content: *error }
     quotaSpent: { description: "The API key's quota is spent. `Retry-After` says for how long.", content: *error }
     busy: { description: Too much is waiting., content: *error }
     notNow: { description: Not now. Try again or use another node., content: *error }

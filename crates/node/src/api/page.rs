@@ -61,7 +61,7 @@ async fn recent_slots(
     // The lengths are under another lock, which must not be waited for while the snapshot is held.
     for SlotOutcome { slot, decision, .. } in &mut slots {
         if let Some(decision) = decision {
-            decision.length = gateway.retrieval.blob_length(slot.0).map(Decimal);
+            decision.length = gateway.finder.blob_length(slot.0).map(Decimal);
         }
     }
     Json(slots)

@@ -22,6 +22,7 @@ use serde_json::json;
 use crate::bundle::OfferServer;
 use crate::disk_watch::DiskWatch;
 use crate::gateway::Gateway;
+use crate::gateway::retrieval::keeper::ArchiveStatus;
 use crate::json::{ContactJson, Decimal, FIRST_VERSION, Hex, IdentityJson, NetworkJson, SlotJson};
 use crate::listener::http::Problem;
 use crate::metrics::{Gauges, Metrics};
@@ -88,10 +89,26 @@ enum Unready {
     Abstaining(u64, Abstention),
     #[error("restoring custody")]
     Restoring,
+    #[error("the gateway's archive is failing, so puts are refused")]
+    ArchiveFailing,
+    #[error("the gateway's archive is damaged in {0} slots, which the log names")]
+    ArchiveDamaged(usize),
 }
 
 impl Parts {
+    fn archive(&self) -> ArchiveStatus {
+        self.gateway.as_ref().map(|gateway| gateway.keeper.status()).unwrap_or_default()
+    }
+
     fn unready(&self) -> Option<Unready> {
+        self.node_unready().or_else(|| match self.archive() {
+            ArchiveStatus { is_failing: true, .. } => Some(Unready::ArchiveFailing),
+            ArchiveStatus { damaged_slots: 0, .. } => None,
+            ArchiveStatus { damaged_slots, .. } => Some(Unready::ArchiveDamaged(damaged_slots)),
+        })
+    }
+
+    fn node_unready(&self) -> Option<Unready> {
         let disk = self.disk.as_ref().and_then(|disk| disk.trouble()).map(Unready::Disk);
         disk.or(self.state.read(|snapshot| match snapshot.next_start_min {
             None => Some(Unready::NotJoined),
@@ -123,8 +140,8 @@ impl Parts {
             disk_failing: matches!(unready, Some(Unready::Disk(_))),
             slot,
             peers,
-            missing_decisions: self.state.read(|snapshot| snapshot.decisions.missing().count()),
-            gateway: self.gateway.as_ref().map(|it| it.retrieval.status()).unwrap_or_default(),
+            missing_decisions: self.state.read(|snapshot| snapshot.missing_decisions().count()),
+            archive: self.archive(),
             backlog: self.state.read(|snapshot| snapshot.backlog).unwrap_or_default(),
             queued_bytes: self.offers.as_ref().map_or(0, |offers| offers.queued_bytes()),
             blob_bytes_max: self.offers.as_ref().map_or(0, |offers| offers.blob_bytes_max()),
@@ -147,6 +164,8 @@ async fn health(State(parts): State<Arc<Parts>>) -> impl IntoResponse {
         (parts.unready(), parts.gauges());
     let status = match unready {
         None => StatusCode::OK,
+        // Gets may still succeed, so a load balancer should not drop every gateway on the archive.
+        Some(Unready::ArchiveFailing | Unready::ArchiveDamaged(_)) => StatusCode::PARTIAL_CONTENT,
         Some(
             Unready::NotJoined | Unready::ThinView | Unready::Abstaining(..) | Unready::Restoring,
         ) => StatusCode::PARTIAL_CONTENT,

@@ -17,6 +17,8 @@ use bytes::{Buf, BufMut, Bytes};
 use larkspur_grid::Side;
 use sha3::{Digest as _, Keccak256};
 
+use crate::compute::compute;
+
 const MAGIC: [u8; 8] = *b"LARKSPR\x01";
 pub(super) const HEAD_BYTES: usize = MAGIC.len() + 4;
 pub(super) const ENTRY_BYTES: usize = 32 + 4;
@@ -66,12 +68,12 @@ impl Payload {
     /// Makes a payload, hashing it off the event loop, because a full blob takes a tenth of a
     /// second.
     pub async fn hash(bytes: Bytes) -> Self {
-        tokio::task::spawn_blocking(|| Self::new(bytes)).await.expect("hashing does not panic")
+        compute(bytes.len(), || Self::new(bytes)).await
     }
 }
 
 /// Writes a bundle over the start of `blob`, which grows if it has to.
-pub(super) fn pack(payloads: &[Payload], blob: &mut Vec<u8>) {
+pub(crate) fn pack(payloads: &[Payload], blob: &mut Vec<u8>) {
     let lengths = payloads.iter().map(|payload| ENTRY_BYTES + payload.bytes.len());
     blob.resize(blob.len().max(HEAD_BYTES + lengths.sum::<usize>()), 0);
     let mut out = &mut blob[..];

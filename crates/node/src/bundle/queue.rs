@@ -35,7 +35,7 @@ const BLOBS_MAX: usize = 5;
 /// pass it, so behind more it would wait longer than a gateway's clients do by default.
 const BLOBS_AHEAD_MAX: usize = 2;
 /// How long an offer stands. By then its gateway has renewed it, or has gone to another builder.
-const OFFER_STANDS: Duration = SLOT.saturating_mul(2);
+pub(crate) const OFFER_STANDS: Duration = SLOT.saturating_mul(2);
 
 /// Who offered a payload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -12,13 +12,13 @@
 
 mod admission;
 mod commitment;
-mod offer;
+pub(crate) mod offer;
 #[cfg(test)]
 mod overload_tests;
 mod proof;
 mod put;
 mod quota;
-mod retrieval;
+pub(crate) mod retrieval;
 
 pub(crate) use self::admission::{Client, PutRefusal};
 pub use self::commitment::{Commitment, NotACommitment, Place};
@@ -26,5 +26,8 @@ pub(crate) use self::offer::root_cause;
 pub use self::proof::{Proof, ProofError, Trusted};
 pub(crate) use self::put::Gateway;
 pub(crate) use self::quota::Quota;
-pub(crate) use self::retrieval::{Archive, GatewayStatus, GetRefusal};
-pub use self::retrieval::{ArchiveConfig, read_from_custodians};
+pub use self::retrieval::custodians::read_from_custodians;
+pub use self::retrieval::store::ArchiveConfig;
+
+/// This machine's clock, which may be wrong and may step.
+pub(crate) type Clock = std::sync::Arc<dyn Fn() -> larkspur_protocol::Time + Send + Sync>;

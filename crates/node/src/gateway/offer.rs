@@ -4,9 +4,10 @@
 //! that the client may answer by trying again.
 
 use std::error::Error;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use async_trait::async_trait;
 use bytes::Bytes;
 use larkspur_protocol::{PublicKey, SLOT, SlotInfo};
 use reqwest::StatusCode;
@@ -16,7 +17,7 @@ use tokio::time::{Instant, timeout};
 use crate::bundle::{Payload, offer_url};
 use crate::listener::tls::SelfSigned;
 
-/// Offers in progress. The rest wait, and then reuse their connections.
+/// Offers in progress to one builder. The rest wait, and then reuse their connections.
 const OFFERS_MAX: usize = 64;
 /// How long a builder may take to say whether it has a payload already.
 const RENEWAL_TIMEOUT: Duration = Duration::from_secs(4);
@@ -25,7 +26,7 @@ const UPLOAD_TIMEOUT: Duration = SLOT.saturating_mul(2);
 
 /// What came of an offer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Answer {
+pub(crate) enum Answer {
     /// The builder says that the payload is in its queue.
     Queued,
     /// The builder says that the next blobs are spoken for.
@@ -48,35 +49,52 @@ impl Answer {
     }
 }
 
-/// The gateway's connections to builders.
-pub(super) struct Builders {
+/// The slots' builders, as a gateway reaches them.
+#[async_trait]
+pub(crate) trait Builders: Send + Sync {
+    /// Offers the payload of `client` to the builder of a slot. One that `is_urgent` goes before
+    /// this gateway's others.
+    async fn offer(
+        &self,
+        info: &SlotInfo,
+        client: u64,
+        payload: &Payload,
+        is_urgent: bool,
+    ) -> Answer;
+
+    /// Whether offers have failed for longer than one builder's absence explains.
+    fn are_out_of_reach(&self) -> bool;
+}
+
+/// The gateway's connections to builders' offer ports.
+pub(crate) struct OfferPorts {
     identity: SelfSigned,
-    in_progress: Semaphore,
-    /// A client for the latest builder, which trusts that builder's key and no other.
-    latest: Mutex<Option<(PublicKey, reqwest::Client)>>,
+    latest: Mutex<Option<Link>>,
     /// The first and the latest failure since a builder last answered.
     outage: Mutex<Option<(Instant, Instant)>>,
 }
 
-impl Builders {
-    /// `seed` is the key by which builders know this gateway.
-    pub fn new(seed: &[u8; 32]) -> Self {
-        let (identity, in_progress) = (SelfSigned::new(seed), Semaphore::new(OFFERS_MAX));
-        Self { identity, in_progress, latest: Mutex::default(), outage: Mutex::default() }
-    }
+/// The connections to one builder, which trust its key and no other.
+#[derive(Clone)]
+struct Link {
+    builder: PublicKey,
+    http: reqwest::Client,
+    /// Each builder has its own, so one that stalls uploads holds up no offer to another.
+    in_progress: Arc<Semaphore>,
+}
 
-    /// Offers the payload of `client` to the builder of a slot. One that `is_urgent` goes before
-    /// this gateway's others.
-    pub async fn offer(
+#[async_trait]
+impl Builders for OfferPorts {
+    async fn offer(
         &self,
         info: &SlotInfo,
         client: u64,
         payload: &Payload,
         is_urgent: bool,
     ) -> Answer {
-        let (builder, key) = (info.builder.address, info.builder.key);
-        let (url, http) =
-            (offer_url(builder, client, payload.digest, is_urgent), self.client_of(key));
+        let builder = info.builder.address;
+        let url = offer_url(builder, client, payload.digest, is_urgent);
+        let Link { http, in_progress, .. } = self.link_to(info.builder.key);
         let send = async |body: Bytes, timeout| {
             let answer = http.put(&url).timeout(timeout).body(body).send().await?;
             // A connection is used again only if its answer has been read. A long one is not.
@@ -87,7 +105,7 @@ impl Builders {
             Ok::<_, reqwest::Error>(status)
         };
         let exchange = async {
-            let _turn = self.in_progress.acquire().await;
+            let _turn = in_progress.acquire().await;
             match send(Bytes::new(), RENEWAL_TIMEOUT).await? {
                 StatusCode::NOT_FOUND => send(payload.bytes.clone(), UPLOAD_TIMEOUT).await,
                 status => Ok(status),
@@ -107,6 +125,17 @@ impl Builders {
         Answer::None
     }
 
+    fn are_out_of_reach(&self) -> bool {
+        self.outage().is_some_and(|(first, latest)| latest >= first + SLOT)
+    }
+}
+
+impl OfferPorts {
+    /// `seed` is the key by which builders know this gateway.
+    pub fn new(seed: &[u8; 32]) -> Self {
+        Self { identity: SelfSigned::new(seed), latest: Mutex::default(), outage: Mutex::default() }
+    }
+
     /// Records that a payload could not be offered, and warns when an outage begins.
     fn note_failure(&self, why: &str) {
         let (mut outage, now) = (self.outage(), Instant::now());
@@ -118,22 +147,18 @@ impl Builders {
         *outage = Some((ongoing.map_or(now, |(first, _)| first), now));
     }
 
-    /// Whether offers have failed for longer than one builder's absence explains.
-    pub fn are_out_of_reach(&self) -> bool {
-        self.outage().is_some_and(|(first, latest)| latest >= first + SLOT)
-    }
-
-    fn client_of(&self, builder: PublicKey) -> reqwest::Client {
+    fn link_to(&self, builder: PublicKey) -> Link {
         let mut latest = self.latest.lock().unwrap_or_else(PoisonError::into_inner);
-        latest.take_if(|(key, _)| *key != builder);
+        latest.take_if(|link| link.builder != builder);
         let connect = || {
             let http = reqwest::Client::builder()
                 .no_proxy()
                 .redirect(reqwest::redirect::Policy::none())
                 .tls_backend_preconfigured(self.identity.client_of(builder));
-            (builder, http.build().expect("this client has nothing to load"))
+            let http = http.build().expect("this client has nothing to load");
+            Link { builder, http, in_progress: Arc::new(Semaphore::new(OFFERS_MAX)) }
         };
-        latest.get_or_insert_with(connect).1.clone()
+        latest.get_or_insert_with(connect).clone()
     }
 
     fn outage(&self) -> MutexGuard<'_, Option<(Instant, Instant)>> {
@@ -167,7 +192,7 @@ mod tests {
         let offer = async |gateway, builder| {
             let builder = SlotBuilder { key: key(builder), address, ..testing::BUILDER };
             let info = SlotInfo { builder, ..testing::slot(0, Time(0)) };
-            Builders::new(&[gateway; 32])
+            OfferPorts::new(&[gateway; 32])
                 .offer(&info, 0, &Payload::new("batch".into()), false)
                 .await
         };

@@ -1,50 +1,55 @@
-//! A [`Gateway`], and how it puts a payload: offer it, have it confirmed from the slot's blob,
-//! and otherwise try the next slot. Nothing that a builder says counts towards a confirmation.
+//! A [`Gateway`], and how it puts a payload: offer it, and read the ledger to see what came of that.
+//!
+//! Invariant: a payload is offered again only once the ledger shows that every slot which could have
+//! taken it has left it out. Nothing that a builder says counts towards a confirmation.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_protocol::{Network, SLOT, SlotInfo};
+use larkspur_protocol::{Network, SLOT, SlotInfo, Time};
 use tokio::time::{sleep, timeout};
 
+use super::Clock;
 use super::admission::{Admission, Client, PutRefusal};
 use super::commitment::Place;
 use super::offer::{Answer, Builders};
-use super::retrieval::{Archive, Retrieval};
-use crate::bundle::{Payload, payload_bytes_max};
-use crate::runtime::system_time;
+use super::retrieval::finder::Finder;
+use super::retrieval::keeper::Keeper;
+use super::retrieval::ledger::Ledger;
+use crate::bundle::{OFFER_STANDS, Payload, payload_bytes_max};
 use crate::state::NodeState;
 
 /// How long to leave a builder that does not answer alone.
 const OFFER_AGAIN_AFTER: Duration = Duration::from_secs(2);
 
-/// A running gateway.
+/// A gateway. It works only while its keeper [runs](Keeper::run).
 pub(crate) struct Gateway {
     network: Network,
     state: NodeState,
-    pub retrieval: Retrieval,
+    clock: Clock,
+    pub ledger: Arc<Ledger>,
+    pub keeper: Arc<Keeper>,
+    pub finder: Finder,
     admission: Admission,
-    builders: Builders,
+    builders: Arc<dyn Builders>,
 }
 
 impl Gateway {
-    /// Starts a gateway on the current `tokio` runtime. Its reads share `read_bits_per_s`.
-    /// Builders know it by the key with `seed`, and a put waits for `patience` at most.
-    pub fn start(
+    /// A gateway on `ledger`, which archives others' payloads too if it is to keep `everything`. A
+    /// put waits for `patience` at most.
+    pub fn new(
         network: Network,
-        state: NodeState,
-        archive: Archive,
-        read_bits_per_s: u64,
-        seed: &[u8; 32],
+        ledger: Ledger,
+        builders: Arc<dyn Builders>,
+        clock: Clock,
+        everything: bool,
         patience: Duration,
-    ) -> Arc<Self> {
-        Arc::new(Self {
-            network,
-            retrieval: Retrieval::start(network, state.clone(), archive, read_bits_per_s),
-            state,
-            admission: Admission::new(network.side, patience),
-            builders: Builders::new(seed),
-        })
+    ) -> Self {
+        let (state, ledger) = (ledger.state.clone(), Arc::new(ledger));
+        let keeper = Arc::new(Keeper::new(ledger.clone(), everything));
+        let finder = Finder::new(ledger.clone(), keeper.clone(), clock.clone());
+        let admission = Admission::new(network.side, patience);
+        Self { network, state, clock, ledger, keeper, finder, admission, builders }
     }
 
     /// The length of the longest payload.
@@ -56,7 +61,7 @@ impl Gateway {
     /// the upload. It reserves nothing.
     pub fn would_take(&self, client: &Client, bytes: usize) -> Result<(), PutRefusal> {
         client.quota.iter().try_for_each(|it| it.check(bytes)).map_err(PutRefusal::QuotaSpent)?;
-        if self.retrieval.archive.is_failing() {
+        if self.ledger.archive.is_failing() {
             return Err(PutRefusal::NoArchive);
         }
         self.admission.check(client)
@@ -78,25 +83,36 @@ impl Gateway {
 
     /// Offers `payload` for one slot after another, until a blob has it or there is no prospect.
     async fn publish(&self, client: u64, payload: &Payload) -> Result<Place, PutRefusal> {
-        let (mut is_first_slot, give_up) = (true, system_time() + self.admission.patience);
+        let give_up = (self.clock)() + self.admission.patience;
+        // The first slot that the ledger has not shown to lack it, and when the last offer lapses.
+        let (mut unseen, mut lapses) = (None, Time(0));
         loop {
-            let Ok(info) = timeout(2 * SLOT, self.next_slot()).await else {
-                return Err(PutRefusal::NoSlot);
-            };
-            // This slot and the next are then the last that the client will wait for.
-            let is_urgent = info.deadline() + 2 * SLOT > give_up;
-            let answer = self.offer(&info, client, payload, is_urgent).await?;
-            // Only a newcomer is turned away, so that one builder cannot end the puts that wait.
-            match answer {
-                Answer::Full if is_first_slot => return Err(PutRefusal::Overloaded),
-                Answer::TooLarge if is_first_slot => return Err(PutRefusal::TooLargeForNow),
-                _ => {}
+            let next = timeout(2 * SLOT, self.next_slot(unseen.unwrap_or(0), lapses)).await;
+            let (info, is_open) = next.map_err(|_| PutRefusal::NoSlot)?;
+            if is_open {
+                // This slot and the next are then the last that the client will wait for.
+                let is_urgent = info.deadline() + 2 * SLOT > give_up;
+                let answer = tokio::select! {
+                    biased;
+                    answer = self.offer(&info, client, payload, is_urgent) => answer?,
+                    () = self.builder_changes(&info) => Answer::None,
+                };
+                // Only a newcomer is turned away, so that one builder cannot end the puts that wait.
+                match (answer, unseen) {
+                    (Answer::Full, None) => return Err(PutRefusal::Overloaded),
+                    (Answer::TooLarge, None) => return Err(PutRefusal::TooLargeForNow),
+                    _ => {}
+                }
+                lapses = (self.clock)() + OFFER_STANDS;
             }
             // The blob is worth a look even after a refusal: an earlier offer may have stood.
-            if let Some(place) = self.retrieval.blobs.confirm(info.slot, payload).await {
-                return Ok(place);
+            let unseen = unseen.get_or_insert(info.slot);
+            while *unseen <= info.slot {
+                match self.keeper.confirm(*unseen, payload).await {
+                    Ok(place) => return Ok(place),
+                    Err(left_out_of) => *unseen = left_out_of + 1,
+                }
             }
-            is_first_slot = false;
         }
     }
 
@@ -113,7 +129,7 @@ impl Gateway {
                 Answer::None if self.builders.are_out_of_reach() => {
                     return Err(PutRefusal::NoBuilder);
                 }
-                Answer::None if system_time() + OFFER_AGAIN_AFTER < info.start => {
+                Answer::None if (self.clock)() + OFFER_AGAIN_AFTER < info.start => {
                     sleep(OFFER_AGAIN_AFTER).await;
                 }
                 answer => return Ok(answer),
@@ -121,11 +137,29 @@ impl Gateway {
         }
     }
 
-    /// The first slot that has been announced and has not started.
-    async fn next_slot(&self) -> Arc<SlotInfo> {
-        let open = |info: &&Arc<SlotInfo>| info.start > system_time();
-        self.state
-            .wait_for(|snapshot| snapshot.slots.values().rev().take_while(open).last().cloned())
-            .await
+    /// The first announced slot from `first` on that could have a payload, and whether it is still
+    /// open to offers. One that is not could have it only by the offer which stands until `lapses`.
+    async fn next_slot(&self, first: u64, lapses: Time) -> (Arc<SlotInfo>, bool) {
+        let next = self.state.wait_for(|snapshot| {
+            let (now, decided) =
+                ((self.clock)(), snapshot.decisions.latest().map(|it| it.info.slot));
+            snapshot.slots.range(first..).find_map(|(&slot, info)| {
+                let is_open = now < info.start && decided < Some(slot);
+                (is_open || info.start < lapses).then(|| (info.clone(), is_open))
+            })
+        });
+        next.await
+    }
+
+    /// Returns when the slot of `info` is decided, and another builder is next. An upload that is
+    /// still running would then only keep its payload from that one.
+    async fn builder_changes(&self, info: &SlotInfo) {
+        let changes = self.state.wait_for(|snapshot| {
+            let (_, next) = snapshot.slots.range(info.slot + 1..).next()?;
+            (next.builder.key != info.builder.key)
+                .then(|| snapshot.decisions.settling(info.slot))?
+                .map(drop)
+        });
+        changes.await;
     }
 }

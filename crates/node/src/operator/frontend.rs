@@ -18,19 +18,23 @@ use tokio::time::timeout;
 
 use super::chain_feed::ChainFeed;
 use super::config::{Chain, Config, bits};
-use super::{access, files, versions};
+use super::{access, archive, files, versions};
 use crate::api::chain::ChainApi;
 use crate::api::public::Parts;
 use crate::api::{self, About};
 use crate::bundle::{OfferServer, payload_bytes_max};
 use crate::disk_watch::DiskWatch;
 use crate::error::{InvalidSetting, RunError};
-use crate::gateway::{Archive, Gateway};
+use crate::gateway::Gateway;
+use crate::gateway::offer::OfferPorts;
+use crate::gateway::retrieval::custodians::Peers;
+use crate::gateway::retrieval::index::VOLUME_SLOTS;
+use crate::gateway::retrieval::ledger::Ledger;
 use crate::json::{Decimal, Hex};
 use crate::listener::http::Problem;
 use crate::listener::{self, http};
 use crate::metrics::Metrics;
-use crate::runtime::InputSender;
+use crate::runtime::{InputSender, system_time};
 use crate::state::NodeState;
 
 /// How long requests in progress get to finish at a shutdown.
@@ -84,7 +88,9 @@ impl Frontend<'_> {
         let listener = listener::bind(listen)
             .map_err(|it| InvalidSetting::new("http.listen", format!("{listen}: {it}")))?;
         let (tls, address) = (access::tls(&self.config.http)?, listener.local_addr()?);
-        let routes = self.follow_chain()?.merge(self.routes(job, contact, record)?);
+        let gateway = self.config.gateway.enabled.then(|| self.start_gateway()).transpose()?;
+        let routes = self.routes(job, gateway.clone(), contact, record)?;
+        let routes = routes.merge(self.follow_chain(gateway)?);
         tokio::spawn(versions::warn_of_upgrade(self.state.clone()));
         let closing = on_signal(stop)?;
         let routes = routes.layer(middleware::from_fn_with_state(closing.clone(), unless_closing));
@@ -96,7 +102,7 @@ impl Frontend<'_> {
     }
 
     /// Follows a development chain, or gives the routes by which a consensus client leads.
-    fn follow_chain(&self) -> Result<Router, RunError> {
+    fn follow_chain(&self, gateway: Option<Arc<Gateway>>) -> Result<Router, RunError> {
         let (state, send_input) = (self.state.clone(), self.send_input.clone());
         match &self.config.chain {
             Chain::Dev(_) => {
@@ -112,6 +118,7 @@ impl Frontend<'_> {
                 me: self.me,
                 state,
                 send_input,
+                gateway,
             })),
         }
     }
@@ -119,14 +126,15 @@ impl Frontend<'_> {
     fn routes(
         &self,
         job: Option<&Job>,
+        gateway: Option<Arc<Gateway>>,
         contact: Option<Contact>,
         record: Option<String>,
     ) -> Result<Router, InvalidSetting> {
         let (config, state, metrics) = (self.config, self.state.clone(), self.metrics.clone());
         let keys = access::api_keys(&config.gateway, &config.http)?;
-        let gateway = config.gateway.enabled.then(|| self.start_gateway()).transpose()?;
-        let alt_da =
-            gateway.clone().map(|gateway| api::alt_da::routes(gateway, keys, metrics.clone()));
+        let alt_da = gateway.clone().map(|gateway| {
+            api::alt_da::routes(gateway, keys, config.gateway.keccak_bytes_max, metrics.clone())
+        });
         let page = gateway.clone().map(|gateway| api::page::routes(gateway, state.clone()));
         let about = About {
             network: config.network,
@@ -149,11 +157,19 @@ impl Frontend<'_> {
 
     fn start_gateway(&self) -> Result<Arc<Gateway>, InvalidSetting> {
         let (config, network) = (self.config, self.config.network.into());
-        let archive = Archive::open(&config.archive, &config.data_dir, network)
-            .map_err(|error| InvalidSetting::new("archive.location", error))?;
-        let (reading, patience) =
-            (bits(config.gateway.read_mbit), Duration::from_secs(config.gateway.patience_s));
-        Ok(Gateway::start(network, self.state.clone(), archive, reading, &self.seed, patience))
+        let custodians = Peers::new(network, self.state.clone(), bits(config.gateway.read_mbit));
+        let ledger = Ledger::new(
+            archive::open(config)?,
+            self.state.clone(),
+            Arc::new(custodians),
+            VOLUME_SLOTS,
+        );
+        let (builders, clock) = (Arc::new(OfferPorts::new(&self.seed)), Arc::new(system_time));
+        let patience = Duration::from_secs(config.gateway.patience_s);
+        let gateway =
+            Gateway::new(network, ledger, builders, clock, config.archive.everything, patience);
+        tokio::spawn(gateway.keeper.clone().run());
+        Ok(Arc::new(gateway))
     }
 }
 

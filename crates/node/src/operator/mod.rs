@@ -6,6 +6,7 @@
 //! starts.
 
 mod access;
+mod archive;
 mod capacity;
 mod chain_feed;
 pub mod config;
@@ -20,6 +21,7 @@ mod outlook;
 mod peers;
 mod versions;
 
+pub use self::archive::begin_ledger;
 pub use self::chain_feed::ChainFeed;
 pub use self::config::Config;
 pub use self::gateway::run_gateway;

@@ -118,7 +118,7 @@ fn configure(
     config.discovery.peers_file = Some("peers.json".into());
     config.http.listen = http;
     config.gateway.enabled = true;
-    config.archive.location = Some(data.archive().display().to_string());
+    config.archive.location = data.archive().display().to_string();
     config.gateway.open = true;
     config.gateway.read_mbit = UNSHAPED_MBIT;
     let path = folder.join("node.toml");

@@ -1,65 +1,42 @@
-//! The archive: what a gateway keeps for good, in a folder or in an S3-compatible store.
+//! The archive: what a gateway keeps for good, and the names under which it keeps it.
 //!
 //! | Object, under the chain's identity | Content |
 //! |---|---|
-//! | `slots/SLOT` | the [`Record`] |
+//! | `origin` | the slot at which the ledger begins, if that is not the chain's first |
+//! | `slots/SLOT` | the [`Record`], which is the ledger's entry for that slot |
+//! | `index/VOLUME/head`, `index/VOLUME/N` | which old records list which digests |
 //! | `blobs/SLOT/evidence` | the [`Evidence`] |
 //! | `blobs/SLOT/N` | the bytes of segment N |
-//! | `blobs/SLOT/complete` | nothing; it says that all the blob's payloads are here |
+//! | `kept/SLOT/KECCAK`, `kept/SLOT/all` | nothing: the name is a [`Receipt`] |
 //! | `payloads/XX/KECCAK` | the number of a slot whose archived segments have that payload |
+//! | `probe` | nothing; it is written to find out whether the store works |
 //!
 //! Invariants:
 //! - A write that has returned is durable.
 //! - Each object ends with a hash of its name and content, so damage is noticed.
-//! - Any two writes of an object are equally good, so gateways can share an archive with no locks.
-//! - An object that is missing proves nothing. Only the catalogue knows that a payload is absent.
+//! - The origin and the records are written once, and replaced only if they are damaged. All else
+//!   follows from them, so any two writes of it are equally good and gateways need no locks.
+//! - An object that is missing proves nothing.
 
-use std::error::Error;
-use std::fs;
-use std::path::Path;
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::join_all;
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use larkspur_protocol::Network;
 use larkspur_protocol::wire::{Cursor, Malformed};
-use object_store::aws::AmazonS3Builder;
-use object_store::local::LocalFileSystem;
-use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt, PutPayload, RetryConfig};
-use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use super::record::{Evidence, Listing, Record};
+use super::store::{Failure, REQUEST_TIMEOUT, Store};
 use crate::bundle::Digest;
 
-/// How long one request may take, with the store's own retries.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// The most reads at once, and the most writes. A blob of small payloads needs thousands.
-const REQUESTS_MAX: usize = 64;
-
-/// The table `[archive]` of a gateway's configuration.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct ArchiveConfig {
-    /// A folder, or `s3://BUCKET/PREFIX`. Without one, it is `archive` in the data folder.
-    pub location: Option<String>,
-    /// Whether to keep every payload of every blob, and not only those put through this gateway.
-    pub everything: bool,
-    /// The first slot that the gateway answers for. It takes earlier ones to hold no payload.
-    pub first_slot: u64,
-}
-
-impl ArchiveConfig {
-    /// Makes a folder's path relative to `base`.
-    pub(crate) fn resolve(&mut self, base: &Path) {
-        if let Some(folder) = self.location.as_mut().filter(|location| !location.contains("://")) {
-            *folder = base.join(&*folder).display().to_string();
-        }
-    }
-}
+pub(super) const REQUESTS_MAX: usize = 64;
 
 /// Why the archive did not give or take an object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -74,57 +51,72 @@ pub(crate) enum ArchiveError {
 
 type Result<T, E = ArchiveError> = std::result::Result<T, E>;
 
+/// A note that some payloads of a slot were archived, by which their loss can be noticed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Receipt {
+    /// For a put that was confirmed.
+    Payload(Digest),
+    /// For all that the blob lists.
+    All,
+}
+
 /// A connection to an archive.
 pub(crate) struct Archive {
-    pub(super) config: ArchiveConfig,
     network: Network,
-    store: Arc<dyn ObjectStore>,
-    reads: Arc<Semaphore>,
-    writes: Arc<Semaphore>,
-    is_failing: AtomicBool,
+    store: Arc<dyn Store>,
+    reads: Lane,
+    writes: Lane,
+}
+
+/// The reads from a store, or the writes to it.
+struct Lane {
+    name: &'static str,
+    turns: Arc<Semaphore>,
+    last_failed: AtomicBool,
 }
 
 impl Archive {
-    /// Opens the archive of `network`. S3's address and keys come from the `AWS_*` variables. A
-    /// store that is down is no error here, because a gateway must start and serve without it.
-    pub fn open(
-        config: &ArchiveConfig,
-        data_dir: &Path,
-        network: Network,
-    ) -> Result<Self, Box<dyn Error>> {
-        let store: Arc<dyn ObjectStore> = match config.location.as_deref() {
-            Some(url) if let Some(path) = url.strip_prefix("s3://") => {
-                let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
-                let retry = RetryConfig {
-                    max_retries: 3,
-                    retry_timeout: REQUEST_TIMEOUT,
-                    ..RetryConfig::default()
-                };
-                let s3 = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
-                Arc::new(PrefixStore::new(s3.build()?, prefix))
-            }
-            Some(url) if url.contains("://") => {
-                return Err("expected a folder, or s3://BUCKET/PREFIX".into());
-            }
-            folder => {
-                let folder = folder.map_or(data_dir.join("archive"), Into::into);
-                fs::create_dir_all(&folder)
-                    .map_err(|error| format!("{}: {error}", folder.display()))?;
-                let folder = folder.canonicalize()?;
-                // The store syncs what it creates, but not the folders that lead to it.
-                folder
-                    .ancestors()
-                    .for_each(|it| _ = fs::File::open(it).and_then(|it| it.sync_all()));
-                Arc::new(LocalFileSystem::new_with_prefix(folder)?.with_fsync(true))
-            }
-        };
-        let [reads, writes] = [(); 2].map(|()| Arc::new(Semaphore::new(REQUESTS_MAX)));
-        Ok(Self { config: config.clone(), network, store, reads, writes, is_failing: false.into() })
+    /// The archive of `network` in `store`.
+    pub fn new(store: Arc<dyn Store>, network: Network) -> Self {
+        let [reads, writes] = ["reads", "writes"].map(|name| Lane {
+            name,
+            turns: Arc::new(Semaphore::new(REQUESTS_MAX)),
+            last_failed: false.into(),
+        });
+        Self { network, store, reads, writes }
     }
 
-    /// Whether the last write failed. Every slot has a write, which is retried until it succeeds.
+    /// Whether the last read failed. It says whom not to wait for, and nothing about any object.
+    pub fn is_unreadable(&self) -> bool {
+        self.reads.last_failed.load(Ordering::Relaxed)
+    }
+
+    /// Whether the last read or the last write failed.
     pub fn is_failing(&self) -> bool {
-        self.is_failing.load(Ordering::Relaxed)
+        self.is_unreadable() || self.writes.last_failed.load(Ordering::Relaxed)
+    }
+
+    /// Tries a write and a read.
+    pub(super) async fn probe(&self) -> Result<()> {
+        let written = self.write("probe", &[]).await;
+        self.read("probe").await.and(written)
+    }
+
+    pub(super) async fn origin(&self) -> Result<u64> {
+        self.decode("origin", |input| input.u64()).await
+    }
+
+    /// Declares, once and for all, that the ledger answers for no slot before `first_slot`.
+    pub async fn begin(&self, first_slot: u64) -> Result<(), Failure> {
+        let earlier =
+            self.slots_in("blobs").try_filter(|slot| std::future::ready(*slot < first_slot));
+        if let Some(slot) = Box::pin(earlier).try_next().await? {
+            return Err(format!("the archive has payloads of slot {slot}, which is earlier").into());
+        }
+        if self.write_once("origin", &first_slot.to_le_bytes()).await? {
+            return Ok(());
+        }
+        Err(format!("the ledger began at slot {}, for good", self.origin().await?).into())
     }
 
     pub(super) async fn record(&self, slot: u64) -> Result<Record> {
@@ -132,8 +124,31 @@ impl Archive {
             .await
     }
 
-    pub(super) async fn put_record(&self, record: &Record) -> Result<()> {
-        self.write(&format!("slots/{}", record.slot()), record.encode().into()).await
+    /// Writes `record`, unless its slot has one. Tells whether the slot's record is now this one.
+    pub(super) async fn put_record(&self, record: &Record) -> Result<bool> {
+        self.write_once(&format!("slots/{}", record.slot()), &record.encode()).await
+    }
+
+    /// Every slot that has a record, sound or damaged, in any order.
+    pub(super) fn recorded_slots(&self) -> impl Stream<Item = Result<u64>> {
+        self.slots_in("slots")
+    }
+
+    /// One of `slots` that has a record, sound or damaged, if any has.
+    pub(super) async fn any_recorded(&self, slots: Range<u64>) -> Result<Option<u64>> {
+        if slots.end - slots.start > REQUESTS_MAX as u64 {
+            let among =
+                self.recorded_slots().try_filter(|it| std::future::ready(slots.contains(it)));
+            return Box::pin(among).try_next().await;
+        }
+        for (slot, record) in slots.clone().zip(join_all(slots.map(|it| self.record(it))).await) {
+            match record {
+                Ok(_) | Err(ArchiveError::Damaged) => return Ok(Some(slot)),
+                Err(ArchiveError::Missing) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(None)
     }
 
     pub(super) async fn evidence(&self, slot: u64) -> Result<Evidence> {
@@ -142,7 +157,7 @@ impl Archive {
     }
 
     pub(super) async fn put_evidence(&self, slot: u64, evidence: &Evidence) -> Result<()> {
-        self.write(&format!("blobs/{slot}/evidence"), evidence.encode().into()).await
+        self.write(&format!("blobs/{slot}/evidence"), &evidence.encode()).await
     }
 
     pub(super) async fn segment(
@@ -152,23 +167,28 @@ impl Archive {
         number: usize,
     ) -> Result<Bytes> {
         let bytes = self.read(&format!("blobs/{slot}/{number}")).await?;
-        if bytes.len() == listing.segment(number).len() {
-            Ok(bytes)
-        } else {
-            Err(ArchiveError::Damaged)
-        }
+        let is_whole = bytes.len() == listing.segment(number).len();
+        is_whole.then_some(bytes).ok_or(ArchiveError::Damaged)
     }
 
-    pub(super) async fn put_segment(&self, slot: u64, number: usize, bytes: Bytes) -> Result<()> {
+    pub(super) async fn put_segment(&self, slot: u64, number: usize, bytes: &[u8]) -> Result<()> {
         self.write(&format!("blobs/{slot}/{number}"), bytes).await
     }
 
-    pub(super) async fn is_complete(&self, slot: u64) -> bool {
-        self.read(&format!("blobs/{slot}/complete")).await.is_ok()
+    pub(super) async fn receipts(&self, slot: u64) -> Result<BTreeSet<Receipt>> {
+        let parse = |name: &str| match name {
+            "all" => Some(Receipt::All),
+            _ => Some(Receipt::Payload(Digest(hex::decode(name).ok()?.try_into().ok()?))),
+        };
+        self.list(&format!("kept/{slot}"), parse).try_collect().await
     }
 
-    pub(super) async fn put_complete(&self, slot: u64) -> Result<()> {
-        self.write(&format!("blobs/{slot}/complete"), Bytes::new()).await
+    pub(super) async fn put_receipt(&self, slot: u64, receipt: Receipt) -> Result<()> {
+        let name = match receipt {
+            Receipt::Payload(digest) => hex::encode(digest.0),
+            Receipt::All => "all".into(),
+        };
+        self.write(&format!("kept/{slot}/{name}"), &[]).await
     }
 
     pub(super) async fn slot_of(&self, digest: Digest) -> Result<u64> {
@@ -178,7 +198,18 @@ impl Archive {
     /// Records that `slot` has the payload with `digest`, which the caller has found in its
     /// archived segments.
     pub(super) async fn put_slot_of(&self, digest: Digest, slot: u64) -> Result<()> {
-        self.write(&payload_name(digest), slot.to_le_bytes().to_vec().into()).await
+        self.write(&payload_name(digest), &slot.to_le_bytes()).await
+    }
+
+    /// Reads a part of the index, all of which consists of 64-bit words.
+    pub(super) async fn index(&self, volume: u64, part: &str) -> Result<Vec<u64>> {
+        let bytes = self.read(&format!("index/{volume}/{part}")).await?;
+        Ok(bytes.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word)).collect())
+    }
+
+    pub(super) async fn put_index(&self, volume: u64, part: &str, words: &[u64]) -> Result<()> {
+        let bytes: Vec<_> = words.iter().flat_map(|word| word.to_le_bytes()).collect();
+        self.write(&format!("index/{volume}/{part}"), &bytes).await
     }
 
     async fn decode<T>(
@@ -192,67 +223,87 @@ impl Archive {
     async fn read(&self, name: &str) -> Result<Bytes> {
         let (path, store) = (self.path(name), self.store.clone());
         let source = path.clone();
-        let read = async move { store.get(&source).await?.bytes().await };
-        let read = async { detach(self.reads.clone().acquire_owned().await, read).await };
-        let mut content = match timeout(REQUEST_TIMEOUT, read).await {
-            Ok(Ok(bytes)) => bytes,
-            Ok(Err(object_store::Error::NotFound { .. })) => return Err(ArchiveError::Missing),
-            failure => {
-                tracing::debug!(%path, ?failure, "a read from the archive failed");
-                return Err(ArchiveError::Unreachable);
-            }
-        };
+        let read = self.reads.request(async move { store.get(&source).await });
+        let read =
+            timeout(2 * REQUEST_TIMEOUT, read).await.unwrap_or(Err(ArchiveError::Unreachable));
+        let mut content = read?.ok_or(ArchiveError::Missing)?;
         let hash = content.split_off(content.len().saturating_sub(blake3::OUT_LEN));
-        if hash != checksum(&path, &content) {
-            tracing::error!(%path, "an object in the archive is damaged");
-            return Err(ArchiveError::Damaged);
-        }
-        Ok(content)
+        (hash[..] == checksum(&path, &content)).then_some(content).ok_or(ArchiveError::Damaged)
     }
 
-    async fn write(&self, name: &str, content: Bytes) -> Result<()> {
+    async fn write(&self, name: &str, content: &[u8]) -> Result<()> {
+        self.put(name, content, true).await.map(drop)
+    }
+
+    /// Writes an object unless a sound one has that name. Tells whether it now has `content`.
+    async fn write_once(&self, name: &str, content: &[u8]) -> Result<bool> {
+        if self.put(name, content, false).await? {
+            return Ok(true);
+        }
+        match self.read(name).await {
+            Err(ArchiveError::Damaged) => self.put(name, content, true).await,
+            standing => Ok(standing? == content),
+        }
+    }
+
+    async fn put(&self, name: &str, content: &[u8], may_replace: bool) -> Result<bool> {
         let (path, store) = (self.path(name), self.store.clone());
-        let object = PutPayload::from_iter([content.clone(), checksum(&path, &content)]);
-        let turn = self.writes.clone().acquire_owned().await;
-        let write = detach(turn, async move { store.put(&path, object).await });
-        let error = match timeout(REQUEST_TIMEOUT, write).await {
-            Ok(written) => written.err().map(|error| error.to_string()),
-            Err(elapsed) => Some(elapsed.to_string()),
-        };
-        match (&error, self.is_failing.swap(error.is_some(), Ordering::Relaxed)) {
-            (Some(error), false) => {
-                tracing::error!(error, "the archive is failing, so puts are refused")
-            }
-            (None, true) => tracing::info!("the archive works again"),
-            _ => {}
-        }
-        error.map_or(Ok(()), |_| Err(ArchiveError::Unreachable))
+        let object = [content, &checksum(&path, content)].concat().into();
+        self.writes.request(async move { store.put(&path, object, may_replace).await }).await
     }
 
-    fn path(&self, name: &str) -> object_store::path::Path {
-        format!("{}/{name}", hex::encode(self.network.chain)).into()
+    /// The slot numbers that follow `folder` in the names of its objects.
+    fn slots_in(&self, folder: &str) -> impl Stream<Item = Result<u64>> + use<> {
+        self.list(folder, |name| name.split('/').next()?.parse().ok())
+    }
+
+    /// What `parse` makes of the names below `folder`. A long list may take any time, so long as
+    /// it keeps coming.
+    fn list<T, P: Fn(&str) -> Option<T>>(
+        &self,
+        folder: &str,
+        parse: P,
+    ) -> impl Stream<Item = Result<T>> + use<T, P> {
+        let folder = self.path(folder);
+        let names = stream::try_unfold(self.store.list(&folder), |mut names| async {
+            let name = timeout(REQUEST_TIMEOUT, names.next()).await?.transpose()?;
+            Ok::<_, Failure>(name.map(|name| (name, names)))
+        });
+        names
+            .inspect_err(|error| tracing::warn!(%error, "the archive cannot be listed"))
+            .map_err(|_| ArchiveError::Unreachable)
+            .try_filter_map(move |name| std::future::ready(Ok(parse(&name[folder.len() + 1..]))))
+    }
+
+    fn path(&self, name: &str) -> String {
+        format!("{}/{name}", hex::encode(self.network.chain))
     }
 }
 
-/// Runs `request` to its end even if its caller gives up, and only then gives back its `turn`. A
-/// request to a hung folder holds a thread, so their number must stay bounded.
-async fn detach<T: Send + 'static>(
-    turn: impl Send + 'static,
-    request: impl Future<Output = T> + Send + 'static,
-) -> T {
-    let task = tokio::spawn(async move {
-        let outcome = request.await;
-        drop(turn);
-        outcome
-    });
-    task.await.expect("a request does not panic")
+impl Lane {
+    /// Runs `request` to its end even if its caller gives up, and only then gives back its turn. A
+    /// request to a hung folder holds a thread, so their number must stay bounded.
+    async fn request<T: Send + 'static>(
+        &self,
+        request: impl Future<Output = Result<T, Failure>> + Send + 'static,
+    ) -> Result<T> {
+        let turn = self.turns.clone().acquire_owned().await;
+        let task = tokio::spawn(async move { (request.await, turn).0 });
+        let outcome = async { timeout(REQUEST_TIMEOUT, task).await?? }.await;
+        match (&outcome, self.last_failed.swap(outcome.is_err(), Ordering::Relaxed)) {
+            (Err(error), false) => tracing::error!(%error, "the archive's {} fail", self.name),
+            (Ok(_), true) => tracing::info!("the archive's {} work again", self.name),
+            _ => {}
+        }
+        outcome.map_err(|_| ArchiveError::Unreachable)
+    }
 }
 
 fn payload_name(digest: Digest) -> String {
     format!("payloads/{:02x}/{}", digest.0[0], hex::encode(digest.0))
 }
 
-fn checksum(path: &object_store::path::Path, content: &[u8]) -> Bytes {
-    let key = blake3::derive_key("larkspur archive v1", path.as_ref().as_bytes());
-    Bytes::copy_from_slice(blake3::keyed_hash(&key, content).as_bytes())
+fn checksum(path: &str, content: &[u8]) -> [u8; blake3::OUT_LEN] {
+    let key = blake3::derive_key("larkspur archive v1", path.as_bytes());
+    blake3::keyed_hash(&key, content).into()
 }

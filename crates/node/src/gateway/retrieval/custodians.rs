@@ -9,9 +9,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use async_trait::async_trait;
 use larkspur_protocol::{
     AddressBook, Decision, LinkRates, Machine, Network, Output, Progress, Read, ReadError, Reader,
-    ReaderSetup, Retrieved, SecretKey, View,
+    ReaderSetup, Retrieved, SLOT, SecretKey, View,
 };
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
@@ -21,6 +22,8 @@ use crate::state::NodeState;
 
 /// Reads at once for each [`ReadClass`].
 const READS_MAX: usize = 32;
+/// How long the read for a get may take.
+const GET_PATIENCE: Duration = Duration::from_secs(30);
 /// Datagrams that a reader takes in before it looks at its timers.
 const TURN_DATAGRAMS_MAX: usize = 1024;
 
@@ -79,25 +82,41 @@ fn turn(reader: &mut Reader, udp: &mut Udp) -> io::Result<()> {
 
 /// What a read is for. Each class has threads of its own, so that none can starve another.
 #[derive(Clone, Copy, Debug)]
-pub(super) enum ReadClass {
+pub(crate) enum ReadClass {
     Put,
     Get,
+    /// One that nobody waits for. It does not start while a slot is being decided.
     Background,
 }
 
 /// Why a gateway's read failed.
 #[derive(Debug, thiserror::Error)]
-pub(super) enum Unread {
+pub(crate) enum Unread {
     #[error(transparent)]
     Network(#[from] ReadError),
     #[error(transparent)]
     Local(#[from] io::Error),
     #[error("this gateway knows no peer yet")]
     NoPeers,
+    #[error("this gateway has no decision on that slot, which may be more than an hour old")]
+    NoDecision,
 }
 
 /// The network's custodians, as a gateway reaches them.
-pub(super) struct Custodians {
+#[async_trait]
+pub(crate) trait Custodians: Send + Sync {
+    /// Reads `bytes` of the blob that `decision` accepted, and verifies them against its header.
+    async fn read(
+        &self,
+        class: ReadClass,
+        decision: &Decision,
+        bytes: Range<usize>,
+    ) -> Result<Retrieved, Unread>;
+}
+
+/// The custodians among a process's peers. Each read takes an equal share of the link, among the
+/// reads that are running when it starts.
+pub(crate) struct Peers {
     network: Network,
     state: NodeState,
     bits_per_s: u64,
@@ -105,21 +124,26 @@ pub(super) struct Custodians {
     threads: [Arc<Semaphore>; 3],
 }
 
-impl Custodians {
+impl Peers {
     pub fn new(network: Network, state: NodeState, bits_per_s: u64) -> Self {
         let threads = std::array::from_fn(|_| Arc::new(Semaphore::new(READS_MAX)));
         Self { network, state, bits_per_s, running: Arc::default(), threads }
     }
+}
 
-    /// Reads `bytes` of the blob that `decision` accepted. It takes an equal share of the link,
-    /// among the reads that are running when it starts.
-    pub async fn read(
+#[async_trait]
+impl Custodians for Peers {
+    async fn read(
         &self,
         class: ReadClass,
         decision: &Decision,
         bytes: Range<usize>,
-        patience: Duration,
     ) -> Result<Retrieved, Unread> {
+        if matches!(class, ReadClass::Background) {
+            self.state.wait_until_idle().await;
+        }
+        // The others try again, with the peers that are known by then.
+        let patience = if matches!(class, ReadClass::Get) { GET_PATIENCE } else { SLOT };
         let header = Some(decision.header().expect("only accepted blobs are read"));
         let read = Read { slot: decision.info.clone(), header, bytes, patience };
         // A reader keeps the peers that it starts with, so one with none would wait in vain.

@@ -1,42 +1,49 @@
-//! Answering gets and making proofs: find the payload's place, read it from the archive or from the
-//! custodians, and check it against its digest.
+//! Answering gets and making proofs: find the slots that list the payload, read it from the archive
+//! or from the custodians, and check it against its digest.
 //!
-//! [`GetRefusal::Unknown`] halts a rollup. Invariant: it is said only if the chain's decisions, and
-//! the blobs that they accepted, show that the commitment names nothing. Every doubt, and every
-//! payload that was published but cannot be had, is a "not now".
+//! [`GetRefusal::Unknown`] halts a rollup. Invariant: it is said only if the ledger has the record
+//! of every slot that the commitment could name, and none of them lists it. Every doubt, and every
+//! payload that is listed but cannot be had, is a "not now".
+//!
+//! A payload whose put was confirmed before the question came is in a slot that had started by then.
+//! So the ledger has to reach the last such slot, and a get that comes just before a slot waits for it.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::future::select_ok;
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use larkspur_grid::Inclusion;
 use larkspur_protocol::{SLOT, Time};
-use tokio::sync::Semaphore;
-use tokio::task::spawn_blocking;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::archive::{Archive, ArchiveError};
-use super::catalogue::{Catalogue, Settled};
-use super::custodians::{Custodians, ReadClass};
-use super::record::{Evidence, Record};
+use super::archive::ArchiveError;
+use super::catalogue::Catalogue;
+use super::custodians::{ReadClass, Unread};
+use super::index::{VOLUMES_AT_ONCE, Volume};
+use super::keeper::Keeper;
+use super::ledger::{ARCHIVE_PATIENCE, Ledger};
+use super::record::{Evidence, Listing, Record};
 use crate::bundle::{Digest, Payload};
+use crate::compute::compute;
+use crate::gateway::Clock;
 use crate::gateway::commitment::{Commitment, Place};
 use crate::gateway::proof::Proof;
-use crate::runtime::system_time;
-use crate::state::{NodeState, Snapshot};
 
-/// Gets that may be in progress or waiting.
-const GETS_MAX: usize = 256;
+/// Payloads that may be being read at once.
+const READS_MAX: usize = 256;
+/// Gets that may be searching the index or waiting for the ledger. They keep no others waiting.
+const SEARCHES_MAX: usize = 1024;
 /// How long a get may take, however many places it has to try.
 const PATIENCE: Duration = Duration::from_secs(60);
-/// How long one read from the custodians may take.
-const READ_PATIENCE: Duration = Duration::from_secs(30);
-/// How long a get waits for the catalogue: enough to settle the slot that is running.
-const CATALOGUE_PATIENCE: Duration = SLOT;
-/// How far ahead another gateway's clock may be.
-const CLOCK_SKEW_MAX: Duration = Duration::from_secs(1);
+/// How long a get waits for the ledger: for the next slot to start, and to be decided.
+const LEDGER_PATIENCE: Duration = SLOT.saturating_mul(2);
+/// How far behind the better of this machine's clock and the chain's announcements may be.
+const TIME_ERROR_MAX: Duration = Duration::from_secs(4);
 /// Segments of one payload that are asked of the archive at once.
 const SEGMENTS_AT_ONCE: usize = 8;
 
@@ -47,237 +54,250 @@ pub(crate) enum GetRefusal {
     Unknown,
     #[error("too many gets are waiting")]
     Busy,
-    #[error("this gateway has not heard the chain's latest decision, or has not read its blob")]
+    #[error("this gateway's ledger has not caught up with the chain")]
     Behind,
-    #[error(
-        "it may be in slot {0}, of which this gateway lacks the chain's decision or the blob's table"
-    )]
+    #[error("it may be in slot {0}, of which this gateway's ledger has no record")]
     Gap(u64),
     #[error("the custodians did not deliver the payload in time")]
     Unread,
-    /// The archive failed, and the custodians are no help: the gateway has no decision to ask them
-    /// by, or what is listed under the digest's prefix may be another payload.
     #[error("this gateway can neither find the payload nor rule out that it was published: {0}")]
     Archive(#[from] ArchiveError),
+    #[error("slot {0} lists this payload, and has other bytes in its place")]
+    Misplaced(u64),
     #[error("the builder committed to other bytes than its blob has, so there is no proof")]
     Unprovable,
 }
 
 type Result<T, E = GetRefusal> = std::result::Result<T, E>;
 
-/// Some bytes of a blob, and what a proof of them needs, if that was asked for or came with them.
-type Fetched = (Bytes, Option<Evidence>);
+/// A payload that has been checked against its digest, with its proof if that was asked for.
+type Found = (Bytes, Option<Proof>);
 
-/// A payload that has been checked against its digest.
-struct Found {
-    place: Place,
-    payload: Bytes,
-    /// The whole of the columns that it touches.
-    around: Bytes,
-    evidence: Option<Evidence>,
-}
-
-/// What a client asks for.
-#[derive(Clone, Copy)]
-struct Query {
+/// What a client asks for, and when it asked.
+struct Query<'a> {
     digest: Digest,
-    needs_evidence: bool,
+    /// Where the payload is, if the commitment says.
+    place: Option<&'a Place>,
+    needs_proof: bool,
+    asked: Instant,
+    asked_by_clock: Time,
 }
 
 /// The part of a gateway that answers gets.
 pub(crate) struct Finder {
-    state: NodeState,
-    custodians: Arc<Custodians>,
-    archive: Arc<Archive>,
-    catalogue: Arc<Catalogue>,
-    gets: Semaphore,
+    ledger: Arc<Ledger>,
+    keeper: Arc<Keeper>,
+    clock: Clock,
+    reads: Semaphore,
+    searches: Semaphore,
 }
 
 impl Finder {
-    pub(super) fn new(
-        state: NodeState,
-        custodians: Arc<Custodians>,
-        archive: Arc<Archive>,
-        catalogue: Arc<Catalogue>,
-    ) -> Self {
-        Self { state, custodians, archive, catalogue, gets: Semaphore::new(GETS_MAX) }
+    pub fn new(ledger: Arc<Ledger>, keeper: Arc<Keeper>, clock: Clock) -> Self {
+        let (reads, searches) = (Semaphore::new(READS_MAX), Semaphore::new(SEARCHES_MAX));
+        Self { ledger, keeper, clock, reads, searches }
     }
 
     /// The payload that `commitment` names.
     pub async fn get(&self, commitment: &Commitment) -> Result<Bytes> {
-        let _room = self.gets.try_acquire().map_err(|_| GetRefusal::Busy)?;
-        Ok(self.find(commitment, false).await?.payload)
+        Ok(self.find(commitment, false).await?.0)
     }
 
     /// A proof that the payload which `commitment` names was published.
     pub async fn prove(&self, commitment: &Commitment) -> Result<Proof> {
-        let _room = self.gets.try_acquire().map_err(|_| GetRefusal::Busy)?;
-        let Found { place, payload, around, evidence } = self.find(commitment, true).await?;
-        let Evidence { accepted, manifest } = evidence.expect("it was asked for");
-        let offset = place.bytes().start;
-        let inclusion = spawn_blocking(move || Inclusion::prove(&manifest, place.bytes(), &around));
-        let inclusion =
-            inclusion.await.expect("proving does not panic").map_err(|_| GetRefusal::Unprovable)?;
-        Ok(Proof { accepted, offset, payload, inclusion })
+        Ok(self.find(commitment, true).await?.1.expect("it was asked for"))
     }
 
-    async fn find(&self, commitment: &Commitment, needs_evidence: bool) -> Result<Found> {
-        let query = Query { digest: commitment.digest(), needs_evidence };
-        // Only a slot that has started can hold a payload whose put has been confirmed.
-        let asked = self.state.read(latest_time);
+    /// The length of the blob that the chain accepted in a recent `slot`, once it is in the ledger.
+    pub fn blob_length(&self, slot: u64) -> Option<usize> {
+        Some(self.ledger.catalogue.borrow().recent.get(&slot)?.blob.as_ref()?.layout.length())
+    }
+
+    async fn find(&self, commitment: &Commitment, needs_proof: bool) -> Result<Found> {
+        let place = if let Commitment::Generic(place, _) = commitment { Some(place) } else { None };
+        let (digest, asked, asked_by_clock) = (commitment.digest(), Instant::now(), (self.clock)());
+        let query = Query { digest, place, needs_proof, asked, asked_by_clock };
         let find = async {
-            match commitment {
-                Commitment::Keccak(_) => self.search(query, asked).await,
-                Commitment::Generic(place, _) => self.look_up(place, query, asked).await,
+            // The archive is asked first. Another gateway may have written to it a moment ago.
+            let first = match place {
+                Some(place) => match self.try_slot(place.slot, &query).await {
+                    Err(GetRefusal::Gap(_)) => Err(GetRefusal::Unknown),
+                    outcome => return outcome,
+                },
+                None => match self.ledger.archive.slot_of(digest).await {
+                    Ok(slot) => {
+                        self.try_slot(slot, &query).await.map_err(|refusal| match refusal {
+                            GetRefusal::Unknown => ArchiveError::Damaged.into(),
+                            refusal => refusal,
+                        })
+                    }
+                    Err(ArchiveError::Missing) => Err(GetRefusal::Unknown),
+                    Err(error) => Err(error.into()),
+                },
+            };
+            match first {
+                Ok(found) => Ok(found),
+                Err(refusal) => self.search(&query, refusal).await,
             }
         };
         timeout(PATIENCE, find).await.unwrap_or(Err(GetRefusal::Unread))
     }
 
-    /// Finds a payload by its digest alone.
-    async fn search(&self, query: Query, asked: Time) -> Result<Found> {
-        let is_absent = |settled: &Settled| {
-            is_complete(settled, asked).is_ok() && !settled.may_list(query.digest)
-        };
-        let (mut changes, mut tried) = (self.catalogue.changes(), Vec::new());
-        if self.catalogue.read(is_absent) {
-            return Err(GetRefusal::Unknown);
-        }
-        let archived = async {
-            let record = self.archive.record(self.archive.slot_of(query.digest).await?).await?;
-            tried.push(record.slot());
-            self.fetch(&record, query).await
-        };
-        let mut doubt = match archived.await {
-            Ok(found) => return Ok(found),
-            Err(GetRefusal::Unknown) => ArchiveError::Damaged.into(),
-            Err(doubt) => doubt,
-        };
-        let give_up = Instant::now() + CATALOGUE_PATIENCE;
+    /// Tries every slot that lists the payload, until the ledger rules out any more. `refusal` is
+    /// the answer so far, and any doubt that is met on the way takes the place of an "unknown".
+    async fn search(&self, query: &Query<'_>, mut refusal: GetRefusal) -> Result<Found> {
+        let _room = self.searches.try_acquire().map_err(|_| GetRefusal::Busy)?;
+        let mut catalogue = self.ledger.catalogue.subscribe();
+        let (mut tried, mut searched) = (BTreeSet::new(), BTreeSet::new());
+        let may_hold = |slot: &u64| query.place.is_none_or(|place| place.slot == *slot);
         loop {
-            let (records, completeness, is_absent) = self.catalogue.read(|settled| {
-                (settled.listing(query.digest), is_complete(settled, asked), is_absent(settled))
-            });
-            if let Some(record) = records.iter().find(|record| !tried.contains(&record.slot())) {
-                tried.push(record.slot());
-                match self.fetch(record, query).await {
-                    Ok(found) => return Ok(found),
-                    // That blob's table lied. An older blob may still have the payload.
-                    Err(GetRefusal::Unknown) => {}
-                    Err(refusal) => doubt = refusal,
+            let asked = self.time_of(query);
+            // All three are of one moment, so that no record can slip between them.
+            let (slots, volumes, completeness) = {
+                let catalogue = catalogue.borrow_and_update();
+                let pending =
+                    catalogue.pending.values().filter(|it| it.place_of(query.digest).is_some());
+                let slots = catalogue.index.search(query.digest).chain(pending.map(|it| it.slot()));
+                let is_wanted = |volume: &&Arc<Volume>| {
+                    query.place.is_none_or(|place| volume.settles.contains(&place.slot))
+                        && searched.insert(volume.number)
+                };
+                let volumes = Vec::from_iter(
+                    catalogue.index.sealed.values().rev().filter(is_wanted).cloned(),
+                );
+                (Vec::from_iter(slots), volumes, completeness(&catalogue, query.place, asked))
+            };
+            let sealed =
+                stream::iter(volumes).map(|volume| self.search_volume(volume, query.digest));
+            let mut batches =
+                stream::iter([Ok(slots)]).chain(sealed.buffered(VOLUMES_AT_ONCE)).boxed();
+            while let Some(batch) = batches.next().await {
+                let slots =
+                    batch.inspect_err(|doubt| refusal = (*doubt).into()).unwrap_or_default();
+                for slot in slots.into_iter().rev() {
+                    if may_hold(&slot) && tried.insert(slot) {
+                        match self.try_slot(slot, query).await {
+                            Ok(found) => return Ok(found),
+                            // Another digest starts alike.
+                            Err(GetRefusal::Unknown) => {}
+                            Err(doubt) => refusal = doubt,
+                        }
+                    }
                 }
-            } else if let Err(incomplete) = completeness {
-                timeout_at(give_up, changes.changed()).await.map_err(|_| incomplete)?.ok();
-            } else {
-                return Err(if is_absent { GetRefusal::Unknown } else { doubt });
             }
+            let (Err(incomplete), GetRefusal::Unknown) = (completeness, refusal) else {
+                return Err(refusal);
+            };
+            let changed = timeout_at(query.asked + LEDGER_PATIENCE, catalogue.changed()).await;
+            changed.map_err(|_| incomplete)?.expect("the ledger is a sender");
         }
     }
 
-    /// Finds a payload that is said to be at `place`.
-    async fn look_up(&self, place: &Place, query: Query, asked: Time) -> Result<Found> {
-        let record = self.record(place.slot, query.digest, asked).await?;
-        if record.place_of(query.digest).as_ref() != Some(place) {
-            return Err(GetRefusal::Unknown);
-        }
-        self.fetch(&record, query).await
+    /// The latest that the question can have come, by this machine's clock and by the chain's
+    /// announcements. Either can put a 404 off, and neither can cause one while the other is right.
+    fn time_of(&self, query: &Query) -> Option<Time> {
+        let by_chain = self.ledger.state.read(|snapshot| snapshot.chain_time(query.asked))?;
+        Some(by_chain.max(query.asked_by_clock) + TIME_ERROR_MAX)
     }
 
-    /// The record that settles `slot`, unless it is certain that the slot does not list `digest`.
-    async fn record(&self, slot: u64, digest: Digest, asked: Time) -> Result<Arc<Record>> {
-        let look = |settled: &Settled| match (settled.record(slot), settled.latest_by(asked)) {
-            (Some(record), _) => Some(Ok(record.clone())),
-            (_, Some(latest)) if latest < slot => Some(Err(GetRefusal::Unknown)),
-            _ => (settled.contains(slot) && !settled.may_list(digest))
-                .then_some(Err(GetRefusal::Unknown)),
+    async fn search_volume(
+        &self,
+        volume: Arc<Volume>,
+        digest: Digest,
+    ) -> Result<Vec<u64>, ArchiveError> {
+        let slots = volume.search(&self.ledger.archive, digest).await;
+        if let Err(error @ (ArchiveError::Missing | ArchiveError::Damaged)) = slots {
+            tracing::warn!(volume = volume.number, %error, "a page of the index is being rebuilt");
+            self.ledger.catalogue.send_modify(|catalogue| catalogue.unseal(volume.number));
+        }
+        slots
+    }
+
+    /// Reads the payload from the blob of `slot`. "Unknown" means that the ledger's record of that
+    /// slot does not list it, and a gap that there is no record.
+    async fn try_slot(&self, slot: u64, query: &Query<'_>) -> Result<Found> {
+        let _room = self.reads.try_acquire().map_err(|_| GetRefusal::Busy)?;
+        let place_in = |record: &Record| {
+            let place = record.place_of(query.digest).filter(|place| !place.range.is_empty());
+            place.filter(|place| query.place.is_none_or(|wanted| wanted == place))
         };
-        let mut changes = self.catalogue.changes();
-        if let Some(outcome) = self.catalogue.read(look) {
-            return outcome;
-        }
-        let doubt = match self.archive.record(slot).await {
-            Ok(record) => return Ok(Arc::new(record)),
-            Err(error) if self.catalogue.read(|settled| settled.contains(slot)) => {
-                return self.catalogue.read(look).unwrap_or(Err(error.into()));
+        let known = {
+            let catalogue = self.ledger.catalogue.borrow();
+            let pending = catalogue.pending.get(&slot).filter(|it| place_in(it).is_some());
+            catalogue.recent.get(&slot).or(pending).cloned()
+        };
+        let record = match known {
+            Some(record) => record,
+            None => {
+                Arc::new(self.ledger.archive.record(slot).await.map_err(|error| match error {
+                    ArchiveError::Missing => GetRefusal::Gap(slot),
+                    error => error.into(),
+                })?)
             }
-            Err(_) => GetRefusal::Gap(slot),
         };
-        let settled = timeout(CATALOGUE_PATIENCE, changes.wait_for(|it| look(it).is_some())).await;
-        settled.ok().and_then(|settled| look(&*settled.ok()?)).unwrap_or(Err(doubt))
-    }
-
-    /// Reads the payload from where `record` lists it. "Unknown" means that this blob lacks it.
-    async fn fetch(&self, record: &Record, query: Query) -> Result<Found> {
-        let place = record.place_of(query.digest).filter(|place| !place.range.is_empty());
-        let (Some(place), Some(listing)) = (place, &record.blob) else {
+        let (Some(place), Some(listing)) = (place_in(&record), &record.blob) else {
             return Err(GetRefusal::Unknown);
         };
         let (bytes, whole) = (place.bytes(), listing.layout.whole_columns(&place.bytes()));
-        let check = async |(around, evidence): Fetched| {
-            let payload = around.slice(bytes.start - whole.start..bytes.end - whole.start);
-            let Payload { digest, bytes: payload } = Payload::hash(payload).await;
-            (digest == query.digest).then(|| Found {
-                place: place.clone(),
-                payload,
-                around,
-                evidence,
-            })
-        };
-        let decision = self.state.read(|snapshot| snapshot.decisions.get(place.slot).cloned());
-        // A store that hangs must not hold up what the custodians still have.
-        let archived = match decision.is_some() && self.archive.is_failing() {
-            true => Err(ArchiveError::Unreachable),
-            false => self.read_archive(record, &whole, query).await,
-        };
-        let error = match archived {
-            Ok(fetched) => match check(fetched).await {
-                Some(found) => return Ok(found),
-                None => ArchiveError::Damaged,
-            },
-            Err(error) => error,
-        };
-        let decision = decision.ok_or(error)?;
-        let read = self.custodians.read(ReadClass::Get, &decision, whole.clone(), READ_PATIENCE);
-        let retrieved = read.await.map_err(|_| GetRefusal::Unread)?;
-        let evidence = Evidence::new(&decision, &retrieved);
-        check((retrieved.bytes.into(), Some(evidence))).await.ok_or(GetRefusal::Unknown)
+        let (around, evidence) = self.read(&record, listing, &whole, query.needs_proof).await?;
+        let payload = around.slice(bytes.start - whole.start..bytes.end - whole.start);
+        let Payload { digest, bytes: payload } = Payload::hash(payload).await;
+        if digest != query.digest {
+            return Err(GetRefusal::Misplaced(slot));
+        }
+        let Some(Evidence { accepted, manifest }) = evidence else { return Ok((payload, None)) };
+        let offset = bytes.start;
+        let inclusion = compute(around.len(), move || Inclusion::prove(&manifest, bytes, &around));
+        let inclusion = inclusion.await.map_err(|_| GetRefusal::Unprovable)?;
+        Ok((payload.clone(), Some(Proof { accepted, offset, payload, inclusion })))
     }
 
-    async fn read_archive(
+    /// Reads `bytes` of a blob from the archive. If that fails or is slow, the custodians are asked
+    /// as well, and the first to deliver wins.
+    async fn read(
         &self,
         record: &Record,
+        listing: &Listing,
         bytes: &Range<usize>,
-        query: Query,
-    ) -> Result<Fetched, ArchiveError> {
-        let (slot, listing) = (record.slot(), record.blob.as_ref().ok_or(ArchiveError::Missing)?);
-        let numbers = stream::iter(listing.segments_of(bytes));
-        let reads = numbers.map(|number| self.archive.segment(slot, listing, number));
-        let segments: Vec<_> = reads.buffered(SEGMENTS_AT_ONCE).try_collect().await?;
-        let evidence = match query.needs_evidence {
-            true => Some(self.archive.evidence(slot).await?),
-            false => None,
+        needs_evidence: bool,
+    ) -> Result<(Bytes, Option<Evidence>)> {
+        let (archive, slot, failed) = (&self.ledger.archive, record.slot(), Notify::new());
+        let mut archive_error = ArchiveError::Unreachable;
+        let archived = async {
+            let reads = stream::iter(listing.segments_of(bytes));
+            let reads = reads.map(|number| archive.segment(slot, listing, number));
+            let segments: Vec<_> = reads.buffered(SEGMENTS_AT_ONCE).try_collect().await?;
+            let evidence = if needs_evidence { Some(archive.evidence(slot).await?) } else { None };
+            Ok((listing.cut(bytes, &segments), evidence))
         };
-        Ok((listing.cut(bytes, &segments), evidence))
+        let archived = archived.map(|outcome| {
+            outcome.map_err(|error| {
+                archive_error = error;
+                self.keeper.suspect(slot);
+                failed.notify_one();
+            })
+        });
+        let mut has_custodians = true;
+        let in_custody = async {
+            _ = timeout(ARCHIVE_PATIENCE, failed.notified()).await;
+            let read = self.ledger.read_blob(ReadClass::Get, record, bytes.clone()).await;
+            let (bytes, evidence) =
+                read.map_err(|it| has_custodians = !matches!(it, Unread::NoDecision))?;
+            Ok((bytes, needs_evidence.then_some(evidence)))
+        };
+        let first = select_ok([archived.boxed(), in_custody.boxed()]).await.map(|(first, _)| first);
+        first.map_err(|()| if has_custodians { GetRefusal::Unread } else { archive_error.into() })
     }
 }
 
-/// Succeeds if every slot that can have started by `asked` is settled.
-fn is_complete(settled: &Settled, asked: Time) -> Result<()> {
-    let latest = settled.latest_by(asked).ok_or(GetRefusal::Behind)?;
-    settled.gaps(latest).last().map_or(Ok(()), |gap| Err(GetRefusal::Gap(*gap.end())))
-}
-
-/// The latest that it can be at another gateway, even if this machine's clock has stepped back.
-///
-/// The chain's time is only a lower bound, for an announcement may have come late. So just after
-/// a start, or if the chain shows that the clock is behind, any announced slot may have started.
-fn latest_time(snapshot: &Snapshot) -> Time {
-    let (by_clock, by_chain) = (system_time() + CLOCK_SKEW_MAX, snapshot.chain_time());
-    let latest = by_clock.max(by_chain + CLOCK_SKEW_MAX);
-    match snapshot.slots.last_key_value() {
-        Some((_, newest)) if by_chain > by_clock || !snapshot.is_in_step => {
-            newest.start.max(latest)
-        }
-        _ => latest,
-    }
+/// Succeeds if the ledger has every slot that could hold a payload which was confirmed, at `place`
+/// or anywhere, before it was `asked` for.
+fn completeness(catalogue: &Catalogue, place: Option<&Place>, asked: Option<Time>) -> Result<()> {
+    let horizon = asked.and_then(|asked| catalogue.horizon(asked)).ok_or(GetRefusal::Behind);
+    let gap = match place {
+        Some(place) if catalogue.is_settled(place.slot) => None,
+        Some(place) => (place.slot <= horizon?).then_some(place.slot),
+        None => catalogue.gaps(horizon?).last().map(|gap| *gap.end()),
+    };
+    gap.map_or(Ok(()), |slot| Err(GetRefusal::Gap(slot)))
 }

@@ -137,6 +137,11 @@ impl Evidence {
         Self { accepted, manifest: retrieved.manifest.clone() }
     }
 
+    /// The header that the chain accepted.
+    pub fn header(&self) -> HeaderId {
+        self.accepted.header.id(&self.accepted.context)
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let AcceptedHeader { context, builder, header, votes } = &self.accepted;
         let mut out = context.randomness.to_vec();

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use larkspur_protocol::LinkRates;
 use serde::{Deserialize, Serialize};
 
+use crate::api::alt_da::OP_NODE_INPUT_BYTES_MAX;
 use crate::json::Hex;
 
 /// The port that rollups expect a gateway on.
@@ -148,6 +149,8 @@ pub struct Gateway {
     pub read_mbit: f64,
     /// How long clients will wait for a put. One that would take longer is refused at once.
     pub patience_s: u64,
+    /// The longest payload that is taken under a Keccak commitment.
+    pub keccak_bytes_max: usize,
     /// Whether to serve anybody, with no API key, though `http.listen` is not on loopback.
     pub open: bool,
     /// The holders of API keys. If there are any, nobody else is served.
@@ -161,6 +164,7 @@ impl Default for Gateway {
             nodes: Vec::new(),
             read_mbit: 100.0,
             patience_s: 64,
+            keccak_bytes_max: OP_NODE_INPUT_BYTES_MAX,
             open: false,
             clients: Vec::new(),
         }

@@ -1,0 +1,200 @@
+//! Copying parts of one accepted blob from its custodians to the archive.
+//!
+//! That is how a put is confirmed, how `archive.everything` is kept, and how damage is mended.
+//! Everybody who works on one [`Blob`] shares each read and each write.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use larkspur_grid::Inclusion;
+use tokio::sync::OnceCell;
+
+use super::archive::{ArchiveError, Receipt};
+use super::custodians::{ReadClass, Unread};
+use super::ledger::Ledger;
+use super::record::{Evidence, Listing, Record};
+use crate::bundle::{Digest, Payload};
+use crate::compute::compute;
+
+/// Segments, or payloads, that one caller works on at once.
+const AT_ONCE: usize = 8;
+
+/// Why part of a blob is not in the archive.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum CopyError {
+    #[error(transparent)]
+    Custodians(#[from] Unread),
+    #[error(transparent)]
+    Archive(#[from] ArchiveError),
+}
+
+type Result<T, E = CopyError> = std::result::Result<T, E>;
+
+/// A blob whose record is in the ledger, with what has been read and archived of it so far.
+pub(super) struct Blob {
+    ledger: Arc<Ledger>,
+    record: Arc<Record>,
+    class: ReadClass,
+    evidence: Part<Evidence>,
+    segments: Vec<Part<Bytes>>,
+    has_written: AtomicBool,
+}
+
+/// What one object of the archive should hold, and whether it is known to.
+struct Part<T> {
+    content: OnceCell<T>,
+    archived: OnceCell<()>,
+}
+
+impl<T> Part<T> {
+    fn new() -> Self {
+        Self { content: OnceCell::new(), archived: OnceCell::new() }
+    }
+}
+
+impl Blob {
+    /// The blob of `record`, which must have one. Its reads from custodians are of `class`.
+    pub fn new(ledger: Arc<Ledger>, record: Arc<Record>, class: ReadClass) -> Self {
+        let listing = record.blob.as_ref().expect("the slot has a blob");
+        let numbers = listing.segments_of(&(0..listing.layout.length()));
+        let segments = numbers.map(|_| Part::new()).collect();
+        Self { ledger, record, class, evidence: Part::new(), segments, has_written: false.into() }
+    }
+
+    /// Archives `payload`, which the table lists at `bytes`, and tells whether it did. It does not
+    /// if the custodians have other bytes there, or bytes that cannot be proven.
+    pub async fn confirm(&self, payload: &Payload, bytes: Range<usize>) -> Result<bool> {
+        let whole = self.listing().layout.whole_columns(&bytes);
+        let (around, expected) = (self.read(&whole).await?, payload.bytes.clone());
+        let (manifest, numbers) =
+            (self.evidence().await?.manifest.clone(), self.listing().segments_of(&bytes));
+        let is_there = compute(around.len(), move || {
+            around[bytes.start - whole.start..bytes.end - whole.start] == expected
+                && Inclusion::prove(&manifest, bytes, &around).is_ok()
+        });
+        if !is_there.await {
+            return Ok(false);
+        }
+        let writes = stream::iter(numbers).map(|number| self.write_segment(number));
+        tokio::try_join!(writes.buffered(AT_ONCE).try_collect::<()>(), self.write_evidence())?;
+        let (archive, slot) = (&self.ledger.archive, self.record.slot());
+        let receipt = archive.put_receipt(slot, Receipt::Payload(payload.digest));
+        tokio::try_join!(receipt, archive.put_slot_of(payload.digest, slot))?;
+        Ok(true)
+    }
+
+    /// Reads back all that `receipts` cover, and writes whatever is missing or damaged. Gives the
+    /// number of bytes that it has gone through.
+    pub async fn restore(&self, receipts: &BTreeSet<Receipt>) -> Result<usize> {
+        let is_owed =
+            |it| receipts.contains(&Receipt::All) || receipts.contains(&Receipt::Payload(it));
+        let owed: Vec<_> = self.listing().table.entries().filter(|it| is_owed(it.0)).collect();
+        let numbers: BTreeSet<_> =
+            owed.iter().flat_map(|(_, bytes)| self.listing().segments_of(bytes)).collect();
+        let bytes = numbers.iter().map(|&number| self.listing().segment(number).len()).sum();
+        if owed.is_empty() {
+            return Ok(bytes);
+        }
+        // One part that cannot be had must not keep the others from being mended.
+        let segments = stream::iter(numbers).map(|number| self.restore_segment(number));
+        let mut outcomes: Vec<_> = segments.buffer_unordered(AT_ONCE).collect().await;
+        outcomes.push(self.restore_evidence().await);
+        outcomes.into_iter().collect::<Result<()>>()?;
+        let pointers =
+            stream::iter(owed).map(|(digest, bytes)| self.restore_pointer(digest, bytes));
+        pointers.buffer_unordered(AT_ONCE).try_collect::<()>().await?;
+        Ok(bytes)
+    }
+
+    /// Whether anything has had to be written to the archive.
+    pub fn has_written(&self) -> bool {
+        self.has_written.load(Ordering::Relaxed)
+    }
+
+    async fn restore_segment(&self, number: usize) -> Result<()> {
+        let archived = self.ledger.archive.segment(self.record.slot(), self.listing(), number);
+        match self.if_sound(archived.await).await? {
+            Some(bytes) => Ok(_ = self.segments[number].content.set(bytes)),
+            None => self.write_segment(number).await,
+        }
+    }
+
+    async fn restore_evidence(&self) -> Result<()> {
+        match self.if_sound(self.ledger.archive.evidence(self.record.slot()).await).await? {
+            Some(_) => Ok(()),
+            None => self.write_evidence().await,
+        }
+    }
+
+    /// Makes `digest` lead to this slot, unless it leads to another or the table has lied.
+    async fn restore_pointer(&self, digest: Digest, bytes: Range<usize>) -> Result<()> {
+        let archive = &self.ledger.archive;
+        if self.if_sound(archive.slot_of(digest).await).await?.is_none()
+            && Payload::hash(self.read(&bytes).await?).await.digest == digest
+        {
+            archive.put_slot_of(digest, self.record.slot()).await?;
+            self.has_written.store(true, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
+    /// Turns an object that needs mending into `None`. One that cannot be read from a store that
+    /// otherwise works is among those, as when it lies on a bad sector.
+    async fn if_sound<T>(&self, object: Result<T, ArchiveError>) -> Result<Option<T>> {
+        if matches!(object, Err(ArchiveError::Unreachable)) {
+            self.ledger.archive.probe().await?;
+        }
+        Ok(object.ok())
+    }
+
+    async fn write_segment(&self, number: usize) -> Result<()> {
+        let (bytes, slot) = (self.segment(number).await?, self.record.slot());
+        self.write(&self.segments[number], self.ledger.archive.put_segment(slot, number, &bytes))
+            .await
+    }
+
+    async fn write_evidence(&self) -> Result<()> {
+        let (evidence, slot) = (self.evidence().await?, self.record.slot());
+        self.write(&self.evidence, self.ledger.archive.put_evidence(slot, evidence)).await
+    }
+
+    async fn write<T>(
+        &self,
+        part: &Part<T>,
+        write: impl Future<Output = Result<(), ArchiveError>>,
+    ) -> Result<()> {
+        part.archived.get_or_try_init(|| write).await?;
+        self.has_written.store(true, Ordering::Relaxed);
+        Ok(())
+    }
+
+    async fn read(&self, bytes: &Range<usize>) -> Result<Bytes, Unread> {
+        let reads = stream::iter(self.listing().segments_of(bytes)).map(|it| self.segment(it));
+        let segments: Vec<_> = reads.buffered(AT_ONCE).try_collect().await?;
+        Ok(self.listing().cut(bytes, &segments))
+    }
+
+    async fn segment(&self, number: usize) -> Result<Bytes, Unread> {
+        let read = || async {
+            let bytes = self.listing().segment(number);
+            let (bytes, evidence) = self.ledger.read_blob(self.class, &self.record, bytes).await?;
+            _ = self.evidence.content.set(evidence);
+            Ok(bytes)
+        };
+        self.segments[number].content.get_or_try_init(read).await.cloned()
+    }
+
+    /// The evidence, which comes with any read from the custodians.
+    async fn evidence(&self) -> Result<&Evidence, Unread> {
+        let read = || async { Ok(self.ledger.read_blob(self.class, &self.record, 0..1).await?.1) };
+        self.evidence.content.get_or_try_init(read).await
+    }
+
+    fn listing(&self) -> &Listing {
+        self.record.blob.as_ref().expect("the slot has a blob")
+    }
+}

@@ -1,0 +1,340 @@
+//! Keeping what has been promised: payloads go into the archive, and are checked there for good.
+//!
+//! A [`Receipt`] says what the archive owes for a slot. To *check* a slot is to read all of that
+//! back, and to mend from the custodians whatever is missing or damaged. No mark says that a slot is
+//! done. Those of the last hour are checked in one round, because they can still be mended, and all
+//! older ones in another.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::time::Duration;
+
+use futures_util::TryStreamExt;
+use larkspur_protocol::SLOT;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use super::archive::{ArchiveError, Receipt};
+use super::blob::{Blob, CopyError};
+use super::custodians::ReadClass;
+use super::ledger::Ledger;
+use super::record::Record;
+use crate::bundle::Payload;
+use crate::gateway::commitment::Place;
+
+/// The pause after each slot of a round, and before anything that has failed is tried again.
+const PAUSE: Duration = Duration::from_secs(1);
+/// How fast a round reads. An hour of full blobs then takes 15 minutes, with the pauses.
+const CHECKED_BYTES_PER_S: f64 = (16 << 20) as f64;
+
+/// Why a slot is waiting to be checked out of turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Trouble {
+    /// A get did not find something of it in the archive, which may never have been owed.
+    Suspect,
+    /// It is to be copied whole, and has not been.
+    Uncopied,
+    /// Something that it owes is missing or damaged, and could not be mended.
+    Damaged,
+}
+
+/// How an archive is doing.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct ArchiveStatus {
+    /// Whether the last read or write failed.
+    pub is_failing: bool,
+    /// Slots that are not accounted for. While there is one, no Keccak commitment gets a 404.
+    pub unsure_slots: u64,
+    /// Slots of the last hour that are not yet in the archive as far as they should be.
+    pub unarchived_slots: usize,
+    /// Slots that have lost something which could not be mended.
+    pub damaged_slots: usize,
+    /// How often a slot has been mended.
+    pub mended: u64,
+    /// Slots that were to be copied whole, and whose hour ended first.
+    pub missed: u64,
+}
+
+/// The part of a gateway that fills its archive and looks after it.
+pub(crate) struct Keeper {
+    ledger: Arc<Ledger>,
+    /// Whether every payload of every blob is kept.
+    everything: bool,
+    notes: Mutex<Notes>,
+}
+
+#[derive(Default)]
+struct Notes {
+    /// The blobs that puts are being confirmed from.
+    open: HashMap<u64, Weak<Blob>>,
+    /// The receipts of the last hour, in case the archive loses them along with their payloads.
+    receipts: BTreeMap<u64, BTreeSet<Receipt>>,
+    troubles: BTreeMap<u64, Trouble>,
+    mended: u64,
+    missed: u64,
+}
+
+impl Keeper {
+    pub fn new(ledger: Arc<Ledger>, everything: bool) -> Self {
+        Self { ledger, everything, notes: Mutex::default() }
+    }
+
+    /// Waits for the ledger to settle `slot`, and archives `payload` from its blob. If the payload
+    /// was left out, the error is the last slot number that the same record settles.
+    ///
+    /// Nothing that a builder says counts, and no failure to read or write ends the wait.
+    pub async fn confirm(&self, slot: u64, payload: &Payload) -> Result<Place, u64> {
+        let mut catalogue = self.ledger.catalogue.subscribe();
+        let record = loop {
+            if let Some(record) = catalogue.borrow().settling(slot..=slot) {
+                break record.clone();
+            }
+            catalogue.changed().await.expect("the ledger is a sender");
+        };
+        let place = record.place_of(payload.digest).ok_or(record.slot())?;
+        let blob = self.open(&record);
+        loop {
+            match blob.confirm(payload, place.bytes()).await {
+                Ok(true) => break,
+                Ok(false) => return Err(record.slot()),
+                Err(_) => sleep(PAUSE).await,
+            }
+        }
+        self.notes()
+            .receipts
+            .entry(place.slot)
+            .or_default()
+            .insert(Receipt::Payload(payload.digest));
+        Ok(place)
+    }
+
+    fn open(&self, record: &Arc<Record>) -> Arc<Blob> {
+        let open = &mut self.notes().open;
+        open.get(&record.slot()).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let blob = Arc::new(Blob::new(self.ledger.clone(), record.clone(), ReadClass::Put));
+            open.retain(|_, blob| blob.strong_count() > 0);
+            open.insert(record.slot(), Arc::downgrade(&blob));
+            blob
+        })
+    }
+
+    /// Has `slot` checked soon.
+    pub(super) fn suspect(&self, slot: u64) {
+        self.notes().troubles.entry(slot).or_insert(Trouble::Suspect);
+    }
+
+    /// What remains to be done, and what has gone wrong.
+    pub fn status(&self) -> ArchiveStatus {
+        // The latest slot's record is still on its way for a moment in every slot.
+        let latest = self.ledger.latest_decided().unwrap_or(0);
+        let unsure = self.ledger.gaps().into_iter().map(|it| latest.min(it.end() + 1) - it.start());
+        let (unsure_slots, pending) = (unsure.sum(), self.ledger.catalogue.borrow().pending.len());
+        let notes = self.notes();
+        let count = |trouble| notes.troubles.values().filter(|it| **it == trouble).count();
+        ArchiveStatus {
+            is_failing: self.ledger.archive.is_failing(),
+            unsure_slots,
+            unarchived_slots: pending + count(Trouble::Uncopied),
+            damaged_slots: count(Trouble::Damaged),
+            mended: notes.mended,
+            missed: notes.missed,
+        }
+    }
+
+    /// Does all of a gateway's background work, until it is dropped.
+    pub async fn run(self: Arc<Self>) {
+        tokio::join!(
+            self.follow(),
+            self.ledger.load(),
+            self.watch_store(),
+            self.check_troubled(true),
+            self.check_troubled(false),
+            self.check_last_hour(),
+            self.check_history(),
+        );
+    }
+
+    /// Enters each new decision in the ledger.
+    async fn follow(self: &Arc<Self>) {
+        let (mut changes, mut tasks) = (self.ledger.state.changes(), JoinSet::new());
+        let mut started = BTreeMap::new();
+        loop {
+            let decisions: Vec<_> = changes.borrow().decisions.iter().cloned().collect();
+            for decision in decisions.iter().rev().cloned() {
+                let (keeper, slot) = (self.clone(), decision.info.slot);
+                // A decision that was taken back may have been given anew.
+                if !started.get(&slot).is_some_and(|it| Arc::ptr_eq(it, &decision)) {
+                    tasks.spawn(async move {
+                        if keeper.ledger.enter(&decision).await && keeper.everything {
+                            keeper.notes().troubles.entry(slot).or_insert(Trouble::Uncopied);
+                        }
+                    });
+                }
+            }
+            started = decisions.into_iter().map(|it| (it.info.slot, it)).collect();
+            let oldest = started.keys().next().copied().unwrap_or(0);
+            self.notes().receipts.retain(|slot, _| *slot >= oldest);
+            while tasks.try_join_next().is_some() {}
+            changes.changed().await.expect("the node state is a sender");
+        }
+    }
+
+    /// Finds out when a failing store works again. No put is taken on until then.
+    async fn watch_store(&self) {
+        loop {
+            if self.ledger.archive.is_failing() {
+                _ = self.ledger.archive.probe().await;
+            }
+            sleep(PAUSE).await;
+        }
+    }
+
+    /// Checks the troubled slots of the last hour, or else the older ones, which are in no hurry.
+    async fn check_troubled(&self, of_last_hour: bool) {
+        loop {
+            let slots: Vec<_> = self.notes().troubles.keys().copied().collect();
+            for slot in slots {
+                if self.ledger.decision(slot).is_some() == of_last_hour {
+                    self.check(slot).await;
+                    sleep(if of_last_hour { Duration::ZERO } else { PAUSE }).await;
+                }
+            }
+            sleep(PAUSE).await;
+        }
+    }
+
+    async fn check_last_hour(&self) {
+        loop {
+            let slots: Vec<_> = self.ledger.catalogue.borrow().recent.keys().copied().collect();
+            for slot in slots {
+                if !self.notes().troubles.contains_key(&slot) {
+                    self.check(slot).await;
+                    sleep(PAUSE).await;
+                }
+            }
+            sleep(PAUSE).await;
+        }
+    }
+
+    /// Checks every slot that has a record, and every settled one that a record names as the one
+    /// before it. The first round starts anywhere, so that frequent restarts leave no part out.
+    async fn check_history(&self) {
+        let mut skipped_share: f64 = rand::random();
+        loop {
+            sleep(SLOT).await;
+            let listed = self.ledger.archive.recorded_slots().try_collect::<BTreeSet<_>>().await;
+            let Ok(mut slots) = listed else { continue };
+            for _ in 0..(slots.len() as f64 * std::mem::take(&mut skipped_share)) as usize {
+                slots.pop_last();
+            }
+            while let Some(slot) = slots.pop_last() {
+                let recent = self.ledger.catalogue.borrow().recent.get(&slot).cloned();
+                let record = match recent {
+                    Some(record) => Some(record),
+                    None => (self.check(slot).await, sleep(PAUSE).await).0,
+                };
+                slots.extend(record.and_then(|record| record.settles.start().checked_sub(1)));
+            }
+        }
+    }
+
+    /// Checks `slot`, notes what came of it, and gives its record if all is well.
+    async fn check(&self, slot: u64) -> Option<Arc<Record>> {
+        let is_mendable = self.ledger.decision(slot).is_some();
+        let mut trouble = Trouble::Damaged;
+        let outcome = self.restore(slot, self.everything && is_mendable, &mut trouble).await;
+        let mut notes = self.notes();
+        match &outcome {
+            Err(CopyError::Archive(ArchiveError::Unreachable)) if trouble != Trouble::Uncopied => {}
+            Err(error) => {
+                if notes.troubles.insert(slot, trouble) != Some(trouble)
+                    && trouble == Trouble::Damaged
+                {
+                    tracing::error!(slot, %error, "the archive is damaged, and cannot be mended");
+                }
+            }
+            Ok(_) => {
+                if notes.troubles.remove(&slot) == Some(Trouble::Uncopied) && !is_mendable {
+                    tracing::error!(
+                        slot,
+                        "a slot's hour has ended, and its payloads are not archived"
+                    );
+                    notes.missed += 1;
+                }
+            }
+        }
+        outcome.ok().flatten()
+    }
+
+    /// Makes the archive hold all that it owes for `slot`, and the whole blob if it `wants_all`.
+    /// It sets `trouble` to what a failure would mean.
+    async fn restore(
+        &self,
+        slot: u64,
+        wants_all: bool,
+        trouble: &mut Trouble,
+    ) -> Result<Option<Arc<Record>>, CopyError> {
+        let archive = &self.ledger.archive;
+        let Some(record) = self.restore_record(slot).await? else { return Ok(None) };
+        if record.blob.is_none() {
+            return Ok(Some(record));
+        }
+        // Ours are copied first, so that a put which is confirmed meanwhile does not look lost.
+        let mut owed = self.notes().receipts.get(&slot).cloned().unwrap_or_default();
+        let stored = archive.receipts(slot).await?;
+        owed.extend(&stored);
+        if !owed.is_empty() && self.ledger.decision(slot).is_some() {
+            self.notes().receipts.entry(slot).or_default().extend(&owed);
+        }
+        if wants_all && owed.insert(Receipt::All) {
+            *trouble = Trouble::Uncopied;
+            // Reading a blob that cannot be written would only load the custodians.
+            archive.probe().await?;
+        }
+        let blob = Blob::new(self.ledger.clone(), record.clone(), ReadClass::Background);
+        let bytes = blob.restore(&owed).await?;
+        for receipt in owed.difference(&stored) {
+            archive.put_receipt(slot, *receipt).await?;
+        }
+        if *trouble != Trouble::Uncopied {
+            if blob.has_written() || owed != stored {
+                self.note_mended(slot);
+            }
+            sleep(Duration::from_secs_f64(bytes as f64 / CHECKED_BYTES_PER_S)).await;
+        }
+        Ok(Some(record))
+    }
+
+    /// The record of `slot`, which is written again if need be, or `None` if it never had one.
+    async fn restore_record(&self, slot: u64) -> Result<Option<Arc<Record>>, ArchiveError> {
+        let archive = &self.ledger.archive;
+        let (known, is_settled) = {
+            let catalogue = self.ledger.catalogue.borrow();
+            (catalogue.recent.get(&slot).cloned(), catalogue.is_settled(slot))
+        };
+        match (archive.record(slot).await, known) {
+            (Ok(record), Some(known)) if record != *known => Err(ArchiveError::Damaged),
+            (Ok(record), _) => Ok(Some(Arc::new(record))),
+            (Err(ArchiveError::Missing | ArchiveError::Damaged), Some(known)) => {
+                archive.put_record(&known).await?.then_some(()).ok_or(ArchiveError::Damaged)?;
+                self.note_mended(slot);
+                Ok(Some(known))
+            }
+            (Err(ArchiveError::Missing), None)
+                if !is_settled && archive.receipts(slot).await?.is_empty() =>
+            {
+                Ok(None)
+            }
+            (Err(error), _) => Err(error),
+        }
+    }
+
+    fn note_mended(&self, slot: u64) {
+        tracing::warn!(slot, "the archive had lost or damaged something, and has been mended");
+        self.notes().mended += 1;
+    }
+
+    fn notes(&self) -> MutexGuard<'_, Notes> {
+        self.notes.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

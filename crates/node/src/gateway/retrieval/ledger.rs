@@ -1,0 +1,261 @@
+//! The ledger: a record in the archive for every slot, each of which names the one before it.
+//!
+//! The chain's decisions are entered as they come, while custodians still have their blobs' tables.
+//! Older slots are known only from the archive, where this gateway or another has entered them.
+//!
+//! Invariant: what is in the ledger stays. A decision that would change a record, or that says that
+//! the chain skipped a slot which has one, is refused.
+
+use std::collections::BTreeSet;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use larkspur_protocol::Decision;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use super::archive::{Archive, ArchiveError, REQUESTS_MAX};
+use super::catalogue::Catalogue;
+use super::custodians::{Custodians, ReadClass, Unread};
+use super::index::Volume;
+use super::record::{Evidence, Listing, Record};
+use crate::bundle::Table;
+use crate::decisions::Contradiction;
+use crate::state::NodeState;
+
+/// The time between two attempts: the shortest, doubling up to the longest.
+const RETRY_AFTER: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(8));
+/// How long the archive is waited for, when there is something to do without it.
+pub(super) const ARCHIVE_PATIENCE: Duration = Duration::from_secs(2);
+/// The first read of a table. It covers a hundred payloads.
+const FIRST_READ_BYTES: usize = 4096;
+
+/// Why a decision is not in the ledger.
+#[derive(Debug, thiserror::Error)]
+enum Unentered {
+    #[error(transparent)]
+    Contradiction(#[from] Contradiction),
+    #[error(transparent)]
+    Archive(#[from] ArchiveError),
+    #[error(transparent)]
+    Custodians(#[from] Unread),
+}
+
+/// One gateway's access to its ledger, and to the blobs that the ledger names.
+pub(crate) struct Ledger {
+    pub archive: Archive,
+    pub(super) catalogue: watch::Sender<Catalogue>,
+    pub state: NodeState,
+    custodians: Arc<dyn Custodians>,
+}
+
+impl Ledger {
+    /// The ledger in `archive`, whose index has volumes of `volume_slots`. It reads nothing yet.
+    pub fn new(
+        archive: Archive,
+        state: NodeState,
+        custodians: Arc<dyn Custodians>,
+        volume_slots: u64,
+    ) -> Self {
+        let catalogue = watch::Sender::new(Catalogue::new(volume_slots));
+        Self { archive, catalogue, state, custodians }
+    }
+
+    /// Refuses a decision that contradicts the ledger, before the node takes it.
+    ///
+    /// A node must go on while its archive is down or slow, so then the decision passes. It is
+    /// checked again before it is entered, and until then it is no ground for anything.
+    pub async fn vet(&self, decision: &Decision) -> Result<(), Contradiction> {
+        let patience = if self.archive.is_unreadable() { Duration::ZERO } else { ARCHIVE_PATIENCE };
+        match timeout(patience, self.compare(decision)).await {
+            Ok(Err(Unentered::Contradiction(contradiction))) => {
+                tracing::warn!(slot = decision.info.slot, %contradiction, "a decision was refused");
+                Err(contradiction)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Gives the ledger's record of `decision`, or `None` if the ledger has room for one.
+    async fn compare(&self, decision: &Decision) -> Result<Option<Arc<Record>>, Unentered> {
+        let (from, slot) = decision.settles().into_inner();
+        let recent = self.catalogue.borrow().settling(from..=slot).cloned();
+        let known = match recent {
+            Some(record) => Some(record),
+            None => if_sound(self.archive.record(slot).await)?.map(Arc::new),
+        };
+        let contradicted = match known {
+            Some(record) if record.is_of(decision) => return Ok(Some(record)),
+            Some(record) => Some(record.slot()),
+            // A record may have been lost. Its blob's evidence then still tells what it said.
+            None => match if_sound(self.archive.evidence(slot).await)? {
+                Some(evidence) if Some(evidence.header()) != decision.header() => Some(slot),
+                _ => self.archive.any_recorded(from..slot).await?,
+            },
+        };
+        contradicted.map_or(Ok(None), |slot| Err(Contradiction::Ledger(slot).into()))
+    }
+
+    /// Enters `decision`, and tells whether it could. It tries until the slot's hour has ended.
+    pub(super) async fn enter(&self, decision: &Arc<Decision>) -> bool {
+        let (slot, mut failures) = (decision.info.slot, 0);
+        let entered = loop {
+            match self.try_to_enter(decision, failures == 0).await {
+                Ok(record) => break Some(record),
+                Err(Unentered::Contradiction(conflict)) => {
+                    tracing::error!(slot, %conflict, "a decision was taken back");
+                    self.state.retract(slot);
+                    break None;
+                }
+                Err(error) if self.decision(slot).is_none() => {
+                    tracing::error!(slot, %error, "a slot's hour has ended, and it has no record");
+                    break None;
+                }
+                Err(_) => sleep(pause(failures)).await,
+            }
+            failures += 1;
+        };
+        self.catalogue.send_modify(|catalogue| {
+            catalogue.pending.remove(&slot);
+            entered.iter().for_each(|record| catalogue.add(record.clone()));
+        });
+        entered.is_some()
+    }
+
+    async fn try_to_enter(
+        &self,
+        decision: &Arc<Decision>,
+        is_first_try: bool,
+    ) -> Result<Arc<Record>, Unentered> {
+        // Gets can use the table meanwhile, so an archive that hangs must not keep it from them.
+        let patience = if is_first_try { ARCHIVE_PATIENCE } else { Duration::MAX };
+        let compared = timeout(patience, self.compare(decision)).await;
+        let room = match compared.unwrap_or(Err(ArchiveError::Unreachable.into())) {
+            Ok(Some(record)) => return Ok(record),
+            Err(refusal @ Unentered::Contradiction(_)) => return Err(refusal),
+            room => room,
+        };
+        let record = self.draft(decision).await?;
+        room?;
+        match self.archive.put_record(&record).await? {
+            true => Ok(record),
+            false => Err(Contradiction::Ledger(record.slot()).into()),
+        }
+    }
+
+    /// Makes the record of `decision`, with its blob's table from the custodians.
+    async fn draft(&self, decision: &Arc<Decision>) -> Result<Arc<Record>, Unread> {
+        let slot = decision.info.slot;
+        if let Some(record) = self.catalogue.borrow().pending.get(&slot) {
+            return Ok(record.clone());
+        }
+        let mut listing = None;
+        if let Some(header) = decision.header() {
+            // Puts and gets wait for the latest table, so it does not queue behind old ones.
+            let is_latest = self.latest_decided() == Some(slot);
+            let class = if is_latest { ReadClass::Put } else { ReadClass::Background };
+            let mut start = self.custodians.read(class, decision, 0..FIRST_READ_BYTES).await?;
+            let needed = Table::bytes_needed(&start.bytes);
+            if needed > FIRST_READ_BYTES {
+                start = self.custodians.read(class, decision, 0..needed).await?;
+            }
+            listing = Some(Listing::new(header, start.manifest.layout(), &start.bytes));
+        }
+        let record = Arc::new(Record::new(decision, listing));
+        self.catalogue.send_modify(|catalogue| _ = catalogue.pending.insert(slot, record.clone()));
+        Ok(record)
+    }
+
+    /// Keeps filling the catalogue's gaps from the archive, and sealing the volumes that are whole.
+    pub(super) async fn load(&self) {
+        let (mut failures, mut tried_ends, mut tried_volumes) =
+            (0, BTreeSet::new(), BTreeSet::new());
+        loop {
+            let gaps = self.gaps();
+            if !gaps.is_empty()
+                && let Ok(origin) = self.archive.origin().await
+            {
+                self.catalogue.send_if_modified(|it| it.origin.replace(origin).is_none());
+            }
+            for gap in self.gaps() {
+                self.fill(&gap, !tried_ends.contains(gap.end()), &mut tried_volumes).await;
+            }
+            tried_ends = gaps.iter().map(|gap| *gap.end()).collect();
+            let sealable = self.catalogue.borrow().sealable();
+            if let Some((number, records)) = sealable
+                && let Ok(volume) = Volume::seal(&self.archive, number, records).await
+            {
+                tried_volumes.insert(number);
+                self.catalogue.send_modify(|catalogue| catalogue.add_sealed(volume));
+            } else if self.gaps() == gaps {
+                sleep(pause(if gaps.is_empty() { 1 } else { failures })).await;
+                failures += 1;
+                continue;
+            }
+            failures = 0;
+        }
+    }
+
+    /// Reads the end of `gap`, which is a slot that the record after it names. A gap that cannot be
+    /// filled is asked for again and again, and so only a new one is read in bulk.
+    ///
+    /// Each sealed volume is used once. If its slots are a gap again, it has been found damaged.
+    async fn fill(&self, gap: &RangeInclusive<u64>, is_new: bool, used: &mut BTreeSet<u64>) {
+        let number = self.catalogue.borrow().index.volume_of(*gap.end());
+        if !used.contains(&number)
+            && let Ok(volume) = Volume::load(&self.archive, number).await
+        {
+            used.insert(number);
+            return self.catalogue.send_modify(|catalogue| catalogue.add_sealed(volume));
+        }
+        let slots = gap.clone().rev().take(if is_new { REQUESTS_MAX } else { 1 });
+        let records = join_all(slots.map(|slot| self.archive.record(slot))).await;
+        self.catalogue.send_if_modified(|catalogue| {
+            records.into_iter().flatten().map(|record| catalogue.add(Arc::new(record))).count() > 0
+        });
+    }
+
+    /// The runs of slots that the chain has decided and that are not settled.
+    pub(super) fn gaps(&self) -> Vec<RangeInclusive<u64>> {
+        self.latest_decided().map_or(Vec::new(), |latest| self.catalogue.borrow().gaps(latest))
+    }
+
+    pub(super) fn latest_decided(&self) -> Option<u64> {
+        self.state.read(|snapshot| Some(snapshot.decisions.latest()?.info.slot))
+    }
+
+    /// The chain's decision on `slot`, if that is of the last hour.
+    pub(super) fn decision(&self, slot: u64) -> Option<Arc<Decision>> {
+        self.state.read(|snapshot| snapshot.decisions.get(slot).cloned())
+    }
+
+    /// Reads `bytes` of the blob of `record` from its custodians.
+    pub(super) async fn read_blob(
+        &self,
+        class: ReadClass,
+        record: &Record,
+        bytes: Range<usize>,
+    ) -> Result<(Bytes, Evidence), Unread> {
+        let decision = self.decision(record.slot()).filter(|decision| record.is_of(decision));
+        let decision = decision.ok_or(Unread::NoDecision)?;
+        let retrieved = self.custodians.read(class, &decision, bytes).await?;
+        let evidence = Evidence::new(&decision, &retrieved);
+        Ok((retrieved.bytes.into(), evidence))
+    }
+}
+
+/// Turns an object that is missing or damaged into `None`.
+fn if_sound<T>(object: Result<T, ArchiveError>) -> Result<Option<T>, ArchiveError> {
+    match object {
+        Err(ArchiveError::Missing | ArchiveError::Damaged) => Ok(None),
+        object => object.map(Some),
+    }
+}
+
+fn pause(failures: u32) -> Duration {
+    let (shortest, longest) = RETRY_AFTER;
+    shortest.saturating_mul(2_u32.saturating_pow(failures)).min(longest)
+}

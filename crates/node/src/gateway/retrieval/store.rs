@@ -1,0 +1,119 @@
+//! Where an archive's objects lie: in a folder, or in an S3-compatible store.
+
+use std::error::Error;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures_util::stream::BoxStream;
+use futures_util::{StreamExt, TryStreamExt};
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use serde::{Deserialize, Serialize};
+
+/// How long one request may take, with the store's own retries.
+pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The table `[archive]` of a gateway's configuration.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ArchiveConfig {
+    /// A folder outside `data_dir`, or `s3://BUCKET/PREFIX`.
+    pub location: String,
+    /// Whether to keep every payload of every blob, and not only those put through this gateway.
+    pub everything: bool,
+}
+
+impl Default for ArchiveConfig {
+    fn default() -> Self {
+        Self { location: "archive".into(), everything: false }
+    }
+}
+
+impl ArchiveConfig {
+    /// Makes a folder's path relative to `base`.
+    pub(crate) fn resolve(&mut self, base: &Path) {
+        if !self.location.contains("://") {
+            self.location = base.join(&self.location).display().to_string();
+        }
+    }
+}
+
+/// Why a store did not answer, in its own words.
+pub(crate) type Failure = Box<dyn Error + Send + Sync>;
+
+/// Named objects. A write replaces all of an object or none of it, and is durable once it returns.
+#[async_trait]
+pub(crate) trait Store: Send + Sync {
+    /// The content of an object, or `None` if there is no such object.
+    async fn get(&self, name: &str) -> Result<Option<Bytes>, Failure>;
+
+    /// Writes an object, and tells whether it did. It does not if the object exists, unless it
+    /// `may_replace` it.
+    async fn put(&self, name: &str, content: Bytes, may_replace: bool) -> Result<bool, Failure>;
+
+    /// The names of all objects in and below `folder`, in any order.
+    fn list(&self, folder: &str) -> BoxStream<'static, Result<String, Failure>>;
+}
+
+#[async_trait]
+impl<T: ObjectStore> Store for T {
+    async fn get(&self, name: &str) -> Result<Option<Bytes>, Failure> {
+        match ObjectStoreExt::get(self, &name.into()).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            object => Ok(Some(object?.bytes().await?)),
+        }
+    }
+
+    async fn put(&self, name: &str, content: Bytes, may_replace: bool) -> Result<bool, Failure> {
+        let mode = if may_replace { PutMode::Overwrite } else { PutMode::Create };
+        match self.put_opts(&name.into(), content.into(), mode.into()).await {
+            Err(object_store::Error::AlreadyExists { .. }) if !may_replace => Ok(false),
+            written => Ok(written.map(|_| true)?),
+        }
+    }
+
+    fn list(&self, folder: &str) -> BoxStream<'static, Result<String, Failure>> {
+        let objects = ObjectStore::list(self, Some(&folder.into()));
+        objects.map_ok(|object| object.location.into()).err_into().boxed()
+    }
+}
+
+/// Opens the store at `location`. S3's address and keys come from the `AWS_*` variables. A store
+/// that is down is no error here, because a gateway must start and serve without it.
+pub(crate) fn open(location: &str, data_dir: &Path) -> Result<Arc<dyn Store>, Failure> {
+    if let Some(path) = location.strip_prefix("s3://") {
+        let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
+        let retry =
+            RetryConfig { max_retries: 3, retry_timeout: REQUEST_TIMEOUT, ..Default::default() };
+        let s3 = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
+        Ok(Arc::new(PrefixStore::new(s3.build()?, prefix)))
+    } else if location.contains("://") {
+        Err("expected a folder, or s3://BUCKET/PREFIX".into())
+    } else {
+        let folder = make_folder(location, data_dir).map_err(|it| format!("{location}: {it}"))?;
+        Ok(Arc::new(LocalFileSystem::new_with_prefix(folder)?.with_fsync(true)))
+    }
+}
+
+/// Makes an archive's folder, which must outlive `data_dir`: operators wipe that to repair a node.
+fn make_folder(location: &str, data_dir: &Path) -> Result<PathBuf, Failure> {
+    fs::create_dir_all(location)?;
+    let folder = fs::canonicalize(location)?;
+    if data_dir.canonicalize().is_ok_and(|data_dir| folder.starts_with(data_dir)) {
+        _ = fs::remove_dir(folder);
+        return Err("it is inside `data_dir`, and would be lost with it".into());
+    }
+    // That was once the default. To start afresh beside it would silently drop its payloads.
+    if data_dir.join("archive").exists() {
+        return Err("there is an archive inside `data_dir`; move it here first".into());
+    }
+    // The store syncs what it creates, but not the folders that lead to it.
+    folder.ancestors().for_each(|it| _ = fs::File::open(it).and_then(|it| it.sync_all()));
+    Ok(folder)
+}
