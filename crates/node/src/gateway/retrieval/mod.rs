@@ -22,6 +22,8 @@ mod blob;
 mod catalogue;
 pub(crate) mod custodians;
 pub(crate) mod finder;
+#[cfg(test)]
+mod histories;
 pub(crate) mod index;
 pub(crate) mod keeper;
 pub(crate) mod ledger;

@@ -1,0 +1,140 @@
+//! The world around the gateways: a chain, its builder and its custodians, in virtual time.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use larkspur_grid::{Grid, Side};
+use larkspur_protocol::wire::BAND_CUSTODIANS;
+use larkspur_protocol::{
+    Certificate, Decision, Header, NOTICE, Network, Retrieved, Signature, SlotInfo, Time,
+};
+use tokio::time::{Instant, sleep};
+
+use super::Bug;
+use crate::bundle::{Digest, Payload, Queue, Sender, pack};
+use crate::gateway::offer::{Answer, Builders};
+use crate::gateway::retrieval::custodians::{Custodians, ReadClass, Unread};
+use crate::listener::Party;
+use crate::testing;
+
+pub const NETWORK: Network = Network {
+    chain: [0; 32],
+    side: Side::MIN,
+    band_custodians: BAND_CUSTODIANS,
+    committee: 1,
+    samples: 1,
+    colluders_max: Network::COLLUDERS_MAX,
+};
+
+pub struct Chain {
+    genesis: Instant,
+    pub bug: Option<Bug>,
+    truth: Mutex<Truth>,
+}
+
+/// What has really happened.
+pub struct Truth {
+    pub slots: Vec<Arc<SlotInfo>>,
+    /// Each decision, and when it was made.
+    pub decisions: Vec<(Arc<Decision>, Time)>,
+    /// The accepted blobs that custodians still have.
+    pub custody: BTreeMap<u64, Retrieved>,
+    pub are_custodians_down: bool,
+    /// How many accepted blobs hold each payload.
+    pub published: BTreeMap<Digest, usize>,
+    queue: Queue,
+}
+
+impl Chain {
+    pub fn new(bug: Option<Bug>) -> Arc<Self> {
+        let (slots, decisions, custody, are_custodians_down, published) = Default::default();
+        let queue = Queue::new(NETWORK.side);
+        let truth = Truth { slots, decisions, custody, are_custodians_down, published, queue };
+        Arc::new(Self { genesis: Instant::now(), bug, truth: Mutex::new(truth) })
+    }
+
+    pub fn now(&self) -> Time {
+        Time(1_800_000_000_000_000) + self.genesis.elapsed()
+    }
+
+    pub fn truth(&self) -> MutexGuard<'_, Truth> {
+        self.truth.lock().unwrap()
+    }
+
+    /// Announces the next slot, after skipping so many numbers.
+    pub fn announce(&self, skipped: u64) {
+        let mut truth = self.truth();
+        let slot = truth.slots.last().map_or(0, |last| last.slot + 1) + skipped;
+        truth.slots.push(Arc::new(testing::slot(slot, self.now() + NOTICE)));
+    }
+
+    /// What the builder has waiting, which it then forgets.
+    pub fn take_offers(&self) -> Vec<Payload> {
+        self.truth().queue.take(Instant::now().into_std())
+    }
+
+    /// Decides the latest slot. It accepts a blob of `payloads`, or none.
+    pub fn decide(&self, payloads: Option<Vec<Payload>>) {
+        let mut truth = self.truth();
+        let info = truth.slots.last().unwrap().clone();
+        let accepted = payloads.map(|payloads| {
+            let (context, mut bytes) = (info.context(&NETWORK), Vec::new());
+            pack(&payloads, &mut bytes);
+            for payload in payloads.iter().filter(|it| Digest::of(&it.bytes) == it.digest) {
+                *truth.published.entry(payload.digest).or_default() += 1;
+            }
+            let manifest = Grid::commit(context, &bytes).unwrap().manifest().clone();
+            let signed =
+                Header { commitment: *manifest.commitment(), signature: Signature([0; 64]) };
+            let (header, blob_length) = (signed.id(&context), bytes.len());
+            truth
+                .custody
+                .insert(info.slot, Retrieved { header, signed, manifest, blob_length, bytes });
+            Certificate { header, votes: Vec::new() }
+        });
+        let previous = truth.decisions.last().map(|(last, _)| last.info.slot);
+        truth.decisions.push((Arc::new(Decision { info, previous, accepted }), self.now()));
+    }
+}
+
+#[async_trait]
+impl Custodians for Chain {
+    async fn read(
+        &self,
+        class: ReadClass,
+        decision: &Decision,
+        bytes: Range<usize>,
+    ) -> Result<Retrieved, Unread> {
+        sleep(Duration::from_millis(100)).await;
+        let truth = self.truth();
+        let blob = truth.custody.get(&decision.info.slot).filter(|_| !truth.are_custodians_down);
+        let blob = blob.filter(|blob| Some(blob.header) == decision.header());
+        let mut blob = blob.ok_or(Unread::NoPeers)?.clone();
+        blob.bytes = blob.bytes[bytes.start..bytes.end.min(blob.blob_length)].to_vec();
+        if self.bug == Some(Bug::OldTablesReadAsEmpty) && matches!(class, ReadClass::Background) {
+            blob.bytes.fill(0);
+        }
+        Ok(blob)
+    }
+}
+
+#[async_trait]
+impl Builders for Chain {
+    async fn offer(&self, _: &SlotInfo, client: u64, payload: &Payload, _: bool) -> Answer {
+        sleep(Duration::from_millis(20)).await;
+        let mut offered = Instant::now().into_std();
+        if self.bug == Some(Bug::OffersOutliveTheirWatch) {
+            offered += Duration::from_secs(60);
+        }
+        let sender = Sender { gateway: Party::Key([0; 32]), client };
+        let queued = self.truth().queue.push(payload.clone(), sender, offered);
+        queued.map_or(Answer::Full, |()| Answer::Queued)
+    }
+
+    fn are_out_of_reach(&self) -> bool {
+        false
+    }
+}

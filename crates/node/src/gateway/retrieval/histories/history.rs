@@ -1,0 +1,385 @@
+//! One history: what is done to the gateways, and what is demanded of them.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use larkspur_protocol::{Certificate, Decision, HeaderId, RETENTION, SLOT};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use tokio::time::sleep;
+
+use super::chain::{Chain, NETWORK};
+use super::disk::{Condition, Disk};
+use super::process::{Faults, Process, tell};
+use super::{Broken, Bug, Outcome};
+use crate::bundle::{Digest, Payload};
+use crate::gateway::retrieval::archive::Archive;
+use crate::gateway::retrieval::finder::GetRefusal;
+use crate::gateway::{Client, Commitment, Gateway, Place};
+use crate::listener::Party;
+
+/// The archive of each gateway. Two share one.
+const DISK_OF: [usize; 3] = [0, 0, 1];
+
+/// A put that was confirmed.
+#[derive(Clone)]
+struct Confirmed {
+    payload: Payload,
+    place: Place,
+    gateway: usize,
+    /// Whether it may be published twice, because its gateway's clock may have been wrong.
+    may_repeat: bool,
+    /// Whether its gateway has been killed since, and whether its archive has been emptied since
+    /// the last calm. After both, nobody knows that the payload was owed.
+    is_forgotten: bool,
+    is_wiped: bool,
+    /// Whether the archive lost something of it when no copy could be had.
+    is_excused: bool,
+}
+
+#[derive(Default)]
+struct Log {
+    confirmed: Vec<Confirmed>,
+    /// The confirmed puts that other gateways have been asked for at once.
+    chased: usize,
+    outcome: Outcome,
+}
+
+pub struct History {
+    rng: StdRng,
+    chain: Arc<Chain>,
+    disks: [Arc<Disk>; 2],
+    processes: [Option<Process>; 3],
+    keeps_everything: bool,
+    /// For each archive, the records that a lie has contradicted. They are spared from damage, as a
+    /// lie that nothing contradicts is the chain's word.
+    witnesses: [BTreeSet<String>; 2],
+    log: Arc<Mutex<Log>>,
+}
+
+impl History {
+    pub fn new(seed: u64, bug: Option<Bug>) -> Self {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let disks = [(); 2].map(|()| Disk::new(StdRng::from_rng(&mut rng), bug));
+        let (processes, witnesses, log) = Default::default();
+        let (keeps_everything, chain) = (rng.random(), Chain::new(bug));
+        Self { rng, chain, disks, processes, keeps_everything, witnesses, log }
+    }
+
+    /// Twice over: a storm of faults, a calm in which to mend, the end of custody, and an audit.
+    pub async fn run(mut self) -> Outcome {
+        for _ in 0..2 {
+            self.restore_order();
+            for _ in 0..self.rng.random_range(2..8) {
+                self.run_slot(true).await;
+            }
+            self.restore_order();
+            for _ in 0..5 {
+                self.run_slot(false).await;
+            }
+            self.chain.truth().custody.clear();
+            self.log().confirmed.iter_mut().for_each(|put| put.is_wiped = false);
+            if self.rng.random_bool(0.25) {
+                self.outage().await;
+            }
+            self.audit().await;
+        }
+        self.check_ledgers().await;
+        std::mem::take(&mut self.log().outcome)
+    }
+
+    async fn run_slot(&mut self, is_stormy: bool) {
+        let skipped =
+            if is_stormy { [0, 0, 0, 0, 0, 1, 3, 200].choose(&mut self.rng) } else { None };
+        self.chain.announce(skipped.copied().unwrap_or(0));
+        let (decided_at, mut blob) = (self.rng.random_range(16..24), None);
+        for half_second in 0..24 {
+            if half_second == 16 {
+                blob = self.build();
+            }
+            if half_second == decided_at {
+                self.chain.decide(blob.take());
+            }
+            if is_stormy {
+                self.strike().await;
+            }
+            self.chase();
+            sleep(SLOT / 24).await;
+        }
+    }
+
+    /// The next blob, or `None` if the chain is to reject it. A builder may leave its offers waiting,
+    /// or list a confirmed payload over other bytes.
+    fn build(&mut self) -> Option<Vec<Payload>> {
+        let mut payloads =
+            if self.rng.random_bool(0.8) { self.chain.take_offers() } else { vec![] };
+        if let Some(victim) = self.pick_confirmed().filter(|_| self.rng.random_bool(0.1)) {
+            payloads.push(Payload { bytes: "forged".into(), ..victim.payload });
+        }
+        (self.rng.random_bool(0.8) && (!payloads.is_empty() || self.rng.random()))
+            .then_some(payloads)
+    }
+
+    /// Does one thing, or nothing, to one gateway or its archive.
+    async fn strike(&mut self) {
+        let (who, rng) = (self.rng.random_range(0..3), &mut self.rng);
+        let (roll, disk) = (rng.random_range(0..100), DISK_OF[who]);
+        let Some(process) = &mut self.processes[who] else {
+            return if roll < 30 {
+                self.start(who, true)
+            };
+        };
+        match roll {
+            0..12 => self.put(who),
+            12..24 => self.pick_confirmed().into_iter().for_each(|put| self.get(who, put, false)),
+            24..28 => self.kill(who),
+            28..34 => *process.faults() = draw_faults(rng),
+            34..38 => {
+                use Condition::*;
+                let conditions = [Sound, Sound, Sound, Sound, Full, Down, Hung, Flaky];
+                self.disks[disk].lock().condition = *conditions.choose(rng).unwrap();
+            }
+            38..40 => self.chain.truth().are_custodians_down = rng.random_bool(0.4),
+            40..43 => self.damage(disk),
+            43..46 => self.lie(who).await,
+            46 if rng.random_bool(0.3) && self.witnesses[disk].is_empty() => self.wipe(disk),
+            _ => {}
+        }
+    }
+
+    fn restore_order(&mut self) {
+        self.chain.truth().are_custodians_down = false;
+        self.disks.iter().for_each(|disk| disk.lock().condition = Condition::Sound);
+        for who in 0..3 {
+            match &self.processes[who] {
+                Some(process) => *process.faults() = Faults::default(),
+                None => self.start(who, false),
+            }
+        }
+    }
+
+    /// All gateways are away for over an hour, and may miss a slot for good.
+    async fn outage(&mut self) {
+        (0..3).for_each(|who| self.kill(who));
+        if self.rng.random() {
+            self.run_slot(false).await;
+        }
+        self.chain.truth().custody.clear();
+        sleep(RETENTION + 2 * SLOT).await;
+        self.restore_order();
+        self.run_slot(false).await;
+    }
+
+    fn start(&mut self, who: usize, is_stormy: bool) {
+        let (disk, everything) =
+            (self.disks[DISK_OF[who]].clone(), who == 2 && self.keeps_everything);
+        let process =
+            Process::start(&self.chain, disk, everything, StdRng::from_rng(&mut self.rng));
+        if is_stormy {
+            *process.faults() = draw_faults(&mut self.rng);
+        }
+        self.processes[who] = Some(process);
+        self.pick_confirmed().into_iter().for_each(|put| self.get(who, put, false));
+    }
+
+    fn kill(&mut self, who: usize) {
+        self.processes[who] = None;
+        for put in self.log().confirmed.iter_mut().filter(|put| put.gateway == who) {
+            (put.is_forgotten, put.is_excused) = (true, put.is_excused || put.is_wiped);
+        }
+    }
+
+    fn damage(&mut self, disk: usize) {
+        let (share, rng) = (*[0.05, 0.3, 1.0].choose(&mut self.rng).unwrap(), &mut self.rng);
+        let mut names: Vec<_> = self.disks[disk].lock().objects.keys().cloned().collect();
+        names.retain(|name| rng.random_bool(share) && !self.witnesses[disk].contains(name));
+        names.iter().for_each(|name| self.disks[disk].lock().damage(name));
+        let custody = &self.chain.truth().custody;
+        for put in self.log().confirmed.iter_mut().filter(|put| DISK_OF[put.gateway] == disk) {
+            let (slot, digest) = (put.place.slot, hex::encode(put.payload.digest.0));
+            let needs = [format!("/blobs/{slot}/0"), format!("/slots/{slot}"), digest];
+            let is_hit = names.iter().any(|name| needs.iter().any(|it| name.ends_with(it)));
+            put.is_excused |= is_hit && !custody.contains_key(&slot);
+        }
+    }
+
+    fn wipe(&mut self, disk: usize) {
+        self.disks[disk].lock().objects.clear();
+        let custody = &self.chain.truth().custody;
+        for put in self.log().confirmed.iter_mut().filter(|put| DISK_OF[put.gateway] == disk) {
+            put.is_wiped = true;
+            put.is_excused |= put.is_forgotten || !custody.contains_key(&put.place.slot);
+        }
+    }
+
+    /// Tells a gateway something that contradicts a sound record in its archive.
+    async fn lie(&mut self, who: usize) {
+        let (disk, decisions) = (DISK_OF[who], self.chain.truth().decisions.clone());
+        let Some((witness, _)) = decisions.choose(&mut self.rng) else { return };
+        if self.as_it_lies(disk).record(witness.info.slot).await.is_err() {
+            return;
+        }
+        let (latest, other) = (&decisions[decisions.len() - 1].0, HeaderId([1; 32]));
+        let lie = match self.rng.random_range(0..4) {
+            0 => Decision { previous: None, ..Decision::clone(latest) },
+            1 => Decision { previous: witness.previous, ..Decision::clone(latest) },
+            2 => Decision { accepted: None, ..Decision::clone(witness) },
+            _ => {
+                let accepted = Some(Certificate { header: other, votes: Vec::new() });
+                Decision { accepted, ..Decision::clone(witness) }
+            }
+        };
+        if decisions.iter().all(|(truth, _)| **truth != lie) {
+            self.witnesses[disk].insert(format!(
+                "{}/slots/{}",
+                hex::encode(NETWORK.chain),
+                witness.info.slot
+            ));
+            self.call(who, async move |gateway, log| {
+                let is_taken = tell(&gateway, &Arc::new(lie)).await;
+                log.lock().unwrap().outcome.count(if is_taken {
+                    "lies taken back"
+                } else {
+                    "lies refused"
+                });
+            });
+        }
+    }
+
+    fn put(&mut self, who: usize) {
+        let length = self.rng.random_range(16..200);
+        let payload = Payload::new((0..length).map(|_| self.rng.random::<u8>()).collect());
+        let may_repeat = self.processes[who].as_ref().is_some_and(|it| it.has_bad_clock);
+        self.call(who, async move |gateway, log| {
+            let client = Client { party: Party::Key([0; 32]), name: String::new(), quota: None };
+            if let Ok(place) = gateway.put(&client, &payload).await {
+                let (is_forgotten, is_wiped, is_excused) = Default::default();
+                let (mut log, gateway) = (log.lock().unwrap(), who);
+                log.outcome.count("puts confirmed");
+                log.confirmed.push(Confirmed {
+                    payload,
+                    place,
+                    gateway,
+                    may_repeat,
+                    is_forgotten,
+                    is_wiped,
+                    is_excused,
+                });
+            }
+        });
+    }
+
+    /// Asks every gateway for each payload as soon as it has been confirmed.
+    fn chase(&mut self) {
+        let mut log = self.log();
+        let news = log.confirmed[log.chased..].to_vec();
+        log.chased = log.confirmed.len();
+        drop(log);
+        news.into_iter().for_each(|put| (0..3).for_each(|who| self.get(who, put.clone(), false)));
+    }
+
+    /// Asks for a payload under both its commitments.
+    fn get(&mut self, who: usize, Confirmed { payload, place, .. }: Confirmed, is_owed: bool) {
+        for name in [Commitment::Keccak(payload.digest), Commitment::Generic(place, payload.digest)]
+        {
+            let expected = payload.bytes.clone();
+            self.call(who, async move |gateway, log| {
+                let answer = gateway.finder.get(&name).await;
+                let outcome = &mut log.lock().unwrap().outcome;
+                match answer {
+                    Ok(bytes) if bytes == expected => outcome.count("gets served"),
+                    Ok(_) => outcome.note(Broken::WrongBytes, name),
+                    Err(GetRefusal::Unknown) => outcome.note(Broken::Wrong404, name),
+                    Err(why) if is_owed => outcome.note(Broken::Lost, format!("{name}: {why}")),
+                    Err(_) => outcome.count("gets put off"),
+                }
+            });
+        }
+    }
+
+    /// With custody over, each archive must give all that it owes, or show that it is damaged.
+    async fn audit(&mut self) {
+        let confirmed = self.log().confirmed.clone();
+        for (put, who) in confirmed.iter().flat_map(|put| (0..3).map(move |who| (put, who))) {
+            self.get(who, put.clone(), DISK_OF[who] == DISK_OF[put.gateway] && !put.is_excused);
+        }
+        for who in 0..3 {
+            self.call(who, async |gateway, log| {
+                let never_put = Commitment::Keccak(Digest([7; 32]));
+                let answer = gateway.finder.get(&never_put).await;
+                if answer == Err(GetRefusal::Unknown) {
+                    log.lock().unwrap().outcome.count("right 404s");
+                }
+            });
+        }
+        self.run_slot(false).await;
+        self.run_slot(false).await;
+        for put in confirmed {
+            let (digest, slot) = (put.payload.digest, put.place.slot);
+            if self.chain.truth().published[&digest] > 1 && !put.may_repeat {
+                self.log().outcome.note(Broken::PublishedTwice, format!("first in slot {slot}"));
+            }
+            let archive = self.as_it_lies(DISK_OF[put.gateway]);
+            let (Ok(record), Ok(receipts)) =
+                (archive.record(slot).await, archive.receipts(slot).await)
+            else {
+                continue;
+            };
+            let Some(listing) = &record.blob else { continue };
+            let is_lost = archive.segment(slot, listing, 0).await.is_err();
+            let status = self.processes[put.gateway].as_ref().unwrap().gateway.keeper.status();
+            if is_lost && !receipts.is_empty() && status.damaged_slots == 0 {
+                self.log().outcome.note(Broken::LossUnreported, format!("slot {slot}"));
+            }
+        }
+    }
+
+    /// Every sound record in each archive must say what the chain decided.
+    async fn check_ledgers(&self) {
+        let decisions = self.chain.truth().decisions.clone();
+        for archive in [0, 1].map(|disk| self.as_it_lies(disk)) {
+            for (decision, _) in &decisions {
+                if archive.record(decision.info.slot).await.is_ok_and(|it| !it.is_of(decision)) {
+                    self.log().outcome.note(Broken::FalseRecord, decision.info.slot);
+                }
+            }
+        }
+    }
+
+    /// A copy of an archive as it is now, which answers at once and has no faults.
+    fn as_it_lies(&self, disk: usize) -> Archive {
+        Archive::new(Arc::new(self.disks[disk].snapshot()), NETWORK)
+    }
+
+    /// Makes a call to a gateway, if it is running. The call ends if the gateway is killed.
+    fn call<F: Future<Output = ()> + Send + 'static>(
+        &mut self,
+        who: usize,
+        call: impl FnOnce(Arc<Gateway>, Arc<Mutex<Log>>) -> F,
+    ) {
+        if let Some(Process { gateway, tasks, .. }) = &mut self.processes[who] {
+            while let Some(ended) = tasks.try_join_next() {
+                ended.expect("a gateway does not panic");
+            }
+            tasks.spawn(call(gateway.clone(), self.log.clone()));
+        }
+    }
+
+    fn pick_confirmed(&mut self) -> Option<Confirmed> {
+        self.log.lock().unwrap().confirmed.choose(&mut self.rng).cloned()
+    }
+
+    fn log(&self) -> MutexGuard<'_, Log> {
+        self.log.lock().unwrap()
+    }
+}
+
+fn draw_faults(rng: &mut StdRng) -> Faults {
+    Faults {
+        clock_ahead_s: *[0, 0, -3600, -20, -20, -5, 3, 30].choose(rng).unwrap(),
+        lag_s: *[[0, 0], [0, 0], [0, 5], [0, 30], [3, 3], [20, 20]].choose(rng).unwrap(),
+        is_silent: rng.random_bool(0.15),
+        is_careless: rng.random_bool(0.2),
+    }
+}

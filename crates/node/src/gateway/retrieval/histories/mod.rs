@@ -1,0 +1,129 @@
+//! Three gateways on two archives, driven through seeded histories in virtual time.
+//!
+//! The gateways are the real code, from `Gateway::put` and `Finder::get` down to the archive's
+//! objects. Their store, custodians, builder, clocks and consensus clients are made up, and fail at
+//! random: restarts, steps of a clock, archives that are full, hung, damaged or emptied, outages of
+//! over an hour, and decisions that are late, dropped, repeated or false.
+//!
+//! `SEEDS=7..8 cargo test -p larkspur-node histories` runs one history. A seed fixes the faults, but
+//! not the order of tasks that wake at the same instant.
+
+mod chain;
+mod disk;
+mod history;
+mod process;
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::ops::Range;
+
+use self::history::History;
+
+/// A promise that was not kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Broken {
+    Wrong404,
+    WrongBytes,
+    /// An archive lacks a confirmed payload, though its gateways had a calm minute to mend it.
+    Lost,
+    LossUnreported,
+    FalseRecord,
+    PublishedTwice,
+}
+
+/// A fault that no gateway could make up for. Each stands for a bug, and shows that it would be found.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Bug {
+    /// Receipts are written and never read, so only memory says what is owed.
+    ReceiptsAreIgnored,
+    /// A record is written with no regard for what is there.
+    RecordsAreOverwritten,
+    /// A table that is read after its slot counts as listing nothing.
+    OldTablesReadAsEmpty,
+    /// A slow clock is believed, with no punctual announcement to correct it.
+    NoTrueTime,
+    /// An offer still stands when its gateway has stopped watching for it.
+    OffersOutliveTheirWatch,
+}
+
+/// What happened in some histories.
+#[derive(Debug, Default)]
+struct Outcome {
+    counts: BTreeMap<&'static str, usize>,
+    /// One example of each promise that was broken.
+    broken: BTreeMap<Broken, String>,
+}
+
+impl Outcome {
+    fn count(&mut self, what: &'static str) {
+        *self.counts.entry(what).or_default() += 1;
+    }
+
+    fn note(&mut self, broken: Broken, example: impl Display) {
+        self.broken.entry(broken).or_insert_with(|| example.to_string());
+    }
+
+    fn merge(mut self, other: Self) -> Self {
+        other.counts.into_iter().for_each(|(what, n)| *self.counts.entry(what).or_default() += n);
+        other.broken.into_iter().for_each(|(broken, example)| self.note(broken, example));
+        self
+    }
+}
+
+fn run(seed: u64, bug: Option<Bug>) -> Outcome {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let runtime = builder.enable_time().start_paused(true).build().unwrap();
+    let mut outcome = runtime.block_on(async { History::new(seed, bug).run().await });
+    outcome.broken.values_mut().for_each(|example| *example = format!("seed {seed}: {example}"));
+    if !outcome.broken.is_empty() {
+        outcome.count("histories that broke a promise");
+    }
+    outcome
+}
+
+/// Runs histories on all cores. They get threads of their own, because a commitment uses rayon's,
+/// and a thread that waited for it there would begin another history inside its own.
+fn run_all(seeds: Range<u64>, bug: Option<Bug>) -> Outcome {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    std::thread::scope(|scope| {
+        let share = |first| {
+            let own = seeds.clone().skip(first).step_by(threads);
+            scope.spawn(move || {
+                own.map(|seed| run(seed, bug)).fold(Outcome::default(), Outcome::merge)
+            })
+        };
+        let shares: Vec<_> = (0..threads).map(share).collect();
+        shares.into_iter().map(|it| it.join().unwrap()).fold(Outcome::default(), Outcome::merge)
+    })
+}
+
+#[test]
+fn no_history_denies_garbles_or_loses_a_confirmed_payload() {
+    let seeds = std::env::var("SEEDS").unwrap_or("0..10000".into());
+    let (first, end) = seeds.split_once("..").expect("SEEDS is a range, such as 7..8");
+    let Outcome { counts, broken } = run_all(first.parse().unwrap()..end.parse().unwrap(), None);
+    println!("{counts:#?}");
+    assert!(broken.is_empty(), "{broken:#?}");
+    assert!(counts["gets served"] > counts["puts confirmed"] && counts["right 404s"] > 0);
+}
+
+#[test]
+fn each_planted_bug_is_found() {
+    let planted = [
+        (Bug::ReceiptsAreIgnored, Broken::Lost),
+        (Bug::ReceiptsAreIgnored, Broken::LossUnreported),
+        (Bug::RecordsAreOverwritten, Broken::FalseRecord),
+        (Bug::OldTablesReadAsEmpty, Broken::Wrong404),
+        (Bug::NoTrueTime, Broken::Wrong404),
+        (Bug::OffersOutliveTheirWatch, Broken::PublishedTwice),
+    ];
+    for (bug, expected) in planted {
+        let mut batches =
+            (0..10_000).step_by(100).map(|first| run_all(first..first + 100, Some(bug)));
+        let example = batches.find_map(|mut outcome| outcome.broken.remove(&expected));
+        println!(
+            "{bug:?}: {expected:?} in {}",
+            example.unwrap_or_else(|| panic!("{bug:?} is missed"))
+        );
+    }
+}

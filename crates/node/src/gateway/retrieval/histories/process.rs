@@ -1,0 +1,132 @@
+//! One life of a gateway, with its clock and its consensus client.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use larkspur_protocol::{Decision, Input, NOTICE, RETENTION, Time};
+use rand::RngExt;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use super::Bug;
+use super::chain::{Chain, NETWORK};
+use super::disk::Disk;
+use crate::gateway::Gateway;
+use crate::gateway::retrieval::archive::Archive;
+use crate::gateway::retrieval::ledger::Ledger;
+use crate::runtime::Observer;
+use crate::state::NodeState;
+
+/// So few that most histories seal several volumes of the index.
+const VOLUME_SLOTS: u64 = 4;
+
+/// What is wrong with a gateway's clock and its consensus client.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Faults {
+    pub clock_ahead_s: i64,
+    /// How late the client passes on announcements, and decisions.
+    pub lag_s: [u64; 2],
+    /// It passes on nothing.
+    pub is_silent: bool,
+    /// It drops some of what it should say, and ignores what the gateway says it lacks.
+    pub is_careless: bool,
+}
+
+/// A running gateway. To drop it is to kill it, with all the calls that it is serving.
+pub struct Process {
+    pub gateway: Arc<Gateway>,
+    pub tasks: JoinSet<()>,
+    /// Whether its clock may ever be wrong. If so, its client makes one announcement on time. A
+    /// gateway that has neither cannot know the time, and promises nothing.
+    pub has_bad_clock: bool,
+    faults: Arc<Mutex<Faults>>,
+}
+
+impl Process {
+    pub fn start(chain: &Arc<Chain>, disk: Arc<Disk>, everything: bool, mut rng: StdRng) -> Self {
+        let (faults, has_bad_clock) = (Arc::new(Mutex::new(Faults::default())), rng.random());
+        let (world, own) = (chain.clone(), faults.clone());
+        let clock = Arc::new(move || {
+            let ahead_s = if has_bad_clock { own.lock().unwrap().clock_ahead_s } else { 0 };
+            Time(world.now().0.saturating_add_signed(ahead_s * 1_000_000))
+        });
+        let archive = Archive::new(disk, NETWORK);
+        let ledger = Ledger::new(archive, NodeState::new(), chain.clone(), VOLUME_SLOTS);
+        let patience = Duration::from_secs(64);
+        let gateway = Gateway::new(NETWORK, ledger, chain.clone(), clock, everything, patience);
+        let (gateway, mut tasks) = (Arc::new(gateway), JoinSet::new());
+        tasks.spawn(gateway.keeper.clone().run());
+        let must_be_punctual = has_bad_clock && chain.bug != Some(Bug::NoTrueTime);
+        tasks.spawn(client(chain.clone(), gateway.clone(), faults.clone(), must_be_punctual, rng));
+        Self { gateway, tasks, has_bad_clock, faults }
+    }
+
+    pub fn faults(&self) -> MutexGuard<'_, Faults> {
+        self.faults.lock().unwrap()
+    }
+}
+
+/// Gives a gateway a decision as the chain interface does, and tells whether it was taken.
+pub async fn tell(gateway: &Gateway, decision: &Arc<Decision>) -> bool {
+    gateway.ledger.vet(decision).await.is_ok() && gateway.ledger.state.decide(decision).is_ok()
+}
+
+async fn client(
+    chain: Arc<Chain>,
+    gateway: Arc<Gateway>,
+    faults: Arc<Mutex<Faults>>,
+    mut must_be_punctual: bool,
+    mut rng: StdRng,
+) {
+    let mut state = gateway.ledger.state.clone();
+    let is_recent = |start: Time| chain.now().since(start) < RETENTION;
+    sleep(Duration::from_millis(rng.random_range(1..3000))).await;
+    let slots = chain.truth().slots.clone();
+    let mut decided = chain.truth().decisions.len();
+    let mut announced = slots.len();
+    let slots = slots.into_iter().filter(|info| is_recent(info.start)).collect();
+    state.input(chain.now(), &Input::Joined(slots));
+    // Half of the clients go through the old decisions from the oldest on.
+    if rng.random() {
+        decided = chain.truth().decisions.iter().filter(|it| !is_recent(it.1)).count();
+    }
+    loop {
+        sleep(Duration::from_millis(500)).await;
+        let (faults, now) = (*faults.lock().unwrap(), chain.now());
+        let [announced_by, decided_by] = faults.lag_s.map(|it| now - Duration::from_secs(it));
+        let next = chain.truth().slots.get(announced).cloned();
+        if let Some(info) = next
+            .filter(|it| must_be_punctual || !faults.is_silent && it.start - NOTICE <= announced_by)
+        {
+            state.input(now, &Input::Slot(info));
+            (announced, must_be_punctual) = (announced + 1, false);
+        }
+        if faults.is_silent {
+            continue;
+        }
+        let next = chain.truth().decisions.get(decided).filter(|it| it.1 <= decided_by).cloned();
+        decided += usize::from(next.is_some());
+        let news = next.filter(|_| !faults.is_careless || rng.random()).map(|it| it.0);
+        let mut decisions = Vec::from_iter(news);
+        // Now and then it repeats itself.
+        if rng.random_bool(0.2) {
+            let told = &chain.truth().decisions[..decided];
+            let repeats = told.choose(&mut rng).into_iter().chain(told.last());
+            decisions.extend(repeats.filter(|it| is_recent(it.1)).map(|it| it.0.clone()));
+        }
+        for decision in decisions {
+            tell(&gateway, &decision).await;
+        }
+        while let Some(slot) = state.read(|it| it.decisions.missing().next())
+            && !faults.is_careless
+        {
+            let owed = chain.truth().decisions.iter().find(|it| it.0.info.slot == slot).cloned();
+            let Some((decision, _)) = owed.filter(|it| it.1 <= decided_by) else { break };
+            if !tell(&gateway, &decision).await {
+                break;
+            }
+        }
+    }
+}
