@@ -120,6 +120,9 @@ each! { |name, grid| passes(&public(name, grid, Some(1)));
     the_deadline_holds_against_costly_junk_at_the_builder: "flooded-builder" at 64,
     the_deadline_holds_against_costly_junk_at_members: "flooded-members" at 64,
     the_deadline_holds_against_a_page_burst: "attack-page-burst" at 64,
+    the_deadline_holds_against_dripped_samples_in_a_thin_view: "attack-drip-thin-view" at 64,
+    the_deadline_holds_through_short_bursts_at_a_closed_port: "attack-short-bursts" at 64,
+    the_deadline_holds_through_short_floods: "attack-short-floods" at 64,
     the_deadline_holds_against_the_worst_mix: "hostile-worst" at 64,
     the_deadline_holds_against_a_few_false_deniers: "deny-few" at 64,
 }

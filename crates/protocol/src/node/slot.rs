@@ -41,7 +41,7 @@ pub(super) struct LiveSlot {
     decider: Option<Decider>,
     /// Whether the blob is known to be short enough for members to hold it before the deadline.
     is_holdable: bool,
-    /// When custodians were first seen to have their columns, or will be taken to have them.
+    /// When this node had all the pieces of its columns, or will act as if others had theirs.
     out_at: Time,
     /// From when the measured supply is acted on. Each node draws its own moment.
     supply_heeded_at: Time,
@@ -215,9 +215,7 @@ impl LiveSlot {
     /// What this node can tell of the whole network at `now`.
     fn estimate(&mut self, now: Time) -> Estimate {
         let progress = self.spread.progress();
-        if progress.completed_at.is_some()
-            || self.decider.as_ref().is_some_and(Decider::has_a_sample)
-        {
+        if progress.completed_at.is_some() {
             self.out_at = self.out_at.min(now);
         }
         let expected_at = progress.remaining.map_or(self.out_at, |remaining| now + remaining);

@@ -104,11 +104,6 @@ impl Decider {
         self.sampler.as_mut().ok_or(Dropped::Misdirected)?.arrived(env, slot, from, cells)
     }
 
-    /// Whether any sample has verified, which shows that the data is out.
-    pub fn has_a_sample(&self) -> bool {
-        self.sampler.as_ref().is_some_and(Sampler::has_any)
-    }
-
     /// Takes the next steps, and gives the ground for a verdict once there is one.
     pub fn advance(
         &mut self,

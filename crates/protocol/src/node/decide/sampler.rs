@@ -10,6 +10,9 @@
 //! - The samples are drawn once, in secret, after the builder has committed to the grid.
 //! - A sample counts only with a Merkle path to its column's root, or as part of a line that this
 //!   node has rebuilt and checked against its root.
+//! - Answers neither hold back the first round, nor start another before the data is out, nor keep
+//!   putting one off. Colluders can have good samples a second before honest custodians do, and
+//!   serve them when they like.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -22,8 +25,8 @@ use super::row::RowRepair;
 use super::sources::SampleSources;
 use crate::node::context::{Addressed, Estimate, SlotContext};
 use crate::tuning::sampling::{
-    ANSWERS_PAUSE, ASK_BURST_MAX, ASKING_COMMITTEE, ASKING_OTHERS, Asking, RETRY_CUSTODIANS,
-    RETRY_REQUESTS, ROWS_MAX,
+    ASK_BURST_MAX, ASKING_COMMITTEE, ASKING_OTHERS, Asking, RETRY_CUSTODIANS, RETRY_REQUESTS,
+    ROWS_MAX,
 };
 use crate::wire::{Cells, Message};
 use crate::{Band, Dropped, Env, EventKind, HeaderId, Op, Time, Validator, Verdict};
@@ -38,7 +41,6 @@ pub(super) struct Sampler {
     /// The requests made before the manifest that have no answer in `unchecked`. Each request has
     /// room for one answer, so no peer can take up another's.
     awaited: FxHashSet<(Validator, Position)>,
-    drawn: usize,
     missing: Vec<Position>,
     sources: SampleSources,
     /// How many custodians each missing sample has been asked of.
@@ -50,7 +52,7 @@ pub(super) struct Sampler {
     /// How many custodians had been asked before that round, and when one of the rest first answered.
     asked_before: usize,
     answered_at: Option<Time>,
-    /// When a sample last verified. While they keep coming, the rest may only be in a queue.
+    /// When a sample last verified.
     progress_at: Option<Time>,
     has_begun_rows: bool,
     rows: Vec<RowRepair>,
@@ -77,7 +79,6 @@ impl Sampler {
             manifest: None,
             unchecked: Vec::new(),
             awaited: FxHashSet::default(),
-            drawn,
             missing,
             sources: SampleSources::default(),
             asked: 0,
@@ -107,7 +108,7 @@ impl Sampler {
             return;
         }
         // Requests are held, so the first round goes at once, and grows as the supply becomes known.
-        if self.progress_at.is_none() && (self.asked == 0 || estimate.supply != self.supply) {
+        if self.asked == 0 || estimate.supply != self.supply {
             self.supply = estimate.supply;
             self.ask(env, slot, self.first_round(env).saturating_sub(self.asked));
         }
@@ -129,16 +130,16 @@ impl Sampler {
     /// When the next round of requests is due.
     ///
     /// Ten thousand nodes that asked again by the clock would turn any congestion into a collapse.
-    /// So a large round waits until the answers to the last have come and have stopped. A small one
-    /// does not, but the gaps between them double while nothing comes.
+    /// So a large round is timed from the first answer to the last, which has crossed the same
+    /// queues as the rest. A small one is not, but the gaps between them double while nothing comes.
     fn next_round_at(&self, estimate: &Estimate) -> Time {
         let asked_at = self.retried_at;
         let Asking { patience, few, .. } = self.asking;
         let from = asked_at.max(estimate.out_at);
-        let stalled = asked_at.since(self.progress_at.unwrap_or(estimate.out_at));
-        match self.answered_at.zip(self.progress_at) {
+        let stalled = asked_at.since(self.progress_at.unwrap_or_default().max(estimate.out_at));
+        match self.answered_at {
             _ if self.missing.len() <= few => from + patience.max(stalled),
-            Some((first, last)) => (last + ANSWERS_PAUSE).max(first + patience),
+            Some(answered_at) => answered_at.max(from) + patience,
             None => from + (4 * patience).max(stalled),
         }
     }
@@ -249,11 +250,6 @@ impl Sampler {
     /// The samples that have not come, as a verdict lists them.
     pub fn missing(&self) -> Vec<Position> {
         self.missing.iter().copied().take(Verdict::MISSING_MAX).collect()
-    }
-
-    /// Whether any sample has verified.
-    pub fn has_any(&self) -> bool {
-        self.missing.len() < self.drawn
     }
 
     /// Whether every sample has verified.
