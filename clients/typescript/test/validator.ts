@@ -132,14 +132,24 @@ export function checkMac(
   return { secret, latestSlot };
 }
 
-/** The roll call's schedule, in milliseconds (spec/roll-call.md). */
-export function schedule(validators: number, members: number) {
-  const forClass = (listeners: number, begins: number, quickens: number, heard: number, polled: number) => {
-    const lapAt = (rate: number) => Math.max(400, listeners, Math.floor((1000 * validators) / rate));
-    return { begins, quickens, lap: lapAt(heard), pollLap: lapAt(polled) };
+/** The roll call's timetable, in milliseconds (spec/roll-call.md). */
+export function timetable(validators: number, members: number) {
+  const forClass = (window: number, most: number, speaksFrom: number, pollsFrom: number, polls: number) => {
+    const witnesses = Math.min(validators, most);
+    const laps = Math.min(Math.ceil((4000 - pollsFrom) / window), Math.ceil(polls / witnesses));
+    return { window, lots: Math.floor((witnesses * 65536) / validators), speaksFrom, pollsFrom, laps };
   };
   return {
-    members: forClass(members, 550, 1950, 8000, 2800),
-    others: forClass(validators - members, 2200, 2200, 1000, 700),
+    members: { ...forClass(400, 4000, 1800, 700, 12000), countsMembers: false },
+    others: { ...forClass(800, 1600, 2300, 2200, 3200), countsMembers: members >= 100 },
   };
+}
+
+/** The lot of a witness with a listener. */
+export function lot(secret: Bytes, randomness: Bytes, witness: number, listener: number): number {
+  const [low, high] = keyed(
+    secret,
+    concat(ascii("larkspur witness lot v1\0"), randomness, u32(witness), u32(listener)),
+  );
+  return low! + 256 * high!;
 }

@@ -25,7 +25,7 @@ import {
   parseValidatorSet,
   Refusal,
 } from "../src/index.js";
-import { checkMac, columnsOf, commit, schedule, seedStrand } from "./validator.js";
+import { checkMac, columnsOf, commit, lot, seedStrand, timetable } from "./validator.js";
 
 /** The vectors are trusted input, and each file has a shape of its own. */
 type Json = any;
@@ -162,7 +162,10 @@ const RUNNERS: Record<string, (input: Json) => unknown> = {
     );
     return { piece, seedCount: seeds.length, seedsBlake3: blake3(concat(...seeds)) };
   },
-  schedule: ({ validators, members }) => schedule(validators, members),
+  timetable: (input) => ({
+    lot: lot(bytes(input.secret), bytes(input.randomness), input.witness, input.listener),
+    ...timetable(input.validators, input.members),
+  }),
 };
 
 /** Writes a result as the vectors do: bytes in hex, integers as numbers, and names in snake case. */

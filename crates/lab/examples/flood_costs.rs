@@ -76,7 +76,7 @@ fn messages(piece: Piece, page: Page) -> Vec<(&'static str, Message)> {
         |wanted, settled_ms| Message::Repair { slot, lane, wanted, settled_ms, have: Bytes::new() };
     let fetch =
         Fetch { slot, line: LineId::Column(column), lines: 1, first: 0, count: 2, bare: false };
-    let poll = Poll { slot, witnesses: Witnesses::Custodians, header: [0; 20], nonce: 0 };
+    let poll = Poll { slot, question: Question::Witness, header: [0; 20], nonce: 0 };
     let header = Header { signature: Signature([1; 64]), ..page.header() };
     let forged = Page::new(Hop::ToMate, slot, page.index(), &header, page.proven());
     let anywhere = std::net::SocketAddr::from(([192, 0, 2, 1], 9300));

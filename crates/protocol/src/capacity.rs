@@ -8,18 +8,16 @@
 use std::time::Duration;
 
 use larkspur_grid::Side;
+use larkspur_verdict::{Class, DOWN_MAX, reach};
 
-use crate::node::roll_call::{self, Premises, Rule, Schedule};
+use crate::node::roll_call::premises;
 use crate::tuning::blobs::HOLD_LINK_TIME;
-use crate::tuning::roll_call::DOWN_MAX;
 use crate::{LinkRates, Network, Share, column_bands};
 
 /// The part of a slot in which pieces can be relayed. The rest goes to hops, samples and syncs.
 const RELAYING_TIME: Duration = Duration::from_secs(2);
 /// The part of a slot in which the builder's strands can still lead to a verdict.
 const SEEDING_TIME: Duration = Duration::from_millis(2500);
-/// The part of a slot that a roll call can have, once the columns are out.
-const LISTENING_TIME: Duration = Duration::from_millis(1500);
 /// Bytes on the link for each byte of a piece or a proven pair, and for each byte of a strand.
 const PIECE_OVERHEAD: f64 = 1.3;
 const STRAND_OVERHEAD: f64 = 1.1;
@@ -114,23 +112,12 @@ fn check_honest_share(network: &Network, validators: u32) -> Result<(), Shortfal
 
 /// Checks that a member can tell silent colluders from a withheld blob in the time that it has.
 fn check_roll_call(network: &Network, validators: u32) -> Result<(), Shortfall> {
-    let bands = column_bands(network.side, validators, network.band_custodians);
-    let committee = network.committee.min(validators);
-    let schedule = Schedule::of_members(validators as usize, committee as usize);
     let is_in_time = |colluders_max: Share| {
-        let (known, committee_known) = (validators - 1, committee);
-        let rule = Rule::new(&Premises {
-            validators,
-            known,
-            committee,
-            committee_known,
-            bands,
-            colluders_max,
-            schedule,
-        });
-        rule.windows().next().is_some_and(|window| window <= LISTENING_TIME)
+        let (network, all) = (Network { colluders_max, ..*network }, validators as usize);
+        let reach = reach(&premises(&network, all, all - 1), Class::Member);
+        reach.held || reach.silence
     };
-    if !roll_call::is_needed(bands) || is_in_time(network.colluders_max) {
+    if is_in_time(network.colluders_max) {
         return Ok(());
     }
     let percents = (0..=network.colluders_max.thousandths() / 10).rev();
@@ -205,7 +192,7 @@ mod tests {
         let network = Network { colluders_max: Share::at_least(0.8).unwrap(), ..NETWORK };
         assert_eq!(check_custodian(&network, 1024, DATA_CENTRE), Ok(()));
         let advice = check_custodian(&network, 256, DATA_CENTRE).unwrap_err().advice;
-        assert!(advice.contains("lower `colluders_max` to 0.68"), "{advice}");
+        assert!(advice.contains("lower `colluders_max` to 0.62"), "{advice}");
     }
 
     #[test]

@@ -24,6 +24,11 @@ impl Share {
         self.0
     }
 
+    /// This share of so many validators, rounded down.
+    pub const fn of(self, validators: u32) -> u32 {
+        (validators as u64 * self.0 as u64 / 1000) as u32
+    }
+
     /// The share as a number from 0 to 1.
     pub fn get(self) -> f64 {
         f64::from(self.0) / 1000.0

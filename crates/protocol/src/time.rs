@@ -5,15 +5,14 @@
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
+use larkspur_verdict::Moment;
+pub use larkspur_verdict::{DEADLINE, NOTICE};
+
 /// The length of a slot.
 pub const SLOT: Duration = Duration::from_secs(12);
-/// How long after a slot's start a verdict must be on disk.
-pub const DEADLINE: Duration = Duration::from_secs(4);
 /// How long after the deadline a node still takes part in a slot, for peers whose clocks are behind.
 pub const GRACE_PERIOD: Duration = Duration::from_millis(400);
 
-/// How long before a slot's start its randomness and committee become known.
-pub const NOTICE: Duration = Duration::from_secs(8);
 /// How long after a slot's start custodians serve its lines.
 pub const RETENTION: Duration = Duration::from_secs(3600);
 
@@ -32,6 +31,18 @@ impl Time {
     /// The first of several optional times.
     pub fn earliest(times: impl IntoIterator<Item = Option<Time>>) -> Option<Time> {
         times.into_iter().flatten().min()
+    }
+}
+
+impl From<Time> for Moment {
+    fn from(time: Time) -> Self {
+        Self::from_micros(time.0)
+    }
+}
+
+impl From<Moment> for Time {
+    fn from(moment: Moment) -> Self {
+        Self(moment.as_micros().try_into().unwrap_or(u64::MAX))
     }
 }
 

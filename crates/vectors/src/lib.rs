@@ -48,7 +48,7 @@ pub const SUITES: &[Suite] = &[
     Suite { name: "commitment", plan: rollups::commitment, check: run::commitment },
     Suite { name: "proof", plan: rollups::proof, check: run::proof },
     Suite { name: "strand", plan: seeding::strand, check: run::strand },
-    Suite { name: "schedule", plan: chain::schedule, check: run::schedule },
+    Suite { name: "timetable", plan: chain::timetable, check: run::timetable },
 ];
 
 impl Suite {

@@ -1,5 +1,61 @@
-//! The rules by which a node may say that a blob is available.
+//! The rules by which a node may say that a blob is available. All that the verdict's safety rests
+//! on is here. The crate is told what was heard and when, and says on which [`Ground`] a slot
+//! passes. It sends nothing and has no timers.
+//!
+//! # The problem
+//!
+//! Samples prove nothing to a node that colluders have singled out, for they can answer its
+//! requests and nobody else's. This is the *selective share disclosure* of Al-Bassam, Sonnino and
+//! Buterin (2018). So a node also asks whether honest custodians hold the blob, in a *roll call*.
+//!
+//! Suppose that a header's blob cannot be rebuilt. Then more than half of the column bands have no
+//! honest holder. Their honest custodians are the *deniers*. They never say "yes" to that header,
+//! and they keep saying "not yet". A node that wants to know is a *listener*, and the peers that
+//! tell it "not yet" unasked are its *witnesses*.
+//!
+//! | Ground | The listener has its samples, and | Module |
+//! |---|---|---|
+//! | held | the whole blob, on its disk | |
+//! | counted | more yeses than colluders could give | `count` |
+//! | silence | a whole window with fewer noes than deniers would give | `window` |
+//!
+//! # The modules
+//!
+//! | Module | What it is |
+//! |---|---|
+//! | `premises` | what a listener assumes, and how many deniers that leaves it |
+//! | `odds` | the three tail bounds that everything is derived from |
+//! | `timetable` | who is whose witness, and when they speak |
+//! | `witness` | what a node must say |
+//! | `count`, `window` | what a listener has heard, and whether it is enough |
+//! | `listener` | the ground that follows from all that a node has found |
+//! | `reach` | which grounds a view is wide enough for |
+//!
+//! A listener passes a blob that cannot be rebuilt with a chance of at most [`ERROR_MAX`] in a slot,
+//! under the assumptions that `count` and `window` list. `spec/roll-call.md` has the derivation, and
+//! names the test that fails without each rule. Invariants are asserted in release builds too.
 
+mod count;
 mod ground;
+mod listener;
+mod odds;
+mod premises;
+mod reach;
+mod timetable;
+mod window;
+mod witness;
 
+pub use count::Count;
 pub use ground::{Ground, Silence};
+pub use listener::{Findings, HeadersShown, Listener};
+pub use premises::{DOWN_MAX, ERROR_MAX, Premises};
+pub use reach::{Reach, reach};
+pub use timetable::{Class, DEADLINE, Lot, NOTICE, Question, ROUND_TRIP_MAX, Start, Timetable};
+pub use window::{Tally, Window};
+pub use witness::{Standing, Witness, Word};
+
+/// A validator's number on the chain.
+pub type Peer = u32;
+
+/// A reading of this node's own clock: the time since an epoch of the caller's choice.
+pub type Moment = std::time::Duration;

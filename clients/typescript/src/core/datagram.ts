@@ -97,7 +97,7 @@ const anyMessage = union("kind", {
   Done: [6, struct({ slot })],
   Repair: [7, struct({ slot, lane: u8, wanted: u16, settledMs: u16, have: rest })],
   Ask: [8, struct({ slot, row: u16, column: u16, count: u8 })],
-  Poll: [10, struct({ slot, ofCommittee: flag, headerTag: fixed(20), nonce: u32 })],
+  Poll: [10, struct({ slot, question: oneOf(0, 1, 2), headerTag: fixed(20), nonce: u32 })],
   Yes: [11, struct({ slot, nonce: u32 })],
   NotYet: [12, struct({ slot })],
   Header: [15, struct({ slot, header })],

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use larkspur_grid::{Axis, LineId};
 use larkspur_protocol::Validator;
 use larkspur_protocol::wire::{
-    Cookie, DATAGRAM_BYTES_MAX, Datagram, Fetch, Hello, Message, Poll, VERSION, Witnesses,
+    Cookie, DATAGRAM_BYTES_MAX, Datagram, Fetch, Hello, Message, Poll, Question, VERSION,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -103,7 +103,7 @@ impl Hostile {
             4 => Message::Ask { slot: about, position: self.line().position(0), count: 1 },
             5 => {
                 let (header, nonce) = self.rng.random();
-                Message::Poll(Poll { slot: about, witnesses: Witnesses::Custodians, header, nonce })
+                Message::Poll(Poll { slot: about, question: Question::Witness, header, nonce })
             }
             _ => self.fetch(about),
         };

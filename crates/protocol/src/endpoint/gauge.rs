@@ -81,21 +81,20 @@ impl Pacer {
     }
 }
 
-/// Notices when the downlink is idle, and when it is so full that it may be dropping datagrams.
+/// Notices when the downlink is so full that it may be dropping datagrams.
 ///
 /// It runs the arrivals through a model link that is a little slower than the real one. That model
 /// builds a backlog only while the real link is busy nearly all of the time.
 #[derive(Debug)]
 pub(crate) struct Downlink {
     model: LinkQueue,
-    idle_at: Time,
     full_at: Option<Time>,
 }
 
 impl Downlink {
     pub(super) fn new(bits_per_s: u64) -> Self {
         let model = LinkQueue::new(bits_per_s, DROWNED_SHARE);
-        Self { model, idle_at: Time::default(), full_at: None }
+        Self { model, full_at: None }
     }
 
     /// Notes a datagram that came off the link `waited` ago. Those that are read together did not
@@ -103,9 +102,6 @@ impl Downlink {
     pub(super) fn received(&mut self, now: Time, waited: Duration, payload_bytes: usize) {
         // Stamps that are a little out of order must not pass for a clock that has stepped back.
         let arrived = (now - waited).max(self.model.last.min(now));
-        if self.model.ahead_of(arrived).is_zero() {
-            self.idle_at = arrived;
-        }
         self.model.add(arrived, self.framed_bytes(arrived.since(self.model.last), payload_bytes));
         if self.model.ahead_of(arrived) > DROWNED_BACKLOG {
             self.model.clear_at_ns = u128::from((arrived + DROWNED_BACKLOG).0) * 1000;
@@ -137,14 +133,9 @@ impl Downlink {
         self.model.last
     }
 
-    /// Whether the link's queue has been empty at any time from `since` on.
-    pub fn was_idle_since(&self, since: Time) -> bool {
-        self.idle_at >= since
-    }
-
-    /// Whether datagrams may have been dropped at this end at any time from `since` on.
-    pub fn was_full_since(&self, since: Time) -> bool {
-        self.full_at.is_some_and(|at| at >= since)
+    /// The latest time at which datagrams may have been dropped at this end.
+    pub fn full_at(&self) -> Option<Time> {
+        self.full_at
     }
 }
 
@@ -161,7 +152,7 @@ mod tests {
         for (batch, left) in (0..4).flat_map(|batch| (0..50).rev().map(move |it| (batch, it))) {
             gauge.received(Time(1_000_000) + gap * 50 * batch, gap * left, 1000 - HEADERS_BYTES);
         }
-        gauge.was_full_since(Time(0))
+        gauge.full_at().is_some()
     }
 
     /// Whether a link of 50 Mbit/s that adds `framing` bytes reads as full within 100 ms, if it is
@@ -177,7 +168,7 @@ mod tests {
             let stamp = Time((through_us as u64).next_multiple_of(stamp_us));
             gauge.received(stamp, Duration::ZERO, len);
         }
-        gauge.was_full_since(Time(0))
+        gauge.full_at().is_some()
     }
 
     /// No framing; Ethernet's, without and with its preamble; PPPoE over IPv6; and a tunnel.
@@ -206,7 +197,7 @@ mod tests {
             let waited = Duration::from_millis(2 * (count % 2));
             gauge.received(Time(1_000_000 + 1000 * count), waited, 1000 - HEADERS_BYTES);
         }
-        assert!(gauge.was_full_since(Time(0)));
+        assert!(gauge.full_at().is_some());
     }
 
     #[test]

@@ -175,16 +175,6 @@ impl Env {
         self.view.peers(validators).filter(|&peer| !self.own.is_untold(peer))
     }
 
-    /// Those of [`Env::settled_peers`] that would be heard if they spoke unasked. Only their
-    /// silence means anything, and only for as long as [`Env::moves`] stays the same.
-    ///
-    /// A machine that does not know its own IP address has none. It could move without noticing,
-    /// and then colluders alone would follow it, and tell it that all is well.
-    pub fn witnesses(&self, validators: &ValidatorSet) -> impl Iterator<Item = Validator> {
-        let is_sure = self.own.given().are_sure();
-        self.settled_peers(validators).filter(move |_| is_sure)
-    }
-
     /// How many times this machine's addresses have changed.
     pub fn moves(&self) -> u32 {
         self.own.moves()

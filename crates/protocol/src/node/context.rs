@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use larkspur_grid::Context;
 
-use crate::tuning::sampling::SUPPLY_LOW;
 use crate::wire::Message;
 use crate::{Band, Custodians, SlotInfo, Time, Validator};
 
@@ -31,20 +30,4 @@ pub(super) struct Estimate {
     pub supply: Option<f64>,
     /// When the data is *out*: when custodians began to have their columns, or are expected to.
     pub out_at: Time,
-}
-
-impl Estimate {
-    /// Whether so few nodes are working that a healthy slot's effort will not do.
-    pub fn is_supply_low(&self) -> bool {
-        self.supply.is_some_and(|supply| supply < SUPPLY_LOW)
-    }
-}
-
-/// How far a node has got with the headers that peers have shown it, in the order in which they came.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct HeadersShown {
-    /// How many have needed a signature check.
-    pub queued: usize,
-    /// How many of those, from the first on, have had it.
-    pub checked: usize,
 }

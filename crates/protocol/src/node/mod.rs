@@ -174,14 +174,15 @@ impl Role for Node {
                 | Message::Accept { .. }
                 | Message::Page(_)),
             ) => self.archive.receive(env, from, message),
-            Some(message) => {
-                let outcome = match (self.lingering.iter_mut().find(|it| it.takes(&message)), from)
-                {
-                    (Some(roll_call), Party::Peer(peer)) => roll_call.receive(env, peer, message),
-                    _ => Err(Dropped::Misdirected),
-                };
+            Some(Message::Poll(poll)) => {
+                let outcome =
+                    match (self.lingering.iter_mut().find(|it| it.number() == poll.slot), from) {
+                        (Some(roll_call), Party::Peer(peer)) => roll_call.polled(env, peer, poll),
+                        _ => Err(Dropped::Misdirected),
+                    };
                 outcome.unwrap_or_else(|cause| env.counters.count(cause));
             }
+            Some(_) => env.counters.count(Dropped::Misdirected),
             None => {}
         }
     }
@@ -238,9 +239,7 @@ impl Role for Node {
         let message = (self.live.iter_mut().find_map(|live| live.next_urgent(env)))
             .or_else(|| self.lingering.iter_mut().find_map(|it| it.next_urgent(env)))
             .or_else(|| self.live.iter_mut().find_map(|it| it.next_message(env, &mut self.archive)))
-            .or_else(|| {
-                self.lingering.iter_mut().find_map(|it| it.next_yes().or_else(|| it.next_header()))
-            });
+            .or_else(|| self.lingering.iter_mut().find_map(RollCall::next_yes));
         match message {
             Some((to, message)) => Some((Party::Peer(to), message)),
             None => self.archive.next_message(env),

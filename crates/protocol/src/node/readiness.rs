@@ -14,10 +14,10 @@
 //!
 //! Invariant: the test never leads to "available". It can only keep a vote back.
 
-use super::roll_call;
+use larkspur_verdict::{DOWN_MAX, Premises};
+
 use super::settings::NodeSettings;
 use crate::tuning::VIEW_HONEST_SHARE_MIN;
-use crate::tuning::roll_call::DOWN_MAX;
 use crate::wire::VERSION;
 use crate::{Env, Network, Reason, ValidatorSet, column_bands};
 
@@ -119,7 +119,7 @@ impl Readiness {
     fn is_view_enough(&self, share: f64) -> bool {
         let Network { side, band_custodians, colluders_max, .. } = self.network;
         let needs_roll_call = self.settings.needs_roll_call()
-            && roll_call::is_needed(column_bands(side, self.validators, band_custodians));
+            && Premises::has_roll_call(column_bands(side, self.validators, band_custodians));
         match needs_roll_call {
             true => share >= colluders_max.get() + DOWN_MAX,
             false => can_reach_custodians(&self.network, share),

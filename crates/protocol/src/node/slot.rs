@@ -11,21 +11,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_grid::Axis;
+use larkspur_verdict::{Findings, Premises, ROUND_TRIP_MAX};
 use rand::RngExt;
 
 use super::context::{Addressed, Estimate, SlotContext};
 use super::decide::{Decider, SampleServer};
 use super::readiness::Readiness;
-use super::roll_call::RollCall;
+use super::roll_call::{RollCall, is_witness};
 use super::settings::NodeSettings;
 use super::spread::{CheckedHeaders, Milestone, Priority, RebuiltColumns, Spread};
 use crate::archive::Archive;
-use crate::tuning::roll_call::ROUND_TRIP_MAX;
 use crate::tuning::sampling::{OUT_AT_LATEST, SUPPLY_HEEDED};
 use crate::wire::Message;
 use crate::{
-    Band, Custody, DiskError, DiskRequest, Env, EventKind, Party, Reason, SlotInfo, SyncedVerdict,
-    Time, Verdict,
+    Band, Custody, DiskError, DiskRequest, Dropped, Env, EventKind, Party, Reason, SlotInfo,
+    SyncedVerdict, Time, Verdict,
 };
 
 /// A node's state in one slot that is in progress.
@@ -45,6 +45,8 @@ pub(super) struct LiveSlot {
     out_at: Time,
     /// From when the measured supply is acted on. Each node draws its own moment.
     supply_heeded_at: Time,
+    /// The proof that this node has against the builder, if any.
+    refutation: Option<Reason>,
     /// The verdict, from when it is reached until the next poll hands it to the disk.
     reached: Option<Verdict>,
     /// The verdict, from when it is synced until the next poll signs it.
@@ -82,6 +84,7 @@ impl LiveSlot {
             is_holdable: false,
             out_at: slot.info.start + OUT_AT_LATEST,
             supply_heeded_at: slot.info.start + env.rng.random_range(SUPPLY_HEEDED),
+            refutation: None,
             reached: None,
             to_vote: None,
             columns_syncing: None,
@@ -133,9 +136,19 @@ impl LiveSlot {
     ) -> Option<Message> {
         let Self { slot, spread, sample_server, roll_call, decider, .. } = self;
         let outcome = match (from, message, decider) {
+            // Only a witness's header bears on silence, and each costs a signature check.
+            (Party::Peer(peer), Message::Header { .. }, _)
+                if !is_witness(env, &slot.info, peer) =>
+            {
+                Err(Dropped::Misdirected)
+            }
             (_, message, _) if Spread::takes(&message) => spread.receive(env, slot, from, message),
-            (Party::Peer(peer), message, _) if roll_call.takes(&message) => {
-                roll_call.receive(env, peer, message)
+            (Party::Peer(peer), Message::Poll(poll), _) => roll_call.polled(env, peer, poll),
+            (Party::Peer(peer), Message::Yes { nonce, .. }, _) => {
+                roll_call.said_yes(env, peer, nonce)
+            }
+            (Party::Peer(peer), Message::NotYet { .. }, _) => {
+                roll_call.said_not_yet(env, slot, peer)
             }
             (Party::Peer(peer), Message::Ask { position, count, .. }, _) => {
                 sample_server.hold(env, slot, peer, (position, count))
@@ -199,17 +212,37 @@ impl LiveSlot {
         while let Some(milestone) = self.spread.next_milestone() {
             self.reach(env, archive, milestone);
         }
-        if self.decider.is_some() {
-            let estimate = self.estimate(env.now());
-            if let Some(header) = self.spread.header() {
-                let shown = self.spread.headers_shown();
-                self.roll_call.listen(env, &self.slot, header, (&estimate, shown));
+        if let Some(&header) = self.spread.header() {
+            self.roll_call.listen(env, &self.slot, &header, self.spread.headers_shown());
+            if self.roll_call.has_yet_to_vouch() && self.findings(archive).vouches() {
+                self.roll_call.vouch(&self.slot, header);
             }
-            let (slot, signs) = (&self.slot, (&estimate, &self.roll_call));
+        }
+        if self.decider.is_some() {
+            let (estimate, findings) = (self.estimate(env.now()), self.findings(archive));
+            let (slot, signs) = (&self.slot, (&estimate, findings));
             let reason = self.decider.as_mut().and_then(|it| it.advance(env, slot, signs, archive));
             reason.into_iter().for_each(|reason| self.decide(env, archive, reason));
         }
+        // A member that has passed by silence goes on counting, so that it can vouch to the others.
+        let may_vouch = self.roll_call.has_yet_to_vouch() && self.refutation.is_none();
+        if self.decider.is_none() && !may_vouch {
+            self.roll_call.stop_listening();
+        }
         self.set_timer();
+    }
+
+    /// What this node has found out about its header, apart from its samples.
+    fn findings(&self, archive: &Archive) -> Findings {
+        let columns_are_blob = !Premises::has_roll_call(self.slot.context.bands);
+        let is_ours = |id| self.spread.header().is_some_and(|it| it.id(&self.slot.context) == id);
+        let has_fetched = archive.held(self.number()).is_some_and(is_ours);
+        Findings {
+            has_samples: false,
+            is_refuted: self.refutation.is_some(),
+            holds_blob: has_fetched || (columns_are_blob && self.roll_call.has_columns()),
+            roll_call: self.roll_call.ground(),
+        }
     }
 
     /// What this node can tell of the whole network at `now`.
@@ -227,8 +260,8 @@ impl LiveSlot {
     /// Acts on a milestone of the spreading.
     fn reach(&mut self, env: &mut Env, archive: &mut Archive, milestone: Milestone) {
         let custody = match milestone {
-            Milestone::BadEncoding => return self.decide(env, archive, Reason::BadEncoding),
-            Milestone::Equivocation => return self.decide(env, archive, Reason::Equivocation),
+            Milestone::BadEncoding => return self.refute(env, archive, Reason::BadEncoding),
+            Milestone::Equivocation => return self.refute(env, archive, Reason::Equivocation),
             Milestone::ManifestKnown(custody) => {
                 self.is_holdable =
                     self.settings.time_to_hold(env.link(), &custody.manifest).is_some();
@@ -245,6 +278,12 @@ impl LiveSlot {
         archive.learn(env, custody);
     }
 
+    /// Notes proof against the builder. It also overrides a verdict that is not yet with the disk.
+    fn refute(&mut self, env: &mut Env, archive: &mut Archive, reason: Reason) {
+        self.refutation.get_or_insert(reason);
+        self.decide(env, archive, reason);
+    }
+
     /// Settles the verdict, unless it is settled already or this run may not reach one.
     fn decide(&mut self, env: &mut Env, archive: &mut Archive, reason: Reason) {
         let Some(decider) = self.decider.take() else { return };
@@ -257,7 +296,7 @@ impl LiveSlot {
             header: self.spread.header().map(|header| header.id(&self.slot.context)),
             reason: self.readiness.qualify(reason),
             missing: decider.into_missing(),
-            heard: self.roll_call.stop_listening(),
+            heard: self.roll_call.heard(),
         });
     }
 
@@ -270,6 +309,7 @@ impl LiveSlot {
         if verdict.is_available() && env.now() > self.slot.info.deadline() {
             verdict.reason = Reason::Late;
         }
+        verdict.reason = self.refutation.unwrap_or(verdict.reason);
         let is_grounded = verdict.header.is_some() && verdict.missing.is_empty();
         assert!(is_grounded || !verdict.is_available(), "\"available\" takes every sample");
         assert!(self.decider.is_none() && self.verdict_syncing.is_none(), "a slot has one verdict");
@@ -312,7 +352,7 @@ impl LiveSlot {
         self.sample_server.set_columns(&saved.lines);
         if result.is_ok() {
             env.note(self.number(), EventKind::ColumnsSynced);
-            self.roll_call.columns_synced(env, &self.slot, saved.header);
+            self.roll_call.columns_synced(&self.slot, saved.header);
         } else {
             self.roll_call.disk_failed();
         }
@@ -331,7 +371,7 @@ impl LiveSlot {
     }
 
     /// The most urgent of this slot's other messages. Polls go before samples, because colluding
-    /// members can ask for enough samples to break the polls' pace, which suspends the roll call.
+    /// members can ask for enough samples to break the polls' pace, which lowers the window's limit.
     pub fn next_message(&mut self, env: &mut Env, archive: &mut Archive) -> Option<Addressed> {
         let (number, is_in_time) = (self.number(), env.now() < self.slot.info.deadline());
         let Self { spread, sample_server, roll_call, decider, is_holdable, .. } = self;
@@ -345,7 +385,6 @@ impl LiveSlot {
             .or_else(|| is_holdable.then(|| archive.next_for_holding(env)).flatten())
             .or_else(|| spread.next_message(env, Priority::Repair))
             .or_else(|| is_in_time.then(|| sample_server.next_answer(number)).flatten())
-            .or_else(|| roll_call.next_header())
             .or_else(|| spread.next_message(env, Priority::Spare));
         self.set_timer();
         message

@@ -33,7 +33,7 @@ pub const BACKOFF_REQUESTS: u32 = 64;
 /// The least time between the requests of a goal that has backed off.
 pub const BACKOFF_GAP: Duration = ms(60);
 /// The longest round trip that is waited for, and what an unknown one is taken to be.
-pub const ROUND_TRIP_MAX: Duration = super::roll_call::ROUND_TRIP_MAX;
+pub const ROUND_TRIP_MAX: Duration = larkspur_verdict::ROUND_TRIP_MAX;
 /// The time that a request is given on top of its round trip, for jitter and a load from disk.
 pub const LAPSE_SLACK: Duration = ms(45);
 /// The time that a request is given for each unit that its peer owes: a datagram at 10 Mbit/s.

@@ -14,8 +14,6 @@ pub const OUT_AT_LATEST: Duration = ms(2400);
 /// When in a slot a node begins to act on the supply, unless the data is nearly out before. Each
 /// draws its own moment, so that ten thousand nodes do not make their requests in the same one.
 pub const SUPPLY_HEEDED: Range<Duration> = ms(400)..ms(1500);
-/// Below this supply so many nodes are idle that most questions go unanswered.
-pub const SUPPLY_LOW: f64 = 0.6;
 
 /// How eagerly a node asks for its samples.
 #[derive(Clone, Copy, Debug)]

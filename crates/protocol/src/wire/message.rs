@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use bytes::{BufMut, Bytes};
 use larkspur_grid::{Axis, CELL_BYTES, Column, LineId, Position, Row};
+use larkspur_verdict::Question;
 
 use super::chunk::{PAGE, PIECE};
 use super::cursor::put_contact;
@@ -127,21 +128,15 @@ pub struct Poll {
     /// The slot.
     pub slot: u64,
     /// The capacity in which the recipient is asked.
-    pub witnesses: Witnesses,
+    pub question: Question,
     /// The header that the asker knows.
     pub header: HeaderTag,
     /// A random number that ties the answer to this poll.
     pub nonce: u32,
 }
 
-/// Whom a node polls.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Witnesses {
-    /// All validators. Their "yes" means that their columns have passed and are on disk.
-    Custodians,
-    /// The committee. A member's "yes" means that its own roll call has passed.
-    Committee,
-}
+/// The questions of a poll, in the order of their codes.
+const QUESTIONS: [Question; 3] = [Question::Custodian, Question::Member, Question::Witness];
 
 impl From<Hello> for Message {
     fn from(hello: Hello) -> Self {
@@ -314,7 +309,7 @@ impl Message {
                 out.put_slice(&cells.proven);
             }
             Self::Poll(poll) => {
-                out.put_u8((poll.witnesses == Witnesses::Committee).into());
+                out.put_u8(poll.question as u8);
                 out.put_slice(&poll.header);
                 out.put_u32_le(poll.nonce);
             }
@@ -382,9 +377,8 @@ impl Message {
                 Self::Cells(Cells { slot, line, first, count, proven: rest(input) })
             }
             10 => {
-                let witnesses =
-                    if input.bool()? { Witnesses::Committee } else { Witnesses::Custodians };
-                Self::Poll(Poll { slot, witnesses, header: input.array()?, nonce: input.u32()? })
+                let question = *QUESTIONS.get(usize::from(input.u8()?)).ok_or(Malformed)?;
+                Self::Poll(Poll { slot, question, header: input.array()?, nonce: input.u32()? })
             }
             11 => Self::Yes { slot, nonce: input.u32()? },
             12 => Self::NotYet { slot },

@@ -19,9 +19,10 @@ pub use chunk::{Hop, Page, Piece, StrandProof};
 pub use cursor::{Cursor, Malformed, put_address, put_contact};
 pub use datagram::Datagram;
 pub use hello::{Cookie, Hello};
+pub use larkspur_verdict::Question;
 pub use limits::*;
 pub use mac::{Channel, PeerDatagram};
-pub use message::{Cells, Declined, Fetch, Message, Poll, Seed, Witnesses};
+pub use message::{Cells, Declined, Fetch, Message, Poll, Seed};
 
 /// The version of the protocol that this program implements. Every datagram begins with it.
 pub const VERSION: u8 = 1;

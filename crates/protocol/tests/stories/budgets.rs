@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use larkspur_grid::{Column, Position, Row};
 use larkspur_protocol::tuning::REPAIR_CHUNKS_MAX;
-use larkspur_protocol::wire::{Datagram, GREETING_ROUNDS, Hop, Message, Poll, Witnesses};
+use larkspur_protocol::wire::{Datagram, GREETING_ROUNDS, Hop, Message, Poll, Question};
 use larkspur_protocol::{Band, Dropped, EventKind, Input};
 
 use crate::support::{DISTRIBUTOR, Fixtures, Population, TestNet, Who, blob, ms};
@@ -72,12 +72,8 @@ fn a_peer_is_answered_for_only_as_many_polls_as_an_honest_one_makes() {
     let (mut net, _) = custodian();
     let bystander =
         net.population.nodes().rfind(|who| !net.population.committee(0).contains(who)).unwrap();
-    let poll = Message::Poll(Poll {
-        slot: 0,
-        witnesses: Witnesses::Custodians,
-        header: [0; 20],
-        nonce: 1,
-    });
+    let poll =
+        Message::Poll(Poll { slot: 0, question: Question::Witness, header: [0; 20], nonce: 1 });
     let answers = pester(&mut net, bystander, poll, |it| matches!(it, Message::Header { .. }));
     assert!((1..=5).contains(&answers), "{answers} answers");
 }

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use larkspur_grid::{LineId, Position};
-use larkspur_protocol::roll_call::Schedule;
-use larkspur_protocol::wire::{Message, Poll, Witnesses};
+use larkspur_protocol::wire::{Message, Poll, Question};
 use larkspur_protocol::{Band, Counters, EventKind, Ground, Input, Machine, Output, Reason, Time};
 use larkspur_protocol::{Header, NOTICE, Op, SLOT, Verdict, Work};
+use larkspur_verdict::{Class, Timetable};
 
 use crate::support::{Fixtures, Population, TestNet, Who, answer_to, blob, ms};
 
@@ -19,7 +19,7 @@ const STEP: Duration = ms(10);
 enum Peer {
     /// Answers polls with "yes".
     Holds(Duration),
-    /// Says "not yet" once in a lap.
+    /// Says "not yet" once in a window, and when it is polled as a witness.
     Lacks(Duration),
     /// Answers polls with another header.
     HoldsRival,
@@ -39,10 +39,16 @@ struct Stage {
     backlog: Duration,
     /// The true start of the slot, by which the scripted peers go.
     start: Time,
+    /// How much later than by that the peers begin to speak unasked.
+    speaks_after: Duration,
+    /// Until when the voter's link holds all that comes.
+    stalled_until: Time,
+    /// Whether the voter has said "yes" to anybody.
+    has_said_yes: bool,
 }
 
-fn schedule() -> Schedule {
-    Schedule::of_members(NODES, NODES / 2)
+fn timetable() -> Timetable {
+    Timetable::new(Class::Member, NODES as u32)
 }
 
 impl Stage {
@@ -61,7 +67,19 @@ impl Stage {
             (net.population.column_band(voter, 0), net.population.chain.start_of(0));
         fixtures.manifest().chain(fixtures.columns(band)).for_each(|it| net.say(NODES, voter, it));
         let (sample, flying) = (Fixtures::sample, Vec::new());
-        Self { net, voter, fixtures, sample, dead_band: None, flying, backlog: ms(0), start }
+        Self {
+            net,
+            voter,
+            fixtures,
+            sample,
+            dead_band: None,
+            flying,
+            backlog: ms(0),
+            start,
+            speaks_after: ms(0),
+            stalled_until: start,
+            has_said_yes: false,
+        }
     }
 
     /// Plays the scripted peers for `span`.
@@ -92,22 +110,25 @@ impl Stage {
             (Message::Poll(Poll { slot, nonce, .. }), Peer::Holds(delay)) => {
                 self.flying.push((now + delay, who, Message::Yes { slot, nonce }));
             }
-            (Message::Poll(Poll { slot, .. }), Peer::HoldsRival) => {
+            (Message::Poll(Poll { slot, question: Question::Witness, .. }), Peer::Lacks(delay)) => {
+                self.flying.push((now + delay, who, Message::NotYet { slot }));
+            }
+            (Message::Poll(Poll { slot, question: Question::Witness, .. }), Peer::HoldsRival) => {
                 let header = Box::new(Fixtures::new(&self.net.population, 0, &blob(1)).header);
                 self.flying.push((now + ms(300), who, Message::Header { slot, header }));
             }
+            (Message::Yes { .. }, _) => self.has_said_yes = true,
             _ => {}
         }
     }
 
-    /// Has those that lack their columns say so, each at its own moment of the lap, on schedule.
+    /// Has those that lack their columns say so, each at its own moment of the window.
     fn speak(&mut self, peer: impl Fn(Who) -> Peer) {
-        let (now, Schedule { begins, quickens, lap, .. }) = (self.net.now, schedule());
-        if !(self.start + begins..self.start + ms(4400)).contains(&now) {
+        let (now, Timetable { speaks_from, window, .. }) = (self.net.now, timetable());
+        if !(self.start + self.speaks_after + speaks_from..self.start + ms(4400)).contains(&now) {
             return;
         }
-        let lap = if now < self.start + quickens { 3 * lap } else { lap };
-        let steps = (lap.as_millis() / STEP.as_millis()) as usize;
+        let steps = (window.as_millis() / STEP.as_millis()) as usize;
         let step = (now.since(self.start).as_millis() / STEP.as_millis()) as usize;
         for who in (0..NODES).filter(|who| who / 5 % steps == step % steps && *who != self.voter) {
             if let Peer::Lacks(delay) = peer(who) {
@@ -118,7 +139,9 @@ impl Stage {
 
     fn land(&mut self) {
         let (population, now, waited) = (self.net.population.clone(), self.net.now, self.backlog);
-        for (_, who, message) in self.flying.extract_if(.., |it| it.0 + waited <= now) {
+        for (_, who, message) in
+            self.flying.extract_if(.., |it| it.0.max(self.stalled_until) + waited <= now)
+        {
             let bytes = population.datagram(who, self.voter, 0, &message);
             self.net
                 .give(self.voter, Input::Datagram { from: population.address(who), bytes, waited });
@@ -355,13 +378,13 @@ fn custodian(behind: Duration) -> (TestNet, Who, Who) {
 }
 
 #[test]
-fn a_custodian_that_hears_nothing_tells_every_member_so_in_every_lap_whatever_its_clock_says() {
+fn a_custodian_that_hears_nothing_tells_every_member_so_in_every_window_whatever_its_clock_says() {
     for behind in [0, 3000].map(ms) {
         let (mut net, ..) = custodian(behind);
-        net.run_for(schedule().quickens);
-        while net.now + schedule().lap < net.population.chain.slot(0).deadline() {
+        net.run_for(timetable().speaks_from);
+        while net.now + timetable().window < net.population.chain.slot(0).deadline() {
             net.sent.clear();
-            net.run_for(schedule().lap + 2 * STEP);
+            net.run_for(timetable().window + 2 * STEP);
             let noes =
                 net.sent.iter().filter(|it| it.message() == Some(Message::NotYet { slot: 0 }));
             let told: BTreeSet<_> = noes.filter_map(|sent| net.population.at(sent.to)).collect();
@@ -377,9 +400,9 @@ fn a_custodian_whose_clock_is_a_slot_behind_is_not_silenced_by_requests_about_th
         (Fixtures::new(&net.population, 0, &blob(0)), net.population.column_band(custodian, 0));
     fixtures.manifest().chain(fixtures.columns(band)).for_each(|it| net.say(NODES, custodian, it));
     net.begin(1);
-    net.run_for(schedule().quickens);
+    net.run_for(timetable().speaks_from);
     net.sent.clear();
-    let (position, end) = (band.lines().next().unwrap().position(0), net.now + schedule().lap);
+    let (position, end) = (band.lines().next().unwrap().position(0), net.now + timetable().window);
     let mut askers = (0..NODES).filter(|&who| who != custodian).cycle();
     while net.now < end + 2 * STEP {
         for who in askers.by_ref().take(20) {
@@ -401,8 +424,8 @@ fn a_custodian_says_yes_only_after_its_sync_and_shows_its_header_to_whoever_has_
     ours.manifest().chain(ours.columns(band)).for_each(|it| net.say(NODES, custodian, it));
     let misled = net.population.committee(0)[2];
     for (who, fixtures) in [(member, &ours), (misled, &theirs)] {
-        let (witnesses, header) = (Witnesses::Custodians, fixtures.id.tag());
-        net.say(who, custodian, Message::Poll(Poll { slot: 0, witnesses, header, nonce: 7 }));
+        let (question, header) = (Question::Witness, fixtures.id.tag());
+        net.say(who, custodian, Message::Poll(Poll { slot: 0, question, header, nonce: 7 }));
     }
     let mut answers = |wait| {
         net.run_for(wait);
@@ -429,7 +452,8 @@ fn a_holder_is_quiet_until_it_is_flooded_and_then_shows_its_header_unasked() {
     assert_eq!(heard(&mut net), None);
     net.give(custodian, Input::Overrun);
     let shown = Some(Message::Header { slot: 0, header: Box::new(fixtures.header) });
-    assert_eq!([heard(&mut net), heard(&mut net)], [shown.clone(), shown]);
+    // Once a window has gone by with a clear link, polls reach it again.
+    assert_eq!([heard(&mut net), heard(&mut net)], [shown, None]);
 }
 
 #[test]
@@ -479,4 +503,63 @@ fn a_victim_does_not_count_on_validators_that_it_met_after_the_bands_were_known(
     };
     let mut stage = Stage::with(|who| who % 5 < 3, introduce);
     assert!(!stage.play_out(|_| Peer::Holds(ms(0))).is_available());
+}
+
+#[test]
+fn a_victim_is_not_fooled_by_a_stall_that_loses_nothing() {
+    for (from, length) in [1700, 2000, 2300, 2600].into_iter().zip([100, 300, 500, 300]) {
+        let mut stage = Stage::new();
+        stage.play(ms(from), withholding);
+        stage.stalled_until = stage.net.now + ms(length);
+        assert_eq!(stage.play_out(withholding).reason, Reason::RollCallFailed);
+    }
+}
+
+#[test]
+fn a_member_passes_by_silence_though_its_chain_announces_the_slot_three_seconds_late() {
+    let mut stage = Stage::with(|_| true, |net, _| announce_late(net, ms(3000)));
+    assert_eq!(stage.play_out(silent_majority).reason, Reason::Available(Ground::Silence));
+}
+
+#[test]
+fn a_victim_whose_clock_is_ahead_hears_the_deniers_before_they_speak_unasked() {
+    // To the voter this is a late announcement. Its witnesses begin three seconds later than it thinks.
+    let mut stage = Stage::with(|_| true, |net, _| announce_late(net, ms(3000)));
+    stage.speaks_after = ms(3000);
+    assert_eq!(stage.play_out(withholding).reason, Reason::RollCallFailed);
+}
+
+fn announce_late(net: &mut TestNet, lag: Duration) {
+    let slot = net.population.chain.slot(0);
+    net.run_until(slot.start - NOTICE + lag);
+    net.population.clone().nodes().for_each(|who| net.give(who, Input::Slot(slot.clone())));
+    net.run_until(slot.start);
+}
+
+#[test]
+fn a_victim_that_has_moved_takes_nothing_from_silence() {
+    let mut stage = Stage::new();
+    let moved: std::net::SocketAddr = ([10, 0, 9, 9], 9).into();
+    stage.net.give(stage.voter, Input::Addresses(moved.into()));
+    assert_eq!(stage.play_out(only_colluders).reason, Reason::RollCallFailed);
+}
+
+#[test]
+fn a_member_says_yes_to_other_nodes_on_a_count_and_never_on_silence() {
+    let vouches = |peer: fn(Who) -> Peer| {
+        let mut stage = Stage::new();
+        let committee = stage.net.population.committee(0);
+        let other = (0..NODES).find(|who| !committee.contains(who)).unwrap();
+        let (question, header) = (Question::Member, stage.fixtures.id.tag());
+        stage.net.say(
+            other,
+            stage.voter,
+            Message::Poll(Poll { slot: 0, question, header, nonce: 7 }),
+        );
+        stage.play(ms(4000), peer);
+        assert!(stage.net.verdict(stage.voter, 0).unwrap().is_available());
+        stage.has_said_yes
+    };
+    assert!(vouches(|_| Peer::Holds(ms(100))));
+    assert!(!vouches(silent_majority));
 }

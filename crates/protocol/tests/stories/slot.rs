@@ -1,8 +1,9 @@
 //! Whole slots on a small network, and what may befall one node in them.
 
 use larkspur_grid::{Axis, Column, Grid, Position, Row, Side, extend};
+use larkspur_protocol::Verdict;
 use larkspur_protocol::tuning::sampling::VERDICT_MARGIN_MIN;
-use larkspur_protocol::wire::{BAND_CUSTODIANS, Poll, Witnesses};
+use larkspur_protocol::wire::{BAND_CUSTODIANS, Poll, Question};
 use larkspur_protocol::wire::{Hop, Message};
 use larkspur_protocol::{
     DEADLINE, EventKind, GRACE_PERIOD, Ground, Input, Reason, SlotInfo, VoteTally,
@@ -114,11 +115,29 @@ fn a_header_without_its_data_leaves_every_sample_missing() {
 }
 
 #[test]
-fn the_custodians_of_a_forged_column_refuse_it_and_nobody_says_available() {
+fn the_custodians_of_forged_columns_refuse_them_and_nobody_says_available() {
+    for (is_refused, verdict) in verdicts_on_forged(&[7, 11, 15]) {
+        assert!(!verdict.is_available());
+        assert_eq!(verdict.reason == Reason::BadEncoding, is_refused);
+    }
+}
+
+/// The other three bands rebuild the blob, so their custodians may rightly say "available".
+#[test]
+fn only_the_custodians_of_one_forged_column_refuse_it() {
+    for (is_refused, verdict) in verdicts_on_forged(&[15]) {
+        assert_eq!(verdict.reason == Reason::BadEncoding, is_refused);
+    }
+}
+
+/// Each node's verdict on a grid with a wrong cell in these `columns`, and whether it keeps one.
+fn verdicts_on_forged(columns: &[u16]) -> Vec<(bool, Verdict)> {
     let mut net = TestNet::running(NODES);
     net.begin(0);
     let mut cells = extend(net.population.network.side, &blob(0)).unwrap();
-    cells.cell_mut(Position { row: Row(15), column: Column(15) })[0] ^= 1;
+    for &column in columns {
+        cells.cell_mut(Position { row: Row(15), column: Column(column) })[0] ^= 1;
+    }
     let grid = Grid::commit_cells(net.population.context(0), blob(0).len(), cells).unwrap();
     let fixtures = Fixtures::committed_to(&net.population, &blob(0), grid);
     for who in net.population.nodes() {
@@ -127,13 +146,11 @@ fn the_custodians_of_a_forged_column_refuse_it_and_nobody_says_available() {
     }
     net.finish();
 
-    for who in net.population.nodes() {
-        let holds_forgery =
-            net.population.column_band(who, 0).lines().any(|line| line.index() == 15);
-        let verdict = net.verdict(who, 0).unwrap();
-        assert!(!verdict.is_available());
-        assert_eq!(verdict.reason == Reason::BadEncoding, holds_forgery);
-    }
+    let outcome = |who| {
+        let mut lines = net.population.column_band(who, 0).lines();
+        (lines.any(|line| columns.contains(&line.index())), net.verdict(who, 0).unwrap().clone())
+    };
+    net.population.nodes().map(outcome).collect()
 }
 
 #[test]
@@ -210,7 +227,7 @@ fn a_node_with_a_full_disk_does_not_vote_nor_claim_its_columns_nor_hold_anybody_
     assert!(net.hosts[voter].votes.is_empty());
     // Its roll call may have passed, so it may say "yes" to a poll of the committee, but to no other.
     let as_member = net.sent.iter().filter_map(|sent| match sent.message()? {
-        Message::Poll(Poll { witnesses: Witnesses::Committee, nonce, .. }) => Some(nonce),
+        Message::Poll(Poll { question: Question::Member, nonce, .. }) => Some(nonce),
         _ => None,
     });
     let as_member: Vec<_> = as_member.collect();
@@ -315,4 +332,20 @@ fn columns_that_come_as_a_slot_ends_do_not_make_a_member_give_up_early_in_later_
 
     net.run_for(DEADLINE - VERDICT_MARGIN_MIN - ms(1));
     assert_eq!(reason(&net, voter, 2), None, "it took its disk to be slow");
+}
+
+#[test]
+fn proof_of_two_headers_overrides_an_available_that_is_not_yet_with_the_disk() {
+    let mut net = TestNet::running(NODES);
+    net.announce(0);
+    let builder = net.population.builder;
+    net.give(builder, Input::Blob { slot: 0, bytes: blob(0) });
+    net.run_for(ms(4000));
+    let [voter, unaware] = [0, 1].map(|seat| net.population.committee(0)[seat]);
+    assert_eq!(reason(&net, voter, 0), None, "nothing is recorded before the start");
+    let rival = Fixtures::new(&net.population, 0, &blob(1));
+    rival.manifest().take(1).for_each(|page| net.say(builder, voter, page));
+    net.finish();
+    assert_eq!(reason(&net, voter, 0), Some(Reason::Equivocation));
+    assert!(net.verdict(unaware, 0).unwrap().is_available());
 }

@@ -1,7 +1,7 @@
 //! A datagram's fields, under the names that `spec/datagrams.md` gives them.
 
 use larkspur_node::json::ContactJson;
-use larkspur_protocol::wire::{Datagram, Declined, Message, Witnesses};
+use larkspur_protocol::wire::{Datagram, Declined, Message};
 use serde_json::{Value, json};
 
 use crate::input::{hex, line_json};
@@ -50,7 +50,7 @@ pub fn of_message(message: &Message) -> Value {
             "proven": hex(&it.proven),
         }),
         Message::Poll(it) => json!({
-            "kind": "Poll", "of_committee": it.witnesses == Witnesses::Committee,
+            "kind": "Poll", "question": it.question as u8,
             "header_tag": hex(it.header), "nonce": it.nonce,
         }),
         Message::Yes { nonce, .. } => json!({"kind": "Yes", "nonce": nonce}),

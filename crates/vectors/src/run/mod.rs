@@ -9,12 +9,12 @@ use larkspur_grid::{self as grid, Axis, Context, Grid, Line, LineId, Manifest, S
 use larkspur_node::bundle::{Digest, Table};
 use larkspur_node::gateway::{Commitment, Proof, Trusted};
 use larkspur_node::json::from_json;
-use larkspur_protocol::roll_call::Schedule;
 use larkspur_protocol::wire::{BAND_CUSTODIANS, Channel, Datagram, Hop, Message};
 use larkspur_protocol::{
     Band, Header, HeaderId, Keys, Network, SecretKey, Signature, SlotBuilder, SlotInfo, Time,
     Validator, Vote, VoteError, VoteTally, column_bands, draw_committee, seeding,
 };
+use larkspur_verdict::{Class, Lot, Question, Timetable};
 use serde_json::{Value, json};
 
 use crate::file::Outcome;
@@ -265,15 +265,18 @@ pub fn strand(input: &Value) -> Outcome {
     }))
 }
 
-pub fn schedule(input: &Value) -> Outcome {
+pub fn timetable(input: &Value) -> Outcome {
     let (validators, members) = (plain(&input["validators"]), plain(&input["members"]));
-    let in_ms = |it: Schedule| {
-        let [begins, quickens, lap, poll_lap] =
-            [it.begins, it.quickens, it.lap, it.poll_lap].map(|it| it.as_millis());
-        json!({"begins": begins, "quickens": quickens, "lap": lap, "poll_lap": poll_lap})
+    let (secret, randomness) = (array(&input["secret"]), array(&input["randomness"]));
+    let lot = Lot::draw(&secret, &randomness, plain(&input["witness"]), plain(&input["listener"]));
+    let of = |class| {
+        let it = Timetable::new(class, validators);
+        let [window, speaks_from, polls_from] =
+            [it.window, it.speaks_from, it.polls_from].map(|it| it.as_millis());
+        json!({
+            "window": window, "lots": it.lots, "speaks_from": speaks_from, "polls_from": polls_from,
+            "laps": it.laps, "counts_members": class.counts(members) == Question::Member,
+        })
     };
-    Ok(json!({
-        "members": in_ms(Schedule::of_members(validators, members)),
-        "others": in_ms(Schedule::of_others(validators, members)),
-    }))
+    Ok(json!({"lot": lot.0, "members": of(Class::Member), "others": of(Class::Other)}))
 }

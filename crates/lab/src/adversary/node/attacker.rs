@@ -5,10 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_grid::{Axis, Context};
+use larkspur_protocol::roll_call;
 use larkspur_protocol::wire::{Hop, Message};
 use larkspur_protocol::{
     Band, Custody, DiskReply, Env, Header, Input, Party, Signature, SlotInfo, Time, Validator,
 };
+use larkspur_verdict::Class;
 
 use super::drip::PooledColumns;
 use crate::adversary::targets::weakest_bands;
@@ -165,6 +167,20 @@ impl Attacker<'_> {
         let mut custodians = view.custodians(context, &info.validators).of(view, band);
         custodians.retain(|peer| self.memory.population.group(peer.0).is_some());
         custodians
+    }
+
+    /// The honest nodes of one class whose witness it is, and that it mistreats.
+    pub fn listeners(&self, class: Class) -> Vec<Validator> {
+        let info = &self.current.info;
+        let peers =
+            if class == Class::Member { &info.committee } else { info.validators.numbers() };
+        let is_listener = |&peer: &Validator| {
+            info.in_committee(peer) == (class == Class::Member)
+                && self.is_honest(peer)
+                && self.mistreats(Party::Peer(peer))
+                && roll_call::is_listener(self.env, info, peer)
+        };
+        peers.iter().copied().filter(is_listener).collect()
     }
 
     /// A rival header that takes a whole signature check to refuse.

@@ -1,21 +1,19 @@
 //! A node that says "not yet" whatever it holds.
 //!
-//! A listener heeds one "not yet" from each custodian in a lap, and a lap can be far longer than the
-//! time that matters: from when the honest noes die away until the listener gives up. So a denier
-//! keeps quiet until its own columns show that the data is out, and spreads its noes over the rest.
+//! A listener counts each of its witnesses once in a window, so a denier speaks to each of its
+//! listeners a little more often than that, from when they begin to listen.
 
 use std::time::Duration;
 
-use larkspur_protocol::roll_call::Schedule;
-use larkspur_protocol::tuning::sampling::VERDICT_MARGIN_MIN;
 use larkspur_protocol::wire::Message;
 use larkspur_protocol::{Party, Time, Validator};
+use larkspur_verdict::{Class, Timetable};
 
 use super::Strategy;
-use super::attacker::{Attacker, is_claim, is_help};
+use super::attacker::Attacker;
 
-/// The part of a lap after which a listener heeds a custodian again, with a little for jitter.
-const HEEDED_AFTER_LAPS: f64 = 0.89;
+/// The part of a window after which it speaks to a listener again, with room for jitter.
+const REPEATS_AFTER: f64 = 0.8;
 
 #[derive(Default)]
 pub(super) struct Denier {
@@ -31,36 +29,22 @@ struct Round {
 }
 
 impl Round {
-    /// The round of the honest members, or of the other honest nodes, unless there are none.
-    fn new(attacker: &mut Attacker, are_members: bool) -> Option<Self> {
+    /// The round of its honest listeners in one class, unless there are none.
+    fn new(attacker: &mut Attacker, class: Class) -> Option<Self> {
         let info = &attacker.current.info;
-        let (all, seats) = (info.validators.len(), info.committee.len());
-        let (schedule, until) = match are_members {
-            true => (Schedule::of_members(all, seats), info.deadline() - VERDICT_MARGIN_MIN),
-            false => (Schedule::of_others(all, seats), info.deadline()),
-        };
-        let mut listeners = info.validators.numbers().to_vec();
-        listeners.retain(|&it| {
-            let party = Party::Peer(it);
-            attacker.is_member(party) == are_members
-                && attacker.is_honest(it)
-                && attacker.mistreats(party)
-        });
-        let due = attacker.env.now().max(info.start + schedule.begins);
-        let lap = schedule.lap.mul_f64(HEEDED_AFTER_LAPS).min(until.since(due));
-        let gap = lap.checked_div(listeners.len() as u32).filter(|gap| !gap.is_zero())?;
+        let timetable = Timetable::new(class, info.validators.len() as u32);
+        let (due, until) = (info.start + timetable.polls_from, info.deadline());
+        let listeners = attacker.listeners(class);
+        let gap = timetable.window.mul_f64(REPEATS_AFTER).checked_div(listeners.len() as u32)?;
         let listeners = attacker.memory.rng.choose(listeners, usize::MAX).into_iter().cycle();
         Some(Self { listeners, gap, due, until })
     }
 }
 
 impl Strategy for Denier {
-    fn say(&mut self, attacker: &mut Attacker, _: Party, message: Message) -> Option<Message> {
-        if matches!(message, Message::Done { .. }) {
-            self.rounds =
-                [true, false].into_iter().filter_map(|it| Round::new(attacker, it)).collect();
-        }
-        (!is_help(&message) && !is_claim(&message)).then_some(message)
+    fn begin(&mut self, attacker: &mut Attacker) {
+        let classes = [Class::Member, Class::Other].into_iter();
+        self.rounds = classes.filter_map(|class| Round::new(attacker, class)).collect();
     }
 
     fn volunteer(&mut self, attacker: &mut Attacker) -> Option<(Party, Message)> {

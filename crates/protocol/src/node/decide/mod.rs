@@ -25,12 +25,11 @@ mod sources;
 use std::time::Duration;
 
 use larkspur_grid::{LineId, Manifest, Position};
-use larkspur_verdict::Ground;
+use larkspur_verdict::{Findings, Ground, Premises};
 
 pub(super) use self::sample_server::SampleServer;
 use self::sampler::Sampler;
 use super::context::{Addressed, Estimate, SlotContext};
-use super::roll_call::RollCall;
 use super::settings::{Confirm, NodeSettings};
 use crate::archive::Archive;
 use crate::tuning::blobs::{HOLD_FROM, HOLD_OVERHEAD};
@@ -109,25 +108,26 @@ impl Decider {
         &mut self,
         env: &mut Env,
         slot: &SlotContext,
-        (estimate, roll_call): (&Estimate, &RollCall),
+        (estimate, findings): (&Estimate, Findings),
         archive: &mut Archive,
     ) -> Option<Reason> {
         // This comes first: a node that wakes from a pause must not find "available" in its queue.
         if env.now() >= self.give_up_at {
-            return Some(self.what_is_lacking(roll_call));
+            return Some(self.what_is_lacking(findings));
         }
         let sampler = self.sampler.as_mut()?;
         sampler.advance(env, slot, estimate);
         let known = self.known.as_ref().filter(|_| sampler.is_complete())?;
         let unchecked = (!self.settings.needs_roll_call()).then_some(Ground::Silence);
-        if let Some(ground) = roll_call.ground().or(unchecked) {
+        let (has_samples, roll_call) = (sampler.is_complete(), findings.roll_call.or(unchecked));
+        if let Some(ground) = (Findings { has_samples, roll_call, ..findings }).ground() {
             return Some(Reason::Available(ground));
         }
-        if archive.held(slot.info.slot) == Some(known.header.id(&slot.context)) {
-            return Some(Reason::Available(Ground::Held));
-        }
         // With one or two bands, a node's own columns are the blob, and are on their way.
-        if self.holding != Holding::Settled && slot.in_committee && slot.context.bands > 2 {
+        if self.holding != Holding::Settled
+            && slot.in_committee
+            && Premises::has_roll_call(slot.context.bands)
+        {
             let hold_at = slot.info.start + HOLD_FROM;
             self.holding =
                 if env.now() < hold_at { Holding::Due(hold_at) } else { Holding::Settled };
@@ -155,12 +155,13 @@ impl Decider {
             && self.settings.confirm != Confirm::Never
     }
 
-    fn what_is_lacking(&self, roll_call: &RollCall) -> Reason {
+    fn what_is_lacking(&self, findings: Findings) -> Reason {
+        let has_ground = Findings { has_samples: true, ..findings }.ground().is_some();
         match &self.sampler {
             Some(sampler) if self.known.is_some() && !sampler.is_complete() => {
                 Reason::SamplesMissing
             }
-            Some(_) if self.known.is_some() && roll_call.ground().is_some() => Reason::Late,
+            Some(_) if self.known.is_some() && has_ground => Reason::Late,
             Some(_) if self.known.is_some() => Reason::RollCallFailed,
             _ => Reason::NoHeader,
         }

@@ -36,6 +36,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use larkspur_grid::pages_needed;
+use larkspur_verdict::HeadersShown;
 
 use self::chunks::{Chunk, ChunkId, ChunkStore};
 use self::distributor::Distributor;
@@ -47,7 +48,7 @@ use self::relay::Relay;
 use self::repair::{RepairClient, RepairServer};
 pub(super) use self::shown::CheckedHeaders;
 use self::shown::ShownHeaders;
-use super::context::{Addressed, HeadersShown, SlotContext};
+use super::context::{Addressed, SlotContext};
 use super::settings::ColumnCheck;
 use crate::tuning::ROUNDS_URGENT;
 use crate::wire::{Hop, Message, Page, Piece, ROUNDS_ACCEPTED, Seed};

@@ -9,9 +9,10 @@
 
 use std::collections::BTreeSet;
 
+use larkspur_verdict::HeadersShown;
 use rustc_hash::FxHashSet;
 
-use crate::node::context::{HeadersShown, SlotContext};
+use crate::node::context::SlotContext;
 use crate::{Dropped, Env, Header, Job, Op, Time, Validator, Work};
 
 /// The most headers in one job, which then takes about a millisecond.

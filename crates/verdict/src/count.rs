@@ -1,0 +1,116 @@
+//! The ground `counted`: more peers have said "yes" than colluders could account for.
+//!
+//! A count assumes only the [premises](crate::Premises). It knows no time, and a lost, late or
+//! forged message can only make it fail.
+//!
+//! - *Of custodians.* The bands take turns, so that after `m` rounds each has had `m` polls. In the
+//!   bands that no honest node holds, only colluders say "yes". The count passes if, for some `m`,
+//!   the poorer half of the bands and one more have more yeses than that.
+//! - *Of members.* A member says "yes" only if it holds the blob or has counted custodians. The count
+//!   passes if, for some `m`, the first `m` members have more yeses than colluders have seats there.
+//!   It is the same rule with one group, and takes a tenth of the polls.
+//!
+//! Invariant: the order is drawn once, and never depends on what has been heard. So each prefix of it
+//! is a fair sample.
+
+use rand::Rng;
+use rand::seq::SliceRandom;
+use rustc_hash::FxHashMap;
+
+use crate::premises::{Premises, ln_budget};
+use crate::{Peer, odds};
+
+/// The yeses that one listener has had from the custodians of every band, or from the committee.
+#[derive(Clone, Debug)]
+pub struct Count {
+    known: u32,
+    colluders: u32,
+    groups: usize,
+    /// How many groups have no honest "yes" if the blob cannot be rebuilt.
+    unheld: u32,
+    ln_budget: f64,
+    order: Vec<Peer>,
+    /// The round and the group of each peer that has been polled, and has not said "yes".
+    awaited: FxHashMap<Peer, (usize, usize)>,
+    /// The round and the group of each place in `order`.
+    places: Vec<(u32, u16)>,
+    polled: usize,
+    /// For each round that has begun, whether each group's peer has said "yes".
+    yeses: Vec<Vec<bool>>,
+}
+
+impl Count {
+    /// A count of custodians. `bands` has the known custodians of each column band.
+    ///
+    /// Other nodes rely on every member's count at once, so it has a member's share of the budget.
+    pub fn of_custodians(rng: &mut impl Rng, premises: &Premises, bands: Vec<Vec<Peer>>) -> Self {
+        assert_eq!(bands.len(), usize::from(premises.bands));
+        assert_eq!(bands.iter().map(Vec::len).sum::<usize>(), premises.known as usize);
+        let ln_budget = ln_budget(f64::from(premises.committee + 1)) - premises.ln_choices();
+        Self::new(rng, premises, bands, premises.unheld(), ln_budget)
+    }
+
+    /// A count of the known `members` of the committee, for a listener outside it.
+    pub fn of_members(rng: &mut impl Rng, premises: &Premises, members: Vec<Peer>) -> Self {
+        assert!(members.len() as u32 <= premises.committee.min(premises.known));
+        Self::new(rng, premises, vec![members], 1, ln_budget(1.0))
+    }
+
+    fn new(
+        rng: &mut impl Rng,
+        premises: &Premises,
+        mut groups: Vec<Vec<Peer>>,
+        unheld: u32,
+        ln_budget: f64,
+    ) -> Self {
+        premises.assert_valid();
+        groups.iter_mut().for_each(|group| group.shuffle(rng));
+        let rounds = groups.iter().map(Vec::len).max().unwrap_or(0);
+        let turns = (0..rounds).flat_map(|round| {
+            let groups = groups.iter().zip(0..);
+            groups
+                .filter_map(move |(peers, group)| Some((*peers.get(round)?, (round as u32, group))))
+        });
+        let (order, places) = turns.unzip();
+        Self {
+            known: premises.known,
+            colluders: premises.colluders.min(premises.known),
+            groups: groups.len(),
+            unheld,
+            // Every round is a further try.
+            ln_budget: ln_budget - (rounds.max(1) as f64).ln(),
+            order,
+            awaited: FxHashMap::default(),
+            places,
+            polled: 0,
+            yeses: Vec::new(),
+        }
+    }
+
+    /// The peer to poll next, which then counts as polled. Each is given once.
+    pub fn next_to_poll(&mut self) -> Option<Peer> {
+        let (peer, (round, group)) = (*self.order.get(self.polled)?, self.places[self.polled]);
+        self.polled += 1;
+        self.yeses.resize_with(round as usize + 1, || vec![false; self.groups]);
+        let earlier = self.awaited.insert(peer, (round as usize, group.into()));
+        assert!(earlier.is_none(), "a peer is in one group, once");
+        Some(peer)
+    }
+
+    /// Takes a "yes" to the listener's header, and says whether it was awaited.
+    pub fn said_yes(&mut self, peer: Peer) -> bool {
+        let place = self.awaited.remove(&peer);
+        place.inspect(|&(round, group)| self.yeses[round][group] = true).is_some()
+    }
+
+    /// Whether the yeses so far show that honest nodes hold the blob.
+    pub fn passes(&self) -> bool {
+        let mut by_group = vec![0; self.groups];
+        self.yeses.iter().zip(1..).any(|(round, rounds)| {
+            by_group.iter_mut().zip(round).for_each(|(sum, &yes)| *sum += u32::from(yes));
+            let yeses = odds::sum_of_least(&mut by_group.clone(), self.unheld as usize);
+            let polled = self.known.min(self.unheld * rounds);
+            odds::ln_at_least(yeses, polled, self.colluders, self.known) <= self.ln_budget
+        })
+    }
+}

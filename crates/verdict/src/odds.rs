@@ -1,0 +1,71 @@
+//! Tail bounds. Chances are natural logarithms here, because they go far below what an `f64` holds.
+//!
+//! Invariant: no function here makes an event look less likely than it is.
+
+/// The logarithm of the number of ways to choose `chosen` of `all`.
+pub fn ln_choose(all: u32, chosen: u32) -> f64 {
+    assert!(chosen <= all);
+    let ln_factorial = |number: u32| libm::lgamma(f64::from(number) + 1.0);
+    ln_factorial(all) - ln_factorial(chosen) - ln_factorial(all - chosen)
+}
+
+/// A bound on the chance that `drawn` of `all`, without replacement, include at least `found` of the
+/// `marked` ones.
+pub fn ln_at_least(found: u32, drawn: u32, marked: u32, all: u32) -> f64 {
+    assert!(found <= drawn && drawn <= all && marked <= all);
+    if found > marked {
+        return f64::NEG_INFINITY;
+    }
+    if u64::from(found) * u64::from(all) <= u64::from(drawn) * u64::from(marked) {
+        return 0.0;
+    }
+    let (missed, unmarked) = (drawn - found, all - marked);
+    let exactly = ln_choose(marked, found) + ln_choose(unmarked, missed) - ln_choose(all, drawn);
+    // Above the mean each term is smaller than the last by at least this ratio, so their sum is
+    // below a geometric series.
+    let ratio = f64::from(marked - found) * f64::from(missed)
+        / (f64::from(found + 1) * f64::from(unmarked - missed + 1));
+    exactly - (-ratio).ln_1p()
+}
+
+/// The fewest successes that `trials` trials of this `chance` all but certainly have: the chance of
+/// fewer is within the budget.
+pub fn fewest(trials: u32, chance: f64, ln_budget: f64) -> u32 {
+    assert!(0.0 < chance && chance < 1.0 && ln_budget < 0.0);
+    let ln_odds = (chance / (1.0 - chance)).ln();
+    let mut ln_exactly = f64::from(trials) * (-chance).ln_1p();
+    let mut budget_spent = 0.0;
+    for successes in 0..trials {
+        budget_spent += (ln_exactly - ln_budget).exp();
+        if budget_spent > 1.0 {
+            return successes;
+        }
+        ln_exactly += ln_odds + (f64::from(trials - successes) / f64::from(successes + 1)).ln();
+    }
+    trials
+}
+
+/// The most noes that are too few to have come from so many `deniers`, or `None` if even no "no" at
+/// all would prove nothing.
+///
+/// The builder chooses for each denier whether it lacks its columns, and is then `heard` with that
+/// chance, or holds those of a rival header, which is then `shown` with that chance. By Chernoff's
+/// bound, for any `weight` up to 1, the chance of at most `t` noes and no rival is at most
+/// `max(1 - heard * (1 - weight), 1 - shown)^deniers / weight^t`. The best weight makes the two kinds
+/// of denier equal, unless the noes alone call for a higher one.
+pub fn most_noes(deniers: u32, heard: f64, shown: f64, ln_budget: f64) -> Option<u32> {
+    assert!(0.0 <= shown && shown <= heard && heard < 1.0 && ln_budget < 0.0);
+    const WEIGHTS: u32 = 50;
+    let allowed = |weight: f64| {
+        let each = -(-f64::min(heard * (1.0 - weight), shown)).ln_1p();
+        let room = f64::from(deniers) * each + ln_budget;
+        (room >= 0.0).then(|| (room / -weight.ln()) as u32)
+    };
+    (0..WEIGHTS).filter_map(|step| allowed(f64::from(step) / f64::from(WEIGHTS))).max()
+}
+
+/// The sum of the least `how_many` of `numbers`, which it reorders.
+pub fn sum_of_least(numbers: &mut [u32], how_many: usize) -> u32 {
+    let (less, last, _) = numbers.select_nth_unstable(how_many - 1);
+    *last + less.iter().sum::<u32>()
+}

@@ -1,0 +1,78 @@
+//! What a listener assumes about the validators, whichever ground it passes on.
+//!
+//! 1. At most [`Premises::colluders`] of them collude. The listener may know every one of those.
+//! 2. Who colludes, who is down and whom the listener knows do not depend on the slot's randomness.
+//!    So the bands and the committee are uniform draws among them.
+
+use crate::odds;
+
+/// The chance, for one node and slot, that it passes a blob that cannot be rebuilt.
+pub const ERROR_MAX: f64 = 1e-9;
+/// The largest share of the validators that is honest and down. Only silence assumes it.
+pub const DOWN_MAX: f64 = 0.05;
+
+/// The logarithm of one quarter of [`ERROR_MAX`], shared among so many `tries`.
+///
+/// There is a quarter for each way to be wrong: the counts of custodians, a count of members, an
+/// assignment that leaves too few deniers, and the windows.
+pub(crate) fn ln_budget(tries: f64) -> f64 {
+    assert!(tries >= 1.0);
+    (ERROR_MAX / 4.0 / tries).ln()
+}
+
+/// The sizes from which a listener's limits follow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Premises {
+    /// How many validators the slot has.
+    pub validators: u32,
+    /// How many of them may collude.
+    pub colluders: u32,
+    /// How many of them are in the committee.
+    pub committee: u32,
+    /// How many of them, besides itself, the listener had an address for when the slot was
+    /// announced. Whom it meets later does not count, because colluders could introduce it to the
+    /// honest custodians of chosen bands.
+    pub known: u32,
+    /// How many column bands the slot has. It is a power of two.
+    pub bands: u16,
+}
+
+impl Premises {
+    /// Whether a slot with so many column `bands` has a roll call. With two or fewer, a node's own
+    /// columns are the whole blob.
+    pub fn has_roll_call(bands: u16) -> bool {
+        bands > 2
+    }
+
+    /// Panics unless these are the premises of a roll call.
+    pub(crate) fn assert_valid(&self) {
+        assert!(Self::has_roll_call(self.bands) && self.bands.is_power_of_two());
+        assert!(self.known < self.validators && self.colluders <= self.validators);
+        assert!(self.committee <= self.validators);
+    }
+
+    /// The fewest bands that have no honest holder if the blob cannot be rebuilt.
+    pub(crate) fn unheld(&self) -> u32 {
+        u32::from(self.bands) / 2 + 1
+    }
+
+    /// The logarithm of the number of ways to choose the unheld bands. The builder chooses after it
+    /// has seen the assignment, so an error budget is shared among all of them.
+    pub(crate) fn ln_choices(&self) -> f64 {
+        odds::ln_choose(self.bands.into(), self.unheld())
+    }
+
+    /// The fewest of the known validators that are honest and stay up. Those that are down are taken
+    /// to be as common among the honest ones that the listener knows as among the rest.
+    pub fn honest(&self) -> u32 {
+        let all_honest = f64::from(self.validators - self.colluders);
+        let up = (all_honest - DOWN_MAX * f64::from(self.validators)) / all_honest;
+        (f64::from(self.known.saturating_sub(self.colluders)) * up) as u32
+    }
+
+    /// The fewest deniers that the listener all but certainly knows, if the blob cannot be rebuilt.
+    pub fn deniers(&self) -> u32 {
+        let share = f64::from(self.unheld()) / f64::from(self.bands);
+        odds::fewest(self.honest(), share, ln_budget(1.0) - self.ln_choices())
+    }
+}
