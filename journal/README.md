@@ -48,6 +48,8 @@ since changed, which [Plain names](names.md) translates.
 - [Confirming a put, and sharing a blob](confirming-a-put.md)
 - [One listener for every TCP port](listener.md)
 - [Keys, fair shares and overload](overload.md)
+- [A builder outlasts denial by the chain's decisions alone](outlasting-denial.md)
+- [Telling the chain of confirmation, and what a chain does with it](telling-of-confirmation.md)
 - [Finding a Keccak commitment](finding-a-keccak-commitment.md)
 - [The chain's decisions, and when a payload is absent](decisions.md)
 - [The archive keeps columns](archive.md)
