@@ -65,6 +65,12 @@ groups:
         annotations:
           summary: More than a tenth of the slots were not "available" within 4 s. See the verdicts by reason.
 
+      - alert: LarkspurAvailableButUnconfirmed
+        expr: sum by (instance, ground) (increase(larkspur_confirmations_total{outcome="unconfirmed", ground!="none"}[30m])) > 0
+        labels: { severity: page }
+        annotations:
+          summary: The node said "available" and then could not fetch the blob. It was fooled, or its link is flooded or too slow. The log has the slot.
+
       - alert: LarkspurBuilderCheated
         expr: increase(larkspur_verdicts_total{reason=~"equivocation|bad_encoding"}[10m]) > 0
         labels: { severity: warn }

@@ -54,7 +54,7 @@ class Node:
         connect = http.client.HTTPSConnection if self.uses_tls else http.client.HTTPConnection
         connection = connect(self.address, timeout=60)
         headers = {"Authorization": f"Bearer {self.token()}", "Content-Type": "application/json"}
-        connection.request("POST" if body else "GET", path, body and json.dumps(body), headers)
+        connection.request("GET" if body is None else "POST", path, json.dumps(body) if body else None, headers)
         answer = connection.getresponse()
         if answer.status >= 400:
             raise Refused(answer.status, json.load(answer)["message"])
@@ -72,6 +72,15 @@ class Node:
         life = self.call("/chain/v1/status")["life"]
         sets, slots = sets_and_slots()
         self.call("/chain/v1/join", {"life": life, "validator_sets": sets, "slots": slots})
+
+    def confirm(self, slot):
+        """Has the node fetch the whole blob of `slot`. Returns its header, or None if it did not come."""
+        path = f"/chain/v1/confirmations/{slot}"
+        answer = self.call(path, {})
+        while answer["status"] == "pending":
+            time.sleep(RETRY_S)
+            answer = self.call(path)
+        return answer["header"]
 
     def events(self, topics):
         """Subscribes now, and returns an iterator of (topic, data)."""

@@ -14,6 +14,7 @@ interface SlotOutcome {
   slot: string;
   start_unix_us: string;
   verdict: { available: boolean; ground: string | null; after_ms: string } | null;
+  confirmation: "pending" | "confirmed" | "unconfirmed" | null;
   decision: { header: string | null; votes: string; after_ms: string; length: string | null } | null;
 }
 
@@ -55,8 +56,10 @@ function timeCell({ verdict, decision }: SlotOutcome): HTMLElement {
   return element("td", {}, track(marks), small(words.join(" · ") || "–"));
 }
 
-function groundCell({ verdict }: SlotOutcome): HTMLElement {
-  return element("td", {}, verdict?.ground ?? small("–"));
+function groundCell({ verdict, confirmation }: SlotOutcome): HTMLElement {
+  const className = verdict?.available && confirmation === "unconfirmed" ? "bad" : "";
+  const detail = confirmation === "pending" ? "confirming" : confirmation;
+  return element("td", { className }, verdict?.ground ?? small("–"), detail ? small(detail) : "");
 }
 
 function fillCell({ decision }: SlotOutcome, network: Network): HTMLElement {

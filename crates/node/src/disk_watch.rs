@@ -1,4 +1,4 @@
-//! A node's store, as its operator sees it: whether it works, and which verdicts it holds.
+//! A node's store, as its operator sees it: whether it works, and which verdicts and blobs it holds.
 //!
 //! The store knows when a write has failed. It cannot know that one has never returned, so the
 //! time that each request takes is watched from outside.
@@ -36,23 +36,30 @@ impl DiskWatch {
     }
 }
 
-/// Makes `store` ready for a runtime, and copies the verdicts of earlier runs to `state`.
+/// Makes `store` ready for a runtime, and copies the verdicts and confirmations of earlier runs to `state`.
 ///
 /// The log repeats nothing until it has made sure that all of it is durable, which a full disk
 /// prevents. The copy is then tried again after each request, until it succeeds.
 pub(crate) fn watch(store: Store, state: NodeState) -> (Disks, DiskWatch) {
     let Store { mut verdicts, mut custody, health } = store;
+    let state_of_blobs = state.clone();
     let mut is_copied = state.restore_verdicts(verdicts.all());
     let verdicts = move |request| {
         let reply = verdicts.execute(request);
         is_copied = is_copied || state.restore_verdicts(verdicts.all());
         reply
     };
+    let mut is_listed = state_of_blobs.restore_confirmations(custody.confirmed());
+    let custody = move |request| {
+        let reply = custody.execute(request);
+        is_listed = is_listed || state_of_blobs.restore_confirmations(custody.confirmed());
+        reply
+    };
     let watch = DiskWatch { health, threads: Default::default() };
     let [first, second] = watch.threads.clone();
     let disks = Disks {
         verdicts: timed(Box::new(verdicts), first),
-        custody: timed(Box::new(move |request| custody.execute(request)), second),
+        custody: timed(Box::new(custody), second),
     };
     (disks, watch)
 }

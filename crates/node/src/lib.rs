@@ -18,6 +18,7 @@
 pub mod api;
 pub mod bundle;
 mod compute;
+mod confirmation;
 mod decisions;
 pub mod discovery;
 mod disk_watch;

@@ -8,8 +8,8 @@ use std::time::Duration;
 use larkspur_protocol::readiness::Abstention;
 use larkspur_protocol::wire::HEADERS_BYTES;
 use larkspur_protocol::{
-    Backlog, Counters, DiskReply, Dropped, Event, EventKind, Input, Output, Purpose, Reason, Time,
-    Verdict,
+    Backlog, Counters, DiskReply, Dropped, Event, EventKind, Ground, Input, Output, Purpose,
+    Reason, Time, Verdict,
 };
 use prometheus::core::Collector;
 use prometheus::{
@@ -17,6 +17,7 @@ use prometheus::{
     Registry, TextEncoder,
 };
 
+use crate::confirmation::Confirmation;
 use crate::gateway::retrieval::keeper::ArchiveStatus;
 use crate::json::reason_name;
 use crate::runtime::Observer;
@@ -53,6 +54,7 @@ pub(crate) struct Metrics {
     verdict_seconds: HistogramVec,
     verdicts: IntCounterVec,
     votes: IntCounter,
+    confirmations: IntCounterVec,
     damaged: IntCounter,
     blob_bytes: IntCounter,
     sent_bytes: [IntCounter; Purpose::ALL.len()],
@@ -121,12 +123,20 @@ impl Metrics {
         for verdict in ["available", "unavailable"] {
             verdict_seconds.with_label_values(&[verdict]);
         }
+        let help = "Whole blobs that were fetched or not, by the ground of the slot's verdict.";
+        let confirmations = new.counters("confirmations_total", &["ground", "outcome"], help);
+        for ground in Ground::ALL.map(Some).into_iter().chain([None]) {
+            for outcome in ["confirmed", "unconfirmed"] {
+                confirmations.with_label_values(&[ground_label(ground), outcome]);
+            }
+        }
         let help = "The duration of the puts and gets that succeeded.";
         Self {
             verdict_seconds,
             call_seconds: new.histograms("gateway_call_seconds", "call", &CALL_BUCKETS_S, help),
             calls: new.counters("gateway_calls_total", &["call", "code"], "Puts and gets."),
             verdicts,
+            confirmations,
             votes: new.counter("votes_total", "Votes handed to the chain."),
             damaged: new.counter("custody_damaged_total", "Files found damaged or missing."),
             blob_bytes: new.counter("published_bytes_total", "The blobs that were published."),
@@ -203,6 +213,14 @@ impl Meter {
             histogram.observe(now.since(start).as_secs_f64());
         }
     }
+
+    fn count_confirmation(&self, slot: u64, outcome: Confirmation) {
+        let Self(metrics, state) = self;
+        if outcome != Confirmation::Pending {
+            let ground = ground_label(state.read(|snapshot| snapshot.ground_of(slot)));
+            metrics.confirmations.with_label_values(&[ground, outcome.name()]).inc();
+        }
+    }
 }
 
 impl Observer for Meter {
@@ -227,6 +245,9 @@ impl Observer for Meter {
                 tracing::warn!(slot, "custody is damaged or missing, and is fetched again");
                 self.0.damaged.inc();
             }
+            Output::Event(event) if let Some(outcome) = Confirmation::from_event(&event.kind) => {
+                self.count_confirmation(event.slot, outcome);
+            }
             Output::Event(event) if let EventKind::Published(publication) = &event.kind => {
                 let bytes = publication.header.commitment.length;
                 tracing::info!(slot = event.slot, bytes, "published a blob");
@@ -241,6 +262,10 @@ impl Observer for Meter {
             counter.inc_by(counters.get(cause) - counter.get());
         }
     }
+}
+
+fn ground_label(ground: Option<Ground>) -> &'static str {
+    ground.map_or("none", Ground::name)
 }
 
 fn on_the_link(datagram: &[u8]) -> u64 {

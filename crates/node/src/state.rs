@@ -10,20 +10,22 @@ use std::time::Duration;
 
 use larkspur_protocol::readiness::Abstention;
 use larkspur_protocol::{
-    AddressBook, Backlog, Decision, DiskError, DiskReply, Event, EventKind, Ground, Input, NOTICE,
-    Output, RETENTION, SLOT, SlotInfo, SyncedVerdict, Time, ValidatorSet, Verdict, Vote,
+    AddressBook, Backlog, Decision, DiskError, DiskReply, Event, EventKind, Ground, HeaderId,
+    Input, NOTICE, Output, RETENTION, SLOT, SlotInfo, SyncedVerdict, Time, ValidatorSet, Verdict,
+    Vote,
 };
 use tokio::sync::{broadcast, watch};
 use tokio::time::Instant;
 
+use crate::confirmation::Confirmation;
 use crate::decisions::{Contradiction, Decisions};
 use crate::runtime::{Observer, system_time};
 
 /// How long after its start a slot is remembered: a little longer than it is served.
 const SLOTS_KEPT: Duration = RETENTION.saturating_add(SLOT).saturating_add(SLOT);
-/// How many verdicts and votes are kept to be asked for: more than a day's.
+/// How many verdicts, votes and confirmations are kept to be asked for: more than a day's.
 const VERDICTS_KEPT: usize = 8192;
-/// How many notices a subscriber may fall behind by: six minutes' worth.
+/// How many notices a subscriber may fall behind by: four minutes' worth.
 const NOTICES_MAX: usize = 64;
 
 /// Something that a consensus client wants to hear at once.
@@ -31,6 +33,8 @@ const NOTICES_MAX: usize = 64;
 pub(crate) enum Notice {
     Verdict(Verdict),
     Vote(Vote),
+    /// The outcome of fetching a slot's whole blob.
+    Confirmation(u64, Confirmation),
 }
 
 /// The outcome of a node's readiness test, for the next slot.
@@ -51,6 +55,10 @@ pub(crate) struct Snapshot {
     /// Whether `verdicts` has those of earlier runs. Until then, one that is missing may exist.
     pub has_earlier_verdicts: bool,
     pub votes: BTreeMap<u64, Vote>,
+    /// The slots whose blob this run has tried to fetch, or found on its disk.
+    pub confirmations: BTreeMap<u64, Confirmation>,
+    /// Whether `confirmations` has those of earlier runs. Only a node's ever does.
+    pub has_earlier_confirmations: bool,
     pub decisions: Decisions,
     /// When each verdict of this run was synced, by slot.
     pub synced_at: BTreeMap<u64, Time>,
@@ -115,6 +123,11 @@ impl Snapshot {
         self.decisions.missing().filter(|&slot| self.set_of(slot).is_some())
     }
 
+    /// The ground of the node's verdict on `slot`, if it has one that says "available".
+    pub fn ground_of(&self, slot: u64) -> Option<Ground> {
+        self.verdicts.get(&slot)?.ground()
+    }
+
     /// The validator set that the chain has named for `slot`.
     pub fn set_of(&self, slot: u64) -> Option<&Arc<ValidatorSet>> {
         self.sets.range(..=slot).next_back().map(|(_, set)| set)
@@ -159,6 +172,28 @@ impl NodeState {
         true
     }
 
+    /// Takes in the blobs that earlier runs confirmed, if the disk could list them, and says whether
+    /// it could.
+    pub fn restore_confirmations(&self, earlier: Result<Vec<(u64, HeaderId)>, DiskError>) -> bool {
+        let Ok(earlier) = earlier else { return false };
+        self.snapshot.send_modify(|snapshot| {
+            for (slot, header) in earlier {
+                keep(&mut snapshot.confirmations, slot, Confirmation::Confirmed(header));
+            }
+            snapshot.has_earlier_confirmations = true;
+        });
+        true
+    }
+
+    /// Notes that the machine is about to be asked to confirm `slot`, unless it has already.
+    pub fn expect_confirmation(&self, slot: u64) {
+        self.snapshot.send_modify(|snapshot| {
+            if !matches!(snapshot.confirmations.get(&slot), Some(Confirmation::Confirmed(_))) {
+                keep(&mut snapshot.confirmations, slot, Confirmation::Pending);
+            }
+        });
+    }
+
     /// Gives `copy` the current snapshot. It holds a lock that the machine needs, so it must be
     /// quick.
     pub fn read<T>(&self, copy: impl FnOnce(&Snapshot) -> T) -> T {
@@ -188,7 +223,7 @@ impl NodeState {
         self.snapshot.subscribe()
     }
 
-    /// A channel that tells of every verdict and vote from now on.
+    /// A channel that tells of every verdict, vote and confirmation from now on.
     pub fn notices(&self) -> broadcast::Receiver<Notice> {
         self.notices.subscribe()
     }
@@ -242,6 +277,14 @@ impl NodeState {
         });
         _ = self.notices.send(Notice::Verdict(verdict.clone()));
     }
+
+    fn set_confirmation(&self, slot: u64, confirmation: Confirmation) {
+        confirmation.log(slot, self.read(|snapshot| snapshot.ground_of(slot)));
+        self.snapshot.send_modify(|snapshot| keep(&mut snapshot.confirmations, slot, confirmation));
+        if confirmation != Confirmation::Pending {
+            _ = self.notices.send(Notice::Confirmation(slot, confirmation));
+        }
+    }
 }
 
 impl Observer for NodeState {
@@ -280,6 +323,10 @@ impl Observer for NodeState {
             _ = self.notices.send(Notice::Vote(**vote));
         } else if let Output::Event(Event { kind: EventKind::Backlog(backlog), .. }) = output {
             self.set_backlog(*backlog);
+        } else if let Output::Event(event) = output
+            && let Some(confirmation) = Confirmation::from_event(&event.kind)
+        {
+            self.set_confirmation(event.slot, confirmation);
         }
     }
 }

@@ -1,5 +1,5 @@
 //! The chain interface for a real consensus client: validator sets and slots go in,
-//! and verdicts and votes come out.
+//! and verdicts, votes and confirmations come out.
 //!
 //! The node never decides a slot twice because the chain tells it, at every start, which slots are
 //! already out. So that answer has to be fresh. Each *life* of the node has a random name, and a
@@ -23,7 +23,7 @@ use larkspur_protocol::{
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::{decisions, jwt, notices};
+use super::{confirmations, decisions, jwt, notices};
 use crate::gateway::Gateway;
 use crate::json::{Decimal, Hex, SlotJson, ValidatorSetJson};
 use crate::listener::Party;
@@ -64,6 +64,7 @@ pub(super) struct Session {
 /// The routes for a consensus client.
 pub(crate) fn routes(api: ChainApi) -> Router {
     let others = notices::routes(api.state.clone());
+    let others = others.merge(confirmations::routes(api.state.clone(), api.send_input.clone()));
     let session = Arc::new(Session { api, life: Hex(rand::random()), told: Mutex::default() });
     Router::new()
         .route("/chain/v1/status", get(status))

@@ -14,6 +14,7 @@ pub(crate) mod access;
 pub(crate) mod alt_da;
 pub(crate) mod chain;
 mod client;
+mod confirmations;
 mod decisions;
 pub mod jwt;
 mod notices;

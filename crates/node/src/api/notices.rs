@@ -1,4 +1,5 @@
-//! What a consensus client gets back: verdicts and votes, by slot or as they happen.
+//! What a consensus client gets back: verdicts and votes by slot, and those and confirmations as
+//! they happen.
 
 use std::convert::Infallible;
 
@@ -12,12 +13,17 @@ use futures_util::{Stream, StreamExt, stream};
 use larkspur_protocol::{Ground, Heard, Verdict, Vote};
 use serde_json::{Value, json};
 
+use super::confirmations::confirmation_json;
+use crate::confirmation::Confirmation;
 use crate::json::{Decimal, Hex, reason_name};
 use crate::listener::http::Problem;
 use crate::runtime::system_time;
 use crate::state::{NodeState, Notice};
 
-const TOPICS: [&str; 2] = ["verdict", "vote"];
+const TOPICS: [&str; 3] = ["verdict", "vote", "confirmation"];
+/// A new stream starts with the confirmations of this many of the latest slots. The next slot is
+/// announced while one is still being confirmed, so it takes two.
+const CONFIRMATIONS_REPLAYED: usize = 2;
 
 pub(super) fn routes(state: NodeState) -> Router {
     Router::new()
@@ -44,9 +50,9 @@ async fn verdict(
     Ok(Json(answer))
 }
 
-/// Streams verdicts and votes as they happen. A client that falls behind loses its stream, so it
-/// never misses an event without knowing it. A new stream starts with what has happened in the slot
-/// that is being decided, so a break costs no vote.
+/// Streams verdicts, votes and confirmations as they happen. A client that falls behind loses its
+/// stream, so it never misses an event without knowing it. A new stream starts with what has
+/// happened in the slot that is being decided or confirmed, so a break costs no vote.
 async fn events(
     State(state): State<NodeState>,
     query: Result<Query<Vec<(String, String)>>, QueryRejection>,
@@ -61,12 +67,18 @@ async fn events(
             let verdict = snapshot.verdicts.get(slot).cloned().map(Notice::Verdict);
             verdict.into_iter().chain(snapshot.votes.get(slot).copied().map(Notice::Vote))
         };
-        open.map(|info| &info.slot).flat_map(of_slot).collect::<Vec<_>>()
+        let latest = snapshot.slots.keys().rev().take(CONFIRMATIONS_REPLAYED);
+        let outcomes = latest.filter_map(|&slot| match snapshot.confirmations.get(&slot)? {
+            Confirmation::Pending => None,
+            &outcome => Some(Notice::Confirmation(slot, outcome)),
+        });
+        open.map(|info| &info.slot).flat_map(of_slot).chain(outcomes).collect::<Vec<_>>()
     });
     let events = stream::iter(so_far).chain(notices).filter_map(move |notice| {
         let (topic, data) = match notice {
             Notice::Verdict(verdict) => ("verdict", verdict_json(&verdict)),
             Notice::Vote(vote) => ("vote", vote_json(&vote)),
+            Notice::Confirmation(slot, it) => ("confirmation", confirmation_json(slot, it)),
         };
         let event = Event::default().event(topic).data(data.to_string());
         std::future::ready(topics.contains(&topic).then_some(Ok(event)))
@@ -77,7 +89,7 @@ async fn events(
 fn topics(query: &[(String, String)]) -> Result<Vec<&'static str>, Problem> {
     let asked = query.iter().filter(|(key, _)| key == "topics").flat_map(|(_, it)| it.split(','));
     let topics: Option<Vec<_>> = asked.map(|it| TOPICS.into_iter().find(|t| *t == it)).collect();
-    let unknown = || Problem::bad_request("ask for ?topics=verdict, vote or verdict,vote");
+    let unknown = || Problem::bad_request("ask for some of ?topics=verdict,vote,confirmation");
     topics.filter(|topics| !topics.is_empty()).ok_or_else(unknown)
 }
 

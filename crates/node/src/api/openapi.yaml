@@ -285,21 +285,46 @@ paths:
         "401": { $ref: "#/components/responses/unauthorised" }
         "404": { description: No record. That is not "unavailable"., content: &error { application/json: { schema: { $ref: "#/components/schemas/Error" } } } }
         "503": { description: "The disk is failing, so the node cannot tell whether it has a record.", content: *error }
+  /chain/v1/confirmations/{slot}:
+    get:
+      tags: [chain]
+      operationId: confirmation
+      summary: Whether the node has the whole blob of a slot on its disk
+      security: *jwt
+      parameters: [{ $ref: "#/components/parameters/slot" }]
+      responses: &confirmation
+        "200":
+          description: How far the node has come.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Confirmation" } } }
+        "400": { $ref: "#/components/responses/malformed" }
+        "401": { $ref: "#/components/responses/unauthorised" }
+        "404": { description: The node has not been told of such a slot in the last hour., content: *error }
+        "503": { description: "The disk is failing, or this is a builder or a plain gateway.", content: *error }
+    post:
+      tags: [chain]
+      operationId: confirm
+      summary: Have the node fetch the whole blob of a slot
+      description: |
+        Answers at once, with `confirmed` if the node has the blob already. After `pending`, a
+        `confirmation` event follows. To ask again after `unconfirmed` makes the node try again.
+      security: *jwt
+      parameters: [{ $ref: "#/components/parameters/slot" }]
+      responses: *confirmation
   /chain/v1/events:
     get:
       tags: [chain]
       operationId: events
-      summary: Verdicts and votes as they happen
+      summary: Verdicts, votes and confirmations as they happen
       security: *jwt
       parameters:
         - name: topics
           in: query
           required: true
           explode: false
-          schema: { type: array, minItems: 1, items: { enum: [verdict, vote] } }
+          schema: { type: array, minItems: 1, items: { enum: [verdict, vote, confirmation] } }
       responses:
         "200":
-          description: Server-sent events, named by topic, whose data is a Verdict or a Vote.
+          description: "Server-sent events, named by topic, whose data is a Verdict, a Vote or a Confirmation that is not pending."
           content: { text/event-stream: {} }
         "400": { $ref: "#/components/responses/malformed" }
         "401": { $ref: "#/components/responses/unauthorised" }
@@ -449,7 +474,7 @@ components:
                   signature: { type: string, pattern: "^0x[0-9a-fA-F]{128}$" }
     SlotOutcome:
       type: object
-      required: [slot, start_unix_us, verdict, decision]
+      required: [slot, start_unix_us, verdict, confirmation, decision]
       properties:
         slot: *decimal
         start_unix_us: *decimal
@@ -461,6 +486,9 @@ components:
             available: { type: boolean }
             ground: { $ref: "#/components/schemas/Ground" }
             after_ms: *decimal
+        confirmation:
+          description: The status of the gateway's own fetch of the whole blob, if it has made one.
+          enum: [pending, confirmed, unconfirmed, null]
         decision:
           description: The chain's, once the gateway has heard it.
           type: [object, "null"]
@@ -495,6 +523,15 @@ components:
         roll_call:
           type: object
           properties: { polled: *decimal, answered: *decimal, noes: *decimal, noes_allowed: *decimal }
+    Confirmation:
+      type: object
+      required: [slot, status, header]
+      properties:
+        slot: *decimal
+        status:
+          description: "`unconfirmed`: the node neither has the blob nor is fetching it. That is no evidence against the builder."
+          enum: [pending, confirmed, unconfirmed]
+        header: { $ref: "#/components/schemas/HashOrNull", description: The header of the confirmed blob. }
     Vote:
       type: object
       required: [slot, validator, available, header, signature]

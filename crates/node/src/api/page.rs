@@ -25,6 +25,7 @@ struct SlotOutcome {
     slot: Decimal<u64>,
     start_unix_us: Decimal<u64>,
     verdict: Option<OwnVerdict>,
+    confirmation: Option<&'static str>,
     decision: Option<ChainDecision>,
 }
 
@@ -80,6 +81,7 @@ fn outcome(snapshot: &Snapshot, info: &SlotInfo) -> SlotOutcome {
             ground: verdict.ground().map(Ground::name),
             after_ms: after_ms(synced),
         }),
+        confirmation: snapshot.confirmations.get(&slot).map(|it| it.name()),
         decision: decision.map(|(decision, heard)| ChainDecision {
             header: decision.header().map(|header| Hex(header.0)),
             votes: Decimal(decision.accepted.as_ref().map_or(0, |it| it.votes.len())),

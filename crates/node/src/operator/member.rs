@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use larkspur_protocol::capacity::holdable_bytes;
 use larkspur_protocol::{
     AddressBook, Builder, Contact, Endpoint, Identity, Keys, Network, Node, NodeSettings, Role,
     SecretKey, Setup, Validator, View,
@@ -15,17 +16,17 @@ use larkspur_store::{RealFolder, Store};
 
 use super::capacity::Duty;
 use super::chain_feed::ChainFeed;
-use super::config::Config;
+use super::config::{Config, Link};
 use super::frontend::{Frontend, Job, Server};
 use super::versions::PeerVersions;
 use super::{access, capacity, duties, log, outlook, peers};
 use crate::bundle::OfferServer;
 use crate::discovery::Discovery;
-use crate::disk_watch;
 use crate::error::{InvalidSetting, RunError};
 use crate::metrics::{Meter, Metrics};
 use crate::runtime::{Handle, InputSender, KeyAgreement, Runtime, Udp};
 use crate::state::NodeState;
+use crate::{confirmation, disk_watch};
 
 /// Runs a node until SIGINT or SIGTERM. `feed` is needed to follow `chain.dev`.
 pub fn run_node(config: &Config, feed: Option<&dyn ChainFeed>) -> Result<(), RunError> {
@@ -41,9 +42,13 @@ pub fn run_node(config: &Config, feed: Option<&dyn ChainFeed>) -> Result<(), Run
     let state = NodeState::new();
     let (disks, watch) = disk_watch::watch(store, state.clone());
     let runtime = Runtime::with_disks(disks)?;
-    let retention = Duration::from_secs(config.custody_s.into());
-    let silence = config.silence.into();
-    let node = Node::new(NodeSettings { retention, silence, ..NodeSettings::default() });
+    let node = Node::new(NodeSettings {
+        retention: Duration::from_secs(config.custody_s.into()),
+        silence: config.silence.into(),
+        confirm: config.confirm.into(),
+        holdable_bytes: config.holdable_bytes,
+        ..NodeSettings::default()
+    });
     outlook::track(runtime.handle(), state.clone())?;
     member.run(node, runtime, state, Job::Node(watch))
 }
@@ -56,7 +61,9 @@ pub fn run_builder(config: &Config, feed: Option<&dyn ChainFeed>) -> Result<(), 
     let member = Member::new(config, feed)?;
     let _log = log::start(config.log);
     let gateways = access::gateways(&config.builder, config.link.listen)?;
-    let (address, holdable) = (member.udp.address()?, config.holdable_bytes.unwrap_or(4 << 20));
+    // A builder's own link says nothing of the members', so it takes theirs for the default one.
+    let by_default = holdable_bytes(Link::default().rates().down_bits_per_s);
+    let (address, holdable) = (member.udp.address()?, config.holdable_bytes.unwrap_or(by_default));
     let offers = OfferServer::start(address, member.network.side, &member.seed, gateways, holdable)
         .map_err(|error| InvalidSetting::new("link.listen", error))?;
     let state = NodeState::new();
@@ -179,7 +186,11 @@ impl<'a> Member<'a> {
             frontend.serve(Some(&job), Some(contact), record.clone(), move || machine.stop())?;
         let Frontend { state, send_input, .. } = frontend;
         match job {
-            Job::Node(_) => tokio::spawn(duties::pass_on_decisions(state, send_input)),
+            Job::Node(_) => {
+                let (me, when) = (contact.validator, config.confirm.into());
+                tokio::spawn(confirmation::resume(me, when, state.clone(), send_input.clone()));
+                tokio::spawn(duties::pass_on_decisions(state, send_input))
+            }
             Job::Builder(offers) => {
                 tokio::spawn(duties::heed_decisions(offers.clone(), state.clone()));
                 tokio::spawn(duties::publish(contact, offers, state, send_input))

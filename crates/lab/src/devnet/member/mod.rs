@@ -195,7 +195,7 @@ fn runtime(
 fn small_blob_bytes(population: &Population) -> usize {
     let scenario = population.scenario();
     let filled = (0..scenario.blob.fill.len()).map(|slot| population.blob_len(slot as u64));
-    filled.fold(scenario.network.grid.pow(2) * 16, usize::max)
+    filled.fold(scenario.holdable_bytes(), usize::max)
 }
 
 /// Gives a builder the blob of each of its slots, as that slot starts. It is the scenario's,

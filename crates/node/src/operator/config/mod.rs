@@ -57,6 +57,9 @@ pub struct Config {
     /// Whether a node may say "available" because few peers have said "not yet".
     #[serde(default)]
     pub silence: Silence,
+    /// In which slots a node fetches the whole blob after its verdict, without being asked.
+    #[serde(default)]
+    pub confirm: Confirm,
     /// The largest blob that a member can fetch whole before the deadline. A builder falls back to
     /// this size while full blobs are denied.
     pub holdable_bytes: Option<usize>,
@@ -116,6 +119,7 @@ impl Config {
             custody_s: default_custody_s(),
             on_denial: None,
             silence: Silence::default(),
+            confirm: Confirm::default(),
             holdable_bytes: None,
             seeding: Seeding::default(),
             network,

@@ -32,6 +32,29 @@ impl From<Silence> for larkspur_protocol::Silence {
     }
 }
 
+/// The values of `confirm`, which [`larkspur_protocol::Confirm`] explains.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Confirm {
+    /// Only when asked.
+    Never,
+    /// As a member that passed by silence, or was denied.
+    #[default]
+    AsNeeded,
+    /// In every slot.
+    Always,
+}
+
+impl From<Confirm> for larkspur_protocol::Confirm {
+    fn from(confirm: Confirm) -> Self {
+        match confirm {
+            Confirm::Never => Self::Never,
+            Confirm::AsNeeded => Self::AsNeeded,
+            Confirm::Always => Self::Always,
+        }
+    }
+}
+
 /// The values of `seeding`, which [`larkspur_protocol::Seeding`] explains.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
