@@ -7,7 +7,7 @@ use std::time::Duration;
 use ed25519_dalek::SigningKey;
 
 use crate::block::{Blob, BlobVote, Block, Change, Endorsement, Signatures};
-use crate::chain::{Chain, NOTICE, SLOT, VOTING, commitment_to};
+use crate::chain::{CONFIRMING, Chain, NOTICE, SLOT, VOTING, commitment_to};
 use crate::types::{Hash, Height, Member, Number, Signature, Time, digest, sign};
 
 /// How long a round of consensus is given, before the slot that it opens must be announced.
@@ -21,18 +21,25 @@ pub struct Author {
     key: SigningKey,
     /// The first vote of each member. All are for the open slot.
     votes: BTreeMap<Number, BlobVote>,
+    /// The latest slot in which this validator's own node has said "available".
+    available: Option<Height>,
     /// The latest endorsement of each validator.
     endorsements: BTreeMap<Number, Endorsement>,
 }
 
 impl Author {
     pub fn new(number: Number, key: SigningKey) -> Self {
-        Self { number, key, votes: BTreeMap::new(), endorsements: BTreeMap::new() }
+        Self { number, key, votes: BTreeMap::new(), available: None, endorsements: BTreeMap::new() }
+    }
+
+    /// Notes that this validator's own node has said "available" in `slot`.
+    pub fn note_available(&mut self, slot: Height) {
+        self.available = self.available.max(Some(slot));
     }
 
     /// Keeps `vote`, if it is valid and on time.
     pub fn add_vote(&mut self, chain: &Chain, vote: BlobVote, now: Time) {
-        if now < chain.open_slot().start + VOTING && chain.is_valid_vote(&vote) {
+        if now < self.votes_due(chain) && chain.is_valid_vote(&vote) {
             self.votes.entry(vote.validator).or_insert(vote);
         }
     }
@@ -60,7 +67,7 @@ impl Author {
 
     /// Whether the open slot can be decided: it has a quorum, or will never have one.
     pub fn is_ready(&self, chain: &Chain, now: Time) -> bool {
-        now >= chain.open_slot().start + VOTING || self.blob(chain).is_some()
+        now >= self.votes_due(chain) || self.blob(chain).is_some()
     }
 
     /// Makes the next block. A slot that is decided late delays the next, so that nodes still get
@@ -87,6 +94,13 @@ impl Author {
         let is_punctual = block.next_start <= next_start(chain, now) + SKEW_MAX
             && block.next_start + SKEW_MAX >= now + NOTICE;
         is_punctual && (block.blob.is_some() || has_no_blob)
+    }
+
+    /// When to stop waiting for votes. If the blob seems to be out, members who passed it by silence
+    /// are fetching it, and get until the end of the slot. Otherwise no time is lost on them.
+    fn votes_due(&self, chain: &Chain) -> Time {
+        let slot = chain.open_slot();
+        slot.start + if self.available == Some(slot.slot) { CONFIRMING } else { VOTING }
     }
 
     fn blob(&self, chain: &Chain) -> Option<Blob> {

@@ -20,8 +20,10 @@ use crate::types::{Hash, Height, Member, Number, Time, ValidatorSet, digest};
 pub const SLOT: Duration = Duration::from_secs(12);
 /// How long before its start a slot is announced to a node.
 pub const NOTICE: Duration = Duration::from_secs(8);
-/// How long after a slot's start its votes count: Larkspur's 4 s, and a moment to arrive.
+/// How long after a slot's start its votes are due: Larkspur's 4 s, and a moment to arrive.
 pub const VOTING: Duration = Duration::from_millis(4300);
+/// How long after a slot's start a vote is due that had to wait for its node to confirm the blob.
+pub const CONFIRMING: Duration = Duration::from_millis(12_300);
 /// How many slots after its block a change takes effect. Newcomers find their peers meanwhile.
 pub const CHANGE_DELAY: u64 = 2;
 

@@ -1,6 +1,6 @@
 //! All that this chain does with Larkspur: a client of its chain interface (docs/chain-interface.md).
 //!
-//! One loop tells the node whatever it has not heard yet, and another takes its votes. Both start
+//! One loop tells the node whatever it has not heard yet, and another takes its findings. Both start
 //! afresh after any failure, so the node and this process may be restarted in any order.
 
 use std::collections::BTreeSet;
@@ -17,8 +17,8 @@ use sha2::Sha256;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 
-use crate::block::BlobVote;
 use crate::chain::{Chain, NOTICE, SLOT, Slot, VOTING};
+use crate::escrow::{Escrow, Finding};
 use crate::types::{Height, Hex, Time, ValidatorSet};
 
 /// The slots of the hour for which a node keeps blobs.
@@ -50,8 +50,8 @@ impl Node {
         Ok(Self { url: url.trim_end_matches('/').into(), jwt_secret, http })
     }
 
-    /// Keeps the node told of `chain`, and sends its "available" votes to `votes`, for ever.
-    pub async fn attend(self, chain: watch::Receiver<Chain>, votes: mpsc::Sender<BlobVote>) {
+    /// Keeps the node told of `chain`, and sends what it finds to `findings`, for ever.
+    pub async fn attend(self, chain: watch::Receiver<Chain>, findings: mpsc::Sender<Finding>) {
         let telling = async {
             while let Err(error) = self.tell(chain.clone()).await {
                 tracing::error!("cannot tell the node of the chain: {error:#}");
@@ -59,7 +59,8 @@ impl Node {
             }
         };
         let listening = async {
-            while self.take_votes(&votes).await.is_err() {
+            let mut escrow = Escrow::default();
+            while self.listen(&mut escrow, &findings).await.is_err() {
                 sleep(RETRY_AFTER).await;
             }
         };
@@ -114,17 +115,20 @@ impl Node {
         bail!("it has restarted")
     }
 
-    /// Follows the node's stream of votes until that breaks. An "unavailable" has no header, so it
-    /// does not parse, and is left out: a missing vote means the same.
-    async fn take_votes(&self, to: &mpsc::Sender<BlobVote>) -> Result<()> {
-        let mut events = self.get("chain/v1/events?topics=vote").await?;
-        let mut unread = Vec::new();
+    /// Follows the node's stream of events until that breaks.
+    async fn listen(&self, escrow: &mut Escrow, to: &mpsc::Sender<Finding>) -> Result<()> {
+        let mut events = self.get("chain/v1/events?topics=verdict,vote,confirmation").await?;
+        let (mut unread, mut topic) = (Vec::new(), String::new());
         loop {
             unread.extend(events.chunk().await?.ok_or_eyre("the stream has ended")?);
             while let Some(end) = unread.iter().position(|&byte| byte == b'\n') {
-                let line: Vec<_> = unread.drain(..=end).collect();
-                if let Some(Ok(vote)) = line.strip_prefix(b"data:").map(serde_json::from_slice) {
-                    to.send(vote).await?;
+                let line = String::from_utf8(unread.drain(..=end).collect())?;
+                if let Some(name) = line.strip_prefix("event:") {
+                    topic = name.trim().into();
+                } else if let Some(data) = line.strip_prefix("data:") {
+                    for finding in escrow.hear(&topic, data) {
+                        to.send(finding).await?;
+                    }
                 }
             }
         }

@@ -2,7 +2,7 @@
 //!
 //! | Module | What it is |
 //! |---|---|
-//! | [`larkspur`] | the client of Larkspur's chain interface, and the part to copy |
+//! | [`larkspur`], [`escrow`] | the client of Larkspur's chain interface, and the part to copy |
 //! | [`block`], [`chain`] | the blocks, and the rules on which all members agree |
 //! | [`author`] | one validator's votes, blocks and opinions |
 //! | [`engine`] | Malachite, and this chain's types in its terms |
@@ -12,6 +12,7 @@ mod author;
 mod block;
 mod chain;
 mod engine;
+mod escrow;
 mod larkspur;
 mod replica;
 mod store;
@@ -84,7 +85,7 @@ async fn main() -> Result<()> {
     let chain = history.chain.subscribe();
     let engine =
         Engine::start(&chain.borrow(), me, signer.clone(), &it.data, it.listen, &it.peers).await?;
-    let (cast, votes) = mpsc::channel(16);
-    tokio::spawn(node.attend(chain, cast));
-    Replica::new(history, engine, me, signer).run(votes, it.wanted_validators).await
+    let (found, findings) = mpsc::channel(16);
+    tokio::spawn(node.attend(chain, found));
+    Replica::new(history, engine, me, signer).run(findings, it.wanted_validators).await
 }

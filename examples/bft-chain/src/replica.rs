@@ -16,9 +16,10 @@ use serde_json::json;
 use tokio::sync::{mpsc, watch};
 
 use crate::author::Author;
-use crate::block::{BlobVote, Block};
+use crate::block::Block;
 use crate::chain::Chain;
 use crate::engine::{Context, Engine, Gossip, Proposal, Signer};
+use crate::escrow::Finding;
 use crate::store::{Record, Store};
 use crate::types::{Hash, Height, Member, Number, Signature, Time};
 
@@ -100,11 +101,11 @@ impl Replica {
         Self { history, engine, author, signer, proposals: BTreeMap::new(), started }
     }
 
-    /// Runs until something fails. `votes` are those of this member's Larkspur node, and the file
+    /// Runs until something fails. `findings` are those of this member's Larkspur node, and the file
     /// `wanted` lists the validators that its operator would like the chain to have.
     pub async fn run(
         mut self,
-        mut votes: mpsc::Receiver<BlobVote>,
+        mut findings: mpsc::Receiver<Finding>,
         wanted: Option<PathBuf>,
     ) -> Result<()> {
         let mut ticks = tokio::time::interval(TICK);
@@ -114,7 +115,10 @@ impl Replica {
                 request = self.engine.requests.recv() => {
                     self.answer(request.ok_or_eyre("the engine has stopped")?)?;
                 }
-                Some(vote) = votes.recv() => self.share(Gossip::BlobVote(vote))?,
+                Some(finding) = findings.recv() => match finding {
+                    Finding::Available(slot) => self.author.note_available(slot),
+                    Finding::Vote(vote) => self.share(Gossip::BlobVote(vote))?,
+                },
                 _ = endorsing.tick() => {
                     let text = wanted.as_ref().and_then(|path| std::fs::read(path).ok());
                     match text.map(|text| serde_json::from_slice(&text)) {

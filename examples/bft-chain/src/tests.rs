@@ -1,14 +1,17 @@
 //! The chain's rules against blocks that a dishonest proposer could make.
 
 use std::io::Write;
+use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
 use malachite::types::core::Round;
+use serde_json::{Value, json};
 
 use crate::author::Author;
 use crate::block::{BlobVote, Block};
-use crate::chain::{Builder, Chain, Genesis, SLOT, VOTING};
+use crate::chain::{Builder, CONFIRMING, Chain, Genesis, SLOT, VOTING};
 use crate::engine::Proposal;
+use crate::escrow::{Escrow, Finding};
 use crate::store::{Record, Store};
 use crate::types::{Hash, Height, Hex, Member, Number, Time, sign};
 
@@ -77,6 +80,61 @@ fn a_blob_needs_the_signatures_of_most_of_this_slots_committee() {
 fn late_votes_make_no_blob() {
     let chain = chain();
     assert_eq!(author_with_votes(&chain, 5, START + VOTING).make_block(&chain, START).blob, None);
+}
+
+/// Validator 0, once every member's node has said "available" on `ground` and has voted, and then
+/// at 9 s has given `confirmation`, if there is one.
+fn author_after(chain: &Chain, ground: &str, confirmation: Option<Value>) -> Author {
+    let mut author = Author::new(Number(0), key(0));
+    for &member in &chain.open_slot().committee {
+        let BlobVote { slot, validator, header, signature } = vote(chain, member);
+        let verdict = json!({ "slot": slot, "header": header, "ground": ground });
+        let vote = json!({ "slot": slot, "validator": validator, "header": header, "signature": signature });
+        let events = [("verdict", verdict, 2), ("vote", vote, 2)].into_iter();
+        let mut escrow = Escrow::default();
+        for (topic, data, after_s) in
+            events.chain(confirmation.clone().map(|it| ("confirmation", it, 9)))
+        {
+            for finding in escrow.hear(topic, &data.to_string()) {
+                match finding {
+                    Finding::Available(slot) => author.note_available(slot),
+                    Finding::Vote(vote) => {
+                        author.add_vote(chain, vote, START + Duration::from_secs(after_s))
+                    }
+                }
+            }
+        }
+    }
+    author
+}
+
+#[test]
+fn a_blob_that_was_passed_by_silence_is_in_a_block_only_once_it_is_confirmed() {
+    let chain = chain();
+    let has_blob = |ground, confirmation| {
+        let block =
+            author_after(&chain, ground, confirmation).make_block(&chain, START + CONFIRMING);
+        block.blob.is_some()
+    };
+    let outcome = |slot, status, header: Option<Hash>| {
+        Some(json!({ "slot": slot, "status": status, "header": header }))
+    };
+    assert!(has_blob("held", None) && has_blob("counted", None));
+    assert!(has_blob("silence", outcome("1", "confirmed", Some(HEADER))));
+    assert!(!has_blob("silence", outcome("1", "unconfirmed", None)));
+    assert!(!has_blob("silence", None));
+    assert!(!has_blob("silence", outcome("1", "confirmed", Some(Hex([8; 32])))));
+    assert!(!has_blob("silence", outcome("2", "confirmed", Some(HEADER))));
+}
+
+#[test]
+fn a_validator_waits_for_confirmations_only_if_its_own_node_has_said_available() {
+    let chain = chain();
+    assert!(author_with_votes(&chain, 0, START).is_ready(&chain, START + VOTING));
+    let hopeful = author_after(&chain, "silence", None);
+    assert!(
+        !hopeful.is_ready(&chain, START + VOTING) && hopeful.is_ready(&chain, START + CONFIRMING)
+    );
 }
 
 #[test]

@@ -1,0 +1,78 @@
+//! Holds back a vote that rests on silence, until the node has confirmed the blob.
+//!
+//! A node that says "available" on the ground of silence trusts its own link, and somebody who can
+//! fill that link can fool it. But it then fetches the whole blob, and says within the slot whether
+//! it got it. Its vote leaves this process only if it did.
+//!
+//! The rule is kept where the vote is made, and not where a block is judged. So every honest vote
+//! in a block rests on a count or on the blob itself, anybody can check that block alone, and a
+//! validator whose own link is flooded cannot stall the chain by its doubts.
+
+use serde::Deserialize;
+
+use crate::block::BlobVote;
+use crate::types::{Hash, Height};
+
+/// What a member learns from its own node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Finding {
+    /// The node says "available" in this slot, so the committee's votes are worth waiting for.
+    Available(Height),
+    /// The node's vote, which does not rest on silence alone.
+    Vote(BlobVote),
+}
+
+/// The data of a `verdict` event that says "available".
+#[derive(Deserialize)]
+struct Available {
+    slot: Height,
+    header: Hash,
+    ground: String,
+}
+
+/// The data of a `confirmation` event that says "confirmed". No other has a header.
+#[derive(Deserialize)]
+struct Confirmed {
+    slot: Height,
+    header: Hash,
+}
+
+/// A node's latest vote, and what there is to back it.
+#[derive(Default)]
+pub struct Escrow {
+    vote: Option<BlobVote>,
+    /// The latest blob that the node has counted or holds.
+    backed: Option<(Height, Hash)>,
+}
+
+impl Escrow {
+    /// Takes one event of the node's stream. Those that say "unavailable" or "unconfirmed" do not
+    /// parse, and are left out: to say nothing means the same.
+    pub fn hear(&mut self, topic: &str, data: &str) -> Vec<Finding> {
+        let mut findings = Vec::new();
+        match topic {
+            "verdict"
+                if let Ok(Available { slot, header, ground }) = serde_json::from_str(data) =>
+            {
+                findings.push(Finding::Available(slot));
+                if ground == "held" || ground == "counted" {
+                    self.back(slot, header);
+                }
+            }
+            "confirmation" if let Ok(Confirmed { slot, header }) = serde_json::from_str(data) => {
+                self.back(slot, header);
+            }
+            "vote" if let Ok(vote) = serde_json::from_str(data) => self.vote = Some(vote),
+            _ => {}
+        }
+        let released = self.vote.take_if(|vote| self.backed == Some((vote.slot, vote.header)));
+        findings.extend(released.map(Finding::Vote));
+        findings
+    }
+
+    fn back(&mut self, slot: Height, header: Hash) {
+        if self.backed.is_none_or(|(latest, _)| latest <= slot) {
+            self.backed = Some((slot, header));
+        }
+    }
+}
