@@ -77,6 +77,8 @@ pub enum Input {
     },
     /// The operating system has dropped incoming datagrams for want of room.
     Overrun,
+    /// The clock has jumped, so its readings before and after cannot be compared.
+    ClockStepped,
     /// Discovery has heard of a peer. It joins the view once it has proven its address.
     Peer(Contact),
     /// Where peers can now reach this machine. It must come from the operator, the network

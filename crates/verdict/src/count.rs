@@ -1,7 +1,8 @@
 //! The ground `counted`: more peers have said "yes" than colluders could account for.
 //!
-//! A count assumes only the [premises](crate::Premises). It knows no time, and a lost, late or
-//! forged message can only make it fail.
+//! A count assumes only that colluders are [bounded](crate::Premises::colluders), and were fixed
+//! before the slot's randomness. It knows no time and no view. A validator that the listener cannot
+//! reach has its turn like any other, and like a lost or late message can only make the count fail.
 //!
 //! - *Of custodians.* The bands take turns, so that after `m` rounds each has had `m` polls. In the
 //!   bands that no honest node holds, only colluders say "yes". The count passes if, for some `m`,
@@ -23,7 +24,7 @@ use crate::{Peer, odds};
 /// The yeses that one listener has had from the custodians of every band, or from the committee.
 #[derive(Clone, Debug)]
 pub struct Count {
-    known: u32,
+    validators: u32,
     colluders: u32,
     groups: usize,
     /// How many groups have no honest "yes" if the blob cannot be rebuilt.
@@ -40,19 +41,19 @@ pub struct Count {
 }
 
 impl Count {
-    /// A count of custodians. `bands` has the known custodians of each column band.
+    /// A count of custodians. `bands` has all the custodians of each column band.
     ///
     /// Other nodes rely on every member's count at once, so it has a member's share of the budget.
     pub fn of_custodians(rng: &mut impl Rng, premises: &Premises, bands: Vec<Vec<Peer>>) -> Self {
         assert_eq!(bands.len(), usize::from(premises.bands));
-        assert_eq!(bands.iter().map(Vec::len).sum::<usize>(), premises.known as usize);
+        assert_eq!(bands.iter().map(Vec::len).sum::<usize>(), premises.validators as usize);
         let ln_budget = ln_budget(f64::from(premises.committee + 1)) - premises.ln_choices();
         Self::new(rng, premises, bands, premises.unheld(), ln_budget)
     }
 
-    /// A count of the known `members` of the committee, for a listener outside it.
+    /// A count of all the `members` of the committee, for a listener outside it.
     pub fn of_members(rng: &mut impl Rng, premises: &Premises, members: Vec<Peer>) -> Self {
-        assert!(members.len() as u32 <= premises.committee.min(premises.known));
+        assert_eq!(members.len(), premises.committee as usize);
         Self::new(rng, premises, vec![members], 1, ln_budget(1.0))
     }
 
@@ -73,8 +74,8 @@ impl Count {
         });
         let (order, places) = turns.unzip();
         Self {
-            known: premises.known,
-            colluders: premises.colluders.min(premises.known),
+            validators: premises.validators,
+            colluders: premises.colluders,
             groups: groups.len(),
             unheld,
             // Every round is a further try.
@@ -109,8 +110,8 @@ impl Count {
         self.yeses.iter().zip(1..).any(|(round, rounds)| {
             by_group.iter_mut().zip(round).for_each(|(sum, &yes)| *sum += u32::from(yes));
             let yeses = odds::sum_of_least(&mut by_group.clone(), self.unheld as usize);
-            let polled = self.known.min(self.unheld * rounds);
-            odds::ln_at_least(yeses, polled, self.colluders, self.known) <= self.ln_budget
+            let polled = self.validators.min(self.unheld * rounds);
+            odds::ln_at_least(yeses, polled, self.colluders, self.validators) <= self.ln_budget
         })
     }
 }

@@ -27,16 +27,18 @@
 //! | `odds` | the three tail bounds that everything is derived from |
 //! | `timetable` | who is whose witness, and when they speak |
 //! | `witness` | what a node must say |
-//! | `count`, `window` | what a listener has heard, and whether it is enough |
+//! | `count` | the yeses that a listener has had, and whether they are enough |
+//! | `window`, `limit` | the noes that it has heard and how well it could hear, and how many that allows |
 //! | `listener` | the ground that follows from all that a node has found |
 //! | `reach` | which grounds a view is wide enough for |
 //!
 //! A listener passes a blob that cannot be rebuilt with a chance of at most [`ERROR_MAX`] in a slot,
-//! under the assumptions that `count` and `window` list. `spec/roll-call.md` has the derivation, and
+//! under the assumptions that `count` and `limit` list. `spec/roll-call.md` has the derivation, and
 //! names the test that fails without each rule. Invariants are asserted in release builds too.
 
 mod count;
 mod ground;
+mod limit;
 mod listener;
 mod odds;
 mod premises;

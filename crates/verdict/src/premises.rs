@@ -29,9 +29,9 @@ pub struct Premises {
     pub colluders: u32,
     /// How many of them are in the committee.
     pub committee: u32,
-    /// How many of them, besides itself, the listener had an address for when the slot was
-    /// announced. Whom it meets later does not count, because colluders could introduce it to the
-    /// honest custodians of chosen bands.
+    /// How many of them, besides itself, the listener knew [before the slot's randomness was
+    /// out](crate::Start::randomness_out). Only silence goes by this. Whom it meets later does not
+    /// count, because colluders could introduce it to the honest custodians of chosen bands.
     pub known: u32,
     /// How many column bands the slot has. It is a power of two.
     pub bands: u16,
@@ -70,9 +70,13 @@ impl Premises {
         (f64::from(self.known.saturating_sub(self.colluders)) * up) as u32
     }
 
+    /// The chance that any one validator keeps one of a given choice of unheld bands.
+    pub(crate) fn unheld_share(&self) -> f64 {
+        f64::from(self.unheld()) / f64::from(self.bands)
+    }
+
     /// The fewest deniers that the listener all but certainly knows, if the blob cannot be rebuilt.
     pub fn deniers(&self) -> u32 {
-        let share = f64::from(self.unheld()) / f64::from(self.bands);
-        odds::fewest(self.honest(), share, ln_budget(1.0) - self.ln_choices())
+        odds::fewest(self.honest(), self.unheld_share(), ln_budget(1.0) - self.ln_choices())
     }
 }

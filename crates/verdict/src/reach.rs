@@ -1,12 +1,14 @@
 //! Which grounds a view is wide enough for. This informs operators, and no verdict rests on it.
 
+use crate::limit::{Exposure, Limit};
 use crate::odds;
 use crate::premises::{DOWN_MAX, Premises, ln_budget};
 use crate::timetable::{Class, Question, Timetable};
-use crate::window::Limit;
 
 /// The share of a window for which a sound link is seen to work when only honest witnesses answer.
 const WORKING: f64 = 0.85;
+/// The share of their turns in which the poorer bands have a custodian, at the size that counts best.
+const POORER_BANDS: f64 = 0.97;
 
 /// The grounds on which a node could pass a slot of any size, with the peers that it knows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,26 +31,24 @@ pub fn reach(premises: &Premises, class: Class) -> Reach {
 }
 
 fn can_count(premises: &Premises, class: Class) -> bool {
-    let Premises { validators, colluders, committee, known, bands } = *premises;
-    let (share, ln_budget) = match class.counts(committee) {
-        Question::Member => {
-            (f64::from(committee) / f64::from(validators), ln_budget(committee.into()))
-        }
+    let Premises { validators, colluders, committee, known, .. } = *premises;
+    let (turns, yes_share, ln_budget) = match class.counts(committee) {
+        Question::Member => (committee, 1.0, ln_budget(committee.into())),
         _ => {
-            // The poorer half of the bands have about a tenth fewer custodians than the average.
-            let share = 0.9 * f64::from(premises.unheld()) / f64::from(bands);
-            (share, ln_budget(f64::from(100 * (committee + 1))) - premises.ln_choices())
+            let turns = premises.unheld_share() * f64::from(validators);
+            let tries = (committee + 1) * validators / u32::from(premises.bands);
+            (turns as u32, POORER_BANDS, ln_budget(tries.into()) - premises.ln_choices())
         }
     };
-    let polled = share * f64::from(known);
-    let yeses = polled * (1.0 - DOWN_MAX);
-    odds::ln_at_least(yeses as u32, polled as u32, colluders.min(known), known) <= ln_budget
+    let yeses =
+        f64::from(turns) * yes_share * (1.0 - DOWN_MAX) * f64::from(known) / f64::from(validators);
+    odds::ln_at_least(yeses as u32, turns, colluders, validators) <= ln_budget
 }
 
 fn can_listen(premises: &Premises, class: Class) -> bool {
     let timetable = Timetable::new(class, premises.validators);
-    let witnesses =
-        f64::from(premises.known) * f64::from(timetable.lots) / f64::from(Timetable::LOTS);
+    let witnesses = f64::from(premises.known) * timetable.share();
     let polls = witnesses * timetable.window.div_duration_f64(timetable.lap_min());
-    Limit::new(premises, timetable).allowed(WORKING, WORKING, WORKING * polls).is_some()
+    let exposure = Exposure { working: WORKING, drawing: WORKING * polls, is_spoken: true };
+    Limit::new(premises, timetable).allowed(exposure).is_some()
 }

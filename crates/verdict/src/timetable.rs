@@ -111,6 +111,11 @@ impl Timetable {
         u32::from(lot.0) < self.lots
     }
 
+    /// The chance that any one validator is a listener's witness.
+    pub(crate) fn share(&self) -> f64 {
+        f64::from(self.lots) / f64::from(Self::LOTS)
+    }
+
     /// The shortest time in which a listener may poll all of its witnesses once: a window, so that
     /// each is polled at most once in one, and so long that its laps last until the deadline.
     pub fn lap_min(&self) -> Duration {
@@ -144,6 +149,11 @@ impl Start {
     /// The later of the two references.
     pub fn latest(&self) -> Moment {
         self.by_clock.max(self.announced_at + NOTICE)
+    }
+
+    /// The earliest time at which the slot's randomness can have become known.
+    pub fn randomness_out(&self) -> Moment {
+        self.earliest().saturating_sub(NOTICE)
     }
 
     /// The time in which every witness that is up knows of the slot, and has not left it. A chain

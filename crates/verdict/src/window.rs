@@ -2,20 +2,8 @@
 //!
 //! A denier that lacks its columns says "not yet" to each of its listeners once in a window, at a
 //! secret moment, and in answer to a poll. One that holds another header shows it when polled. So a
-//! listener polls its witnesses steadily, and their answers also show when its link works. The limit
-//! on the noes follows from how much of the window that was, and from how many polls can have drawn
-//! an answer in it.
-//!
-//! Besides the [premises](crate::Premises), this assumes:
-//!
-//! 1. At most [`DOWN_MAX`](crate::DOWN_MAX) of the validators are down, and the honest ones that the
-//!    listener knows have its address too.
-//! 2. At every honest node, the clock is right or the chain announces the slot on time.
-//! 3. While the link is seen to work, each "not yet" that is due in a window arrives in it with a
-//!    chance of [`HEARD_MIN`]. Loss, and a delay that grows, both count against that.
-//! 4. A poll that is seen to leave draws its answer within [`ROUND_TRIP_MAX`] with a chance of
-//!    [`DRAWN_MIN`], or else that witness sees that its downlink is full.
-//! 5. The adversary does not choose which of those datagrams are lost, and does not see them.
+//! listener polls its witnesses steadily, and their answers also show when its link works. This
+//! module measures how much of a window that was, and `limit` says how many noes that allows.
 //!
 //! Invariants:
 //! - No "not yet" is ever discarded, and a witness counts once however often it speaks.
@@ -29,16 +17,11 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 use rustc_hash::FxHashMap;
 
-use crate::premises::{Premises, ln_budget};
-use crate::timetable::{DEADLINE, ROUND_TRIP_MAX, Start, Timetable};
+use crate::limit::{Exposure, Limit, TICKS};
+use crate::premises::Premises;
+use crate::timetable::{ROUND_TRIP_MAX, Start, Timetable};
 use crate::{Moment, Peer, odds};
 
-/// The least chance that a "not yet" which is due while the link is seen to work is heard.
-const HEARD_MIN: f64 = 0.65;
-/// The least chance that a poll which is seen to leave draws an honest witness's answer.
-const DRAWN_MIN: f64 = 0.9;
-/// The steps in which a window is measured. A window is tried at each step.
-const TICKS: usize = 40;
 /// One answer shows that the link worked for the time of so many polls, because about a third of the
 /// witnesses are honest. A link that loses most datagrams both ways then earns less time.
 const POLLS_PER_ANSWER: u32 = 3;
@@ -75,44 +58,6 @@ impl Tally {
     }
 }
 
-/// The limit on a window's noes, for one listener in one slot.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Limit {
-    deniers: u32,
-    known: u32,
-    timetable: Timetable,
-}
-
-impl Limit {
-    pub fn new(premises: &Premises, timetable: Timetable) -> Self {
-        premises.assert_valid();
-        Self { deniers: premises.deniers(), known: premises.known, timetable }
-    }
-
-    fn ln_budget(&self) -> f64 {
-        ln_budget(DEADLINE.div_duration_f64(self.timetable.window) * TICKS as f64)
-    }
-
-    /// The most noes that pass, if the link worked for the share `working` of the window, and for the
-    /// share `unasked` after the witnesses had begun to speak, and if `drawing` polls can have drawn
-    /// their answers in it.
-    pub fn allowed(&self, working: f64, unasked: f64, drawing: f64) -> Option<u32> {
-        assert!(0.0 <= unasked && unasked <= working && working <= 1.0 && drawing >= 0.0);
-        let spoken = HEARD_MIN * f64::from(self.timetable.lots) / f64::from(Timetable::LOTS);
-        // A flooded witness gets no poll, and speaks unasked in its place.
-        let drawn = f64::min(DRAWN_MIN * drawing / f64::from(self.known.max(1)), spoken * working);
-        odds::most_noes(self.deniers, drawn.max(spoken * unasked), drawn, self.ln_budget())
-    }
-
-    /// The time between two polls of so many `witnesses`, for a listener that wants a window to have
-    /// `surplus` times the polls without which none can pass. A thinner view takes more polls.
-    pub fn poll_gap(&self, witnesses: u32, surplus: f64) -> Duration {
-        let each = DRAWN_MIN * f64::from(self.deniers) / f64::from(self.known.max(1));
-        let gap = self.timetable.window.mul_f64(each / (-self.ln_budget() * surplus));
-        gap.max(self.timetable.lap_min() / witnesses.max(1))
-    }
-}
-
 /// One listener's polls of its witnesses, and what it has heard from them.
 #[derive(Clone, Debug)]
 pub struct Window {
@@ -121,6 +66,8 @@ pub struct Window {
     /// The witnesses, in the secret order in which they are polled.
     order: Vec<Peer>,
     polled: usize,
+    /// How many polls the witnesses will answer.
+    polls_max: usize,
     poll_gap: Duration,
     /// When each poll that has not been answered was sent, by its witness and its nonce.
     awaited: FxHashMap<(Peer, u32), Moment>,
@@ -155,6 +102,7 @@ impl Window {
             premises: *premises,
             limit,
             poll_gap: limit.poll_gap(witnesses.len() as u32, surplus),
+            polls_max: witnesses.len() * timetable.laps as usize,
             order: witnesses,
             polled: 0,
             awaited: FxHashMap::default(),
@@ -176,7 +124,7 @@ impl Window {
     /// The witness to poll next, which then counts as polled `now` with this unguessable `nonce`. It
     /// is `None` once the witnesses would answer no more.
     pub fn next_to_poll(&mut self, now: Moment, nonce: u32) -> Option<Peer> {
-        if self.polled == self.order.len() * self.limit.timetable.laps as usize {
+        if self.polled == self.polls_max {
             return None;
         }
         let witness = self.order[self.polled % self.order.len()];
@@ -226,13 +174,17 @@ impl Window {
     pub fn tally(&self) -> Option<Tally> {
         let window = self.latest.checked_sub(TICKS)?..self.latest;
         let working = self.working(window.clone());
-        let share = |from: Moment| {
-            let counted = window.clone().zip(working).filter(|it| self.start_of(it.0) >= from);
-            counted.map(|(_, share)| share).sum::<f64>() / TICKS as f64
+        let begins_at = self.start_of(window.start);
+        let exposure = Exposure {
+            working: working.iter().sum::<f64>() / TICKS as f64,
+            drawing: self.drawing(window, &working),
+            is_spoken: begins_at >= self.unasked_from,
         };
-        let drawing = self.drawing(window.clone(), &working);
-        let allowed = self.limit.allowed(share(self.origin), share(self.unasked_from), drawing);
-        Some(Tally { noes: self.noes_since(self.start_of(window.start)), allowed })
+        // Noes that only answer polls dry up for a round trip if the uplink stalls or a path grows,
+        // while colluders go on with answers that they have held back. So those count for longer.
+        let longer = if exposure.is_spoken { Duration::ZERO } else { ROUND_TRIP_MAX };
+        let noes = self.noes_since(begins_at.saturating_sub(longer));
+        Some(Tally { noes, allowed: self.limit.allowed(exposure) })
     }
 
     /// For each tick of `window`, the share of it for which the link was seen to work.

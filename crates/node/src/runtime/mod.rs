@@ -32,6 +32,7 @@ use larkspur_protocol::{Input, Machine, Output, Purpose, Time};
 
 pub use self::agreement::KeyAgreement;
 pub use self::batching::{Batching, RECEIVE_TIME_MAX, SOCKET_BUFFER_BYTES, Sleep};
+use self::clock::StepWatch;
 pub use self::clock::system_time;
 use self::handle::{Command, Inbox};
 pub use self::handle::{Handle, InputSender, Stopped, Waker};
@@ -102,7 +103,11 @@ impl<M: Machine + ?Sized + 'static> Runtime<M> {
         turn: &mut Turn<M, T, O>,
         done: impl Fn(&M) -> bool,
     ) -> io::Result<()> {
+        let mut watch = StepWatch::new(|| turn.transport.now());
         loop {
+            if watch.has_stepped(|| turn.transport.now()) {
+                turn.feed(Input::ClockStepped);
+            }
             for command in self.inbox.commands().take(TURN_COMMANDS_MAX) {
                 match command {
                     Command::Input(input) => turn.feed(input),

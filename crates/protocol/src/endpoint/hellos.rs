@@ -59,7 +59,7 @@ impl<R: Role> Endpoint<R> {
         }
         let is_direct = self.env.own.may_be(hello.to);
         if hello.is_settled && is_direct && home.is_some() {
-            self.env.own.reached(peer, hello.to);
+            self.env.own.reached(self.env.now, peer, hello.to);
         }
         let has_moved = !named.is_empty() && home.is_none_or(|home| !named.contains(home));
         let to: Addresses = match named.is_empty() {
@@ -130,9 +130,9 @@ impl<R: Role> Endpoint<R> {
 
     /// Tells again, as the slot of `info` is announced, the peers that have not answered.
     pub(super) fn tell_again(&mut self, info: &SlotInfo) {
-        let Env { own, network, registry, .. } = &mut self.env;
+        let Env { own, network, registry, now, .. } = &mut self.env;
         own.count_reports_among(info.validators.clone(), network.colluders_max);
-        let due = own.next_slot(|peer| registry.key(peer).is_some());
+        let due = own.next_slot(*now, |peer| registry.key(peer).is_some());
         due.into_iter().for_each(|peer| self.ask_to_be_reached(peer));
         self.sought = Default::default();
         self.follow_hints();

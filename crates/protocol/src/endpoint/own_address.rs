@@ -15,7 +15,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 
 use crate::tuning::{HINTED_ROUND_GAP_SLOTS, TELLING_GAP_SLOTS_MAX};
-use crate::{Addresses, Share, Validator, ValidatorSet};
+use crate::{Addresses, SLOT, Share, Time, Validator, ValidatorSet};
 
 /// Where a machine can be reached, and who knows it.
 #[derive(Debug)]
@@ -26,6 +26,8 @@ pub struct OwnAddress {
     /// The validated peers that have not said that they reach this machine where it now is, each
     /// with the number of slots for which that has been so.
     untold: BTreeMap<Validator, u32>,
+    /// When each peer that has lately ceased to be untold did so.
+    told_at: FxHashMap<Validator, Time>,
     /// Where each peer has last said that it reaches this machine, if the IP address is not given.
     reports: FxHashMap<Validator, SocketAddr>,
     /// How many of `reports` name each address.
@@ -46,6 +48,7 @@ impl OwnAddress {
             given,
             moves: 0,
             untold: BTreeMap::new(),
+            told_at: FxHashMap::default(),
             reports: FxHashMap::default(),
             tally: BTreeMap::new(),
             reporters: None,
@@ -79,6 +82,12 @@ impl OwnAddress {
 
     pub(super) fn moves(&self) -> u32 {
         self.moves
+    }
+
+    /// Whether `peer`, which is validated, has reached this machine where it now is since `by` at
+    /// the latest. That must be within the last two slots.
+    pub(super) fn was_told(&self, peer: Validator, by: Time) -> bool {
+        !self.is_untold(peer) && self.told_at.get(&peer).is_none_or(|&at| at <= by)
     }
 
     pub(super) fn is_untold(&self, peer: Validator) -> bool {
@@ -123,9 +132,9 @@ impl OwnAddress {
     }
 
     /// Notes that `peer` says that it has validated this machine at `address`.
-    pub(super) fn reached(&mut self, peer: Validator, address: SocketAddr) {
+    pub(super) fn reached(&mut self, now: Time, peer: Validator, address: SocketAddr) {
         debug_assert!(self.may_be(address));
-        self.untold.remove(&peer);
+        self.told_at.extend(self.untold.remove(&peer).map(|_| (peer, now)));
         self.answers += 1;
         let is_reporter = self.reporters.as_ref().is_some_and(|set| set.contains(peer));
         if self.given.contains(address) || !is_reporter {
@@ -154,7 +163,13 @@ impl OwnAddress {
 
     /// Begins a slot, and gives the peers that are due to be told again. The gap between two tries
     /// doubles, since a peer that is down never answers.
-    pub(super) fn next_slot(&mut self, is_named: impl Fn(Validator) -> bool) -> Vec<Validator> {
+    pub(super) fn next_slot(
+        &mut self,
+        now: Time,
+        is_named: impl Fn(Validator) -> bool,
+    ) -> Vec<Validator> {
+        self.told_at.retain(|_, at| now.since(*at) < 2 * SLOT);
+        self.told_at.shrink_to_fit();
         self.slots_since_round = self.slots_since_round.saturating_add(1);
         let mut due = Vec::new();
         self.untold.retain(|&peer, slots| {

@@ -103,6 +103,7 @@ pub struct Env {
     pub(super) keys: Arc<dyn Keys>,
     pub(super) me: Identity,
     pub(super) own: OwnAddress,
+    pub(super) clock_steps: u32,
     pub(super) view: View,
     pub(super) link: LinkRates,
     /// Outputs other than datagrams, waiting for the driver.
@@ -123,6 +124,7 @@ impl Env {
             me,
             registry: Registry::new(me),
             own: OwnAddress::new(addresses),
+            clock_steps: 0,
             view,
             link,
             rng: ChaCha12Rng::from_seed(secret),
@@ -169,15 +171,19 @@ impl Env {
         &self.own
     }
 
-    /// Those of `validators`, in ascending order, whom this machine has validated and who have
-    /// validated it at the address that it has now.
-    pub fn settled_peers(&self, validators: &ValidatorSet) -> impl Iterator<Item = Validator> {
-        self.view.peers(validators).filter(|&peer| !self.own.is_untold(peer))
+    /// Those of `validators`, in ascending order, whom this machine has validated and who had
+    /// validated it by the time `by`, at the address that it has now.
+    pub fn settled_peers(
+        &self,
+        validators: &ValidatorSet,
+        by: Time,
+    ) -> impl Iterator<Item = Validator> {
+        self.view.peers(validators).filter(move |&peer| self.own.was_told(peer, by))
     }
 
-    /// How many times this machine's addresses have changed.
-    pub fn moves(&self) -> u32 {
-        self.own.moves()
+    /// How many times this machine's addresses have changed, or its clock has stepped.
+    pub fn upsets(&self) -> u32 {
+        self.own.moves() + self.clock_steps
     }
 
     /// This machine's secret key, and the means to check others' signatures.

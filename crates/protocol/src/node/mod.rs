@@ -29,6 +29,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use larkspur_verdict::Start;
+
 pub use self::decide::precedence::lot as sample_lot;
 use self::readiness::Readiness;
 use self::restart_guard::RestartGuard;
@@ -80,7 +82,7 @@ impl Node {
         }
         let slot = self.guard.as_ref()?.next_slot();
         let validators = env.registry().set_from(slot)?;
-        Some(Readiness::new(env, self.settings, (slot, validators), true))
+        Some(Readiness::new(env, self.settings, (slot, validators), now, true))
     }
 
     fn joined(&mut self, env: &mut Env, announced: &[Arc<SlotInfo>]) {
@@ -94,8 +96,9 @@ impl Node {
     fn announced(&mut self, env: &mut Env, info: Arc<SlotInfo>) {
         let Some(guard) = &mut self.guard else { return };
         let may_decide = guard.admit(env.now(), &info);
+        let knew_by = Start::new(info.start.into(), env.now().into()).randomness_out().into();
         let readiness =
-            Readiness::new(env, self.settings, (info.slot, &info.validators), may_decide);
+            Readiness::new(env, self.settings, (info.slot, &info.validators), knew_by, may_decide);
         if self.latest.as_ref().is_none_or(|(latest, _)| latest.start < info.start) {
             self.latest = Some((info.clone(), readiness));
         }

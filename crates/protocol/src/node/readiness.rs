@@ -16,10 +16,11 @@
 
 use larkspur_verdict::{DOWN_MAX, Premises};
 
+use super::roll_call;
 use super::settings::NodeSettings;
 use crate::tuning::VIEW_HONEST_SHARE_MIN;
 use crate::wire::VERSION;
-use crate::{Env, Network, Reason, ValidatorSet, column_bands};
+use crate::{Env, Network, Reason, Time, ValidatorSet, column_bands};
 
 /// Why a node cannot decide a slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -73,20 +74,24 @@ pub struct Readiness {
 }
 
 impl Readiness {
-    /// The node's readiness for `slot`, which has these `validators`, if it were announced now.
+    /// The node's readiness for `slot`, which has these `validators`, if it were announced now. Only
+    /// the peers that it `knew_by` that time count towards a roll call.
     pub(super) fn new(
         env: &Env,
         settings: NodeSettings,
         (slot, validators): (u64, &ValidatorSet),
+        knew_by: Time,
         is_admitted: bool,
     ) -> Self {
+        let bands = roll_call::premises(&env.network(), validators.len(), 0).bands;
+        let knew_by = if Premises::has_roll_call(bands) { knew_by } else { Time(u64::MAX) };
         Self {
             slot,
             is_validator: validators.contains(env.me().validator),
             is_admitted,
             version: validators.version(),
             validators: validators.len() as u32,
-            known: env.settled_peers(validators).count() as u32,
+            known: env.settled_peers(validators, knew_by).count() as u32,
             network: env.network(),
             settings,
         }

@@ -39,7 +39,7 @@ impl Role for Spy {
                 _ = self.tell.send(Knowledge {
                     contacts: env.view().contacts().copied().collect(),
                     second_contacts: env.view().second_contacts().collect(),
-                    witnesses: (env.settled_peers(&self.validators))
+                    witnesses: (env.settled_peers(&self.validators, env.now()))
                         .filter(|_| env.own_address().given().are_sure())
                         .map(|it| it.0 as Who)
                         .collect(),

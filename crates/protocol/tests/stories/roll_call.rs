@@ -488,10 +488,13 @@ fn yeses_do_not_make_up_for_samples_that_are_wrong_or_proven_in_a_row() {
     }
 }
 
-#[test]
-fn a_victim_does_not_count_on_validators_that_it_met_after_the_bands_were_known() {
+/// A voter that knows only the colluders, until it meets the others at the time `met_at` gives.
+fn meeting_the_honest(
+    met_at: impl FnOnce(&mut TestNet),
+    announced: impl FnOnce(&mut TestNet),
+) -> Stage {
     let introduce = |net: &mut TestNet, voter| {
-        net.begin(0);
+        met_at(net);
         for who in (0..NODES).filter(|&who| who % 5 >= 3 && who != voter) {
             net.give(voter, Input::Peer(net.population.contacts[who]));
             net.run_for(ms(1));
@@ -500,9 +503,49 @@ fn a_victim_does_not_count_on_validators_that_it_met_after_the_bands_were_known(
                 net.say(who, voter, answer_to(&hello).into());
             }
         }
+        announced(net);
     };
-    let mut stage = Stage::with(|who| who % 5 < 3, introduce);
-    assert!(!stage.play_out(|_| Peer::Holds(ms(0))).is_available());
+    Stage::with(|who| who % 5 < 3, introduce)
+}
+
+#[test]
+fn a_victim_does_not_count_on_witnesses_that_it_met_after_the_bands_were_known() {
+    let late = |net: &mut TestNet| announce_late(net, ms(3000));
+    let named = |net: &mut TestNet| {
+        let set = net.population.chain.sets[0].clone();
+        net.population
+            .clone()
+            .nodes()
+            .for_each(|who| net.give(who, Input::Validators(set.clone())));
+    };
+    let known = |net: &mut TestNet| {
+        named(net);
+        net.run_until(net.population.chain.start_of(0) - NOTICE + ms(100));
+    };
+    assert!(meeting_the_honest(named, late).play_out(only_colluders).is_available());
+    assert!(!meeting_the_honest(known, late).play_out(only_colluders).is_available());
+    assert!(
+        !meeting_the_honest(|net| net.begin(0), |_| {}).play_out(only_colluders).is_available()
+    );
+}
+
+#[test]
+fn a_count_does_not_pass_on_the_word_of_honest_nodes_that_colluders_have_picked() {
+    let mut stage = meeting_the_honest(|net| net.begin(0), |_| {});
+    let population = stage.net.population.clone();
+    let held = population.column_band(stage.voter, 0);
+    let picked = |who| match population.column_band(who, 0) == held {
+        true => Peer::Holds(ms(0)),
+        false => only_colluders(who),
+    };
+    assert!(!stage.play_out(picked).is_available());
+}
+
+#[test]
+fn a_victim_whose_clock_has_stepped_takes_nothing_from_silence() {
+    let mut stage = Stage::new();
+    stage.net.give(stage.voter, Input::ClockStepped);
+    assert_eq!(stage.play_out(only_colluders).reason, Reason::RollCallFailed);
 }
 
 #[test]

@@ -41,7 +41,7 @@ pub(super) struct Listening {
 }
 
 impl Listening {
-    /// Begins to poll about `header`. `known` are the peers that it had when the slot was announced.
+    /// Begins to poll about `header`. `known` are the peers that it had before the randomness.
     pub fn new(
         env: &mut Env,
         slot: &SlotContext,
@@ -52,15 +52,13 @@ impl Listening {
         let (info, class) = (&slot.info, class_of(&slot.info, env.me().validator));
         let premises = premises(&env.network(), info.validators.len(), known.len());
         let premises = Premises { committee: info.committee.len() as u32, ..premises };
-        let among = |peers: &[Validator]| {
-            peers.iter().filter(|peer| known.binary_search(peer).is_ok()).map(|it| it.0).collect()
-        };
+        let numbers = |peers: &[Validator]| peers.iter().map(|it| it.0).collect();
         let question = class.counts(premises.committee);
         let count = if question == Question::Member {
-            Count::of_members(&mut env.rng, &premises, among(&info.committee))
+            Count::of_members(&mut env.rng, &premises, numbers(&info.committee))
         } else {
             let bands = Band::all(&slot.context, Axis::Column);
-            let bands = bands.map(|band| among(slot.custodians.all(band))).collect();
+            let bands = bands.map(|band| numbers(slot.custodians.all(band))).collect();
             Count::of_custodians(&mut env.rng, &premises, bands)
         };
         let (timetable, polling) = (Timetable::new(class, premises.validators), polling(class));
@@ -130,7 +128,9 @@ impl Listening {
 
     fn next_of_count(&mut self, env: &Env) -> Option<(u32, Question, u32)> {
         let (count, (question, nonce, pace)) = (self.listener.count()?, &mut self.count);
-        let peer = pace.take_turn(env.now()).then(|| count.next_to_poll())??;
+        let mut turns = std::iter::from_fn(|| count.next_to_poll());
+        let is_known = |&peer: &u32| env.view().is_validated(Validator(peer));
+        let peer = pace.take_turn(env.now()).then(|| turns.find(is_known))??;
         Some((peer, *question, *nonce))
     }
 

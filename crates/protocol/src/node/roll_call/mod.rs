@@ -73,10 +73,10 @@ pub(super) struct RollCall {
     info: Arc<SlotInfo>,
     start: Start,
     silence: Silence,
-    /// The validators that it knew when the slot was announced, until it begins to listen.
+    /// The validators that it knew before the slot's randomness was out, until it begins to listen.
     known: Option<Vec<Validator>>,
-    /// [`Env::moves`] at that time. If the node moves, its witnesses speak to nobody.
-    moves: u32,
+    /// [`Env::upsets`] when the slot was announced.
+    upsets: u32,
     listening: Option<Box<Listening>>,
     /// One for the members and one for the other listeners, if the slot has a roll call.
     speakers: Option<[Speaker; 2]>,
@@ -99,8 +99,10 @@ impl RollCall {
             info: info.clone(),
             start,
             silence,
-            known: is_needed.then(|| env.settled_peers(&info.validators).collect()),
-            moves: env.moves(),
+            known: is_needed.then(|| {
+                env.settled_peers(&info.validators, start.randomness_out().into()).collect()
+            }),
+            upsets: env.upsets(),
             listening: None,
             speakers: is_needed.then(|| [Class::Member, Class::Other].map(speaker)),
             as_custodian: Standing::Lacks,
@@ -159,9 +161,9 @@ impl RollCall {
             self.listening = Some(Box::new(Listening::new(env, slot, known, tag, terms)));
         }
         let Some(listening) = &mut self.listening else { return };
-        // A node that does not know its own address could move without noticing. Colluders alone
-        // would then follow it, and tell it that all is well.
-        if self.moves != env.moves() || !env.own_address().given().are_sure() {
+        // After an upset the witnesses may be speaking to an old address, or at another time. A node
+        // that does not know its own address could move without noticing.
+        if self.upsets != env.upsets() || !env.own_address().given().are_sure() {
             listening.ignore_silence();
         }
         let had_passed = listening.ground().is_some();
