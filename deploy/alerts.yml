@@ -125,3 +125,10 @@ groups:
         labels: { severity: warn }
         annotations:
           summary: Some of the chain's decisions or some blobs' tables are missing, so a gateway says 503 where it might say 404.
+
+      - alert: LarkspurCheckFailing
+        expr: larkspur_check_failing > 0
+        for: 5m
+        labels: { severity: warn }
+        annotations:
+          summary: The node's check "{{ $labels.check }}" fails. Its log says what to change, and so does `larkspurd doctor`.

@@ -7,6 +7,7 @@
 //! |---|---|
 //! | [`json`], `error` | how values are written in JSON and TOML, and why a process fails |
 //! | [`runtime`], `compute` | the event loop, the UDP socket, and the threads for disks and computation |
+//! | `nat`, [`finding`] | where peers can reach this machine, and what a check of it has found |
 //! | `decisions`, `state`, `disk_watch` | what a process knows of the chain, its machine and its disk |
 //! | [`listener`] | the accept loop, TLS and uploads, for every TCP port |
 //! | [`discovery`] | peers, from one boot address |
@@ -23,10 +24,12 @@ mod decisions;
 pub mod discovery;
 mod disk_watch;
 mod error;
+pub mod finding;
 pub mod gateway;
 pub mod json;
 pub mod listener;
 mod metrics;
+mod nat;
 pub mod operator;
 pub mod runtime;
 mod state;

@@ -18,6 +18,7 @@ use prometheus::{
 };
 
 use crate::confirmation::Confirmation;
+use crate::finding::Check;
 use crate::gateway::retrieval::keeper::ArchiveStatus;
 use crate::json::reason_name;
 use crate::runtime::Observer;
@@ -37,6 +38,8 @@ pub(crate) struct Gauges {
     /// The first slot whose version of the protocol this program lacks.
     pub upgrade_by_slot: Option<u64>,
     pub outlook: Option<Outlook>,
+    /// The name of each check that a node makes of itself, and whether it fails.
+    pub failing: [(&'static str, bool); Check::ALL.len()],
     pub disk_failing: bool,
     pub slot: Option<u64>,
     pub peers: usize,
@@ -164,6 +167,7 @@ impl Metrics {
         now.flags("abstaining", "cause", &causes, "Why the node cannot decide the next slot.");
         let help = "Whether the chain has named a version of the protocol that this program lacks.";
         now.gauge("upgrade_needed", gauges.upgrade_by_slot.is_some().into(), help);
+        now.flags("check_failing", "check", &gauges.failing, "What `doctor` would say to change.");
         now.gauge("disk_failing", gauges.disk_failing.into(), "Whether the disk is failing.");
         now.gauge("latest_slot", gauges.slot.unwrap_or(0) as usize, "The last slot announced.");
         now.gauge("peers", gauges.peers, "Peers whose address is checked.");

@@ -4,21 +4,24 @@
 //! read, and wait for changes. Readers hold the lock only to copy something out, so they cannot
 //! delay a verdict. Nothing here is the record: the verdicts are copies of what the log has synced.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_protocol::readiness::Abstention;
 use larkspur_protocol::{
-    AddressBook, Backlog, Decision, DiskError, DiskReply, Event, EventKind, Ground, HeaderId,
-    Input, NOTICE, Output, RETENTION, SLOT, SlotInfo, SyncedVerdict, Time, ValidatorSet, Verdict,
-    Vote,
+    AddressBook, Addresses, Backlog, Decision, DiskError, DiskReply, DiskRequest, Event, EventKind,
+    Ground, HeaderId, Input, NOTICE, Output, RETENTION, SLOT, SlotInfo, SyncedVerdict, Time,
+    Validator, ValidatorSet, Verdict, Vote,
 };
 use tokio::sync::{broadcast, watch};
 use tokio::time::Instant;
 
 use crate::confirmation::Confirmation;
 use crate::decisions::{Contradiction, Decisions};
+use crate::finding::{Check, Finding};
+use crate::nat::Location;
 use crate::runtime::{Observer, system_time};
 
 /// How long after its start a slot is remembered: a little longer than it is served.
@@ -47,6 +50,19 @@ pub(crate) struct Outlook {
     pub abstention: Option<Abstention>,
 }
 
+/// What a machine knows of its own addresses, and of its peers beyond where it sends to them.
+#[derive(Debug, Default)]
+pub(crate) struct Standing {
+    /// Its addresses, with whatever more peers than can be colluding agree on.
+    pub addresses: Addresses,
+    /// The peers in its view that have not said that they reach it where it now is.
+    pub untold: BTreeSet<Validator>,
+    /// How many times a peer has said that it does.
+    pub answers: u64,
+    /// The addresses that peers have named in their other IP family.
+    pub second_addresses: AddressBook,
+}
+
 /// What a process knows of the chain and of its own machine, as of one moment.
 #[derive(Debug, Default)]
 pub(crate) struct Snapshot {
@@ -60,12 +76,22 @@ pub(crate) struct Snapshot {
     /// Whether `confirmations` has those of earlier runs. Only a node's ever does.
     pub has_earlier_confirmations: bool,
     pub decisions: Decisions,
+    /// When each verdict of this run was handed to the disk, by slot.
+    written_at: BTreeMap<u64, Time>,
     /// When each verdict of this run was synced, by slot.
     pub synced_at: BTreeMap<u64, Time>,
     /// When each decision was first heard, by slot.
     pub decided_at: BTreeMap<u64, Time>,
     /// A recent copy of the validated part of the view.
     pub peers: Arc<AddressBook>,
+    /// A copy that was taken together with `peers`.
+    pub standing: Arc<Standing>,
+    /// Where the machine has been told that it is.
+    pub location: Location,
+    /// The member's signed record as text, if it runs discovery.
+    pub record: Option<String>,
+    /// The latest finding of each check that a running node makes of itself.
+    pub findings: BTreeMap<Check, Finding>,
     /// Whether a node can decide the next slot. `None` until it has joined, and for a builder.
     pub outlook: Option<Outlook>,
     /// The custody that a node has yet to restore. `None` until it has joined, and for a builder.
@@ -126,6 +152,28 @@ impl Snapshot {
     /// The ground of the node's verdict on `slot`, if it has one that says "available".
     pub fn ground_of(&self, slot: u64) -> Option<Ground> {
         self.verdicts.get(&slot)?.ground()
+    }
+
+    /// Where the member is, with any IP address that it was not told filled in from its standing.
+    pub fn own_addresses(&self) -> Addresses {
+        let fill_in = |given: SocketAddr| match self.standing.addresses.like(given) {
+            Some(agreed) if given.ip().is_unspecified() => {
+                SocketAddr::new(agreed.ip(), given.port())
+            }
+            _ => given,
+        };
+        self.location.protocol.iter().map(fill_in).collect()
+    }
+
+    /// The latest finding of each check, in order.
+    pub fn findings(&self) -> Vec<Finding> {
+        self.findings.values().cloned().collect()
+    }
+
+    /// How long the disk took over each of the last `count` verdicts.
+    pub fn sync_times(&self, count: usize) -> Vec<Duration> {
+        let time = |(slot, synced): (_, &Time)| Some(synced.since(*self.written_at.get(slot)?));
+        self.synced_at.iter().rev().take(count).filter_map(time).collect()
     }
 
     /// The validator set that the chain has named for `slot`.
@@ -228,6 +276,11 @@ impl NodeState {
         self.notices.subscribe()
     }
 
+    /// Changes the snapshot. `change` holds a lock that the machine needs, so it must be quick.
+    pub fn update(&self, change: impl FnOnce(&mut Snapshot)) {
+        self.snapshot.send_modify(change);
+    }
+
     pub fn set_peers(&self, mut peers: Arc<AddressBook>) {
         self.snapshot.send_modify(|snapshot| std::mem::swap(&mut snapshot.peers, &mut peers));
     }
@@ -316,11 +369,13 @@ impl Observer for NodeState {
         }
     }
 
-    fn output(&mut self, _: Time, output: &Output) {
+    fn output(&mut self, now: Time, output: &Output) {
         if let Output::Vote(vote) = output {
             tracing::info!(slot = vote.slot, available = vote.available.is_some(), "voted");
             self.snapshot.send_modify(|snapshot| keep(&mut snapshot.votes, vote.slot, **vote));
             _ = self.notices.send(Notice::Vote(**vote));
+        } else if let Output::Disk(DiskRequest::RecordVerdict(verdict)) = output {
+            self.update(|snapshot| keep(&mut snapshot.written_at, verdict.slot, now));
         } else if let Output::Event(Event { kind: EventKind::Backlog(backlog), .. }) = output {
             self.set_backlog(*backlog);
         } else if let Output::Event(event) = output

@@ -148,7 +148,7 @@ impl ValidatorSet {
     }
 
     /// The key of a member, or of a builder that the set names.
-    pub(crate) fn named_key(&self, number: Validator) -> Option<&PublicKey> {
+    pub fn named_key(&self, number: Validator) -> Option<&PublicKey> {
         let builder = || self.builders.binary_search_by_key(&number, |it| it.validator).ok();
         self.key(number).or_else(|| Some(&self.builders[builder()?].key))
     }

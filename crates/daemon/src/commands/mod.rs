@@ -1,6 +1,7 @@
 //! The subcommands, one to a file. Each has an `Arguments` type and a `run` function.
 
 mod begin_ledger;
+mod doctor;
 mod get;
 mod keygen;
 mod node;
@@ -28,6 +29,8 @@ pub enum Command {
     Gateway(node::Arguments),
     /// Say, once for each archive, from which slot on its gateways answer
     BeginLedger(begin_ledger::Arguments),
+    /// Check a node's configuration against the real world, and say what to change
+    Doctor(doctor::Arguments),
     /// Check, offline, a proof that a payload was published
     Verify(verify::Arguments),
     /// Make a secret key
@@ -45,6 +48,7 @@ impl Command {
             Self::Builder(arguments) => node::run(arguments, run_builder, connect),
             Self::Gateway(arguments) => node::run(arguments, run_gateway, connect),
             Self::BeginLedger(arguments) => begin_ledger::run(arguments),
+            Self::Doctor(arguments) => doctor::run(arguments),
             Self::Verify(arguments) => verify::run(arguments),
             Self::Keygen(arguments) => keygen::run(arguments),
         }

@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 
 use super::public::About;
 use crate::bundle::Digest;
+use crate::finding::Finding;
 use crate::gateway::{Commitment, root_cause};
 use crate::json::{ContactJson, SlotJson, ValidatorSetJson};
 
@@ -88,6 +89,11 @@ impl Client {
     /// The node's description of itself.
     pub fn about(&self) -> Result<About, ClientError> {
         self.json("/v1/node")
+    }
+
+    /// What the node's checks of itself have found.
+    pub fn checks(&self) -> Result<Vec<Finding>, ClientError> {
+        self.json("/v1/checks")
     }
 
     /// The peers that the node knows of.

@@ -138,6 +138,25 @@ paths:
         "200":
           description: This node.
           content: { application/json: { schema: { $ref: "#/components/schemas/About" } } }
+  /v1/checks:
+    get:
+      tags: [node]
+      operationId: checks
+      summary: What this node's checks of itself have found
+      responses:
+        "200":
+          description: The latest finding of each check that has been made. `larkspurd doctor` shows them.
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  type: object
+                  required: [check, outcome, message]
+                  properties:
+                    check: { enum: [reachable, clock, uplink, downlink, disk, grounds] }
+                    outcome: { enum: [passed, failed, unknown] }
+                    message: { type: string, description: "What was seen, and after a failure what to change." }
   /v1/peers:
     get:
       tags: [node]

@@ -15,12 +15,13 @@ use axum::routing::get;
 use axum::{Json, Router};
 use futures_util::stream;
 use larkspur_protocol::readiness::{Abstention, can_reach_custodians};
-use larkspur_protocol::{DiskError, Identity, SlotInfo};
+use larkspur_protocol::{Contact, DiskError, Identity, SlotInfo, Validator};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::bundle::OfferServer;
 use crate::disk_watch::DiskWatch;
+use crate::finding::{Check, Finding, Outcome};
 use crate::gateway::Gateway;
 use crate::gateway::retrieval::keeper::ArchiveStatus;
 use crate::json::{ContactJson, Decimal, FIRST_VERSION, Hex, IdentityJson, NetworkJson, SlotJson};
@@ -48,7 +49,9 @@ pub struct About {
 
 /// The parts of a node that these routes report on.
 pub(crate) struct Parts {
+    /// The node's description, but for its contact and its record, which can change.
     pub about: About,
+    pub validator: Option<Validator>,
     pub state: NodeState,
     pub metrics: Arc<Metrics>,
     pub disk: Option<DiskWatch>,
@@ -63,7 +66,8 @@ pub(crate) fn routes(parts: Parts) -> Router {
         .route("/health", get(health))
         .route("/metrics", get(metrics))
         .route("/openapi.yaml", get((yaml, include_str!("openapi.yaml"))))
-        .route("/v1/node", get(Json(parts.about.clone())))
+        .route("/v1/node", get(about))
+        .route("/v1/checks", get(checks))
         .route("/v1/peers", get(peers))
         .route("/v1/slots/{slot}", get(slot))
         .route("/v1/slots/{slot}/validators", get(validators))
@@ -137,6 +141,10 @@ impl Parts {
             ready: unready.is_none(),
             upgrade_by_slot: self.state.read(|it| it.unknown_set().map(|set| set.first_slot())),
             outlook: self.state.read(|snapshot| snapshot.outlook),
+            failing: Check::ALL.map(|check| {
+                let outcome = self.state.read(|it| it.findings.get(&check).map(|it| it.outcome));
+                (check.name(), outcome == Some(Outcome::Failed))
+            }),
             disk_failing: matches!(unready, Some(Unready::Disk(_))),
             slot,
             peers,
@@ -188,6 +196,17 @@ async fn health(State(parts): State<Arc<Parts>>) -> impl IntoResponse {
 
 async fn metrics(State(parts): State<Arc<Parts>>) -> impl IntoResponse {
     ([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], parts.metrics.render(parts.gauges()))
+}
+
+async fn about(State(parts): State<Arc<Parts>>) -> Json<About> {
+    let (addresses, record) = parts.state.read(|it| (it.own_addresses(), it.record.clone()));
+    let address = addresses.iter().next().unwrap_or(([0; 4], 0).into());
+    let contact = parts.validator.map(|validator| Contact { validator, address }.into());
+    Json(About { contact, record, ..parts.about.clone() })
+}
+
+async fn checks(State(parts): State<Arc<Parts>>) -> Json<Vec<Finding>> {
+    Json(parts.state.read(Snapshot::findings))
 }
 
 async fn peers(State(parts): State<Arc<Parts>>) -> impl IntoResponse {

@@ -1,39 +1,39 @@
 //! Asking another node where validators are, in discv5's `TALKREQ`.
 //!
-//! - The question is up to forty validators' numbers (4 bytes each, little-endian).
-//! - The answer is a contact for each of them whose address the node has validated.
+//! - The question is up to forty validators' numbers (4 bytes each, little-endian). A node
+//!   with one IP family adds a byte, 4 or 6.
+//! - The answer is a contact for each of them whose address the node has validated. If that is
+//!   in the wrong family, it is the one that the validator has named in the other.
 //!
-//! Invariant: one question is one exchange, and nothing follows from its answer but challenges to
+//! Invariant: one question is one exchange, and nothing follows from its answer but hellos to
 //! the validators that were asked about. So a peer can waste a question, and no more.
 
-use std::time::Duration;
-
-use discv5::{Discv5, Enr, Event, NodeContact, TalkRequest};
+use discv5::Enr;
 use larkspur_protocol::wire::{Cursor, put_contact};
-use larkspur_protocol::{Contact, Validator};
-use tokio::sync::mpsc::Receiver;
-use tokio::time::{sleep, timeout};
+use larkspur_protocol::{Addresses, Contact, Validator};
 
-use crate::runtime::system_time;
+use super::service::Service;
 use crate::state::NodeState;
 
-const PROTOCOL: &[u8] = b"larkspur/peers/2";
+pub(super) const PROTOCOL: &[u8] = b"larkspur/peers/2";
 /// As many contacts as fit a discv5 packet.
 pub(super) const QUESTION_MAX: usize = 40;
-/// How long an answer is waited for: a handshake and a retry.
-const PATIENCE: Duration = Duration::from_secs(3);
-/// The least time between two answers. It keeps them under 2 Mbit/s.
-const ANSWER_GAP: Duration = Duration::from_millis(3);
 
-/// Where `informant` says that the `wanted` validators are. An error is an empty answer.
-pub(super) async fn ask(service: &Discv5, informant: Enr, wanted: &[Validator]) -> Vec<Contact> {
+/// Where `informant` says that the `wanted` validators are, for a node with the addresses `own`.
+/// An error is an empty answer.
+pub(super) async fn ask(
+    service: &Service,
+    informant: &Enr,
+    wanted: &[Validator],
+    own: Addresses,
+) -> Vec<Contact> {
     assert!(wanted.len() <= QUESTION_MAX);
-    let Ok(peer) = NodeContact::try_from_enr(informant, service.ip_mode()) else {
-        return Vec::new();
-    };
-    let question = wanted.iter().flat_map(|validator| validator.0.to_le_bytes()).collect();
-    let answer = timeout(PATIENCE, service.talk_req(peer, PROTOCOL.into(), question)).await;
-    relevant(&answer.ok().and_then(Result::ok).unwrap_or_default(), wanted)
+    let mut question: Vec<_> =
+        wanted.iter().flat_map(|validator| validator.0.to_le_bytes()).collect();
+    if let [only] = own.iter().collect::<Vec<_>>()[..] {
+        question.push(if only.is_ipv4() { 4 } else { 6 });
+    }
+    relevant(&service.talk(informant, PROTOCOL, question).await.unwrap_or_default(), wanted)
 }
 
 /// The first contact that `answer` has for each of `wanted`.
@@ -43,26 +43,18 @@ fn relevant(answer: &[u8], wanted: &[Validator]) -> Vec<Contact> {
     wanted.iter().filter_map(first).collect()
 }
 
-/// Answers other nodes' questions until the service ends.
-pub(super) async fn serve(mut events: Receiver<Event>, state: NodeState) {
-    while let Some(event) = events.recv().await {
-        // A request that is dropped is answered with nothing.
-        if let Event::TalkRequest(request) = event
-            && let Some(answer) = answer(&request, &state)
-        {
-            _ = request.respond(answer);
-            sleep(ANSWER_GAP).await;
-        }
-    }
-}
-
-fn answer(request: &TalkRequest, state: &NodeState) -> Option<Vec<u8>> {
-    let (numbers, _) = (request.protocol() == PROTOCOL).then(|| request.body().as_chunks())?;
-    let peers = state.read(|it| (!it.is_deciding(system_time())).then(|| it.peers.clone()))?;
+/// The answer to another node's `question`.
+pub(super) fn answer(question: &[u8], state: &NodeState) -> Vec<u8> {
+    let (numbers, family) = question.as_chunks();
+    let (peers, standing) = state.read(|it| (it.peers.clone(), it.standing.clone()));
+    let is_usable = |it: &&Contact| family != if it.address.is_ipv4() { [6] } else { [4] };
+    let find = |peer| {
+        peers.get(peer).into_iter().chain(standing.second_addresses.get(peer)).find(is_usable)
+    };
     let wanted = numbers.iter().take(QUESTION_MAX).map(|&it| Validator(u32::from_le_bytes(it)));
     let mut answer = Vec::new();
-    wanted.filter_map(|it| peers.get(it)).for_each(|contact| put_contact(&mut answer, contact));
-    Some(answer)
+    wanted.filter_map(find).for_each(|contact| put_contact(&mut answer, contact));
+    answer
 }
 
 #[cfg(test)]

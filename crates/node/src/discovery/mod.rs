@@ -3,38 +3,41 @@
 //! A view needs most of the network, and a discv5 table has a few hundred nodes at best. So discv5
 //! finds the first peers by their [`record`]s, and those are asked about the rest (`exchange`). The
 //! chain says who the validators are, so a node knows exactly whom it lacks. In each *sweep* it
-//! asks about all of those, a few at a time, each question to another peer drawn at random.
+//! asks about all of those, a few at a time, each question to another peer drawn at random. The same
+//! port lets other nodes measure themselves against this one (`probe`).
 //!
 //! Invariants:
 //! - Nothing waits for a peer, and no peer chooses what is asked next or of whom. One that is slow,
 //!   silent or lying costs the questions that fell to it, which the next sweep asks of others.
 //! - All that is learned is unverified, and so are the addresses of the node's last run. The machine
-//!   challenges each, under the key that the chain has named, before it counts on a peer.
-//! - No question is asked or answered, and nothing is passed on, while a slot is being decided.
+//!   proves each, under the key that the chain has named, before it counts on a peer.
+//! - No such question is asked or answered, and nothing is passed on, while a slot is being decided.
 
 mod exchange;
+mod probe;
 pub mod record;
+mod service;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use discv5::{ConfigBuilder, Discv5, Enr, Event, ListenConfig};
+use discv5::{Enr, Event};
 use enr::NodeId;
-use larkspur_protocol::{AddressBook, Contact, Input, Validator};
+use larkspur_protocol::{AddressBook, Addresses, Contact, Input, Validator};
 use rand::seq::SliceRandom;
-use tokio::net::UdpSocket;
 use tokio::sync::mpsc::Receiver;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use self::exchange::QUESTION_MAX;
-use crate::error::InvalidSetting;
-use crate::runtime::InputSender;
+use self::probe::Helper;
+pub(crate) use self::probe::{Direction, Skew};
+pub(crate) use self::service::{Service, Sockets};
+use crate::runtime::{InputSender, system_time};
 use crate::state::{NodeState, Snapshot};
 
-/// The least time between two questions. It keeps the challenges that follow under 1 Mbit/s.
+/// The least time between two questions. It keeps the hellos that follow under 1 Mbit/s.
 const QUESTION_GAP: Duration = Duration::from_millis(20);
 /// The peers that a sweep asks even if one question would do. Where a third are honest, all eight
 /// are useless once in 25 sweeps.
@@ -46,10 +49,13 @@ const VIEW_SHARE_CONTENT: f64 = 0.9;
 /// The longest time between sweeps while the view is thin.
 const SWEEP_GAP_THIN: Duration = Duration::from_secs(12);
 
+/// The least time between two answers. It keeps them under 2 Mbit/s.
+const ANSWER_GAP: Duration = Duration::from_millis(3);
+
 /// What discovery needs of its node.
 pub(crate) struct Discovery {
-    pub seed: [u8; 32],
-    pub contact: Contact,
+    pub me: Validator,
+    pub service: Arc<Service>,
     /// Where the validators were in the node's last run.
     pub remembered: Arc<AddressBook>,
     pub state: NodeState,
@@ -57,43 +63,53 @@ pub(crate) struct Discovery {
 }
 
 impl Discovery {
-    /// Starts to listen and to search, and gives this node's record as text.
-    pub async fn start(
-        self,
-        listen: SocketAddr,
-        boot: &[String],
-    ) -> Result<String, InvalidSetting> {
-        let boot: Result<Vec<Enr>, _> = boot.iter().map(|text| text.parse()).collect();
-        let boot = boot.map_err(|error| InvalidSetting::new("discovery.boot", error))?;
-        let (service, events) = self.listen(listen).await.map_err(|error| {
-            InvalidSetting::new("discovery.listen", format_args!("{listen}: {error}"))
-        })?;
-        let record = service.local_enr().to_base64();
-        tokio::spawn(exchange::serve(events, self.state.clone()));
-        tokio::spawn(Arc::new(self).search(Arc::new(service), boot));
-        Ok(record)
+    /// Signs this node's record, and starts to answer `events` and to search from `boot`.
+    pub fn start(self, events: Receiver<Event>, boot: Vec<Enr>) {
+        let this = Arc::new(self);
+        let published = this.publish();
+        tokio::spawn(this.clone().republish(published));
+        tokio::spawn(this.clone().serve(events));
+        tokio::spawn(this.search(boot));
     }
 
-    async fn listen(&self, address: SocketAddr) -> std::io::Result<(Discv5, Receiver<Event>)> {
-        let socket = Arc::new(UdpSocket::bind(address).await?);
-        let key = record::key(&self.seed);
-        let record = record::sign(&key, &self.contact, socket.local_addr()?.port());
-        let (ipv4, ipv6) =
-            if address.is_ipv4() { (Some(socket), None) } else { (None, Some(socket)) };
-        let config = ConfigBuilder::new(ListenConfig::FromSockets { ipv4, ipv6 })
-            .table_filter(|record| record::contact(record).is_some())
-            .disable_report_discovered_peers()
-            .disable_enr_update()
-            .build();
-        let failed = |error: discv5::Error| std::io::Error::other(error.to_string());
-        let mut service = Discv5::new(record, key, config).map_err(std::io::Error::other)?;
-        service.start().await.map_err(failed)?;
-        let events = service.event_stream().await.map_err(failed)?;
-        Ok((service, events))
+    /// Signs a record of where this node is now, and gives the addresses that went into it.
+    fn publish(&self) -> [Addresses; 2] {
+        let [protocol, discovery] = self.state.read(addresses_of);
+        let record = self.service.publish(self.me, protocol, discovery);
+        self.state.update(|snapshot| snapshot.record = Some(record));
+        [protocol, discovery]
     }
 
-    /// Sweeps for ever, and sooner whenever the chain names new validators or this builder.
-    async fn search(self: Arc<Self>, service: Arc<Discv5>, boot: Vec<Enr>) {
+    async fn republish(self: Arc<Self>, mut published: [Addresses; 2]) {
+        loop {
+            self.state.wait_for(|it| (addresses_of(it) != published).then_some(())).await;
+            published = self.publish();
+        }
+    }
+
+    /// Answers other nodes until the service ends. A request that is dropped gets an empty answer.
+    async fn serve(self: Arc<Self>, mut events: Receiver<Event>) {
+        let mut helper = Helper::new();
+        while let Some(event) = events.recv().await {
+            let Event::TalkRequest(request) = event else { continue };
+            let (body, is_busy) =
+                (request.body(), self.state.read(|it| it.is_deciding(system_time())));
+            let (answer, is_spaced) = match request.protocol() {
+                exchange::PROTOCOL if !is_busy => (Some(exchange::answer(body, &self.state)), true),
+                probe::PROTOCOL => (helper.answer(body, is_busy), !Helper::is_load(body)),
+                _ => continue,
+            };
+            let Some(answer) = answer else { continue };
+            _ = request.respond(answer);
+            if is_spaced {
+                sleep(ANSWER_GAP).await;
+            }
+        }
+    }
+
+    /// Sweeps for ever, and sooner whenever there is [news](Self::news).
+    async fn search(self: Arc<Self>, boot: Vec<Enr>) {
+        let service = &self.service.discv5;
         let (shortest, longest) = SWEEP_GAPS;
         let (mut gap, mut known, mut informants) = (shortest, 0, BTreeMap::new());
         let mut lookup: Option<JoinHandle<_>> = None;
@@ -105,7 +121,7 @@ impl Discovery {
             if lookup.as_ref().is_none_or(JoinHandle::is_finished) {
                 lookup = Some(tokio::spawn(service.find_node(NodeId::random())));
             }
-            self.sweep(&service, &boot, &mut informants).await;
+            self.sweep(&boot, &mut informants).await;
             sleep(shortest).await;
             let has_news =
                 self.state.wait_for(|snapshot| (self.news(snapshot) != news).then_some(()));
@@ -123,31 +139,25 @@ impl Discovery {
     }
 
     /// The newest validator set, and the newest slot that this member builds. Peers answer only
-    /// those whom the chain has named, so either may make a sweep worth while.
-    fn news(&self, snapshot: &Snapshot) -> [Option<u64>; 2] {
+    /// those whom the chain has named, so either may make a sweep worth while. So may a move.
+    fn news(&self, snapshot: &Snapshot) -> ([Option<u64>; 2], Addresses) {
         let mut slots = snapshot.slots.values().rev();
-        let own = slots.find(|info| info.builder.validator == self.contact.validator);
-        [snapshot.sets.keys().next_back().copied(), own.map(|info| info.slot)]
+        let own = slots.find(|info| info.builder.validator == self.me);
+        let named = [snapshot.sets.keys().next_back().copied(), own.map(|info| info.slot)];
+        (named, snapshot.location.protocol)
     }
 
     /// Looks for every validator that the view lacks.
     ///
     /// Anybody can make records by the thousand, so `informants` keeps one for each validator, and
     /// only if it names the address that the validator has proven.
-    async fn sweep(
-        self: &Arc<Self>,
-        service: &Arc<Discv5>,
-        boot: &[Enr],
-        informants: &mut BTreeMap<Validator, Enr>,
-    ) {
+    async fn sweep(self: &Arc<Self>, boot: &[Enr], informants: &mut BTreeMap<Validator, Enr>) {
         let (peers, mut missing, mut unverified) = (self.peers(), self.missing(), Vec::new());
         informants.retain(|&validator, _| peers.get(validator).is_some());
-        for record in service.table_entries_enr() {
-            match record::contact(&record) {
-                Some(it) if peers.get(it.validator) == Some(&it) => {
-                    informants.insert(it.validator, record);
-                }
-                contact => unverified.extend(contact),
+        for record in self.service.discv5.table_entries_enr() {
+            match record::contacts(&record).find(|it| peers.get(it.validator) == Some(it)) {
+                Some(it) => _ = informants.insert(it.validator, record),
+                None => unverified.extend(record::contacts(&record)),
             }
         }
         unverified.extend(missing.iter().filter_map(|&validator| self.remembered.get(validator)));
@@ -166,33 +176,45 @@ impl Discovery {
         let questions = missing.chunks(QUESTION_MAX).cycle().take(count);
         for (wanted, informant) in questions.zip(asked.into_iter().cycle()) {
             self.state.wait_until_idle().await;
-            let (this, service, wanted) = (self.clone(), service.clone(), wanted.to_vec());
+            let (this, wanted) = (self.clone(), wanted.to_vec());
             tokio::spawn(async move {
-                this.pass_on(&exchange::ask(&service, informant, &wanted).await).await;
+                let own = this.state.read(|snapshot| snapshot.location.protocol);
+                this.pass_on(&exchange::ask(&this.service, &informant, &wanted, own).await).await;
             });
             sleep(QUESTION_GAP).await;
         }
     }
 
-    /// The validators of the last hour and of the future that are not in the view.
+    /// The validators of the last hour and of the future that this node is not settled with.
     fn missing(&self) -> Vec<Validator> {
-        let (peers, sets) =
-            self.state.read(|snapshot| (snapshot.peers.clone(), snapshot.sets.clone()));
+        let (sets, is_unsettled) =
+            (self.state.read(|snapshot| snapshot.sets.clone()), self.unsettled());
         let all: BTreeSet<_> = sets.values().flat_map(|set| set.numbers()).copied().collect();
-        let is_missing = |&it: &Validator| it != self.contact.validator && peers.get(it).is_none();
-        all.into_iter().filter(is_missing).collect()
+        all.into_iter().filter(|&it| it != self.me && is_unsettled(it)).collect()
     }
 
-    /// Has the machine challenge each of `contacts` that is not in the view.
+    /// Has the machine try each of `contacts` that it is not settled with.
     async fn pass_on(&self, contacts: &[Contact]) {
         self.state.wait_until_idle().await;
-        let peers = self.peers();
-        for contact in contacts.iter().filter(|it| peers.get(it.validator).is_none()) {
+        let is_unsettled = self.unsettled();
+        for contact in contacts.iter().filter(|it| is_unsettled(it.validator)) {
             _ = (self.send_input)(Input::Peer(*contact));
         }
+    }
+
+    /// Tells whether a validator is not in the view, or has not answered since this node moved. In
+    /// the second case it may have moved too.
+    fn unsettled(&self) -> impl Fn(Validator) -> bool + use<> {
+        let (peers, standing) = self.state.read(|it| (it.peers.clone(), it.standing.clone()));
+        move |peer| peers.get(peer).is_none() || standing.untold.contains(&peer)
     }
 
     fn peers(&self) -> Arc<AddressBook> {
         self.state.read(|snapshot| snapshot.peers.clone())
     }
+}
+
+/// The addresses for a record: those of the protocol's port, and those of discovery's.
+fn addresses_of(snapshot: &Snapshot) -> [Addresses; 2] {
+    [snapshot.own_addresses(), snapshot.location.discovery]
 }

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use larkspur_protocol::{Contact, Input};
+use larkspur_protocol::{Input, Validator};
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
@@ -58,7 +58,7 @@ pub(super) async fn heed_decisions(offers: Arc<OfferServer>, state: NodeState) {
 /// alone the slots that the chain had announced, and those that had begun, when this run started.
 /// Either rule is enough while the other's source, the chain's client or the clock, is wrong.
 pub(super) async fn publish(
-    me: Contact,
+    me: Validator,
     offers: Arc<OfferServer>,
     state: NodeState,
     send_input: InputSender,
@@ -69,7 +69,7 @@ pub(super) async fn publish(
         let next = state.wait_for(|snapshot| {
             started_at = started_at.min(system_time());
             let mut ahead = snapshot.slots.range(first..).map(|(_, info)| info);
-            ahead.find(|it| it.start > started_at && it.builder.validator == me.validator).cloned()
+            ahead.find(|it| it.start > started_at && it.builder.validator == me).cloned()
         });
         let info = next.await;
         sleep(info.start.since(system_time())).await;

@@ -10,7 +10,7 @@ use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use axum::middleware::{self, Next};
 use axum::response::Response;
-use larkspur_protocol::{Contact, Identity, Network};
+use larkspur_protocol::{Identity, Network, Validator};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
@@ -76,12 +76,11 @@ impl Server {
 
 impl Frontend<'_> {
     /// Follows the chain and serves HTTP on the current runtime, until a signal calls `stop`.
-    /// A gateway that is not a validator has no job, contact or discovery record.
+    /// A gateway that is not a validator has no job and no number.
     pub fn serve(
         &self,
         job: Option<&Job>,
-        contact: Option<Contact>,
-        record: Option<String>,
+        validator: Option<Validator>,
         stop: impl FnOnce() + Send + 'static,
     ) -> Result<Server, RunError> {
         let listen = self.config.http.listen;
@@ -89,7 +88,7 @@ impl Frontend<'_> {
             .map_err(|it| InvalidSetting::new("http.listen", format!("{listen}: {it}")))?;
         let (tls, address) = (access::tls(&self.config.http)?, listener.local_addr()?);
         let gateway = self.config.gateway.enabled.then(|| self.start_gateway()).transpose()?;
-        let routes = self.routes(job, gateway.clone(), contact, record)?;
+        let routes = self.routes(job, gateway.clone(), validator)?;
         let routes = routes.merge(self.follow_chain(gateway)?);
         tokio::spawn(versions::warn_of_upgrade(self.state.clone()));
         let closing = on_signal(stop)?;
@@ -127,8 +126,7 @@ impl Frontend<'_> {
         &self,
         job: Option<&Job>,
         gateway: Option<Arc<Gateway>>,
-        contact: Option<Contact>,
-        record: Option<String>,
+        validator: Option<Validator>,
     ) -> Result<Router, InvalidSetting> {
         let (config, state, metrics) = (self.config, self.state.clone(), self.metrics.clone());
         let keys = access::api_keys(&config.gateway, &config.http)?;
@@ -138,9 +136,9 @@ impl Frontend<'_> {
         let page = gateway.clone().map(|gateway| api::page::routes(gateway, state.clone()));
         let about = About {
             network: config.network,
-            contact: contact.map(Into::into),
+            contact: None,
             key: Hex(self.me.key.0),
-            record,
+            record: None,
             dev_chain: if let Chain::Dev(address) = config.chain { Some(address) } else { None },
             payload_bytes_max: Decimal(payload_bytes_max(Network::from(config.network).side)),
         };
@@ -149,7 +147,7 @@ impl Frontend<'_> {
             Some(Job::Builder(offers)) => (None, Some(offers.clone())),
             None => (None, None),
         };
-        let parts = Parts { about, state, metrics, disk, gateway, offers };
+        let parts = Parts { about, validator, state, metrics, disk, gateway, offers };
         Ok(api::public::routes(parts)
             .merge(alt_da.unwrap_or_default())
             .merge(page.unwrap_or_default()))

@@ -57,7 +57,7 @@ pub fn run_gateway(config: &Config, feed: Option<&dyn ChainFeed>) -> Result<(), 
         }),
     };
     threads.block_on(async {
-        let server = frontend.serve(None, None, None, || ())?;
+        let server = frontend.serve(None, None, || ())?;
         for url in &config.gateway.nodes {
             tokio::spawn(learn_peers(url.clone(), state.clone()));
         }

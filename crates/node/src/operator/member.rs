@@ -3,27 +3,30 @@
 //! The machine has the main thread, as it has in a devnet. HTTP, the chain's feed and discovery run
 //! on two other threads, and learn what the machine does from the [`NodeState`].
 
-use std::net::SocketAddr;
+use std::io;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use discv5::Enr;
 use larkspur_protocol::capacity::holdable_bytes;
 use larkspur_protocol::{
-    AddressBook, Builder, Contact, Endpoint, Identity, Keys, Network, Node, NodeSettings, Role,
+    AddressBook, Addresses, Builder, Endpoint, Identity, Keys, Network, Node, NodeSettings, Role,
     SecretKey, Setup, Validator, View,
 };
 use larkspur_store::{RealFolder, Store};
 
 use super::capacity::Duty;
 use super::chain_feed::ChainFeed;
+use super::checkup::Watch;
 use super::config::{Config, Link};
 use super::frontend::{Frontend, Job, Server};
 use super::versions::PeerVersions;
-use super::{access, capacity, duties, log, outlook, peers};
+use super::{access, capacity, duties, location, log, outlook, peers};
 use crate::bundle::OfferServer;
-use crate::discovery::Discovery;
+use crate::discovery::{Discovery, Service, Sockets};
 use crate::error::{InvalidSetting, RunError};
 use crate::metrics::{Meter, Metrics};
+use crate::nat::Locator;
 use crate::runtime::{Handle, InputSender, KeyAgreement, Runtime, Udp};
 use crate::state::NodeState;
 use crate::{confirmation, disk_watch};
@@ -83,7 +86,7 @@ struct Member<'a> {
     network: Network,
     seed: [u8; 32],
     keys: Arc<SecretKey>,
-    contact: Contact,
+    validator: Validator,
     peers: Arc<AddressBook>,
     udp: Udp,
 }
@@ -93,17 +96,10 @@ impl<'a> Member<'a> {
         let seed = config.read_key()?;
         let (keys, network) = (Arc::new(SecretKey::from_seed(&seed)), config.network.into());
         let peers = Arc::new(peers::first_addresses(config)?);
-        let udp =
-            Udp::bind(config.link.listen).map_err(|it| InvalidSetting::new("link.listen", it))?;
-        let address = SocketAddr::new(config.link.ip(), udp.address()?.port());
+        let udp = Udp::bind(location::bindable(config.link.listen))
+            .map_err(|it| InvalidSetting::new("link.listen", it))?;
         let validator = config.validator.ok_or(InvalidSetting::new("validator", "is missing"))?;
-        if address.ip().is_unspecified() {
-            return Err(
-                InvalidSetting::new("link.public_ip", "is needed if `listen` has no IP").into()
-            );
-        }
-        let contact = Contact { validator: Validator(validator), address };
-        Ok(Self { config, feed, network, seed, keys, contact, peers, udp })
+        Ok(Self { config, feed, network, seed, keys, validator: Validator(validator), peers, udp })
     }
 
     fn run<R: Role + 'static>(
@@ -121,11 +117,14 @@ impl<'a> Member<'a> {
         let metrics = Arc::new(Metrics::new());
         state.set_peers(self.peers.clone());
         let duty = match job {
-            Job::Node(_) => Duty::Custodian(self.contact.validator),
+            Job::Node(_) => Duty::Custodian(self.validator),
             Job::Builder(_) => Duty::Builder,
         };
-        let server =
-            threads.block_on(self.start_services(runtime.handle(), &state, &metrics, job))?;
+        let sockets = location::discovery_sockets(self.config)?;
+        let (locator, addresses) = threads.block_on(self.locate(&state, &job, sockets.as_ref()))?;
+        let services =
+            self.start_services(runtime.handle(), &state, &metrics, job, (locator, sockets));
+        let server = threads.block_on(services)?;
         let watch = capacity::watch(state.clone(), self.network, self.config.link.rates(), duty);
         let (handle, (refuse, refusal)) = (runtime.handle(), mpsc::channel());
         threads.spawn(async move {
@@ -134,7 +133,7 @@ impl<'a> Member<'a> {
         });
 
         let agreement = KeyAgreement::start(self.keys.clone())?;
-        let mut machine = Endpoint::new(self.setup(), role);
+        let mut machine = Endpoint::new(self.setup(addresses), role);
         let mut observers = (
             ((self.feed, agreement), PeerVersions::default()),
             (state.clone(), Meter(metrics, state)),
@@ -151,12 +150,12 @@ impl<'a> Member<'a> {
         Ok(())
     }
 
-    fn setup(&self) -> Setup {
+    fn setup(&self, addresses: Addresses) -> Setup {
         Setup {
             network: self.network,
             keys: self.keys.clone(),
             me: self.identity(),
-            addresses: self.contact.address.into(),
+            addresses,
             view: View::new(self.peers.clone(), |_| true),
             link: self.config.link.rates(),
             secret: rand::random(),
@@ -164,7 +163,27 @@ impl<'a> Member<'a> {
     }
 
     fn identity(&self) -> Identity {
-        Identity { validator: self.contact.validator, key: self.keys.public() }
+        Identity { validator: self.validator, key: self.keys.public() }
+    }
+
+    /// Finds out where this member is. A builder must know, and stay there: the chain names its
+    /// address, and gateways reach it by TCP, which is not mapped.
+    async fn locate(
+        &self,
+        state: &NodeState,
+        job: &Job,
+        discovery: Option<&Sockets>,
+    ) -> Result<(Locator, Addresses), RunError> {
+        let (is_node, port) = (matches!(job, Job::Node(_)), discovery.map(|sockets| sockets.port));
+        let maps_ports = is_node && self.config.link.map_ports;
+        let mut locator = location::locator(self.config, self.udp.address()?, port, maps_ports);
+        let found = locator.locate().await;
+        if !is_node && !found.protocol.are_sure() {
+            let problem = "is needed by a builder that has no public address of its own";
+            return Err(InvalidSetting::new("link.public_ip", problem).into());
+        }
+        location::announce(state, found);
+        Ok((locator, found.protocol))
     }
 
     /// Starts all that runs beside the machine. A signal stops the machine and closes the server.
@@ -174,44 +193,56 @@ impl<'a> Member<'a> {
         state: &NodeState,
         metrics: &Arc<Metrics>,
         job: Job,
+        (locator, sockets): (Locator, Option<Sockets>),
     ) -> Result<Server, RunError> {
-        let Self { config, feed, contact, seed, .. } = *self;
+        let Self { config, feed, validator, seed, .. } = *self;
         let handle = machine.clone();
         let send_input: InputSender = Arc::new(move |input| handle.input(input));
-        let record = self.discover(state.clone(), send_input.clone()).await?;
+        let boot = config.discovery.boot_records()?;
+        let service = self.discover(sockets, &boot, state.clone(), send_input.clone()).await?;
+        let (link, watched) = (config.link, machine.clone());
+        let watch =
+            Watch { me: validator, link, machine: watched, state: state.clone(), service, boot };
+        tokio::spawn(watch.run());
         tokio::spawn(peers::track(machine.clone(), state.clone()));
         let (me, state, metrics) = (self.identity(), state.clone(), metrics.clone());
         let frontend = Frontend { config, feed, seed, me, state, metrics, send_input };
-        let server =
-            frontend.serve(Some(&job), Some(contact), record.clone(), move || machine.stop())?;
+        let server = frontend.serve(Some(&job), Some(validator), move || machine.stop())?;
         let Frontend { state, send_input, .. } = frontend;
+        let (addresses, record) = state.read(|it| (it.location.protocol, it.record.clone()));
         match job {
             Job::Node(_) => {
-                let (me, when) = (contact.validator, config.confirm.into());
+                let (me, when) = (validator, config.confirm.into());
                 tokio::spawn(confirmation::resume(me, when, state.clone(), send_input.clone()));
+                tokio::spawn(location::follow(locator, state.clone(), send_input.clone()));
                 tokio::spawn(duties::pass_on_decisions(state, send_input))
             }
             Job::Builder(offers) => {
                 tokio::spawn(duties::heed_decisions(offers.clone(), state.clone()));
-                tokio::spawn(duties::publish(contact, offers, state, send_input))
+                tokio::spawn(duties::publish(validator, offers, state, send_input))
             }
         };
-        let (validator, http) = (contact.validator.0, server.address);
-        tracing::info!(validator, udp = %contact.address, %http, record, "started");
+        let (validator, http) = (validator.0, server.address);
+        tracing::info!(validator, udp = %addresses, %http, record, "started");
         Ok(server)
     }
 
-    /// Starts discovery if it is wanted, and gives this node's record.
+    /// Starts discovery, if it has `sockets`.
     async fn discover(
         &self,
+        sockets: Option<Sockets>,
+        boot: &[Enr],
         state: NodeState,
         send_input: InputSender,
-    ) -> Result<Option<String>, InvalidSetting> {
-        let Self { config, seed, contact, .. } = *self;
-        let Some(listen) = config.discovery.listen else { return Ok(None) };
-        let remembered = Arc::new(peers::remembered(config));
-        tokio::spawn(peers::save(peers::list_path(config), remembered.clone(), state.clone()));
-        let discovery = Discovery { seed, contact, remembered, state, send_input };
-        discovery.start(listen, &config.discovery.boot).await.map(Some)
+    ) -> io::Result<Option<Arc<Service>>> {
+        let Some(sockets) = sockets else { return Ok(None) };
+        let remembered = Arc::new(peers::remembered(self.config));
+        tokio::spawn(peers::save(peers::list_path(self.config), remembered.clone(), state.clone()));
+        let own = state.read(|snapshot| snapshot.location.protocol);
+        let (service, events) = Service::start(sockets, self.seed, own).await?;
+        let (me, service) = (self.validator, Arc::new(service));
+        let discovery = Discovery { me, service: service.clone(), remembered, state, send_input };
+        discovery.start(events, boot.to_vec());
+        Ok(Some(service))
     }
 }

@@ -1,7 +1,7 @@
 //! The view, between one run of a node and the next.
 //!
 //! A node that discovers its peers keeps a list of them beside its verdicts. After a restart it
-//! challenges those addresses again, which takes seconds and does not need its boot node to be up.
+//! proves those addresses again, which takes seconds and does not need its boot node to be up.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -16,7 +16,7 @@ use super::config::Config;
 use super::files;
 use crate::error::InvalidSetting;
 use crate::runtime::Handle;
-use crate::state::NodeState;
+use crate::state::{NodeState, Standing};
 
 /// How often the node state's copy of the view is brought up to date, and how often the list is.
 const COPY_EVERY: Duration = Duration::from_millis(500);
@@ -42,8 +42,17 @@ pub(super) fn remembered(config: &Config) -> AddressBook {
 
 /// Keeps the node state's peers up to date with the machine's view.
 pub(super) async fn track<R: Role + 'static>(machine: Handle<Endpoint<R>>, state: NodeState) {
-    let copy = |machine: &mut Endpoint<R>, _| machine.env().view().contacts().copied().collect();
-    while let Ok::<Vec<Contact>, _>(mut peers) = block_in_place(|| machine.ask(copy)) {
+    let copy = |machine: &mut Endpoint<R>, _| {
+        let (view, own) = (machine.env().view(), machine.env().own_address());
+        let peers: Vec<_> = view.contacts().copied().collect();
+        let standing =
+            Standing { addresses: own.believed(), answers: own.answers(), ..Standing::default() };
+        (peers, view.second_contacts().collect(), own.untold().collect::<Vec<_>>(), standing)
+    };
+    while let Ok((mut peers, seconds, untold, standing)) = block_in_place(|| machine.ask(copy)) {
+        let (second_addresses, untold) = (AddressBook::new(seconds), untold.into_iter().collect());
+        let mut standing = Arc::new(Standing { second_addresses, untold, ..standing });
+        state.update(|snapshot| std::mem::swap(&mut snapshot.standing, &mut standing));
         peers.sort_unstable_by_key(|contact| contact.validator);
         if state.read(|snapshot| snapshot.peers.clone()).contacts() != peers {
             state.set_peers(Arc::new(AddressBook::new(peers)));

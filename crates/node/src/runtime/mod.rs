@@ -37,7 +37,7 @@ pub use self::clock::system_time;
 use self::handle::{Command, Inbox};
 pub use self::handle::{Handle, InputSender, Stopped, Waker};
 pub use self::observer::Observer;
-pub use self::socket::{Received, Socket};
+pub use self::socket::{Received, Socket, bind_udp};
 pub use self::transport::{Transport, Udp};
 use self::workers::Workers;
 pub use self::workers::{Disk, Disks};

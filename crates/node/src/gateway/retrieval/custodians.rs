@@ -37,9 +37,10 @@ pub fn read_from_custodians(
     read: Read,
     mut show: impl FnMut(Progress),
 ) -> io::Result<Result<Retrieved, ReadError>> {
-    let anywhere = match peers.contacts().first().map(|contact| contact.address) {
-        Some(SocketAddr::V6(_)) => SocketAddr::from((Ipv6Addr::UNSPECIFIED, 0)),
-        _ => SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0)),
+    // A socket at `[::]` reaches both IP families.
+    let anywhere = match peers.contacts().iter().any(|contact| contact.address.is_ipv6()) {
+        true => SocketAddr::from((Ipv6Addr::UNSPECIFIED, 0)),
+        false => SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0)),
     };
     let (mut udp, waker) = (Udp::bind(anywhere)?, Waker::new()?);
     let mut reader = new_reader(network, peers, bits_per_s, read);

@@ -182,10 +182,9 @@ impl Config {
     }
 
     fn validate(&self) -> Result<(), InvalidSetting> {
-        let (Self { link, discovery, gateway, .. }, net) = (self, Network::from(self.network));
+        let (Self { link, gateway, .. }, net) = (self, Network::from(self.network));
         let (is_rate, rate) = (|mbit| (0.1..=1e6).contains(&mbit), "must be from 0.1 to 1000000");
         let samples_max = net.side.get().pow(2) as u32 / 2;
-        let discovers = discovery.listen.is_some();
         let rules = [
             (self.on_denial.is_none(), "on_denial", ON_DENIAL_ADVICE),
             (is_rate(link.up_mbit), "link.up_mbit", rate),
@@ -207,7 +206,7 @@ impl Config {
                 "network.samples",
                 "must be from 1 to half the cells",
             ),
-            (discovers || discovery.boot.is_empty(), "discovery.listen", "is needed to use `boot`"),
+            (link.public_port != Some(0), "link.public_port", "must not be 0"),
         ];
         let broken = rules.into_iter().find(|(holds, ..)| !holds);
         broken.map_or(Ok(()), |(_, key, problem)| Err(InvalidSetting::new(key, problem)))

@@ -1,12 +1,14 @@
 //! The sections of the configuration file, and the values that its keys can take.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 
+use discv5::Enr;
 use larkspur_protocol::LinkRates;
 use serde::{Deserialize, Serialize};
 
 use crate::api::alt_da::OP_NODE_INPUT_BYTES_MAX;
+use crate::error::InvalidSetting;
 use crate::json::Hex;
 
 /// The port that rollups expect a gateway on.
@@ -92,10 +94,14 @@ pub enum Chain {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Link {
-    /// The protocol's UDP address. A builder also takes payloads on this TCP address.
+    /// The protocol's UDP address, where `[::]` is both IP families. A builder also takes payloads on this TCP address.
     pub listen: SocketAddr,
-    /// The address at which peers reach this machine, if it is not the one in `listen`.
+    /// The address at which peers reach this machine, if neither it nor its router can tell.
     pub public_ip: Option<IpAddr>,
+    /// The number under which the port is forwarded by hand for IPv4, if that is another.
+    pub public_port: Option<u16>,
+    /// Whether a node behind a NAT asks its router to forward its ports.
+    pub map_ports: bool,
     /// The most that the node sends, in Mbit/s.
     pub up_mbit: f64,
     /// What the link can receive, in Mbit/s.
@@ -104,17 +110,20 @@ pub struct Link {
 
 impl Default for Link {
     fn default() -> Self {
-        Self { listen: ([0; 4], 9300).into(), public_ip: None, up_mbit: 25.0, down_mbit: 50.0 }
+        Self {
+            listen: (Ipv6Addr::UNSPECIFIED, 9300).into(),
+            public_ip: None,
+            public_port: None,
+            map_ports: true,
+            up_mbit: 25.0,
+            down_mbit: 50.0,
+        }
     }
 }
 
 impl Link {
     pub(crate) fn rates(&self) -> LinkRates {
         LinkRates { up_bits_per_s: bits(self.up_mbit), down_bits_per_s: bits(self.down_mbit) }
-    }
-
-    pub(crate) fn ip(&self) -> IpAddr {
-        self.public_ip.unwrap_or(self.listen.ip())
     }
 }
 
@@ -126,12 +135,27 @@ pub(crate) fn bits(mbit: f64) -> u64 {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Discovery {
-    /// The UDP address of discv5. Without one, it does not run.
+    /// The UDP address of discv5. With neither this nor `boot`, it does not run.
     pub listen: Option<SocketAddr>,
+    /// The number under which that port is forwarded by hand for IPv4, if that is another.
+    pub public_port: Option<u16>,
     /// The signed records of some nodes to start from.
     pub boot: Vec<String>,
     /// A JSON list of peers whose addresses the operator vouches for.
     pub peers_file: Option<PathBuf>,
+}
+
+impl Discovery {
+    /// Where discv5 listens, if it runs.
+    pub(crate) fn address(&self) -> Option<SocketAddr> {
+        let default = (Ipv6Addr::UNSPECIFIED, 9301).into();
+        self.listen.or((!self.boot.is_empty()).then_some(default))
+    }
+
+    pub(crate) fn boot_records(&self) -> Result<Vec<Enr>, InvalidSetting> {
+        let records: Result<_, _> = self.boot.iter().map(|text| text.parse()).collect();
+        records.map_err(|error| InvalidSetting::new("discovery.boot", error))
+    }
 }
 
 /// The table `[http]`: the port for health, metrics, the chain interface and the gateway.

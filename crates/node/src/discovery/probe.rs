@@ -1,0 +1,199 @@
+//! Measuring oneself against another node, in discv5's `TALKREQ`: one's clock, one's link, and
+//! whether a stranger's datagram gets in. The first byte of a request says which:
+//!
+//! | Byte | Then | The other node |
+//! |---|---|---|
+//! | 0 | nothing | answers with its clock, in microseconds (8 bytes, little-endian) |
+//! | 1 | a token (16 bytes) and an address | sends the token's hash there, from a new port, and answers 1 |
+//! | 2 | a flag, and any padding | answers with one byte, or with [`LOAD_BYTES`] if the flag is set |
+//!
+//! An empty answer is a refusal. Nothing that is learned here changes what a node does: it is only
+//! shown to the operator, who chose the nodes that are asked.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::time::{Duration, Instant};
+
+use discv5::Enr;
+use futures_util::future::join_all;
+use larkspur_protocol::wire::{Cursor, put_address};
+use larkspur_protocol::{SLOT, Time};
+use tokio::net::UdpSocket;
+use tokio::time::timeout;
+
+use super::service::Service;
+use crate::runtime::{bind_udp, system_time};
+
+pub(super) const PROTOCOL: &[u8] = b"larkspur/probe/1";
+const CLOCK: u8 = 0;
+const DIAL: u8 = 1;
+const LOAD: u8 = 2;
+
+/// The payload of one datagram of a load. With discv5's own bytes it nearly fills one.
+const LOAD_BYTES: usize = 1100;
+/// What such a datagram takes on the link: its payload, and the headers of discv5, UDP and IP.
+const LOAD_LINK_BYTES: usize = LOAD_BYTES + 135;
+/// The datagrams of one load. They are more than a shaper lets through in a burst.
+const LOAD_DATAGRAMS: usize = 300;
+/// The requests for a load that a node serves in one slot: those of two measurements each way.
+const LOADS_PER_SLOT: usize = 4 * LOAD_DATAGRAMS;
+/// Answers that come later than this may be to a request that discv5 has repeated.
+const LOAD_TIME_MAX: Duration = Duration::from_millis(950);
+/// How long a datagram that was asked for may take to come.
+const DIAL_TIME_MAX: Duration = Duration::from_millis(700);
+
+/// One way of a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Direction {
+    Up,
+    Down,
+}
+
+/// How far this machine's clock is from another's.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Skew {
+    /// By how much it is ahead.
+    pub ahead_ms: f64,
+    /// By how much that may be wrong: half the round trip.
+    pub error_ms: f64,
+}
+
+impl Service {
+    /// This machine's clock against `peer`'s, from the quickest of a few exchanges.
+    pub async fn skew(&self, peer: &Enr) -> Option<Skew> {
+        let mut skews = Vec::new();
+        for _ in 0..4 {
+            let (Time(sent), began) = (system_time(), Instant::now());
+            let answer = self.talk(peer, PROTOCOL, vec![CLOCK]).await?;
+            let error_ms = began.elapsed().as_secs_f64() * 500.0;
+            let theirs = answer.try_into().map(|it| u64::from_le_bytes(it) as f64);
+            let skew =
+                |theirs| Skew { ahead_ms: (sent as f64 - theirs) / 1e3 + error_ms, error_ms };
+            skews.extend(theirs.map(skew));
+        }
+        skews.into_iter().min_by(|a, b| a.error_ms.total_cmp(&b.error_ms))
+    }
+
+    /// The IP address from which `peer` sees this machine's datagrams come.
+    pub async fn seen_at(&self, peer: &Enr) -> Option<IpAddr> {
+        Some(self.discv5.send_ping(peer.clone()).await.ok()?.ip)
+    }
+
+    /// Whether a datagram that `peer` sends to `address` comes out of `socket`. It is `None` if
+    /// `peer` has sent none.
+    pub async fn is_let_in(
+        &self,
+        peer: &Enr,
+        address: SocketAddr,
+        socket: &UdpSocket,
+    ) -> Option<bool> {
+        let token: [u8; 16] = rand::random();
+        let mut request = [&[DIAL], &token[..]].concat();
+        put_address(&mut request, address);
+        let arrival = || async {
+            let mut buffer = [0; 32];
+            while socket.recv(&mut buffer).await.is_err() || blake3::hash(&token) != buffer {}
+        };
+        for _ in 0..3 {
+            self.talk(peer, PROTOCOL, request.clone()).await.filter(|answer| answer == &[1])?;
+            if timeout(DIAL_TIME_MAX, arrival()).await.is_ok() {
+                return Some(true);
+            }
+        }
+        Some(false)
+    }
+
+    /// The rate in Mbit/s at which a burst gets between this machine and `peer`. The answers are
+    /// spaced by the narrowest link on the way, so this machine's own is at least as fast.
+    pub async fn rate(&self, peer: &Enr, direction: Direction) -> Option<f64> {
+        let (mut request, answer_bytes) = match direction {
+            Direction::Up => (vec![0; LOAD_BYTES], 1),
+            Direction::Down => (vec![1; 2], LOAD_BYTES),
+        };
+        request[0] = LOAD;
+        // The first exchange makes the session, and shows whether `peer` is willing.
+        self.talk(peer, PROTOCOL, request.clone()).await.filter(|answer| !answer.is_empty())?;
+        let began = Instant::now();
+        let exchange = || async {
+            let answer = timeout(LOAD_TIME_MAX, self.talk(peer, PROTOCOL, request.clone())).await;
+            (answer.ok()??.len() == answer_bytes).then(|| began.elapsed())
+        };
+        let answers = join_all((0..LOAD_DATAGRAMS).map(|_| exchange())).await;
+        steady_mbit(answers.into_iter().flatten().collect())
+    }
+}
+
+/// The rate of the datagrams that came at `times`, leaving out the first half, which a shaper may
+/// have let through at once, and the stragglers.
+fn steady_mbit(mut times: Vec<Duration>) -> Option<f64> {
+    times.sort_unstable();
+    let steady = &times[times.len() / 2..times.len() * 19 / 20];
+    let span = *steady.last().filter(|_| steady.len() >= 10)? - steady[0];
+    Some(((steady.len() - 1) * LOAD_LINK_BYTES * 8) as f64 / span.as_secs_f64() / 1e6)
+}
+
+/// Answers other nodes' probes.
+#[derive(Debug)]
+pub(super) struct Helper {
+    /// When the current slot's worth of loads began to be counted, and how many have been served.
+    loads: (Instant, usize),
+}
+
+impl Helper {
+    pub fn new() -> Self {
+        Self { loads: (Instant::now(), 0) }
+    }
+
+    /// Whether `request` is part of a load, whose answers have a budget and must not be spaced.
+    pub fn is_load(request: &[u8]) -> bool {
+        request.first() == Some(&LOAD)
+    }
+
+    /// The answer to `request`. A node that `is_busy` with a slot takes no load.
+    pub fn answer(&mut self, request: &[u8], is_busy: bool) -> Option<Vec<u8>> {
+        let mut input = Cursor::new(request);
+        match input.u8().ok()? {
+            CLOCK => Some(system_time().0.to_le_bytes().into()),
+            DIAL => {
+                let (token, to) = (input.array::<16>().ok()?, input.address().ok()?);
+                let any = match to {
+                    SocketAddr::V4(_) => IpAddr::from(Ipv4Addr::UNSPECIFIED),
+                    SocketAddr::V6(_) => IpAddr::from(Ipv6Addr::UNSPECIFIED),
+                };
+                // A hash, so that the asker cannot choose what a third party is sent.
+                let hash = blake3::hash(&token);
+                bind_udp((any, 0).into()).and_then(|it| it.send_to(hash.as_bytes(), to)).ok()?;
+                Some(vec![1])
+            }
+            LOAD if !is_busy => {
+                if self.loads.0.elapsed() >= SLOT {
+                    self.loads = (Instant::now(), 0);
+                }
+                self.loads.1 += 1;
+                let length = if input.bool().ok()? { LOAD_BYTES } else { 1 };
+                (self.loads.1 <= LOADS_PER_SLOT).then(|| vec![0; length])
+            }
+            _ => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_shapers_burst_does_not_count_towards_the_rate() {
+        let gap = Duration::from_secs_f64(LOAD_LINK_BYTES as f64 * 8.0 / 20e6);
+        let times = (0..300u32).map(|index| gap * index.saturating_sub(100)).collect();
+        assert_eq!(steady_mbit(times).map(f64::round), Some(20.0));
+        assert_eq!(steady_mbit(vec![gap; 5]), None);
+    }
+
+    #[test]
+    fn loads_have_a_budget_and_wait_for_the_slot() {
+        let mut helper = Helper::new();
+        assert_eq!(helper.answer(&[LOAD, 1], true), None);
+        let served = (0..2 * LOADS_PER_SLOT).filter_map(|_| helper.answer(&[LOAD, 1], false));
+        assert_eq!(served.count(), LOADS_PER_SLOT);
+    }
+}

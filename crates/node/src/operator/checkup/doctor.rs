@@ -1,0 +1,147 @@
+//! `larkspurd doctor`: every check, once.
+//!
+//! It needs no key and no chain. If the node is not running, the doctor takes its port, maps it as
+//! the node would, and has a boot node send to it. If it is, the doctor asks it what only it knows.
+
+use std::io::{self, ErrorKind, Write};
+use std::net::SocketAddr;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use discv5::Enr;
+use larkspur_protocol::{Addresses, DEADLINE};
+use tokio::net::UdpSocket;
+use tokio::time::sleep;
+
+use super::{NO_BOOT_NODE, advice, check_clock, check_rate, judge_syncs, seen_at};
+use crate::api::Client;
+use crate::discovery::{Direction, Service, Sockets};
+use crate::error::{InvalidSetting, RunError};
+use crate::finding::{Check, Finding, Outcome};
+use crate::nat::Location;
+use crate::operator::config::Config;
+use crate::operator::location::{bindable, locator};
+use crate::runtime::bind_udp;
+
+/// How many syncs the disk is judged by.
+const SYNCS: usize = 16;
+
+/// Checks `config` against the real world, and gives one finding for each [`Check`], in order.
+pub fn examine(config: &Config) -> Result<Vec<Finding>, RunError> {
+    let (boot, listen) = (config.discovery.boot_records()?, bindable(config.link.listen));
+    let port = match bind_udp(listen) {
+        Ok(socket) => Some(socket),
+        Err(error) if error.kind() == ErrorKind::AddrInUse => None,
+        Err(error) => return Err(InvalidSetting::new("link.listen", error).into()),
+    };
+    let threads =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let mut findings = threads.block_on(measure(config, &boot, port))?;
+    findings.push(match time_syncs(&config.data_dir) {
+        Ok(times) => judge_syncs(times),
+        Err(error) => Check::Disk.failed(format!("cannot write in `data_dir`: {error}")),
+    });
+    let (from_the_node, otherwise) = match ask_running_node(config) {
+        Some(findings) => (findings, "the running node cannot tell yet"),
+        None => (Vec::new(), "only a running node can tell, and none answers at `http.listen`"),
+    };
+    findings.extend(from_the_node);
+    let best = |check: Check| {
+        let of_check = findings.iter().filter(|it| it.check == check);
+        let finding = of_check.min_by_key(|it| it.outcome == Outcome::Unknown);
+        finding.cloned().unwrap_or_else(|| check.unknown(otherwise))
+    };
+    Ok(Check::ALL.map(best).into())
+}
+
+/// Makes the checks that need a boot node. `port` is the protocol's, unless something else has it.
+async fn measure(
+    config: &Config,
+    boot: &[Enr],
+    port: Option<std::net::UdpSocket>,
+) -> io::Result<Vec<Finding>> {
+    let listen = bindable(config.link.listen);
+    let bound = port.as_ref().map_or(Ok(listen), |socket| socket.local_addr())?;
+    // The mappings of a running node must be left as they are.
+    let mut locator = locator(config, bound, None, config.link.map_ports && port.is_some());
+    let location = locator.locate().await;
+    let sockets = Sockets::bind(SocketAddr::new(listen.ip(), 0))?;
+    let (service, _) = Service::start(sockets, rand::random(), location.protocol).await?;
+
+    let mut findings = Vec::new();
+    if let Some(port) = port {
+        findings
+            .push(check_reachable(&service, boot, &location, &UdpSocket::from_std(port)?).await);
+    }
+    locator.release().await;
+    let clock = check_clock(&service, boot).await;
+    let has_answered = clock.outcome != Outcome::Unknown;
+    findings.push(clock);
+    for direction in [Direction::Up, Direction::Down] {
+        let mut finding = check_rate(&service, boot, &config.link, direction).await;
+        // A boot node takes no load while it decides a slot, and one measurement can be unlucky.
+        for _ in 0..2 {
+            if has_answered && finding.outcome != Outcome::Passed {
+                sleep(DEADLINE).await;
+                let again = check_rate(&service, boot, &config.link, direction).await;
+                finding = if again.outcome == Outcome::Unknown { finding } else { again };
+            }
+        }
+        findings.push(finding);
+    }
+    Ok(findings)
+}
+
+/// Has a boot node send to each address of `location`, and listens for that on `socket`.
+async fn check_reachable(
+    service: &Service,
+    boot: &[Enr],
+    location: &Location,
+    socket: &UdpSocket,
+) -> Finding {
+    let seen_at = seen_at(service, boot).await;
+    let (mut open, mut closed) = (Vec::new(), Vec::new());
+    for mut address in location.protocol.iter() {
+        if address.ip().is_unspecified() {
+            let Some(ip) = seen_at.filter(|ip| ip.is_ipv4() == address.is_ipv4()) else { continue };
+            address.set_ip(ip);
+        }
+        for peer in boot {
+            if let Some(is_let_in) = service.is_let_in(peer, address, socket).await {
+                if is_let_in { &mut open } else { &mut closed }.push(address);
+                break;
+            }
+        }
+    }
+    let (open, closed) = (Addresses::from_iter(open), Addresses::from_iter(closed));
+    let advice = advice(location, seen_at);
+    match (open.is_empty(), closed.is_empty()) {
+        (true, true) if location.protocol.is_empty() => Check::Reachable.failed(advice),
+        (true, true) => Check::Reachable.unknown(NO_BOOT_NODE),
+        (true, false) => Check::Reachable.failed(format!("nothing gets in at {closed}; {advice}")),
+        (false, true) => Check::Reachable.passed(format!("a stranger gets in at {open}")),
+        (false, false) => Check::Reachable.passed(format!(
+            "a stranger gets in at {open}, but not at {closed}, so only peers of one IP family do"
+        )),
+    }
+}
+
+/// The findings of the node that serves `config`'s HTTP port, if one does.
+fn ask_running_node(config: &Config) -> Option<Vec<Finding>> {
+    let scheme = if config.http.tls.is_some() { "https" } else { "http" };
+    let certificate =
+        config.http.tls.as_ref().and_then(|it| std::fs::read(&it.certificate_file).ok());
+    let url = format!("{scheme}://{}", config.http.listen);
+    Client::new(&url, None, certificate.as_deref()).and_then(|node| node.checks()).ok()
+}
+
+/// Appends to a scratch file in `folder`, and times each sync.
+fn time_syncs(folder: &Path) -> io::Result<Vec<Duration>> {
+    std::fs::create_dir_all(folder)?;
+    let mut file = tempfile::tempfile_in(folder)?;
+    let time = |_| {
+        let began = Instant::now();
+        file.write_all(&[1; 4096]).and_then(|()| file.sync_data()).map(|()| began.elapsed())
+    };
+    (0..SYNCS).map(time).collect()
+}

@@ -1,0 +1,169 @@
+//! The checks of a running node. Their findings go to the node state, and failures to the log.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use discv5::Enr;
+use larkspur_protocol::{Endpoint, Role, SLOT, Validator};
+use rand::seq::IndexedRandom;
+use tokio::time::sleep;
+
+use super::grounds::judge_grounds;
+use super::{advice, check_clock, check_rate, judge_syncs, seen_at};
+use crate::discovery::{Direction, Service};
+use crate::finding::{Check, Finding, Outcome};
+use crate::operator::config::Link;
+use crate::runtime::{Handle, system_time};
+use crate::state::{NodeState, Snapshot};
+
+/// How often the node's own state is looked at.
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+/// After how long with no peer getting through the node asks some to try, and how many at each look.
+const ASK_AFTER: Duration = SLOT;
+const ASKED: usize = 4;
+/// After how long with no peer getting through it says so. By then it has asked some thirty.
+const UNREACHED_AFTER: Duration = Duration::from_secs(30);
+/// How long a view may take to grow, after a start or a move, before it is called too thin.
+const FINDING_PEERS: Duration = Duration::from_secs(24);
+/// The verdicts whose syncs the disk is judged by.
+const SYNCS: usize = 8;
+/// How often the clock is checked.
+const CLOCK_EVERY: Duration = Duration::from_secs(300);
+/// How often the link is measured until it passes, and after that. It costs a boot node 700 KB.
+const LINK_EVERY: (Duration, Duration) = (Duration::from_secs(600), Duration::from_secs(86_400));
+/// How long before a slot's start a measurement of the link begins. Little else is sent then.
+const LINK_LEAD: Duration = Duration::from_secs(3);
+/// How often a failure is logged again.
+const WARN_EVERY: Duration = Duration::from_secs(60);
+
+/// What a running node checks itself with.
+pub(in crate::operator) struct Watch<R> {
+    pub me: Validator,
+    pub link: Link,
+    pub machine: Handle<Endpoint<R>>,
+    pub state: NodeState,
+    /// Discovery's service, if it runs, and the boot nodes.
+    pub service: Option<Arc<Service>>,
+    pub boot: Vec<Enr>,
+}
+
+impl<R: Role + 'static> Watch<R> {
+    /// Checks for ever.
+    pub async fn run(self) {
+        tokio::join!(self.watch_reach(), self.watch_clock(), self.watch_link(), self.watch_rest());
+    }
+
+    /// Keeps a finding. The first success after a failure is logged.
+    fn note(&self, finding: Finding) {
+        let before = self.state.read(|snapshot| snapshot.findings.get(&finding.check).cloned());
+        let has_failed = before.as_ref().is_some_and(|it| it.outcome == Outcome::Failed);
+        if has_failed && finding.outcome == Outcome::Passed {
+            tracing::info!(check = finding.check.name(), "mended: {}", finding.message);
+        }
+        if before.as_ref() != Some(&finding) {
+            self.state.update(|snapshot| _ = snapshot.findings.insert(finding.check, finding));
+        }
+    }
+
+    /// Watches that peers' hellos come in, which a NAT that admits only replies keeps out.
+    async fn watch_reach(&self) {
+        // Peers talk only to those whom the chain has named.
+        let is_named = |it: &Snapshot| it.sets.values().any(|set| set.named_key(self.me).is_some());
+        self.state.wait_for(|snapshot| is_named(snapshot).then_some(())).await;
+        let (mut answers, mut reached_at) = (0, Instant::now());
+        loop {
+            sleep(LOOK_EVERY).await;
+            self.state.wait_until_idle().await;
+            let (location, standing, peers) =
+                self.state.read(|it| (it.location, it.standing.clone(), it.peers.clone()));
+            let addresses = match standing.addresses.iter().collect::<Vec<_>>()[..] {
+                [only] if only.ip().is_unspecified() => format!("port {}", only.port()),
+                _ => standing.addresses.to_string(),
+            };
+            if std::mem::replace(&mut answers, standing.answers) != answers {
+                reached_at = Instant::now();
+                self.note(Check::Reachable.passed(format!("peers get in at {addresses}")));
+            } else if reached_at.elapsed() >= UNREACHED_AFTER {
+                let seen_at = match &self.service {
+                    Some(service) => seen_at(service, &self.boot).await,
+                    None => None,
+                };
+                let advice = advice(&location, seen_at);
+                let problem =
+                    format!("no peer has got in at {addresses} for half a minute; {advice}");
+                self.note(Check::Reachable.failed(problem));
+            }
+            if reached_at.elapsed() >= ASK_AFTER {
+                let asked = peers.contacts().sample(&mut rand::rng(), ASKED);
+                let asked: Vec<_> = asked.map(|it| it.validator).collect();
+                _ = self.machine.call(|machine, _| {
+                    asked.into_iter().for_each(|peer| machine.ask_to_be_reached(peer));
+                });
+            }
+        }
+    }
+
+    async fn watch_clock(&self) {
+        let Some(service) = self.service.as_ref().filter(|_| !self.boot.is_empty()) else { return };
+        loop {
+            self.state.wait_until_idle().await;
+            self.note(check_clock(service, &self.boot).await);
+            sleep(CLOCK_EVERY).await;
+        }
+    }
+
+    async fn watch_link(&self) {
+        let Some(service) = &self.service else { return };
+        let is_remote = |it: &&Enr| service.address_of(it).is_some_and(|it| !it.ip().is_loopback());
+        let boot: Vec<_> = self.boot.iter().filter(is_remote).cloned().collect();
+        if boot.is_empty() {
+            return;
+        }
+        loop {
+            let mut has_passed = true;
+            for direction in [Direction::Up, Direction::Down] {
+                let has_time = |snapshot: &Snapshot| {
+                    let wait = snapshot.slots.values().next_back()?.start.since(system_time());
+                    wait.checked_sub(LINK_LEAD)
+                };
+                sleep(self.state.wait_for(has_time).await).await;
+                // One boot node at a time, so that the measurement is over when the slot starts.
+                let one = boot.choose(&mut rand::rng()).cloned();
+                let finding = check_rate(service, one.as_slice(), &self.link, direction).await;
+                has_passed &= finding.outcome == Outcome::Passed;
+                self.note(finding);
+            }
+            sleep(if has_passed { LINK_EVERY.1 } else { LINK_EVERY.0 }).await;
+        }
+    }
+
+    /// Judges the disk and the view, and logs every failure when it is new and then now and again.
+    async fn watch_rest(&self) {
+        let (mut warned_at, mut sound_at) = (BTreeMap::new(), Instant::now());
+        loop {
+            sleep(LOOK_EVERY).await;
+            self.note(judge_syncs(self.state.read(|snapshot| snapshot.sync_times(SYNCS))));
+            match judge_grounds(&self.state) {
+                Some(it) if it.outcome == Outcome::Failed && sound_at.elapsed() < FINDING_PEERS => {
+                }
+                Some(it) if it.outcome == Outcome::Failed => self.note(it),
+                other => {
+                    sound_at = Instant::now();
+                    other.into_iter().for_each(|it| self.note(it));
+                }
+            }
+            for Finding { check, outcome, message } in self.state.read(Snapshot::findings) {
+                if outcome != Outcome::Failed {
+                    warned_at.remove(&check);
+                } else if warned_at
+                    .get(&check)
+                    .is_none_or(|at: &Instant| at.elapsed() >= WARN_EVERY)
+                {
+                    tracing::warn!(check = check.name(), "{message}");
+                    warned_at.insert(check, Instant::now());
+                }
+            }
+        }
+    }
+}

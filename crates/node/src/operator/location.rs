@@ -1,0 +1,84 @@
+//! Keeping a member's machine, its node state and its record told of where the member is.
+
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
+
+use larkspur_protocol::Input;
+use tokio::time::sleep;
+
+use super::config::Config;
+use crate::discovery::Sockets;
+use crate::error::InvalidSetting;
+use crate::nat::{LOOK_EVERY, Location, Locator, Port, Settings, Source};
+use crate::runtime::InputSender;
+use crate::state::NodeState;
+
+/// `address`, or else `0.0.0.0` for `[::]` on a system that has no IPv6 at all.
+pub(super) fn bindable(address: SocketAddr) -> SocketAddr {
+    let lacks_ipv6 = || {
+        let error = UdpSocket::bind((address.ip(), 0)).err();
+        error.as_ref().and_then(io::Error::raw_os_error) == Some(libc::EAFNOSUPPORT)
+    };
+    match address.ip() {
+        IpAddr::V6(ip) if ip.is_unspecified() && lacks_ipv6() => {
+            (Ipv4Addr::UNSPECIFIED, address.port()).into()
+        }
+        _ => address,
+    }
+}
+
+/// Binds discovery's sockets, if it is to run.
+pub(super) fn discovery_sockets(config: &Config) -> Result<Option<Sockets>, InvalidSetting> {
+    let Some(listen) = config.discovery.address() else { return Ok(None) };
+    let unusable = |error| InvalidSetting::new("discovery.listen", format!("{listen}: {error}"));
+    Sockets::bind(bindable(listen)).map(Some).map_err(unusable)
+}
+
+/// A locator for a member whose protocol socket is at `bound`, and whose discovery has that port.
+pub(super) fn locator(
+    config: &Config,
+    bound: SocketAddr,
+    discovery_port: Option<u16>,
+    maps_ports: bool,
+) -> Locator {
+    let protocol = Port { local: bound.port(), public: config.link.public_port };
+    let discovery =
+        discovery_port.map(|local| Port { local, public: config.discovery.public_port });
+    let ports = [protocol].into_iter().chain(discovery).collect();
+    Locator::new(Settings {
+        listen: bound.ip(),
+        public_ip: config.link.public_ip,
+        ports,
+        maps_ports,
+    })
+}
+
+/// Looks for changes of address for as long as the machine runs, and passes them on.
+pub(super) async fn follow(mut locator: Locator, state: NodeState, send_input: InputSender) {
+    loop {
+        sleep(LOOK_EVERY).await;
+        let location = locator.locate().await;
+        if location != state.read(|snapshot| snapshot.location) {
+            announce(&state, location);
+            if send_input(Input::Addresses(location.protocol)).is_err() {
+                return;
+            }
+        }
+    }
+}
+
+/// Puts `location` in the log and in the node state.
+pub(super) fn announce(state: &NodeState, location: Location) {
+    let addresses = location.protocol.to_string();
+    match location.source {
+        Source::Operator => {}
+        Source::Interface => {
+            tracing::info!(addresses, "the network interface has a public address")
+        }
+        Source::Router(by) => tracing::info!(addresses, by, "the router has mapped the ports"),
+        Source::SecondNat(_) | Source::Nobody => {
+            tracing::warn!(addresses, "{}", super::checkup::advice(&location, None));
+        }
+    }
+    state.update(|snapshot| snapshot.location = location);
+}
