@@ -127,8 +127,12 @@ def start(name, *arguments, program=LARKSPUR, **options):
 
 
 def call(port, path, body=None, headers=None):
-    """Returns the status and the body. The status is 0 if there was no answer."""
-    connection = http.client.HTTPConnection("127.0.0.1", port, timeout=150)
+    """Returns the status and the body. The status is 0 if there was no answer.
+
+    `port` is on loopback, or else is a pair of a host and a port.
+    """
+    host, port = port if isinstance(port, tuple) else ("127.0.0.1", port)
+    connection = http.client.HTTPConnection(host, port, timeout=150)
     try:
         connection.request("GET" if body is None else "POST", path, body, headers or {})
         answer = connection.getresponse()
