@@ -4,12 +4,12 @@
 //! They differ only in their addresses and in their kind of [`Keys`].
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 
 use larkspur_protocol::{
-    AddressBook, Contact, DevChain, Identity, Keys, LinkRates, PublicKey, SecretKey, Setup,
-    SlotBuilder, Time, Validator, ValidatorSet, View,
+    AddressBook, Addresses, Contact, DevChain, Identity, Keys, LinkRates, PublicKey, SecretKey,
+    Setup, SlotBuilder, Time, Validator, ValidatorSet, View,
 };
 
 use crate::adversary::PooledColumns;
@@ -191,6 +191,20 @@ impl Participants {
         View::new(self.book.clone(), |place| self.population.is_honest_node(place as u32))
     }
 
+    /// What `who` is told of its own addresses while it is at `address`.
+    pub fn addresses(&self, who: Who, address: SocketAddr) -> Addresses {
+        let (population, scenario) = (&self.population, self.population.scenario());
+        let is_drawn = |purpose, share| population.rng(purpose, who.code()).chance(share);
+        let is_honest = who.node().is_some_and(|node| population.is_honest(node));
+        let ipv4 = match is_honest && is_drawn("unsure", scenario.views.unsure) {
+            true => (Ipv4Addr::UNSPECIFIED, address.port()).into(),
+            false => address,
+        };
+        let has_both = address.ip().is_loopback() && is_drawn("dual", scenario.links.dual_stack);
+        let ipv6 = has_both.then(|| (Ipv6Addr::LOCALHOST, address.port()).into());
+        [ipv4].into_iter().chain(ipv6).collect()
+    }
+
     /// All that a node or a builder is given when it starts its `life` (0 until a restart).
     ///
     /// # Panics
@@ -201,7 +215,7 @@ impl Participants {
             network: self.chain.network,
             keys: self.keys(who),
             me,
-            addresses: self.contact(who).expect("a validator").address.into(),
+            addresses: self.addresses(who, self.contact(who).expect("a validator").address),
             view: self.view(who),
             link: LinkRates {
                 up_bits_per_s: (rates.up_mbit * 1e6) as u64,

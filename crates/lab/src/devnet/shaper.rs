@@ -15,7 +15,7 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4};
 use std::num::NonZero;
 use std::os::fd::AsFd;
 use std::rc::Rc;
@@ -129,7 +129,9 @@ impl<'a> Shaper<'a> {
         let link = if shaping { link } else { link.unshaped() };
         let any = SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0));
         let mut address = participants.contact(who).map_or(any, |contact| contact.address);
-        if !address.ip().is_loopback() {
+        if participants.addresses(who, address).iter().any(|it| it.is_ipv6()) {
+            address.set_ip(Ipv6Addr::UNSPECIFIED.into());
+        } else if !address.ip().is_loopback() {
             address.set_ip(any.ip());
         }
         set_current_timer_slack(NonZero::new(TIMER_SLACK_NS))?;

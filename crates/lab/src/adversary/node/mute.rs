@@ -2,7 +2,7 @@
 
 use larkspur_protocol::{Counters, Input, Machine, Output, Time, Work};
 
-use crate::scenario::{Behaviour, Group, SlotSet, Target};
+use crate::scenario::{AddressConduct, Behaviour, Group, SlotSet, Target};
 
 #[derive(Default)]
 pub(in crate::adversary) struct Mute(Counters);
@@ -12,6 +12,7 @@ impl Mute {
     pub fn suits(group: &Group) -> bool {
         group.behaviour == Behaviour::Silent
             && (group.from_slot, group.from_ms, &group.slots) == (0, 0, &SlotSet::ALL)
+            && group.addresses == AddressConduct::True
             && (group.target, group.serve_share) == (Target::All, 0.0)
     }
 }
