@@ -22,7 +22,7 @@ pub struct Asking {
     pub miss_chance: f64,
     /// The time between further rounds, once the data is out.
     pub patience: Duration,
-    /// The missing samples up to which a round does not wait for an answer to the last.
+    /// The missing samples up to which a round does not wait for the answers to pause.
     pub few: usize,
     /// How long after the latest sample the last few are waited for before they are rebuilt from their rows.
     pub row_wait: Duration,
@@ -41,6 +41,8 @@ pub const ASKING_OTHERS: Asking =
 pub const RETRY_REQUESTS: usize = 300;
 /// The most custodians that a further round asks for one sample.
 pub const RETRY_CUSTODIANS: usize = 20;
+/// The gap after which the answers to a round are taken to have stopped.
+pub const ANSWERS_PAUSE: Duration = ms(60);
 /// The most downlink time that the answers to the first round, which come all at once, may take.
 pub const ASK_BURST_MAX: Duration = ms(55);
 /// The most samples that a node rebuilds from their rows. Each costs it 220 KB at the full size.

@@ -25,8 +25,8 @@ use super::row::RowRepair;
 use super::sources::SampleSources;
 use crate::node::context::{Addressed, Estimate, SlotContext};
 use crate::tuning::sampling::{
-    ASK_BURST_MAX, ASKING_COMMITTEE, ASKING_OTHERS, Asking, RETRY_CUSTODIANS, RETRY_REQUESTS,
-    ROWS_MAX,
+    ANSWERS_PAUSE, ASK_BURST_MAX, ASKING_COMMITTEE, ASKING_OTHERS, Asking, RETRY_CUSTODIANS,
+    RETRY_REQUESTS, ROWS_MAX,
 };
 use crate::wire::{Cells, Message};
 use crate::{Band, Dropped, Env, EventKind, HeaderId, Op, Time, Validator, Verdict};
@@ -52,7 +52,7 @@ pub(super) struct Sampler {
     /// How many custodians had been asked before that round, and when one of the rest first answered.
     asked_before: usize,
     answered_at: Option<Time>,
-    /// When a sample last verified.
+    /// When a sample last verified. While they keep coming, the rest may only be in a queue.
     progress_at: Option<Time>,
     has_begun_rows: bool,
     rows: Vec<RowRepair>,
@@ -130,16 +130,19 @@ impl Sampler {
     /// When the next round of requests is due.
     ///
     /// Ten thousand nodes that asked again by the clock would turn any congestion into a collapse.
-    /// So a large round is timed from the first answer to the last, which has crossed the same
-    /// queues as the rest. A small one is not, but the gaps between them double while nothing comes.
+    /// So a large round waits until the answers to the last have come and have stopped, but for no
+    /// more than twice the usual time, since colluders can drip them. A small one does not wait,
+    /// but the gaps between them double while nothing comes.
     fn next_round_at(&self, estimate: &Estimate) -> Time {
         let asked_at = self.retried_at;
         let Asking { patience, few, .. } = self.asking;
         let from = asked_at.max(estimate.out_at);
         let stalled = asked_at.since(self.progress_at.unwrap_or_default().max(estimate.out_at));
-        match self.answered_at {
+        match self.answered_at.map(|at| at.max(from)).zip(self.progress_at) {
             _ if self.missing.len() <= few => from + patience.max(stalled),
-            Some(answered_at) => answered_at.max(from) + patience,
+            Some((first, last)) => {
+                (last + ANSWERS_PAUSE).clamp(first + patience, first + 2 * patience)
+            }
             None => from + (4 * patience).max(stalled),
         }
     }
