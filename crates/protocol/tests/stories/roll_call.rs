@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use bytes::Bytes;
 use larkspur_grid::{LineId, Position};
 use larkspur_protocol::wire::{Message, Poll, Question};
 use larkspur_protocol::{Band, Counters, EventKind, Ground, Input, Machine, Output, Reason, Time};
 use larkspur_protocol::{Header, NOTICE, Op, SLOT, Verdict, Work};
 use larkspur_verdict::{Class, Timetable};
 
-use crate::support::{Fixtures, Population, TestNet, Who, answer_to, blob, ms};
+use crate::support::{Fixtures, LINK, Population, TestNet, Who, answer_to, blob, ms};
 
 const NODES: usize = 320;
 const STEP: Duration = ms(10);
@@ -43,6 +44,8 @@ struct Stage {
     speaks_after: Duration,
     /// Until when the voter's link holds all that comes.
     stalled_until: Time,
+    /// The times between datagrams of 64 B of junk on the voter's link, which repeat.
+    junk_gaps: Vec<Duration>,
     /// Whether the voter has said "yes" to anybody.
     has_said_yes: bool,
 }
@@ -78,6 +81,7 @@ impl Stage {
             start,
             speaks_after: ms(0),
             stalled_until: start,
+            junk_gaps: Vec::new(),
             has_said_yes: false,
         }
     }
@@ -92,6 +96,7 @@ impl Stage {
                 sent.message().into_iter().for_each(|it| self.answer(who, peer(who), it));
             }
             self.speak(&peer);
+            self.land_junk();
             self.land();
         }
     }
@@ -134,6 +139,17 @@ impl Stage {
             if let Peer::Lacks(delay) = peer(who) {
                 self.flying.push((now + delay, who, Message::NotYet { slot: 0 }));
             }
+        }
+    }
+
+    /// Hands over the junk that has come off the link in the last step.
+    fn land_junk(&mut self) {
+        let (from, mut waited) = (self.net.population.address(NODES), STEP);
+        for &gap in self.junk_gaps.iter().cycle() {
+            let Some(since) = waited.checked_sub(gap) else { break };
+            waited = since;
+            let bytes = Bytes::from_static(&[0; 64]);
+            self.net.give(self.voter, Input::Datagram { from, bytes, waited });
         }
     }
 
@@ -345,6 +361,27 @@ fn a_victim_whose_socket_overflows_is_not_fooled_by_what_gets_through() {
         stage.play(STEP, only_colluders);
     }
     assert_eq!(stage.net.verdict(stage.voter, 0).unwrap().reason, Reason::RollCallFailed);
+}
+
+/// The time that 64 B of junk take on the voter's link, if that adds `framing` bytes to each packet.
+fn junk_takes(framing: u64) -> Duration {
+    Duration::from_nanos((64 + 28 + framing) * 8_000_000_000 / LINK.down_bits_per_s)
+}
+
+#[test]
+fn a_victim_whose_link_is_full_of_small_junk_is_not_fooled_whatever_its_framing() {
+    for framing in [0, 18, 38, 100] {
+        let mut stage = Stage::new();
+        stage.junk_gaps = vec![junk_takes(framing)];
+        assert_eq!(stage.play_out(only_colluders).reason, Reason::RollCallFailed, "{framing} B");
+    }
+}
+
+#[test]
+fn small_junk_that_takes_half_of_its_link_does_not_keep_a_member_from_passing_by_silence() {
+    let mut stage = Stage::new();
+    stage.junk_gaps = vec![junk_takes(18), 3 * junk_takes(18)];
+    assert_eq!(stage.play_out(silent_majority).reason, Reason::Available(Ground::Silence));
 }
 
 #[test]
