@@ -2,6 +2,7 @@
 
 # Runs alone: a roll call takes 256 validators.
 
+import signal
 import time
 
 from fleet import Fleet, each
@@ -17,6 +18,9 @@ def restart(place, node):
     node.kill()
     node.start()
     fleet.chain.join(node.api)
+    # On loopback, discovery is so quick that it can overtake the announcement. A pause lets the
+    # announcement come first, as it does where a round trip takes time.
+    node.process.send_signal(signal.SIGSTOP)
 
 
 def votes(slot):
@@ -27,6 +31,10 @@ def votes(slot):
 fleet.sleep_until_next_start()
 slot = len(fleet.chain.slots)
 each(lambda it: restart(*it), list(enumerate(restarted.values())))
+wait_for("the next slot is announced", lambda: len(fleet.chain.slots) > slot)
+time.sleep(1)
+for node in restarted.values():
+    node.process.send_signal(signal.SIGCONT)
 wait_for("the next slot is over", lambda: fleet.slots_run > slot)
 check(fleet.chain.decisions[str(slot)]["accepted"], "the chain accepted its blob")
 check(all(votes(slot)), f'none of them voted "unavailable" {votes(slot)}')
