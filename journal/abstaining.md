@@ -16,6 +16,11 @@ Health was a guess, made in the HTTP layer, at what the machine would do. The ma
 validators are in the view. `Readiness::abstention` is the test. The live slot applies it to its vote, and the process applies it to the same
 value for `/health`, the log and the metrics. Between a deadline and the next announcement it is applied to the view as it is.
 
+Whether a view is wide enough was first a share of its own, 65%: more than could be colluding or down. That is necessary, and not enough.
+Asking the rules themselves (`larkspur_verdict::reach`) showed that a first ground needs 72% of 10,000 validators, 70% of 1,000 and 81% of 256
+(*derived*, when this was written). In between, a node would have said 200 and then voted "unavailable". The test now asks the rules, leaves out
+silence if the node ignores it or is unsure of its address, and tells the operator which grounds remain.
+
 The machine keeps only the facts, and runs the test only when it has to give up. So a simulated node pays nothing for it in a good slot.
 
 ## What a thin view leads to
@@ -43,11 +48,12 @@ We weighed the rejected options by argument, and did not build them.
 
 | Case | At f4c723d | Now |
 |---|---|---|
-| `restart_within_a_slot`: 13 of 256 nodes restart 0.2 s into a slot | 3 of the 7 members among them vote "unavailable" on the next | none does; 3 nodes abstain, and log it beforehand |
+| `restart_within_a_slot`: 16 of 256 nodes restart 0.2 to 3.1 s into a slot | all 3 members among them vote "unavailable" on the next | none does; 5 nodes abstain, and log it beforehand |
 | `rolling_restart`: 5 of 24 nodes, each when the last says 200 | all 5 miss the same slot | 1 in each slot |
 
-Most restarted nodes do better than we expected, probably because peers that still have their address speak to them during the slot, and are
-validated in return. That depends on the moment, so the case now spreads its restarts over three seconds.
+That case was wrong at first: one of its runs passed the vote's check on the old code. On loopback, discovery takes so little time that it can
+overtake the announcement. It now pauses the restarted nodes until the announcement is waiting for them. And since a member may hold a small blob
+in any view, members there often say "available" after all. So `thin_view` shows their abstention, in a slot in which nothing is sent.
 
 **The price** is that a restart takes until the next announcement to become ready: up to 12 s, and 24 s if that finds the view still thin.
 One node at a time is now one in each slot, so a large fleet restarts in batches.

@@ -46,6 +46,11 @@ said_so = [any(it.get("cause") == "thin_view" and it["slot"] == slot for it in n
 check(all(said_so), "and had said so in their logs")
 
 fleet.wait_until_ready(list(restarted.values()))
+node = unsure[0]
+wait_for("its view is wide again", lambda: node.ask("/chain/v1/status")[1]["grounds"] == ["counted", "silence"])
+logged = [line["grounds"] for line in node.log() if "grounds" in line]
+check(logged[-1] == "counted, silence" and "none" in logged and node.metric("ground_reachable") == 2,
+      "as its log and its metrics say too")
 slot = len(fleet.chain.slots)
 wait_for("another slot is over", lambda: fleet.slots_run > slot)
 check(votes(slot) and all(votes(slot)), 'once they are ready, its members among them vote "available"')

@@ -29,11 +29,12 @@ check(not any(it["available"] for it in unsure), 'none says "available", but mem
 check(any(it["header"] and not it["missing_samples"] for it in unsure), "although their samples came")
 check({it["reason"] for it in unsure} == {"thin_view"}, "each blames its view")
 check({node.health() for node in fleet.nodes} == {206}, "and none is ready")
+check(not any(node.ask("/chain/v1/status")[1]["grounds"] for node in fleet.nodes), "or claims to reach a ground")
 
 fleet.wait_slots()
 fleet.builder.process.send_signal(signal.SIGSTOP)
 slot = fleet.slots_run
 fleet.wait_slots()
-check({it["reason"] for it in verdicts(slot)} == {"thin_view"}, "if nothing comes, they cannot tell whose fault that is")
+check({it["reason"] for it in verdicts(slot)} == {"thin_view"}, "if nothing comes, they cannot tell whom to blame")
 check(slot not in fleet.chain.votes, "and the members abstain")
 passed()

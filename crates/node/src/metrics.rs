@@ -165,6 +165,14 @@ impl Metrics {
         let cause = gauges.outlook.and_then(|it| it.abstention).map(Abstention::name);
         let causes = Abstention::NAMES.map(|name| (name, cause == Some(name)));
         now.flags("abstaining", "cause", &causes, "Why the node cannot decide the next slot.");
+        let is_reached = |ground| gauges.outlook.is_some_and(|it| it.grounds.contains(ground));
+        let grounds = Ground::ALL.map(|ground| (ground.name(), is_reached(ground)));
+        now.flags(
+            "ground_reachable",
+            "ground",
+            &grounds,
+            "What the view can reach in the next slot.",
+        );
         let help = "Whether the chain has named a version of the protocol that this program lacks.";
         now.gauge("upgrade_needed", gauges.upgrade_by_slot.is_some().into(), help);
         now.flags("check_failing", "check", &gauges.failing, "What `doctor` would say to change.");

@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_protocol::readiness::Abstention;
+use larkspur_protocol::readiness::{Abstention, Grounds};
 use larkspur_protocol::{
     AddressBook, Addresses, Backlog, Decision, DiskError, DiskReply, DiskRequest, Event, EventKind,
     Ground, HeaderId, Input, NOTICE, Output, RETENTION, SLOT, SlotInfo, SyncedVerdict, Time,
@@ -46,6 +46,8 @@ pub(crate) struct Outlook {
     pub slot: u64,
     /// Whether the node is one of that slot's validators.
     pub is_validator: bool,
+    /// The grounds that its view can reach.
+    pub grounds: Grounds,
     /// Why it cannot decide the slot, if it cannot.
     pub abstention: Option<Abstention>,
 }
@@ -135,6 +137,11 @@ impl Snapshot {
     pub fn latest_set(&self) -> Option<&Arc<ValidatorSet>> {
         let latest = self.slots.keys().next_back().and_then(|&slot| self.set_of(slot));
         latest.or(self.sets.values().next())
+    }
+
+    /// The names of the grounds that a node's view can reach in the next slot.
+    pub fn grounds(&self) -> Vec<&'static str> {
+        self.outlook.iter().flat_map(|it| it.grounds.iter()).map(Ground::name).collect()
     }
 
     /// The first set, from the latest slot's on, whose version of the protocol this program lacks.

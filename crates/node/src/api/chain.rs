@@ -16,6 +16,7 @@ use axum::middleware::{self, Next};
 use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
+use larkspur_protocol::readiness::Abstention;
 use larkspur_protocol::wire::SLOT_NUMBER_MAX;
 use larkspur_protocol::{
     Contradiction, Identity, Input, Network, Registry, SLOT, SlotInfo, ValidatorSet,
@@ -29,7 +30,7 @@ use crate::json::{Decimal, Hex, SlotJson, ValidatorSetJson};
 use crate::listener::Party;
 use crate::listener::http::{Caller, Problem, parse_json};
 use crate::runtime::{InputSender, system_time};
-use crate::state::NodeState;
+use crate::state::{NodeState, Snapshot};
 
 /// How many slots are kept to compare later input with: somewhat more than an hour's.
 const SLOTS_KEPT: usize = 320;
@@ -94,7 +95,14 @@ async fn authenticate(
 async fn status(State(session): State<Arc<Session>>) -> Json<Value> {
     let told = session.told.lock().unwrap_or_else(PoisonError::into_inner);
     let latest = told.as_ref().and_then(Announcements::latest).map(|info| Decimal(info.slot));
-    Json(json!({ "life": session.life, "joined": told.is_some(), "latest_slot": latest }))
+    let outlook = session.api.state.read(|snapshot| snapshot.outlook);
+    Json(json!({
+        "life": session.life,
+        "joined": told.is_some(),
+        "latest_slot": latest,
+        "abstaining": outlook.and_then(|it| it.abstention).map(Abstention::name),
+        "grounds": session.api.state.read(Snapshot::grounds),
+    }))
 }
 
 #[derive(Deserialize)]

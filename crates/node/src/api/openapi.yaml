@@ -206,8 +206,15 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [life, joined, latest_slot]
+                required: [life, joined, latest_slot, abstaining, grounds]
                 properties:
+                  abstaining: &abstaining
+                    description: Why the node cannot decide the next slot, if it cannot.
+                    enum: [null, unknown_version, restarted, thin_view]
+                  grounds: &grounds
+                    description: The grounds that the node's view can reach in the next slot, if its blob is full.
+                    type: array
+                    items: { enum: [held, counted, silence] }
                   life: { $ref: "#/components/schemas/Life" }
                   joined: { type: boolean }
                   latest_slot: { $ref: "#/components/schemas/DecimalOrNull" }
@@ -394,11 +401,10 @@ components:
       properties: { code: { type: integer }, message: { type: string } }
     Health:
       $ref: "#/components/schemas/Error"
-      required: [abstaining, upgrade_by_slot, latest_slot, peers, backlog_slots, lost_slots]
+      required: [abstaining, grounds, upgrade_by_slot, latest_slot, peers, backlog_slots, lost_slots]
       properties:
-        abstaining:
-          description: Why the node cannot decide the next slot, if it cannot.
-          enum: [null, unknown_version, restarted, thin_view]
+        abstaining: *abstaining
+        grounds: *grounds
         upgrade_by_slot:
           description: The first slot whose version of the protocol this program lacks, if one has been named.
           $ref: "#/components/schemas/DecimalOrNull"

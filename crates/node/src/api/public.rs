@@ -185,6 +185,7 @@ async fn health(State(parts): State<Arc<Parts>>) -> impl IntoResponse {
         "code": status.as_u16(),
         "message": unready.map_or("ready".into(), |why| why.to_string()),
         "abstaining": outlook.and_then(|it| it.abstention).map(Abstention::name),
+        "grounds": parts.state.read(Snapshot::grounds),
         "upgrade_by_slot": upgrade_by_slot.map(Decimal),
         "latest_slot": slot.map(Decimal),
         "peers": Decimal(peers),

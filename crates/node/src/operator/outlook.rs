@@ -1,4 +1,4 @@
-//! Telling a node's operator whether it can decide the next slot.
+//! Telling a node's operator whether it can decide the next slot, and on which grounds.
 //!
 //! The machine holds the facts, and its vote goes by [`Readiness::abstention`]. This module runs the
 //! same test on the same facts, for the log, `/health` and the metrics.
@@ -33,11 +33,15 @@ pub(super) fn track(machine: Handle<Endpoint<Node>>, state: NodeState) -> io::Re
 
 fn test(readiness: &Readiness) -> Outlook {
     let Readiness { slot, is_validator, .. } = *readiness;
-    Outlook { slot, is_validator, abstention: readiness.abstention() }
+    Outlook { slot, is_validator, grounds: readiness.grounds(), abstention: readiness.abstention() }
 }
 
-/// Logs each slot that the node cannot decide, and the first that it can.
+/// Logs each slot that the node cannot decide, the first that it can, and each change of grounds.
 fn log_change(before: Option<Outlook>, now: Outlook) {
+    if before.is_none_or(|it| it.grounds != now.grounds) {
+        let grounds = now.grounds;
+        tracing::info!(slot = now.slot, %grounds, "the grounds that this node's view can reach");
+    }
     let kind = |it: Outlook| (it.is_validator, it.abstention.map(Abstention::name));
     let (slot, is_new_kind) = (now.slot, before.map(kind) != Some(kind(now)));
     match now.abstention {

@@ -14,13 +14,15 @@
 //!
 //! Invariant: the test never leads to "available". It can only keep a vote back.
 
-use larkspur_verdict::{DOWN_MAX, Premises};
+use std::fmt;
+
+use larkspur_verdict::{Class, DOWN_MAX, Ground, Premises, Reach, Silence, reach};
 
 use super::roll_call;
 use super::settings::NodeSettings;
 use crate::tuning::VIEW_HONEST_SHARE_MIN;
 use crate::wire::VERSION;
-use crate::{Env, Network, Reason, Time, ValidatorSet, column_bands};
+use crate::{Env, Network, Reason, Time, ValidatorSet};
 
 /// Why a node cannot decide a slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -31,7 +33,7 @@ pub enum Abstention {
     /// An earlier run of the node may have decided the slot.
     #[error("the slot was announced before this run of the node joined, or after a later slot")]
     Restarted,
-    /// With so few peers, a healthy slot looks no different from a withheld blob.
+    /// The view reaches no ground, so a healthy slot may look no different from a withheld blob.
     #[error("too few of the validators are in the view: {known} of {validators}")]
     ThinView {
         /// The validators in the view, counting this node.
@@ -55,6 +57,34 @@ impl Abstention {
     }
 }
 
+/// The grounds on which a node could say "available" of a full blob in a healthy slot. A blob that is
+/// small enough for its link can be held in any view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Grounds(Reach);
+
+impl Grounds {
+    /// Whether `ground` is one of them.
+    pub fn contains(self, ground: Ground) -> bool {
+        match ground {
+            Ground::Held => self.0.held,
+            Ground::Counted => self.0.counted,
+            Ground::Silence => self.0.silence,
+        }
+    }
+
+    /// Each of them, the strongest first.
+    pub fn iter(self) -> impl Iterator<Item = Ground> {
+        Ground::ALL.into_iter().filter(move |&ground| self.contains(ground))
+    }
+}
+
+impl fmt::Display for Grounds {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let names: Vec<_> = self.iter().map(Ground::name).collect();
+        if names.is_empty() { f.write_str("none") } else { f.write_str(&names.join(", ")) }
+    }
+}
+
 /// What a node has to go on in one slot. It is fixed when the slot is announced, because the roll
 /// call counts only on the peers that were known by then.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,7 +100,8 @@ pub struct Readiness {
     /// How many of them are in the view and reach this node where it now is.
     known: u32,
     network: Network,
-    settings: NodeSettings,
+    /// Whether the node trusts silence, and is sure enough of its own address to hear it.
+    may_use_silence: bool,
 }
 
 impl Readiness {
@@ -93,22 +124,38 @@ impl Readiness {
             validators: validators.len() as u32,
             known: env.settled_peers(validators, knew_by).count() as u32,
             network: env.network(),
-            settings,
+            may_use_silence: settings.silence == Silence::Trust
+                && env.own_address().given().are_sure(),
         }
     }
 
     /// The test: why the node cannot decide the slot, or `None` if it can.
     pub fn abstention(&self) -> Option<Abstention> {
-        let known = self.known + u32::from(self.is_validator);
         if self.version != VERSION {
             Some(Abstention::UnknownVersion(self.version))
         } else if self.is_validator && !self.is_admitted {
             Some(Abstention::Restarted)
-        } else if !self.is_view_enough(f64::from(known) / f64::from(self.validators)) {
+        } else if self.grounds().iter().next().is_none() {
+            let known = self.known + u32::from(self.is_validator);
             Some(Abstention::ThinView { known, validators: self.validators })
         } else {
             None
         }
+    }
+
+    /// The grounds that the node's view and its settings can reach. They are those of a member of
+    /// the committee, so that a node's health does not change with each draw.
+    pub fn grounds(&self) -> Grounds {
+        // One who is not a validator stands in for one that is, and so cannot know all the others.
+        let known = self.known.min(self.validators - 1);
+        let premises = roll_call::premises(&self.network, self.validators as usize, known as usize);
+        let Reach { held, counted, silence } = reach(&premises, Class::Member);
+        let share = f64::from(known + 1) / f64::from(self.validators);
+        Grounds(Reach {
+            held: held && can_reach_custodians(&self.network, share),
+            counted,
+            silence: silence && self.may_use_silence,
+        })
     }
 
     /// The reason to record for a verdict that was reached for `reason`. That something did not
@@ -117,18 +164,6 @@ impl Readiness {
         let is_for_want =
             matches!(reason, Reason::NoHeader | Reason::SamplesMissing | Reason::RollCallFailed);
         if is_for_want && self.abstention().is_some() { Reason::ThinView } else { reason }
-    }
-
-    /// Whether a view with this `share` of the validators can lead to "available". A roll call
-    /// cannot pass while all that a node knows may be colluding or down.
-    fn is_view_enough(&self, share: f64) -> bool {
-        let Network { side, band_custodians, colluders_max, .. } = self.network;
-        let needs_roll_call = self.settings.needs_roll_call()
-            && Premises::has_roll_call(column_bands(side, self.validators, band_custodians));
-        match needs_roll_call {
-            true => share >= colluders_max.get() + DOWN_MAX,
-            false => can_reach_custodians(&self.network, share),
-        }
     }
 }
 

@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use larkspur_grid::Side;
 use larkspur_protocol::readiness::Abstention;
-use larkspur_protocol::wire::VERSION;
+use larkspur_protocol::wire::{BAND_CUSTODIANS, VERSION};
 use larkspur_protocol::{Endpoint, Input, Machine, NOTICE, Node, Reason, Time, ValidatorSet};
+use larkspur_protocol::{Network, NodeSettings, SLOT, Silence};
 
 use crate::support::{Population, TestNet, blob, ms};
 
@@ -88,4 +90,31 @@ fn nobody_takes_part_in_a_slot_of_an_unknown_version_and_all_do_in_the_next() {
     for who in net.population.nodes() {
         assert!(net.verdict(who, 0).is_none() && net.verdict(who, 1).unwrap().is_available());
     }
+}
+
+/// The grounds of a node that knows `known` of so many `validators`, on the full grid.
+fn grounds(validators: usize, known: usize, silence: Silence) -> String {
+    let mut population = Population::new(validators);
+    let (side, band_custodians) = (Side::MAX, BAND_CUSTODIANS);
+    population.network = Network { side, band_custodians, committee: 400, ..population.network };
+    population.network.colluders_max = Network::COLLUDERS_MAX;
+    let settings = NodeSettings { silence, ..NodeSettings::default() };
+    let mut node = Endpoint::new(population.setup(0, |peer| peer < known), Node::new(settings));
+    let now = population.chain.start_of(0) - SLOT;
+    node.handle(now, Input::Validators(population.chain.sets[0].clone()));
+    node.handle(now, Input::Joined(Vec::new()));
+    let readiness = node.role().readiness(node.env(), now).expect("it has joined");
+    assert_eq!(readiness.abstention().is_some(), readiness.grounds().iter().next().is_none());
+    readiness.grounds().to_string()
+}
+
+#[test]
+fn a_node_knows_which_grounds_its_view_and_its_settings_reach() {
+    assert_eq!(grounds(2000, 2000, Silence::Trust), "counted, silence");
+    assert_eq!(grounds(2000, 2000, Silence::Ignore), "counted");
+    // All of these may collude.
+    assert_eq!(grounds(2000, 1200, Silence::Trust), "none");
+    // With one band, a node's own columns are the blob, if it has anybody to get them from.
+    assert_eq!(grounds(100, 50, Silence::Trust), "held");
+    assert_eq!(grounds(100, 5, Silence::Trust), "none");
 }
