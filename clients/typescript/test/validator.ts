@@ -134,14 +134,21 @@ export function checkMac(
 
 /** The roll call's timetable, in milliseconds (spec/roll-call.md). */
 export function timetable(validators: number, members: number) {
-  const forClass = (window: number, most: number, speaksFrom: number, pollsFrom: number, polls: number) => {
+  const forClass = (
+    window: number,
+    most: number,
+    speaksFrom: number,
+    pollsFrom: number,
+    time: number,
+    polls: number,
+  ) => {
     const witnesses = Math.min(validators, most);
-    const laps = Math.min(Math.ceil((4000 - pollsFrom) / window), Math.ceil(polls / witnesses));
+    const laps = Math.min(Math.ceil(time / window), Math.ceil(polls / witnesses));
     return { window, lots: Math.floor((witnesses * 65536) / validators), speaksFrom, pollsFrom, laps };
   };
   return {
-    members: { ...forClass(400, 4000, 1800, 700, 12000), countsMembers: false },
-    others: { ...forClass(800, 1600, 2300, 2200, 3200), countsMembers: members >= 100 },
+    members: { ...forClass(400, 5000, 2050, 1900, 4000, 10000), countsMembers: false },
+    others: { ...forClass(600, 1200, 2750, 2750, 1250, 2400), countsMembers: members >= 100 },
   };
 }
 

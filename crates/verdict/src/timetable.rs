@@ -78,7 +78,7 @@ pub struct Timetable {
     pub lots: u32,
     /// When witnesses that lack their columns begin to say so unasked.
     pub speaks_from: Duration,
-    /// When listeners begin to poll their witnesses.
+    /// When listeners begin to poll their witnesses, at the latest.
     pub polls_from: Duration,
     /// How many times in a slot a listener may poll one witness.
     pub laps: u32,
@@ -92,11 +92,13 @@ impl Timetable {
     pub fn new(class: Class, validators: u32) -> Self {
         // `polls` bounds a listener's polls of its witnesses, and so what colluders can ask for.
         let (window, witnesses, speaks_from, polls_from, polls): (_, u32, _, _, u32) = match class {
-            Class::Member => (ms(400), 4000, ms(1800), ms(700), 12_000),
-            Class::Other => (ms(800), 1600, ms(2300), ms(2200), 3200),
+            Class::Member => (ms(400), 5000, ms(2050), ms(1900), 10_000),
+            Class::Other => (ms(600), 1200, ms(2750), ms(2750), 2400),
         };
         let witnesses = validators.min(witnesses);
-        let windows = (DEADLINE - polls_from).as_millis().div_ceil(window.as_millis()) as u32;
+        // A member may begin to poll as soon as the slot does.
+        let time = if class == Class::Member { DEADLINE } else { DEADLINE - polls_from };
+        let windows = time.as_millis().div_ceil(window.as_millis()) as u32;
         Self {
             window,
             lots: witnesses * Self::LOTS / validators,

@@ -26,7 +26,7 @@ pub struct Polling {
 /// their polls are most of a roll call's datagrams.
 pub const fn polling(class: Class) -> Polling {
     match class {
-        Class::Member => Polling { count_per_s: 1600, surplus: 3.5 },
-        Class::Other => Polling { count_per_s: 140, surplus: 2.0 },
+        Class::Member => Polling { count_per_s: 1400, surplus: 4.2 },
+        Class::Other => Polling { count_per_s: 110, surplus: 1.6 },
     }
 }

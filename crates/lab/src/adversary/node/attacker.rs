@@ -10,7 +10,7 @@ use larkspur_protocol::wire::{Hop, Message};
 use larkspur_protocol::{
     Band, Custody, DiskReply, Env, Header, Input, Party, Signature, SlotInfo, Time, Validator,
 };
-use larkspur_verdict::Class;
+use larkspur_verdict::{Class, Timetable};
 
 use super::drip::PooledColumns;
 use crate::adversary::targets::weakest_bands;
@@ -241,4 +241,10 @@ pub(super) fn is_relayed(message: &Message) -> bool {
         Message::Page(page) => page.hop() == Hop::ToMate,
         _ => false,
     }
+}
+
+/// How long after a slot's start a listener may first count a "not yet". A member does as soon as it
+/// has its own columns.
+pub(super) fn listens_from(class: Class, timetable: &Timetable) -> Duration {
+    if class == Class::Member { Duration::ZERO } else { timetable.polls_from }
 }

@@ -10,7 +10,7 @@ use larkspur_protocol::{Party, Time, Validator};
 use larkspur_verdict::{Class, Timetable};
 
 use super::Strategy;
-use super::attacker::Attacker;
+use super::attacker::{Attacker, listens_from};
 
 /// The part of a window after which it speaks to a listener again, with room for jitter.
 const REPEATS_AFTER: f64 = 0.8;
@@ -33,7 +33,7 @@ impl Round {
     fn new(attacker: &mut Attacker, class: Class) -> Option<Self> {
         let info = &attacker.current.info;
         let timetable = Timetable::new(class, info.validators.len() as u32);
-        let (due, until) = (info.start + timetable.polls_from, info.deadline());
+        let (due, until) = (info.start + listens_from(class, &timetable), info.deadline());
         let listeners = attacker.listeners(class);
         let gap = timetable.window.mul_f64(REPEATS_AFTER).checked_div(listeners.len() as u32)?;
         let listeners = attacker.memory.rng.choose(listeners, usize::MAX).into_iter().cycle();

@@ -1,7 +1,8 @@
 //! Sending a [`Listener`]'s polls, and telling it what comes back.
 //!
 //! It keeps one timetable, whatever it hears. It polls for its count from the header on, and polls
-//! its witnesses from a fixed time. Each stops once it has served its purpose.
+//! its witnesses from a fixed time, or a member from when it has its own columns if that is sooner.
+//! Each stops once it has served its purpose.
 
 use std::time::Duration;
 
@@ -78,6 +79,11 @@ impl Listening {
             has_news: false,
             heard: Heard::default(),
         }
+    }
+
+    /// Opens the window now, if it is not open. Polls draw a "yes" only once the data is out.
+    pub fn open_early(&mut self) {
+        self.unopened.iter_mut().for_each(|(_, at)| *at = Time(0));
     }
 
     /// Opens the window if it is time, and judges what has been heard.

@@ -166,6 +166,9 @@ impl RollCall {
         if self.upsets != env.upsets() || !env.own_address().given().are_sure() {
             listening.ignore_silence();
         }
+        if slot.in_committee && matches!(self.as_custodian, Standing::Holds(_)) {
+            listening.open_early();
+        }
         let had_passed = listening.ground().is_some();
         listening.advance(env, slot, shown);
         if !had_passed && listening.ground().is_some() {
