@@ -7,7 +7,6 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 
 use super::{Fetcher, Holders, Subject};
-use crate::tuning::fetch::TRIALS;
 use crate::wire::Message;
 use crate::{Custodians, Dropped, Env, SlotInfo, Validator, ValidatorSet};
 
@@ -44,17 +43,20 @@ impl NodeFetcher {
         is_preferred: impl Fn(Holders, Validator) -> bool,
     ) {
         self.fetcher.tick(env.now());
+        let trials = self.fetcher.sources.stake.trials;
         while let Some(holders) = self.fetcher.next_shortage() {
             let mut peers = self.peers(env, holders);
             peers.sort_by_cached_key(|&peer| !is_preferred(holders, peer));
             let is_new = |&peer: &Validator| self.fetcher.add_source(holders, peer, None);
-            peers.into_iter().filter(is_new).take(TRIALS).for_each(drop);
+            peers.into_iter().filter(is_new).take(trials).for_each(drop);
         }
     }
 
     fn peers(&mut self, env: &mut Env, holders: Holders) -> Vec<Validator> {
         let Holders::Of(band) = holders else {
-            return (0..TRIALS).filter_map(|_| env.draw_peer(&self.validators)).collect();
+            return (0..self.fetcher.sources.stake.trials)
+                .filter_map(|_| env.draw_peer(&self.validators))
+                .collect();
         };
         let context = &self.fetcher.subject.context;
         let custodians =

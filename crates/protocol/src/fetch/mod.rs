@@ -34,7 +34,9 @@ use self::downlink::DownlinkWindow;
 pub(crate) use self::goal::{Goal, Holders};
 use self::source::Sources;
 use self::transfer::Transfer;
-use crate::tuning::fetch::{PLAN_GAP, PLAN_GAP_MAX, PLAN_GAP_SILENT, ROUND_TRIP_MAX};
+use crate::tuning::fetch::{
+    PLAN_GAP, PLAN_GAP_MAX, PLAN_GAP_SILENT, ROUND_TRIP_MAX, STAKE_FOR_LINES, Stake,
+};
 use crate::wire::{Cells, Message, Page};
 use crate::{Band, Dropped, Header, HeaderId, Keys, Op, PublicKey, Time, Validator, Work};
 
@@ -86,7 +88,7 @@ impl Fetcher {
             manifest: None,
             saw_other_header: false,
             transfers: IndexMap::default(),
-            sources: Sources::default(),
+            sources: Sources::new(STAKE_FOR_LINES),
             downlink: DownlinkWindow::new(subject.context.side, down_bits_per_s),
             offset,
             planned_at: Time::default(),
@@ -95,6 +97,11 @@ impl Fetcher {
             requests: VecDeque::new(),
             found: VecDeque::new(),
         }
+    }
+
+    /// Sets how much is asked of peers that have yet to deliver. It is [`STAKE_FOR_LINES`] at first.
+    pub fn set_stake(&mut self, stake: Stake) {
+        self.sources.stake = stake;
     }
 
     /// Supplies a manifest that has been checked elsewhere, with its header.
@@ -111,6 +118,11 @@ impl Fetcher {
     /// The header, which the first page brings.
     pub fn header(&self) -> Option<&Header> {
         self.header.as_ref()
+    }
+
+    /// The ID of the only header that it accepts, once there is one.
+    pub fn header_id(&self) -> Option<HeaderId> {
+        self.subject.header
     }
 
     /// Whether the builder was seen to have signed a header other than the one in use.

@@ -17,8 +17,8 @@ use rustc_hash::FxHashMap;
 
 use super::Holders;
 use crate::tuning::fetch::{
-    BUSY_FOR, LAPSE_PER_UNIT, LAPSE_SLACK, REFILL_GAP, REST, REST_DOUBLINGS_MAX, ROUND_TRIP_MAX,
-    WINDOW_UNITS_MAX, WINDOW_UNITS_MIN,
+    BUSY_FOR, LAPSE_PER_UNIT, REFILL_GAP, REST, REST_DOUBLINGS_MAX, ROUND_TRIP_MAX, Stake,
+    WINDOW_UNITS_MAX,
 };
 use crate::{Time, Validator};
 
@@ -41,9 +41,9 @@ pub(super) struct Source {
 impl Source {
     /// Notes a request, and says when to stop waiting for it. That time is never extended, so a
     /// trickle of answers holds nobody up.
-    pub fn asked(&mut self, now: Time, units: u16) -> Time {
+    pub fn asked(&mut self, now: Time, units: u16, stake: Stake) -> Time {
         (self.owed, self.was_asked) = (self.owed + units, true);
-        now + self.round_trip * 9 / 8 + LAPSE_SLACK + LAPSE_PER_UNIT * self.owed.into()
+        now + self.round_trip * 9 / 8 + stake.slack + LAPSE_PER_UNIT * self.owed.into()
     }
 
     /// Whether it has lately said that it has more requests than it can serve.
@@ -63,9 +63,9 @@ impl Source {
         self.owed -= units;
     }
 
-    pub fn lapsed(&mut self, units: u16) {
+    pub fn lapsed(&mut self, units: u16, stake: Stake) {
         self.owed -= units;
-        self.window = WINDOW_UNITS_MIN;
+        self.window = stake.window_units;
         (self.is_proven, self.lapses) = (false, self.lapses.saturating_add(1));
     }
 }
@@ -111,8 +111,9 @@ struct Group {
 }
 
 /// Every source, and the groups that each is in. One that has served pages is proven for its lines.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct Sources {
+    pub stake: Stake,
     all: Vec<Source>,
     ids: FxHashMap<Validator, SourceId>,
     groups: FxHashMap<Holders, Group>,
@@ -121,11 +122,16 @@ pub(super) struct Sources {
 }
 
 impl Sources {
+    pub fn new(stake: Stake) -> Self {
+        let (all, ids, groups, run_out) = Default::default();
+        Self { stake, all, ids, groups, run_out }
+    }
+
     /// Adds a source to a group, unless it is in it already.
     pub fn add(&mut self, holders: Holders, peer: Validator, round_trip: Option<Duration>) -> bool {
         let id = *self.ids.entry(peer).or_insert_with(|| {
             let round_trip = round_trip.map_or(ROUND_TRIP_MAX, |it| it.min(ROUND_TRIP_MAX));
-            let window = WINDOW_UNITS_MIN;
+            let window = self.stake.window_units;
             self.all.push(Source {
                 peer,
                 round_trip,

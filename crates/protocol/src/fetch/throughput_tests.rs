@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::*;
 use crate::tuning::blobs::DOWNLINK_SHARE;
-use crate::tuning::fetch::TRIALS;
+use crate::tuning::fetch::STAKE_FOR_BLOB;
 use crate::tuning::ms;
 use crate::wire::Fetch;
 use crate::{Band, SecretKey};
@@ -27,13 +27,15 @@ const CUSTODIANS: u32 = 78;
 /// What a colluder sends of the `asked` pairs, when it has sent so many `before`, and how late.
 type Conduct = fn(asked: usize, before: usize) -> (usize, Duration);
 
-const CONDUCTS: [(&str, Conduct); 6] = [
+const CONDUCTS: [(&str, Conduct); 8] = [
     ("silent", |_, _| (0, ms(0))),
     ("passes its trial only", |asked, before| (if before == 0 { asked } else { 0 }, ms(0))),
     ("stops once it is trusted", |asked, before| (if before < 64 { asked } else { 0 }, ms(0))),
     ("sends half", |asked, _| (asked.div_ceil(2), ms(0))),
     ("sends all but one", |asked, _| (asked.max(2) - 1, ms(0))),
     ("sends all, but too late", |asked, before| (asked, ms(if before == 0 { 0 } else { 900 }))),
+    ("is late once it is trusted", |asked, before| (asked, ms(if before < 32 { 0 } else { 900 }))),
+    ("is always late", |asked, _| (asked, ms(600))),
 ];
 
 struct Blob {
@@ -56,6 +58,7 @@ fn download(blob: &Blob, conduct: Conduct, seed: u64) -> Duration {
     let (mut rng, work) = (ChaCha8Rng::seed_from_u64(seed), &mut Work::default());
     let subject = Subject { context: CONTEXT, builder: KEYS.public(), header: None };
     let mut fetcher = Fetcher::new(subject, (DOWN_BITS_PER_S * DOWNLINK_SHARE) as u64, 0);
+    fetcher.set_stake(STAKE_FOR_BLOB);
     fetcher.set_manifest(blob.header, blob.manifest.clone());
     let start = Time(0) + ms(1000);
     let mut bands: Vec<_> = Band::all(&CONTEXT, Axis::Column).collect();
@@ -91,7 +94,10 @@ fn download(blob: &Blob, conduct: Conduct, seed: u64) -> Duration {
         while let Some(holders @ Holders::Of(band)) = fetcher.next_shortage() {
             let peers =
                 (0..CUSTODIANS).map(|it| Validator(u32::from(band.index) * CUSTODIANS + it));
-            peers.filter(|&it| fetcher.add_source(holders, it, None)).take(TRIALS).for_each(drop);
+            peers
+                .filter(|&it| fetcher.add_source(holders, it, None))
+                .take(STAKE_FOR_BLOB.trials)
+                .for_each(drop);
         }
         while let Some((peer, Message::Fetch(Fetch { line, first, count, .. }))) =
             fetcher.next_request()
@@ -115,22 +121,27 @@ fn download(blob: &Blob, conduct: Conduct, seed: u64) -> Duration {
     now.since(start)
 }
 
-fn assert_within(length: usize, limit: Duration) {
+/// The second of the `limits` is for colluders who send pairs that are no longer wanted.
+fn assert_within(length: usize, limits: [Duration; 2]) {
     let blob = blob(length);
     let times = CONDUCTS.map(|(name, conduct)| {
         (name, (0..3).map(|seed| download(&blob, conduct, seed)).max().unwrap())
     });
-    assert!(times.iter().all(|&(_, took)| took <= limit), "{times:?}");
+    assert!(
+        times.iter().all(|&(name, took)| took <= limits[usize::from(name.contains("late"))]),
+        "{times:?}"
+    );
 }
 
-/// A member begins by 1.3 s, and gives up at 3.55 s.
+/// A member begins by about 1 s, and gives up at 3.55 s.
 #[test]
 fn a_blob_that_can_be_held_comes_before_the_deadline() {
-    assert_within(4 << 20, ms(2000));
+    assert_within(4 << 20, [ms(1900); 2]);
 }
 
-/// A member that passes by silence begins by about 3 s, and gives up at 12 s.
+/// A member that passes by silence has about 9 s. Only colluders who fill part of its link with
+/// late pairs, as they could with any junk, make it take longer.
 #[test]
 fn a_full_blob_comes_before_the_slot_ends() {
-    assert_within(32 << 20, ms(12_000));
+    assert_within(32 << 20, [ms(8500), ms(10_000)]);
 }

@@ -15,7 +15,7 @@ use super::Goal;
 use super::source::{SourceHistory, SourceId, Sources};
 use crate::tuning::fetch::{
     ACROSS_ODDS_MIN, ACROSS_SPARE_UNITS, BACKOFF_GAP, BACKOFF_REQUESTS, REQUEST_UNITS, SPARE_SHARE,
-    TRIAL_ODDS, TRIAL_UNITS, TRIALS, TRIALS_MAX,
+    TRIAL_ODDS, TRIAL_UNITS, TRIALS_MAX,
 };
 use crate::{Time, Validator};
 
@@ -159,7 +159,8 @@ impl Transfer {
             }
             // Half is more than loss explains.
             if 2 * usize::from(ask.owed) > units.len() {
-                sources.get(ask.source).lapsed(ask.owed);
+                let stake = sources.stake;
+                sources.get(ask.source).lapsed(ask.owed, stake);
                 self.history.lapsed(now, ask.source);
             } else {
                 sources.get(ask.source).excused(ask.owed);
@@ -207,8 +208,8 @@ impl Transfer {
         debug_assert!(units.clone().all(|unit| self.units[usize::from(unit)] == Unit::Wanted));
         self.units[units.start.into()..units.end.into()].fill(Unit::Owed);
         self.cursor = units.end % self.units.len() as u16;
-        let (owed, asked) = (units.len() as u16, sources.get(source));
-        let lapses_at = asked.asked(now, owed);
+        let (owed, stake, asked) = (units.len() as u16, sources.stake, sources.get(source));
+        let lapses_at = asked.asked(now, owed, stake);
         let (is_trial, odds) = (trial_odds.is_some(), trial_odds.unwrap_or(1.0));
         self.outstanding.push(Outstanding {
             source,
@@ -228,7 +229,7 @@ impl Transfer {
     fn choose_along(&self, now: Time, sources: &mut Sources, with_spare: bool) -> Option<Choice> {
         let spare = if with_spare { 2 + self.needed / SPARE_SHARE } else { 0 };
         let short = (self.lacking + spare).checked_sub(self.expected(0.0) as usize)?;
-        let size = short.min(REQUEST_UNITS.into()) as u16;
+        let size = short.min(REQUEST_UNITS.min(sources.stake.window_units).into()) as u16;
         let first = self.wanted_from_cursor().next().filter(|_| size > 0)?;
         let holders = self.goal.holders(&self.context, first);
         match sources.proven(holders, &self.history, size) {
@@ -236,7 +237,8 @@ impl Transfer {
             None => {
                 // Useless peers have idle links, so they are quick to be first in the line. Each
                 // that fails therefore makes way for two.
-                let trials_max = (TRIALS + self.trials_failed as usize).min(TRIALS_MAX);
+                let trials_max =
+                    (sources.stake.trials + self.trials_failed as usize).min(TRIALS_MAX);
                 let source = sources.unproven(now, holders, &self.history, trials_max)?;
                 let is_busy = sources.get(source).is_busy(now);
                 let units = self.run(first, if is_busy { REQUEST_UNITS } else { TRIAL_UNITS });

@@ -4,8 +4,25 @@ use std::time::Duration;
 
 use super::ms;
 
-/// Unproven peers that are tried at first. Where a third serve, all fail once in 170 times.
-pub const TRIALS: usize = 12;
+/// How much a fetch stakes on peers that have yet to earn it.
+#[derive(Clone, Copy, Debug)]
+pub struct Stake {
+    /// Unproven peers of one band that are tried at first.
+    pub trials: usize,
+    /// Units that a peer may owe once it has delivered one.
+    pub window_units: u16,
+    /// The time that a request is given on top of its round trip.
+    pub slack: Duration,
+}
+
+/// The stake of a fetch that needs certain lines, and is bound by round trips. Where a third of the
+/// peers serve, all its trials fail once in 170 times. Its window is 20 ms of a usual uplink, and
+/// its slack is for jitter and a load from disk.
+pub const STAKE_FOR_LINES: Stake = Stake { trials: 12, window_units: 48, slack: ms(45) };
+/// The stake of a fetch that any half of the columns will do for. It is bound by its downlink, and
+/// whatever a colluder is asked for and sends too late is that link's time lost. It has other
+/// columns to get on with, so it can wait for a custodian that serves other members first.
+pub const STAKE_FOR_BLOB: Stake = Stake { trials: 6, window_units: 8, slack: ms(170) };
 /// The most unproven peers that are tried at once, after many have failed.
 pub const TRIALS_MAX: usize = 96;
 /// Units asked of an unproven peer: all that a corrupt one can make us receive.
@@ -16,8 +33,6 @@ pub const TRIAL_ODDS: f32 = 0.5;
 pub const UNRESERVED_UNITS_MAX: f32 = 256.0;
 /// Units in one request.
 pub const REQUEST_UNITS: u16 = crate::wire::REQUEST_DATAGRAMS_MAX;
-/// Units that a peer may owe once it has delivered one: 20 ms of a usual uplink.
-pub const WINDOW_UNITS_MIN: u16 = 48;
 /// The most units that a peer may owe, so that no fetch depends on one custodian.
 pub const WINDOW_UNITS_MAX: u16 = 96;
 /// One unit in this many is asked for twice over, so that a loss costs no round trip.
@@ -34,8 +49,6 @@ pub const BACKOFF_REQUESTS: u32 = 64;
 pub const BACKOFF_GAP: Duration = ms(60);
 /// The longest round trip that is waited for, and what an unknown one is taken to be.
 pub const ROUND_TRIP_MAX: Duration = larkspur_verdict::ROUND_TRIP_MAX;
-/// The time that a request is given on top of its round trip, for jitter and a load from disk.
-pub const LAPSE_SLACK: Duration = ms(45);
 /// The time that a request is given for each unit that its peer owes: a datagram at 10 Mbit/s.
 pub const LAPSE_PER_UNIT: Duration = ms(1);
 /// How long a peer is left alone after it has let a request lapse.

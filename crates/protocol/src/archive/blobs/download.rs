@@ -16,6 +16,7 @@ use crate::archive::inventory::Entry;
 use crate::archive::serve::is_assigned_server;
 use crate::fetch::{Found, Goal, NodeFetcher};
 use crate::tuning::blobs::DOWNLINK_SHARE;
+use crate::tuning::fetch::STAKE_FOR_BLOB;
 use crate::wire::Message;
 use crate::{Band, Custody, Env, SlotInfo, Time, Validator};
 
@@ -100,6 +101,7 @@ impl Download {
     }
 
     fn want_columns(&mut self, env: &mut Env) {
+        self.fetcher.set_stake(STAKE_FOR_BLOB);
         let context = self.info.context(&env.network());
         let mut bands: Vec<_> = Band::all(&context, Axis::Column).collect();
         bands.shuffle(&mut env.rng);
