@@ -108,6 +108,7 @@ mod vote_tally;
 pub mod wire;
 
 pub use addresses::Addresses;
+pub use archive::{is_assigned_server, pairs_owed_to_member};
 pub use assignment::{Band, column_bands};
 pub use builder::{Builder, Seeding};
 pub use chain::{FIRST_UNSEATED, Network, SlotBuilder, SlotInfo, draw_committee};

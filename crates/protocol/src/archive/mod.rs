@@ -37,6 +37,7 @@ use self::inventory::Inventory;
 use self::repair::RepairTask;
 use self::scrub::Scrubber;
 use self::serve::{BandCache, Request, Scheduler};
+pub use self::serve::{is_assigned_server, pairs_owed_to_member};
 use crate::tuning::archive::{COMPLETION_SPREAD, slots_kept};
 use crate::wire::{Cells, Declined, Message};
 use crate::{
@@ -192,10 +193,22 @@ impl Archive {
         Time::earliest([self.review_at, repairs, self.blobs.wake_at(), self.scheduler.wake_at()])
     }
 
-    /// The next datagram for the sake of holding a blob: a request of this node's own download, or
-    /// cells that it owes a member.
-    pub fn next_for_holding(&mut self, env: &mut Env) -> Option<(Validator, Message)> {
-        self.blobs.next_request().or_else(|| self.scheduler.next_for_member(env, &mut self.cache))
+    /// The next request of this node's own download of a whole blob.
+    pub fn next_download_request(&mut self) -> Option<(Validator, Message)> {
+        self.blobs.next_request()
+    }
+
+    /// The next cells for a member who fetches the whole blob, ahead of the live slot's lesser
+    /// messages. Unless the blob `is_holdable` before the deadline, they get only a small share.
+    pub fn next_for_member(
+        &mut self,
+        env: &mut Env,
+        is_holdable: bool,
+    ) -> Option<(Validator, Message)> {
+        match is_holdable {
+            true => self.scheduler.next_for_member(env, &mut self.cache),
+            false => self.scheduler.next_for_confirming(env, &mut self.cache),
+        }
     }
 
     /// The next message: its own requests first, then answers, then any handover.

@@ -379,10 +379,11 @@ impl LiveSlot {
             .or_else(|| roll_call.next_poll(env))
             .or_else(|| sample_server.next_urgent(number))
             .or_else(|| decider.as_mut()?.next_request())
+            .or_else(|| archive.next_download_request())
             .or_else(|| spread.next_message(env, Priority::Forward))
             .or_else(|| roll_call.next_yes())
             .or_else(|| spread.next_message(env, Priority::Redundant))
-            .or_else(|| is_holdable.then(|| archive.next_for_holding(env)).flatten())
+            .or_else(|| archive.next_for_member(env, *is_holdable))
             .or_else(|| spread.next_message(env, Priority::Repair))
             .or_else(|| is_in_time.then(|| sample_server.next_answer(number)).flatten())
             .or_else(|| spread.next_message(env, Priority::Spare));

@@ -4,17 +4,17 @@ use std::time::Duration;
 
 use super::ms;
 
-/// The time in a slot before which no member fetches the blob. A healthy slot has passed by count
-/// by then.
-pub const HOLD_FROM: Duration = ms(1200);
+/// The time in a slot before which no member fetches the blob. With a blob that can be held, a
+/// healthy slot has passed by count by then.
+pub const HOLD_FROM: Duration = ms(900);
 /// The time on the downlink that the largest blob which can be held takes. The rest of the time
 /// until a member gives up goes to round trips, syncs, and colluders who answer in part.
 pub const HOLD_LINK_TIME: Duration = ms(900);
 /// The time that a download takes on top of its time on the link, at best: a round trip to find
 /// custodians that serve, one for the data, and two syncs.
 pub const HOLD_OVERHEAD: Duration = ms(400);
-/// A download's share of the downlink. The rest is for the roll call, and for the node's own row.
-pub const DOWNLINK_SHARE: f64 = 0.96;
+/// A download's share of the downlink. Little else arrives meanwhile, and the link's queue takes that.
+pub const DOWNLINK_SHARE: f64 = 0.99;
 /// How long a download may take if it was asked for after its live slot. It has to pause for the
 /// live slots in between.
 pub const LATE_PATIENCE: Duration = ms(24_000);
@@ -27,6 +27,8 @@ pub const HANDOVER_DELAY: Duration = ms(1500);
 /// How long after a slot's start its blob may be handed on. Four rounds of a full blob take two
 /// minutes of a usual uplink if everybody accepts.
 pub const HANDOVER_SPAN: Duration = ms(300_000);
+/// The pauses after which a handover is made again, in case the holder's link was down or flooded.
+pub const HANDOVER_PAUSES: [Duration; 2] = [ms(24_000), ms(96_000)];
 /// A handover leaves honest custodians short of half of the columns once in two to this power.
 pub const HANDOVER_FAILURE_BITS: f64 = 20.0;
 /// One datagram in this many is sent on top in a handover, against loss.

@@ -12,8 +12,9 @@ pub const CACHE_IDLE: Duration = ms(6000);
 /// make again.
 pub const PAGES_IDLE: Duration = ms(500);
 
-/// A member is owed a band once, and one datagram in this many again, for what is lost.
-pub const MEMBERS_SPARE_SHARE: usize = 8;
+/// The share of the uplink with which members who confirm go before other nodes' samples. They need
+/// about half of that, and would otherwise lose a second to colluders who ask for samples.
+pub const CONFIRMING_SHARE: f64 = 0.15;
 /// The share of the uplink for readers and for repair. A flood can make a node spend no more.
 pub const OPEN_SHARE: f64 = 0.5;
 /// The requests of readers and for repair that may wait, for the uplink and again for the disk: a

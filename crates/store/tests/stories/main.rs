@@ -1,5 +1,6 @@
 //! The stores by themselves, and then under whole nodes in a small net.
 
+mod blobs;
 mod custody;
 mod net;
 mod node;

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur_grid::{Axis, Context, Side};
+use larkspur_protocol::EventKind::{Confirmed, Confirming, Unconfirmed};
 use larkspur_protocol::*;
 use larkspur_store::{CustodyStore, FakeFolder, Store};
 use rand::{RngExt, SeedableRng};
@@ -34,6 +35,8 @@ pub struct Host {
     pub folder: FakeFolder,
     pub store: Store,
     pub votes: Vec<Vote>,
+    /// Its events of confirmation.
+    pub events: Vec<Event>,
     /// The last that the node has reported.
     pub backlog: Backlog,
     /// How far its clock is ahead.
@@ -139,8 +142,9 @@ impl TestNet {
                 endpoint(&chain, &book, (now, Duration::ZERO), who, node()),
                 FakeFolder::default(),
             );
-            let (store, (votes, backlog, clock_lead, crashes)) = (open(&folder), <_>::default());
-            Host { machine, store, folder, votes, backlog, clock_lead, crashes }
+            let (store, (votes, events, backlog, clock_lead, crashes)) =
+                (open(&folder), <_>::default());
+            Host { machine, store, folder, votes, events, backlog, clock_lead, crashes }
         };
         Self {
             hosts: (0..NODES).map(host).collect(),
@@ -265,6 +269,11 @@ impl TestNet {
                 Output::Vote(vote) => self.hosts[who].votes.push(*vote),
                 Output::Event(Event { kind: EventKind::Backlog(backlog), .. }) => {
                     self.hosts[who].backlog = backlog;
+                }
+                Output::Event(
+                    event @ Event { kind: Confirming | Confirmed(_) | Unconfirmed, .. },
+                ) => {
+                    self.hosts[who].events.push(event);
                 }
                 Output::Event(_) => {}
             }

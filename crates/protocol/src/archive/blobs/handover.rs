@@ -7,17 +7,21 @@
 //! A holder cannot tell an honest custodian from a colluder who accepts and keeps nothing, nor
 //! believe one who says that the band is safe. So it draws the custodians itself, in secret, and
 //! makes as many rounds as it takes for honest ones to get half of the columns all but certainly.
+//! Nor can it tell custodians with no need from a link that is down, so it does it all again later.
 //!
-//! Invariant: nothing that a peer says adds a round, ends the rounds, or earns it a second copy.
+//! Invariant: nothing that a peer says adds a round, ends the rounds, or earns it more than it
+//! was offered.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use larkspur_grid::{Axis, Manifest, page_count, pages_needed};
 use rand::seq::SliceRandom;
 
 use crate::archive::serve::BandCache;
 use crate::tuning::blobs::{
-    HANDOVER_DELAY, HANDOVER_FAILURE_BITS, HANDOVER_SPAN, HANDOVER_SPARE_SHARE, ROUND_GAP,
+    HANDOVER_DELAY, HANDOVER_FAILURE_BITS, HANDOVER_PAUSES, HANDOVER_SPAN, HANDOVER_SPARE_SHARE,
+    ROUND_GAP,
 };
 use crate::wire::{Cells, Message};
 use crate::{Band, Custody, Dropped, Env, HeaderId, SlotInfo, Time, Validator, capacity};
@@ -28,8 +32,8 @@ pub(super) struct Handover {
     pub slot: u64,
     pub rounds_begun: usize,
     header: HeaderId,
-    /// Each band, with the custodians that it has yet to be offered to.
-    bands: Vec<(Band, Vec<Validator>)>,
+    /// Each band, with its custodians in the order of their next offers.
+    bands: Vec<(Band, VecDeque<Validator>)>,
     /// The chance that a custodian is of no use, because it colludes or is down.
     useless_share: f64,
     /// The bands that may fail to reach an honest custodian, with half of the columns still there.
@@ -42,6 +46,8 @@ pub(super) struct Handover {
     parcels: BTreeMap<Band, Parcel>,
     /// The earliest time for the next round, which also waits for the last parcel.
     round_at: Time,
+    /// The pauses after which all the rounds have yet to be made again.
+    pauses: std::slice::Iter<'static, Duration>,
     ends_at: Time,
 }
 
@@ -62,7 +68,7 @@ impl Handover {
         let shuffled = |band| {
             let mut peers = custodians.of(env.view(), band);
             peers.shuffle(&mut env.rng);
-            (band, peers)
+            (band, peers.into())
         };
         Self {
             slot: info.slot,
@@ -75,6 +81,7 @@ impl Handover {
             open: BTreeMap::new(),
             parcels: BTreeMap::new(),
             round_at: info.live_until() + HANDOVER_DELAY,
+            pauses: HANDOVER_PAUSES.iter(),
             ends_at: info.start + HANDOVER_SPAN,
         }
     }
@@ -82,10 +89,19 @@ impl Handover {
     /// Begins a round if one is due, and says whether the handover goes on.
     pub fn tick(&mut self, now: Time) -> bool {
         if self.wake_at().is_some_and(|at| at <= now) {
-            if now >= self.ends_at || self.is_enough() {
+            if now >= self.ends_at {
                 return false;
             }
-            let next = |(band, peers): &mut (Band, Vec<_>)| Some((peers.pop()?, *band));
+            if self.is_enough() {
+                let Some(&pause) = self.pauses.next() else { return false };
+                (self.rounds_begun, self.round_at) = (0, now + pause);
+                return true;
+            }
+            let next = |(band, peers): &mut (Band, VecDeque<_>)| {
+                let peer = peers.pop_front()?;
+                peers.push_back(peer);
+                Some((peer, *band))
+            };
             self.open = self.bands.iter_mut().filter_map(next).collect();
             self.unsent = self.open.keys().copied().collect();
             (self.rounds_begun, self.round_at) = (self.rounds_begun + 1, now + ROUND_GAP);
@@ -140,7 +156,8 @@ impl Handover {
     fn is_enough(&self) -> bool {
         let draws = self.rounds_begun * (self.spare_bands + 1);
         let failure_bits = -self.useless_share.log2() * draws as f64 - self.bands.len() as f64;
-        failure_bits >= HANDOVER_FAILURE_BITS || self.bands.iter().all(|it| it.1.is_empty())
+        let custodians_max = self.bands.iter().map(|(_, peers)| peers.len()).max();
+        failure_bits >= HANDOVER_FAILURE_BITS || Some(self.rounds_begun) >= custodians_max
     }
 }
 

@@ -28,9 +28,16 @@ pub(super) struct Intake {
 
 impl Intake {
     /// Whether the slot of `entry` is one that may be handed on at `now`, and lacks columns.
-    pub fn is_open(now: Time, entry: &Entry) -> bool {
+    fn is_open(now: Time, entry: &Entry) -> bool {
         (entry.info.live_until()..entry.info.start + HANDOVER_SPAN).contains(&now)
             && !entry.holding(Axis::Column).is_whole()
+    }
+
+    /// Whether it is still of use. The chain may have accepted another header than the one whose
+    /// columns it has begun to gather.
+    pub fn is_current(&self, now: Time, entry: &Entry) -> bool {
+        let begun = self.fetcher.header_id();
+        Self::is_open(now, entry) && begun.zip(entry.header).is_none_or(|(own, kept)| own == kept)
     }
 
     /// Whether to accept an offer of columns under `header`.

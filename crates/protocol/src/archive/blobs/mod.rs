@@ -208,13 +208,13 @@ impl Archive {
         self.blobs.load_at.take_if(|at| *at <= now || *at > now + LOAD_GAP);
         self.load_blob(env);
 
+        self.blobs.intakes.retain(|slot, intake| {
+            self.inventory.entries.get(slot).is_some_and(|entry| intake.is_current(now, entry))
+        });
         let intakes = self.blobs.intakes.values_mut();
         for columns in intakes.filter_map(|it| it.take_columns(now)).collect::<Vec<_>>() {
             self.save(env, columns);
         }
-        self.blobs.intakes.retain(|slot, _| {
-            self.inventory.entries.get(slot).is_some_and(|entry| Intake::is_open(now, entry))
-        });
     }
 
     /// The next datagram of a handover: acceptances and offers, which are tiny, and then columns.

@@ -1,7 +1,7 @@
 //! What a custodian owes the members who fetch the current slot's whole blob.
 //!
 //! Colluders have most of the seats, and may all ask for the blob whether or not they need it. So a
-//! member is owed only the custodian's own band, only once, and only by its few
+//! member is owed only half of the custodian's band, and only by its few
 //! [assigned servers](is_assigned_server) in that band. The member that has claimed least is served
 //! first. Whatever else a member asks for takes its chance with everybody's requests.
 //!
@@ -14,9 +14,17 @@ use rustc_hash::FxHashMap;
 
 use super::{BandCache, Request, is_assigned_server};
 use crate::archive::inventory::Entry;
-use crate::tuning::serve::{MEMBERS_SPARE_SHARE, REQUEST_LIFE};
-use crate::wire::{Message, REQUEST_DATAGRAMS_MAX};
-use crate::{Env, Time, Validator};
+use crate::tuning::serve::REQUEST_LIFE;
+use crate::wire::Message;
+use crate::{Band, Env, Time, Validator};
+
+/// The pairs of cells that an assigned server owes a member: half of its `band`.
+///
+/// A member needs half of the bands, and has about two honest servers in each even where 65% are
+/// useless. So it is owed twice what it needs, and a colluder can claim no more than that either.
+pub fn pairs_owed_to_member(band: Band, used_rows: usize) -> usize {
+    usize::from(band.width / 2) * used_rows.div_ceil(2)
+}
 
 /// The requests of members that are within what they are owed.
 #[derive(Debug, Default)]
@@ -29,7 +37,7 @@ pub(super) struct MemberQueue {
 }
 
 impl MemberQueue {
-    /// Queues `request` if `peer` is still owed all of it, and says whether it did.
+    /// Queues `request` if `peer` is still owed anything, and says whether it did.
     pub fn claim(
         &mut self,
         env: &Env,
@@ -45,10 +53,9 @@ impl MemberQueue {
             && entry.info.in_committee(peer)
             && is_assigned_server(&env.network(), &entry.info, me, peer);
         let Some(known) = cache.any(self.slot).filter(|_| is_owed) else { return false };
-        let pairs = usize::from(band.width) * known.manifest.layout().used_rows().div_ceil(2);
-        let quota = pairs + pairs / MEMBERS_SPARE_SHARE + usize::from(REQUEST_DATAGRAMS_MAX);
+        let quota = pairs_owed_to_member(band, known.manifest.layout().used_rows());
         let claimed = self.claimed.entry(peer).or_default();
-        let is_within = *claimed + request.datagrams_left() <= quota;
+        let is_within = *claimed < quota;
         if is_within {
             self.waiting.insert((*claimed, peer), (request.clone(), env.now()));
             *claimed += request.datagrams_left();

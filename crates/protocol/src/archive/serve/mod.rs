@@ -26,12 +26,15 @@ use larkspur_grid::Axis;
 pub(super) use self::cache::BandCache;
 use self::lottery::{Lottery, Ticket};
 use self::members::MemberQueue;
+pub use self::members::pairs_owed_to_member;
 use self::quota::Quotas;
-pub(super) use self::quota::is_assigned_server;
+pub use self::quota::is_assigned_server;
 pub(super) use self::request::Request;
 use super::inventory::{AXES, Entry, Inventory};
 use crate::endpoint::Pacer;
-use crate::tuning::serve::{DECLINES_MAX, DECLINES_SHARE, LOAD_GAP, OPEN_SHARE, WAITING_MAX};
+use crate::tuning::serve::{
+    CONFIRMING_SHARE, DECLINES_MAX, DECLINES_SHARE, LOAD_GAP, OPEN_SHARE, WAITING_MAX,
+};
 use crate::wire::{Declined, Message};
 use crate::{Dropped, Env, Party, Time, Validator};
 
@@ -98,6 +101,7 @@ pub(super) struct Scheduler {
     granted: VecDeque<Ticket>,
     quotas: Quotas,
     members: MemberQueue,
+    confirming_budget: Budget,
     /// Every other request, from validators and readers alike.
     open: Class,
     /// Requests for bands that are not in memory. They have a lottery of their own, for the disk.
@@ -115,6 +119,7 @@ impl Scheduler {
     pub fn new() -> Self {
         Self {
             members: MemberQueue::default(),
+            confirming_budget: Budget::new(CONFIRMING_SHARE),
             granted: VecDeque::new(),
             quotas: Quotas::default(),
             open: Class::new(WAITING_MAX, OPEN_SHARE),
@@ -229,6 +234,19 @@ impl Scheduler {
         cache: &mut BandCache,
     ) -> Option<(Validator, Message)> {
         self.members.next_answer(env, cache)
+    }
+
+    /// The same, as far as [`CONFIRMING_SHARE`] of the uplink goes. It sets no timer, since
+    /// [`Self::next_answer`] sends the rest whenever the uplink is free.
+    pub fn next_for_confirming(
+        &mut self,
+        env: &mut Env,
+        cache: &mut BandCache,
+    ) -> Option<(Validator, Message)> {
+        let pacer = self.confirming_budget.pacer(env);
+        let answer = pacer.is_ready(env.now()).then(|| self.members.next_answer(env, cache))??;
+        pacer.sent(env.now(), env.network().side.proven_cells_bytes(2));
+        Some(answer)
     }
 
     pub fn wake_at(&self) -> Option<Time> {

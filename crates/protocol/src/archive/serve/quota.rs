@@ -15,8 +15,9 @@ use crate::archive::inventory::Entry;
 use crate::wire::{ASSIGNED_SERVERS, Fetch};
 use crate::{Band, Env, Network, SlotInfo, Validator};
 
-/// Whether the column custodian `server` owes `asker` the cells where their bands cross.
-pub(in crate::archive) fn is_assigned_server(
+/// Whether the column custodian `server` owes `asker` the cells where their bands cross and, if
+/// that is a member, [part of its band](super::pairs_owed_to_member).
+pub fn is_assigned_server(
     network: &Network,
     info: &SlotInfo,
     server: Validator,
