@@ -38,6 +38,8 @@ const CHOICES: &[&[&str]] = &[
     &["favours = false", "favours = true\nskip_share = 0.0", "favours = true\nskip_share = 0.4"],
     &["last_word = false", "last_word = true"],
     &["forges_ms = [0, 0]", "forges_ms = [2000, 2380]", "forges_ms = [2300, 2680]"],
+    &["feeds = 'never'", "feeds = 'nothing'", "feeds = 'half'", "feeds = 'late'"],
+    &["hoards_ms = 0", "hoards_ms = 950"],
     &["baits = false", "baits = true"],
     &["drips_ms = [0, 0]", "drips_ms = [1000, 2250]", "drips_ms = [1000, 2450]"],
     &["drip_gap_ms = 50", "drip_gap_ms = 90", "drip_gap_ms = 250"],

@@ -11,7 +11,7 @@ use larkspur_lab::breakdown::{Breakdown, MILESTONES};
 use larkspur_lab::check::{Check, Judgement, Scope, Slot, judge};
 use larkspur_lab::population::Population;
 use larkspur_lab::records::{Phase, Run};
-use larkspur_lab::scenario::{Overrides, Scenario};
+use larkspur_lab::scenario::{Feed, Overrides, Scenario};
 use larkspur_lab::sim::{self, Options};
 use larkspur_lab::world::World;
 use larkspur_protocol::{NodeSettings, Silence};
@@ -228,6 +228,28 @@ fn mass_denial_stalls_a_full_blob_but_not_one_that_can_be_held() {
     }
     scenario.blob.fill = vec![1.0];
     assert_eq!(run(&scenario, NodeSettings::default()).summary.committee_on_time, Some(0.0));
+}
+
+#[test]
+fn members_hold_a_small_blob_however_deniers_feed_their_downloads_and_hoard_it() {
+    for feeds in [Feed::Nothing, Feed::Half, Feed::Late, Feed::Wrong] {
+        let mut scenario = public("deny-most-small", 64, Some(1));
+        (scenario.malicious[0].feeds, scenario.malicious[0].hoards_ms) = (feeds, 950);
+        passes(&scenario);
+    }
+}
+
+#[test]
+fn a_blob_that_was_given_to_one_member_outlives_it_once_it_has_been_handed_on() {
+    for name in ["one-holder", "one-holder-full"] {
+        let mut scenario = public(name, 64, None);
+        let grounds = passes(&scenario).summary.grounds;
+        assert_eq!((grounds.committee.confirmed, grounds.others.confirmed), (1, 0), "{name}");
+
+        // The member has the blob by then, and has made no offer.
+        scenario.fault[1].at = "5800ms".parse().unwrap();
+        assert_eq!(run(&scenario, NodeSettings::default()).findings.failed(), [Check::Retrievable]);
+    }
 }
 
 /// No check would read the outcome, and the whole network would have to run on while it failed.

@@ -247,6 +247,11 @@ impl Population {
 
     /// The honest nodes that the builder of `slot` singles out, in order.
     pub fn victims(&self, slot: u64) -> Vec<u32> {
+        self.victims_given(slot, |node| self.is_steady(node, slot))
+    }
+
+    /// The victims of `slot`, for a caller that knows who is steady in it.
+    fn victims_given(&self, slot: u64, is_steady: impl Fn(u32) -> bool) -> Vec<u32> {
         let plan = self.scenario.builder_plan(slot);
         if !matches!(plan.behaviour, BuilderBehaviour::Victims | BuilderBehaviour::BadEncoding)
             || plan.victims + plan.other_victims == 0
@@ -261,7 +266,7 @@ impl Population {
             if count > 0 {
                 let mut drawn: Vec<u32> = rng.choose(candidates, usize::MAX);
                 // An adversary that wants to win wastes no effort on a node that is down.
-                drawn.sort_by_cached_key(|&node| !self.is_steady(node, slot));
+                drawn.sort_by_cached_key(|&node| !is_steady(node));
                 victims.extend(drawn.into_iter().take(count));
             }
         }

@@ -120,7 +120,8 @@ impl Population {
         let count = (share * f64::from(self.nodes())).round() as usize;
         let city = |node| self.city(Who::Node(node));
         match placement {
-            Placement::Random => {}
+            // The timeline of faults, which says who the victims are, has left only those.
+            Placement::Random | Placement::Victims => {}
             Placement::Region(region) => {
                 candidates.retain(|&node| self.world.cities()[city(node)].region == region);
             }

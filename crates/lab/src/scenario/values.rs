@@ -165,6 +165,8 @@ pub enum Placement {
     Region(Region),
     /// The committee of the slot in which a fault starts.
     Committee,
+    /// The victims of every slot whose deadline has passed when a fault starts.
+    Victims,
 }
 
 impl FromStr for Placement {
@@ -176,7 +178,11 @@ impl FromStr for Placement {
             ("random", _) => Ok(Self::Random),
             ("nearest-builder", _) => Ok(Self::NearestBuilder),
             ("committee", _) => Ok(Self::Committee),
-            _ => Err(not(text, "a placement (random, nearest-builder, region:NAME or committee)")),
+            ("victims", _) => Ok(Self::Victims),
+            _ => Err(not(
+                text,
+                "a placement (random, nearest-builder, region:NAME, committee or victims)",
+            )),
         }
     }
 }
@@ -188,6 +194,7 @@ impl fmt::Display for Placement {
             Self::NearestBuilder => f.write_str("nearest-builder"),
             Self::Region(region) => write!(f, "region:{region}"),
             Self::Committee => f.write_str("committee"),
+            Self::Victims => f.write_str("victims"),
         }
     }
 }

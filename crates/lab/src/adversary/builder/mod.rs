@@ -7,6 +7,7 @@ mod forge;
 mod last_page;
 mod late;
 mod reserve;
+mod whole_blob;
 mod withhold;
 
 use std::collections::BTreeMap;
@@ -103,6 +104,9 @@ impl MaliciousBuilder {
             }
             BuilderBehaviour::Victims if plan.tactic == Tactic::Decoy => {
                 Box::new(decoy::Decoy::new(population, info))
+            }
+            BuilderBehaviour::Victims if plan.tactic == Tactic::WholeBlob => {
+                Box::new(whole_blob::WholeBlob::new(population, info))
             }
             BuilderBehaviour::Withhold
             | BuilderBehaviour::Victims
