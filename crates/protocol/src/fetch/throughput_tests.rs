@@ -55,18 +55,6 @@ static KEYS: LazyLock<SecretKey> = LazyLock::new(|| SecretKey::from_seed(&[1; 32
 
 /// The time until half of the columns have passed, where 60% collude and 5% are down.
 fn download(blob: &Blob, conduct: Conduct, seed: u64) -> Duration {
-    download_as(blob, conduct, seed, Goal::Line, None)
-}
-
-/// The same, beginning with goals of this kind. Colluders' bare pairs are wrong from `spoil_at` on,
-/// and the first column that is spoilt ends the asking for bare pairs.
-fn download_as(
-    blob: &Blob,
-    conduct: Conduct,
-    seed: u64,
-    goal: fn(LineId) -> Goal,
-    spoil_at: Option<Duration>,
-) -> Duration {
     let (mut rng, work) = (ChaCha8Rng::seed_from_u64(seed), &mut Work::default());
     let subject = Subject { context: CONTEXT, builder: KEYS.public(), header: None };
     let mut fetcher = Fetcher::new(subject, (DOWN_BITS_PER_S * DOWNLINK_SHARE) as u64, 0);
@@ -75,7 +63,10 @@ fn download_as(
     let start = Time(0) + ms(1000);
     let mut bands: Vec<_> = Band::all(&CONTEXT, Axis::Column).collect();
     bands.shuffle(&mut rng);
-    bands.into_iter().flat_map(Band::lines).for_each(|it| fetcher.want(start, goal(it), work));
+    bands
+        .into_iter()
+        .flat_map(Band::lines)
+        .for_each(|it| fetcher.want(start, Goal::Line(it), work));
 
     // Each custodian's lot, which gives its role, its round trip, and the pairs that it has sent.
     let custodian = |_| (rng.random::<f64>(), ms(rng.random_range(20..320)), 0);
@@ -86,38 +77,19 @@ fn download_as(
         now = now + ms(1);
         assert!(now < start + ms(30_000), "only {passed} columns came");
         while let Some(next) = on_the_way.first_entry().filter(|it| *it.key() < (now, 0)) {
-            let ((at, _), pair): ((Time, _), (LineId, u16, Option<(Validator, bool)>)) =
-                next.remove_entry();
+            let ((at, _), pair): ((Time, _), _) = next.remove_entry();
             if link_clear_at.since(at) < QUEUE && !rng.random_bool(0.01) {
-                link_clear_at = link_clear_at.max(at)
-                    + PAIR_TIME * if pair.2.is_some() { 81 } else { 100 } / 100;
+                link_clear_at = link_clear_at.max(at) + PAIR_TIME;
                 queued.push_back((link_clear_at, pair));
             }
         }
-        while let Some((_, (line, first, bare))) = queued.pop_front_if(|it| it.0 <= now) {
+        while let Some((_, (line, first))) = queued.pop_front_if(|it| it.0 <= now) {
             let column: &Line = &blob.columns[usize::from(LineId::index(line))];
             let cells =
                 Cells { slot: 0, line, first, count: 2, proven: column.prove(first, 2).into() };
-            let Some((from, is_wrong)) = bare else {
-                fetcher.receive(now, &Message::Cells(cells), &*KEYS, work).unwrap();
-                continue;
-            };
-            let proven = if is_wrong { vec![1; 1024].into() } else { cells.proven.slice(..1024) };
-            fetcher.receive_bare(now, from, &Cells { proven, ..cells }, work).unwrap();
+            fetcher.receive(now, &Message::Cells(cells), &*KEYS, work).unwrap();
         }
-        while let Some(found) = fetcher.next_found() {
-            let Found::Refused(spoilt) = found else {
-                passed += 1;
-                continue;
-            };
-            let open: Vec<_> = fetcher.goals().map(|(goal, _)| goal).collect();
-            for goal in [spoilt].into_iter().chain(open) {
-                if let Goal::Bare(line) = goal {
-                    fetcher.cancel(goal);
-                    fetcher.want(now, Goal::Line(line), work);
-                }
-            }
-        }
+        passed += std::iter::from_fn(|| fetcher.next_found()).count();
         fetcher.tick(now);
         while let Some(holders @ Holders::Of(band)) = fetcher.next_shortage() {
             let peers =
@@ -127,7 +99,7 @@ fn download_as(
                 .take(STAKE_FOR_BLOB.trials)
                 .for_each(drop);
         }
-        while let Some((peer, Message::Fetch(Fetch { line, first, count, bare, .. }))) =
+        while let Some((peer, Message::Fetch(Fetch { line, first, count, .. }))) =
             fetcher.next_request()
         {
             let ((lot, round_trip, sent), asked) =
@@ -141,10 +113,7 @@ fn download_as(
             for pair in 0..pairs as u16 {
                 let at = now + *round_trip + delay + 2 * PAIR_TIME * pair.into();
                 serial += 1;
-                on_the_way.insert((at, serial), {
-                    let is_wrong = *lot < 0.6 && spoil_at.is_some_and(|it| now >= start + it);
-                    (line, first + 2 * pair, bare.then_some((peer, is_wrong)))
-                });
+                on_the_way.insert((at, serial), (line, first + 2 * pair));
             }
             *sent += pairs;
         }
@@ -162,25 +131,6 @@ fn assert_within(length: usize, limits: [Duration; 2]) {
         times.iter().all(|&(name, took)| took <= limits[usize::from(name.contains("late"))]),
         "{times:?}"
     );
-}
-
-#[test]
-#[ignore = "it only prints a comparison"]
-fn bare_pairs_against_proven_ones() {
-    let (silent, prompt): (Conduct, Conduct) = (|_, _| (0, ms(0)), |asked, _| (asked, ms(0)));
-    for length in [4 << 20, 32 << 20] {
-        let blob = blob(length);
-        for (name, conduct, spoil_at) in [
-            ("silent", silent, None),
-            ("wrong at once", prompt, Some(ms(0))),
-            ("wrong from 500 ms", prompt, Some(ms(500))),
-            ("wrong, then late", CONDUCTS[6].1, Some(ms(0))),
-        ] {
-            let slowest =
-                |goal| (0..3).map(|it| download_as(&blob, conduct, it, goal, spoil_at)).max();
-            println!("{length} {name}: {:?}", [Goal::Line, Goal::Bare].map(slowest));
-        }
-    }
 }
 
 /// A member begins by about 1 s, and gives up at 3.55 s.
