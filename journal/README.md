@@ -21,6 +21,8 @@ since changed, which [Plain names](names.md) translates.
 
 - [Sample requests are held, not retried](held-requests.md)
 - [The roll call: noes are pushed, yeses are pulled](pushed-noes.md)
+- [Members hold the blob, and confirm it](holding.md)
+- [A holder hands its blob on](handing-on.md)
 - [A sample in a dead band is rebuilt from its row](sampling-by-rows.md)
 - [On a crowded host, answers set the pace of asking](asking-under-congestion.md)
 - Replaced: [the first roll call](roll-call.md), [its threshold](denial.md) and [its allowance of packets](crowded-hosts.md)

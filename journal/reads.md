@@ -63,6 +63,8 @@ since they are bound by round trips: 698 ms at p99 in that run.
 
 ## The download after a denial
 
+*This has been replaced by [holding the whole blob](holding.md).*
+
 *Simulated*, `deny-most` with `--on-denial download`, slot 0. The target is 99% on time.
 
 | | Scale | On time | p99 |
