@@ -159,14 +159,21 @@ impl From<NetworkJson> for Network {
 /// The version of the protocol that a validator set has if it names none.
 pub(crate) const FIRST_VERSION: u8 = 1;
 
+fn first_version() -> Decimal<u8> {
+    Decimal(FIRST_VERSION)
+}
+
+fn is_first_version(version: &Decimal<u8>) -> bool {
+    version.0 == FIRST_VERSION
+}
+
 /// The JSON form of a [`ValidatorSet`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ValidatorSetJson {
     first_slot: Decimal<u64>,
-    /// The version of the protocol, unless it is the first.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    version: Option<Decimal<u8>>,
+    #[serde(default = "first_version", skip_serializing_if = "is_first_version")]
+    version: Decimal<u8>,
     validators: Vec<IdentityJson>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     builders: Vec<IdentityJson>,
@@ -190,7 +197,7 @@ impl From<&ValidatorSet> for ValidatorSetJson {
     fn from(set: &ValidatorSet) -> Self {
         Self {
             first_slot: Decimal(set.first_slot()),
-            version: (set.version() != FIRST_VERSION).then_some(Decimal(set.version())),
+            version: Decimal(set.version()),
             validators: set.iter().map(Into::into).collect(),
             builders: set.builders().iter().map(|&it| it.into()).collect(),
         }
@@ -206,7 +213,7 @@ impl TryFrom<ValidatorSetJson> for ValidatorSet {
             key: PublicKey(it.key.0),
         };
         Self::new(text.first_slot.0, text.validators.iter().map(member))?
-            .with_version(text.version.map_or(FIRST_VERSION, |it| it.0))
+            .with_version(text.version.0)
             .with_builders(text.builders.iter().map(member))
     }
 }
