@@ -10,7 +10,9 @@ use std::time::Duration;
 use larkspur_devchain::ChainClient;
 use larkspur_node::operator::ChainFeed;
 use larkspur_node::runtime::Observer;
-use larkspur_protocol::{Counters, DiskReply, Event, EventKind, Input, Output, Time, Verdict};
+use larkspur_protocol::{
+    Counters, DiskReply, Event, EventKind, Input, Output, Time, Verdict, Vote,
+};
 use signal_hook::consts::SIGTERM;
 
 use super::local_faults::LocalFaults;
@@ -22,6 +24,7 @@ use crate::devnet::{Result, doing};
 use crate::participants::Participants;
 use crate::population::{Population, Who};
 use crate::records::{Actor, Journal, Recorder};
+use crate::scenario::Behaviour;
 
 /// The journal in which a host's builders say what they committed to.
 const COMMITMENTS: &str = "commitments";
@@ -80,6 +83,13 @@ impl Tracer {
             local_faults,
             told_to_end,
         })
+    }
+
+    /// Whether the voter is denying in that slot. The honest node inside a denier may well vote
+    /// "available", and with a devnet's low quorum that would undo the denial.
+    fn denies(&self, vote: &Vote) -> bool {
+        let group = self.population.group(vote.voter.0);
+        group.is_some_and(|it| it.behaviour == Behaviour::Deny && it.misbehaves_in(vote.slot))
     }
 
     fn write_journal(&mut self) {
@@ -146,6 +156,9 @@ impl Observer for Tracer {
             }
         }
         let Output::Vote(vote) = output else { return };
+        if self.denies(vote) {
+            return;
+        }
         let strikes = self.local_faults.take_armed();
         if strikes.is_empty() {
             return self.chain.hand_in(vote);
