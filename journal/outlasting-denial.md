@@ -52,3 +52,18 @@ The gateway passes on the builder's refusal only for a new put, as it does when 
 
 ## Measured
 
+*Real*, on loopback and scaled down, with `tests/outlasting-denial --slots 20`: 256 processes on three cores of a busy machine, blobs of 128 KiB of which members can hold
+an eighth, and 60% denying. One client always had a nearly full blob to put, and three had small payloads.
+
+| | |
+|---|---|
+| Denied slots that were accepted with data in them | 16 of 20 |
+| The first full blob after the denial | in the next slot, which was luck; the worst case is the seventh |
+| Confirmed puts that read back | all 128 |
+| Small puts that were refused | none |
+| Tries of the large put that got a 503 | 34 at once, and 2 when their patience ended |
+
+Three of the four empty slots were trials of a full blob. In the fourth, the committee of 32 had only six honest members, one short of the devnet's quorum.
+
+The first run showed no denial at all. The lab's deniers voted "available", as the honest node inside each told them to, and their votes alone made the devnet's quorum.
+They now abstain.
