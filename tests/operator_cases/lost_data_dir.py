@@ -19,6 +19,9 @@ node.data.rename(folder / "removed")
 fleet.wait_slots(3)
 check(not node.data.exists(), "the gateway does not make the folder anew, without its lock")
 check(node.health() == 503, "and the node stays unhealthy")
+node.data.mkdir()
+fleet.wait_slots(2)
+check(not any(node.data.iterdir()) and node.health() == 503, "nor does it move into a folder that it has not locked")
 
 fleet.chain.unreachable = {member.api for member in fleet.nodes[1:]}
 each(Member.kill, fleet.nodes)

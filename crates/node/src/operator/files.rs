@@ -35,16 +35,13 @@ pub fn read_peers(path: &Path) -> io::Result<Vec<Contact>> {
     Ok(peers.into_iter().map(Contact::from).collect())
 }
 
+/// The name under which [`write_peers`] writes.
+pub const PEERS: &str = "peers.json";
+
 /// Writes what [`read_peers`] reads, and syncs it. A power cut leaves the old list or the new one.
-pub fn write_peers(path: &Path, peers: &[Contact]) -> io::Result<()> {
+pub fn write_peers(folder: &RealFolder, peers: &[Contact]) -> io::Result<()> {
     let peers: Vec<ContactJson> = peers.iter().map(|&contact| contact.into()).collect();
-    let write = || {
-        let name =
-            path.file_name().and_then(|it| it.to_str()).ok_or(io::ErrorKind::InvalidInput)?;
-        let folder = RealFolder::open(std::path::absolute(path)?.with_file_name(""))?;
-        folder.replace(name, &format!("{name}.draft"), &serde_json::to_vec(&peers)?).map(drop)
-    };
-    write().map_err(|error| about(path, error))
+    folder.replace(PEERS, &format!("{PEERS}.draft"), &serde_json::to_vec(&peers)?).map(drop)
 }
 
 fn about(path: &Path, error: io::Error) -> io::Error {

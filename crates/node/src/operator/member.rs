@@ -237,7 +237,11 @@ impl<'a> Member<'a> {
     ) -> io::Result<Option<Arc<Service>>> {
         let Some(sockets) = sockets else { return Ok(None) };
         let remembered = Arc::new(peers::remembered(self.config));
-        tokio::spawn(peers::save(peers::list_path(self.config), remembered.clone(), state.clone()));
+        // It is opened once. A folder that is removed must not come back without its lock.
+        match RealFolder::open(&self.config.data_dir) {
+            Ok(folder) => _ = tokio::spawn(peers::save(folder, remembered.clone(), state.clone())),
+            Err(error) => tracing::warn!(%error, "no list of peers can be kept in `data_dir`"),
+        }
         let own = state.read(|snapshot| snapshot.location.protocol);
         let (service, events) = Service::start(sockets, self.seed, own).await?;
         let (me, service) = (self.validator, Arc::new(service));

@@ -4,11 +4,11 @@
 //! proves those addresses again, which takes seconds and does not need its boot node to be up.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_protocol::{AddressBook, Contact, Endpoint, Role};
+use larkspur_store::RealFolder;
 use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::sleep;
 
@@ -22,11 +22,6 @@ use crate::state::{NodeState, Standing};
 const COPY_EVERY: Duration = Duration::from_millis(500);
 const SAVE_EVERY: Duration = Duration::from_secs(2);
 
-/// The file in which a node keeps its peers' addresses between runs.
-pub(super) fn list_path(config: &Config) -> PathBuf {
-    config.data_dir.join("peers.json")
-}
-
 /// The peers to start with: those that the operator vouches for.
 pub(super) fn first_addresses(config: &Config) -> Result<AddressBook, InvalidSetting> {
     let vouched = config.discovery.peers_file.as_deref().map(files::read_peers).transpose();
@@ -37,7 +32,7 @@ pub(super) fn first_addresses(config: &Config) -> Result<AddressBook, InvalidSet
 /// The peers' addresses that the last run saved. They may be missing, damaged or out of date, and
 /// discovery makes up for that.
 pub(super) fn remembered(config: &Config) -> AddressBook {
-    AddressBook::new(files::read_peers(&list_path(config)).unwrap_or_default())
+    AddressBook::new(files::read_peers(&config.data_dir.join(files::PEERS)).unwrap_or_default())
 }
 
 /// Keeps the node state's peers up to date with the machine's view.
@@ -62,11 +57,11 @@ pub(super) async fn track<R: Role + 'static>(machine: Handle<Endpoint<R>>, state
     }
 }
 
-/// Keeps the list at `path` up to date with the node state's peers.
+/// Keeps the list in `folder` up to date with the node state's peers.
 ///
 /// A validator that has not answered in this run keeps its `remembered` address, so a node that
 /// restarts while the others are down does not forget them.
-pub(super) async fn save(path: PathBuf, remembered: Arc<AddressBook>, state: NodeState) {
+pub(super) async fn save(folder: RealFolder, remembered: Arc<AddressBook>, state: NodeState) {
     let mut saved = Arc::default();
     loop {
         sleep(SAVE_EVERY).await;
@@ -77,8 +72,8 @@ pub(super) async fn save(path: PathBuf, remembered: Arc<AddressBook>, state: Nod
         }
         let is_named = |it: &&Contact| sets.values().any(|set| set.contains(it.validator));
         let list = in_order(remembered.contacts().iter().filter(is_named).chain(peers.contacts()));
-        let path = path.clone();
-        match spawn_blocking(move || files::write_peers(&path, &list)).await {
+        let folder = folder.clone();
+        match spawn_blocking(move || files::write_peers(&folder, &list)).await {
             Ok(Err(error)) => tracing::debug!(%error, "the list of peers was not kept"),
             _ => saved = peers,
         }

@@ -2,14 +2,18 @@
 
 use std::fs;
 use std::io::{self, Read, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use super::{File, Folder, Lock};
 
-/// A directory on a real disk.
+/// A directory on a real disk. If it is removed, it fails from then on: another that takes its name
+/// may have been locked by another process.
 #[derive(Clone, Debug)]
 pub struct RealFolder {
     path: PathBuf,
+    opened: Arc<fs::File>,
 }
 
 impl RealFolder {
@@ -21,24 +25,33 @@ impl RealFolder {
         for parent in path.ancestors().skip(1).take(new_levels) {
             fs::File::open(parent)?.sync_all()?;
         }
-        Ok(Self { path })
+        Ok(Self { opened: Arc::new(fs::File::open(&path)?), path })
+    }
+
+    /// The path of the file `name`, unless the directory is no longer the one that was opened.
+    fn path_of(&self, name: &str) -> io::Result<PathBuf> {
+        let [then, now] = [self.opened.metadata()?, fs::metadata(&self.path)?];
+        if (then.dev(), then.ino()) != (now.dev(), now.ino()) {
+            return Err(io::Error::other("the folder has been replaced since it was opened"));
+        }
+        Ok(self.path.join(name))
     }
 }
 
 impl Folder for RealFolder {
     fn lock(&self) -> io::Result<Lock> {
-        let file = fs::File::options().create(true).append(true).open(self.path.join("lock"))?;
+        let file = fs::File::options().create(true).append(true).open(self.path_of("lock")?)?;
         file.try_lock()?;
         Ok(Box::new(file))
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
-        let entries = fs::read_dir(&self.path)?;
+        let entries = fs::read_dir(self.path_of("")?)?;
         entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
     }
 
     fn read(&self, name: &str, bytes_max: usize) -> io::Result<Vec<u8>> {
-        let file = fs::File::open(self.path.join(name))?;
+        let file = fs::File::open(self.path_of(name)?)?;
         let length = file.metadata()?.len().min(bytes_max as u64);
         let mut bytes = Vec::with_capacity(length as usize);
         file.take(length).read_to_end(&mut bytes)?;
@@ -46,28 +59,28 @@ impl Folder for RealFolder {
     }
 
     fn evict(&self, name: &str) {
-        if let Ok(file) = fs::File::open(self.path.join(name)) {
+        if let Ok(file) = self.path_of(name).and_then(fs::File::open) {
             _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
         }
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
-        Ok(Box::new(fs::File::create_new(self.path.join(name))?))
+        Ok(Box::new(fs::File::create_new(self.path_of(name)?)?))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.path.join(from), self.path.join(to))
+        fs::rename(self.path_of(from)?, self.path_of(to)?)
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        match fs::remove_file(self.path.join(name)) {
+        match fs::remove_file(self.path_of(name)?) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             outcome => outcome,
         }
     }
 
     fn sync(&self) -> io::Result<()> {
-        fs::File::open(&self.path)?.sync_all()
+        fs::File::open(self.path_of("")?)?.sync_all()
     }
 }
 

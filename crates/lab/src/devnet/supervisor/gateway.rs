@@ -18,8 +18,9 @@ use std::time::Duration;
 
 use larkspur_devchain::ChainClient;
 use larkspur_node::operator::config::{Chain, Config, HTTP_PORT};
-use larkspur_node::operator::files::write_peers;
+use larkspur_node::operator::files::{PEERS, write_peers};
 use larkspur_node::operator::key;
+use larkspur_store::RealFolder;
 
 use crate::devnet::hosts::Layout;
 use crate::devnet::plan::Data;
@@ -107,7 +108,7 @@ fn configure(
     let seed = key::generate();
     key::create(&folder.join("node.key"), seed, None).map_err(io::Error::other)?;
     let key = real_keys(&seed).public();
-    write_peers(&folder.join("peers.json"), participants.book().contacts())?;
+    write_peers(&RealFolder::open(folder)?, participants.book().contacts())?;
 
     let (network, chain) = (participants.chain().network, layout.chain.into());
     let validator = ChainClient(chain).enrol(key)?;
@@ -115,7 +116,7 @@ fn configure(
     config.link.listen = layout.gateway.into();
     (config.link.up_mbit, config.link.down_mbit) = (UNSHAPED_MBIT, UNSHAPED_MBIT);
     config.discovery.listen = Some(UdpSocket::bind((*layout.gateway.ip(), 0))?.local_addr()?);
-    config.discovery.peers_file = Some("peers.json".into());
+    config.discovery.peers_file = Some(PEERS.into());
     config.http.listen = http;
     config.gateway.enabled = true;
     config.archive.location = data.archive().display().to_string();
