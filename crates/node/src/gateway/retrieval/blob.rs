@@ -20,7 +20,7 @@ use super::record::{Evidence, Listing, Record};
 use crate::bundle::{Digest, Payload};
 use crate::compute::compute;
 
-/// Segments, or payloads, that one caller works on at once.
+/// Segments that one caller works on at once. Objects of a few bytes go four times as many.
 const AT_ONCE: usize = 8;
 
 /// Why part of a blob is not in the archive.
@@ -82,8 +82,9 @@ impl Blob {
         let writes = stream::iter(numbers).map(|number| self.write_segment(number));
         tokio::try_join!(writes.buffered(AT_ONCE).try_collect::<()>(), self.write_evidence())?;
         let (archive, slot) = (&self.ledger.archive, self.record.slot());
-        let receipt = archive.put_receipt(slot, Receipt::Payload(payload.digest));
-        tokio::try_join!(receipt, archive.put_slot_of(payload.digest, slot))?;
+        archive.put_slot_of(payload.digest, slot).await?;
+        // This comes last, or a check that ran meanwhile would take the rest for lost.
+        archive.put_receipt(slot, Receipt::Payload(payload.digest)).await?;
         Ok(true)
     }
 
@@ -106,7 +107,7 @@ impl Blob {
         outcomes.into_iter().collect::<Result<()>>()?;
         let pointers =
             stream::iter(owed).map(|(digest, bytes)| self.restore_pointer(digest, bytes));
-        pointers.buffer_unordered(AT_ONCE).try_collect::<()>().await?;
+        pointers.buffer_unordered(4 * AT_ONCE).try_collect::<()>().await?;
         Ok(bytes)
     }
 

@@ -24,7 +24,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use super::archive::ArchiveError;
 use super::catalogue::Catalogue;
 use super::custodians::{ReadClass, Unread};
-use super::index::{VOLUMES_AT_ONCE, Volume};
+use super::index::Volume;
 use super::keeper::Keeper;
 use super::ledger::{ARCHIVE_PATIENCE, Ledger};
 use super::record::{Evidence, Listing, Record};
@@ -38,6 +38,9 @@ use crate::gateway::proof::Proof;
 const READS_MAX: usize = 256;
 /// Gets that may be searching the index or waiting for the ledger. They keep no others waiting.
 const SEARCHES_MAX: usize = 1024;
+/// Volumes of the index that all gets together search at once. Anybody can ask for a digest that
+/// takes a read for each, and those must not crowd out the archive's other reads.
+const VOLUMES_AT_ONCE: usize = 16;
 /// How long a get may take, however many places it has to try.
 const PATIENCE: Duration = Duration::from_secs(60);
 /// How long a get waits for the ledger: for the next slot to start, and to be decided.
@@ -90,12 +93,14 @@ pub(crate) struct Finder {
     clock: Clock,
     reads: Semaphore,
     searches: Semaphore,
+    volumes: Semaphore,
 }
 
 impl Finder {
     pub fn new(ledger: Arc<Ledger>, keeper: Arc<Keeper>, clock: Clock) -> Self {
-        let (reads, searches) = (Semaphore::new(READS_MAX), Semaphore::new(SEARCHES_MAX));
-        Self { ledger, keeper, clock, reads, searches }
+        let [reads, searches, volumes] =
+            [READS_MAX, SEARCHES_MAX, VOLUMES_AT_ONCE].map(Semaphore::new);
+        Self { ledger, keeper, clock, reads, searches, volumes }
     }
 
     /// The payload that `commitment` names.
@@ -205,6 +210,7 @@ impl Finder {
         volume: Arc<Volume>,
         digest: Digest,
     ) -> Result<Vec<u64>, ArchiveError> {
+        let _turn = self.volumes.acquire().await;
         let slots = volume.search(&self.ledger.archive, digest).await;
         if let Err(error @ (ArchiveError::Missing | ArchiveError::Damaged)) = slots {
             tracing::warn!(volume = volume.number, %error, "a page of the index is being rebuilt");
@@ -293,7 +299,9 @@ impl Finder {
 /// Succeeds if the ledger has every slot that could hold a payload which was confirmed, at `place`
 /// or anywhere, before it was `asked` for.
 fn completeness(catalogue: &Catalogue, place: Option<&Place>, asked: Option<Time>) -> Result<()> {
-    let horizon = asked.and_then(|asked| catalogue.horizon(asked)).ok_or(GetRefusal::Behind);
+    // A ledger that has not begun has no gaps, and yet shows nothing.
+    let horizon = asked.and_then(|asked| catalogue.horizon(asked));
+    let horizon = horizon.filter(|slot| Some(*slot) >= catalogue.origin).ok_or(GetRefusal::Behind);
     let gap = match place {
         Some(place) if catalogue.is_settled(place.slot) => None,
         Some(place) => (place.slot <= horizon?).then_some(place.slot),

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 
-use super::archive::{Archive, ArchiveError, REQUESTS_MAX};
+use super::archive::{Archive, ArchiveError};
 use super::record::Record;
 use crate::bundle::Digest;
 use crate::compute::compute;
@@ -149,6 +149,3 @@ impl Volume {
         Ok(slots)
     }
 }
-
-/// Sealed volumes that one search reads at once.
-pub(super) const VOLUMES_AT_ONCE: usize = REQUESTS_MAX / 4;

@@ -24,7 +24,7 @@ use crate::gateway::commitment::Place;
 
 /// The pause after each slot of a round, and before anything that has failed is tried again.
 const PAUSE: Duration = Duration::from_secs(1);
-/// How fast a round reads. An hour of full blobs then takes 15 minutes, with the pauses.
+/// How fast a round reads. An hour of full blobs then takes about 15 minutes.
 const CHECKED_BYTES_PER_S: f64 = (16 << 20) as f64;
 
 /// Why a slot is waiting to be checked out of turn.
@@ -165,7 +165,7 @@ impl Keeper {
                 // A decision that was taken back may have been given anew.
                 if !started.get(&slot).is_some_and(|it| Arc::ptr_eq(it, &decision)) {
                     tasks.spawn(async move {
-                        if keeper.ledger.enter(&decision).await && keeper.everything {
+                        if keeper.ledger.enter(&decision).await && keeper.is_uncopied(slot).await {
                             keeper.notes().troubles.entry(slot).or_insert(Trouble::Uncopied);
                         }
                     });
@@ -177,6 +177,12 @@ impl Keeper {
             while tasks.try_join_next().is_some() {}
             changes.changed().await.expect("the node state is a sender");
         }
+    }
+
+    /// Whether all of `slot` is wanted, and is not yet owed. If it is, the rounds look after it.
+    async fn is_uncopied(&self, slot: u64) -> bool {
+        let is_owed = |receipts: BTreeSet<_>| receipts.contains(&Receipt::All);
+        self.everything && !self.ledger.archive.receipts(slot).await.is_ok_and(is_owed)
     }
 
     /// Finds out when a failing store works again. No put is taken on until then.

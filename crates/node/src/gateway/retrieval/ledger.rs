@@ -178,7 +178,7 @@ impl Ledger {
             if !gaps.is_empty()
                 && let Ok(origin) = self.archive.origin().await
             {
-                self.catalogue.send_if_modified(|it| it.origin.replace(origin).is_none());
+                self.catalogue.send_if_modified(|it| it.origin.replace(origin) != Some(origin));
             }
             for gap in self.gaps() {
                 self.fill(&gap, !tried_ends.contains(gap.end()), &mut tried_volumes).await;

@@ -43,6 +43,8 @@ pub struct Truth {
     /// The accepted blobs that custodians still have.
     pub custody: BTreeMap<u64, Retrieved>,
     pub are_custodians_down: bool,
+    /// Whether the builder commits to other bytes than its blobs have, so that nothing can be proven.
+    pub spoils_blobs: bool,
     /// How many accepted blobs hold each payload.
     pub published: BTreeMap<Digest, usize>,
     queue: Queue,
@@ -50,9 +52,17 @@ pub struct Truth {
 
 impl Chain {
     pub fn new(bug: Option<Bug>) -> Arc<Self> {
-        let (slots, decisions, custody, are_custodians_down, published) = Default::default();
-        let queue = Queue::new(NETWORK.side);
-        let truth = Truth { slots, decisions, custody, are_custodians_down, published, queue };
+        let (slots, decisions, custody, published) = Default::default();
+        let (queue, are_custodians_down, spoils_blobs) = (Queue::new(NETWORK.side), false, false);
+        let truth = Truth {
+            slots,
+            decisions,
+            custody,
+            are_custodians_down,
+            spoils_blobs,
+            published,
+            queue,
+        };
         Arc::new(Self { genesis: Instant::now(), bug, truth: Mutex::new(truth) })
     }
 
@@ -86,7 +96,9 @@ impl Chain {
             for payload in payloads.iter().filter(|it| Digest::of(&it.bytes) == it.digest) {
                 *truth.published.entry(payload.digest).or_default() += 1;
             }
-            let manifest = Grid::commit(context, &bytes).unwrap().manifest().clone();
+            let committed: Vec<_> =
+                bytes.iter().map(|it| it ^ u8::from(truth.spoils_blobs)).collect();
+            let manifest = Grid::commit(context, &committed).unwrap().manifest().clone();
             let signed =
                 Header { commitment: *manifest.commitment(), signature: Signature([0; 64]) };
             let (header, blob_length) = (signed.id(&context), bytes.len());

@@ -12,6 +12,7 @@ mod chain;
 mod disk;
 mod history;
 mod process;
+mod stories;
 
 use std::collections::BTreeMap;
 use std::fmt::Display;

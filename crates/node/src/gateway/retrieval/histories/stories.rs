@@ -1,0 +1,121 @@
+//! Short histories that are written by hand, for what chance would not bring about.
+
+use std::sync::Arc;
+
+use bytes::BufMut;
+use larkspur_grid::{Layout, Side};
+use larkspur_protocol::{HeaderId, NOTICE, SLOT, Time};
+use object_store::memory::InMemory;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tokio::time::sleep;
+
+use super::chain::{Chain, NETWORK};
+use super::disk::Disk;
+use super::process::Process;
+use crate::bundle::{Digest, Payload};
+use crate::gateway::Commitment;
+use crate::gateway::retrieval::archive::Archive;
+use crate::gateway::retrieval::catalogue::Catalogue;
+use crate::gateway::retrieval::finder::GetRefusal;
+use crate::gateway::retrieval::index::{VOLUME_SLOTS, Volume};
+use crate::gateway::retrieval::record::{Listing, Record};
+
+fn rng() -> StdRng {
+    StdRng::seed_from_u64(0)
+}
+
+fn start(everything: bool) -> (Arc<Chain>, Process) {
+    let chain = Chain::new(None);
+    let process = Process::start(&chain, Disk::new(rng(), None), everything, rng());
+    (chain, process)
+}
+
+async fn publish(chain: &Chain, skipped: u64, payload: &Payload) {
+    chain.announce(skipped);
+    sleep(NOTICE).await;
+    chain.decide(Some(vec![payload.clone()]));
+    sleep(SLOT - NOTICE).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_put_that_was_offered_for_a_skipped_slot_is_indexed_under_the_slot_that_has_it() {
+    let ((chain, process), payload) = (start(false), Payload::new("a batch".into()));
+    publish(&chain, 7, &payload).await;
+    assert_eq!(process.gateway.keeper.confirm(5, &payload).await.map(|it| it.slot), Ok(7));
+    assert_eq!(process.gateway.ledger.archive.slot_of(payload.digest).await, Ok(7));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_of_a_payload_that_has_no_proof_is_kept_but_displaces_none_that_has() {
+    let ((chain, process), payload) = (start(true), Payload::new("a batch".into()));
+    let (gateway, name) = (&process.gateway, Commitment::Keccak(payload.digest));
+    for (is_spoilt, proven_in) in
+        [(true, Err(GetRefusal::Unprovable)), (false, Ok(1)), (true, Ok(1))]
+    {
+        chain.truth().spoils_blobs = is_spoilt;
+        publish(&chain, 0, &payload).await;
+        let slot = chain.truth().slots.len() as u64 - 1;
+        assert_eq!(gateway.keeper.confirm(slot, &payload).await.is_err(), is_spoilt);
+        chain.truth().custody.clear();
+        assert_eq!(gateway.finder.get(&name).await, Ok(payload.bytes.clone()));
+        assert_eq!(gateway.finder.prove(&name).await.map(|it| it.accepted.context.slot), proven_in);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ledger_that_is_to_begin_in_the_future_denies_nothing_until_then() {
+    let (chain, payload) = (Chain::new(None), Payload::new("a batch".into()));
+    publish(&chain, 0, &payload).await;
+    chain.truth().custody.clear();
+    let process = Process::start(&chain, Disk::new(rng(), None), false, rng());
+    process.gateway.ledger.archive.begin(10).await.unwrap();
+    for (skipped, refusal) in [(0, GetRefusal::Behind), (10, GetRefusal::Unknown)] {
+        publish(&chain, skipped, &payload).await;
+        let run_chain = async {
+            publish(&chain, 0, &payload).await;
+            publish(&chain, 0, &payload).await;
+        };
+        let ask = process.gateway.finder.get(&Commitment::Keccak(Digest([7; 32])));
+        assert_eq!(tokio::join!(ask, run_chain).0, Err(refusal));
+    }
+}
+
+/// `DAYS=7` makes it a week, which takes 2 GB.
+#[tokio::test]
+async fn after_days_of_full_tables_the_index_has_every_digest_and_no_other() {
+    let days: u64 = std::env::var("DAYS").map_or(1, |days| days.parse().unwrap());
+    let archive = Archive::new(Arc::new(InMemory::new()), NETWORK);
+    let (mut catalogue, mut rng) = (Catalogue::new(VOLUME_SLOTS), rng());
+    // One digest is in every table, so that its entries fill several pages.
+    let (common, mut samples) = (Digest(rng.random()), Vec::new());
+    for slot in 0..days * 7200 {
+        let digests = Vec::from_iter((1..2048).map(|_| Digest(rng.random())).chain([common]));
+        let mut table = b"LARKSPR\x01".to_vec();
+        table.put_u32_le(digests.len() as u32);
+        digests.iter().for_each(|digest| table.extend(digest.0.iter().chain(&1_u32.to_le_bytes())));
+        let blob = Some(Listing::new(HeaderId([0; 32]), Layout::new(Side::MAX, 1 << 20), &table));
+        let start = Time(0) + SLOT * slot as u32;
+        catalogue.add(Arc::new(Record { settles: slot..=slot, start, blob }));
+        samples.extend((slot % (10 * days) == 0).then_some((digests[0], slot)));
+        if let Some((number, records)) = catalogue.sealable() {
+            Volume::seal(&archive, number, records).await.unwrap();
+            catalogue.add_sealed(Volume::load(&archive, number).await.unwrap());
+        }
+    }
+    assert_eq!(catalogue.index.unsealed().count(), 1, "only the latest volume is in memory");
+    let search = async |digest| {
+        let mut slots = Vec::new();
+        for volume in catalogue.index.sealed.values() {
+            slots.extend(volume.search(&archive, digest).await.unwrap());
+        }
+        slots.into_iter().chain(catalogue.index.search(digest)).collect::<Vec<_>>()
+    };
+    assert_eq!(search(common).await, Vec::from_iter(0..days * 7200));
+    for (digest, slot) in samples {
+        assert_eq!(
+            (search(digest).await, search(Digest(rng.random())).await),
+            (vec![slot], vec![])
+        );
+    }
+}
