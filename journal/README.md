@@ -55,6 +55,7 @@ since changed, which [Plain names](names.md) translates.
 - [Finding a Keccak commitment](finding-a-keccak-commitment.md)
 - [The chain's decisions, and when a payload is absent](decisions.md)
 - [The archive keeps columns](archive.md)
+- [The archive is a ledger](ledger.md)
 - [A proof of publication needs whole columns](proofs.md)
 - [A specification, and what writing it down showed](specification.md)
 - [A second implementation, from the specification alone](second-implementation.md)

@@ -16,6 +16,8 @@ not sync unless it is told to. It is told to.
 
 ## A 404 after the hour
 
+*The filter filled up and `first_slot` gave wrong 404s. [The ledger](ledger.md) has replaced both.*
+
 An absent `payloads/KECCAK` object proves nothing: it may have been deleted, or the bucket may be the wrong one. Absence has to
 come from the records of *all* slots, and those are chained by their numbers, so a deleted record is a gap.
 
