@@ -105,4 +105,7 @@ Nothing has been measured against a remote store, or with 32 MiB blobs. A put no
 - The histories passed at the first try, and reading the guide again as an operator still found five faults. A first slot mistyped into the
   future left no gap. Every restart of a mirror would have paged. A check could meet a put half written. Strangers' searches shared a queue
   with every read. And the list of peers, too, brought a removed `data_dir` back.
+- One history in 10,000 then published a payload twice, and only in some runs, since a seed does not fix the order of simultaneous tasks.
+  A late decision had made the gateway renew its offer just as the builder took the payload. It now leaves a standing offer alone in the
+  last 2 s before a slot. An offer that takes longer than that to arrive can still do it, which costs a second copy and nothing else.
 - A gateway cannot tell a false decision that nothing contradicts. Written once, it now stays until an operator removes it.

@@ -21,6 +21,9 @@ use crate::state::NodeState;
 
 /// How long to leave a builder that does not answer alone.
 const OFFER_AGAIN_AFTER: Duration = Duration::from_secs(2);
+/// How long before a slot an offer that stands may still be renewed. A renewal that reached the
+/// builder just after it had taken the payload would be a new offer, and publish it twice.
+const RENEWAL_MARGIN: Duration = Duration::from_secs(2);
 
 /// A gateway. It works only while its keeper [runs](Keeper::run).
 pub(crate) struct Gateway {
@@ -144,8 +147,10 @@ impl Gateway {
             let (now, decided) =
                 ((self.clock)(), snapshot.decisions.latest().map(|it| it.info.slot));
             snapshot.slots.range(first..).find_map(|(&slot, info)| {
-                let is_open = now < info.start && decided < Some(slot);
-                (is_open || info.start < lapses).then(|| (info.clone(), is_open))
+                let is_covered = info.start < lapses;
+                let arrives_by = if is_covered { now + RENEWAL_MARGIN } else { now };
+                let is_open = arrives_by < info.start && decided < Some(slot);
+                (is_open || is_covered).then(|| (info.clone(), is_open))
             })
         });
         next.await

@@ -1,6 +1,7 @@
 //! Short histories that are written by hand, for what chance would not bring about.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::BufMut;
 use larkspur_grid::{Layout, Side};
@@ -14,12 +15,13 @@ use super::chain::{Chain, NETWORK};
 use super::disk::Disk;
 use super::process::Process;
 use crate::bundle::{Digest, Payload};
-use crate::gateway::Commitment;
 use crate::gateway::retrieval::archive::Archive;
 use crate::gateway::retrieval::catalogue::Catalogue;
 use crate::gateway::retrieval::finder::GetRefusal;
 use crate::gateway::retrieval::index::{VOLUME_SLOTS, Volume};
 use crate::gateway::retrieval::record::{Listing, Record};
+use crate::gateway::{Client, Commitment};
+use crate::listener::Party;
 
 fn rng() -> StdRng {
     StdRng::seed_from_u64(0)
@@ -78,6 +80,33 @@ async fn a_ledger_that_is_to_begin_in_the_future_denies_nothing_until_then() {
         };
         let ask = process.gateway.finder.get(&Commitment::Keccak(Digest([7; 32])));
         assert_eq!(tokio::join!(ask, run_chain).0, Err(refusal));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_decision_that_comes_just_before_the_next_slot_does_not_publish_a_payload_twice() {
+    for early_ms in (0..1000).step_by(10) {
+        let (chain, payload) = (Chain::new(None), Payload::new("a batch".into()));
+        let process = Process::start(&chain, Disk::new(rng(), None), false, rng());
+        let client = Client { party: Party::Key([0; 32]), name: String::new(), quota: None };
+        let run_chain = async {
+            // The first blob leaves the offer waiting, and the gateway hears of that very late.
+            chain.announce(0);
+            sleep(NOTICE).await;
+            process.faults().lag_s = [0, 60];
+            chain.decide(Some(Vec::new()));
+            sleep(SLOT - NOTICE).await;
+            chain.announce(0);
+            sleep(NOTICE - Duration::from_millis(early_ms)).await;
+            let (decision, _) = chain.truth().decisions[0].clone();
+            process.gateway.ledger.state.decide(&decision).unwrap();
+            sleep(Duration::from_millis(early_ms)).await;
+            process.faults().lag_s = [0, 0];
+            chain.decide(Some(chain.take_offers()));
+            sleep(SLOT - NOTICE).await;
+        };
+        let (place, ()) = tokio::join!(process.gateway.put(&client, &payload), run_chain);
+        assert_eq!((place.map(|it| it.slot), chain.take_offers()), (Ok(1), Vec::new()));
     }
 }
 
