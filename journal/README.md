@@ -24,7 +24,7 @@ since changed, which [Plain names](names.md) translates.
 - [Members hold the blob, and confirm it](holding.md)
 - [A holder hands its blob on](handing-on.md)
 - [A sample in a dead band is rebuilt from its row](sampling-by-rows.md)
-- [On a crowded host, answers set the pace of asking](asking-under-congestion.md)
+- [On a crowded host, answers set the pace of asking](asking-under-congestion.md), and [a good sample steers nothing](dripped-samples.md)
 - Replaced: [the first roll call](roll-call.md), [its threshold](denial.md) and [its allowance of packets](crowded-hosts.md)
 - [Under a flood, the order of the queues decides](floods.md)
 - [The verdict log: a plain file, not `redb`](verdict-log.md)
@@ -85,6 +85,7 @@ since changed, which [Plain names](names.md) translates.
 - [An independent attack](independent-attack.md)
 - [The search for the worst mix](the-worst-mix.md)
 - [Floods, squatters and bursts in the lab](simulating-floods.md)
+- [Stalls, crowds, detours and framing, and the gauge that counts it](link-faults.md)
 - [Hostile input: a review, fuzzing and a flood](fuzzing.md)
 
 ## The code

@@ -60,6 +60,8 @@ that the early requests of later slots named the wrong slot. A test of one slot 
 Three attacks that broke the first protocol now pass at 7025993: `attack-page-burst` at 2,359 ms, `attack-page-burst-asks` at 2,634 and
 `attack-band-bulk` at 2,900.
 
+The bait has since given way to [dripped samples](dripped-samples.md), which took 3,203 ms until the sampler was mended.
+
 Two mixes go further, and are scenarios of their own. `attack-busy-members` adds 3 Gbit/s of costly junk at the committee, and takes
 2,829 ms. With the forged headers that is over 90% of each downlink, which is too near to filling it for `worst`. `attack-all-requests`
 is no slower for the committee (2,652 ms), but leaves only 91% of all honest nodes on time. That one is open.
