@@ -20,9 +20,11 @@ use larkspur_protocol::Addresses;
 
 use self::router::Router;
 
-/// How often to look again. Until a node has noticed that it has moved, it may take for silence
-/// what is only sent to its old address, so this is short. Each look is one request to the router.
+/// How often to look again. Each look is one request to the router.
 pub(crate) const LOOK_EVERY: Duration = Duration::from_secs(2);
+/// The same while a slot is being decided. Until a node has noticed that it has moved, it takes for
+/// silence what is sent to its old address, so this is well under the length of a window.
+pub(crate) const LOOK_EVERY_IN_A_SLOT: Duration = Duration::from_millis(150);
 
 /// One UDP port of this machine.
 #[derive(Clone, Copy, Debug)]

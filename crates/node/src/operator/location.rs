@@ -4,13 +4,13 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 
 use larkspur_protocol::Input;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::config::Config;
 use crate::discovery::Sockets;
 use crate::error::InvalidSetting;
-use crate::nat::{LOOK_EVERY, Location, Locator, Port, Settings, Source};
-use crate::runtime::InputSender;
+use crate::nat::{LOOK_EVERY, LOOK_EVERY_IN_A_SLOT, Location, Locator, Port, Settings, Source};
+use crate::runtime::{InputSender, system_time};
 use crate::state::NodeState;
 
 /// `address`, or else `0.0.0.0` for `[::]` on a system that has no IPv6 at all.
@@ -55,8 +55,14 @@ pub(super) fn locator(
 
 /// Looks for changes of address for as long as the machine runs, and passes them on.
 pub(super) async fn follow(mut locator: Locator, state: NodeState, send_input: InputSender) {
+    let mut looked_at = Instant::now();
     loop {
-        sleep(LOOK_EVERY).await;
+        sleep(LOOK_EVERY_IN_A_SLOT).await;
+        let is_deciding = state.read(|snapshot| snapshot.is_deciding(system_time()));
+        if !is_deciding && looked_at.elapsed() < LOOK_EVERY {
+            continue;
+        }
+        looked_at = Instant::now();
         let location = locator.locate().await;
         if location != state.read(|snapshot| snapshot.location) {
             announce(&state, location);
