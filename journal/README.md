@@ -35,6 +35,7 @@ since changed, which [Plain names](names.md) translates.
 
 - [The chain names the validators](validator-sets.md)
 - [A hostile datagram costs less to drop than to send](cheap-to-drop.md)
+- [A node names its own address](addresses.md)
 - [One identity key, and a MAC key for each chain, direction and slot](mac-keys.md)
 
 ## Keeping and reading the hour
@@ -62,6 +63,7 @@ since changed, which [Plain names](names.md) translates.
 - [A real chain: the example on Malachite](a-real-chain.md)
 - [Faults on the operator's path](operator-faults.md)
 - [Discovery](discovery.md)
+- [Port mapping, and the doctor](at-home.md)
 - [The chain names the protocol's version](versions.md)
 - [Keys under a password, and running what is in deploy/](keys-and-deployment.md)
 

@@ -94,6 +94,7 @@ each! { only_the_roll_call_saves_the_victims;
     nor_behind_a_long_queue: "attack-queued-noes" at 64,
     nor_in_a_poisoned_view: "attack-poisoned-view" at 64,
     nor_when_hidden_validators_prove_their_addresses_at_once: "attack-lurkers" at 64,
+    nor_when_they_move_and_only_the_colluders_follow: "moving-victims" at 64,
     nor_by_colluders_whose_keys_were_ground: "attack-ground-keys" at 64,
     nor_when_the_deniers_hold_another_blob: "attack-decoy" at 64,
     nor_when_cut_off_or_paused_in_mid_poll: "attack-cut-victims" at 64,
@@ -123,6 +124,7 @@ each! { |name, grid| passes(&public(name, grid, Some(1)));
     the_deadline_holds_against_dripped_samples_in_a_thin_view: "attack-drip-thin-view" at 64,
     the_deadline_holds_through_short_bursts_at_a_closed_port: "attack-short-bursts" at 64,
     the_deadline_holds_through_short_floods: "attack-short-floods" at 64,
+    the_deadline_holds_against_lies_about_addresses: "moving-liars" at 64,
     the_deadline_holds_against_the_worst_mix: "hostile-worst" at 64,
     the_deadline_holds_against_a_few_false_deniers: "deny-few" at 64,
 }

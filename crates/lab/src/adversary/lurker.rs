@@ -1,8 +1,8 @@
 //! `lurk`: prove one's address to everybody at the same moment, with answers waiting for that.
 //!
 //! A node keeps a few answers for a validator whose address is not proven. Lurkers are known only
-//! to the committee. They ask every other honest node for the pages of the slot before, and echo
-//! its challenge at `from_ms`. If those answers then went first, no "not yet" would leave.
+//! to the committee. They ask every other honest node for the pages of the slot before, and answer
+//! its hello at `from_ms`. If those answers then went first, no "not yet" would leave.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;

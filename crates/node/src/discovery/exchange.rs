@@ -62,7 +62,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_answer_leads_to_one_challenge_at_most_for_each_validator_that_was_asked_about() {
+    fn an_answer_leads_to_one_hello_at_most_for_each_validator_that_was_asked_about() {
         let at = |number, port| Contact {
             validator: Validator(number),
             address: ([192, 0, 2, 1], port).into(),

@@ -201,8 +201,15 @@ impl<'a> Member<'a> {
         let boot = config.discovery.boot_records()?;
         let service = self.discover(sockets, &boot, state.clone(), send_input.clone()).await?;
         let (link, watched) = (config.link, machine.clone());
-        let watch =
-            Watch { me: validator, link, machine: watched, state: state.clone(), service, boot };
+        let watch = Watch {
+            me: validator,
+            link,
+            silence: config.silence.into(),
+            machine: watched,
+            state: state.clone(),
+            service,
+            boot,
+        };
         tokio::spawn(watch.run());
         tokio::spawn(peers::track(machine.clone(), state.clone()));
         let (me, state, metrics) = (self.identity(), state.clone(), metrics.clone());

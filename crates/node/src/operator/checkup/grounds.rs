@@ -1,19 +1,33 @@
-//! Which grounds for "available" a running node's view can reach, and how to widen it.
+//! Which grounds for "available" a running node's view can reach, and how to reach more.
 
-use larkspur_protocol::Addresses;
 use larkspur_protocol::readiness::Abstention;
+use larkspur_protocol::{Addresses, Ground, Silence};
 
+use super::advice;
 use crate::finding::{Check, Finding};
-use crate::state::NodeState;
+use crate::nat::Location;
+use crate::state::Outlook;
 
-/// Judges the view, if this is a node that is among the next slot's validators.
-pub(super) fn judge_grounds(state: &NodeState) -> Option<Finding> {
-    let (outlook, own) = state.read(|snapshot| (snapshot.outlook, snapshot.location.protocol));
-    Some(match outlook.filter(|it| it.is_validator)?.abstention {
-        Some(why @ Abstention::ThinView { .. }) => {
-            Check::Grounds.failed(format!("{why}; {}", how_to_widen(own)))
+/// Judges the `outlook` of a node that is at `location`, and does or does not trust `silence`.
+///
+/// A node that holds every blob needs nothing else. Any other needs the count for a healthy slot,
+/// and silence for one in which most validators keep quiet.
+pub(super) fn judge_grounds(outlook: Outlook, location: &Location, silence: Silence) -> Finding {
+    let (grounds, widen) = (outlook.grounds, how_to_widen(location.protocol));
+    let lacks = |ground| !grounds.contains(Ground::Held) && !grounds.contains(ground);
+    let lacks_silence = silence == Silence::Trust && lacks(Ground::Silence);
+    Check::Grounds.failed(match outlook.abstention {
+        Some(why @ Abstention::ThinView { .. }) => format!("{why}; {widen}"),
+        _ if lacks_silence && !location.protocol.are_sure() => {
+            let advice = advice(location, None);
+            format!(
+                "`silence` is out of reach while the node cannot tell its own address; {advice}"
+            )
         }
-        _ => Check::Grounds.passed("the view is wide enough to vote"),
+        _ if lacks_silence || lacks(Ground::Counted) => {
+            format!("the view is wide enough only for: {grounds}; {widen}")
+        }
+        _ => return Check::Grounds.passed(format!("the view can reach: {grounds}")),
     })
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use discv5::Enr;
-use larkspur_protocol::{Endpoint, Role, SLOT, Validator};
+use larkspur_protocol::{Endpoint, Role, SLOT, Silence, Validator};
 use rand::seq::IndexedRandom;
 use tokio::time::sleep;
 
@@ -41,6 +41,7 @@ const WARN_EVERY: Duration = Duration::from_secs(60);
 pub(in crate::operator) struct Watch<R> {
     pub me: Validator,
     pub link: Link,
+    pub silence: Silence,
     pub machine: Handle<Endpoint<R>>,
     pub state: NodeState,
     /// Discovery's service, if it runs, and the boot nodes.
@@ -144,14 +145,17 @@ impl<R: Role + 'static> Watch<R> {
         loop {
             sleep(LOOK_EVERY).await;
             self.note(judge_syncs(self.state.read(|snapshot| snapshot.sync_times(SYNCS))));
-            match judge_grounds(&self.state) {
-                Some(it) if it.outcome == Outcome::Failed && sound_at.elapsed() < FINDING_PEERS => {
-                }
-                Some(it) if it.outcome == Outcome::Failed => self.note(it),
-                other => {
-                    sound_at = Instant::now();
-                    other.into_iter().for_each(|it| self.note(it));
-                }
+            let (outlook, location) = self.state.read(|it| (it.outlook, it.location));
+            let outlook = outlook.filter(|it| it.is_validator);
+            let grounds = outlook.map(|it| judge_grounds(it, &location, self.silence));
+            let is_sound = grounds.as_ref().is_none_or(|it| it.outcome != Outcome::Failed);
+            if is_sound {
+                sound_at = Instant::now();
+            }
+            if let Some(finding) =
+                grounds.filter(|_| is_sound || sound_at.elapsed() >= FINDING_PEERS)
+            {
+                self.note(finding);
             }
             for Finding { check, outcome, message } in self.state.read(Snapshot::findings) {
                 if outcome != Outcome::Failed {
