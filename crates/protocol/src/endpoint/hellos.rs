@@ -21,7 +21,7 @@ use std::net::SocketAddr;
 use super::validation::Pending;
 use super::{Endpoint, Env, Outgoing, Role};
 use crate::wire::Hello;
-use crate::{Addresses, Contact, Purpose, SlotInfo, Validator};
+use crate::{Addresses, Contact, Dropped, Purpose, SlotInfo, Validator};
 
 impl<R: Role> Endpoint<R> {
     /// Asks a validated peer to show that it can still reach this machine. Its answer is counted
@@ -32,7 +32,11 @@ impl<R: Role> Endpoint<R> {
         }
     }
 
-    pub(super) fn receive_hello(&mut self, from: Contact, hello: &Hello) {
+    pub(super) fn receive_hello(&mut self, from: Contact, hello: &Hello) -> Result<(), Dropped> {
+        // It has come through a third party, or its sender lies about where it has sent it.
+        if !self.env.own.may_be(hello.to) {
+            return Err(Dropped::Misdirected);
+        }
         let (peer, named) = (from.validator, self.usable_addresses(from.address, hello));
         let home = self.env.view.validated_address(peer);
         let proven = preferred(named, home)
@@ -42,7 +46,7 @@ impl<R: Role> Endpoint<R> {
             self.validation.release(peer);
         }
         if !self.role.proves_its_address(&self.env) {
-            return;
+            return Ok(());
         }
         if home.is_none() && proven.is_some() {
             self.env.own.met(peer);
@@ -57,8 +61,7 @@ impl<R: Role> Endpoint<R> {
                     .find(|it| it.is_ipv4() != home.is_ipv4() && !it.ip().is_unspecified()),
             );
         }
-        let is_direct = self.env.own.may_be(hello.to);
-        if hello.is_settled && is_direct && home.is_some() {
+        if hello.is_settled && home.is_some() {
             self.env.own.reached(self.env.now, peer, hello.to);
         }
         let has_moved = !named.is_empty() && home.is_none_or(|home| !named.contains(home));
@@ -67,11 +70,10 @@ impl<R: Role> Endpoint<R> {
             false => preferred(named, home).chain(home.filter(|_| !has_moved)).collect(),
         };
         if !to.is_empty() && (!hello.is_settled || proven.is_some() || has_moved) {
-            // A cookie that was sent to somebody else's address proves nothing of ours.
-            let echo = is_direct.then_some(hello.cookie);
-            self.validation.queue(peer, Pending { to, echo, asks: false });
+            self.validation.queue(peer, Pending { to, echo: Some(hello.cookie), asks: false });
         }
         self.follow_hints();
+        Ok(())
     }
 
     /// The addresses that `hello`, which came from `source`, names and this machine can send to.

@@ -228,10 +228,25 @@ fn liars_do_not_come_between_two_nodes_whatever_those_know_of_their_addresses() 
         stage.introduce(NODE, PEER, middle);
         stage.introduce(PEER, NODE, middle);
         stage.relay(middle);
+        for found in [stage.finds(PEER, NODE), stage.finds(NODE, PEER)] {
+            assert_ne!(found, Some(middle), "{given:?}");
+        }
+
+        stage.introduce(NODE, PEER, at(1));
+        stage.introduce(PEER, NODE, at(0));
         let found = [stage.finds(PEER, NODE), stage.finds(NODE, PEER)];
         let expected = if given == [unsure(); 2] { [None; 2] } else { [at(0), at(1)].map(Some) };
         assert_eq!(found, expected, "{given:?}");
     }
+}
+
+#[test]
+fn a_hello_that_says_it_was_sent_elsewhere_is_not_answered() {
+    let mut stage = Stage::new();
+    stage.start(NODE, at(0));
+    stage.net.say(PEER, NODE, Hello::new(at(1), at(200)).into());
+    stage.net.run_for(ms(200));
+    assert!(stage.net.sent.is_empty());
 }
 
 #[test]
