@@ -200,7 +200,9 @@ impl Participants {
             true => (Ipv4Addr::UNSPECIFIED, address.port()).into(),
             false => address,
         };
-        let has_both = address.ip().is_loopback() && is_drawn("dual", scenario.links.dual_stack);
+        let has_both = who.node().is_some()
+            && address.ip().is_loopback()
+            && is_drawn("dual", scenario.links.dual_stack);
         let ipv6 = has_both.then(|| (Ipv6Addr::LOCALHOST, address.port()).into());
         [ipv4].into_iter().chain(ipv6).collect()
     }

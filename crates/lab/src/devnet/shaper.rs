@@ -129,15 +129,21 @@ impl<'a> Shaper<'a> {
         let link = if shaping { link } else { link.unshaped() };
         let any = SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0));
         let mut address = participants.contact(who).map_or(any, |contact| contact.address);
-        if participants.addresses(who, address).iter().any(|it| it.is_ipv6()) {
+        let own_ip = address.ip();
+        let has_both = participants.addresses(who, address).iter().any(|it| it.is_ipv6());
+        if has_both {
             address.set_ip(Ipv6Addr::UNSPECIFIED.into());
         } else if !address.ip().is_loopback() {
             address.set_ip(any.ip());
         }
+        let mut socket = Socket::bind(address)?;
+        if has_both {
+            socket.send_from(own_ip);
+        }
         set_current_timer_slack(NonZero::new(TIMER_SLACK_NS))?;
         let tap = Tap { link, drops: BTreeMap::new(), lag_max: Duration::ZERO };
         Ok(Self {
-            socket: Socket::bind(address)?,
+            socket,
             side_ports: BTreeMap::new(),
             clock,
             skew_us: participants.population().clock_offset_ns(who) / 1000,

@@ -96,8 +96,9 @@ impl<'a> Member<'a> {
         let seed = config.read_key()?;
         let (keys, network) = (Arc::new(SecretKey::from_seed(&seed)), config.network.into());
         let peers = Arc::new(peers::first_addresses(config)?);
-        let udp = Udp::bind(location::bindable(config.link.listen))
+        let mut udp = Udp::bind(location::bindable(config.link.listen))
             .map_err(|it| InvalidSetting::new("link.listen", it))?;
+        config.link.public_ip.into_iter().for_each(|ip| udp.send_from(ip));
         let validator = config.validator.ok_or(InvalidSetting::new("validator", "is missing"))?;
         Ok(Self { config, feed, network, seed, keys, validator: Validator(validator), peers, udp })
     }

@@ -1,7 +1,7 @@
 //! A machine's network and clock, behind one seam.
 
 use std::io;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::fd::AsFd;
 
 use bytes::Bytes;
@@ -59,6 +59,11 @@ impl Udp {
     /// wake-ups.
     pub fn frugal(self) -> io::Result<Self> {
         Ok(Self { batching: Batching::frugal(self.socket.buffer_bytes()?), ..self })
+    }
+
+    /// Sends from `ip`, as [`Socket::send_from`] does.
+    pub fn send_from(&mut self, ip: IpAddr) {
+        self.socket.send_from(ip);
     }
 
     /// The address at which the socket listens.

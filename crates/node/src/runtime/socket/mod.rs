@@ -5,7 +5,7 @@ mod sys;
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
 
 use bytes::Bytes;
@@ -24,6 +24,7 @@ pub struct Socket {
     /// Whether the last batch emptied the kernel's queue, so that asking again can be saved.
     drained: bool,
     unsent: Vec<(SockAddr, Bytes)>,
+    source: Option<sys::Source>,
     drops_seen: u32,
     drops_reported: u32,
 }
@@ -41,9 +42,18 @@ impl Socket {
             unread: VecDeque::new(),
             drained: false,
             unsent: Vec::new(),
+            source: None,
             drops_seen: 0,
             drops_reported: 0,
         })
+    }
+
+    /// Sends from `ip` in its family, if that is one of this machine's own addresses.
+    ///
+    /// A socket that listens on every address otherwise sends from the one that the system prefers,
+    /// and a reader takes an answer only from the address that it has asked.
+    pub fn send_from(&mut self, ip: IpAddr) {
+        self.source = UdpSocket::bind((ip, 0)).is_ok().then(|| sys::Source::new(ip));
     }
 
     /// The address at which the socket listens.
@@ -97,7 +107,7 @@ impl Socket {
     pub fn flush(&mut self) {
         let mut done = 0;
         while done < self.unsent.len() {
-            done += sys::send(self.socket.as_fd(), &self.unsent[done..]).unwrap_or_else(|error| {
+            done += sys::send(self.socket.as_fd(), self.source.as_ref(), &self.unsent[done..]).unwrap_or_else(|error| {
                 tracing::debug!(to = ?self.unsent[done].0.as_socket(), %error, "datagram refused");
                 1
             });
@@ -126,4 +136,24 @@ pub fn bind_udp(address: SocketAddr) -> io::Result<UdpSocket> {
 
 fn is_passing(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted | ErrorKind::OutOfMemory)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_socket_on_every_address_sends_from_the_one_that_it_is_told_unless_that_is_a_routers() {
+        let peer = UdpSocket::bind("127.0.0.1:0").unwrap();
+        for listen in ["0.0.0.0:0", "[::]:0"] {
+            for (told, seen) in [([127, 0, 0, 2], [127, 0, 0, 2]), ([192, 0, 2, 1], [127, 0, 0, 1])]
+            {
+                let mut socket = Socket::bind(listen.parse().unwrap()).unwrap();
+                socket.send_from(told.into());
+                socket.send(peer.local_addr().unwrap(), Bytes::from_static(b"?"));
+                socket.flush();
+                assert_eq!(peer.recv_from(&mut [0]).unwrap().1.ip(), IpAddr::from(seen));
+            }
+        }
+    }
 }

@@ -1,8 +1,8 @@
 //! The Linux calls that no safe wrapper offers together: `recvmmsg` with timestamps, `sendmmsg`,
-//! and the count of dropped datagrams.
+//! with a source address, and the count of dropped datagrams.
 
 use std::collections::VecDeque;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::{array, io, mem, ptr};
 
@@ -104,14 +104,56 @@ impl Buffer {
         // An IPv4 address has its family and port in the same places, and its octets next.
         let ip = match i32::from(sin6_family) {
             libc::AF_INET => Ipv4Addr::from(sin6_flowinfo.to_ne_bytes()).into(),
-            _ => std::net::IpAddr::from(sin6_addr.s6_addr).to_canonical(),
+            _ => IpAddr::from(sin6_addr.s6_addr).to_canonical(),
         };
         SocketAddr::new(ip, u16::from_be(sin6_port))
     }
 }
 
+/// The control message that gives a datagram its source address.
+#[repr(C)]
+pub(super) struct Source {
+    header: libc::cmsghdr,
+    /// An `in_pktinfo` or an `in6_pktinfo` that names no interface, and then padding.
+    info: [u8; 24],
+}
+
+impl Source {
+    pub(super) fn new(ip: IpAddr) -> Self {
+        // SAFETY: it holds only integers, for which zero is valid.
+        let mut source: Self = unsafe { mem::zeroed() };
+        let (level, kind, length) = match ip {
+            IpAddr::V4(ip) => {
+                source.info[4..8].copy_from_slice(&ip.octets());
+                (libc::IPPROTO_IP, libc::IP_PKTINFO, size_of::<libc::in_pktinfo>())
+            }
+            IpAddr::V6(ip) => {
+                source.info[..16].copy_from_slice(&ip.octets());
+                (libc::IPPROTO_IPV6, libc::IPV6_PKTINFO, size_of::<libc::in6_pktinfo>())
+            }
+        };
+        (source.header.cmsg_level, source.header.cmsg_type) = (level, kind);
+        source.header.cmsg_len = (size_of::<libc::cmsghdr>() + length) as _;
+        source
+    }
+
+    fn is_for(&self, to: &SockAddr) -> bool {
+        to.is_ipv4() == (self.header.cmsg_level == libc::IPPROTO_IP)
+    }
+}
+
+impl std::fmt::Debug for Source {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Source")
+    }
+}
+
 /// Sends some of `datagrams` from the first on, and says how many. An error is about the first.
-pub(super) fn send(socket: BorrowedFd, datagrams: &[(SockAddr, Bytes)]) -> io::Result<usize> {
+pub(super) fn send(
+    socket: BorrowedFd,
+    source: Option<&Source>,
+    datagrams: &[(SockAddr, Bytes)],
+) -> io::Result<usize> {
     let (mut vectors, mut headers) = blank_batch();
     for (((to, bytes), vector), header) in datagrams.iter().zip(&mut vectors).zip(&mut headers) {
         vector.iov_base = bytes.as_ptr().cast_mut().cast();
@@ -119,6 +161,10 @@ pub(super) fn send(socket: BorrowedFd, datagrams: &[(SockAddr, Bytes)]) -> io::R
         header.msg_hdr.msg_iov = vector;
         header.msg_hdr.msg_name = to.as_ptr().cast_mut().cast();
         header.msg_hdr.msg_namelen = to.len();
+        if let Some(source) = source.filter(|source| source.is_for(to)) {
+            header.msg_hdr.msg_control = ptr::from_ref(source).cast_mut().cast();
+            header.msg_hdr.msg_controllen = source.header.cmsg_len;
+        }
     }
     let count = datagrams.len().min(BATCH);
     // SAFETY: the first `count` headers point at live buffers, which the kernel only reads.
