@@ -17,7 +17,7 @@ fn every_mistake_is_refused_with_its_key() {
         ("up_mbit = 25", "up_mbits = 25", "link.up_mbits"),
         ("up_mbit = 25", "up_mbit = -1", "link.up_mbit"),
         ("grid = 512", "grid = 500", "network.grid"),
-        ("\nsilence = ", "\non_denial = \"download\"\nsilence = ", "on_denial: has been removed"),
+        ("\nsilence = ", "\non_denial = \"download\"\nsilence = ", "`on_denial`: has been removed"),
         ("silence = \"trust\"", "silence = \"golden\"", "silence"),
         ("validator = 7", "validator = -7", "validator"),
         ("\nkey_file = ", "\n# ", "key_file"),
