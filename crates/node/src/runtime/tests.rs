@@ -97,17 +97,42 @@ fn a_refused_datagram_does_not_hold_up_the_rest() {
     handle.stop();
 }
 
+/// A real socket with a clock that stands still. However slow the machine is, a turn then ends only
+/// because the socket is empty.
+struct Timeless(Udp);
+
+impl Transport for Timeless {
+    fn now(&self) -> Time {
+        Time(1)
+    }
+
+    fn receive(&mut self) -> io::Result<Option<Input>> {
+        self.0.receive()
+    }
+
+    fn send(&mut self, _: SocketAddr, _: Bytes) {}
+
+    fn flush(&mut self) {}
+
+    fn wait(&mut self, _: &Waker, _: Option<Time>) -> io::Result<()> {
+        panic!("the loop slept while a timer was due");
+    }
+}
+
 #[test]
 fn after_a_stall_the_loss_and_the_backlog_come_before_any_timer() {
-    let (handle, news) = start("127.0.0.1:0", |echo, address| {
-        echo.alarm = Some(Time(0));
-        let client = client();
-        (0..20_000).for_each(|_| _ = client.send_to(&[0; 1400], address).unwrap());
-    });
-    let before_alarm: Vec<_> = news.iter().take_while(|&news| news != "alarm").collect();
-    assert!(before_alarm.contains(&"overrun") && before_alarm.contains(&"datagram"));
-    handle.stop();
-    assert_eq!(news.iter().count(), 0);
+    let ((told, news), alarm) = (mpsc::channel(), Some(Time(0)));
+    let mut echo = Echo { outputs: [].into(), alarm, counters: Counters::default(), told };
+    let mut socket = Timeless(Udp::bind("127.0.0.1:0".parse().unwrap()).unwrap());
+    let (client, address) = (client(), socket.0.address().unwrap());
+    (0..20_000).for_each(|_| _ = client.send_to(&[0; 1400], address).unwrap());
+
+    let has_rung = |echo: &Echo| echo.alarm.is_none();
+    Runtime::new().unwrap().run_until(&mut echo, &mut socket, &mut (), has_rung).unwrap();
+    let news: Vec<_> = news.try_iter().collect();
+    assert!(news.contains(&"overrun") && news.contains(&"datagram"));
+    assert_eq!(news.last(), Some(&"alarm"));
+    assert!(socket.receive().unwrap().is_none(), "something was left behind the timer");
 }
 
 #[test]
