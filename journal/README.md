@@ -93,3 +93,4 @@ since changed, which [Plain names](names.md) translates.
 ## The code
 
 - [Plain names, with a table from the old to the new](names.md)
+- [A test suite that sets itself up, and a quick form of it](a-suite-that-sets-itself-up.md)
