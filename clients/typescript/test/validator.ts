@@ -148,7 +148,7 @@ export function timetable(validators: number, members: number) {
   };
   return {
     members: { ...forClass(400, 5000, 2050, 1900, 4000, 10000), countsMembers: false },
-    others: { ...forClass(600, 1200, 2750, 2750, 1250, 2400), countsMembers: members >= 100 },
+    others: { ...forClass(800, 1600, 2450, 2500, 1500, 3200), countsMembers: members >= 100 },
   };
 }
 

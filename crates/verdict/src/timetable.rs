@@ -93,7 +93,7 @@ impl Timetable {
         // `polls` bounds a listener's polls of its witnesses, and so what colluders can ask for.
         let (window, witnesses, speaks_from, polls_from, polls): (_, u32, _, _, u32) = match class {
             Class::Member => (ms(400), 5000, ms(2050), ms(1900), 10_000),
-            Class::Other => (ms(600), 1200, ms(2750), ms(2750), 2400),
+            Class::Other => (ms(800), 1600, ms(2450), ms(2500), 3200),
         };
         let witnesses = validators.min(witnesses);
         // A member may begin to poll as soon as the slot does.
