@@ -33,8 +33,8 @@ const TICKS_VOUCHED: u32 = 2;
 struct Tick {
     /// The polls that were sent.
     polls: u32,
-    /// Whether any of those has been answered, which shows that they left.
-    has_left: bool,
+    /// The tick in which the first of those was answered, which shows that they had left by then.
+    left_by: Option<usize>,
     /// The answers that arrived within a round trip of their polls.
     answers: u32,
     /// Whether the downlink may have been dropping datagrams.
@@ -140,7 +140,7 @@ impl Window {
     pub fn said_yes(&mut self, witness: Peer, nonce: u32, at: Moment) -> bool {
         let Some(polled_at) = self.awaited.remove(&(witness, nonce)) else { return false };
         if let Some(tick) = self.tick_of(polled_at) {
-            self.ticks[tick].has_left = true;
+            self.ticks[tick].left_by = self.ticks[tick].left_by.or(self.tick_of(at));
         }
         // Colluders must not save up their answers, and spend them when the link is bad.
         if let Some(tick) = self.tick_of(at).filter(|_| at <= polled_at + ROUND_TRIP_MAX) {
@@ -177,7 +177,7 @@ impl Window {
         let begins_at = self.start_of(window.start);
         let exposure = Exposure {
             working: working.iter().sum::<f64>() / TICKS as f64,
-            drawing: self.drawing(window, &working),
+            drawing: self.drawing(window.clone(), &working).min(self.drawing_despite_a_gap(window)),
             is_spoken: begins_at >= self.unasked_from,
         };
         // Noes that only answer polls dry up for a round trip if the uplink stalls or a path grows,
@@ -188,8 +188,8 @@ impl Window {
     }
 
     /// For each tick of `window`, the share of it for which the link was seen to work.
-    fn working(&self, window: Range<usize>) -> [f64; TICKS] {
-        let (mut shares, mut vouched) = ([0.0; TICKS], Duration::ZERO);
+    fn working(&self, window: Range<usize>) -> Vec<f64> {
+        let (mut shares, mut vouched) = (vec![0.0; window.len()], Duration::ZERO);
         for (share, tick) in shares.iter_mut().zip(&self.ticks[window]).rev() {
             vouched += self.poll_gap * POLLS_PER_ANSWER * tick.answers;
             let used = vouched.min(self.tick);
@@ -201,17 +201,37 @@ impl Window {
 
     /// How many polls were seen to leave, and would have had their answers while the link worked in
     /// `window`. An honest witness may be at any distance, so this is for the worst round trip.
-    fn drawing(&self, window: Range<usize>, working: &[f64; TICKS]) -> f64 {
+    fn drawing(&self, window: Range<usize>, working: &[f64]) -> f64 {
         let left = |tick: Option<usize>| match tick.map(|tick| self.ticks[tick]) {
-            Some(Tick { polls, has_left: true, .. }) => f64::from(polls),
+            Some(Tick { polls, left_by: Some(_), .. }) => f64::from(polls),
             _ => 0.0,
         };
         let drawing = |round_trip: usize| -> f64 {
             let ticks = window.clone().zip(working);
             ticks.map(|(tick, share)| share * left(tick.checked_sub(round_trip))).sum()
         };
-        let round_trips = 0..=ROUND_TRIP_MAX.div_duration_f64(self.tick).ceil() as usize;
-        round_trips.map(drawing).fold(f64::INFINITY, f64::min)
+        (0..=self.round_trip_max()).map(drawing).fold(f64::INFINITY, f64::min)
+    }
+
+    /// The same number, if round trips are not steady. After a stall of the uplink or a longer path,
+    /// colluders next door show that polls have left a whole round trip before honest answers come.
+    /// So of `window` and the round trip before it, this leaves out the best round trip's worth.
+    fn drawing_despite_a_gap(&self, window: Range<usize>) -> f64 {
+        let span = window.start.saturating_sub(self.round_trip_max())..window.end;
+        let (working, mut drawing) = (self.working(span.clone()), vec![0.0; span.len()]);
+        for tick in &self.ticks {
+            if let Some(left_by) = tick.left_by.filter(|it| span.contains(it)) {
+                drawing[left_by - span.start] += working[left_by - span.start] * f64::from(tick.polls);
+            }
+        }
+        let sum = |ticks: &[f64]| ticks.iter().sum::<f64>();
+        let gap = drawing.windows(self.round_trip_max()).map(sum).fold(0.0, f64::max);
+        (sum(&drawing) - gap).max(0.0)
+    }
+
+    /// The slowest round trip, in ticks.
+    fn round_trip_max(&self) -> usize {
+        ROUND_TRIP_MAX.div_duration_f64(self.tick).ceil() as usize
     }
 
     fn noes_since(&self, from: Moment) -> u32 {
