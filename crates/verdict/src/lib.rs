@@ -40,7 +40,7 @@ mod count;
 mod ground;
 mod limit;
 mod listener;
-mod odds;
+pub mod odds;
 mod premises;
 mod reach;
 mod timetable;
@@ -49,6 +49,7 @@ mod witness;
 
 pub use count::Count;
 pub use ground::{Ground, Silence};
+pub use limit::{Exposure, Limit};
 pub use listener::{Findings, HeadersShown, Listener};
 pub use premises::{DOWN_MAX, ERROR_MAX, Premises};
 pub use reach::{Reach, reach};

@@ -9,7 +9,7 @@
 //! 3. While the link is seen to work, each "not yet" that is due unasked in a window arrives in it
 //!    with a chance of [`HEARD_MIN`]. Loss, and a delay that grows, both count against that.
 //! 4. A poll that is seen to leave draws its answer within [`ROUND_TRIP_MAX`](crate::ROUND_TRIP_MAX)
-//!    with a chance of [`DRAWN_MIN`], or else that witness sees that its downlink is full.
+//!    of leaving with a chance of [`DRAWN_MIN`], or else that witness sees that its downlink is full.
 //! 5. The adversary does not choose which of those datagrams are lost, and does not see them.
 //!
 //! Invariant: a window that the link was seen to work for less of never has a higher limit.
@@ -28,8 +28,8 @@ const DRAWN_MIN: f64 = 0.9;
 pub(crate) const TICKS: usize = 40;
 
 /// How well a listener could hear in one window.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Exposure {
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Exposure {
     /// The share of the window for which the link was seen to work.
     pub working: f64,
     /// The polls that can have drawn their answers while it did.
@@ -41,13 +41,14 @@ pub(crate) struct Exposure {
 
 /// The limit on a window's noes, for one listener in one slot.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Limit {
+pub struct Limit {
     premises: Premises,
     timetable: Timetable,
     deniers: u32,
 }
 
 impl Limit {
+    /// The limit of a listener with these `premises`, whose witnesses keep this `timetable`.
     pub fn new(premises: &Premises, timetable: Timetable) -> Self {
         premises.assert_valid();
         Self { premises: *premises, timetable, deniers: premises.deniers() }

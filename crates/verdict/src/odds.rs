@@ -61,7 +61,9 @@ pub fn most_noes(deniers: u32, heard: f64, shown: f64, ln_budget: f64) -> Option
         let room = f64::from(deniers) * each + ln_budget;
         (room >= 0.0).then(|| (room / -weight.ln()) as u32)
     };
-    (0..WEIGHTS).filter_map(|step| allowed(f64::from(step) / f64::from(WEIGHTS))).max()
+    let most = (0..WEIGHTS).filter_map(|step| allowed(f64::from(step) / f64::from(WEIGHTS))).max();
+    assert!(most < Some(deniers), "a window in which every denier spoke must fail");
+    most
 }
 
 /// The sum of the least `how_many` of `numbers`, which it reorders.

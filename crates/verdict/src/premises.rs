@@ -67,6 +67,7 @@ impl Premises {
     pub fn honest(&self) -> u32 {
         let all_honest = f64::from(self.validators - self.colluders);
         let up = (all_honest - DOWN_MAX * f64::from(self.validators)) / all_honest;
+        assert!(up < 1.0);
         (f64::from(self.known.saturating_sub(self.colluders)) * up) as u32
     }
 

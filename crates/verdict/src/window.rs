@@ -170,16 +170,20 @@ impl Window {
         (self.latest >= TICKS).then(|| self.start_of(self.latest))
     }
 
-    /// Judges the latest window, if one is whole.
-    pub fn tally(&self) -> Option<Tally> {
+    /// How well the listener could hear in the latest window, if one is whole.
+    pub fn exposure(&self) -> Option<Exposure> {
         let window = self.latest.checked_sub(TICKS)?..self.latest;
         let working = self.working(window.clone());
-        let begins_at = self.start_of(window.start);
-        let exposure = Exposure {
+        Some(Exposure {
             working: working.iter().sum::<f64>() / TICKS as f64,
+            is_spoken: self.start_of(window.start) >= self.unasked_from,
             drawing: self.drawing(window.clone(), &working).min(self.drawing_despite_a_gap(window)),
-            is_spoken: begins_at >= self.unasked_from,
-        };
+        })
+    }
+
+    /// Judges the latest window, if one is whole.
+    pub fn tally(&self) -> Option<Tally> {
+        let (exposure, begins_at) = (self.exposure()?, self.start_of(self.latest - TICKS));
         // Noes that only answer polls dry up for a round trip if the uplink stalls or a path grows,
         // while colluders go on with answers that they have held back. So those count for longer.
         let longer = if exposure.is_spoken { Duration::ZERO } else { ROUND_TRIP_MAX };
@@ -221,7 +225,8 @@ impl Window {
         let (working, mut drawing) = (self.working(span.clone()), vec![0.0; span.len()]);
         for tick in &self.ticks {
             if let Some(left_by) = tick.left_by.filter(|it| span.contains(it)) {
-                drawing[left_by - span.start] += working[left_by - span.start] * f64::from(tick.polls);
+                drawing[left_by - span.start] +=
+                    working[left_by - span.start] * f64::from(tick.polls);
             }
         }
         let sum = |ticks: &[f64]| ticks.iter().sum::<f64>();
