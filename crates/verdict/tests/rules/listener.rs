@@ -1,0 +1,152 @@
+//! The ground that follows from a count, a window and a node's other findings.
+
+use larkspur_verdict::{Count, Findings, Ground, HeadersShown, Listener, Silence, Window};
+
+use crate::{PREMISES, TIMETABLE, announced_late, at, poll_all, rng};
+
+const NONE_SHOWN: HeadersShown = HeadersShown { queued: 0, checked: 0 };
+const COUNTED: Findings = Findings {
+    has_samples: true,
+    is_refuted: false,
+    holds_blob: false,
+    roll_call: Some(Ground::Counted),
+};
+const HELD: Findings = Findings { holds_blob: true, roll_call: None, ..COUNTED };
+const SILENT: Findings = Findings { roll_call: Some(Ground::Silence), ..COUNTED };
+
+fn listener(silence: Silence) -> Listener {
+    Listener::new(Count::of_members(&mut rng(1), &PREMISES, (0..400).collect()), silence)
+}
+
+fn window() -> Window {
+    Window::new(&mut rng(1), &PREMISES, (TIMETABLE, announced_late(0)), (0..400).collect(), 100.0)
+}
+
+/// Has every witness answer at once, in each of these `millis`.
+fn hear_yeses(listener: &mut Listener, millis: std::ops::Range<i64>) {
+    let window = listener.window().expect("the window is open");
+    for now in millis {
+        let witness = window.next_to_poll(at(now), 0).unwrap();
+        window.said_yes(witness, 0, at(now));
+    }
+}
+
+/// A listener whose window will pass when it is judged.
+fn in_silence() -> Listener {
+    let mut listener = listener(Silence::Trust);
+    listener.open(window());
+    hear_yeses(&mut listener, 2000..3000);
+    listener
+}
+
+fn count_yeses(listener: &mut Listener) {
+    let count = listener.count().expect("the count goes on");
+    for peer in poll_all(count) {
+        count.said_yes(peer);
+    }
+}
+
+#[test]
+fn a_window_with_too_many_noes_passes_once_they_have_expired() {
+    let mut listener = in_silence();
+    (0..400).for_each(|witness| listener.window().unwrap().said_not_yet(witness, 0, at(2900)));
+    listener.judge(NONE_SHOWN);
+    assert_eq!((listener.ground(), listener.tally().unwrap().noes), (None, 400));
+    assert!(listener.wants_window() && !listener.awaits_headers());
+    hear_yeses(&mut listener, 3000..3400);
+    listener.judge(NONE_SHOWN);
+    assert_eq!(listener.ground(), Some(Ground::Silence));
+    assert!(listener.window().is_none() && !listener.awaits_headers());
+}
+
+#[test]
+fn each_window_is_judged_once() {
+    let mut listener = in_silence();
+    (0..400).for_each(|witness| listener.window().unwrap().said_not_yet(witness, 0, at(2900)));
+    listener.judge(NONE_SHOWN);
+    listener.window().unwrap().said_not_yet(400, 0, at(2900));
+    listener.judge(NONE_SHOWN);
+    assert_eq!(listener.tally().unwrap().noes, 400);
+}
+
+#[test]
+fn a_window_passes_only_once_the_headers_shown_before_its_end_are_checked() {
+    let mut listener = in_silence();
+    listener.judge(HeadersShown { queued: 2, checked: 1 });
+    assert!(listener.ground().is_none() && listener.awaits_headers() && !listener.wants_window());
+    // Headers that colluders show later cannot hold it up.
+    listener.judge(HeadersShown { queued: 50, checked: 2 });
+    assert_eq!(listener.ground(), Some(Ground::Silence));
+}
+
+#[test]
+fn a_count_goes_on_after_silence_as_the_better_ground() {
+    let mut listener = in_silence();
+    listener.judge(NONE_SHOWN);
+    count_yeses(&mut listener);
+    for _ in 0..2 {
+        listener.judge(NONE_SHOWN);
+        assert_eq!(listener.ground(), Some(Ground::Counted));
+    }
+}
+
+#[test]
+fn a_count_needs_no_window_and_ends_the_polling() {
+    let mut listener = listener(Silence::Trust);
+    listener.open(window());
+    count_yeses(&mut listener);
+    listener.judge(HeadersShown { queued: 1, checked: 0 });
+    assert_eq!(listener.ground(), Some(Ground::Counted));
+    assert!(listener.count().is_none() && listener.window().is_none());
+}
+
+#[test]
+fn a_node_that_ignores_silence_takes_nothing_from_it() {
+    assert!(!listener(Silence::Ignore).wants_window());
+    let mut listener = in_silence();
+    listener.ignore_silence();
+    listener.judge(NONE_SHOWN);
+    assert!(listener.ground().is_none() && !listener.wants_window());
+}
+
+#[test]
+#[should_panic(expected = "wants_window")]
+fn a_listener_has_one_window_at_most() {
+    in_silence().open(window());
+}
+
+#[test]
+fn there_is_no_ground_without_every_sample() {
+    for findings in [HELD, COUNTED, SILENT] {
+        assert!(findings.ground().is_some());
+        assert_eq!(Findings { has_samples: false, ..findings }.ground(), None);
+    }
+}
+
+#[test]
+fn there_is_no_ground_once_the_header_is_refuted() {
+    for findings in [HELD, COUNTED, SILENT].map(|it| Findings { is_refuted: true, ..it }) {
+        assert!(findings.ground().is_none() && !findings.vouches());
+    }
+}
+
+#[test]
+fn samples_alone_are_no_ground_and_the_whole_blob_is_the_best() {
+    assert_eq!(Findings { roll_call: None, ..COUNTED }.ground(), None);
+    assert_eq!(Findings { holds_blob: true, ..SILENT }.ground(), Some(Ground::Held));
+}
+
+#[test]
+fn a_member_never_vouches_on_silence() {
+    assert!(HELD.vouches() && Findings { has_samples: false, ..COUNTED }.vouches());
+    assert!(!SILENT.vouches());
+}
+
+#[test]
+fn grounds_and_settings_keep_their_names() {
+    assert_eq!(Ground::ALL.map(|it| it.to_string()), ["held", "counted", "silence"]);
+    for (silence, name) in [(Silence::Trust, "trust"), (Silence::Ignore, "ignore")] {
+        assert_eq!((silence.to_string().as_str(), name.parse()), (name, Ok(silence)));
+    }
+    assert!("Trust".parse::<Silence>().is_err());
+}

@@ -1,0 +1,64 @@
+//! Which grounds a node tells its operator that it can reach.
+
+use larkspur_verdict::{Class, Count, Exposure, Limit, Premises, Reach, Timetable, reach};
+use rand::RngExt;
+
+use crate::{PREMISES, poll_all, rng};
+
+/// The narrowest view that is said to reach a ground.
+fn narrowest(premises: Premises, class: Class, reaches: fn(Reach) -> bool) -> u32 {
+    let views = Vec::from_iter(0..premises.validators);
+    views.partition_point(|&known| !reaches(reach(&Premises { known, ..premises }, class))) as u32
+}
+
+#[test]
+fn with_two_bands_or_fewer_a_node_holds_every_blob() {
+    for (bands, held) in [(1, true), (2, true), (4, false)] {
+        let expected = Reach { held, counted: !held, silence: !held };
+        assert_eq!(reach(&Premises { bands, ..PREMISES }, Class::Member), expected);
+    }
+}
+
+#[test]
+fn the_views_that_a_count_needs_are_pinned() {
+    let small = Premises { validators: 300, colluders: 180, committee: 0, known: 0, bands: 4 };
+    let views = [(PREMISES, Class::Member), (PREMISES, Class::Other), (small, Class::Member)];
+    assert_eq!(views.map(|(it, class)| narrowest(it, class, |it| it.counted)), [7305, 8079, 235]);
+}
+
+#[test]
+fn a_real_count_passes_in_about_the_view_that_is_said_to_reach_it() {
+    let known = f64::from(narrowest(PREMISES, Class::Member, |it| it.counted));
+    let passes = |known: f64| {
+        let (mut rng, mut bands) = (rng(1), vec![Vec::new(); 128]);
+        (0..10_000).for_each(|peer| bands[rng.random_range(0..128)].push(peer));
+        let mut count = Count::of_custodians(&mut rng, &PREMISES, bands);
+        for peer in poll_all(&mut count) {
+            if rng.random_bool(0.95 * known / 10_000.0) {
+                count.said_yes(peer);
+            }
+        }
+        count.passes()
+    };
+    assert!(passes(1.1 * known) && !passes(0.9 * known));
+}
+
+#[test]
+fn silence_is_in_reach_if_a_window_of_the_fastest_polling_could_pass() {
+    let small = Premises { validators: 1000, colluders: 600, bands: 8, ..PREMISES };
+    for (premises, class) in
+        [PREMISES, small].map(|it| [(it, Class::Member), (it, Class::Other)]).concat()
+    {
+        let timetable = Timetable::new(class, premises.validators);
+        let passes = |known: u32| {
+            let witnesses =
+                u64::from(known) * u64::from(timetable.lots) / u64::from(Timetable::LOTS);
+            let limit = Limit::new(&Premises { known, ..premises }, timetable);
+            let polls = timetable.window.div_duration_f64(limit.poll_gap(witnesses as u32, 1e3));
+            let exposure = Exposure { working: 0.85, drawing: 0.85 * polls, is_spoken: true };
+            limit.allowed(exposure).is_some()
+        };
+        let known = narrowest(premises, class, |it| it.silence);
+        assert!(passes(known + 3) && !passes(known - 3), "{premises:?}, {class:?}");
+    }
+}
