@@ -1,0 +1,122 @@
+//! Histories in which a withheld blob once passed, each at the sizes around the one that did.
+
+use larkspur_verdict::{Class, Count, Premises, Timetable};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::bugs::Bug;
+use crate::link::{Link, Trouble};
+use crate::world::{Builder, Tactic, World};
+use crate::{millis, passes_in_100};
+
+const VALIDATORS: u32 = 2048;
+
+fn timetable() -> Timetable {
+    Timetable::new(Class::Member, VALIDATORS)
+}
+
+/// A member on this `link`, who polls from the slot's start on. So for a long time it hears only
+/// the noes that answer its polls.
+fn early_member(link: Link) -> World {
+    World { link, polls_from: 0.0, ..World::plain(Class::Member, VALIDATORS) }
+}
+
+fn assert_never_passes(world: World) {
+    for rival_share in [0.0, 1.0] {
+        let world = World { builder: Builder::Withholds { rival_share }, ..world.clone() };
+        assert_eq!(passes_in_100(&world, None), 0, "{world:?}");
+    }
+}
+
+#[test]
+fn both_directions_stall_and_lose_nothing() {
+    let from = millis(timetable().speaks_from + timetable().window) + 300.0;
+    for long in [300.0, 400.0, 600.0] {
+        let stall = vec![Trouble::Stall(from..from + long)];
+        let link = Link { up: stall.clone(), down: stall, ..Link::SOUND };
+        assert_never_passes(World { link, ..World::plain(Class::Member, VALIDATORS) });
+    }
+}
+
+/// Each witness's next "not yet" comes early, as if it were a liar that repeats itself.
+#[test]
+fn a_queue_that_drains_fools_only_a_listener_that_discards_noes() {
+    let until = millis(timetable().speaks_from + 2 * timetable().window);
+    let down = vec![Trouble::Queue { growing: 0.0..100.0, delay: 120.0, until }];
+    let world = early_member(Link { down, round_trips: 80.0..100.0, ..Link::SOUND });
+    assert!(passes_in_100(&world, Some(Bug::ANoThatComesTooSoonIsDiscarded)) > 50);
+    assert_never_passes(world);
+}
+
+/// The noes dry up, while colluders go on with answers that they have held back.
+#[test]
+fn the_uplink_stalls() {
+    for long in [300.0, 450.0, 600.0, 800.0] {
+        let up = vec![Trouble::Stall(450.0..450.0 + long)];
+        assert_never_passes(early_member(Link { up, round_trips: 10.0..150.0, ..Link::SOUND }));
+    }
+}
+
+#[test]
+fn the_uplinks_queue_grows() {
+    for (within, delay) in [(10.0, 380.0), (100.0, 380.0), (100.0, 600.0)] {
+        let up = vec![Trouble::Queue { growing: 450.0..450.0 + within, delay, until: 4000.0 }];
+        assert_never_passes(early_member(Link { up, round_trips: 10.0..150.0, ..Link::SOUND }));
+    }
+}
+
+#[test]
+fn polls_take_a_detour() {
+    for delay in [200.0, 300.0, 350.0] {
+        let (up, round_trips) = (vec![Trouble::Detour { from: 450.0, delay }], 10.0..400.0 - delay);
+        assert_never_passes(early_member(Link { up, round_trips, ..Link::SOUND }));
+    }
+}
+
+/// Colluders next door answer the stalled polls long before any honest witness can.
+#[test]
+fn the_uplink_of_a_remote_listener_stalls_as_it_begins_to_poll() {
+    for long in [250.0, 400.0, 1200.0] {
+        let up = vec![Trouble::Stall(0.0..long)];
+        let link = Link { up, round_trips: 250.0..350.0, ..Link::SOUND };
+        assert_never_passes(World { tactic: Tactic::Prompt, ..early_member(link) });
+    }
+}
+
+#[test]
+fn a_stall_bunches_the_answers_and_a_cut_takes_them_all() {
+    let (up, down) = (vec![Trouble::Stall(0.0..580.0)], vec![Trouble::Cut(830.0..1050.0)]);
+    let link = Link { up, down, round_trips: 260.0..300.0, ..Link::SOUND };
+    assert_never_passes(World { tactic: Tactic::Prompt, ..early_member(link) });
+}
+
+#[test]
+fn junk_takes_the_first_answers_and_a_detour_holds_up_the_next() {
+    let up = vec![Trouble::Detour { from: 400.0, delay: 300.0 }];
+    let link =
+        Link { up, down: vec![Trouble::Full(0.0..500.0)], round_trips: 80.0..100.0, ..Link::SOUND };
+    assert_never_passes(World { tactic: Tactic::Prompt, ..early_member(link) });
+}
+
+/// The chain announces the slot late to one member. Meanwhile the colluders, who know the bands,
+/// introduce it to the honest custodians of those that will be held.
+#[test]
+fn colluders_widen_a_view_after_the_randomness_is_out() {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    for (colluders, knew) in [(6000, 0.0), (6000, 0.4), (3400, 0.0), (3400, 0.5)] {
+        let (mut bands, mut says_yes) = (vec![Vec::new(); 128], Vec::new());
+        for peer in 0..10_000 {
+            let band = rng.random_range(0..128);
+            bands[band].push(peer);
+            says_yes.push(peer < colluders || band > 64);
+        }
+        let known = says_yes.iter().filter(|&&yes| yes || rng.random_bool(knew)).count() as u32;
+        let premises =
+            Premises { validators: 10_000, colluders, committee: 400, known, bands: 128 };
+        let mut count = Count::of_custodians(&mut rng, &premises, bands);
+        while let Some(peer) = count.next_to_poll() {
+            assert!(!says_yes[peer as usize] || count.said_yes(peer));
+        }
+        assert!(!count.passes(), "{premises:?}");
+    }
+}

@@ -1,0 +1,79 @@
+//! A published blob passes. Without these, a listener that never passed would do for the other tests.
+
+use larkspur_verdict::{Class, Ground};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+
+use crate::link::{Link, Trouble};
+use crate::node::play;
+use crate::passes_in_100;
+use crate::world::{Builder, Tactic, Timing, World};
+
+const CLASSES: [Class; 2] = [Class::Member, Class::Other];
+
+/// A published blob that only silence can pass, because 60% say nothing.
+fn published(class: Class, validators: u32) -> World {
+    let builder = Builder::Honest { lacking: 0 };
+    World { builder, tactic: Tactic::Silent, ..World::plain(class, validators) }
+}
+
+fn assert_passes(world: &World) {
+    let passes = passes_in_100(world, None);
+    assert!(passes >= 99, "{passes} of 100 passed in {world:?}");
+}
+
+#[test]
+fn silence_passes_at_every_size() {
+    for class in CLASSES {
+        [256, 511, 512, 2048, 10_000].iter().for_each(|&it| assert_passes(&published(class, it)));
+    }
+}
+
+/// With few bands the limit was once so low that three slow nodes stopped every member.
+#[test]
+fn a_few_slow_nodes_do_not_stop_a_small_network() {
+    for validators in [256, 300, 400, 511, 512, 1024] {
+        let builder = Builder::Honest { lacking: 3 };
+        assert_passes(&World { builder, ..published(Class::Member, validators) });
+    }
+}
+
+#[test]
+fn a_member_passes_on_a_poor_link_or_with_poor_timing() {
+    let sound = published(Class::Member, 10_000);
+    let bursts = [1000.0, 1900.0, 2600.0].map(|from| Trouble::Full(from..from + 100.0)).to_vec();
+    let stall = vec![Trouble::Stall(2000.0..2300.0)];
+    for link in [
+        Link { round_trips: 150.0..350.0, jitter: 20.0, loss: 0.03, ..Link::SOUND },
+        Link { down: bursts, ..Link::SOUND },
+        Link { up: stall.clone(), down: stall, ..Link::SOUND },
+    ] {
+        assert_passes(&World { link, ..sound.clone() });
+    }
+    for listener in [Timing::Lags(4000.0), Timing::Ahead(500.0), Timing::Ahead(-500.0)] {
+        assert_passes(&World { listener, ..sound.clone() });
+    }
+    assert_passes(&World { view: 0.7, ..sound });
+}
+
+#[test]
+fn a_count_passes_when_the_link_allows_no_window() {
+    for class in CLASSES {
+        let link = Link { down: vec![Trouble::Full(0.0..4000.0)], ..Link::SOUND };
+        assert_passes(&World { link, tactic: Tactic::Prompt, ..published(class, 10_000) });
+    }
+}
+
+/// The withheld blobs fail because of their deniers, and not because their worlds are hopeless.
+#[test]
+fn most_of_the_drawn_worlds_pass_on_silence_if_the_blob_is_published() {
+    let passes = (0..1000).into_par_iter().filter(|&seed| {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let world = World { builder: Builder::Honest { lacking: 0 }, ..World::draw(&mut rng) };
+        matches!(play(&mut rng, &world, None), Some((Ground::Silence, _)))
+    });
+    let passes = passes.count();
+    println!("{passes} of 1,000 pass");
+    assert!(passes > 500);
+}
