@@ -215,7 +215,7 @@ impl Archive {
     pub fn next_message(&mut self, env: &mut Env) -> Option<(Party, Message)> {
         (self.repairs.iter_mut().find_map(RepairTask::next_request))
             .or_else(|| self.blobs.next_request().map(|(peer, it)| (Party::Peer(peer), it)))
-            .or_else(|| self.scheduler.next_answer(env, &mut self.cache))
+            .or_else(|| self.scheduler.next_answer(env, (&self.inventory, &mut self.cache)))
             .or_else(|| self.next_for_handover(env))
     }
 

@@ -102,6 +102,8 @@ pub(super) struct Scheduler {
     quotas: Quotas,
     members: MemberQueue,
     confirming_budget: Budget,
+    /// When to go on serving members, if that budget has run out.
+    confirming_at: Option<Time>,
     /// Every other request, from validators and readers alike.
     open: Class,
     /// Requests for bands that are not in memory. They have a lottery of their own, for the disk.
@@ -120,6 +122,7 @@ impl Scheduler {
         Self {
             members: MemberQueue::default(),
             confirming_budget: Budget::new(CONFIRMING_SHARE),
+            confirming_at: None,
             granted: VecDeque::new(),
             quotas: Quotas::default(),
             open: Class::new(WAITING_MAX, OPEN_SHARE),
@@ -216,14 +219,19 @@ impl Scheduler {
     }
 
     /// The next datagram: declines, which are tiny, and then answers in their order of urgency.
+    /// Before a slot's deadline members get only their share here, even of an idle uplink, or
+    /// colluding ones could keep every node's host busy just when verdicts are due.
     pub fn next_answer(
         &mut self,
         env: &mut Env,
-        cache: &mut BandCache,
+        (inventory, cache): (&Inventory, &mut BandCache),
     ) -> Option<(Party, Message)> {
+        let is_racing =
+            inventory.current(env.now()).is_some_and(|it| env.now() < it.info.deadline());
+        let for_member = if is_racing { Self::next_for_confirming } else { Self::next_for_member };
         (self.declines.pop_front())
             .or_else(|| self.next_granted(env, cache))
-            .or_else(|| self.next_for_member(env, cache).map(|(to, it)| (Party::Peer(to), it)))
+            .or_else(|| for_member(self, env, cache).map(|(to, it)| (Party::Peer(to), it)))
             .or_else(|| self.open.next_answer(env, cache))
     }
 
@@ -236,26 +244,29 @@ impl Scheduler {
         self.members.next_answer(env, cache)
     }
 
-    /// The same, as far as [`CONFIRMING_SHARE`] of the uplink goes. It sets no timer, since
-    /// [`Self::next_answer`] sends the rest whenever the uplink is free.
+    /// The same, as far as [`CONFIRMING_SHARE`] of the uplink goes.
     pub fn next_for_confirming(
         &mut self,
         env: &mut Env,
         cache: &mut BandCache,
     ) -> Option<(Validator, Message)> {
         let pacer = self.confirming_budget.pacer(env);
-        let answer = pacer.is_ready(env.now()).then(|| self.members.next_answer(env, cache))??;
+        if !pacer.is_ready(env.now()) {
+            self.confirming_at = Some(pacer.wake_at());
+            return None;
+        }
+        let answer = self.members.next_answer(env, cache)?;
         pacer.sent(env.now(), env.network().side.proven_cells_bytes(2));
         Some(answer)
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        Time::earliest([self.open.resume_at, self.load_at])
+        Time::earliest([self.open.resume_at, self.confirming_at, self.load_at])
     }
 
     /// Clears every timer. Whatever still has to wait sets its own anew.
     pub fn resume(&mut self) {
-        (self.open.resume_at, self.load_at) = (None, None);
+        (self.open.resume_at, self.confirming_at, self.load_at) = (None, None, None);
     }
 
     fn next_granted(&mut self, env: &mut Env, cache: &mut BandCache) -> Option<(Party, Message)> {
