@@ -121,7 +121,7 @@ pub use header::{Header, HeaderId, HeaderTag};
 pub use identity::{Contact, Identity, Keys, PublicKey, SecretKey, Signature, Validator};
 pub use larkspur_verdict::{Ground, Silence};
 pub use machine::{Computed, Input, Job, Machine, Op, Output, Work};
-pub use node::{Confirm, Node, NodeSettings, readiness, roll_call, sample_lot};
+pub use node::{Confirm, Node, NodeSettings, quota, readiness, roll_call};
 pub use reader::{Progress, Read, ReadError, Reader, ReaderSetup, Retrieved};
 pub use registry::Registry;
 pub use share::Share;

@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use larkspur_grid::Context;
 
+use super::quota::Quota;
 use crate::wire::Message;
-use crate::{Band, Custodians, SlotInfo, Time, Validator};
+use crate::{Band, Custodians, Env, SlotInfo, Time, Validator};
 
 /// A message and the peer that it is for.
 pub(super) type Addressed = (Validator, Message);
@@ -18,6 +19,19 @@ pub(super) struct SlotContext {
     pub band: Band,
     pub in_committee: bool,
     pub custodians: Custodians,
+}
+
+impl SlotContext {
+    /// What `custodian`, which keeps `band`, owes `asker` in this slot.
+    pub fn quota(
+        &self,
+        env: &Env,
+        asker: Validator,
+        (band, custodian): (Band, Validator),
+    ) -> Quota {
+        let band = (band, self.custodians.all(band).len());
+        Quota::new(&env.network(), &self.info, band, asker, custodian)
+    }
 }
 
 /// What a node can tell of the whole network from its own band and its samples.

@@ -31,7 +31,7 @@ use std::time::Duration;
 
 use larkspur_verdict::Start;
 
-pub use self::decide::precedence::lot as sample_lot;
+pub use self::decide::quota;
 use self::readiness::Readiness;
 use self::restart_guard::RestartGuard;
 use self::roll_call::RollCall;

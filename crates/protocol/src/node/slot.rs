@@ -222,6 +222,9 @@ impl LiveSlot {
             let (estimate, findings) = (self.estimate(env.now()), self.findings(archive));
             let (slot, signs) = (&self.slot, (&estimate, findings));
             let reason = self.decider.as_mut().and_then(|it| it.advance(env, slot, signs, archive));
+            if self.decider.as_ref().is_some_and(Decider::has_begun_rows) {
+                self.sample_server.rows_needed();
+            }
             reason.into_iter().for_each(|reason| self.decide(env, archive, reason));
         }
         // A member that has passed by silence goes on counting, so that it can vouch to the others.
@@ -385,8 +388,9 @@ impl LiveSlot {
             .or_else(|| spread.next_message(env, Priority::Redundant))
             .or_else(|| archive.next_for_member(env, *is_holdable))
             .or_else(|| spread.next_message(env, Priority::Repair))
-            .or_else(|| is_in_time.then(|| sample_server.next_answer(number)).flatten())
-            .or_else(|| spread.next_message(env, Priority::Spare));
+            .or_else(|| is_in_time.then(|| sample_server.next_owed(number)).flatten())
+            .or_else(|| spread.next_message(env, Priority::Spare))
+            .or_else(|| is_in_time.then(|| sample_server.next_extra(number)).flatten());
         self.set_timer();
         message
     }

@@ -26,8 +26,8 @@ pub struct Asking {
     pub few: usize,
     /// How long after the latest sample the last few are waited for before they are rebuilt from their rows.
     pub row_wait: Duration,
-    /// The time in a slot before which no sample is rebuilt from its row, because a late band may
-    /// still come.
+    /// The time in a slot before which no sample is rebuilt from its row, or asked of a custodian
+    /// that does not owe it, because a late band may still come.
     pub rows_from: Duration,
 }
 
@@ -49,7 +49,8 @@ pub const ASK_BURST_MAX: Duration = ms(55);
 pub const ROWS_MAX: usize = 12;
 /// The time between rounds of requests for a row's cells: a round trip to nearly everybody.
 pub const ROW_PATIENCE: Duration = ms(260);
-/// Cells that a custodian serves one asker on top of its expected share and its rows.
-pub const ASKS_SPARE: usize = 6;
-/// Requests that are not urgent which a custodian holds: several times the honest load.
-pub const ASKS_HELD_MAX: usize = 4096;
+/// The cells that a custodian serves beyond all quotas, unless it has needed a row itself. It is
+/// many times what thin views and lost answers call for, and colluders can take all of it.
+pub const EXTRAS_SERVED: usize = 150;
+/// The cells beyond quotas for which a custodian holds requests: about a second of its uplink.
+pub const EXTRAS_HELD_MAX: usize = 4096;

@@ -64,11 +64,12 @@ pub const STARVED_WINDOW: usize = 64;
 pub const STARVED_SHARE: f64 = 0.2;
 /// Chunks asked of one peer at once.
 pub const REQUEST_CHUNKS_MAX: usize = 32;
-/// Chunks that one mate is served in a slot, for each lane of the band.
-pub const REPAIR_CHUNKS_MAX: usize = 96;
-/// How many of the chunks that one mate is served go before the samples of nodes outside the
-/// committee: about what a mate needs if it gets nothing from the relays.
-pub const REPAIR_CHUNKS_MODEST: usize = 24;
+/// Chunks that a mate outside the committee is served in a slot, for each lane of the band. The 14
+/// honest custodians of a weak band can then make up for all that colluding relays keep from it.
+pub const REPAIR_CHUNKS_OTHER: usize = 32;
+/// Chunks that a mate in the committee is served in a slot, for each lane of the band. It must not
+/// have to search for mates that still owe it some.
+pub const REPAIR_CHUNKS_MEMBER: usize = 96;
 /// When a node that still lacks the manifest starts to ask peers of other bands for it.
 pub const PAGES_OVERDUE: Duration = ms(1200);
 /// Peers of other bands that are asked at once for overdue pages.

@@ -28,6 +28,11 @@ pub const DATAGRAM_PRICE_BYTES: usize = 80;
 /// Custodians of each column band that owe one asker its cells. Where a quarter are honest and
 /// known, four bands in five have one who is, and half would do.
 pub const ASSIGNED_SERVERS: u64 = 6;
+/// Custodians of each column band, on average, that owe a node outside the committee its samples.
+/// Where 35% are honest, all but 0.3% of the nodes have an honest one for every sample.
+pub const SAMPLE_SERVERS: u64 = 28;
+/// The rows for which a member's assigned servers owe it cells before the deadline.
+pub const ROWS_OWED: usize = 4;
 /// The rounds of greetings before a slot, and so the most lists of one mate that a node answers.
 pub const GREETING_ROUNDS: u32 = 5;
 /// The rounds of a distributor in which a custodian accepts being asked to relay. It has room to

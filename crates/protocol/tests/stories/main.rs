@@ -10,6 +10,7 @@ mod encodings;
 mod endpoint;
 mod mates;
 mod mischief;
+mod quota;
 mod readiness;
 mod restarts;
 mod roll_call;

@@ -5,10 +5,11 @@
 //!
 //! | Module | What it does |
 //! |---|---|
-//! | `sampler` | draws this node's samples, asks for them and checks them |
+//! | `draw` | draws this node's samples |
+//! | `sampler` | asks for them and checks them |
 //! | `row` | rebuilds a sample from its row when its column band does not answer |
 //! | `sample_server` | holds other nodes' requests for samples, and answers them |
-//! | `precedence`, `sources` | whom to ask first, and whom to serve first |
+//! | `quota`, `sources` | who owes whom how many cells, and whom to ask first |
 //!
 //! Invariant: a [`Decider`] gives one verdict at most, and never "available" while a sample is
 //! missing. The live slot asserts both as it hands the verdict to the disk.
@@ -16,7 +17,8 @@
 //! The sampling is that of Al-Bassam, Sonnino and Buterin, *Fraud and Data Availability Proofs*
 //! (2018).
 
-pub(super) mod precedence;
+mod draw;
+pub mod quota;
 mod row;
 mod sample_server;
 mod sampler;
@@ -101,6 +103,11 @@ impl Decider {
         cells: Cells,
     ) -> Result<(), Dropped> {
         self.sampler.as_mut().ok_or(Dropped::Misdirected)?.arrived(env, slot, from, cells)
+    }
+
+    /// Whether this node has had to turn to rows, which shows that some band is dead or late.
+    pub fn has_begun_rows(&self) -> bool {
+        self.sampler.as_ref().is_some_and(Sampler::has_begun_rows)
     }
 
     /// Takes the next steps, and gives the ground for a verdict once there is one.

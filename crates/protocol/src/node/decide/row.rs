@@ -21,9 +21,7 @@ use crate::{Band, Env, Op, Time};
 
 /// How many cells a round asks for, as a multiple of those that are lacking.
 const SPARE: f64 = 1.25;
-/// The chance that a custodian of which nothing is known answers, in the worst slot.
-const STRANGER_ANSWERS: f64 = 0.35;
-/// The most such custodians that are asked for one lane in a round.
+/// The most custodians of which nothing is known that are asked for one lane in a round.
 const STRANGERS_MAX: usize = 3;
 
 /// One row that is being gathered.
@@ -77,7 +75,14 @@ impl RowRepair {
 
     /// Asks for what is lacking, if a round is due: first of peers that have served this node, and
     /// then of further custodians. A peer that has once been asked in vain is not relied on again.
-    pub fn advance(&mut self, env: &Env, slot: &SlotContext, sources: &mut SampleSources) {
+    /// A custodian of which nothing is known is taken to answer with a chance of `working`.
+    pub fn advance(
+        &mut self,
+        env: &Env,
+        slot: &SlotContext,
+        sources: &mut SampleSources,
+        working: f64,
+    ) {
         if env.now() < self.round_at {
             return;
         }
@@ -88,8 +93,9 @@ impl RowRepair {
         let lacking = env.network().side.half().saturating_sub(cells.len());
         let mut lanes_wanted = SPARE * lacking.div_ceil(LANE_WIDTH.into()) as f64 + 2.0;
 
+        // A member keeps to the order of its lots, since only its first few custodians owe it rows.
         let trusted = |sources: &SampleSources, (first, asked): (u16, usize)| {
-            sources.server_of(slot, column_line(first)).filter(|_| asked == 0)
+            sources.server_of(slot, column_line(first)).filter(|_| asked == 0 && !slot.in_committee)
         };
         self.lanes.sort_by_key(|&lane| trusted(sources, lane).is_none());
         // The chance that each lane will not come of what this round has asked so far.
@@ -103,7 +109,7 @@ impl RowRepair {
             let custodians = sources.of(env, slot, column_line(first));
             let stranger = custodians.get(asked % custodians.len().max(1)).copied();
             let Some(peer) = server.or(stranger) else { continue };
-            let gain = failing[index] * if server.is_some() { 1.0 } else { STRANGER_ANSWERS };
+            let gain = failing[index] * if server.is_some() { 1.0 } else { working };
             (failing[index], lanes_wanted) = (failing[index] - gain, lanes_wanted - gain);
             self.lanes[index].1 += 1;
             let position = Position { row: self.row, column: Column(first) };

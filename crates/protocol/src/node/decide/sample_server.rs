@@ -1,11 +1,15 @@
-//! Serving other nodes' samples.
+//! Serving other nodes' samples, and cells for their rows.
 //!
 //! A request is held until the columns are rebuilt, so a sample costs one hop after the data exists
-//! and nobody has to guess a time-out. Requests are served in the order of their askers' [`lot`]s,
-//! which are hashes of asker and custodian, and each cell that an asker has asked for sets it back.
-//! Only a committee member's first few go before the pieces that others wait for.
+//! and nobody has to guess a time-out. Members are served before other nodes, and low lots before
+//! high ones. Each cell that an asker has asked for sets its next one back.
 //!
-//! Invariant: an asker is served a bounded number of cells in a slot.
+//! A cell beyond the asker's [quota](super::quota) is an *extra*. Honest nodes need a few when they lose answers
+//! or know few custodians, and very many when a band is dead. No asker can show that it is in such a
+//! plight, but a dead band is missing from most nodes' samples. So a custodian serves only a few
+//! extras, unless it has had to turn to rows itself.
+//!
+//! Invariant: what an asker is owed is served before any extra, and is never dropped for lack of room.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -13,34 +17,40 @@ use std::sync::Arc;
 use larkspur_grid::{Column, Line, LineId, Position};
 use rustc_hash::FxHashMap;
 
-use super::precedence::lot;
+use super::quota::samples_in_band;
 use crate::node::context::{Addressed, SlotContext};
-use crate::tuning::sampling::{ASKS_HELD_MAX, ASKS_SPARE, ROWS_MAX};
-use crate::wire::LANE_WIDTH;
-use crate::wire::{Cells, Message};
+use crate::tuning::sampling::{EXTRAS_HELD_MAX, EXTRAS_SERVED, ROWS_MAX};
+use crate::wire::{Cells, LANE_WIDTH, Message};
 use crate::{Dropped, Env, Validator};
 
 /// How far each cell sets an asker's next request back: as far as ten places among 80 custodians.
 const SETBACK: u32 = (1 << u16::BITS) / 8;
-/// The rank below which a member's further requests are urgent, as its first always is. All
-/// malicious members together can then take about 90 ms of an uplink.
+/// The rank below which a member's further samples are urgent, as its first always is. All
+/// malicious members together can then take about 90 ms of an uplink, however wide the bands are.
 const URGENT_RANK: u32 = 3 * SETBACK;
 
-/// A request for one cell that is being held. The lowest rank is served first.
+/// A request for one cell that is being held. The least is served first.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct SampleRequest {
+struct CellRequest {
+    is_outside_committee: bool,
     rank: u32,
     asker: Validator,
     position: Position,
 }
 
-/// Holds other nodes' requests for samples, and answers them once this node has its columns.
+/// Holds other nodes' requests for cells, and answers them once this node has its columns.
 #[derive(Default)]
 pub(in crate::node) struct SampleServer {
     /// This node's columns, once they have been rebuilt and have passed.
     columns: Vec<Arc<Line>>,
-    urgent: BTreeSet<SampleRequest>,
-    others: BTreeSet<SampleRequest>,
+    /// Members' first samples, which go before the pieces that other nodes wait for.
+    urgent: BTreeSet<CellRequest>,
+    /// The other requests that are within their askers' quotas.
+    owed: BTreeSet<CellRequest>,
+    extras: BTreeSet<CellRequest>,
+    extras_served: usize,
+    /// Whether this node has itself found a band dead or late.
+    has_needed_rows: bool,
     cells_asked: FxHashMap<Validator, u16>,
 }
 
@@ -48,6 +58,11 @@ impl SampleServer {
     /// Supplies this node's columns, which have passed. From then on requests are answered.
     pub fn set_columns(&mut self, columns: &[Arc<Line>]) {
         self.columns = columns.to_vec();
+    }
+
+    /// Lifts the limit on extras, because this node has had to rebuild a sample from its row.
+    pub fn rows_needed(&mut self) {
+        self.has_needed_rows = true;
     }
 
     /// Takes a request for `count` cells of a row, from `first` on.
@@ -58,61 +73,68 @@ impl SampleServer {
         asker: Validator,
         (first, count): (Position, u8),
     ) -> Result<(), Dropped> {
+        let network = env.network();
         let columns = first.column.0..first.column.0.saturating_add(count.into());
         let is_ours = |column| slot.band.contains(LineId::Column(Column(column)));
-        let is_in_grid = usize::from(first.row.0) < env.network().side.get();
+        let is_in_grid = usize::from(first.row.0) < network.side.get();
         if !is_in_grid || u16::from(count) > LANE_WIDTH || !columns.clone().all(is_ours) {
             return Err(Dropped::Misdirected);
         }
-        // Four times an asker's mean number of samples in one band covers bad luck and retries.
-        let samples = 4 * (env.network().samples as usize).div_ceil(slot.context.bands.into());
-        let budget = ASKS_SPARE + samples + ROWS_MAX * usize::from(slot.band.width);
+        let honest_max =
+            samples_in_band(&network, &slot.context) + ROWS_MAX * usize::from(slot.band.width);
         let asked = self.cells_asked.entry(asker).or_default();
-        if usize::from(*asked) + columns.len() > budget {
+        if usize::from(*asked) + columns.len() > honest_max {
             return Err(Dropped::OverBudget);
         }
-        let rank =
-            u32::from(lot(&slot.info, asker, env.me().validator)) + SETBACK * u32::from(*asked);
-        let is_urgent = *asked == 0 || rank < URGENT_RANK;
+        let quota = slot.quota(env, asker, (slot.band, env.me().validator));
+        let is_member = slot.info.in_committee(asker);
+        for (column, earlier) in columns.zip(usize::from(*asked)..) {
+            let rank = u32::from(quota.lot) + SETBACK * earlier as u32;
+            let is_first = earlier == 0 || earlier < quota.samples && rank < URGENT_RANK;
+            let queue = match earlier < quota.cells() {
+                true if is_member && is_first => &mut self.urgent,
+                true => &mut self.owed,
+                false => &mut self.extras,
+            };
+            let position = Position { column: Column(column), ..first };
+            queue.insert(CellRequest { is_outside_committee: !is_member, rank, asker, position });
+        }
         *asked = asked.saturating_add(count.into());
-        let (queue, rank) = match slot.info.in_committee(asker) {
-            true if is_urgent => (&mut self.urgent, rank),
-            true => (&mut self.others, rank / 4),
-            false => (&mut self.others, rank),
-        };
-        let position = |column| Position { column: Column(column), ..first };
-        queue.extend(columns.map(|column| SampleRequest {
-            rank,
-            asker,
-            position: position(column),
-        }));
-        let is_full = self.others.len() > ASKS_HELD_MAX;
-        while self.others.len() > ASKS_HELD_MAX {
-            self.others.pop_last();
+        let is_full = self.extras.len() > EXTRAS_HELD_MAX;
+        while self.extras.len() > EXTRAS_HELD_MAX {
+            self.extras.pop_last();
         }
         if is_full { Err(Dropped::QueueFull) } else { Ok(()) }
     }
 
-    /// An answer to one of a member's first requests.
+    /// One of a member's first samples.
     pub fn next_urgent(&mut self, slot: u64) -> Option<Addressed> {
         answer(&mut self.urgent, slot, &self.columns)
     }
 
-    /// An answer to a request that is not urgent.
-    pub fn next_answer(&mut self, slot: u64) -> Option<Addressed> {
-        answer(&mut self.others, slot, &self.columns)
+    /// Any other cell that is owed.
+    pub fn next_owed(&mut self, slot: u64) -> Option<Addressed> {
+        answer(&mut self.owed, slot, &self.columns)
+    }
+
+    /// A cell that is not owed, if this node still serves those.
+    pub fn next_extra(&mut self, slot: u64) -> Option<Addressed> {
+        if self.extras_served >= EXTRAS_SERVED && !self.has_needed_rows {
+            return None;
+        }
+        answer(&mut self.extras, slot, &self.columns).inspect(|_| self.extras_served += 1)
     }
 }
 
 fn answer(
-    queue: &mut BTreeSet<SampleRequest>,
+    queue: &mut BTreeSet<CellRequest>,
     slot: u64,
     columns: &[Arc<Line>],
 ) -> Option<Addressed> {
     if columns.is_empty() {
         return None;
     }
-    let SampleRequest { asker, position, .. } = queue.pop_first()?;
+    let CellRequest { asker, position, .. } = queue.pop_first()?;
     let (column, first) =
         (&columns[usize::from(position.column.0) % columns.len()], position.row.0);
     debug_assert_eq!(column.id(), LineId::Column(position.column));

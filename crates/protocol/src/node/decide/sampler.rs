@@ -18,9 +18,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use larkspur_grid::{Column, Line, LineId, Manifest, Position, Row};
+use larkspur_grid::{Line, LineId, Manifest, Position};
 use rustc_hash::FxHashSet;
 
+use super::draw;
 use super::row::RowRepair;
 use super::sources::SampleSources;
 use crate::node::context::{Addressed, Estimate, SlotContext};
@@ -58,20 +59,17 @@ pub(super) struct Sampler {
     rows: Vec<RowRepair>,
     /// Requests that have not been sent yet.
     queue: VecDeque<(Validator, Position)>,
+    /// Requests for cells that are not owed. They wait for as long as rows do: when a band is late,
+    /// everybody's would use up the few that its custodians serve, before anybody needed one.
+    extras: Vec<(Validator, Position)>,
     wake_at: Option<Time>,
 }
 
 impl Sampler {
     /// Draws the samples of the grid that `header` commits to.
     pub fn draw(env: &mut Env, slot: &SlotContext, header: HeaderId) -> Self {
-        let side = env.network().side.get();
-        let drawn = (env.network().samples as usize).min(side * side);
-        let position = |cell: usize| Position {
-            row: Row((cell / side) as u16),
-            column: Column((cell % side) as u16),
-        };
-        let cells = rand::seq::index::sample(&mut env.rng, side * side, drawn);
-        let missing: Vec<_> = cells.iter().map(position).collect();
+        let count = env.network().samples as usize;
+        let missing = draw::samples(&mut env.rng, &slot.context, count);
         env.note(slot.info.slot, EventKind::SamplesDrawn(header, missing.clone()));
         Self {
             slot: slot.info.slot,
@@ -90,6 +88,7 @@ impl Sampler {
             has_begun_rows: false,
             rows: Vec::new(),
             queue: VecDeque::new(),
+            extras: Vec::new(),
             wake_at: None,
         }
     }
@@ -118,13 +117,19 @@ impl Sampler {
             (self.retried_at, self.asked_before, self.answered_at) = (env.now(), self.asked, None);
             self.ask(env, slot, affordable.min(2 * self.asked));
         }
+        let extras_at = slot.info.start + self.asking.rows_from;
+        if env.now() >= extras_at {
+            self.queue.extend(self.extras.drain(..));
+        }
         if self.rows_at(slot).is_some_and(|at| at <= env.now()) {
             self.begin_rows(env, slot);
         }
-        self.rows.iter_mut().for_each(|row| row.advance(env, slot, &mut self.sources));
+        let working = self.working_share();
+        self.rows.iter_mut().for_each(|row| row.advance(env, slot, &mut self.sources, working));
         let rows = self.rows.iter().map(|row| Some(row.wake_at()));
-        self.wake_at =
-            Time::earliest(rows.chain([Some(self.next_round_at(estimate)), self.rows_at(slot)]));
+        let extras_at = (!self.extras.is_empty()).then_some(extras_at);
+        let timers = [Some(self.next_round_at(estimate)), self.rows_at(slot), extras_at];
+        self.wake_at = Time::earliest(rows.chain(timers));
     }
 
     /// When the next round of requests is due.
@@ -154,10 +159,15 @@ impl Sampler {
         Some(stalled_at.max(slot.info.start + self.asking.rows_from))
     }
 
+    /// The chance that a custodian answers, to judge by the supply.
+    fn working_share(&self) -> f64 {
+        self.supply.unwrap_or(1.0).clamp(0.3, 0.9)
+    }
+
     /// How many custodians to ask for each sample ahead of the data: enough that all of them fail
     /// only by the chance that we accept, if the downlink has room for the answers.
     fn first_round(&self, env: &Env) -> usize {
-        let working = self.supply.unwrap_or(1.0).clamp(0.3, 0.9);
+        let working = self.working_share();
         let enough = self.asking.miss_chance.log(1.0 - working);
         let cell_bits = 8 * env.network().side.proven_cells_bytes(1);
         let room_bits = ASK_BURST_MAX.as_secs_f64() * env.link().down_bits_per_s as f64;
@@ -168,10 +178,17 @@ impl Sampler {
     fn ask(&mut self, env: &Env, slot: &SlotContext, count: usize) {
         for round in 0..count {
             for &position in &self.missing {
-                let custodians = self.sources.of(env, slot, LineId::Column(position.column));
+                let column = LineId::Column(position.column);
+                let band = Band::of_line(&slot.context, column);
+                let custodians = self.sources.of(env, slot, column);
                 if round < custodians.len() {
                     let custodian = custodians[(self.asked + round) % custodians.len()];
-                    self.queue.push_back((custodian, position));
+                    let is_owed = self.asked + round < custodians.len()
+                        && slot.quota(env, env.me().validator, (band, custodian)).samples > 0;
+                    match is_owed {
+                        true => self.queue.push_back((custodian, position)),
+                        false => self.extras.push((custodian, position)),
+                    }
                     self.awaited.extend(self.manifest.is_none().then_some((custodian, position)));
                 }
             }
@@ -253,6 +270,10 @@ impl Sampler {
     /// The samples that have not come, as a verdict lists them.
     pub fn missing(&self) -> Vec<Position> {
         self.missing.iter().copied().take(Verdict::MISSING_MAX).collect()
+    }
+
+    pub fn has_begun_rows(&self) -> bool {
+        self.has_begun_rows
     }
 
     /// Whether every sample has verified.

@@ -3,7 +3,7 @@
 use larkspur_grid::LineId;
 use rustc_hash::FxHashMap;
 
-use super::precedence::lot;
+use super::quota::lot;
 use crate::node::context::SlotContext;
 use crate::{Band, Env, Validator};
 

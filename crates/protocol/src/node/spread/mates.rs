@@ -30,6 +30,12 @@ struct Mate {
     lists_answered: u32,
 }
 
+impl Mate {
+    fn goes_first(&self) -> bool {
+        self.in_committee || self.delivered > 0
+    }
+}
+
 /// A node's mates in one slot, and the greetings by which it finds their addresses.
 pub(super) struct Mates {
     /// In ascending order of validator.
@@ -76,12 +82,18 @@ impl Mates {
         }
     }
 
+    /// Whether `peer` is served ahead of the mates that give nothing, because it is in the
+    /// committee or has brought pieces.
+    pub fn goes_first(&self, peer: Validator) -> bool {
+        self.place(peer).is_some_and(|place| self.mates[place].goes_first())
+    }
+
     /// Every mate that can be reached, in the order in which to relay a chunk to them.
     pub fn relay_order(&self, env: &mut Env) -> RelayOrder {
         let mut mates = self.reachable(env);
         mates.shuffle(&mut env.rng);
         mates.sort_by_key(|mate| Reverse((mate.in_committee, mate.delivered)));
-        let split = mates.partition_point(|mate| mate.in_committee || mate.delivered > 0);
+        let split = mates.partition_point(|mate| mate.goes_first());
         // Where most mates work, the rest are more likely unlucky than idle, and cost little.
         let split = if 2 * split > mates.len() { mates.len() } else { split };
         let peers = |mates: &[&Mate]| mates.iter().rev().map(|mate| mate.peer).collect();

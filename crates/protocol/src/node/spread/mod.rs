@@ -85,11 +85,11 @@ pub(super) enum Priority {
     Control,
     /// The first copies of each piece, which the whole network waits for.
     Forward,
-    /// Further copies, in case the first went to colluders, and those for mates that give nothing.
+    /// Further copies, in case the first went to colluders.
     Redundant,
-    /// Answers to mates that have asked for little.
+    /// Answers to mates that are in the committee, or have brought pieces.
     Repair,
-    /// Answers to mates that have asked for much.
+    /// Relayed copies and answers for the mates that give nothing.
     Spare,
 }
 
@@ -126,7 +126,7 @@ impl Spread {
             supply: SupplyMeter::default(),
             relay: Relay::default(),
             repair_client: RepairClient::new(slot),
-            repair_server: RepairServer::new(slot),
+            repair_server: RepairServer::default(),
             manifest: None,
             check_column,
             is_decoded: false,
@@ -173,7 +173,14 @@ impl Spread {
             Message::Repair { lane, wanted, settled_ms, have, .. } if self.mates.has(peer) => {
                 let held = self.store.of(lane).ok_or(Dropped::Misdirected)?;
                 let settled = Duration::from_millis(settled_ms.into());
-                self.repair_server.serve(env, peer, held, (wanted, settled), &have)
+                self.repair_server.serve(
+                    env,
+                    slot,
+                    (peer, self.mates.goes_first(peer)),
+                    held,
+                    (wanted, settled),
+                    &have,
+                )
             }
             _ => Err(Dropped::Misdirected),
         }
@@ -223,11 +230,9 @@ impl Spread {
                 .or_else(|| self.repair_client.next_request()),
             Priority::Forward => (distributor.next_message(env.now(), ROUNDS_URGENT))
                 .or_else(|| relay.next_for_front(env, mates, store)),
-            Priority::Redundant => {
-                (distributor.next_message(env.now(), usize::MAX)).or_else(|| relay.next_for_back())
-            }
-            Priority::Repair => self.repair_server.next_modest_answer(),
-            Priority::Spare => self.repair_server.next_answer(),
+            Priority::Redundant => distributor.next_message(env.now(), usize::MAX),
+            Priority::Repair => self.repair_server.next_for_front(),
+            Priority::Spare => relay.next_for_back().or_else(|| self.repair_server.next_answer()),
         }
     }
 

@@ -7,7 +7,7 @@
 //! mate is asked for a different stripe of the indexes, so the answers do not overlap.
 //!
 //! Invariant: a mate is served a bounded number of chunks in a slot, all of them already held,
-//! and whoever has had least is served first.
+//! and of mates with the same standing, whoever has had least is served first.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,7 +22,7 @@ use super::mates::Mates;
 use crate::node::context::{Addressed, SlotContext};
 use crate::tuning::{
     PAGES_ASKED_OF, PAGES_OVERDUE, PROBE_FIRST, PROBE_GAP, PROBE_GAP_STARVED, PROBE_MATES,
-    PROBE_SETTLED, REPAIR_CHUNKS_MAX, REPAIR_CHUNKS_MODEST, REQUEST_CHUNKS_MAX, STARVED_SHARE,
+    PROBE_SETTLED, REPAIR_CHUNKS_MEMBER, REPAIR_CHUNKS_OTHER, REQUEST_CHUNKS_MAX, STARVED_SHARE,
     STARVED_WINDOW,
 };
 use crate::wire::{Hop, MANIFEST_LANE, Message, REQUEST_DATAGRAMS_MAX};
@@ -112,36 +112,32 @@ impl RepairClient {
 }
 
 /// The side of repair that answers.
+#[derive(Default)]
 pub(super) struct RepairServer {
-    /// The band's lanes. Each is as much to repair as the first, so the budgets scale with them.
-    lanes: usize,
     /// How many chunks each mate has been promised.
     served: FxHashMap<Validator, usize>,
-    /// Keyed by how many the mate had been promised before.
-    answers: BTreeMap<(usize, Validator), Chunk>,
+    /// Keyed by whether the mate waits for those that give something back, and then by how many it
+    /// had been promised before.
+    answers: BTreeMap<(bool, usize, Validator), Chunk>,
 }
 
 impl RepairServer {
-    pub fn new(slot: &SlotContext) -> Self {
-        Self {
-            lanes: slot.band.lanes().len(),
-            served: Default::default(),
-            answers: BTreeMap::new(),
-        }
-    }
-
     /// Promises `mate` up to `wanted` chunks, at random, that have been in `held` for `settled`
     /// and whose bits in `have` are not set.
     pub fn serve(
         &mut self,
         env: &mut Env,
-        mate: Validator,
+        slot: &SlotContext,
+        (mate, goes_first): (Validator, bool),
         held: &LaneChunks,
         (wanted, settled): (u16, Duration),
         have: &[u8],
     ) -> Result<(), Dropped> {
         let served = self.served.entry(mate).or_default();
-        let budget = REPAIR_CHUNKS_MAX * self.lanes - *served;
+        let is_member = slot.info.in_committee(mate);
+        let each_lane = if is_member { REPAIR_CHUNKS_MEMBER } else { REPAIR_CHUNKS_OTHER };
+        let quota = each_lane * slot.band.lanes().len();
+        let budget = quota - *served;
         if budget == 0 {
             return Err(Dropped::OverBudget);
         }
@@ -153,22 +149,22 @@ impl RepairServer {
         });
         let count = usize::from(wanted).min(REQUEST_CHUNKS_MAX).min(budget);
         for chunk in useful.sample(&mut env.rng, count) {
-            self.answers.insert((*served, mate), chunk.clone());
+            self.answers.insert((!goes_first, *served, mate), chunk.clone());
             *served += 1;
         }
-        debug_assert!(*served <= REPAIR_CHUNKS_MAX * self.lanes);
+        debug_assert!(*served <= quota);
         Ok(())
     }
 
-    /// An answer for a mate that has not had much yet.
-    pub fn next_modest_answer(&mut self) -> Option<Addressed> {
-        let (&(served, _), _) = self.answers.first_key_value()?;
-        (served < REPAIR_CHUNKS_MODEST * self.lanes).then(|| self.next_answer())?
+    /// The next answer for a mate that [goes first](Mates::goes_first).
+    pub fn next_for_front(&mut self) -> Option<Addressed> {
+        let (&(waits, ..), _) = self.answers.first_key_value()?;
+        (!waits).then(|| self.next_answer())?
     }
 
     /// The next answer, for whichever mate has had least.
     pub fn next_answer(&mut self) -> Option<Addressed> {
-        self.answers.pop_first().map(|((_, mate), chunk)| (mate, chunk.message(Hop::ToAsker)))
+        self.answers.pop_first().map(|((.., mate), chunk)| (mate, chunk.message(Hop::ToAsker)))
     }
 }
 

@@ -1,0 +1,74 @@
+//! Which custodians owe an asker cells before the deadline, and how many.
+//!
+//! Asking is free, and a custodian cannot tell a colluder's request from an honest one. So each pair
+//! of validators has a [`lot`], which neither chooses. A node asks a band's custodians in the order
+//! of its lots with them. A custodian serves in the order of lots too, and owes an asker only what
+//! an honest one could need of a custodian so far down its order. This is rendezvous hashing (Thaler
+//! and Ravishankar, 1998).
+//!
+//! A quota is a number of cells, and says nothing of which. It can be small because a node spreads
+//! its samples evenly over the bands ([`samples_in_band`]).
+//!
+//! Invariant: a quota depends only on what the chain says of the slot.
+
+use larkspur_grid::Context;
+
+use crate::identity::digest;
+use crate::wire::{ASSIGNED_SERVERS, ROWS_OWED, SAMPLE_SERVERS};
+use crate::{Band, Network, SlotInfo, Validator};
+
+/// The lot of `asker` with `custodian` in a slot. The lowest goes first.
+pub fn lot(info: &SlotInfo, asker: Validator, custodian: Validator) -> u16 {
+    let pair = [asker.0.to_le_bytes(), custodian.0.to_le_bytes()];
+    let hash = digest("larkspur sample lot v1", &[&info.randomness, pair.as_flattened()]);
+    u16::from_le_bytes([hash[0], hash[1]])
+}
+
+/// The most samples that one node has in any one column band of the slot of `context`.
+pub fn samples_in_band(network: &Network, context: &Context) -> usize {
+    (network.samples as usize).div_ceil(context.bands.into())
+}
+
+/// The cells that one custodian owes one asker in a slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Quota {
+    /// The pair's [`lot`].
+    pub lot: u16,
+    /// About how many of the band's custodians the asker turns to before this one.
+    pub place: u64,
+    /// Cells for the asker's samples.
+    pub samples: usize,
+    /// Further cells, with which a member rebuilds samples from their rows.
+    pub for_rows: usize,
+}
+
+impl Quota {
+    /// What `custodian` owes `asker`, where it is one of so many `custodians` of `band`.
+    pub fn new(
+        network: &Network,
+        info: &SlotInfo,
+        (band, custodians): (Band, usize),
+        asker: Validator,
+        custodian: Validator,
+    ) -> Self {
+        let (lot, is_member) = (lot(info, asker, custodian), info.in_committee(asker));
+        let place = (u64::from(lot) * custodians as u64) >> u16::BITS;
+        let owes_samples = is_member || place < SAMPLE_SERVERS;
+        let owes_rows = is_member && place < ASSIGNED_SERVERS;
+        Self {
+            lot,
+            place,
+            samples: if owes_samples {
+                samples_in_band(network, &info.context(network))
+            } else {
+                0
+            },
+            for_rows: if owes_rows { ROWS_OWED * usize::from(band.width) } else { 0 },
+        }
+    }
+
+    /// All the cells that are owed.
+    pub fn cells(&self) -> usize {
+        self.samples + self.for_rows
+    }
+}

@@ -1,0 +1,141 @@
+//! What a custodian serves before the deadline when everybody asks for all that it can get.
+
+use larkspur_grid::{Position, Row};
+use larkspur_protocol::quota::Quota;
+use larkspur_protocol::tuning::sampling::{ASKING_OTHERS, EXTRAS_SERVED, ROWS_MAX};
+use larkspur_protocol::wire::{LANE_WIDTH, Message};
+use larkspur_protocol::{Band, EventKind, Validator};
+
+use crate::support::{Fixtures, Population, TestNet, Who, blob, ms};
+
+const NODES: usize = 320;
+
+/// One node outside the committee, among scripted askers.
+struct Custodian {
+    net: TestNet,
+    who: Who,
+    band: Band,
+}
+
+impl Custodian {
+    /// The custodian at the start of slot 0, with its columns and all but some `missing` samples.
+    fn new(missing: usize) -> Self {
+        let mut net = TestNet::new(Population::new(NODES));
+        let committee = net.population.committee(0);
+        let who = net.population.nodes().find(|it| !committee.contains(it)).unwrap();
+        let band = net.population.column_band(who, 0);
+        let fixtures = Fixtures::new(&net.population, 0, &blob(0));
+        net.start_node(who, |_| true);
+        net.begin(0);
+        fixtures.manifest().chain(fixtures.columns(band)).for_each(|it| net.say(NODES, who, it));
+        net.run_for(ms(10));
+        let drawn = net.hosts[who].events.iter().find_map(|it| match &it.kind {
+            EventKind::SamplesDrawn(_, drawn) => Some(drawn.clone()),
+            _ => None,
+        });
+        let elsewhere =
+            drawn.unwrap().into_iter().filter(|it| it.column.0 / band.width != band.index);
+        elsewhere.skip(missing).for_each(|it| net.say(NODES - 1, who, fixtures.sample(it)));
+        Self { net, who, band }
+    }
+
+    /// The other validators that are in the committee, or that are not.
+    fn askers(&self, are_members: bool) -> Vec<Who> {
+        let committee = self.net.population.committee(0);
+        let is_it = |it: &Who| *it != self.who && committee.contains(it) == are_members;
+        self.net.population.nodes().filter(is_it).collect()
+    }
+
+    /// What this custodian owes `asker`.
+    fn quota(&self, asker: Who) -> Quota {
+        self.quota_of(asker, self.who)
+    }
+
+    fn quota_of(&self, asker: Who, custodian: Who) -> Quota {
+        let population = &self.net.population;
+        let band = (population.column_band(custodian, 0), population.mates(custodian, 0).len() + 1);
+        let [asker, custodian] = [asker, custodian].map(|it| Validator(it as u32));
+        Quota::new(&population.network, &population.chain.slot(0), band, asker, custodian)
+    }
+
+    /// Has each of `askers` ask for the band's cells of so many `rows`.
+    fn ask(&mut self, askers: &[Who], rows: usize) {
+        let column = self.band.lines().next().unwrap().position(0).column;
+        for (&asker, row) in askers.iter().flat_map(|it| (0..rows).map(move |row| (it, row))) {
+            let position = Position { row: Row(row as u16), column };
+            self.net.say(
+                asker,
+                self.who,
+                Message::Ask { slot: 0, position, count: LANE_WIDTH as u8 },
+            );
+        }
+    }
+
+    /// The cells that `asker` has been sent since this was last asked.
+    fn served(&mut self, asker: Who) -> usize {
+        self.net.mail(asker).iter().filter(|it| matches!(it, Message::Cells(_))).count()
+    }
+}
+
+#[test]
+fn everybody_gets_its_quota_and_all_together_only_a_few_cells_more() {
+    let mut custodian = Custodian::new(0);
+    let askers = [custodian.askers(true), custodian.askers(false)].concat();
+    custodian.ask(&askers, ROWS_MAX);
+    custodian.net.finish();
+    let mut extras = 0;
+    for asker in askers {
+        let (served, owed) = (custodian.served(asker), custodian.quota(asker).cells());
+        assert!(served >= owed, "{asker} had {served} of {owed} cells");
+        extras += served - owed;
+    }
+    assert_eq!(extras, EXTRAS_SERVED);
+}
+
+#[test]
+fn a_member_that_asks_for_rows_after_all_others_have_does_not_wait_for_their_extras() {
+    let mut custodian = Custodian::new(0);
+    let mut askers = [custodian.askers(true), custodian.askers(false)].concat();
+    let place = askers.iter().position(|&it| custodian.quota(it).for_rows > 0).unwrap();
+    let member = askers.remove(place);
+    custodian.ask(&askers, ROWS_MAX);
+    custodian.net.run_for(ms(2000));
+    let for_rows = custodian.quota(member).for_rows;
+    custodian.ask(&[member], for_rows / usize::from(LANE_WIDTH));
+    custodian.net.run_for(ms(10));
+    assert_eq!(custodian.served(member), for_rows);
+}
+
+#[test]
+fn a_custodian_serves_the_rows_of_other_nodes_once_it_has_needed_one_itself() {
+    let served_with = |missing| {
+        let mut custodian = Custodian::new(missing);
+        let askers = custodian.askers(false);
+        custodian.ask(&askers, 2);
+        custodian.net.run_for(ASKING_OTHERS.rows_from + ms(600));
+        let served: usize = askers.iter().map(|&it| custodian.served(it)).sum();
+        let owed: usize = askers.iter().map(|&it| custodian.quota(it).cells()).sum();
+        (served, owed, askers.len() * 2 * usize::from(LANE_WIDTH))
+    };
+    let (served, owed, _) = served_with(0);
+    assert_eq!(served, owed + EXTRAS_SERVED);
+    let (served, _, asked) = served_with(1);
+    assert_eq!(served, asked);
+}
+
+#[test]
+fn a_node_asks_beyond_its_quotas_only_once_a_late_band_should_have_come() {
+    let mut node = Custodian::new(1);
+    let start = node.net.population.chain.slot(0).start;
+    // Its own columns show that the data is out, so it asks round after round.
+    node.net.run_until(start + ASKING_OTHERS.rows_from + ms(100));
+    let asks = node
+        .net
+        .sent
+        .iter()
+        .filter(|it| matches!(it.message(), Some(Message::Ask { count: 1, .. })));
+    let is_owed = |to| node.quota_of(node.who, node.net.population.at(to).unwrap()).samples > 0;
+    let first_extra = asks.filter(|it| !is_owed(it.to)).map(|it| it.at).min();
+    let waited = first_extra.expect("it has asked beyond them").since(start);
+    assert!(waited >= ASKING_OTHERS.rows_from, "after {waited:?}");
+}
