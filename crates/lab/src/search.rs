@@ -48,6 +48,7 @@ const CHOICES: &[&[&str]] = &[
     &["page_burst_ms = 0", "page_burst_ms = 550"],
     &["spends_samples = false", "spends_samples = true"],
     &["crowds_samples = false", "crowds_samples = true"],
+    &["spends_quota = false", "spends_quota = true"],
     &["storm = 0", "storm = 1\nstorm_ms = [500, 1500]", "storm = 2\nstorm_ms = [1700, 2450]"],
     &[
         "drown = 'nobody'",

@@ -125,6 +125,7 @@ each! { |name, grid| passes(&public(name, grid, Some(1)));
     the_deadline_holds_through_short_bursts_at_a_closed_port: "attack-short-bursts" at 64,
     the_deadline_holds_through_short_floods: "attack-short-floods" at 64,
     the_deadline_holds_against_lies_about_addresses: "moving-liars" at 64,
+    the_deadline_holds_with_dead_bands_while_colluders_ask_for_rows: "attack-spent-rows" at 128,
     the_deadline_holds_against_the_worst_mix: "hostile-worst" at 64,
     the_deadline_holds_against_a_few_false_deniers: "deny-few" at 64,
 }

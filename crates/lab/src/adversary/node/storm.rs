@@ -4,20 +4,23 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use larkspur_protocol::wire::{LANE_WIDTH, Message};
-use larkspur_protocol::{Party, Time, Validator};
+use larkspur_protocol::quota::Quota;
+use larkspur_protocol::wire::{ASSIGNED_SERVERS, LANE_WIDTH, Message};
+use larkspur_protocol::{Band, Party, Time, Validator};
 
-use super::attacker::Attacker;
+use super::attacker::{Attacker, SlotState};
 use super::flood::{ask, poll};
 
-/// Requests for a lane's cells with which a member uses up what one custodian will serve it.
-const LANES_EACH: u16 = 14;
+/// Requests for a lane's cells with which an asker uses up what one custodian will serve it.
+const LANES_EACH: usize = 14;
 /// How long before the slot's start samples are asked for, so that they are first in line.
 const SAMPLES_MS: [u64; 2] = [6000, 200];
 
 /// The kinds of message in a storm.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Request {
+    /// A sample that is within the quota.
+    OwedSample,
     Sample,
     Lane,
     Poll,
@@ -34,35 +37,48 @@ pub(super) struct Storm {
 }
 
 impl Storm {
-    /// Plans what the group's keys ask for, against `custodians` and the honest members.
-    pub fn plan(attacker: &mut Attacker, custodians: &[Validator]) -> Self {
-        let (group, start) = (&attacker.memory.group, attacker.current.info.start);
-        let is_member = attacker.current.info.in_committee(attacker.env.me().validator);
-        let lanes = if group.spends_samples && is_member { LANES_EACH } else { 0 };
-        let samples = u16::from(group.crowds_samples && !is_member);
-        let early = SAMPLES_MS.map(|ms| start - Duration::from_millis(ms));
-        let late = group.storm_ms.map(|ms| start + Duration::from_millis(ms));
-        let forging = group.forges_ms.map(|ms| start + Duration::from_millis(ms));
-        let mut members = attacker.current.info.committee.clone();
-        members.retain(|&member| attacker.is_honest(member));
+    /// Plans what the group's keys ask for, against the honest members and the honest custodians of
+    /// the bands in `focus`.
+    pub fn plan(attacker: &mut Attacker, focus: &[(Band, Vec<Validator>)]) -> Self {
+        let (group, info) = (&attacker.memory.group, &attacker.current.info);
+        let is_member = info.in_committee(attacker.env.me().validator);
+        let early = SAMPLES_MS.map(|ms| info.start - Duration::from_millis(ms));
+        let late = group.storm_ms.map(|ms| info.start + Duration::from_millis(ms));
+        let forging = group.forges_ms.map(|ms| info.start + Duration::from_millis(ms));
+        let mut wanted = Vec::new();
+        for (peer, quota) in quotas(attacker, focus) {
+            let owed = if group.spends_quota && !is_member { quota.samples } else { 0 };
+            let crowds = group.crowds_samples && !is_member;
+            let spends_lanes = match is_member {
+                true => group.spends_samples,
+                false => group.spends_rows && quota.place < ASSIGNED_SERVERS,
+            };
+            wanted.extend([
+                (Request::OwedSample, peer, owed, early),
+                (Request::Sample, peer, crowds.into(), early),
+                (Request::Lane, peer, if spends_lanes { LANES_EACH } else { 0 }, early),
+                (Request::Poll, peer, group.storm.into(), late),
+            ]);
+        }
+        let forgeries = usize::from(forging[0] < forging[1]);
+        let members = info.committee.iter().filter(|&&member| attacker.is_honest(member));
+        wanted.extend(members.map(|&member| (Request::Forgery, member, forgeries, forging)));
+
         let mut plan = Vec::new();
-        for (request, peers, count, [from, until]) in [
-            (Request::Sample, custodians, samples, early),
-            (Request::Lane, custodians, lanes, early),
-            (Request::Poll, custodians, group.storm, late),
-            (Request::Forgery, &members, u16::from(forging[0] < forging[1]), forging),
-        ] {
-            for &peer in peers.iter().flat_map(|peer| (0..count).map(move |_| peer)) {
+        for (request, peer, count, [from, until]) in wanted {
+            for _ in 0..count {
                 let arrives = from + until.since(from).mul_f64(attacker.memory.rng.unit());
                 plan.push((arrives - attacker.flight_to(peer), peer, request));
             }
         }
         plan.sort_unstable();
-        let draws_answers = plan.iter().any(|&(.., request)| request != Request::Forgery);
+        // An honest node may be sent all the samples that it is owed, so those excuse nothing.
+        let is_harmless = |request| matches!(request, Request::Forgery | Request::OwedSample);
+        let draws_answers = !plan.iter().all(|&(.., request)| is_harmless(request));
         Self { plan: plan.into(), draws_answers }
     }
 
-    /// Whether this colluder asks for anything in this slot.
+    /// Whether this colluder asks for more in this slot than an honest node may.
     pub fn draws_answers(&self) -> bool {
         self.draws_answers
     }
@@ -72,7 +88,7 @@ impl Storm {
         let now = attacker.env.now();
         let (_, peer, request) = self.plan.pop_front_if(|(at, ..)| *at <= now)?;
         let message = match request {
-            Request::Sample => ask(attacker, peer, 1)?,
+            Request::OwedSample | Request::Sample => ask(attacker, peer, 1)?,
             Request::Lane => ask(attacker, peer, LANE_WIDTH as u8)?,
             Request::Poll => poll(attacker),
             Request::Forgery => attacker.forged_header(),
@@ -83,4 +99,18 @@ impl Storm {
     pub fn wake_at(&self) -> Option<Time> {
         self.plan.front().map(|&(at, ..)| at)
     }
+}
+
+/// The honest custodians in `focus` that the attacker can reach, and what each of them owes it.
+fn quotas(attacker: &Attacker, focus: &[(Band, Vec<Validator>)]) -> Vec<(Validator, Quota)> {
+    let (env, SlotState { info, context, .. }) = (&attacker.env, attacker.current);
+    let custodians = env.view().custodians(context, &info.validators);
+    let mut quotas = Vec::new();
+    for &(band, ref honest) in focus {
+        let band = (band, custodians.all(band).len());
+        let quota = |peer| Quota::new(&env.network(), info, band, env.me().validator, peer);
+        let reachable = honest.iter().filter(|&&peer| env.view().is_validated(peer));
+        quotas.extend(reachable.map(|&peer| (peer, quota(peer))));
+    }
+    quotas
 }
