@@ -7,7 +7,7 @@
 //!
 //! Invariant: the builder needs to hear nobody. The only message that it acts on is "done", and it
 //! stops when nearly all of every band have said so. Colluders are too few to stop it, and by
-//! drowning it they can only keep it going.
+//! drowning it they can only keep it going. It answers nobody until it has stopped.
 //!
 //! Sending coded parts straight to validators, who pass them on under one signed Merkle root,
 //! follows PANDAS (Pigaglio and others, 2025), Solana's Turbine and Monad's RaptorCast.
@@ -141,5 +141,10 @@ impl Role for Builder {
     /// they have the builder's from the chain.
     fn proves_its_address(&self, env: &Env) -> bool {
         !env.registry().is_validator(env.me().validator)
+    }
+
+    /// A blob's recipients are chosen before its first strand leaves, so no reply can help it.
+    fn defers_replies(&self) -> bool {
+        self.publisher.as_ref().is_some_and(Publisher::is_seeding)
     }
 }

@@ -72,6 +72,11 @@ impl Publisher {
         self.info.slot
     }
 
+    /// Whether strands and pages are still to leave.
+    pub fn is_seeding(&self) -> bool {
+        !self.has_ended
+    }
+
     /// Takes the result of a job.
     pub fn computed(&mut self, env: &mut Env, result: Computed) {
         match result.take::<Encoded>().map_err(Computed::take::<Committed>) {

@@ -50,6 +50,12 @@ pub trait Role: Send {
     fn proves_its_address(&self, _env: &Env) -> bool {
         true
     }
+
+    /// Whether the role needs the uplink and the processor to itself. Hellos and readers' cookies,
+    /// which others can ask for at will, then wait in their bounded queues.
+    fn defers_replies(&self) -> bool {
+        false
+    }
 }
 
 /// The rates of a machine's own link.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use larkspur_protocol::wire::{Hop, Message};
+use larkspur_protocol::wire::{Hello, Hop, Message};
 use larkspur_protocol::{
     Addresses, Builder, Endpoint, Input, LinkRates, Seeding, Setup, SlotBuilder,
 };
@@ -25,6 +25,11 @@ fn builder(seeding: Seeding, up_bits_per_s: u64) -> TestNet {
 /// Gives the builder its blob, and returns all that it sends in `span_ms`.
 fn publish(net: &mut TestNet, span_ms: u64) -> Vec<(Who, Message)> {
     net.give(BUILDER, Input::Blob { slot: 0, bytes: blob(0) });
+    sent_within(net, span_ms)
+}
+
+/// All that has been sent, once `span_ms` more have passed.
+fn sent_within(net: &mut TestNet, span_ms: u64) -> Vec<(Who, Message)> {
     net.run_for(ms(span_ms));
     let sent = std::mem::take(&mut net.sent);
     sent.iter().filter_map(|it| Some((net.population.at(it.to)?, it.message()?))).collect()
@@ -44,6 +49,21 @@ fn those_who_greet_the_builder_get_no_more_of_its_uplink_than_those_whom_it_neve
     let (fewest, most) = (turns.values().min().unwrap(), turns.values().max().unwrap());
     assert_eq!(turns.len(), NODES);
     assert!(*fewest > 0 && most - fewest <= 3, "{turns:?}");
+}
+
+#[test]
+fn a_builder_answers_hellos_only_once_its_seeding_is_over() {
+    let mut net = builder(Seeding::Strands, LINK.up_bits_per_s);
+    let hellos = |sent: &[(Who, Message)]| {
+        sent.iter().filter(|(_, message)| matches!(message, Message::Hello(_))).count()
+    };
+    net.give(BUILDER, Input::Blob { slot: 0, bytes: blob(0) });
+    for who in net.population.nodes() {
+        let hello = Hello::new(net.population.address(who), net.population.address(BUILDER));
+        net.say(who, BUILDER, hello.into());
+    }
+    assert_eq!(hellos(&sent_within(&mut net, 3000)), 0);
+    assert_eq!(hellos(&sent_within(&mut net, 1100)), NODES);
 }
 
 #[test]
