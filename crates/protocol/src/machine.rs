@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use crate::wire::Unsealed;
 use crate::{
     Addresses, Contact, Counters, DiskReply, DiskRequest, Event, HeaderId, Purpose, SlotInfo, Time,
     ValidatorSet, Vote,
@@ -116,6 +117,16 @@ pub enum Output {
         /// What it is for.
         purpose: Purpose,
     },
+    /// Seal a datagram and send it, on any thread. It is paced like [`Output::Send`], and comes
+    /// only to a driver that has asked for it by [`Endpoint::leaving_macs`](crate::Endpoint).
+    SealAndSend {
+        /// Where to.
+        to: SocketAddr,
+        /// The payload, but for its MAC.
+        datagram: Unsealed,
+        /// What it is for.
+        purpose: Purpose,
+    },
     /// Use the disk, off the packet path, and answer with [`Input::Disk`].
     Disk(DiskRequest),
     /// Run a job on worker cores, and answer with [`Input::Computed`]. Jobs may overlap.
@@ -124,6 +135,17 @@ pub enum Output {
     Vote(Box<Vote>),
     /// Nothing to do; something worth recording happened.
     Event(Event),
+}
+
+impl Output {
+    /// The length of the datagram that this sends, if it sends one, and what that is for.
+    pub fn sends(&self) -> Option<(usize, Purpose)> {
+        match self {
+            Self::Send { bytes, purpose, .. } => Some((bytes.len(), *purpose)),
+            Self::SealAndSend { datagram, purpose, .. } => Some((datagram.sealed_len(), *purpose)),
+            _ => None,
+        }
+    }
 }
 
 /// A pure computation that is too long for the packet path.

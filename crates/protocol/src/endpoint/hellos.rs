@@ -19,9 +19,9 @@
 use std::net::SocketAddr;
 
 use super::validation::Pending;
-use super::{Endpoint, Env, Outgoing, Role};
+use super::{Endpoint, Env, Role};
 use crate::wire::Hello;
-use crate::{Addresses, Contact, Dropped, Purpose, SlotInfo, Validator};
+use crate::{Addresses, Contact, Dropped, Output, Purpose, SlotInfo, Validator};
 
 impl<R: Role> Endpoint<R> {
     /// Asks a validated peer to show that it can still reach this machine. Its answer is counted
@@ -154,7 +154,7 @@ impl<R: Role> Endpoint<R> {
     }
 
     /// The next hello that is due.
-    pub(super) fn next_hello(&mut self) -> Option<Outgoing> {
+    pub(super) fn next_hello(&mut self) -> Option<Output> {
         loop {
             let (Contact { validator, address }, pending) = self.validation.next_hello()?;
             let is_home = self.env.view.validated_address(validator) == Some(address);
@@ -165,8 +165,12 @@ impl<R: Role> Endpoint<R> {
                 to: address,
                 from: self.env.own.given(),
             };
-            if let Some(bytes) = self.encode(validator, &hello.into()) {
-                return Some((address, bytes, Purpose::Hello));
+            if let Some(datagram) = self.encode(validator, &hello.into()) {
+                return Some(Output::Send {
+                    to: address,
+                    bytes: datagram.seal(),
+                    purpose: Purpose::Hello,
+                });
             }
         }
     }

@@ -21,7 +21,7 @@ pub(super) const FROM_PEER: u8 = 0;
 const TAG_BYTES: usize = 12;
 /// The bytes before the message.
 const PREFIX_BYTES: usize = 9;
-/// Room for most messages other than data, so that they take one allocation.
+/// Room for most messages apart from their data, so that they take one allocation.
 const SMALL_MESSAGE_BYTES: usize = 43;
 
 /// One direction between two validators on one chain.
@@ -48,6 +48,14 @@ pub struct PeerDatagram {
     pub(super) bytes: Bytes,
 }
 
+/// A datagram that lacks only its MAC, which is most of the cost of making it. Any thread can add
+/// that, with [`Unsealed::seal`].
+pub struct Unsealed {
+    channel: Channel,
+    latest_slot: u64,
+    covered: Vec<u8>,
+}
+
 impl Channel {
     /// The bytes that a datagram has on top of its message.
     pub const OVERHEAD_BYTES: usize = PREFIX_BYTES + TAG_BYTES;
@@ -55,18 +63,20 @@ impl Channel {
     /// The datagram that carries `message`. `latest_slot` is the latest that the sender has been
     /// told of, and `nonce` tells a repeated message from a replayed one.
     pub fn encode(&self, latest_slot: u64, nonce: u16, message: &Message) -> Bytes {
-        let message_bytes = message.encoded().map_or(SMALL_MESSAGE_BYTES, Bytes::len);
+        self.prepare(latest_slot, nonce, message).seal()
+    }
+
+    /// The same datagram as from [`Channel::encode`], with its MAC still to be made.
+    pub fn prepare(&self, latest_slot: u64, nonce: u16, message: &Message) -> Unsealed {
+        let message_bytes = SMALL_MESSAGE_BYTES + message.data_len();
         let mut out = Vec::with_capacity(Self::OVERHEAD_BYTES + message_bytes);
         out.put_slice(&[VERSION, FROM_PEER]);
         out.put_u32_le(self.sender.0);
         out.put_u8(latest_slot as u8);
         out.put_u16_le(nonce);
         message.encode(&mut out);
-        let tag = self.tag(latest_slot, &out);
-        out.reserve_exact(TAG_BYTES);
-        out.put_slice(&tag);
-        debug_assert!(out.len() <= DATAGRAM_BYTES_MAX, "{message:?} does not fit a datagram");
-        out.into()
+        debug_assert!(out.len() + TAG_BYTES <= DATAGRAM_BYTES_MAX, "{message:?} does not fit");
+        Unsealed { channel: *self, latest_slot, covered: out }
     }
 
     /// Whether `datagram` was made on this channel, by a sender whose latest slot was at most one
@@ -90,6 +100,29 @@ impl Channel {
         let key = blake3::keyed_hash(&self.secret, &label);
         let hash = blake3::keyed_hash(key.as_bytes(), covered);
         std::array::from_fn(|index| hash.as_bytes()[index])
+    }
+}
+
+impl Unsealed {
+    /// The length of the datagram once it is sealed.
+    pub fn sealed_len(&self) -> usize {
+        self.covered.len() + TAG_BYTES
+    }
+
+    /// The datagram, with its MAC.
+    pub fn seal(self) -> Bytes {
+        let Self { channel, latest_slot, covered: mut out } = self;
+        let tag = channel.tag(latest_slot, &out);
+        out.reserve_exact(TAG_BYTES);
+        out.put_slice(&tag);
+        out.into()
+    }
+}
+
+/// Leaves out the channel, which has a secret.
+impl std::fmt::Debug for Unsealed {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{} B for {:?}", self.sealed_len(), self.channel.recipient)
     }
 }
 

@@ -243,8 +243,17 @@ impl Message {
         matches!(self, Self::Seed(_) | Self::Piece(_) | Self::Page(_) | Self::Cells(_))
     }
 
+    /// The size of the part of a blob or of its manifest that it carries, proof included.
+    pub(super) fn data_len(&self) -> usize {
+        match self {
+            Self::Seed(seed) => seed.shard.len(),
+            Self::Cells(cells) => cells.proven.len(),
+            _ => self.encoded().map_or(0, Bytes::len),
+        }
+    }
+
     /// The encoding of a message that keeps its own: a piece or a page.
-    pub(super) fn encoded(&self) -> Option<&Bytes> {
+    fn encoded(&self) -> Option<&Bytes> {
         match self {
             Self::Piece(piece) => Some(piece.encoded()),
             Self::Page(page) => Some(page.encoded()),

@@ -21,7 +21,7 @@ pub use datagram::Datagram;
 pub use hello::{Cookie, Hello};
 pub use larkspur_verdict::Question;
 pub use limits::*;
-pub use mac::{Channel, PeerDatagram};
+pub use mac::{Channel, PeerDatagram, Unsealed};
 pub use message::{Cells, Declined, Fetch, Message, Poll, Seed};
 
 /// The version of the protocol that this program implements. Every datagram begins with it.

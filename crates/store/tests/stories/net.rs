@@ -276,6 +276,7 @@ impl TestNet {
                     self.hosts[who].events.push(event);
                 }
                 Output::Event(_) => {}
+                Output::SealAndSend { .. } => unreachable!("these machines make their own MACs"),
             }
         }
     }

@@ -281,6 +281,7 @@ impl TestNet {
                 host.votes.push(*vote);
             }
             Output::Event(event) => host.events.push(event),
+            Output::SealAndSend { .. } => unreachable!("these machines make their own MACs"),
         }
     }
 
