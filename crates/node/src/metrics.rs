@@ -238,7 +238,7 @@ impl Meter {
 impl Observer for Meter {
     fn input(&mut self, now: Time, input: &Input) {
         match input {
-            Input::Datagram { bytes, .. } => self.0.received_bytes.inc_by(on_the_link(bytes)),
+            Input::Datagram { bytes, .. } => self.0.received_bytes.inc_by(on_the_link(bytes.len())),
             Input::Overrun => self.0.overruns.inc(),
             Input::Disk(DiskReply::VerdictRecorded { result: Ok(synced), .. }) => {
                 self.decided(now, synced.verdict());
@@ -249,8 +249,8 @@ impl Observer for Meter {
 
     fn output(&mut self, _: Time, output: &Output) {
         match output {
-            Output::Send { bytes, purpose, .. } => {
-                self.0.sent_bytes[*purpose as usize].inc_by(on_the_link(bytes));
+            _ if let Some((len, purpose)) = output.sends() => {
+                self.0.sent_bytes[purpose as usize].inc_by(on_the_link(len));
             }
             Output::Vote(_) => self.0.votes.inc(),
             Output::Event(Event { slot, kind: EventKind::CustodyDamaged }) => {
@@ -280,6 +280,6 @@ fn ground_label(ground: Option<Ground>) -> &'static str {
     ground.map_or("none", Ground::name)
 }
 
-fn on_the_link(datagram: &[u8]) -> u64 {
-    (datagram.len() + HEADERS_BYTES) as u64
+fn on_the_link(payload_bytes: usize) -> u64 {
+    (payload_bytes + HEADERS_BYTES) as u64
 }

@@ -27,7 +27,7 @@ use crate::discovery::{Discovery, Service, Sockets};
 use crate::error::{InvalidSetting, RunError};
 use crate::metrics::{Meter, Metrics};
 use crate::nat::Locator;
-use crate::runtime::{Handle, InputSender, KeyAgreement, Runtime, Udp};
+use crate::runtime::{Handle, InputSender, KeyAgreement, Runtime, Udp, sender_count};
 use crate::state::NodeState;
 use crate::{confirmation, disk_watch};
 
@@ -61,8 +61,10 @@ pub fn run_builder(config: &Config, feed: Option<&dyn ChainFeed>) -> Result<(), 
     if config.gateway.enabled {
         return Err(InvalidSetting::new("gateway.enabled", "a builder cannot be a gateway").into());
     }
-    let member = Member::new(config, feed)?;
+    let mut member = Member::new(config, feed)?;
     let _log = log::start(config.log);
+    let cores = std::thread::available_parallelism()?.get();
+    member.udp = member.udp.with_senders(sender_count(config.link.rates().up_bits_per_s, cores))?;
     let gateways = access::gateways(&config.builder, config.link.listen)?;
     // A builder's own link says nothing of the members', so it takes theirs for the default one.
     let by_default = holdable_bytes(Link::default().rates().down_bits_per_s);
@@ -135,6 +137,9 @@ impl<'a> Member<'a> {
 
         let agreement = KeyAgreement::start(self.keys.clone())?;
         let mut machine = Endpoint::new(self.setup(addresses), role);
+        if self.udp.has_senders() {
+            machine = machine.leaving_macs();
+        }
         let mut observers = (
             ((self.feed, agreement), PeerVersions::default()),
             (state.clone(), Meter(metrics, state)),

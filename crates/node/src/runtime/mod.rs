@@ -11,6 +11,8 @@
 //! - Just before its timers run, the machine has either emptied the socket or been told how long
 //!   its latest datagram waited. So it never mistakes its own absence for its peers' silence.
 //!
+//! A builder's transport has threads of its own, which seal and send what the loop gives them.
+//!
 //! The runtime does nothing with votes and events but show them to its [`Observer`].
 
 mod agreement;
@@ -19,6 +21,7 @@ mod clock;
 mod handle;
 mod heap;
 mod observer;
+mod senders;
 mod socket;
 #[cfg(test)]
 mod tests;
@@ -37,6 +40,7 @@ pub use self::clock::system_time;
 use self::handle::{Command, Inbox};
 pub use self::handle::{Handle, InputSender, Stopped, Waker};
 pub use self::observer::Observer;
+pub use self::senders::sender_count;
 pub use self::socket::{Received, Socket, bind_udp};
 pub use self::transport::{Transport, Udp};
 use self::workers::Workers;
@@ -165,6 +169,9 @@ impl<M: Machine + ?Sized + 'static, T: Transport, O: Observer> Turn<'_, M, T, O>
                     self.transport.send_as_stranger(to, bytes);
                 }
                 Output::Send { to, bytes, .. } => self.transport.send(to, bytes),
+                Output::SealAndSend { to, datagram, .. } => {
+                    self.transport.seal_and_send(to, datagram);
+                }
                 Output::Disk(request) => {
                     workers.ask_disk(request).into_iter().for_each(|it| self.feed(Input::Disk(it)));
                 }

@@ -5,7 +5,8 @@ use std::thread;
 use std::time::Duration;
 
 use bytes::Bytes;
-use larkspur_protocol::{Counters, Job, Purpose, Work};
+use larkspur_protocol::wire::{Channel, Message};
+use larkspur_protocol::{Counters, Job, Purpose, Validator, Work};
 
 use super::*;
 
@@ -82,6 +83,51 @@ fn datagrams_come_back_in_order_across_batches() {
         assert_eq!(reply[..length], [number; 100]);
     }
     handle.stop();
+}
+
+#[test]
+fn runs_arrive_as_the_datagrams_that_were_sent() {
+    let (clients, mut socket) =
+        ([client(), client()], Socket::bind(([127, 0, 0, 1], 0).into()).unwrap());
+    socket.send_from([127, 0, 0, 2].into());
+    // Longer than a packet holds, broken by a length and by an address, and of empty datagrams.
+    let runs = [(0, 1472, 50), (0, 700, 2), (1, 700, 3), (0, 700, 1), (1, 0, 2)];
+    let datagrams = runs.into_iter().flat_map(|(to, len, count)| vec![(to, len); count]).zip(0..);
+    for ((to, len), number) in datagrams.clone() {
+        socket.send(clients[to].local_addr().unwrap(), vec![number; len].into());
+    }
+    socket.flush();
+    for ((to, len), number) in datagrams {
+        let mut buffer = [0; 2000];
+        let (length, from) = clients[to].recv_from(&mut buffer).unwrap();
+        assert_eq!((&buffer[..length], from.ip()), (&*vec![number; len], [127, 0, 0, 2].into()));
+    }
+}
+
+#[test]
+fn a_run_that_cannot_be_one_packet_goes_as_single_datagrams() {
+    let (client, mut socket) = (client(), Socket::bind(([127, 0, 0, 1], 0).into()).unwrap());
+    (0..2).for_each(|_| socket.send(client.local_addr().unwrap(), vec![0; 40_000].into()));
+    socket.flush();
+    assert_eq!([(); 2].map(|()| client.recv(&mut [0; 50_000]).unwrap()), [40_000; 2]);
+}
+
+#[test]
+fn sending_threads_seal_every_datagram_once_and_send_it_from_the_listening_port() {
+    let udp = Udp::bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let (client, mut udp) = (client(), udp.with_senders(3).unwrap());
+    let (sender, recipient) = (Validator(1), Validator(2));
+    let channel = Channel { secret: [1; 32], chain: [2; 32], sender, recipient };
+    let datagram = |slot| channel.prepare(0, 0, &Message::Done { slot });
+    (0..150).for_each(|slot| udp.seal_and_send(client.local_addr().unwrap(), datagram(slot)));
+    udp.flush();
+    let mut awaited: Vec<_> = (0..150).map(|slot| datagram(slot).seal()).collect();
+    while !awaited.is_empty() {
+        let mut buffer = [0; 100];
+        let (length, from) = client.recv_from(&mut buffer).unwrap();
+        assert_eq!(from, udp.address().unwrap());
+        awaited.swap_remove(awaited.iter().position(|it| *it == buffer[..length]).unwrap());
+    }
 }
 
 #[test]

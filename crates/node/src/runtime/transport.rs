@@ -5,11 +5,13 @@ use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::fd::AsFd;
 
 use bytes::Bytes;
+use larkspur_protocol::wire::Unsealed;
 use larkspur_protocol::{Input, Time};
 
 use super::batching::{Batching, Sleep};
 use super::clock::system_time;
 use super::handle::Waker;
+use super::senders::Senders;
 use super::socket::{Received, Socket, bind_udp};
 
 /// Where a machine's datagrams and its time come from.
@@ -22,6 +24,11 @@ pub trait Transport {
 
     /// Sends a datagram, by the next [`Transport::flush`] at the latest. It may be lost.
     fn send(&mut self, to: SocketAddr, bytes: Bytes);
+
+    /// Seals a datagram and sends it. Unless this thread does that, it may leave after later ones.
+    fn seal_and_send(&mut self, to: SocketAddr, datagram: Unsealed) {
+        self.send(to, datagram.seal());
+    }
 
     /// Sends a datagram from a port to which nobody sends, so that no NAT takes it for a reply. A
     /// transport with no NAT anywhere need not tell the two ports apart.
@@ -42,6 +49,7 @@ pub struct Udp {
     socket: Socket,
     /// The socket of [`Transport::send_as_stranger`]. Nothing is read from it.
     side_socket: UdpSocket,
+    senders: Option<Senders>,
     batching: Batching,
     /// Whether the turn since the last wait has taken in a datagram.
     is_busy: bool,
@@ -52,7 +60,7 @@ impl Udp {
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
         let socket = Socket::bind(address)?;
         let side_socket = bind_udp(SocketAddr::new(address.ip(), 0))?;
-        Ok(Self { socket, side_socket, batching: Batching::EAGER, is_busy: false })
+        Ok(Self { socket, side_socket, senders: None, batching: Batching::EAGER, is_busy: false })
     }
 
     /// Makes this socket a node's, which accepts a few milliseconds of delay for far fewer
@@ -64,6 +72,17 @@ impl Udp {
     /// Sends from `ip`, as [`Socket::send_from`] does.
     pub fn send_from(&mut self, ip: IpAddr) {
         self.socket.send_from(ip);
+    }
+
+    /// Makes this socket a builder's, on which `count` threads seal and send. They keep the source
+    /// address that it has now.
+    pub fn with_senders(self, count: usize) -> io::Result<Self> {
+        Ok(Self { senders: Some(Senders::start(&self.socket, count)?), ..self })
+    }
+
+    /// Whether other threads carry out [`Transport::seal_and_send`].
+    pub fn has_senders(&self) -> bool {
+        self.senders.is_some()
     }
 
     /// The address at which the socket listens.
@@ -90,6 +109,13 @@ impl Transport for Udp {
         self.socket.send(to, bytes);
     }
 
+    fn seal_and_send(&mut self, to: SocketAddr, datagram: Unsealed) {
+        match &mut self.senders {
+            Some(senders) => senders.send(to, datagram),
+            None => self.socket.send(to, datagram.seal()),
+        }
+    }
+
     fn send_as_stranger(&mut self, to: SocketAddr, bytes: Bytes) {
         if let Err(error) = self.side_socket.send_to(&bytes, to) {
             tracing::debug!(%to, %error, "datagram refused");
@@ -97,6 +123,7 @@ impl Transport for Udp {
     }
 
     fn flush(&mut self) {
+        self.senders.iter_mut().for_each(Senders::flush);
         self.socket.flush();
     }
 

@@ -1,5 +1,6 @@
 //! A UDP socket that moves datagrams in batches, and knows when each arrived and when any was lost.
 
+mod outbox;
 #[allow(unsafe_code)]
 mod sys;
 
@@ -7,24 +8,30 @@ use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use socket2::{Domain, SockAddr, SockRef, Type};
+use socket2::{Domain, SockRef, Type};
 
+use self::outbox::Outbox;
 use self::sys::BATCH;
 pub use self::sys::Received;
 use super::batching::SOCKET_BUFFER_BYTES;
 
+/// How long a thread that only sends waits for room. The kernel wakes it when half of the buffer is
+/// free, which takes 70 ms at 500 Mbit/s.
+const PATIENCE: Duration = Duration::from_millis(100);
+
 /// A UDP socket that never blocks.
 #[derive(Debug)]
 pub struct Socket {
-    socket: UdpSocket,
+    socket: Arc<UdpSocket>,
     buffers: sys::Buffers,
     unread: VecDeque<Received>,
     /// Whether the last batch emptied the kernel's queue, so that asking again can be saved.
     drained: bool,
-    unsent: Vec<(SockAddr, Bytes)>,
-    source: Option<sys::Source>,
+    outbox: Outbox,
     drops_seen: u32,
     drops_reported: u32,
 }
@@ -32,17 +39,16 @@ pub struct Socket {
 impl Socket {
     /// Listens on `address`.
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
-        let socket = bind_udp(address)?;
+        let socket = Arc::new(bind_udp(address)?);
         SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
         SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
         sys::enable_timestamps(socket.as_fd())?;
         Ok(Self {
+            outbox: Outbox::new(socket.clone()),
             socket,
             buffers: sys::Buffers::new(),
             unread: VecDeque::new(),
             drained: false,
-            unsent: Vec::new(),
-            source: None,
             drops_seen: 0,
             drops_reported: 0,
         })
@@ -53,7 +59,7 @@ impl Socket {
     /// A socket that listens on every address otherwise sends from the one that the system prefers,
     /// and a reader takes an answer only from the address that it has asked.
     pub fn send_from(&mut self, ip: IpAddr) {
-        self.source = UdpSocket::bind((ip, 0)).is_ok().then(|| sys::Source::new(ip));
+        self.outbox.source = UdpSocket::bind((ip, 0)).is_ok().then(|| sys::Source::new(ip));
     }
 
     /// The address at which the socket listens.
@@ -97,22 +103,17 @@ impl Socket {
 
     /// Sends a datagram, by the next [`Socket::flush`] at the latest.
     pub fn send(&mut self, to: SocketAddr, bytes: Bytes) {
-        self.unsent.push((to.into(), bytes));
-        if self.unsent.len() == BATCH {
-            self.flush();
-        }
+        self.outbox.send(to, bytes);
     }
 
     /// Hands every datagram to the kernel. One that it refuses is lost, as it might be later on.
     pub fn flush(&mut self) {
-        let mut done = 0;
-        while done < self.unsent.len() {
-            done += sys::send(self.socket.as_fd(), self.source.as_ref(), &self.unsent[done..]).unwrap_or_else(|error| {
-                tracing::debug!(to = ?self.unsent[done].0.as_socket(), %error, "datagram refused");
-                1
-            });
-        }
-        self.unsent.clear();
+        self.outbox.flush();
+    }
+
+    /// A way for another thread to send from this socket. It waits if the kernel has no room.
+    pub(super) fn patient_outbox(&self) -> Outbox {
+        self.outbox.with_patience(PATIENCE)
     }
 }
 

@@ -1,5 +1,5 @@
-//! The Linux calls that no safe wrapper offers together: `recvmmsg` with timestamps, `sendmmsg`,
-//! with a source address, and the count of dropped datagrams.
+//! The Linux calls that no safe wrapper offers together: `recvmmsg` with timestamps, `sendmmsg` with
+//! segmentation offload and a source address, and the count of dropped datagrams.
 
 use std::collections::VecDeque;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -23,11 +23,15 @@ pub struct Received {
     pub at: Time,
 }
 
-/// The most datagrams in one system call.
+/// The most packets in one system call.
 pub(super) const BATCH: usize = 16;
+/// The most datagrams in one packet. So many of 1,472 B fit its 64 KiB.
+pub(super) const SEGMENTS_MAX: usize = 44;
 /// The size of a receive buffer. It is more than any valid datagram, so a longer one is cut short
 /// and fails to parse.
 const DATAGRAM_BYTES_MAX: usize = 1536;
+
+const NO_VECTOR: libc::iovec = libc::iovec { iov_base: ptr::null_mut(), iov_len: 0 };
 
 /// The one control message that the socket asks for.
 #[repr(C)]
@@ -59,7 +63,7 @@ impl Buffers {
         socket: BorrowedFd,
         unread: &mut VecDeque<Received>,
     ) -> io::Result<usize> {
-        let (mut vectors, mut headers) = blank_batch();
+        let (mut vectors, mut headers) = ([NO_VECTOR; BATCH], blank_headers());
         for ((buffer, vector), header) in self.0.iter_mut().zip(&mut vectors).zip(&mut headers) {
             vector.iov_base = buffer.payload.as_mut_ptr().cast();
             vector.iov_len = DATAGRAM_BYTES_MAX;
@@ -111,6 +115,7 @@ impl Buffer {
 }
 
 /// The control message that gives a datagram its source address.
+#[derive(Clone, Copy)]
 #[repr(C)]
 pub(super) struct Source {
     header: libc::cmsghdr,
@@ -148,27 +153,69 @@ impl std::fmt::Debug for Source {
     }
 }
 
+/// The control message that has the kernel cut a packet into datagrams of so many `bytes`.
+#[repr(C)]
+struct SegmentSize {
+    header: libc::cmsghdr,
+    bytes: u16,
+}
+
+/// Room for the control messages of one packet.
+#[repr(C)]
+struct Control {
+    size: SegmentSize,
+    source: Source,
+}
+
+impl Control {
+    /// Fills in the messages that are given, and points `header` at those.
+    fn attach(&mut self, header: &mut libc::msghdr, size: Option<usize>, source: Option<&Source>) {
+        let mut used = mem::offset_of!(Self, source)..mem::offset_of!(Self, source);
+        if let Some(bytes) = size {
+            let control = &mut self.size.header;
+            (control.cmsg_level, control.cmsg_type) = (libc::SOL_UDP, libc::UDP_SEGMENT);
+            control.cmsg_len = (size_of::<libc::cmsghdr>() + size_of::<u16>()) as _;
+            (self.size.bytes, used.start) = (bytes as u16, 0);
+        }
+        if let Some(&source) = source {
+            (self.source, used.end) = (source, used.end + source.header.cmsg_len as usize);
+        }
+        header.msg_control = ptr::from_mut(self).wrapping_byte_add(used.start).cast();
+        header.msg_controllen = used.len() as _;
+    }
+}
+
 /// Sends some of `datagrams` from the first on, and says how many. An error is about the first.
+///
+/// With `segments`, each run of one length for one address goes as one packet.
 pub(super) fn send(
     socket: BorrowedFd,
     source: Option<&Source>,
     datagrams: &[(SockAddr, Bytes)],
+    segments: bool,
 ) -> io::Result<usize> {
-    let (mut vectors, mut headers) = blank_batch();
-    for (((to, bytes), vector), header) in datagrams.iter().zip(&mut vectors).zip(&mut headers) {
-        vector.iov_base = bytes.as_ptr().cast_mut().cast();
-        vector.iov_len = bytes.len();
-        header.msg_hdr.msg_iov = vector;
-        header.msg_hdr.msg_name = to.as_ptr().cast_mut().cast();
-        header.msg_hdr.msg_namelen = to.len();
-        if let Some(source) = source.filter(|source| source.is_for(to)) {
-            header.msg_hdr.msg_control = ptr::from_ref(source).cast_mut().cast();
-            header.msg_hdr.msg_controllen = source.header.cmsg_len;
-        }
+    let datagrams = &datagrams[..datagrams.len().min(SEGMENTS_MAX)];
+    let mut vectors = [NO_VECTOR; SEGMENTS_MAX];
+    for ((_, bytes), vector) in datagrams.iter().zip(&mut vectors) {
+        (vector.iov_base, vector.iov_len) = (bytes.as_ptr().cast_mut().cast(), bytes.len());
     }
-    let count = datagrams.len().min(BATCH);
+    // SAFETY: a control message holds only integers, for which zero is valid.
+    let mut controls: [Control; BATCH] = unsafe { mem::zeroed() };
+    let (mut headers, mut count, mut next_vector) = (blank_headers(), 0, vectors.as_mut_ptr());
+    let runs = datagrams
+        .chunk_by(|a, b| segments && !a.1.is_empty() && a.1.len() == b.1.len() && a.0 == b.0);
+    for ((run, header), control) in runs.zip(&mut headers).zip(&mut controls) {
+        let ((to, bytes), header) = (&run[0], &mut header.msg_hdr);
+        (header.msg_iov, header.msg_iovlen) = (next_vector, run.len() as _);
+        (header.msg_name, header.msg_namelen) = (to.as_ptr().cast_mut().cast(), to.len());
+        let size = (run.len() > 1).then_some(bytes.len());
+        control.attach(header, size, source.filter(|source| source.is_for(to)));
+        (count, next_vector) = (count + 1, next_vector.wrapping_add(run.len()));
+    }
     // SAFETY: the first `count` headers point at live buffers, which the kernel only reads.
-    checked(unsafe { libc::sendmmsg(socket.as_raw_fd(), headers.as_mut_ptr(), count as _, 0) })
+    let packets =
+        checked(unsafe { libc::sendmmsg(socket.as_raw_fd(), headers.as_mut_ptr(), count, 0) })?;
+    Ok(headers[..packets].iter().map(|header| header.msg_hdr.msg_iovlen as usize).sum())
 }
 
 /// Has the kernel note when each datagram arrives.
@@ -193,14 +240,13 @@ pub(super) fn drops(socket: BorrowedFd) -> io::Result<u32> {
 }
 
 /// Headers for one vector each, which point nowhere yet.
-fn blank_batch() -> ([libc::iovec; BATCH], [libc::mmsghdr; BATCH]) {
-    let header = |_| {
+fn blank_headers() -> [libc::mmsghdr; BATCH] {
+    array::from_fn(|_| {
         // SAFETY: a header holds only integers and raw pointers, for which zero is valid.
         let mut header: libc::mmsghdr = unsafe { mem::zeroed() };
         header.msg_hdr.msg_iovlen = 1;
         header
-    };
-    ([libc::iovec { iov_base: ptr::null_mut(), iov_len: 0 }; BATCH], array::from_fn(header))
+    })
 }
 
 fn checked(result: libc::c_int) -> io::Result<usize> {
