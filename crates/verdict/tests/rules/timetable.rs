@@ -14,8 +14,8 @@ fn the_timetable_is_pinned() {
     };
     assert_eq!(row(Class::Member, 10_000), ([400, 2050, 1900], 32_768, 2));
     assert_eq!(row(Class::Member, 256), ([400, 2050, 1900], 65_536, 10));
-    assert_eq!(row(Class::Other, 10_000), ([600, 2750, 2750], 7864, 2));
-    assert_eq!(row(Class::Other, 256), ([600, 2750, 2750], 65_536, 3));
+    assert_eq!(row(Class::Other, 10_000), ([800, 2450, 2500], 10_485, 2));
+    assert_eq!(row(Class::Other, 256), ([800, 2450, 2500], 65_536, 2));
 }
 
 #[test]
