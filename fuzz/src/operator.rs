@@ -88,9 +88,9 @@ pub fn gateway_inputs() -> Vec<Vec<u8>> {
 /// The bytes as a record's text, and as Larkspur's entry in a record that is properly signed.
 pub fn node_record(input: &[u8]) {
     if let Ok(record) = String::from_utf8_lossy(input).parse() {
-        record::contact(&record);
+        record::contacts(&record).for_each(drop);
     }
-    if let Some(contact) = signed_record(input).as_ref().and_then(record::contact) {
+    for contact in signed_record(input).iter().flat_map(record::contacts) {
         assert_eq!((&contact.validator.0.to_be_bytes()[..], input.len()), (&input[..4], 6));
     }
 }

@@ -17,7 +17,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use bytes::Bytes;
-use larkspur_protocol::wire::{Cookie, Hello, Datagram, HEADERS_BYTES, Hop, Message, VERSION};
+use larkspur_protocol::wire::{Cookie, Datagram, HEADERS_BYTES, Hello, Hop, Message, VERSION};
 use larkspur_protocol::{Input, NOTICE, Time};
 
 use self::peers::ScriptedPeers;

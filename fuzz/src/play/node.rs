@@ -3,9 +3,7 @@
 
 use larkspur_grid::Axis;
 use larkspur_protocol::wire::Message;
-use larkspur_protocol::{
-    Endpoint, EventKind, Ground, Node, NodeSettings, Reason, Verdict,
-};
+use larkspur_protocol::{Endpoint, EventKind, Ground, Node, NodeSettings, Verdict};
 
 use super::peers::bare_pair;
 use super::{Play, Step, script};
@@ -34,7 +32,10 @@ pub fn play(input: &[u8]) -> Vec<Verdict> {
 fn start(net: &mut TestNet, settings: u8) {
     let holdable_bytes = (settings & 1 == 0).then_some(0);
     let setup = net.population.setup(NODE, |who| settings & 2 == 0 || who % 3 != 0);
-    net.start(NODE, Endpoint::new(setup, Node::new(NodeSettings { holdable_bytes, ..<_>::default() })));
+    net.start(
+        NODE,
+        Endpoint::new(setup, Node::new(NodeSettings { holdable_bytes, ..<_>::default() })),
+    );
 }
 
 fn inspect(net: &TestNet, sent: &Sent) {

@@ -7,7 +7,7 @@ use larkspur_grid::LineId;
 use larkspur_protocol::wire::{Cells, Cookie, Datagram, Fetch, Hop, Message, Poll};
 
 use crate::fixture::NODES;
-use crate::support::{answer_to, Fixtures, Sent, TestNet, Who};
+use crate::support::{Fixtures, Sent, TestNet, Who, answer_to};
 
 /// Requests that wait for an answer. It keeps a run short.
 const WAITING_MAX: usize = 256;
