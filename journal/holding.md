@@ -51,7 +51,7 @@ the member asked for.
 
 We took 6, 8 and 170 ms. The slack is for honest custodians with other members in their queues. With their answers 130 ms late, 4 MiB
 against late colluders took 2.37 s at 45 ms and 1.98 s at 200. No setting ends this attack, since colluders can send the same junk
-unasked. **If all 60% play it, a full blob takes over 9 s, and members will miss the slot's end.** They are then unconfirmed, which is safe.
+unasked. **If all 60% play it, a full blob takes over 9 s, and some members miss the slot's end.** They are then unconfirmed, which is safe.
 
 ## Who is served
 
@@ -85,3 +85,20 @@ before 3.5 s**: colluders' samples filled every uplink, and both a member's requ
   they say "unavailable", and can ask to confirm.
 - **A blob that can be held forgoes silence,** because its download fills the link. So the limit is low enough to win against the
   attacks above, and is not the most that the link could carry.
+
+## Results
+
+*Simulated* at full scale with the scenarios' own seeds, on `6f666f3` less the last few commits to the roll call.
+
+| Run | Slots | Result |
+|---|---|---|
+| `deny-most-small` | the first | all on time on `held`; p99 2,307 ms |
+| The same, `--silence ignore` | 3 | all on time; p99 2,280 ms, and 2,349 in the slot of 4 MiB |
+| The same with 6 MiB, and the limit raised by half | 1 | all on time; p99 3,037 ms |
+| `confirmed` | 2 | all 290 members confirm; p99 11,431 and 11,385 ms |
+| Its second slot, with confirmation and without | | the committee's p99 is 2,719 and 2,717 ms |
+| `closed-port` | 1 | 109 members are fooled, and none confirms |
+| `hostile-worst` | 1 | all on time, p99 2,753 ms; **29 of 142 are unconfirmed at 12 s** |
+
+The largest blob that members try to hold is 4.33 MB. 6 MiB would pass against deniers alone, but `worst` adds 0.7 s to 4 MiB, and there is
+no silence to fall back on.
