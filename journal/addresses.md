@@ -50,9 +50,22 @@ view is then too thin for silence, for good, and it has only `held` and `counted
 `moving-liars`, *simulated*, 10,000 nodes on measured round trips, three slots. 60% lie about addresses and serve nothing, but say "yes" once they
 have their columns. 1% of the honest move in each slot, a tenth never learn their address, and 5% crash.
 
-| Seed | Committee p99 | Committee on time | All honest on time | Packets in slot 2 |
+| Seed | Committee p99 | Committee on time | All honest on time, and their p99 | Wrong answers |
 |---|---|---|---|---|
-| 798386, before the first of the wrong guesses below was mended | 2,470 ms | 100% | 100% | 66 million |
+| 314105 | 2,493 ms | 100% | 100%, 3,280 ms | 0 |
+| 891751 | 2,410 ms | 100% | 100%, 3,040 ms | 0 |
+| 798386 | 2,465 ms | 100% | 100%, 3,086 ms | 0 |
+
+The shares are of steady nodes, which leaves out each mover for the slot or two around its move. Hellos take 10 to 14 KB of a node's uplink in a slot, and 1.1
+to 1.5 MB of the busiest one's. All but one of these verdicts are `counted`, so this is not the worst case. That is colluders who also never say "yes", which
+leaves only silence. *Simulated, grid 64*, five slots, and every honest node has a router:
+
+| The colluders | Honest nodes on time | Members on time |
+|---|---|---|
+| follow a mover | 100% | 83 of 83 |
+| do not (`addresses = "shun"`, `claims = "never"`) | **98.7%** | 83 of 83 |
+
+Those that miss are the movers, and they add up by 1% in each slot. No member happened to be one. In a longer run, **promise 4 would fail against that adversary.**
 
 ## Wrong guesses
 
