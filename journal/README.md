@@ -24,6 +24,7 @@ since changed, which [Plain names](names.md) translates.
 - [Members hold the blob, and confirm it](holding.md)
 - [A holder hands its blob on](handing-on.md)
 - [A sample in a dead band is rebuilt from its row](sampling-by-rows.md)
+- [The assignment says what a custodian owes](quotas.md)
 - [On a crowded host, answers set the pace of asking](asking-under-congestion.md), and [a good sample steers nothing](dripped-samples.md)
 - Replaced: [the first roll call](roll-call.md), [its threshold](denial.md) and [its allowance of packets](crowded-hosts.md)
 - [Under a flood, the order of the queues decides](floods.md)
