@@ -2,9 +2,13 @@
 //!
 //! A custodian that holds the other blob stops saying "not yet", so the victims hear few noes. They
 //! have no mate that would pass them a page or a piece of it, and only their polls can show it.
+//!
+//! The builder also chooses when each header comes out. The second blob's pieces go ahead, so that
+//! its pages turn all the deniers into holders at once.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur_grid::{Axis, Grid, Pages, page_count, pages_needed};
@@ -20,23 +24,49 @@ use crate::population::Population;
 /// The other blob, ready to send.
 struct Rival(Publication, BandSender);
 
+/// The pages of one header, which wait for their time.
+struct HeldPages {
+    /// When they may leave, until that time has come.
+    until: Option<Time>,
+    pages: VecDeque<(Party, Message)>,
+}
+
+impl HeldPages {
+    fn new(until: Time) -> Self {
+        Self { until: Some(until), pages: VecDeque::new() }
+    }
+
+    fn push(&mut self, to: Validator, page: Page) {
+        self.pages.push_back((Party::Peer(to), Message::Page(page)));
+    }
+
+    fn next(&mut self) -> Option<(Party, Message)> {
+        self.pages.pop_front_if(|_| self.until.is_none())
+    }
+}
+
 pub(super) struct Decoy {
     withholding: Withholding,
     population: Arc<Population>,
     info: Arc<SlotInfo>,
     victims: Vec<u32>,
-    pages: VecDeque<(Party, Message)>,
+    for_victims: HeldPages,
+    for_others: HeldPages,
     pieces: Option<BandSender>,
 }
 
 impl Decoy {
     pub fn new(population: &Arc<Population>, info: &Arc<SlotInfo>) -> Self {
+        let headers_ms = population.scenario().builder_plan(info.slot).headers_ms;
+        let [for_victims, for_others] =
+            headers_ms.map(|ms| HeldPages::new(info.start + Duration::from_millis(ms)));
         Self {
             withholding: Withholding::new(population, info),
             population: population.clone(),
             info: info.clone(),
             victims: population.victims(info.slot),
-            pages: VecDeque::new(),
+            for_victims,
+            for_others,
             pieces: None,
         }
     }
@@ -55,7 +85,7 @@ impl Decoy {
             relays.retain(|it| population.is_honest(it.0) && population.is_steady(it.0, slot));
             for (at, &relay) in (0..count as u16).zip(relays.iter().cycle()) {
                 let page = Page::new(Hop::ToRelay, slot, at, &publication.header, &coded.page(at));
-                self.pages.push_back((Party::Peer(relay), Message::Page(page)));
+                self.for_others.push(relay, page);
             }
             pieces.deliver(band, Hop::ToRelay, relays);
         }
@@ -91,18 +121,22 @@ impl BuilderStrategy for Decoy {
         while let Some((to, message)) = self.withholding.next_message(env, honest) {
             let Message::Page(page) = message else { return Some((to, message)) };
             for &victim in &self.victims {
-                let page = Message::Page(page.with_hop(Hop::ToMate));
-                self.pages.push_front((Party::Peer(Validator(victim)), page));
+                self.for_victims.push(Validator(victim), page.with_hop(Hop::ToMate));
             }
         }
-        self.pages.pop_front().or_else(|| self.pieces.as_mut()?.next_message())
+        (self.for_victims.next())
+            .or_else(|| self.for_others.next())
+            .or_else(|| self.pieces.as_mut()?.next_message())
     }
 
     fn tick(&mut self, env: &mut Env) {
+        for held in [&mut self.for_victims, &mut self.for_others] {
+            held.until.take_if(|at| *at <= env.now());
+        }
         self.withholding.tick(env);
     }
 
     fn wake_at(&self) -> Option<Time> {
-        self.withholding.wake_at()
+        Time::earliest([self.for_victims.until, self.for_others.until, self.withholding.wake_at()])
     }
 }
