@@ -38,6 +38,7 @@
 
 mod count;
 mod ground;
+mod herald;
 mod limit;
 mod listener;
 pub mod odds;
@@ -49,7 +50,8 @@ mod witness;
 
 pub use count::Count;
 pub use ground::{Ground, Silence};
-pub use limit::{Exposure, Limit};
+pub use herald::Herald;
+pub use limit::Limit;
 pub use listener::{Findings, HeadersShown, Listener};
 pub use premises::{DOWN_MAX, ERROR_MAX, Premises};
 pub use reach::{Reach, reach};
