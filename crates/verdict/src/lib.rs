@@ -38,7 +38,6 @@
 
 mod count;
 mod ground;
-mod herald;
 mod limit;
 mod listener;
 pub mod odds;
@@ -50,8 +49,7 @@ mod witness;
 
 pub use count::Count;
 pub use ground::{Ground, Silence};
-pub use herald::Herald;
-pub use limit::Limit;
+pub use limit::{Exposure, Limit};
 pub use listener::{Findings, HeadersShown, Listener};
 pub use premises::{DOWN_MAX, ERROR_MAX, Premises};
 pub use reach::{Reach, reach};

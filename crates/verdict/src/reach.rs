@@ -1,6 +1,6 @@
 //! Which grounds a view is wide enough for. This informs operators, and no verdict rests on it.
 
-use crate::limit::Limit;
+use crate::limit::{Exposure, Limit};
 use crate::odds;
 use crate::premises::{DOWN_MAX, Premises, ln_budget};
 use crate::timetable::{Class, Question, Timetable};
@@ -47,5 +47,8 @@ fn can_count(premises: &Premises, class: Class) -> bool {
 
 fn can_listen(premises: &Premises, class: Class) -> bool {
     let timetable = Timetable::new(class, premises.validators);
-    Limit::new(premises, timetable).allowed(WORKING).is_some()
+    let witnesses = f64::from(premises.known) * timetable.share();
+    let polls = witnesses * timetable.window.div_duration_f64(timetable.lap_min());
+    let exposure = Exposure { working: WORKING, drawing: WORKING * polls, is_spoken: true };
+    Limit::new(premises, timetable).allowed(exposure).is_some()
 }

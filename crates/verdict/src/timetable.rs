@@ -14,10 +14,7 @@ pub const NOTICE: Duration = ms(8000);
 /// The slowest round trip to an honest peer: the far side of the world, and some queueing.
 pub const ROUND_TRIP_MAX: Duration = ms(400);
 /// The longest that a datagram takes from an honest peer.
-pub(crate) const ONE_WAY_MAX: Duration = ms(250);
-/// How long after it has seen a header a witness speaks, whatever its references say. A listener whose
-/// own references disagree can count on that.
-pub(crate) const AFTER_HEADER: Duration = ms(1100);
+const ONE_WAY_MAX: Duration = ms(250);
 /// How late a chain may announce a slot to a witness. One that is told later counts as down.
 const LAG_MAX: Duration = ms(5000);
 /// The smallest committee that other nodes count. In a smaller one, colluders could have nearly
@@ -95,8 +92,8 @@ impl Timetable {
     pub fn new(class: Class, validators: u32) -> Self {
         // `polls` bounds a listener's polls of its witnesses, and so what colluders can ask for.
         let (window, witnesses, speaks_from, polls_from, polls): (_, u32, _, _, u32) = match class {
-            Class::Member => (ms(400), 5000, ms(1900), ms(2000), 10_000),
-            Class::Other => (ms(600), 1200, ms(2450), ms(2550), 3200),
+            Class::Member => (ms(400), 5000, ms(2050), ms(1900), 10_000),
+            Class::Other => (ms(800), 1600, ms(2450), ms(2500), 3200),
         };
         let witnesses = validators.min(witnesses);
         // A member may begin to poll as soon as the slot does.

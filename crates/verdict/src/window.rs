@@ -1,8 +1,8 @@
 //! The ground `silence`: in one whole window, fewer witnesses said "not yet" than deniers would.
 //!
 //! A denier that lacks its columns says "not yet" to each of its listeners once in a window, at a
-//! secret moment. One that has another header has seen the listener's too, and shows both as often. A
-//! listener polls its witnesses steadily, and their receipts show when its link works. This
+//! secret moment, and in answer to a poll. One that holds another header shows it when polled. So a
+//! listener polls its witnesses steadily, and their answers also show when its link works. This
 //! module measures how much of a window that was, and `limit` says how many noes that allows.
 //!
 //! Invariants:
@@ -17,9 +17,9 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 use rustc_hash::FxHashMap;
 
-use crate::limit::{Limit, TICKS};
+use crate::limit::{Exposure, Limit, TICKS};
 use crate::premises::Premises;
-use crate::timetable::{AFTER_HEADER, ONE_WAY_MAX, ROUND_TRIP_MAX, Start, Timetable};
+use crate::timetable::{ROUND_TRIP_MAX, Start, Timetable};
 use crate::{Moment, Peer, odds};
 
 /// One answer shows that the link worked for the time of so many polls, because about a third of the
@@ -31,6 +31,10 @@ const TICKS_VOUCHED: u32 = 2;
 /// What happened in one step of time.
 #[derive(Clone, Copy, Debug, Default)]
 struct Tick {
+    /// The polls that were sent.
+    polls: u32,
+    /// The tick in which the first of those was answered, which shows that they had left by then.
+    left_by: Option<usize>,
     /// The answers that arrived within a round trip of their polls.
     answers: u32,
     /// Whether the downlink may have been dropping datagrams.
@@ -73,8 +77,6 @@ pub struct Window {
     ticks: Vec<Tick>,
     /// From when the witnesses' unasked words can have arrived.
     unasked_from: Moment,
-    /// From when every denier has seen the header, once that is known.
-    spread_at: Option<Moment>,
     /// The latest tick with an answer in it. The ticks before it are complete.
     latest: usize,
     /// Each witness that has said "not yet": its band, and when it last did.
@@ -83,15 +85,15 @@ pub struct Window {
 
 impl Window {
     /// Begins to listen to `witnesses`, which are those of the known validators that have a low lot.
-    /// It polls one in every `poll_gap`, if it has enough of them.
+    /// It polls `surplus` times as often as it must. More polls allow more noes.
     pub fn new(
         rng: &mut impl Rng,
         premises: &Premises,
         (timetable, start): (Timetable, Start),
         mut witnesses: Vec<Peer>,
-        poll_gap: Duration,
+        surplus: f64,
     ) -> Self {
-        assert!(witnesses.len() as u32 <= premises.known);
+        assert!(witnesses.len() as u32 <= premises.known && surplus >= 1.0);
         witnesses.shuffle(rng);
         let (limit, time) = (Limit::new(premises, timetable), start.of_answers());
         let tick = timetable.window / TICKS as u32;
@@ -99,7 +101,7 @@ impl Window {
         Self {
             premises: *premises,
             limit,
-            poll_gap: poll_gap.max(timetable.lap_min() / witnesses.len().max(1) as u32),
+            poll_gap: limit.poll_gap(witnesses.len() as u32, surplus),
             polls_max: witnesses.len() * timetable.laps as usize,
             order: witnesses,
             polled: 0,
@@ -108,7 +110,6 @@ impl Window {
             tick,
             ticks: vec![Tick::default(); ticks],
             unasked_from: start.of_unasked(&timetable),
-            spread_at: None,
             latest: 0,
             noes: FxHashMap::default(),
         }
@@ -120,11 +121,6 @@ impl Window {
         self.poll_gap
     }
 
-    /// Takes the time from which every denier has seen the header.
-    pub fn heralded(&mut self, herald: &crate::Herald) {
-        self.spread_at = herald.spread_at();
-    }
-
     /// The witness to poll next, which then counts as polled `now` with this unguessable `nonce`. It
     /// is `None` once the witnesses would answer no more.
     pub fn next_to_poll(&mut self, now: Moment, nonce: u32) -> Option<Peer> {
@@ -134,12 +130,18 @@ impl Window {
         let witness = self.order[self.polled % self.order.len()];
         self.polled += 1;
         self.awaited.insert((witness, nonce), now);
+        if let Some(tick) = self.tick_of(now) {
+            self.ticks[tick].polls += 1;
+        }
         Some(witness)
     }
 
     /// Takes a "yes" that arrived `at`, and says whether it answers a poll.
     pub fn said_yes(&mut self, witness: Peer, nonce: u32, at: Moment) -> bool {
         let Some(polled_at) = self.awaited.remove(&(witness, nonce)) else { return false };
+        if let Some(tick) = self.tick_of(polled_at) {
+            self.ticks[tick].left_by = self.ticks[tick].left_by.or(self.tick_of(at));
+        }
         // Colluders must not save up their answers, and spend them when the link is bad.
         if let Some(tick) = self.tick_of(at).filter(|_| at <= polled_at + ROUND_TRIP_MAX) {
             self.ticks[tick].answers += 1;
@@ -168,18 +170,25 @@ impl Window {
         (self.latest >= TICKS).then(|| self.start_of(self.latest))
     }
 
-    /// Judges the latest window, if it is whole and every denier was speaking for all of it.
-    pub fn tally(&self) -> Option<Tally> {
+    /// How well the listener could hear in the latest window, if one is whole.
+    pub fn exposure(&self) -> Option<Exposure> {
         let window = self.latest.checked_sub(TICKS)?..self.latest;
-        let begins_at = self.start_of(window.start);
-        let working = self.working(window).iter().sum::<f64>() / TICKS as f64;
-        let spread_at = self.spread_at?;
-        let by_header = spread_at + AFTER_HEADER + ONE_WAY_MAX;
-        let is_spoken = begins_at >= self.unasked_from.clamp(spread_at, by_header);
-        is_spoken.then(|| Tally {
-            noes: self.noes_since(begins_at),
-            allowed: self.limit.allowed(working),
+        let working = self.working(window.clone());
+        Some(Exposure {
+            working: working.iter().sum::<f64>() / TICKS as f64,
+            is_spoken: self.start_of(window.start) >= self.unasked_from,
+            drawing: self.drawing(window.clone(), &working).min(self.drawing_despite_a_gap(window)),
         })
+    }
+
+    /// Judges the latest window, if one is whole.
+    pub fn tally(&self) -> Option<Tally> {
+        let (exposure, begins_at) = (self.exposure()?, self.start_of(self.latest - TICKS));
+        // Noes that only answer polls dry up for a round trip if the uplink stalls or a path grows,
+        // while colluders go on with answers that they have held back. So those count for longer.
+        let longer = if exposure.is_spoken { Duration::ZERO } else { ROUND_TRIP_MAX };
+        let noes = self.noes_since(begins_at.saturating_sub(longer));
+        Some(Tally { noes, allowed: self.limit.allowed(exposure) })
     }
 
     /// For each tick of `window`, the share of it for which the link was seen to work.
@@ -192,6 +201,42 @@ impl Window {
             vouched = (vouched - used).min(self.tick * TICKS_VOUCHED);
         }
         shares
+    }
+
+    /// How many polls were seen to leave, and would have had their answers while the link worked in
+    /// `window`. An honest witness may be at any distance, so this is for the worst round trip.
+    fn drawing(&self, window: Range<usize>, working: &[f64]) -> f64 {
+        let left = |tick: Option<usize>| match tick.map(|tick| self.ticks[tick]) {
+            Some(Tick { polls, left_by: Some(_), .. }) => f64::from(polls),
+            _ => 0.0,
+        };
+        let drawing = |round_trip: usize| -> f64 {
+            let ticks = window.clone().zip(working);
+            ticks.map(|(tick, share)| share * left(tick.checked_sub(round_trip))).sum()
+        };
+        (0..=self.round_trip_max()).map(drawing).fold(f64::INFINITY, f64::min)
+    }
+
+    /// The same number, if round trips are not steady. After a stall of the uplink or a longer path,
+    /// colluders next door show that polls have left a whole round trip before honest answers come.
+    /// So of `window` and the round trip before it, this leaves out the best round trip's worth.
+    fn drawing_despite_a_gap(&self, window: Range<usize>) -> f64 {
+        let span = window.start.saturating_sub(self.round_trip_max())..window.end;
+        let (working, mut drawing) = (self.working(span.clone()), vec![0.0; span.len()]);
+        for tick in &self.ticks {
+            if let Some(left_by) = tick.left_by.filter(|it| span.contains(it)) {
+                drawing[left_by - span.start] +=
+                    working[left_by - span.start] * f64::from(tick.polls);
+            }
+        }
+        let sum = |ticks: &[f64]| ticks.iter().sum::<f64>();
+        let gap = drawing.windows(self.round_trip_max()).map(sum).fold(0.0, f64::max);
+        (sum(&drawing) - gap).max(0.0)
+    }
+
+    /// The slowest round trip, in ticks.
+    fn round_trip_max(&self) -> usize {
+        ROUND_TRIP_MAX.div_duration_f64(self.tick).ceil() as usize
     }
 
     fn noes_since(&self, from: Moment) -> u32 {

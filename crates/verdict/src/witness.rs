@@ -4,17 +4,16 @@
 //!
 //! | The witness | Unasked, once in a window | To a poll |
 //! |---|---|---|
-//! | lacks its columns | "not yet", from the timetable's time on | a receipt |
-//! | holds them under the listener's header | | a receipt |
+//! | lacks its columns | "not yet", from the timetable's time on | "not yet", and it keeps the poll |
+//! | holds them under the listener's header | | "yes" |
 //! | holds them under another | | that header |
-//! | has seen two headers | both, at any time and for good | both |
-//! | may have missed a header | its own, from the timetable's time on | |
+//! | may be missing polls | "not yet" or its header, at any time | |
 //!
 //! A flood can keep every question from a witness, but cannot stop what it says unasked.
 
 use rustc_hash::FxHashMap;
 
-use crate::timetable::{AFTER_HEADER, Class, Question, Start, Timetable};
+use crate::timetable::{Class, Question, Start, Timetable};
 use crate::{Moment, Peer};
 
 /// What a node has that it could vouch for.
@@ -24,8 +23,6 @@ pub enum Standing<Header> {
     Lacks,
     /// What the question asks about, under this header.
     Holds(Header),
-    /// Proof that the builder signed two headers, which it keeps for good.
-    SawTwo,
     /// Its disk has refused its columns. That says nothing about the builder, so it counts as down.
     Down,
 }
@@ -39,8 +36,6 @@ pub enum Word<Header> {
     Yes,
     /// "This is the header that I hold." If it is not the listener's, the builder has signed two.
     Shows(Header),
-    /// "The builder has signed both of these."
-    ShowsBoth,
 }
 
 impl<Header> Standing<Header> {
@@ -49,7 +44,6 @@ impl<Header> Standing<Header> {
         match self {
             Self::Lacks => Standing::Lacks,
             Self::Holds(header) => Standing::Holds(header),
-            Self::SawTwo => Standing::SawTwo,
             Self::Down => Standing::Down,
         }
     }
@@ -58,7 +52,7 @@ impl<Header> Standing<Header> {
 impl<Header: Copy> Standing<Header> {
     /// The answer to a poll. `is_asked` says whether a header is the one that the poll names.
     ///
-    /// A node that lacks what a count asks about must keep the poll, and answer it again once it holds.
+    /// A node that lacks what is asked about must keep the poll, and answer it again once it holds.
     pub fn answer(
         self,
         question: Question,
@@ -67,8 +61,7 @@ impl<Header: Copy> Standing<Header> {
         match (self, question) {
             (Self::Holds(header), _) if is_asked(header) => Some(Word::Yes),
             (Self::Holds(header), Question::Witness) => Some(Word::Shows(header)),
-            (Self::Lacks, Question::Witness) => Some(Word::Yes),
-            (Self::SawTwo, Question::Witness) => Some(Word::ShowsBoth),
+            (Self::Lacks, Question::Witness) => Some(Word::NotYet),
             _ => None,
         }
     }
@@ -79,8 +72,6 @@ impl<Header: Copy> Standing<Header> {
 pub struct Witness {
     timetable: Timetable,
     start: Start,
-    /// When it first saw a header, or may have missed one.
-    header_at: Option<Moment>,
     counts: Question,
     polls: FxHashMap<(Peer, Question), u32>,
 }
@@ -89,7 +80,7 @@ impl Witness {
     /// The duties to `class`, in a slot with so many `validators` of whom so many are `members`.
     pub fn new(class: Class, validators: u32, members: u32, start: Start) -> Self {
         let (timetable, counts) = (Timetable::new(class, validators), class.counts(members));
-        Self { timetable, start, header_at: None, counts, polls: FxHashMap::default() }
+        Self { timetable, start, counts, polls: FxHashMap::default() }
     }
 
     /// The timetable of its listeners.
@@ -99,15 +90,7 @@ impl Witness {
 
     /// When it begins to say "not yet" unasked.
     pub fn speaks_from(&self) -> Moment {
-        let by_timetable = self.start.earliest() + self.timetable.speaks_from;
-        self.header_at.map_or(by_timetable, |at| by_timetable.min(at + AFTER_HEADER))
-    }
-
-    /// Notes that it has seen a header, or that a full downlink may have hidden one, `at`.
-    pub fn header_seen(&mut self, at: Moment) {
-        if at >= self.start.randomness_out() {
-            self.header_at.get_or_insert(at);
-        }
+        self.start.earliest() + self.timetable.speaks_from
     }
 
     /// What it must say to each of its listeners once in a window, if anything. `full_at` is when its
@@ -118,13 +101,10 @@ impl Witness {
         now: Moment,
         full_at: Option<Moment>,
     ) -> Option<Word<Header>> {
-        // The header may have come just once, so a flood at any time of the slot can have hidden it.
-        let may_have_missed = full_at.is_some_and(|at| at >= self.start.randomness_out());
+        let may_miss_polls = full_at.is_some_and(|at| now < at + self.timetable.window);
         match standing {
-            Standing::SawTwo => Some(Word::ShowsBoth),
-            _ if now < self.speaks_from() => None,
-            Standing::Lacks => Some(Word::NotYet),
-            Standing::Holds(header) if may_have_missed => Some(Word::Shows(header)),
+            Standing::Lacks if may_miss_polls || now >= self.speaks_from() => Some(Word::NotYet),
+            Standing::Holds(header) if may_miss_polls => Some(Word::Shows(header)),
             _ => None,
         }
     }
@@ -140,7 +120,7 @@ impl Witness {
         is_listener: impl Fn() -> bool,
     ) -> bool {
         let allowed = match question {
-            Question::Witness if is_listener() => self.timetable.laps + 1,
+            Question::Witness if is_listener() => self.timetable.laps,
             _ if question == self.counts => 1,
             _ => return false,
         };

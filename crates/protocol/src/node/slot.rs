@@ -137,21 +137,13 @@ impl LiveSlot {
         let Self { slot, spread, sample_server, roll_call, decider, .. } = self;
         let outcome = match (from, message, decider) {
             // Only a witness's header bears on silence, and each costs a signature check.
-            (Party::Peer(peer), Message::Header { .. } | Message::Rivals { .. }, _)
+            (Party::Peer(peer), Message::Header { .. }, _)
                 if !is_witness(env, &slot.info, peer) =>
             {
                 Err(Dropped::Misdirected)
             }
             (_, message, _) if Spread::takes(&message) => spread.receive(env, slot, from, message),
-            (Party::Peer(peer), Message::Poll(mut poll), _) => {
-                let signed = poll.signed.take();
-                let admitted = roll_call.polled(env, peer, poll);
-                admitted.and_then(|()| signed.map_or(Ok(()), |header| spread.shown(peer, *header)))
-            }
-            (Party::Peer(peer), Message::Rivals { headers, .. }, _) => {
-                let [first, second] = headers.map(|header| spread.shown(peer, header));
-                first.or(second)
-            }
+            (Party::Peer(peer), Message::Poll(poll), _) => roll_call.polled(env, peer, poll),
             (Party::Peer(peer), Message::Yes { nonce, .. }, _) => {
                 roll_call.said_yes(env, peer, nonce)
             }
@@ -272,10 +264,7 @@ impl LiveSlot {
     fn reach(&mut self, env: &mut Env, archive: &mut Archive, milestone: Milestone) {
         let custody = match milestone {
             Milestone::BadEncoding => return self.refute(env, archive, Reason::BadEncoding),
-            Milestone::Equivocation => {
-                self.roll_call.saw_two(self.spread.rivals());
-                return self.refute(env, archive, Reason::Equivocation);
-            }
+            Milestone::Equivocation => return self.refute(env, archive, Reason::Equivocation),
             Milestone::ManifestKnown(custody) => {
                 self.is_holdable =
                     self.settings.time_to_hold(env.link(), &custody.manifest).is_some();

@@ -52,8 +52,6 @@ pub enum Message {
     Yes { slot: u64, nonce: u32 },
     /// "This is the header that I hold." If it is not the recipient's, the builder has equivocated.
     Header { slot: u64, header: Box<Header> },
-    /// "The builder has signed both of these."
-    Rivals { slot: u64, headers: Box<[Header; 2]> },
     /// "Send me `count` pages of the manifest, from page `first` on."
     FetchPages { slot: u64, first: u16, count: u16 },
     /// "Send me these cells if you hold them."
@@ -125,7 +123,7 @@ pub struct Fetch {
 }
 
 /// A roll call's question.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Poll {
     /// The slot.
     pub slot: u64,
@@ -135,8 +133,6 @@ pub struct Poll {
     pub header: HeaderTag,
     /// A random number that ties the answer to this poll.
     pub nonce: u32,
-    /// That header in full, in a poll of a witness.
-    pub signed: Option<Box<Header>>,
 }
 
 /// The questions of a poll, in the order of their codes.
@@ -192,7 +188,6 @@ impl Message {
             | Self::Yes { slot, .. }
             | Self::NotYet { slot }
             | Self::Header { slot, .. }
-            | Self::Rivals { slot, .. }
             | Self::FetchPages { slot, .. }
             | Self::Decline { slot, .. }
             | Self::Offer { slot, .. }
@@ -220,7 +215,6 @@ impl Message {
             Self::NotYet { .. } | Self::Poll(_) | Self::Yes { .. } | Self::Header { .. } => {
                 Purpose::RollCall
             }
-            Self::Rivals { .. } => Purpose::RollCall,
             Self::Fetch(_) | Self::Cells(_) | Self::Decline { .. } => Purpose::Custody,
             Self::Offer { .. } | Self::Accept { .. } => Purpose::Custody,
         }
@@ -287,7 +281,6 @@ impl Message {
             Self::Decline { .. } => 16,
             Self::Offer { .. } => 20,
             Self::Accept { .. } => 21,
-            Self::Rivals { .. } => 22,
             Self::Page(_) => PAGE,
             Self::Piece(_) => PIECE,
         }
@@ -328,10 +321,6 @@ impl Message {
                 out.put_u8(poll.question as u8);
                 out.put_slice(&poll.header);
                 out.put_u32_le(poll.nonce);
-                poll.signed.iter().for_each(|it| out.put_slice(&it.to_bytes()));
-            }
-            Self::Rivals { headers, .. } => {
-                headers.iter().for_each(|it| out.put_slice(&it.to_bytes()))
             }
             Self::Yes { nonce, .. } => out.put_u32_le(*nonce),
             Self::Header { header, .. } => out.put_slice(&header.to_bytes()),
@@ -398,16 +387,7 @@ impl Message {
             }
             10 => {
                 let question = *QUESTIONS.get(usize::from(input.u8()?)).ok_or(Malformed)?;
-                let (header, nonce) = (input.array()?, input.u32()?);
-                let signed = match question {
-                    Question::Witness => Some(Box::new(Header::from_bytes(&input.array()?))),
-                    _ => None,
-                };
-                Self::Poll(Poll { slot, question, header, nonce, signed })
-            }
-            22 => {
-                let headers = [input.array()?, input.array()?].map(|it| Header::from_bytes(&it));
-                Self::Rivals { slot, headers: Box::new(headers) }
+                Self::Poll(Poll { slot, question, header: input.array()?, nonce: input.u32()? })
             }
             11 => Self::Yes { slot, nonce: input.u32()? },
             12 => Self::NotYet { slot },

@@ -226,13 +226,7 @@ pub(super) fn is_question(message: &Message) -> bool {
 
 /// Whether `message` tells a roll call what the node holds, or that it does not.
 pub(super) fn is_claim(message: &Message) -> bool {
-    matches!(
-        message,
-        Message::NotYet { .. }
-            | Message::Yes { .. }
-            | Message::Header { .. }
-            | Message::Rivals { .. }
-    )
+    matches!(message, Message::NotYet { .. } | Message::Yes { .. } | Message::Header { .. })
 }
 
 /// Whether `message` helps its recipient without having been asked for.

@@ -1,14 +1,14 @@
 //! Sending a [`Listener`]'s polls, and telling it what comes back.
 //!
 //! It keeps one timetable, whatever it hears. It polls for its count from the header on, and polls
-//! its witnesses from a fixed time.
+//! its witnesses from a fixed time, or a member from when it has its own columns if that is sooner.
 //! Each stops once it has served its purpose.
 
 use std::time::Duration;
 
 use larkspur_grid::Axis;
 use larkspur_verdict::{
-    Count, HeadersShown, Herald, Listener, Premises, Question, Silence, Start, Timetable, Window,
+    Count, HeadersShown, Listener, Premises, Question, Silence, Start, Timetable, Window,
 };
 use rand::RngExt;
 
@@ -18,12 +18,12 @@ use crate::node::context::{Addressed, SlotContext};
 use crate::tuning::DROWNED_LAG;
 use crate::tuning::roll_call::{BATCH, Polling, polling};
 use crate::wire::{Message, Poll};
-use crate::{Band, Dropped, Env, Ground, Header, HeaderTag, Heard, Time, Validator};
+use crate::{Band, Dropped, Env, Ground, HeaderTag, Heard, Time, Validator};
 
 /// This node's listening in one roll call, from its header on.
 pub(super) struct Listening {
     slot: u64,
-    header: (HeaderTag, Header),
+    header: HeaderTag,
     listener: Listener,
     premises: Premises,
     polling: Polling,
@@ -47,7 +47,7 @@ impl Listening {
         env: &mut Env,
         slot: &SlotContext,
         known: Vec<Validator>,
-        header: (HeaderTag, Header),
+        header: HeaderTag,
         (start, silence): (Start, Silence),
     ) -> Self {
         let (info, class) = (&slot.info, class_of(&slot.info, env.me().validator));
@@ -81,29 +81,26 @@ impl Listening {
         }
     }
 
+    /// Opens the window now, if it is not open. Polls draw a "yes" only once the data is out.
+    pub fn open_early(&mut self) {
+        self.unopened.iter_mut().for_each(|(_, at)| *at = Time(0));
+    }
+
     /// Opens the window if it is time, and judges what has been heard.
-    pub fn advance(
-        &mut self,
-        env: &mut Env,
-        slot: &SlotContext,
-        herald: &Herald,
-        shown: HeadersShown,
-    ) {
+    pub fn advance(&mut self, env: &mut Env, slot: &SlotContext, shown: HeadersShown) {
         let now = env.now();
         if let Some((known, _)) = self.unopened.take_if(|(_, at)| *at <= now)
             && self.listener.wants_window()
         {
             let witnesses = known.into_iter().filter(|&peer| is_witness(env, &slot.info, peer));
             let witnesses = witnesses.map(|peer| peer.0).collect();
-            let (timetable, gap) =
-                (self.timetable, Duration::from_secs(1) / self.polling.window_per_s);
-            let window = Window::new(&mut env.rng, &self.premises, timetable, witnesses, gap);
+            let (timetable, surplus) = (self.timetable, self.polling.surplus);
+            let window = Window::new(&mut env.rng, &self.premises, timetable, witnesses, surplus);
             self.window_pace = Some(Pace::new(window.poll_gap(), now));
             self.listener.open(window);
         }
         self.window_pace.iter_mut().chain([&mut self.count.2]).for_each(|pace| pace.tick(now));
         self.gauge(env);
-        self.listener.window().into_iter().for_each(|window| window.heralded(herald));
         let is_due = self.has_news && !(self.judged_at..self.judged_at + BATCH).contains(&now);
         if is_due || self.listener.awaits_headers() {
             (self.has_news, self.judged_at) = (false, now);
@@ -125,8 +122,7 @@ impl Listening {
         let (peer, question, nonce) =
             self.next_of_window(env).or_else(|| self.next_of_count(env))?;
         self.heard.polled += 1;
-        let signed = (question == Question::Witness).then(|| Box::new(self.header.1));
-        let poll = Poll { slot: self.slot, question, header: self.header.0, nonce, signed };
+        let poll = Poll { slot: self.slot, question, header: self.header, nonce };
         Some((Validator(peer), Message::Poll(poll)))
     }
 

@@ -7,8 +7,7 @@
 //! |---|---|
 //! | `listening` | sends this node's polls, and passes on what comes back |
 //! | `speaking` | says "not yet" unasked, and answers other nodes' polls |
-//! | `showing` | shows this node's header to a few witnesses |
-//! | `pace` | spaces all three evenly |
+//! | `pace` | spaces both evenly |
 //!
 //! Invariants:
 //! - What the rules have a node say unasked goes before all else on its uplink.
@@ -16,7 +15,6 @@
 
 mod listening;
 mod pace;
-mod showing;
 mod speaking;
 
 use std::sync::Arc;
@@ -26,7 +24,6 @@ use larkspur_verdict::{
 };
 
 use self::listening::Listening;
-use self::showing::Showing;
 use self::speaking::{Answers, Speaker, Vouched};
 use super::context::{Addressed, SlotContext};
 use crate::wire::Poll;
@@ -76,15 +73,11 @@ pub(super) struct RollCall {
     info: Arc<SlotInfo>,
     start: Start,
     silence: Silence,
-    /// The validators that it knew before the slot's randomness was out, until it has a header.
+    /// The validators that it knew before the slot's randomness was out, until it begins to listen.
     known: Option<Vec<Validator>>,
     /// [`Env::upsets`] when the slot was announced.
     upsets: u32,
-    may_listen: bool,
     listening: Option<Box<Listening>>,
-    showing: Option<Box<Showing>>,
-    /// Both headers, if the builder is known to have signed two.
-    rivals: Option<[Header; 2]>,
     /// One for the members and one for the other listeners, if the slot has a roll call.
     speakers: Option<[Speaker; 2]>,
     /// Whether its columns are on disk, and whether it can vouch for the blob as a member.
@@ -110,10 +103,7 @@ impl RollCall {
                 env.settled_peers(&info.validators, start.randomness_out().into()).collect()
             }),
             upsets: env.upsets(),
-            may_listen: true,
             listening: None,
-            showing: None,
-            rivals: None,
             speakers: is_needed.then(|| [Class::Member, Class::Other].map(speaker)),
             as_custodian: Standing::Lacks,
             as_member: if slot.in_committee { Standing::Lacks } else { Standing::Down },
@@ -145,10 +135,6 @@ impl RollCall {
 
     /// Takes a "yes". Answers come whether or not this node is still listening.
     pub fn said_yes(&mut self, env: &Env, from: Validator, nonce: u32) -> Result<(), Dropped> {
-        let at = env.downlink().arrived_at().into();
-        if self.showing.as_mut().is_some_and(|it| it.herald.received(nonce, at)) {
-            return Ok(());
-        }
         self.listening.as_mut().map_or(Ok(()), |it| it.said_yes(env, from, nonce))
     }
 
@@ -172,21 +158,19 @@ impl RollCall {
     ) {
         if let Some(known) = self.known.take() {
             let (tag, terms) = (header.id(&slot.context).tag(), (self.start, self.silence));
-            let header = (tag, *header);
-            self.speakers.iter_mut().flatten().for_each(|it| it.header_seen(env.now()));
-            let showing = Showing::new(env, (&self.info, self.start), known.clone(), header);
-            self.showing = Some(Box::new(showing));
-            self.listening =
-                self.may_listen.then(|| Box::new(Listening::new(env, slot, known, header, terms)));
+            self.listening = Some(Box::new(Listening::new(env, slot, known, tag, terms)));
         }
-        let (Some(listening), Some(showing)) = (&mut self.listening, &self.showing) else { return };
+        let Some(listening) = &mut self.listening else { return };
         // After an upset the witnesses may be speaking to an old address, or at another time. A node
         // that does not know its own address could move without noticing.
         if self.upsets != env.upsets() || !env.own_address().given().are_sure() {
             listening.ignore_silence();
         }
+        if slot.in_committee && matches!(self.as_custodian, Standing::Holds(_)) {
+            listening.open_early();
+        }
         let had_passed = listening.ground().is_some();
-        listening.advance(env, slot, &showing.herald, shown);
+        listening.advance(env, slot, shown);
         if !had_passed && listening.ground().is_some() {
             env.note(self.info.slot, EventKind::RollCallPassed(listening.heard()));
         }
@@ -204,12 +188,7 @@ impl RollCall {
 
     /// Ends the listening, or keeps it from beginning. The node goes on being a witness.
     pub fn stop_listening(&mut self) {
-        (self.may_listen, self.listening) = (false, None);
-    }
-
-    /// Has this node pass on the builder's two headers from now on.
-    pub fn saw_two(&mut self, rivals: Option<[Header; 2]>) {
-        self.rivals = rivals;
+        (self.known, self.listening) = (None, None);
     }
 
     /// Notes that this node's columns have passed under `header`, and are on disk.
@@ -250,16 +229,10 @@ impl RollCall {
     /// The next message that others' safety rests on, or that the committee waits for. The timetable
     /// bounds these, so they can go before everything else.
     pub fn next_urgent(&mut self, env: &mut Env) -> Option<Addressed> {
-        let (info, rivals) = (&self.info, self.rivals.as_ref());
-        let standing = rivals.map_or(self.as_custodian.as_ref(), |_| Standing::SawTwo);
-        let unasked = self
-            .speakers
-            .iter_mut()
-            .flatten()
-            .find_map(|it| it.next_unasked(env, info, standing, rivals));
-        unasked
-            .or_else(|| self.showing.as_mut()?.next(env, info))
-            .or_else(|| self.urgent.next(standing, rivals))
+        let (info, standing) = (&self.info, self.as_custodian.as_ref());
+        let unasked =
+            self.speakers.iter_mut().flatten().find_map(|it| it.next_unasked(env, info, standing));
+        unasked.or_else(|| self.urgent.next(standing))
     }
 
     pub fn next_poll(&mut self, env: &mut Env) -> Option<Addressed> {
@@ -269,21 +242,17 @@ impl RollCall {
     /// A "yes" for the count of a node outside the committee.
     pub fn next_yes(&mut self) -> Option<Addressed> {
         let [as_custodian, as_member] = &mut self.counts;
-        (as_custodian.next(self.as_custodian.as_ref(), None))
-            .or_else(|| as_member.next(self.as_member.as_ref(), None))
+        (as_custodian.next(self.as_custodian.as_ref()))
+            .or_else(|| as_member.next(self.as_member.as_ref()))
     }
 
     /// Runs the witness's timers. The listener's are run by [`RollCall::listen`].
     pub fn tick(&mut self, now: Time) {
         self.speakers.iter_mut().flatten().for_each(|speaker| speaker.tick(now));
-        self.showing.iter_mut().for_each(|showing| showing.tick(now));
     }
 
     pub fn wake_at(&self) -> Option<Time> {
         let listening = self.listening.as_ref().and_then(|it| it.wake_at());
-        let showing = self.showing.as_ref().and_then(|it| it.wake_at());
-        Time::earliest(
-            self.speakers.iter().flatten().map(Speaker::wake_at).chain([listening, showing]),
-        )
+        Time::earliest(self.speakers.iter().flatten().map(Speaker::wake_at).chain([listening]))
     }
 }

@@ -8,7 +8,7 @@ use rand::seq::SliceRandom;
 use super::pace::Pace;
 use super::{class_of, lot};
 use crate::node::context::Addressed;
-use crate::wire::{Message, Poll, Question};
+use crate::wire::{Message, Poll};
 use crate::{Env, Header, HeaderTag, SlotInfo, Time, Validator};
 
 /// A header that this node vouches for, with the short form by which polls name it.
@@ -31,12 +31,6 @@ impl Speaker {
         Self { class, begins_at: Some(witness.speaks_from().into()), witness, round: None }
     }
 
-    /// See [`Witness::header_seen`].
-    pub fn header_seen(&mut self, at: Time) {
-        self.witness.header_seen(at.into());
-        self.begins_at.iter_mut().for_each(|it| *it = self.witness.speaks_from().into());
-    }
-
     /// Whether `poll` is one that this node owes an answer to.
     pub fn admits(&mut self, env: &Env, info: &SlotInfo, from: Validator, poll: &Poll) -> bool {
         let timetable = *self.witness.timetable();
@@ -51,9 +45,7 @@ impl Speaker {
         env: &mut Env,
         info: &SlotInfo,
         standing: Standing<&Vouched>,
-        rivals: Option<&[Header; 2]>,
     ) -> Option<Addressed> {
-        env.downlink().full_at().into_iter().for_each(|at| self.header_seen(at));
         let full_at = env.downlink().full_at().map(Into::into);
         let word = self.witness.unasked(standing, env.now().into(), full_at)?;
         if self.round.is_none() {
@@ -67,7 +59,7 @@ impl Speaker {
             let listener = listeners[0];
             listeners.rotate_left(1);
             if env.view().is_validated(listener) {
-                return Some((listener, message(info.slot, word, 0, rivals)));
+                return Some((listener, message(info.slot, word, 0)));
             }
         }
         None
@@ -111,29 +103,21 @@ impl Answers {
     }
 
     /// The next answer that a node with this `standing` owes.
-    pub fn next(
-        &mut self,
-        standing: Standing<&Vouched>,
-        rivals: Option<&[Header; 2]>,
-    ) -> Option<Addressed> {
+    pub fn next(&mut self, standing: Standing<&Vouched>) -> Option<Addressed> {
         let lacks = standing == Standing::Lacks;
         loop {
             let kept = self.kept.pop_front_if(|_| !lacks);
             let (from, poll) = kept.or_else(|| self.new.pop_front())?;
-            let is_kept = lacks && poll.question != Question::Witness;
-            self.kept.extend(is_kept.then(|| (from, poll.clone())));
+            self.kept.extend(lacks.then_some((from, poll)));
             if let Some(word) = standing.answer(poll.question, |(tag, _)| *tag == poll.header) {
-                return Some((from, message(poll.slot, word, poll.nonce, rivals)));
+                return Some((from, message(poll.slot, word, poll.nonce)));
             }
         }
     }
 }
 
-fn message(slot: u64, word: Word<&Vouched>, nonce: u32, rivals: Option<&[Header; 2]>) -> Message {
+fn message(slot: u64, word: Word<&Vouched>, nonce: u32) -> Message {
     match word {
-        Word::ShowsBoth => {
-            Message::Rivals { slot, headers: Box::new(*rivals.expect("it saw two")) }
-        }
         Word::NotYet => Message::NotYet { slot },
         Word::Yes => Message::Yes { slot, nonce },
         Word::Shows((_, header)) => Message::Header { slot, header: Box::new(*header) },

@@ -162,7 +162,11 @@ impl Spread {
                 self.distributor.stop();
                 Ok(())
             }
-            Message::Header { header, .. } => self.shown(peer, *header),
+            Message::Header { header, .. } => match self.pages.without_check(&header) {
+                // A rival that needs no check comes after one that has been acted on.
+                Some(outcome) => outcome.map(drop),
+                None => self.shown.queue(peer, *header),
+            },
             Message::Greet { .. } => Ok(()),
             Message::Mates { known, .. } => self.mates.compare(env, slot, peer, &known),
             Message::Introduce { contacts, .. } => self.mates.introduced(env, peer, contacts),
@@ -180,20 +184,6 @@ impl Spread {
             }
             _ => Err(Dropped::Misdirected),
         }
-    }
-
-    /// Takes a header that `peer` has shown. This node stays with it if it has no other.
-    pub fn shown(&mut self, peer: Validator, header: Header) -> Result<(), Dropped> {
-        match self.pages.without_check(&header) {
-            // A rival that needs no check comes after one that has been acted on.
-            Some(outcome) => outcome.map(drop),
-            None => self.shown.queue(peer, header),
-        }
-    }
-
-    /// Both headers, if the builder is known to have signed two.
-    pub fn rivals(&self) -> Option<[Header; 2]> {
-        self.pages.rivals()
     }
 
     /// Takes in shown headers that the workers have checked.

@@ -18,18 +18,13 @@ use crate::{Custody, DiskRequest, Dropped, Env, EventKind, Header, Op};
 #[derive(Default)]
 pub(super) struct PageVerifier {
     header: Option<Header>,
-    rival: Option<Header>,
+    has_rival: bool,
 }
 
 impl PageVerifier {
     /// The first header that verified, if any has.
     pub fn header(&self) -> Option<&Header> {
         self.header.as_ref()
-    }
-
-    /// Both headers, if the builder is known to have signed two.
-    pub fn rivals(&self) -> Option<[Header; 2]> {
-        Some([self.header?, self.rival?])
     }
 
     /// Checks the header of `page`, and says whether it is the one that this node stays with.
@@ -57,7 +52,7 @@ impl PageVerifier {
     /// Whether `header` is the one that this node stays with, if it takes no signature check to say.
     pub fn without_check(&self, header: &Header) -> Option<Result<bool, Dropped>> {
         // A second header settles the matter, so a third is not worth a signature check.
-        if self.header() == Some(header) || self.rival.is_some() {
+        if self.header() == Some(header) || self.has_rival {
             return Some(Ok(self.header() == Some(header)));
         }
         // Nor is a second signature for the same commitment, which no honest builder makes.
@@ -80,7 +75,7 @@ impl PageVerifier {
         if first == header {
             return Ok(true);
         }
-        self.rival = Some(header);
+        self.has_rival = true;
         let (slot, headers) = (slot.info.slot, Box::new([first, header]));
         env.note(slot, EventKind::Equivocation);
         env.use_disk(DiskRequest::SaveEvidence { slot, headers });

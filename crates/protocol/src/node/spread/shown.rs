@@ -5,12 +5,12 @@
 //! would hold up every datagram behind them. So the checks go to the worker cores, and only the
 //! passing of the roll call waits for them.
 //!
-//! Invariant: a peer gets two checks in a slot. An honest one never has a third header to show.
+//! Invariant: a peer gets one check in a slot. An honest one never has a second header to show.
 
 use std::collections::BTreeSet;
 
 use larkspur_verdict::HeadersShown;
-use rustc_hash::FxHashMap;
+use rustc_hash::FxHashSet;
 
 use crate::node::context::SlotContext;
 use crate::{Dropped, Env, Header, Job, Op, Time, Validator, Work};
@@ -30,9 +30,8 @@ pub(in crate::node) struct CheckedHeaders {
 /// The shown headers whose signatures have yet to be checked.
 #[derive(Default)]
 pub(super) struct ShownHeaders {
-    /// The headers that have been queued for each peer.
-    senders: FxHashMap<Validator, Vec<Header>>,
-    queued: usize,
+    /// The peers whose header has been queued.
+    senders: FxHashSet<Validator>,
     /// The latest headers, which are in no job yet.
     waiting: Vec<Header>,
     /// The `first` of each job that has not finished. Jobs finish in any order.
@@ -42,14 +41,7 @@ pub(super) struct ShownHeaders {
 impl ShownHeaders {
     /// Queues a header that `peer` has shown, unless it has had its check.
     pub fn queue(&mut self, peer: Validator, header: Header) -> Result<(), Dropped> {
-        let shown = self.senders.entry(peer).or_default();
-        if shown.len() == 2 || shown.contains(&header) {
-            return Err(Dropped::OverBudget);
-        }
-        shown.push(header);
-        self.waiting.push(header);
-        self.queued += 1;
-        Ok(())
+        self.senders.insert(peer).then(|| self.waiting.push(header)).ok_or(Dropped::OverBudget)
     }
 
     /// Hands the waiting headers to the workers.
@@ -83,11 +75,11 @@ impl ShownHeaders {
 
     pub fn progress(&self) -> HeadersShown {
         let checked = self.running.first().copied().unwrap_or(self.in_jobs());
-        HeadersShown { queued: self.queued, checked }
+        HeadersShown { queued: self.senders.len(), checked }
     }
 
     /// How many headers have been handed to the workers.
     fn in_jobs(&self) -> usize {
-        self.queued - self.waiting.len()
+        self.senders.len() - self.waiting.len()
     }
 }
