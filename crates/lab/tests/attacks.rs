@@ -97,6 +97,7 @@ each! { only_the_roll_call_saves_the_victims;
     nor_when_they_move_and_only_the_colluders_follow: "moving-victims" at 64,
     nor_by_colluders_whose_keys_were_ground: "attack-ground-keys" at 64,
     nor_when_the_deniers_hold_another_blob: "attack-decoy" at 64,
+    nor_when_they_get_it_just_before_the_window: "attack-late-decoy" at 64,
     nor_when_cut_off_or_paused_in_mid_poll: "attack-cut-victims" at 64,
     nor_when_cut_off_in_step_with_the_lap: "attack-cut-in-step" at 64,
     nor_on_a_lossy_link: "attack-lossy-victims" at 64,
