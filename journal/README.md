@@ -21,6 +21,7 @@ since changed, which [Plain names](names.md) translates.
 
 - [Sample requests are held, not retried](held-requests.md)
 - [The roll call: noes are pushed, yeses are pulled](pushed-noes.md)
+- [Two headers: polls draw the rival, and gossip does not carry it](two-headers.md)
 - [Members hold the blob, and confirm it](holding.md)
 - [A holder hands its blob on](handing-on.md)
 - [A sample in a dead band is rebuilt from its row](sampling-by-rows.md)
