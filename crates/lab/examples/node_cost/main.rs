@@ -32,7 +32,7 @@ use larkspur_lab::population::{Population, Who, slot_start};
 use larkspur_lab::scenario::{Overrides, Scenario};
 use larkspur_lab::world::World;
 use larkspur_node::runtime::system_time;
-use larkspur_protocol::Time;
+use larkspur_protocol::{DEADLINE, Time};
 
 use self::node::{Process, Usage};
 use self::peers::Peers;
@@ -77,21 +77,25 @@ fn measure(scenario: &str, slots: &str) -> Result {
     peers.play(boot, slot_start(0))?;
     let mut before = read()?;
     for slot in 0..slots {
-        peers.play(boot, slot_start(slot + 1))?;
-        let after = read()?;
-        report(slot, &before, &after, peers.take_traffic());
-        before = after;
+        let parts = [("before", slot_start(slot) + DEADLINE), ("after", slot_start(slot + 1))];
+        for (part, ends) in parts {
+            peers.play(boot, ends)?;
+            let after = read()?;
+            print!("slot {slot}, {part} the deadline: ");
+            report(&before, &after, peers.take_traffic());
+            before = after;
+        }
     }
     processes.into_iter().try_for_each(|process| process.finish(slots))
 }
 
-fn report(slot: u64, before: &[Usage], after: &[Usage], (datagrams, up_bytes): (usize, usize)) {
+fn report(before: &[Usage], after: &[Usage], (datagrams, up_bytes): (usize, usize)) {
     let spread = |values: Vec<f64>| {
         let mean = values.iter().sum::<f64>() / values.len() as f64;
         format!("{mean:.1} (most {:.1})", values.into_iter().fold(0.0, f64::max))
     };
     println!(
-        "slot {slot}: CPU {} ms, {} wake-ups, peak memory {} MiB; {} datagrams both ways, {} kB up",
+        "CPU {} ms, {} wake-ups, peak memory {} MiB; {} datagrams both ways, {} kB up",
         spread(before.iter().zip(after).map(|(then, now)| now.cpu_ms - then.cpu_ms).collect()),
         spread(before.iter().zip(after).map(|(then, now)| now.wake_ups - then.wake_ups).collect()),
         spread(after.iter().map(|usage| usage.peak_mib).collect()),
