@@ -1,9 +1,9 @@
 //! Measures the table in `src/sim/costs.rs`: `cargo run --release -p larkspur-lab --example costs`.
 //!
-//! Each figure is the median of several runs on one core, at the full grid size.
+//! Each figure is the median of several runs on one core, at the full grid size. The cost of a
+//! datagram to the kernel is measured by `socket_costs`.
 
 use std::hint::black_box;
-use std::net::UdpSocket;
 use std::time::Instant;
 
 use larkspur_grid::{
@@ -11,6 +11,7 @@ use larkspur_grid::{
 };
 use larkspur_protocol::wire::{LANE_WIDTH, SPLIT};
 use larkspur_protocol::{Keys, SecretKey};
+use larkspur_verdict::Lot;
 
 const SIDE: Side = Side::MAX;
 const CONTEXT: Context =
@@ -20,7 +21,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut blob = vec![0; SIDE.capacity_bytes()];
     blake3::Hasher::new().finalize_xof().fill(&mut blob);
     keys();
-    datagrams()?;
+    lots();
+    macs();
     let pool = |cores| rayon::ThreadPoolBuilder::new().num_threads(cores).build();
     pool(1)?.install(|| coding(&blob))?;
     for cores in [1, 4, 8, 16] {
@@ -51,14 +53,24 @@ fn keys() {
     show("agree", 255, 1, || me.shared(&strangers.pop()?));
 }
 
-fn datagrams() -> std::io::Result<()> {
-    let (sender, receiver) = (UdpSocket::bind("127.0.0.1:0")?, UdpSocket::bind("127.0.0.1:0")?);
-    let (to, mut buffer) = (receiver.local_addr()?, [0; 1400]);
-    show("send a datagram", 63, 1, || sender.send_to(&buffer, to));
-    show("receive a datagram", 63, 1, || receiver.recv_from(&mut buffer));
+/// A node goes through its peers once or twice in a slot, so their secrets are not in its caches.
+fn lots() {
+    let key = |number: u32| SecretKey::from_seed(blake3::hash(&number.to_le_bytes()).as_bytes());
+    let peers: Vec<_> = (0..10_000).map(|number| key(number).public()).collect();
+    let nodes: Vec<_> = (10_000..10_009).map(key).collect();
+    nodes.iter().for_each(|node| peers.iter().for_each(|peer| _ = node.shared(peer)));
+    let mut turns = nodes.iter();
+    show("draw a lot", nodes.len(), peers.len(), || {
+        let node = turns.next()?;
+        let lot = |peer| Some(Lot::draw(&node.shared(peer)?, &[1; 32], 2, 3).0);
+        peers.iter().map(lot).max()
+    });
+}
+
+fn macs() {
+    let buffer = [0; 1400];
     show("MAC 64 B", 999, 1, || blake3::keyed_hash(&[1; 32], &buffer[..64]));
     show("MAC 1,400 B, per byte", 999, 1400, || blake3::keyed_hash(&[1; 32], &buffer));
-    Ok(())
 }
 
 fn coding(blob: &[u8]) -> larkspur_grid::Result<()> {

@@ -203,11 +203,13 @@ pub enum Op {
     BuildLine,
     /// Extending a blob and committing to it; counted in cells of the full grid.
     Commit,
+    /// Going through all peers for a node's witnesses or listeners; counted in lots drawn.
+    DrawLot,
 }
 
 impl Op {
     /// Every operation.
-    pub const ALL: [Op; 8] = [
+    pub const ALL: [Op; 9] = [
         Self::Sign,
         Self::Verify,
         Self::CheckProof,
@@ -216,6 +218,7 @@ impl Op {
         Self::ExtendStrand,
         Self::BuildLine,
         Self::Commit,
+        Self::DrawLot,
     ];
 }
 

@@ -39,7 +39,10 @@ pub fn write(population: Population, nodes: &[u32]) -> Result<Vec<Arrival>> {
     let keys = |seed: &_| Arc::new(Signing(SecretKey::from_seed(seed))) as Arc<dyn Keys>;
     let options =
         sim::Options { tamper: Some(Arc::new(tamper)), keys: Some(keys), ..Default::default() };
-    sim::run(population, &options, tempfile::tempdir()?.path(), |_| ControlFlow::Continue(()))?;
+    let folder = tempfile::tempdir()?;
+    let finished = sim::run(population, &options, folder.path(), |_| ControlFlow::Continue(()))?;
+    let charged = finished.node_cpu_per_slot.unwrap_or_default();
+    eprintln!("the simulator charged an honest node {} ms a slot", charged.as_millis());
     let mut script: Vec<_> = noted.try_iter().collect();
     script.sort_by_key(|arrival| arrival.at);
     Ok(script)

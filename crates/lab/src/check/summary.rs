@@ -74,7 +74,7 @@ pub struct Summary {
     /// The simulator's hash of everything that happened.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub trace_hash: Option<String>,
-    /// A real honest node's CPU time in a slot, on average.
+    /// An honest node's CPU time in a slot, on average: used in a devnet, or charged in a simulation.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub node_cpu_ms_per_slot: Option<f64>,
     /// A real honest node's memory, on average.

@@ -48,6 +48,11 @@ impl Driver {
         }
     }
 
+    /// How many slots the run has, once that is known.
+    pub(super) fn slots(&self) -> Option<u64> {
+        self.slots
+    }
+
     /// Makes the slot that starts at `now`, which has been announced already, the last.
     pub(super) fn stop(&mut self, now: Duration) {
         let slots = slot_at(now) + 1;

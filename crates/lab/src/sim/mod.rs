@@ -90,6 +90,8 @@ pub struct Finished {
     pub trace_hash: String,
     /// How many packets were sent.
     pub packets: u64,
+    /// The processor time that an honest node was charged for a slot, on average.
+    pub node_cpu_per_slot: Option<Duration>,
 }
 
 /// Why a run could not be simulated.
@@ -132,7 +134,8 @@ pub fn run(
         written.map(|()| finished)
     })?;
     let trace_hash = Some(finished.trace_hash.clone());
-    history.close(&records::Host { finished: true, trace_hash, ..host })?;
+    let node_cpu_ms_per_slot = finished.node_cpu_per_slot.map(|it| it.as_secs_f64() * 1e3);
+    history.close(&records::Host { finished: true, trace_hash, node_cpu_ms_per_slot, ..host })?;
     Ok(finished)
 }
 
@@ -180,7 +183,16 @@ fn play(
         engine.dismiss_finished();
         engine.shared.interner.tidy();
     }
-    Finished { trace_hash: trace.finalize().to_hex()[..32].into(), packets }
+    let node_cpu_per_slot = honest_cpu(&mut engine).zip(driver.slots());
+    let node_cpu_per_slot = node_cpu_per_slot.map(|(used, slots)| used / slots as u32);
+    Finished { trace_hash: trace.finalize().to_hex()[..32].into(), packets, node_cpu_per_slot }
+}
+
+/// The processor time that an honest node has been charged so far, on average.
+fn honest_cpu(engine: &mut Engine) -> Option<Duration> {
+    let mut used = engine.visit(|host| (host.who, host.cpu_used));
+    used.retain(|(who, _)| who.node().is_some_and(|it| engine.shared.population().is_honest(it)));
+    used.iter().map(|&(_, used)| used).sum::<Duration>().checked_div(used.len() as u32)
 }
 
 /// What all hosts share. It changes only between periods, but for the mailboxes.

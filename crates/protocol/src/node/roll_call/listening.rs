@@ -18,7 +18,7 @@ use crate::node::context::{Addressed, SlotContext};
 use crate::tuning::DROWNED_LAG;
 use crate::tuning::roll_call::{BATCH, Polling, polling};
 use crate::wire::{Message, Poll};
-use crate::{Band, Dropped, Env, Ground, HeaderTag, Heard, Time, Validator};
+use crate::{Band, Dropped, Env, Ground, HeaderTag, Heard, Op, Time, Validator};
 
 /// This node's listening in one roll call, from its header on.
 pub(super) struct Listening {
@@ -92,6 +92,7 @@ impl Listening {
         if let Some((known, _)) = self.unopened.take_if(|(_, at)| *at <= now)
             && self.listener.wants_window()
         {
+            env.work.add(Op::DrawLot, known.len());
             let witnesses = known.into_iter().filter(|&peer| is_witness(env, &slot.info, peer));
             let witnesses = witnesses.map(|peer| peer.0).collect();
             let (timetable, surplus) = (self.timetable, self.polling.surplus);

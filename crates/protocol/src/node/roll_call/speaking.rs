@@ -9,7 +9,7 @@ use super::pace::Pace;
 use super::{class_of, lot};
 use crate::node::context::Addressed;
 use crate::wire::{Message, Poll};
-use crate::{Env, Header, HeaderTag, SlotInfo, Time, Validator};
+use crate::{Env, Header, HeaderTag, Op, SlotInfo, Time, Validator};
 
 /// A header that this node vouches for, with the short form by which polls name it.
 pub(super) type Vouched = (HeaderTag, Header);
@@ -68,11 +68,9 @@ impl Speaker {
     fn draw_listeners(&self, env: &mut Env, info: &SlotInfo) -> VecDeque<Validator> {
         let (me, timetable) = (env.me().validator, self.witness.timetable());
         let mut listeners = info.validators.numbers().to_vec();
-        listeners.retain(|&peer| {
-            peer != me
-                && class_of(info, peer) == self.class
-                && lot(env, info, me, peer).is_some_and(|it| timetable.pairs(it))
-        });
+        listeners.retain(|&peer| peer != me && class_of(info, peer) == self.class);
+        env.work.add(Op::DrawLot, listeners.len());
+        listeners.retain(|&peer| lot(env, info, me, peer).is_some_and(|it| timetable.pairs(it)));
         listeners.shrink_to_fit();
         listeners.shuffle(&mut env.rng);
         listeners.into()
