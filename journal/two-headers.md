@@ -6,7 +6,7 @@ Silence rests on deniers saying "not yet". A builder can hush them by signing a 
 alone has the first. Something must bring the two headers together before the victim's window passes. We built both ways that we know.
 
 **Drawing, which we kept.** A witness answers a poll about another header with its own. A window passes only if enough polls can have
-drawn such an answer. That costs a node outside the committee 900 to 1,600 polls in a hostile slot, and most of the breaks that we have found
+drawn such an answer. That costs a node outside the committee 900 to 1,600 polls in a hostile slot, and several of the breaks that we have found
 in the window were about when a poll can have had its answer. So we tried to do without.
 
 **Gossip,** in 896e888, which the next commit reverts. The idea was that steady polls carry the signed header, and that a node which has
