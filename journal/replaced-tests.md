@@ -63,3 +63,52 @@ while it waited. Its limit is unchanged, and it fails the same runs.
 An independent check found that a first version, which counted only 503s, also let through a put with no answer from a *healthy* gateway,
 and proposed the present one. On the records of four runs it drops 12 offences, all at a gateway that lost power or was wiped during
 the put, and keeps the other 146.
+
+## After the verdict became a crate: an independent check
+
+Somebody who made none of the changes compared the tests at f4c723d with those at ef95347: the name and body of every Rust test (382
+before, of which 19 are gone or renamed), the helpers that they stand on, `tests/`, the fuzz targets, the adversaries and `scenarios/`. It was all
+done by reading, and nothing was run. Two scenarios were removed, and the others of f4c723d have only moved. The code that judges a
+run has gained checks, and excuses a fooled node only where a scenario asks for `only_victims` or the new `only_by_silence`.
+
+### Weaker
+
+| Test | Commit | Why it changed | Verdict, and what would restore it |
+|---|---|---|---|
+| `no_network_or_view_however_odd_...` | 9077492 | The rule that it called is gone. | **No successor, for the second time.** It drew 2,000 sizes, views and shares of colluders. `bounds` and the histories have three shares, none above 60%, though `capacity` advises 72%. Draw as many premises, and require that `Limit::allowed` is below `deniers()`. |
+| `nothing_passes_in_a_view_that_is_empty_...`, `nothing_passes_if_nearly_everybody_may_collude`, `a_view_that_may_hold_only_colluders_...` | 9077492 | The same. | **No direct successors.** Require no limit and no ground in `reach` for 0 to 9 known peers, for 95% and 100% colluding, and for 0% and 2% of the honest known. |
+| `silence_can_pass_in_time_at_every_size_...` | 9077492 | The same. | **Five sizes up to 10,000, where there were 200 up to 40,000.** Require `reach(..).silence` for both classes at the old sizes. |
+| `the_emptiest_bands_...` | a4229d0 | The same. | **400 draws, where there were 4,000.** It has 6.2 deviations and an exact sum beside it, so little is lost. Draw 4,000. |
+| `a_million_hostile_datagrams_...` | d7ac636, 5681edc | Hellos replaced challenges. | **The traitor's hellos are dropped unread,** since they are addressed to the discard port. Its challenges were queued and answered. Give the victim its real address, and address them to that. |
+| `a_mate_gets_only_so_many_pieces_...` | 0795378 | Mates outside the committee get 32 pieces and not 96. | **No test holds a member to its 96.** Pester with a mate that is a member too. |
+| `damaged_copies_from_most_validators_...` | ba5ae4a | Grounds got names. | **It takes any ground.** The wide shape of four bands can hold its blob, which would hide a broken roll call. Set `holdable_bytes` to 0 for four bands, and refuse `Held` there. |
+| `a_holder_is_quiet_until_it_is_flooded_...` | 9077492 | A holder speaks for one window after a full link. | Rightly changed, but **it no longer shows that a lasting flood keeps a holder speaking.** Give an overrun in each of three seconds, and require the header in each. |
+| `colluders_can_fool_a_few_who_download_...`, `attack-download` | 1a6213c | `on_denial` is gone. | Obsolete, but **no test runs its successor,** `closed-port`, nor `stalled-link`, `detour`, `drained-queue` or `small-junk`. Only `./bench` does. Add them to `attacks.rs`. |
+
+### Looser, because the design changed
+
+| Test | Commit | Why it changed | Verdict |
+|---|---|---|---|
+| `dripped_samples_neither_hasten_...` | d77ef2a | The sampler waits again, for a bounded time. | 250 ms and not 150. An unbounded wait still fails it. |
+| `liars_do_not_come_between_...` | 5681edc | A relayed hello is dropped. | Two nodes need no longer meet through the liar alone. It now also requires that neither takes the liar's address. |
+| `thin_view` | 7cd04b1, 028169a | A member may hold a small blob. | Only members, and only on `held`, are excepted. It is stricter about everybody else. |
+| `mass_denial_...`, `deny-most` | 1a6213c | `on_denial` is gone. | A full blob need no longer pass under 60% denial with any setting. A small one must, under both settings of `silence`. |
+| The advice to 256 validators | 9077492, 06fbe02 | The limit changed. | 0.72 and not 0.68. It pins a result, which no test holds to a bound: see the first row above. |
+
+### As strict, or stricter
+
+| Test | Commit | Why it changed | Verdict |
+|---|---|---|---|
+| The rest of `roll_call_rule.rs` | 9077492, a4229d0 | The rule was replaced. | Stricter: exact sums that must also be tight, seeded histories, and planted bugs. The way of passing on few bands is gone. |
+| The forged column | 9077492 | Three sound bands of four rebuild the blob. | The old test forbade more than is promised. The new one forges the fewest bands that block a rebuild. |
+| `a_victim_does_not_count_on_validators_...` | 06fbe02 | Every validator said "yes", so a count rightly passes. | Its two successors cover silence and the count, and one has a control. |
+| `after_a_stall_the_loss_and_the_backlog_...` | 90b6f50 | It asserted a deadline in real time. | The old test was wrong. The same socket and load, and the socket must now be empty too. |
+| The stories of the endpoint and the view | d7ac636 | Hellos replaced challenges. | The same limits and loads. One rule is reversed on purpose. |
+| The stories' `holdable_bytes` and `Confirm::Never`, and the fuzzer's settings | 1a6213c | Holding would hide what they test. | They keep the old tests on the paths that they were written for. |
+| `a_victim_that_was_expected_to_be_fooled_...` | 1a6213c | Its scenario is gone. | It still needs a fooled victim and no reader. |
+| `blobs_that_everybody_has_lost_...` | 17e2e7e | Only a slot that had a blob can be lost. | The same assertion and timing. |
+| The gateway's unit tests, `gateway_joins_first`, the promise check's host | c12f294, 2b11216, d2cfcf5 | The archive is a ledger. | The same facts, on a whole gateway. The workload is unchanged. |
+| `hostile-worst` | edb4bac, 7251bfe | It drips and spends quotas, and no longer baits. | Harder when it changed. `attack-all-requests` still baits. |
+| `moving-victims` | 7eaf11f | A node notices a move sooner. | Slot 1 has 160 ms and not 2 s, but nobody may be fooled in it. Slot 0 keeps the old delay and expectation. |
+| `restart_within_a_slot`, the download's throughput | 028169a, e2277cb | Both were new. | The first now settles its race. The second has lower limits and two more adversaries. |
+| Checks that moved, and expected texts | 04dd56d, f8e9931, 2047ce7, 4757b09, 69b7969 | Names and places changed. | Each still runs in `./test`. |
