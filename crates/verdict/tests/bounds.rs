@@ -268,7 +268,7 @@ fn is_far_below(bound: f64, drawn: &[f64]) -> bool {
 fn in_trials_the_emptiest_bands_have_more_deniers_and_more_noes_than_the_limit() {
     all_premises().into_par_iter().for_each(|premises| {
         let mut rng = ChaCha8Rng::seed_from_u64(1);
-        let deniers = [(); 400].map(|()| {
+        let deniers = [(); 4000].map(|()| {
             let mut bands = vec![0; premises.bands.into()];
             (0..premises.honest())
                 .for_each(|_| bands[rng.random_range(0..premises.bands) as usize] += 1);

@@ -98,6 +98,14 @@ fn junk_takes_the_first_answers_and_a_detour_holds_up_the_next() {
     assert_never_passes(World { tactic: Tactic::Prompt, ..early_member(link) });
 }
 
+#[test]
+#[ignore = "it fails: an open break, which journal/testing-the-verdict.md describes"]
+fn junk_takes_the_first_answers_and_a_stall_holds_up_the_next() {
+    let (up, down) = (vec![Trouble::Stall(140.0..365.0)], vec![Trouble::Full(115.0..405.0)]);
+    let link = Link { up, down, round_trips: 160.0..170.0, ..Link::SOUND };
+    assert_never_passes(World { tactic: Tactic::Prompt, surplus: 4.2, ..early_member(link) });
+}
+
 /// The chain announces the slot late to one member. Meanwhile the colluders, who know the bands,
 /// introduce it to the honest custodians of those that will be held.
 #[test]

@@ -2,6 +2,7 @@
 
 use rayon::prelude::*;
 
+use crate::world::World;
 use crate::{history, seeds};
 
 /// One way in which a node could use the crate wrongly.
@@ -38,7 +39,7 @@ const BUGS: [Bug; 11] = [
 #[test]
 fn every_planted_bug_lets_a_withheld_blob_pass() {
     for bug in BUGS {
-        let passes = |seed: u64| history(seed, Some(bug)).1.is_some();
+        let passes = |seed: u64| history(World::draw, seed, Some(bug)).1.is_some();
         let mut thousands = (0..100).map(|it| it * 1000..(it + 1) * 1000);
         assert!(thousands.any(|seeds| seeds.into_par_iter().any(passes)), "{bug:?} was not found");
     }
@@ -48,7 +49,9 @@ fn every_planted_bug_lets_a_withheld_blob_pass() {
 #[ignore = "it only prints figures"]
 fn how_often_each_planted_bug_shows() {
     for bug in BUGS {
-        let passes = seeds().into_par_iter().filter(|&seed| history(seed, Some(bug)).1.is_some());
+        let passes = seeds()
+            .into_par_iter()
+            .filter(|&seed| history(World::draw, seed, Some(bug)).1.is_some());
         println!("{bug:?}: {} of {}", passes.count(), seeds().count());
     }
 }

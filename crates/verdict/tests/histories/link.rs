@@ -122,10 +122,30 @@ impl Link {
             moments.push(span.end);
             link.add_trouble(rng, span, window, &mut spare);
         }
-        // A path lies beyond the link.
-        link.up.sort_by_key(|it| matches!(it, Trouble::Detour { .. }));
-        link.down.sort_by_key(|it| !matches!(it, Trouble::Detour { .. }));
-        Self { unasked_loss: some_of(rng, spare.unseen), ..link }
+        link.finish(rng, spare)
+    }
+
+    /// Draws a link on which all honest peers are about equally far, and troubles follow each other
+    /// closely `from` some time on.
+    pub fn draw_crowded(rng: &mut ChaCha8Rng, window: f64, from: f64) -> Self {
+        let far = rng.random_range(30.0..millis(ROUND_TRIP_MAX));
+        let mut link = Self { round_trips: 0.9 * far..far, loss: LOSS_MAX, ..Self::SOUND };
+        let mut spare = Spare { round_trip: millis(ROUND_TRIP_MAX) - far, unseen: UNSEEN_MAX };
+        let mut ends = [from; 2];
+        for _ in 0..rng.random_range(2..=5) {
+            let from = ends[rng.random_range(0..2)] + rng.random_range(-50.0..50.0);
+            let span = from..from + rng.random_range(10.0..1.2 * window);
+            ends = [ends[1], span.end];
+            link.add_trouble(rng, span, window, &mut spare);
+        }
+        link.finish(rng, spare)
+    }
+
+    /// Puts the paths beyond the link, and loses up to as many unasked words as there is room for.
+    fn finish(mut self, rng: &mut ChaCha8Rng, spare: Spare) -> Self {
+        self.up.sort_by_key(|it| matches!(it, Trouble::Detour { .. }));
+        self.down.sort_by_key(|it| !matches!(it, Trouble::Detour { .. }));
+        Self { unasked_loss: some_of(rng, spare.unseen), ..self }
     }
 
     /// Adds a trouble of some kind, if the assumptions have room for it. Stalls, the queues of the

@@ -42,10 +42,13 @@ fn seeds() -> Range<u64> {
     from.parse().expect("FROM is a number")..to.parse().expect("TO is a number")
 }
 
+/// A way to draw a world.
+type Draw = fn(&mut ChaCha8Rng) -> World;
+
 /// The world that `seed` draws, and the ground and time of the listener's pass in it, if any.
-fn history(seed: u64, bug: Option<Bug>) -> (World, Option<(Ground, f64)>) {
+fn history(draw: Draw, seed: u64, bug: Option<Bug>) -> (World, Option<(Ground, f64)>) {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
-    let world = World::draw(&mut rng);
+    let world = draw(&mut rng);
     let passed = node::play(&mut rng, &world, bug);
     (world, passed)
 }
@@ -57,12 +60,22 @@ fn passes_in_100(world: &World, bug: Option<Bug>) -> usize {
     (0..100).into_par_iter().filter(passes).count()
 }
 
-#[test]
-fn a_withheld_blob_never_passes() {
-    let passes = |&seed: &u64| history(seed, None).1.is_some();
+fn assert_none_passes(draw: Draw) {
+    let passes = |&seed: &u64| history(draw, seed, None).1.is_some();
     let wrong: Vec<_> = seeds().into_par_iter().filter(passes).collect();
     for &seed in wrong.iter().take(20) {
-        println!("seed {seed}: {:?}\n", history(seed, None));
+        println!("seed {seed}: {:?}\n", history(draw, seed, None));
     }
     assert!(wrong.is_empty(), "{} of the histories {:?} passed", wrong.len(), seeds());
+}
+
+#[test]
+fn a_withheld_blob_never_passes() {
+    assert_none_passes(World::draw);
+}
+
+#[test]
+#[ignore = "it fails: an open break, which journal/testing-the-verdict.md describes"]
+fn a_withheld_blob_never_passes_where_silence_is_weakest() {
+    assert_none_passes(World::draw_aimed);
 }

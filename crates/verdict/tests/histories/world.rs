@@ -186,6 +186,17 @@ impl World {
         }
     }
 
+    /// Draws a world from the corner in which silence is weakest. Every denier has a rival header, so
+    /// only polls can find it out, and troubles crowd the first of those.
+    pub fn draw_aimed(rng: &mut ChaCha8Rng) -> Self {
+        let Self { class, tactic, is_eager, .. } = Self::draw(rng);
+        let plain = Self::plain(class, 512);
+        let window = millis(Timetable::new(class, plain.validators).window);
+        let link = Link::draw_crowded(rng, window, plain.polls_from);
+        let builder = Builder::Withholds { rival_share: 1.0 };
+        Self { surplus: 4.2, is_eager, builder, tactic, link, ..plain }
+    }
+
     /// The premises of a listener that knows so many peers.
     pub fn premises(&self, known: u32) -> Premises {
         Premises {
