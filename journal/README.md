@@ -91,6 +91,7 @@ since changed, which [Plain names](names.md) translates.
 - [Floods, squatters and bursts in the lab](simulating-floods.md)
 - [Stalls, crowds, detours and framing, and the gauge that counts it](link-faults.md)
 - [Hostile input: a review, fuzzing and a flood](fuzzing.md)
+- [Testing the verdict: exact sums, seeded histories and mutants](testing-the-verdict.md)
 
 ## The code
 
