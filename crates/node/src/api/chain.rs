@@ -64,8 +64,7 @@ pub(super) struct Session {
 
 /// The routes for a consensus client.
 pub(crate) fn routes(api: ChainApi) -> Router {
-    let others = notices::routes(api.state.clone());
-    let others = others.merge(confirmations::routes(api.state.clone(), api.send_input.clone()));
+    let notices = notices::routes(api.state.clone());
     let session = Arc::new(Session { api, life: Hex(rand::random()), told: Mutex::default() });
     Router::new()
         .route("/chain/v1/status", get(status))
@@ -74,7 +73,8 @@ pub(crate) fn routes(api: ChainApi) -> Router {
         .route("/chain/v1/slots", post(announce))
         .route("/chain/v1/decisions", post(decisions::decide))
         .with_state(session.clone())
-        .merge(others)
+        .merge(notices)
+        .merge(confirmations::routes(session.clone()))
         .route_layer(middleware::from_fn_with_state(session, authenticate))
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
 }
@@ -194,6 +194,13 @@ impl Session {
     pub fn has_set_of(&self, slot: u64) -> bool {
         let told = self.told.lock().unwrap_or_else(PoisonError::into_inner);
         told.as_ref().is_some_and(|told| told.registry.set_of(slot).is_some())
+    }
+
+    /// Whether the chain has announced `slot`, and the node still remembers it. That is so as soon as
+    /// the announcement is answered, when it may still be on its way to the machine and the snapshot.
+    pub fn is_announced(&self, slot: u64) -> bool {
+        let told = self.told.lock().unwrap_or_else(PoisonError::into_inner);
+        told.as_ref().is_some_and(|told| told.slots.contains_key(&slot))
     }
 
     /// Gives a slot its validator set, and checks what can be checked of one slot alone.

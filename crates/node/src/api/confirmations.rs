@@ -1,6 +1,8 @@
 //! The chain interface's routes for asking whether a node has a whole blob, and for having it fetch
 //! one.
 
+use std::sync::Arc;
+
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
@@ -9,43 +11,43 @@ use axum::{Json, Router};
 use larkspur_protocol::Input;
 use serde_json::{Value, json};
 
+use super::chain::Session;
 use crate::confirmation::Confirmation;
 use crate::json::{Decimal, Hex};
 use crate::listener::http::Problem;
-use crate::runtime::InputSender;
-use crate::state::NodeState;
 
-pub(super) fn routes(state: NodeState, send_input: InputSender) -> Router {
+pub(super) fn routes(session: Arc<Session>) -> Router {
     Router::new()
         .route("/chain/v1/confirmations/{slot}", get(status).post(confirm))
-        .with_state((state, send_input))
+        .with_state(session)
 }
 
 async fn status(
-    State((state, _)): State<(NodeState, InputSender)>,
+    State(session): State<Arc<Session>>,
     slot: Result<Path<u64>, PathRejection>,
 ) -> Result<Json<Value>, Problem> {
     let Path(slot) = slot.map_err(Problem::bad_request)?;
-    Ok(Json(confirmation_json(slot, look_up(&state, slot)?)))
+    Ok(Json(confirmation_json(slot, look_up(&session, slot)?)))
 }
 
 async fn confirm(
-    State((state, send_input)): State<(NodeState, InputSender)>,
+    State(session): State<Arc<Session>>,
     slot: Result<Path<u64>, PathRejection>,
 ) -> Result<Json<Value>, Problem> {
     let Path(slot) = slot.map_err(Problem::bad_request)?;
-    if !matches!(look_up(&state, slot)?, Confirmation::Confirmed(_)) {
-        state.expect_confirmation(slot);
-        send_input(Input::Confirm { slot })
+    if !matches!(look_up(&session, slot)?, Confirmation::Confirmed(_)) {
+        session.api.state.expect_confirmation(slot);
+        (session.api.send_input)(Input::Confirm { slot })
             .map_err(|stopped| Problem::new(StatusCode::SERVICE_UNAVAILABLE, stopped))?;
     }
-    Ok(Json(confirmation_json(slot, look_up(&state, slot)?)))
+    Ok(Json(confirmation_json(slot, look_up(&session, slot)?)))
 }
 
-fn look_up(state: &NodeState, slot: u64) -> Result<Confirmation, Problem> {
-    state.read(|snapshot| match snapshot.confirmations.get(&slot) {
+fn look_up(session: &Session, slot: u64) -> Result<Confirmation, Problem> {
+    let is_announced = session.is_announced(slot);
+    session.api.state.read(|snapshot| match snapshot.confirmations.get(&slot) {
         Some(&confirmation) => Ok(confirmation),
-        None if !snapshot.slots.contains_key(&slot) => {
+        None if !is_announced => {
             let unknown = format!("slot {slot} is not among those announced in the last hour");
             Err(Problem::new(StatusCode::NOT_FOUND, unknown))
         }
