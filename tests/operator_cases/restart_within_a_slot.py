@@ -28,22 +28,46 @@ def votes(slot):
     return [vote["available"] for voter, vote in fleet.chain.votes[slot].items() if int(voter) in restarted]
 
 
-fleet.sleep_until_next_start()
-slot = len(fleet.chain.slots)
-each(lambda it: restart(*it), list(enumerate(restarted.values())))
-wait_for("the next slot is announced", lambda: len(fleet.chain.slots) > slot)
-time.sleep(1)
-for node in restarted.values():
-    node.process.send_signal(signal.SIGCONT)
-wait_for("the next slot is over", lambda: fleet.slots_run > slot)
+def play_slot_after_restarts(paused=()):
+    """Restarts the nodes and plays the next slot, without the members in `paused`.
+
+    Returns the slot, and the verdicts of the restarted nodes that joined in time to decide it.
+    """
+    fleet.sleep_until_next_start()
+    slot = len(fleet.chain.slots)
+    each(lambda it: restart(*it), list(enumerate(restarted.values())))
+    wait_for("the next slot is announced", lambda: len(fleet.chain.slots) > slot)
+    for member in paused:
+        member.process.send_signal(signal.SIGSTOP)
+    time.sleep(1)
+    for node in restarted.values():
+        node.process.send_signal(signal.SIGCONT)
+    wait_for("the next slot is over", lambda: fleet.slots_run > slot)
+    for member in paused:
+        member.process.send_signal(signal.SIGCONT)
+    answers = {node: node.ask(f"/chain/v1/verdicts/{slot}") for node in restarted.values()}
+    return slot, {node: verdict for node, (status, verdict) in answers.items() if status == 200}
+
+
+def has_warned(node, slot):
+    return any(it.get("cause") == "thin_view" and it["slot"] == slot for it in node.log())
+
+
+# A count holds in any view, so a node that finds its peers before the deadline may still pass.
+slot, verdicts = play_slot_after_restarts()
 check(fleet.chain.decisions[str(slot)]["accepted"], "the chain accepted its blob")
 check(all(votes(slot)), f'none of them voted "unavailable" {votes(slot)}')
+reasons = [verdict["reason"] for node, verdict in verdicts.items() if has_warned(node, slot)]
+check(reasons, f"{len(reasons)} of them had a thin view when it was announced")
+check(set(reasons) <= {"held", "counted", "thin_view"}, f"and none of those passed on silence {reasons}")
 
-answers = [(node, node.ask(f"/chain/v1/verdicts/{slot}")) for node in restarted.values()]
-unsure = [node for node, (status, verdict) in answers if status == 200 and verdict["reason"] == "thin_view"]
+# Without a blob they all have to give up, however soon they find their peers.
+slot, verdicts = play_slot_after_restarts(paused=[fleet.builder])
+check(not fleet.chain.decisions[str(slot)]["accepted"], "the chain went without a blob")
+check(not votes(slot), f"none of them voted {votes(slot)}")
+unsure = [node for node, verdict in verdicts.items() if verdict["reason"] == "thin_view"]
 check(unsure, f"{len(unsure)} of them abstained for a thin view")
-said_so = [any(it.get("cause") == "thin_view" and it["slot"] == slot for it in node.log()) for node in unsure]
-check(all(said_so), "and had said so in their logs")
+check(all(has_warned(node, slot) for node in unsure), "and had said so in their logs")
 
 fleet.wait_until_ready(list(restarted.values()))
 node = unsure[0]
