@@ -31,6 +31,7 @@ del chain.tell_decisions
 fleet.wait_slots()
 for path in paths:
     check(call(second.port, path) == (200, payload), "a careful client fills it, with no restart")
-check(second.metric("decision_gaps") + second.metric("gateway_unsure_slots") == 0, "no gap is left")
+# The gap may be two slots wide, and the payload's is recorded first.
+wait_for("no gap is left", lambda: second.metric("decision_gaps") + second.metric("gateway_unsure_slots") == 0, 2)
 check(call(second.port, "/get/0x00" + "ab" * 32)[0] == 404, "only now is an unknown payload 404")
 passed()

@@ -20,12 +20,18 @@ fleet.wait_slots(2)
 reads_back("after the skip")
 
 
+def fail_to_join(_member):
+    raise ConnectionRefusedError
+
+
 def restart(slots):
     """Restarts every node, and joins it with `slots` before the chain's own client can."""
     fleet.sleep_until_next_start()
+    fleet.chain.join = fail_to_join
     each(Member.kill, fleet.nodes)
     each(Member.start, fleet.nodes)
     each(lambda node: node.api.join(lambda: (fleet.chain.sets, slots)), fleet.nodes)
+    del fleet.chain.join
 
 
 # One client lists only its newest slot, and the next dates all the others a day back.
