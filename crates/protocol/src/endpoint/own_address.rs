@@ -29,8 +29,9 @@ pub struct OwnAddress {
     /// When each peer that has lately ceased to be untold did so.
     told_at: FxHashMap<Validator, Time>,
     /// Where each peer has last said that it reaches this machine, if the IP address is not given.
+    /// Those of a coming set's validators are kept too, since they will not be asked again.
     reports: FxHashMap<Validator, SocketAddr>,
-    /// How many of `reports` name each address.
+    /// How many of the `reporters` name each address.
     tally: BTreeMap<SocketAddr, usize>,
     /// The validators whose reports count: those of the latest slot.
     reporters: Option<Arc<ValidatorSet>>,
@@ -136,12 +137,15 @@ impl OwnAddress {
         debug_assert!(self.may_be(address));
         self.told_at.extend(self.untold.remove(&peer).map(|_| (peer, now)));
         self.answers += 1;
-        let is_reporter = self.reporters.as_ref().is_some_and(|set| set.contains(peer));
-        if self.given.contains(address) || !is_reporter {
+        if self.given.contains(address) {
+            return;
+        }
+        let before = self.reports.insert(peer, address);
+        if !self.reporters.as_ref().is_some_and(|set| set.contains(peer)) {
             return;
         }
         *self.tally.entry(address).or_default() += 1;
-        if let Some(before) = self.reports.insert(peer, address) {
+        if let Some(before) = before {
             self.is_hinted |= before != address;
             let count = self.tally.remove(&before).expect("every report is counted");
             self.tally.extend((count > 1).then_some((before, count - 1)));
@@ -155,9 +159,10 @@ impl OwnAddress {
         colluders_max: Share,
     ) {
         self.colluders_max = (colluders_max.get() * validators.len() as f64).ceil() as usize;
-        self.reports.retain(|&peer, _| validators.contains(peer));
         self.tally.clear();
-        self.reports.values().for_each(|&address| *self.tally.entry(address).or_default() += 1);
+        for (_, &address) in self.reports.iter().filter(|&(&peer, _)| validators.contains(peer)) {
+            *self.tally.entry(address).or_default() += 1;
+        }
         self.reporters = Some(validators);
     }
 
@@ -170,6 +175,7 @@ impl OwnAddress {
     ) -> Vec<Validator> {
         self.told_at.retain(|_, at| now.since(*at) < 2 * SLOT);
         self.told_at.shrink_to_fit();
+        self.reports.retain(|&peer, _| is_named(peer));
         self.slots_since_round = self.slots_since_round.saturating_add(1);
         let mut due = Vec::new();
         self.untold.retain(|&peer, slots| {

@@ -81,6 +81,9 @@ impl Stage {
         let setup = Setup { addresses: addresses.into(), ..population.setup(who, |_| false) };
         let (validators, tell) = (population.chain.sets[0].clone(), self.channel.0.clone());
         self.net.start(who, Endpoint::new(setup, Spy { validators, greeting: None, tell }));
+        for coming in self.net.population.chain.sets.clone().into_iter().skip(1) {
+            self.net.give(who, Input::Validators(coming));
+        }
     }
 
     /// Tells `who` that `other` is at `address`, and lets the two talk.
@@ -202,6 +205,20 @@ fn a_node_that_knows_only_its_port_is_found_and_followed_but_has_no_witnesses() 
     stage.net.begin(1);
     assert_eq!(stage.ask(NODE).believed, at(100).into());
     assert!((1..NODES).all(|who| stage.finds(who, NODE) == Some(at(100))));
+}
+
+#[test]
+fn what_the_validators_of_a_coming_set_have_said_counts_once_that_set_is_in_force() {
+    let population = Stage::new().net.population.with_set(0, 0..10).with_set(1, 0..NODES);
+    let mut stage = Stage { net: TestNet::new(population), channel: mpsc::channel() };
+    stage.start(NODE, unsure());
+    stage.net.begin(0);
+    stage.meet(1..NODES);
+    assert_eq!(stage.ask(NODE).believed, at(0).into());
+
+    // The nine peers of the first set are too few among twenty.
+    stage.net.begin(1);
+    assert_eq!(stage.ask(NODE).believed, at(0).into());
 }
 
 #[test]
