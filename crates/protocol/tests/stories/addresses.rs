@@ -69,10 +69,15 @@ struct Stage {
 
 impl Stage {
     fn new() -> Self {
+        Self::with(|population| population)
+    }
+
+    /// The same stage, after a `change` to its population.
+    fn with(change: impl FnOnce(Population) -> Population) -> Self {
         let homes = (0..=NODES).map(|who| at(who as u8)).collect();
         let mut population = Population::with(homes, |seed| Arc::new(SecretKey::from_seed(&seed)));
         population.network.colluders_max = Share::at_least(0.6).unwrap();
-        Self { net: TestNet::new(population), channel: mpsc::channel() }
+        Self { net: TestNet::new(change(population)), channel: mpsc::channel() }
     }
 
     /// Starts `who`, which is told that it is at `addresses` and knows nobody.
@@ -209,8 +214,7 @@ fn a_node_that_knows_only_its_port_is_found_and_followed_but_has_no_witnesses() 
 
 #[test]
 fn what_the_validators_of_a_coming_set_have_said_counts_once_that_set_is_in_force() {
-    let population = Stage::new().net.population.with_set(0, 0..10).with_set(1, 0..NODES);
-    let mut stage = Stage { net: TestNet::new(population), channel: mpsc::channel() };
+    let mut stage = Stage::with(|it| it.with_set(0, 0..10).with_set(1, 0..NODES));
     stage.start(NODE, unsure());
     stage.net.begin(0);
     stage.meet(1..NODES);
