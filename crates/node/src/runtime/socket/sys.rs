@@ -178,7 +178,7 @@ impl Control {
             (self.size.bytes, used.start) = (bytes as u16, 0);
         }
         if let Some(&source) = source {
-            (self.source, used.end) = (source, used.end + source.header.cmsg_len as usize);
+            (self.source, used.end) = (source, used.end + source.header.cmsg_len);
         }
         header.msg_control = ptr::from_mut(self).wrapping_byte_add(used.start).cast();
         header.msg_controllen = used.len() as _;
@@ -215,7 +215,7 @@ pub(super) fn send(
     // SAFETY: the first `count` headers point at live buffers, which the kernel only reads.
     let packets =
         checked(unsafe { libc::sendmmsg(socket.as_raw_fd(), headers.as_mut_ptr(), count, 0) })?;
-    Ok(headers[..packets].iter().map(|header| header.msg_hdr.msg_iovlen as usize).sum())
+    Ok(headers[..packets].iter().map(|header| header.msg_hdr.msg_iovlen).sum())
 }
 
 /// Has the kernel note when each datagram arrives.
