@@ -12,7 +12,7 @@ use larkspur_protocol::{Op, Work};
 /// One system call, through to the loopback device.
 const SEND_NS: f64 = 4900.0;
 /// A further datagram of a run that crosses the kernel as one packet. By `examples/socket_costs.rs`
-/// it takes under a third of the time of one that goes alone.
+/// it takes a fifth to a third of the time of one that goes alone.
 const SEGMENT_NS: f64 = 0.3 * SEND_NS;
 const RECEIVE_NS: f64 = 700.0;
 /// Parsing a datagram and finding its sender's secret, by `examples/flood_costs.rs`.
