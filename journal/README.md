@@ -74,6 +74,8 @@ since changed, which [Plain names](names.md) translates.
 - [The baseline](baseline.md), [the first protocol's figures](first-protocol.md), and [every run of the second](second-protocol-runs.txt)
 - [Where the slowest 1% spend their time](the-slowest-percent.md)
 - [A cheap node: fewer wake-ups, and fewer packets at one moment](a-cheap-node.md)
+- [A builder's threads, and why the socket is not `quinn-udp`](builder-threads.md)
+- [A node's CPU with the new roll call, and two regressions](node-cpu.md)
 - [What broke on real machines](real-machines.md), and [the full size with the second protocol](full-size.md)
 - [Real processes on one machine, against earlier versions](real-processes.md)
 
