@@ -2,7 +2,7 @@
 
 Each entry is one decision: the problem, the options with their numbers, and what went wrong.
 [The architecture](../docs/architecture.md) says where they all ended up. Start with
-[seeding](seeding.md) and [the roll call](pushed-noes.md). Older entries use names that have
+[seeding](seeding.md) and [the three grounds](three-grounds.md). Older entries use names that have
 since changed, which [Plain names](names.md) translates.
 
 ## Getting the blob out
@@ -20,14 +20,15 @@ since changed, which [Plain names](names.md) translates.
 ## Reaching a verdict
 
 - [Sample requests are held, not retried](held-requests.md)
-- [The roll call: noes are pushed, yeses are pulled](pushed-noes.md)
-- [Two headers: polls draw the rival, and gossip does not carry it](two-headers.md)
+- [A verdict on three grounds](three-grounds.md), and [when the windows open](the-timetable.md)
+- [Two headers: drawn by polls, or spread by gossip](two-headers.md)
+- [Testing the verdict: exact sums, a million histories and mutants](testing-the-verdict.md)
 - [Members hold the blob, and confirm it](holding.md)
 - [A holder hands its blob on](handing-on.md)
 - [A sample in a dead band is rebuilt from its row](sampling-by-rows.md)
 - [The assignment says what a custodian owes](quotas.md)
 - [On a crowded host, answers set the pace of asking](asking-under-congestion.md), and [a good sample steers nothing](dripped-samples.md)
-- Replaced: [the first roll call](roll-call.md), [its threshold](denial.md) and [its allowance of packets](crowded-hosts.md)
+- Replaced: [the first roll call](roll-call.md), [its threshold](denial.md), [its allowance of packets](crowded-hosts.md) and [the second](pushed-noes.md)
 - [Under a flood, the order of the queues decides](floods.md)
 - [The verdict log: a plain file, not `redb`](verdict-log.md)
 - [Three guards against a second verdict](deciding-once.md)

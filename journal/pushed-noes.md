@@ -1,5 +1,7 @@
 # The roll call: noes are pushed, yeses are pulled
 
+*Replaced by [a verdict on three grounds](three-grounds.md), which keeps the pushed noes and little else.*
+
 **Decision.** A custodian that lacks its columns goes round the listeners and says "not yet", unasked. A listener polls only for
 yeses. It passes on a count of yeses, or on a window of time with few noes. This replaced [the first roll call](roll-call.md), with its
 looks, beats, trickle, jam and allowance.

@@ -62,5 +62,5 @@ fooled victims with them.
 **A flood that still fools.** With the victims' links cut to a fifth of the rate that they were told, 16 copies of each "yes" and some junk
 fooled 16 of 16 at full scale. With 4 copies it fooled none of 4 (`--grid 128`). The listener cannot tell that from a sound link with a
 flood of half its rate, which it must survive. A lead that we did not try: judge "full" by the fastest pair of back-to-back datagrams seen
-lately, since nobody can send through a bottleneck faster than it goes. [The promises](../docs/promises.md#what-floods-can-still-do) have
+lately, since nobody can send through a bottleneck faster than it goes. [The limits](../docs/limits.md#floods) have
 the price of each flood that remains.
