@@ -8,6 +8,7 @@ mod builder;
 mod chain;
 mod encodings;
 mod endpoint;
+mod holding;
 mod mates;
 mod mischief;
 mod quota;

@@ -25,7 +25,7 @@ mod download;
 mod handover;
 mod intake;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use self::confirmer::Confirmer;
 use self::handover::Handover;
@@ -47,8 +47,9 @@ pub(super) struct Blobs {
     confirmer: Confirmer,
     handovers: Vec<Handover>,
     intakes: BTreeMap<u64, Intake>,
-    /// The held blob that was last asked for while it was not in memory.
-    asked_for: Option<u64>,
+    /// The held blobs that have been asked for while they were not in memory. They take turns, so
+    /// that asking for one cannot keep another on the disk.
+    asked_for: VecDeque<u64>,
     /// When a blob may next be loaded, unless one may be now.
     load_at: Option<Time>,
 }
@@ -155,7 +156,9 @@ impl Archive {
         let is_needed = self.inventory.entries.get(&slot).is_some_and(|it| self.blobs.holds(it))
             && self.cache.blob(slot).is_none();
         if is_needed {
-            self.blobs.asked_for = Some(slot);
+            if !self.blobs.asked_for.contains(&slot) {
+                self.blobs.asked_for.push_back(slot);
+            }
             self.load_blob(env);
         }
         is_needed
@@ -230,7 +233,7 @@ impl Archive {
     /// Loads the blob that is needed most, if it is time. Handovers go before requests, which
     /// anybody can make, and the one that has come least far goes first.
     fn load_blob(&mut self, env: &mut Env) {
-        let Blobs { handovers, asked_for, load_at, .. } = &mut self.blobs;
+        let Blobs { held, handovers, asked_for, load_at, .. } = &mut self.blobs;
         let waiting = || handovers.iter().filter(|handover| handover.has_takers());
         if self.is_loading
             || load_at.is_some()
@@ -240,7 +243,8 @@ impl Archive {
             return;
         }
         let neediest = waiting().min_by_key(|handover| handover.rounds_begun).map(|it| it.slot);
-        let slot = neediest.or(asked_for.take()).filter(|&slot| self.cache.blob(slot).is_none());
+        asked_for.retain(|&it| held.contains_key(&it) && self.cache.blob(it).is_none());
+        let slot = neediest.or_else(|| asked_for.pop_front());
         if let Some(entry) = slot.and_then(|slot| self.inventory.entries.get(&slot)) {
             self.is_loading = true;
             env.use_disk(DiskRequest::LoadBlob(entry.context(env)));

@@ -1,7 +1,7 @@
 //! The few bands that are in memory, ready to be served. Everything here has been checked.
 //!
 //! Invariant: it holds [`CACHED_BANDS`] at most, of which one at most is a whole blob, and a
-//! request for a band never displaces the pinned one.
+//! request for a band never displaces the pinned one or the blob.
 
 use std::sync::Arc;
 
@@ -49,8 +49,9 @@ impl BandCache {
             }
         }
         if self.items.len() >= CACHED_BANDS {
-            let loose = self.items.iter().enumerate().filter(|(_, it)| !it.is_pinned(self.pinned));
-            let (stalest, _) = loose.min_by_key(|(_, it)| it.used_at).expect("only one is pinned");
+            let is_loose = |it: &Item| !it.is_pinned(self.pinned) && !it.is_wider_than_band();
+            let loose = self.items.iter().enumerate().filter(|(_, it)| is_loose(it));
+            let (stalest, _) = loose.min_by_key(|(_, it)| it.used_at).expect("only two stay");
             self.items.remove(stalest);
         }
         self.items.push(Item { axis, custody, used_at: now, pages: None });
