@@ -94,6 +94,11 @@ impl Registry {
         self.builders.get(&slot).copied()
     }
 
+    /// The highest slot that has been announced.
+    pub fn latest_slot(&self) -> Option<u64> {
+        self.builders.keys().next_back().copied()
+    }
+
     /// Whether `number` is a validator in any set, and so has a node that speaks under that number.
     pub fn is_validator(&self, number: Validator) -> bool {
         self.sets.values().any(|set| set.contains(number))

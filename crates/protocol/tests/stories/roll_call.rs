@@ -7,7 +7,7 @@ use bytes::Bytes;
 use larkspur_grid::{LineId, Position};
 use larkspur_protocol::wire::{Message, Poll, Question};
 use larkspur_protocol::{Band, Counters, EventKind, Ground, Input, Machine, Output, Reason, Time};
-use larkspur_protocol::{Header, NOTICE, Op, SLOT, Verdict, Work};
+use larkspur_protocol::{Header, NOTICE, Op, SLOT, SlotInfo, Verdict, Work};
 use larkspur_verdict::{Class, Timetable};
 
 use crate::support::{Fixtures, LINK, Population, TestNet, Who, answer_to, blob, ms};
@@ -48,6 +48,8 @@ struct Stage {
     junk_gaps: Vec<Duration>,
     /// Whether the voter has said "yes" to anybody.
     has_said_yes: bool,
+    /// The latest slot that each peer has been told of.
+    epoch: fn(Who) -> u64,
 }
 
 fn timetable() -> Timetable {
@@ -83,6 +85,7 @@ impl Stage {
             stalled_until: start,
             junk_gaps: Vec::new(),
             has_said_yes: false,
+            epoch: |_| 0,
         }
     }
 
@@ -158,7 +161,7 @@ impl Stage {
         for (_, who, message) in
             self.flying.extract_if(.., |it| it.0.max(self.stalled_until) + waited <= now)
         {
-            let bytes = population.datagram(who, self.voter, 0, &message);
+            let bytes = population.datagram(who, self.voter, (self.epoch)(who), &message);
             self.net
                 .give(self.voter, Input::Datagram { from: population.address(who), bytes, waited });
         }
@@ -642,4 +645,16 @@ fn a_member_says_yes_to_other_nodes_on_a_count_and_never_on_silence() {
     };
     assert!(vouches(|_| Peer::Holds(ms(100))));
     assert!(!vouches(silent_majority));
+}
+
+#[test]
+fn a_victim_that_is_told_of_a_later_slot_too_soon_takes_nothing_from_silence() {
+    // Slot numbers may skip. The honest peers' MACs are then too old for it, and colluders' are not.
+    let mut stage = Stage::new();
+    stage.play(ms(1000), withholding);
+    let (chain, voter) = (&stage.net.population.chain, stage.voter);
+    let next = SlotInfo { start: chain.start_of(1), ..(*chain.slot(2)).clone() };
+    stage.net.give(voter, Input::Slot(next.into()));
+    stage.epoch = |who| if who % 5 < 3 { 2 } else { 0 };
+    assert_eq!(stage.play_out(withholding).reason, Reason::RollCallFailed);
 }

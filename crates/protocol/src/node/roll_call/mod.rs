@@ -162,8 +162,10 @@ impl RollCall {
         }
         let Some(listening) = &mut self.listening else { return };
         // After an upset the witnesses may be speaking to an old address, or at another time. A node
-        // that does not know its own address could move without noticing.
-        if self.upsets != env.upsets() || !env.own_address().given().are_sure() {
+        // that does not know its own address could move without noticing. One that has been told of
+        // a slot two numbers on refuses the MACs of witnesses that have not.
+        let is_ahead = env.registry().latest_slot() > Some(self.info.slot + 1);
+        if self.upsets != env.upsets() || !env.own_address().given().are_sure() || is_ahead {
             listening.ignore_silence();
         }
         if slot.in_committee && matches!(self.as_custodian, Standing::Holds(_)) {
