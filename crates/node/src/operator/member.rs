@@ -48,6 +48,7 @@ pub fn run_node(config: &Config, feed: Option<&dyn ChainFeed>) -> Result<(), Run
     let node = Node::new(NodeSettings {
         retention: Duration::from_secs(config.custody_s.into()),
         silence: config.silence.into(),
+        randomness_lead: Duration::from_secs(config.randomness_lead_s.into()),
         confirm: config.confirm.into(),
         holdable_bytes: config.holdable_bytes,
         ..NodeSettings::default()

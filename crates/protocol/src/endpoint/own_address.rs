@@ -15,7 +15,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 
 use crate::tuning::{HINTED_ROUND_GAP_SLOTS, TELLING_GAP_SLOTS_MAX};
-use crate::{Addresses, SLOT, Share, Time, Validator, ValidatorSet};
+use crate::{Addresses, RETENTION, Share, Time, Validator, ValidatorSet};
 
 /// Where a machine can be reached, and who knows it.
 #[derive(Debug)]
@@ -86,7 +86,7 @@ impl OwnAddress {
     }
 
     /// Whether `peer`, which is validated, has reached this machine where it now is since `by` at
-    /// the latest. That must be within the last two slots.
+    /// the latest. That must be within the last hour.
     pub(super) fn was_told(&self, peer: Validator, by: Time) -> bool {
         !self.is_untold(peer) && self.told_at.get(&peer).is_none_or(|&at| at <= by)
     }
@@ -173,7 +173,7 @@ impl OwnAddress {
         now: Time,
         is_named: impl Fn(Validator) -> bool,
     ) -> Vec<Validator> {
-        self.told_at.retain(|_, at| now.since(*at) < 2 * SLOT);
+        self.told_at.retain(|_, at| now.since(*at) < RETENTION);
         self.told_at.shrink_to_fit();
         self.reports.retain(|&peer, _| is_named(peer));
         self.slots_since_round = self.slots_since_round.saturating_add(1);

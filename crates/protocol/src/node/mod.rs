@@ -82,7 +82,13 @@ impl Node {
         }
         let slot = self.guard.as_ref()?.next_slot();
         let validators = env.registry().set_from(slot)?;
-        Some(Readiness::new(env, self.settings, (slot, validators), now, true))
+        Some(Readiness::new(
+            env,
+            self.settings,
+            (slot, validators),
+            now - self.settings.randomness_lead,
+            true,
+        ))
     }
 
     fn joined(&mut self, env: &mut Env, announced: &[Arc<SlotInfo>]) {
@@ -96,7 +102,7 @@ impl Node {
     fn announced(&mut self, env: &mut Env, info: Arc<SlotInfo>) {
         let Some(guard) = &mut self.guard else { return };
         let may_decide = guard.admit(env.now(), &info);
-        let knew_by = Start::new(info.start.into(), env.now().into()).randomness_out().into();
+        let knew_by = self.settings.randomness_out(Start::new(info.start.into(), env.now().into()));
         let readiness =
             Readiness::new(env, self.settings, (info.slot, &info.validators), knew_by, may_decide);
         if self.latest.as_ref().is_none_or(|(latest, _)| latest.start < info.start) {

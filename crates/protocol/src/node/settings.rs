@@ -5,7 +5,9 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use larkspur_grid::{Line, LineId, Manifest};
-use larkspur_verdict::Silence;
+use larkspur_verdict::{Silence, Start};
+
+use crate::Time;
 
 use crate::tuning::blobs::HOLD_LINK_TIME;
 use crate::{LinkRates, RETENTION, Seeding, capacity};
@@ -49,6 +51,9 @@ pub struct NodeSettings {
     pub retention: Duration,
     /// Whether it may say "available" on the ground of silence.
     pub silence: Silence,
+    /// How long before a slot's announcement is due anybody can know its randomness. Silence goes
+    /// only by the peers that were known before then. It is at most half of [`RETENTION`].
+    pub randomness_lead: Duration,
     /// In which slots it fetches the whole blob after its verdict.
     pub confirm: Confirm,
     /// The longest blob that it tries to hold before the deadline. By default that follows from its
@@ -65,6 +70,11 @@ pub struct NodeSettings {
 }
 
 impl NodeSettings {
+    /// The earliest time at which anybody can have known the randomness of a slot with this `start`.
+    pub(super) fn randomness_out(&self, start: Start) -> Time {
+        Time::from(start.randomness_out()) - self.randomness_lead
+    }
+
     /// The time that the blob of `manifest` takes on `link`, if it is short enough to be held
     /// before the deadline.
     pub(super) fn time_to_hold(&self, link: LinkRates, manifest: &Manifest) -> Option<Duration> {
@@ -101,6 +111,7 @@ impl Default for NodeSettings {
         Self {
             retention: RETENTION,
             silence: Silence::default(),
+            randomness_lead: Duration::ZERO,
             confirm: Confirm::default(),
             holdable_bytes: None,
             seeding: Seeding::Auto,

@@ -79,7 +79,7 @@ impl LiveSlot {
         Self {
             spread: Spread::new(env, &slot, settings.column_check()),
             sample_server: SampleServer::default(),
-            roll_call: RollCall::new(env, &slot, settings.silence),
+            roll_call: RollCall::new(env, &slot, &settings),
             decider: Some(Decider::new(&slot, settings, margin)),
             is_holdable: false,
             out_at: slot.info.start + OUT_AT_LATEST,

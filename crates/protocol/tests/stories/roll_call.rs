@@ -7,6 +7,7 @@ use bytes::Bytes;
 use larkspur_grid::{LineId, Position};
 use larkspur_protocol::wire::{Message, Poll, Question};
 use larkspur_protocol::{Band, Counters, EventKind, Ground, Input, Machine, Output, Reason, Time};
+use larkspur_protocol::{Endpoint, Node, NodeSettings};
 use larkspur_protocol::{Header, NOTICE, Op, SLOT, SlotInfo, Verdict, Work};
 use larkspur_verdict::{Class, Timetable};
 
@@ -657,4 +658,22 @@ fn a_victim_that_is_told_of_a_later_slot_too_soon_takes_nothing_from_silence() {
     stage.net.give(voter, Input::Slot(next.into()));
     stage.epoch = |who| if who % 5 < 3 { 2 } else { 0 };
     assert_eq!(stage.play_out(withholding).reason, Reason::RollCallFailed);
+}
+
+#[test]
+fn a_victim_does_not_count_on_witnesses_that_it_met_after_an_earlier_randomness() {
+    let passes = |randomness_lead| {
+        let restart = |net: &mut TestNet| {
+            let (voter, set) =
+                (net.population.committee(0)[0], net.population.chain.sets[0].clone());
+            let setup = net.population.setup(voter, |who| who % 5 < 3);
+            let settings =
+                NodeSettings { randomness_lead, holdable_bytes: Some(0), ..<_>::default() };
+            net.start(voter, Endpoint::new(setup, Node::new(settings)));
+            net.give(voter, Input::Validators(set));
+        };
+        meeting_the_honest(restart, |net| net.begin(0)).play_out(only_colluders).is_available()
+    };
+    assert!(passes(ms(0)));
+    assert!(!passes(ms(4000)));
 }

@@ -57,6 +57,9 @@ pub struct Config {
     /// Whether a node may say "available" because few peers have said "not yet".
     #[serde(default)]
     pub silence: Silence,
+    /// For how many seconds before a slot's announcement is due anybody can know its randomness.
+    #[serde(default = "default_randomness_lead_s")]
+    pub randomness_lead_s: u32,
     /// In which slots a node fetches the whole blob after its verdict, without being asked.
     #[serde(default)]
     pub confirm: Confirm,
@@ -97,6 +100,11 @@ fn default_data_dir() -> PathBuf {
     "data".into()
 }
 
+/// Enough for a chain that takes a slot's randomness from the block of the slot before.
+fn default_randomness_lead_s() -> u32 {
+    4
+}
+
 fn default_custody_s() -> u32 {
     RETENTION.as_secs() as u32
 }
@@ -119,6 +127,7 @@ impl Config {
             custody_s: default_custody_s(),
             on_denial: None,
             silence: Silence::default(),
+            randomness_lead_s: default_randomness_lead_s(),
             confirm: Confirm::default(),
             holdable_bytes: None,
             seeding: Seeding::default(),
@@ -187,6 +196,7 @@ impl Config {
         let samples_max = net.side.get().pow(2) as u32 / 2;
         let rules = [
             (self.on_denial.is_none(), "on_denial", ON_DENIAL_ADVICE),
+            (self.randomness_lead_s <= 1800, "randomness_lead_s", "must be at most 1800"),
             (is_rate(link.up_mbit), "link.up_mbit", rate),
             (is_rate(link.down_mbit), "link.down_mbit", rate),
             (is_rate(gateway.read_mbit), "gateway.read_mbit", rate),

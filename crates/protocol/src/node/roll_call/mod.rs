@@ -26,6 +26,7 @@ use larkspur_verdict::{
 use self::listening::Listening;
 use self::speaking::{Answers, Speaker, Vouched};
 use super::context::{Addressed, SlotContext};
+use super::settings::NodeSettings;
 use crate::wire::Poll;
 use crate::{
     DEADLINE, Dropped, Env, EventKind, GRACE_PERIOD, Ground, Header, Heard, Network, SlotInfo,
@@ -91,16 +92,16 @@ pub(super) struct RollCall {
 
 impl RollCall {
     /// The roll call of a slot that is being announced now.
-    pub fn new(env: &Env, slot: &SlotContext, silence: Silence) -> Self {
+    pub fn new(env: &Env, slot: &SlotContext, settings: &NodeSettings) -> Self {
         let (info, is_needed) = (&slot.info, Premises::has_roll_call(slot.context.bands));
         let start = Start::new(info.start.into(), env.now().into());
         let speaker = |class| Speaker::new(class, info, start);
         Self {
             info: info.clone(),
             start,
-            silence,
+            silence: settings.silence,
             known: is_needed.then(|| {
-                env.settled_peers(&info.validators, start.randomness_out().into()).collect()
+                env.settled_peers(&info.validators, settings.randomness_out(start)).collect()
             }),
             upsets: env.upsets(),
             listening: None,
