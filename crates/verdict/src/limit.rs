@@ -9,7 +9,8 @@
 //! 3. While the link is seen to work, each "not yet" that is due unasked in a window arrives in it
 //!    with a chance of [`HEARD_MIN`]. Loss, and a delay that grows, both count against that.
 //! 4. A poll that is seen to leave draws its answer within [`ROUND_TRIP_MAX`](crate::ROUND_TRIP_MAX)
-//!    of leaving with a chance of [`DRAWN_MIN`], or else that witness sees that its downlink is full.
+//!    of leaving with a chance of [`DRAWN_MIN`], or else that witness sees that its downlink is full. Apart from
+//!    stalls of the listener's uplink, round trips change once at most in a window and just before it.
 //! 5. The adversary does not choose which of those datagrams are lost, and does not see them.
 //!
 //! Invariant: a window that the link was seen to work for less of never has a higher limit.

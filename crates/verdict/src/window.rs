@@ -173,11 +173,10 @@ impl Window {
     /// How well the listener could hear in the latest window, if one is whole.
     pub fn exposure(&self) -> Option<Exposure> {
         let window = self.latest.checked_sub(TICKS)?..self.latest;
-        let working = self.working(window.clone());
         Some(Exposure {
-            working: working.iter().sum::<f64>() / TICKS as f64,
+            working: self.working(window.clone()).iter().sum::<f64>() / TICKS as f64,
             is_spoken: self.start_of(window.start) >= self.unasked_from,
-            drawing: self.drawing(window.clone(), &working).min(self.drawing_despite_a_gap(window)),
+            drawing: self.drawing(window),
         })
     }
 
@@ -203,40 +202,32 @@ impl Window {
         shares
     }
 
-    /// How many polls were seen to leave, and would have had their answers while the link worked in
-    /// `window`. An honest witness may be at any distance, so this is for the worst round trip.
-    fn drawing(&self, window: Range<usize>, working: &[f64]) -> f64 {
-        let left = |tick: Option<usize>| match tick.map(|tick| self.ticks[tick]) {
-            Some(Tick { polls, left_by: Some(_), .. }) => f64::from(polls),
-            _ => 0.0,
-        };
-        let drawing = |round_trip: usize| -> f64 {
-            let ticks = window.clone().zip(working);
-            ticks.map(|(tick, share)| share * left(tick.checked_sub(round_trip))).sum()
-        };
-        (0..=self.round_trip_max()).map(drawing).fold(f64::INFINITY, f64::min)
-    }
-
-    /// The same number, if round trips are not steady. After a stall of the uplink or a longer path,
-    /// colluders next door show that polls have left a whole round trip before honest answers come.
-    /// So of `window` and the round trip before it, this leaves out the best round trip's worth.
-    fn drawing_despite_a_gap(&self, window: Range<usize>) -> f64 {
-        let span = window.start.saturating_sub(self.round_trip_max())..window.end;
-        let (working, mut drawing) = (self.working(span.clone()), vec![0.0; span.len()]);
-        for tick in &self.ticks {
-            if let Some(left_by) = tick.left_by.filter(|it| span.contains(it)) {
-                drawing[left_by - span.start] +=
-                    working[left_by - span.start] * f64::from(tick.polls);
+    /// How many polls would have had their answers while the link worked, in `window` or in the round
+    /// trip before it.
+    ///
+    /// Only polls that were seen to leave count. Each left when it was sent, or else a stalled uplink
+    /// held it until just before a colluder next door answered, so it counts for the worse of the two.
+    /// Honest witnesses may be at any distance, and their paths may grow at any moment to the slowest
+    /// round trip. This is for the worst such case, which on a sound link leaves a window's worth.
+    fn drawing(&self, window: Range<usize>) -> f64 {
+        let slowest = ROUND_TRIP_MAX.div_duration_f64(self.tick).ceil() as usize;
+        let span = window.start.saturating_sub(slowest)..window.end;
+        let working = [vec![0.0; span.start], self.working(span.clone())].concat();
+        let drawing = |round_trip: usize| {
+            // The sum so far if the round trip has not grown, and the least sum if it may have.
+            let (mut steady, mut least) = (0.0, 0.0);
+            for sent in span.start.saturating_sub(slowest)..span.end {
+                let Tick { polls, left_by: Some(left_by), .. } = self.ticks[sent] else { continue };
+                let heard = |after: usize| {
+                    let working = |left: usize| working.get(left + after).copied().unwrap_or(0.0);
+                    f64::from(polls) * working(sent).min(working(left_by))
+                };
+                steady += heard(round_trip);
+                least = f64::min(steady, least + heard(slowest));
             }
-        }
-        let sum = |ticks: &[f64]| ticks.iter().sum::<f64>();
-        let gap = drawing.windows(self.round_trip_max()).map(sum).fold(0.0, f64::max);
-        (sum(&drawing) - gap).max(0.0)
-    }
-
-    /// The slowest round trip, in ticks.
-    fn round_trip_max(&self) -> usize {
-        ROUND_TRIP_MAX.div_duration_f64(self.tick).ceil() as usize
+            least
+        };
+        (0..=slowest).map(drawing).fold(f64::INFINITY, f64::min)
     }
 
     fn noes_since(&self, from: Moment) -> u32 {

@@ -99,7 +99,6 @@ fn junk_takes_the_first_answers_and_a_detour_holds_up_the_next() {
 }
 
 #[test]
-#[ignore = "it fails: an open break, which journal/testing-the-verdict.md describes"]
 fn junk_takes_the_first_answers_and_a_stall_holds_up_the_next() {
     let (up, down) = (vec![Trouble::Stall(140.0..365.0)], vec![Trouble::Full(115.0..405.0)]);
     let link = Link { up, down, round_trips: 160.0..170.0, ..Link::SOUND };

@@ -75,7 +75,6 @@ fn a_withheld_blob_never_passes() {
 }
 
 #[test]
-#[ignore = "it fails: an open break, which journal/testing-the-verdict.md describes"]
 fn a_withheld_blob_never_passes_where_silence_is_weakest() {
     assert_none_passes(World::draw_aimed);
 }
