@@ -91,7 +91,8 @@ pub fn node_record(input: &[u8]) {
         record::contacts(&record).for_each(drop);
     }
     for contact in signed_record(input).iter().flat_map(record::contacts) {
-        assert_eq!((&contact.validator.0.to_be_bytes()[..], input.len()), (&input[..4], 6));
+        assert_eq!(contact.validator.0.to_be_bytes(), input[..4]);
+        assert!(matches!(input.len(), 6 | 8), "an entry has one port or two");
     }
 }
 

@@ -52,7 +52,7 @@ pub(super) fn sign(
 pub fn contacts(record: &Enr) -> impl Iterator<Item = Contact> + use<> {
     let entry: Bytes = record.get_decodable(ENTRY).and_then(Result::ok).unwrap_or_default();
     let contact = |ip: Option<IpAddr>, port: fn(&[[u8; 2]]) -> Option<&[u8; 2]>| {
-        let (number, ports) = entry.split_first_chunk()?;
+        let (number, ports) = entry.split_first_chunk().filter(|it| matches!(it.1.len(), 2 | 4))?;
         let address = SocketAddr::new(ip?, u16::from_be_bytes(*port(ports.as_chunks().0)?));
         Some(Contact { validator: Validator(u32::from_be_bytes(*number)), address })
     };
