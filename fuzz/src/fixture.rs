@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, LazyLock};
 
 use larkspur_grid::{Column, Grid, Hash, Position, Row, extend};
-use larkspur_protocol::{Keys, PublicKey, Signature};
+use larkspur_protocol::{Keys, PublicKey, Share, Signature};
 
 use crate::support::{Fixtures, Population, blob};
 
@@ -27,7 +27,12 @@ pub fn honest() -> &'static Fixtures {
 
 pub fn population() -> Population {
     let address = |who| SocketAddr::from(([10, 0, 0, 1], 1000 + who as u16));
-    Population::with((0..=NODES).map(address).collect(), |seed| Arc::new(QuickKeys(seed)))
+    let addresses = (0..=NODES).map(address).collect();
+    let mut population = Population::with(addresses, |seed| Arc::new(QuickKeys(seed)));
+    // If nobody could collude, one "yes" from each of two bands would rightly pass a count.
+    population.network.colluders_max = Share::from_thousandths(380).expect("a share");
+    population.chain.network = population.network;
+    population
 }
 
 fn forged(population: &Population, slot: u64) -> Fixtures {

@@ -73,10 +73,7 @@ fn check_available(play: &Play, verdict: &Verdict) {
     assert!(drawn.iter().all(|position| verified.contains(position)), "a sample is missing");
 
     let yeses: Vec<_> = play.peers.yeses.iter().filter(|(slot, _)| *slot == verdict.slot).collect();
-    // This network assumes no colluders, so a node outside the committee may take two members' word.
-    let committee = play.net.population.committee(verdict.slot);
-    let from_members = yeses.iter().filter(|(_, who)| committee.contains(who)).count();
-    let is_enough = yeses.len() >= NODES / 4 || (!committee.contains(&NODE) && from_members >= 2);
+    let is_enough = yeses.len() > NODES * 2 / 5;
     assert!(verdict.ground() == Some(Ground::Held) || is_enough, "only {yeses:?} said yes");
 }
 
