@@ -11,6 +11,7 @@ use larkspur_lab::scenario::{Overrides, Scenario};
 use larkspur_lab::sim::{self, Finished, Options, Progress};
 use larkspur_lab::swarm;
 use larkspur_lab::world::World;
+use larkspur_protocol::{Confirm, NodeSettings};
 use rayon::prelude::*;
 
 /// The same as under `larkspur sim`, for its speed.
@@ -65,11 +66,14 @@ fn small(text: &str) -> Scenario {
 }
 
 fn simulate_until(scenario: Scenario, threads: usize, stops: fn(Progress) -> bool) -> Outcome {
+    simulate_with(scenario, &Options { threads, ..Options::default() }, stops)
+}
+
+fn simulate_with(scenario: Scenario, options: &Options, stops: fn(Progress) -> bool) -> Outcome {
     let (population, folder) =
         (Population::new(scenario, World::built_in()), tempfile::tempdir().unwrap());
-    let options = Options { threads, ..Options::default() };
     let progress = |at| if stops(at) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
-    let finished = sim::run(population.unwrap(), &options, folder.path(), progress).unwrap();
+    let finished = sim::run(population.unwrap(), options, folder.path(), progress).unwrap();
     let run = Run::open(&[folder.path()]).unwrap();
     let judgement = judge(&run, &Scope::default(), None, |_| {}).unwrap();
     Outcome { finished, judgement, run, _folder: folder }
@@ -133,7 +137,10 @@ fn everybody_is_on_time_afterwards(slot: u64, text: &str) {
 #[test]
 fn the_deadline_holds_at_full_scale_against_liars() {
     let scenario = public("hostile-liar", Overrides { slots: Some(1), ..Overrides::default() });
-    let outcome = simulate_until(scenario, 0, |_| false).passed();
+    // Members that confirm would fetch far more than the rows, whose cost is bounded here.
+    let settings = NodeSettings { confirm: Confirm::Never, ..NodeSettings::default() };
+    let options = Options { threads: 0, settings, ..Options::default() };
+    let outcome = simulate_with(scenario, &options, |_| false).passed();
     assert!(outcome.cases(Check::Audit) > 3500);
     assert!(outcome.custody_bytes()[0] < 500_000, "{:?}", outcome.custody_bytes());
 }
