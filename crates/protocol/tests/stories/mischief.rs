@@ -3,7 +3,7 @@
 
 use larkspur_grid::{Axis, Grid, Side};
 use larkspur_protocol::wire::{Datagram, Hop, Message};
-use larkspur_protocol::{Reason, SLOT};
+use larkspur_protocol::{Endpoint, Ground, Node, NodeSettings, Reason, SLOT};
 
 use crate::support::{Fixtures, Population, TestNet, blob, ms};
 
@@ -54,10 +54,20 @@ fn run_with_rogues(net: &mut TestNet, seed: u64, is_rogue: impl Fn(usize) -> boo
 fn damaged_copies_from_most_validators_cost_no_verdict_and_no_line() {
     for (shape, seed) in SHAPES.into_iter().zip(0..) {
         let mut net = network(shape);
+        // A node that held the whole blob would pass even if the copies broke its roll call.
+        let has_roll_call = net.population.context(0).bands > 2;
+        if has_roll_call {
+            for who in 0..NODES {
+                let settings = NodeSettings { holdable_bytes: Some(0), ..NodeSettings::default() };
+                let setup = net.population.setup(who, |_| true);
+                net.start(who, Endpoint::new(setup, Node::new(settings)));
+            }
+        }
         run_with_rogues(&mut net, seed, |who| who < 14);
         for who in 14..NODES {
             let reason = net.verdict(who, 0).map(|it| it.reason);
-            assert!(matches!(reason, Some(Reason::Available(_))), "{shape:?}");
+            let Some(Reason::Available(ground)) = reason else { panic!("{shape:?}: {reason:?}") };
+            assert_eq!(ground == Ground::Held, !has_roll_call, "{shape:?}: {ground:?}");
             let has = |axis| net.hosts[who].disk.bands.contains_key(&(0, axis));
             assert!(has(Axis::Column) && has(Axis::Row), "{shape:?}");
         }

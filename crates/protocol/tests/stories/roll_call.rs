@@ -484,17 +484,21 @@ fn a_holder_is_quiet_until_it_is_flooded_and_then_shows_its_header_unasked() {
     let (fixtures, band) =
         (Fixtures::new(&net.population, 0, &blob(0)), net.population.column_band(custodian, 0));
     fixtures.manifest().chain(fixtures.columns(band)).for_each(|it| net.say(NODES, custodian, it));
-    let heard = |net: &mut TestNet| {
-        net.run_for(ms(1000));
+    let heard = |net: &mut TestNet, span| {
+        net.run_for(span);
         let is_unasked =
             |it: &Message| matches!(it, Message::NotYet { .. } | Message::Header { .. });
         net.mail(member).into_iter().find(is_unasked)
     };
-    assert_eq!(heard(&mut net), None);
-    net.give(custodian, Input::Overrun);
+    assert_eq!(heard(&mut net, ms(1000)), None);
     let shown = Some(Message::Header { slot: 0, header: Box::new(fixtures.header) });
-    // Once a window has gone by with a clear link, polls reach it again.
-    assert_eq!([heard(&mut net), heard(&mut net)], [shown, None]);
+    for overrun in 0..3 {
+        net.give(custodian, Input::Overrun);
+        assert_eq!(heard(&mut net, ms(600)), shown, "after overrun {overrun}");
+    }
+    // Once a window has gone by with a clear link, polls reach it again. The slot is not over yet.
+    assert_eq!(heard(&mut net, ms(1000)), None);
+    assert!(net.now < net.population.chain.slot(0).deadline());
 }
 
 #[test]
