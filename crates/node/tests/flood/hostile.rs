@@ -94,8 +94,8 @@ impl Hostile {
         let about = if self.rng.random() { slot } else { self.rng.random::<u32>().into() };
         let message = match self.rng.random_range(0..7) {
             0 => {
-                let discard = std::net::SocketAddr::from(([127, 0, 0, 1], 9));
-                Hello { cookie: Cookie(self.rng.random()), ..Hello::new(discard, discard) }.into()
+                let [from, to] = [TRAITOR, VICTIM].map(|who| self.population.address(who));
+                Hello { cookie: Cookie(self.rng.random()), ..Hello::new(from, to) }.into()
             }
             1 => Message::Greet { slot: about },
             2 => Message::Mates { slot: about, known: vec![self.anybody()] },

@@ -12,7 +12,8 @@ mod victim;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 
-use larkspur_protocol::wire::Message;
+use bytes::Bytes;
+use larkspur_protocol::wire::{Cookie, Datagram, Message};
 use larkspur_protocol::{Ground, Input, Reason, SecretKey, Time};
 
 use self::hostile::Hostile;
@@ -35,6 +36,8 @@ struct Siege {
     hostile: Hostile,
     /// One for each validator. The victim's own is unused.
     sockets: Vec<UdpSocket>,
+    /// How many of the traitor's hellos the victim has answered.
+    hellos_answered: usize,
 }
 
 impl Siege {
@@ -46,7 +49,13 @@ impl Siege {
         let mut net = TestNet::new(population(addresses));
         (TRAITOR + 1..NODES).for_each(|who| net.start_node(who, |_| true));
         net.start_builder();
-        Self { hostile: Hostile::new(net.population.clone()), net, victim, sockets }
+        Self {
+            hostile: Hostile::new(net.population.clone()),
+            net,
+            victim,
+            sockets,
+            hellos_answered: 0,
+        }
     }
 
     fn play(&mut self, slot: u64, is_published: bool) {
@@ -84,7 +93,14 @@ impl Siege {
         let mut buffer = [0; 1500];
         for (who, socket) in self.sockets.iter().enumerate() {
             while let Ok((length, from)) = socket.recv_from(&mut buffer) {
-                self.net.deliver(from, who, buffer[..length].to_vec().into());
+                let bytes = Bytes::copy_from_slice(&buffer[..length]);
+                if who == TRAITOR
+                    && let Ok(Datagram::FromPeer(datagram)) = Datagram::decode(bytes.clone())
+                    && let Message::Hello(hello) = datagram.message
+                {
+                    self.hellos_answered += usize::from(hello.echo != Cookie::default());
+                }
+                self.net.deliver(from, who, bytes);
             }
         }
     }
@@ -116,6 +132,7 @@ fn a_million_hostile_datagrams_leave_memory_flat_and_verdicts_right() {
     let verdicts = siege.victim.stop();
     println!("{sent} hostile datagrams; {warm_kib} KiB after one slot, {end_kib} KiB after four");
     assert!(sent >= 1_000_000);
+    assert!(siege.hellos_answered > 0, "the traitor's hellos were dropped unread");
     assert!(end_kib < warm_kib + GROWTH_KIB_MAX, "grew from {warm_kib} to {end_kib} KiB");
 
     let header = |slot| Some(Fixtures::new(&siege.net.population, slot, &blob(0)).id);

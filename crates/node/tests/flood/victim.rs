@@ -75,7 +75,11 @@ impl Victim {
 fn process() {
     let Ok(addresses) = std::env::var(ADDRESSES) else { return };
     let mut addresses = addresses.split(' ').map(|address| address.parse().unwrap());
-    let (ticker, population) = (addresses.next().unwrap(), population(addresses.collect()));
+    let (ticker, mut addresses) = (addresses.next().unwrap(), Vec::from_iter(addresses));
+    // A node drops a hello unread unless it is for the address that the node takes for its own.
+    let udp = Udp::bind(([127, 0, 0, 1], 0).into()).unwrap();
+    addresses[VICTIM] = udp.address().unwrap();
+    let population = population(addresses);
     let mut setup = population.setup(VICTIM, |who| who != TRAITOR);
     // The flood is meant to get in. A node whose link is drowned refuses to say "available".
     setup.link.down_bits_per_s = 1_000_000_000;
@@ -92,7 +96,6 @@ fn process() {
         _ = io::stdin().read(&mut [0]);
         handle.stop();
     });
-    let udp = Udp::bind(([127, 0, 0, 1], 0).into()).unwrap();
     let mut transport =
         Ticked { udp, ticker, chain: population.chain, now: Time(0), owes_ack: true };
     runtime.run(&mut node, &mut transport, &mut ()).unwrap();
