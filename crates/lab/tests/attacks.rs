@@ -71,6 +71,20 @@ fn a_congested_host_does_not_let_a_victim_be_fooled() {
     assert_eq!(run(&scenario, NodeSettings::default()).summary.false_available, 0);
 }
 
+/// So small a grid hardly shows these attacks, which `./bench` runs at full scale. This keeps their
+/// faults and their checks working.
+#[test]
+fn faults_of_the_link_fool_nobody_but_those_who_trust_silence_behind_a_closed_port() {
+    let closed_port = public("closed-port", 32, None);
+    passes_with(&closed_port, NodeSettings { silence: Silence::Trust, ..Default::default() });
+    let wary = NodeSettings { silence: Silence::Ignore, ..Default::default() };
+    let summary = passes_with(&closed_port, wary).summary;
+    assert_eq!((summary.false_available, summary.victims_fooled), (0, 0));
+    for name in ["stalled-link", "detour", "drained-queue", "small-junk"] {
+        assert_eq!(passes(&public(name, 32, None)).summary.false_available, 0, "{name}");
+    }
+}
+
 /// One test for each scenario, so that they run side by side and fail by name.
 macro_rules! each {
     ($check:expr; $($test:ident: $name:literal at $grid:literal,)*) => {$(
