@@ -85,6 +85,17 @@ run has gained checks, and excuses a fooled node only where a scenario asks for 
 | `a_holder_is_quiet_until_it_is_flooded_...` | 9077492 | A holder speaks for one window after a full link. | Rightly changed, but **it no longer shows that a lasting flood keeps a holder speaking.** Give an overrun in each of three seconds, and require the header in each. |
 | `colluders_can_fool_a_few_who_download_...`, `attack-download` | 1a6213c | `on_denial` is gone. | Obsolete, but **no test runs its successor,** `closed-port`, nor `stalled-link`, `detour`, `drained-queue` or `small-junk`. Only `./bench` does. Add them to `attacks.rs`. |
 
+**All of these have since been restored, and each passed at its first run.**
+
+- `crates/verdict/tests/extremes.rs` has the 2,000 premises, the views and shares in which nothing passes, and the 200 sizes.
+  The trial of the emptiest bands draws 4,000 again (5c24864).
+- The flood's hellos go to the victim's real address and name the traitor's own. The test now fails if none is answered.
+- A member and another mate are each held to their cap. With four bands nobody may hold the blob, and `Held` is refused.
+- A holder gets three overruns and must show its header after each. They are 600 ms apart and not a second, so that the quiet
+  after them is also seen before the deadline.
+- `attacks.rs` runs the five faults of the link at grid 32, `closed-port` under both settings of `silence`. So small a grid
+  [hardly shows them](link-faults.md), so the evidence against them is still `./bench` at full scale.
+
 ### Looser, because the design changed
 
 | Test | Commit | Why it changed | Verdict |
