@@ -74,6 +74,7 @@ On the built-in world. "Datagrams" are those of an honest node by the deadline.
 | `hostile-liar` | 2,743 | 100%, 3,608 | 6,149 |
 | `hostile-boycott` | 2,758 | 100%, 3,691 | 7,178 |
 | `hostile-flood`, *scaled down* to grid 128, measured world | 2,737 | 100%, 3,577 | 9,281 |
+| Liars among 4,200 validators, measured world | 3,116 | 100%, 3,268 | 9,536 |
 | `mid-5000` | 2,952 | 100%, 3,079 | 8,682 |
 | `mid-7500` | 3,009 | 100%, 3,148 | 8,091 |
 | `drowned-bands` | 3,019 | 99.94%, 3,772 | 6,932 |
