@@ -15,7 +15,7 @@ int fdatasync(int file) { usleep(300000); return syscall(SYS_fdatasync, file); }
 subprocess.run(["cc", "-shared", "-fPIC", "-o", "slow.so", "slow.c"], cwd=folder, check=True)
 os.environ["LD_PRELOAD"] = str(folder / "slow.so")
 
-fleet = Fleet()
+fleet = Fleet(meet_first=True)
 fleet.builder.kill()
 check(fleet.slots_run == 0, "the builder is gone before the nodes have seen how slow their disks are")
 fleet.wait_slots()

@@ -99,9 +99,11 @@ class Fleet:
     """A builder and `size` nodes, of which the first `gateways` are gateways.
 
     All are ready, unless the validator set also has so many `absent` members, who never start.
+    The first slot may be announced before they have found each other, and is then over by the time
+    that they are ready. With `meet_first` the chain waits for them.
     """
 
-    def __init__(self, size=24, gateways=1, custody_s=3600, absent=0):
+    def __init__(self, size=24, gateways=1, custody_s=3600, absent=0, meet_first=False):
         self.builder = Member("builder", by_hand.configure("builder", size, size, up_mbit=100), "builder")
         self.builder.start()
         boot, names = about(self.builder.port)["record"], [f"node{number}" for number in range(size)]
@@ -114,10 +116,15 @@ class Fleet:
         running = [node.api for node in self.nodes]
         self.chain = FaultyChain(self.builder.api, running, running + [Absent(size + 1 + n) for n in range(absent)])
         self.slots_run = 0
+        if meet_first:
+            self._wait_until_met()
         threading.Thread(target=self._run_chain, daemon=True).start()
         if not absent:
             self.wait_until_ready(self.nodes)
-        wait_for("all know each other", lambda: all(it.metric("peers") >= size - 1 for it in self.nodes))
+        self._wait_until_met()
+
+    def _wait_until_met(self):
+        wait_for("all know each other", lambda: all(it.metric("peers") >= len(self.nodes) - 1 for it in self.nodes))
 
     def _run_chain(self):
         try:
