@@ -1,12 +1,13 @@
 //! The only holder of a blob, among strangers who ask it for other things.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
-use larkspur_grid::{Axis, LineId};
+use larkspur_grid::{Axis, LineId, Side};
 use larkspur_protocol::wire::{Cookie, Datagram, Fetch, Message};
-use larkspur_protocol::{Band, Custody};
+use larkspur_protocol::{Band, Custody, Input};
 
-use crate::support::{Fixtures, Population, TestNet, Who, blob, ms};
+use crate::support::{Fixtures, Population, TestNet, Who, answer_to, blob, ms};
 
 const NODES: usize = 320;
 const NODE: Who = 0;
@@ -102,4 +103,53 @@ fn strangers_cannot_shut_a_reader_out_of_a_held_blob() {
         answered(40, |net, turn| Some(fetch(turn % 6, net.population.column_band(NODE, turn % 6))));
     println!("answered: alone {alone:?}, other blobs {blobs:?}, other bands {bands:?}");
     assert!(blobs.0 > blobs.1 / 10 && bands.0 > bands.1 / 10);
+}
+
+/// Of the 128 bands of a full-size slot, how many the only holder offers to an honest custodian
+/// before its first pause. It knows every colluder, and so many in twenty of the other validators.
+fn bands_offered_to_the_honest(known_in_twenty: usize) -> usize {
+    let mut population = Population::new(4000);
+    population.network.side = Side::new(512).unwrap();
+    population.chain.network = population.network;
+    let mut net = TestNet::new(population);
+    let fixtures = Fixtures::new(&net.population, 0, &blob(0));
+    let half = (0..256).map(|it| LineId::new(Axis::Column, it));
+    let (colludes, is_down) = (|who| who % 5 >= 2, |who| who / 100 % 8 == 0);
+    net.hosts[NODE].disk.blobs.insert(0, custody(&fixtures, half));
+    net.run_until(net.population.chain.start_of(0) + ms(3000));
+    net.start_node(NODE, |who| colludes(who) || who / 5 % 20 < known_in_twenty);
+    net.run_for(ms(25_000));
+    let offers = net.sent.iter().filter(|it| matches!(it.message(), Some(Message::Offer { .. })));
+    let takers = offers.filter_map(|it| net.population.at(it.to));
+    let honest = takers.filter(|&who| !colludes(who) && !is_down(who));
+    honest.map(|who| net.population.column_band(who, 0)).collect::<BTreeSet<_>>().len()
+}
+
+#[test]
+fn a_holder_that_knows_few_of_the_honest_offers_them_half_of_the_bands_all_the_same() {
+    let bands = [20, 15, 7, 5, 2].map(bands_offered_to_the_honest);
+    println!("bands offered to an honest custodian: {bands:?}");
+    assert!(bands.iter().all(|&it| it >= 64));
+}
+
+#[test]
+fn a_holder_that_restarts_hands_its_blob_on_to_peers_that_it_finds_afterwards() {
+    let mut net = TestNet::new(Population::new(NODES));
+    let fixtures = Fixtures::new(&net.population, 0, &blob(0));
+    let half =
+        (0..net.population.network.side.half() as u16).map(|it| LineId::new(Axis::Column, it));
+    net.hosts[NODE].disk.blobs.insert(0, custody(&fixtures, half));
+    net.run_until(net.population.chain.start_of(0) + ms(4500));
+    net.start_node(NODE, |_| false);
+    net.run_for(ms(100));
+    for who in 1..NODES {
+        net.give(NODE, Input::Peer(net.population.contacts[who]));
+        net.run_for(ms(1));
+        for message in net.mail(who) {
+            let Message::Hello(hello) = message else { continue };
+            net.say(who, NODE, answer_to(&hello).into());
+        }
+    }
+    net.run_for(ms(300_000));
+    assert!(net.sent.iter().any(|it| matches!(it.message(), Some(Message::Offer { .. }))));
 }

@@ -13,18 +13,20 @@
 //! was offered.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_grid::{Axis, Manifest, page_count, pages_needed};
 use rand::seq::SliceRandom;
 
 use crate::archive::serve::BandCache;
+use crate::roll_call::premises;
 use crate::tuning::blobs::{
     HANDOVER_DELAY, HANDOVER_FAILURE_BITS, HANDOVER_PAUSES, HANDOVER_SPAN, HANDOVER_SPARE_SHARE,
     ROUND_GAP,
 };
 use crate::wire::{Cells, Message};
-use crate::{Band, Custody, Dropped, Env, HeaderId, SlotInfo, Time, Validator, capacity};
+use crate::{Band, Custody, Dropped, Env, HeaderId, SlotInfo, Time, Validator, ValidatorSet};
 
 /// One held blob, on its way to its custodians.
 #[derive(Debug)]
@@ -32,10 +34,10 @@ pub(super) struct Handover {
     pub slot: u64,
     pub rounds_begun: usize,
     header: HeaderId,
-    /// Each band, with its custodians in the order of their next offers.
+    /// Each band, with all its custodians in the order of their next offers. Those that are not in
+    /// the view when their turn comes are passed over, since a view can be empty after a restart.
     bands: Vec<(Band, VecDeque<Validator>)>,
-    /// The chance that a custodian is of no use, because it colludes or is down.
-    useless_share: f64,
+    validators: Arc<ValidatorSet>,
     /// The bands that may fail to reach an honest custodian, with half of the columns still there.
     spare_bands: usize,
     /// This round's offers that have yet to be sent.
@@ -66,7 +68,7 @@ impl Handover {
         let context = info.context(&env.network());
         let custodians = env.view().custodians(&context, &info.validators);
         let shuffled = |band| {
-            let mut peers = custodians.of(env.view(), band);
+            let mut peers = custodians.all(band).to_vec();
             peers.shuffle(&mut env.rng);
             (band, peers.into())
         };
@@ -75,7 +77,7 @@ impl Handover {
             rounds_begun: 0,
             header,
             bands: Band::all(&context, Axis::Column).map(shuffled).collect(),
-            useless_share: 1.0 - capacity::honest_share(&env.network()),
+            validators: info.validators.clone(),
             spare_bands: usize::from(context.bands / 2),
             unsent: Vec::new(),
             open: BTreeMap::new(),
@@ -87,20 +89,21 @@ impl Handover {
     }
 
     /// Begins a round if one is due, and says whether the handover goes on.
-    pub fn tick(&mut self, now: Time) -> bool {
+    pub fn tick(&mut self, env: &Env) -> bool {
+        let now = env.now();
         if self.wake_at().is_some_and(|at| at <= now) {
             if now >= self.ends_at {
                 return false;
             }
-            if self.is_enough() {
+            if self.is_enough(env) {
                 let Some(&pause) = self.pauses.next() else { return false };
                 (self.rounds_begun, self.round_at) = (0, now + pause);
                 return true;
             }
             let next = |(band, peers): &mut (Band, VecDeque<_>)| {
-                let peer = peers.pop_front()?;
-                peers.push_back(peer);
-                Some((peer, *band))
+                let place = peers.iter().position(|&peer| env.view().is_validated(peer))?;
+                peers.rotate_left(place + 1);
+                Some((*peers.back()?, *band))
             };
             self.open = self.bands.iter_mut().filter_map(next).collect();
             self.unsent = self.open.keys().copied().collect();
@@ -153,10 +156,17 @@ impl Handover {
 
     /// Whether it is all but certain that no more than the spare bands went only to useless
     /// custodians. There are fewer than `2^bands` ways to choose one band more than that.
-    fn is_enough(&self) -> bool {
+    ///
+    /// A custodian is useless if it colludes or is down, and the view may have every colluder.
+    fn is_enough(&self, env: &Env) -> bool {
+        let known = env.view().peers(&self.validators).count();
+        let honest = premises(&env.network(), self.validators.len(), known).honest();
+        let useless_share = 1.0 - f64::from(honest) / known.max(1) as f64;
         let draws = self.rounds_begun * (self.spare_bands + 1);
-        let failure_bits = -self.useless_share.log2() * draws as f64 - self.bands.len() as f64;
-        let custodians_max = self.bands.iter().map(|(_, peers)| peers.len()).max();
+        let failure_bits = -useless_share.log2() * draws as f64 - self.bands.len() as f64;
+        let in_view =
+            |peers: &VecDeque<_>| peers.iter().filter(|&&it| env.view().is_validated(it)).count();
+        let custodians_max = self.bands.iter().map(|(_, peers)| in_view(peers)).max();
         failure_bits >= HANDOVER_FAILURE_BITS || Some(self.rounds_begun) >= custodians_max
     }
 }

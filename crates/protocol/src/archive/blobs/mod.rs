@@ -205,7 +205,7 @@ impl Archive {
         let mut handovers = std::mem::take(&mut self.blobs.handovers);
         handovers.retain_mut(|handover| {
             let entry = self.inventory.entries.get(&handover.slot);
-            entry.is_some_and(|it| self.blobs.holds(it)) && handover.tick(now)
+            entry.is_some_and(|it| self.blobs.holds(it)) && handover.tick(env)
         });
         self.blobs.handovers = handovers;
         self.blobs.load_at.take_if(|at| *at <= now || *at > now + LOAD_GAP);
