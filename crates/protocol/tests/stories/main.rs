@@ -9,6 +9,7 @@ mod chain;
 mod encodings;
 mod endpoint;
 mod holding;
+mod home_link;
 mod mates;
 mod mischief;
 mod quota;
