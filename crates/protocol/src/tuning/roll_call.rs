@@ -27,6 +27,6 @@ pub struct Polling {
 pub const fn polling(class: Class) -> Polling {
     match class {
         Class::Member => Polling { count_per_s: 1400, surplus: 4.2 },
-        Class::Other => Polling { count_per_s: 110, surplus: 2.2 },
+        Class::Other => Polling { count_per_s: 110, surplus: 2.8 },
     }
 }
