@@ -53,3 +53,10 @@ The first row is from before a mend that costs about 100 ms.
 
 A thin view, as in the boycott, leaves a limit of a handful of noes unless there are 1,600 witnesses and some polls to spare. In `crowded-liar` the roll call
 passes for 99% in every row, and those who miss lack samples, which wait in the same queues.
+
+## After the last mend
+
+Counting each poll for the worse of its two dates cost other nodes about 150 ms, and 2% of them then missed in `hostile-boycott`. At 2.8 times the least polls in place of 2.2,
+0.03% do, and `hostile-worst` takes them 3,650 ms. We took that. **`crowded-liar` now fails for the other nodes,** with 40 to 59% on time where the last roll call had all, and its committee has
+little room: 99.3% and 3,552 ms on the worst of three seeds. Neither a start at 2.65 s (51%) nor a slower count (42%) mends it. The polls that draw a rival are what does not fit, and
+[gossip](two-headers.md) had 90% there.

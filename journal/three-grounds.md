@@ -75,7 +75,25 @@ The second check found no fault in the counts, and three more in what silence ta
 
 It also shut a reader out of a blob that one node held, with 25 requests a second for other data. Held blobs now take turns in memory.
 
-**No round has yet found nothing.** No round has broken `counted` since it stopped depending on the view, and none has broken `held`.
+The third check again found nothing in the counts. It found two assumptions of silence that were not stated, and are now.
+
+- **A flood in pulses** of 64 ms in every 74 never trips the gauge, and behind a queue of 5 or 10 ms it drops most noes. That fooled 10 of 10, and none from 15 ms on.
+- **Clocks that are each within 250 ms** can be 500 ms apart, which fooled 5 to 10 of 10. The promises now ask for 100 ms, as `doctor` does.
+
+It also found that a holder which restarts never handed its blob on, and that one with a thin view stopped too soon. Both are mended. One finding is open, and is only
+derived: the peers in a `peers_file` count as witnesses without a hello, so a node that restarts on another port counts on peers that cannot reach it.
+
+**No round has yet found nothing.** None has broken `counted` since it stopped depending on the view.
+
+## Where it stands
+
+[Every run](third-protocol-runs.txt) is listed. On three fresh seeds nobody was fooled in `stalled-link`, `drained-queue`, `detour` or `small-junk`. In `closed-port`, 86 to 100 members
+were, by silence, and none of them confirmed. No other node was, and nobody with silence ignored.
+
+The committee's p99 in `hostile-worst` is 3,068 to 3,126 ms, against 3.3 s before and a target of 2.9. It was 2,743 before the two mends of the polls' sum, and before `worst` learnt to
+spend its quotas. Members have their samples by 2.4 s. The rest seems to be forged headers that arrive with the burst of samples, since the mixes without them take 2.8 s: the
+gauge then reads full, and that part of the window is lost. More polls buy little (3,018 with two thirds more) and cost `crowded-liar` its committee. `worst` has had no full search, and
+one mix of five that we tried by hand was worse, at 3,268 ms. Another took 3,421, but its forged headers fill the downlink, which `worst` may not.
 
 ## Wrong guesses
 
