@@ -33,6 +33,10 @@ def _clean_up():
     else:
         print(f"the logs are in {folder}")
 
+# A node starts a worker for each core. Hundreds of nodes run at once here, and on a large machine their workers
+# would use up the kernel's thread IDs.
+os.environ.setdefault("RAYON_NUM_THREADS", "4")
+
 
 def passed():
     _passed.append(True)
