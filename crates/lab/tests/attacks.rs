@@ -95,6 +95,19 @@ macro_rules! each {
     )*};
 }
 
+/// A victim must fetch its last samples between the cuts, which takes luck. So this runs the
+/// scenario's own seed and the next three, and the samples must get through in one at least.
+#[test]
+fn nor_when_cut_off_in_step_with_the_lap() {
+    let own = public("attack-cut-in-step", 64, None);
+    let scenarios: Vec<_> =
+        (0..4).map(|it| Scenario { seed: own.seed + it, ..own.clone() }).collect();
+    scenarios.iter().for_each(|it| assert_eq!(passes(it).summary.false_available, 0));
+    let undefended = NodeSettings { skip_roll_call: true, ..Default::default() };
+    let is_fooled = |it: &Scenario| run(it, undefended).summary.false_available > 0;
+    assert!(scenarios.iter().any(is_fooled), "the victims never got their samples");
+}
+
 each! { only_the_roll_call_saves_the_victims;
     chosen_victims_are_not_fooled: "victims" at 32,
     nor_by_honest_holders_of_just_the_lines_they_ask_about: "attack-asked-lines" at 64,
@@ -113,7 +126,6 @@ each! { only_the_roll_call_saves_the_victims;
     nor_when_the_deniers_hold_another_blob: "attack-decoy" at 64,
     nor_when_they_get_it_just_before_the_window: "attack-late-decoy" at 64,
     nor_when_cut_off_or_paused_in_mid_poll: "attack-cut-victims" at 64,
-    nor_when_cut_off_in_step_with_the_lap: "attack-cut-in-step" at 64,
     nor_on_a_lossy_link: "attack-lossy-victims" at 64,
     nor_on_a_fast_link_by_yeses_that_last_until_the_deadline: "attack-fast-victims" at 64,
     nor_with_a_clock_that_is_far_behind: "attack-slow-clocks" at 64,
