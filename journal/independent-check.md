@@ -119,6 +119,30 @@ never had a blob, and reported them in `lost_slots`. It now sends those decision
 **`spoilers.toml` was not a defect.** An earlier run on 8 overloaded cores had 90.7% of the committee on time, and about 2 MB of repair from each
 node. The repair is the scenario's own attack: 0.8 to 1.6 MB with `drains`, and at most 1 kB without (simulated). The simulator's p99 is 2,406 ms.
 
+## After the verdict became a crate (real, scaled down)
+
+Somebody who wrote none of the code ran `run-local` once at 7005b43, on 16 cores that other tests shared (a load of up to 164). The checker
+needed no mending. It had 40 slots, 190 faults, 10,639 verdicts, 3,934 votes, 554 confirmed puts and 7,186 gets, and `forge` caught all 48 forgeries.
+
+**Only G7 was violated:** 7 of 355 modest puts were refused at once beside the hog. That is the open miss above, and the 2% that rollups.md admits. Line L was not
+observable, and all others held. In the 30 slots to which promise 4 applies, the last "available" vote was heard by 1.00 s.
+
+The judge has no line for grounds, abstaining, confirmation or the ledger. So a copy of the checker also recorded `confirmation` events and the
+`abstaining` field, and asked up to eight nodes in each slot to confirm, some of them just before a fault. These were judged apart, with no forgeries.
+
+| The promise | Result |
+|---|---|
+| Every "available" names a ground, and neither ground nor reason ever changes | Held in all 34,836 answers. 8,596 verdicts were `counted`, 335 `silence` (in the three slots with 40% killed) and 38 `held`. |
+| A member with a thin view casts no vote, and a node that abstains is not ready | 8 of 8, and 2,291 of 2,291. No member voted "unavailable" on an accepted blob, so the earlier miss of 4a did not return. |
+| A member that passed by silence confirms before the slot ends | 29 of 29 |
+| "Confirmed" names the accepted header | 274 of 274, and none in a slot with no blob |
+| Any node confirms when asked, and still says so later | 155 of 155, and 375 of 375, of which 32 came after a restart. With no blob, "unconfirmed" came after 24 s, or not as an event if the node was restarted. |
+| Each archive's ledger has the chain's decision for every slot | 120 of 120 records in three archives. No gateway reported a gap, damage or an unsure slot. |
+
+**Not observable in this run:** anything among colluders, and so whether `silence` or a confirmation resists a builder that picks victims. Nor were
+false denial and the small blobs that follow it, `silence = "ignore"`, full blobs, the real hour, partitions, power cuts, wrong clocks,
+`begin-ledger`, and damage to an archive.
+
 ## Earlier checks
 
 The checker was rewritten for the present protocol. At ebd147d, one round on three machines (397 puts, 5,720 gets, about 31,000 verdicts)
