@@ -123,3 +123,35 @@ run has gained checks, and excuses a fooled node only where a scenario asks for 
 | `moving-victims` | 7eaf11f | A node notices a move sooner. | Slot 1 has 160 ms and not 2 s, but nobody may be fooled in it. Slot 0 keeps the old delay and expectation. |
 | `restart_within_a_slot`, the download's throughput | 028169a, e2277cb | Both were new. | The first now settles its race. The second has lower limits and two more adversaries. |
 | Checks that moved, and expected texts | 04dd56d, f8e9931, 2047ce7, 4757b09, 69b7969 | Names and places changed. | Each still runs in `./test`. |
+
+## The changes after that: a further independent check
+
+Somebody who made none of them read the old and the new form of each test that changed up to 5ba3624. No test was run. The figures for `drawing` come
+from a model of the window in Python, which gives the values that the tests expect for the first two rows below.
+
+### Weaker
+
+| Test | Commit | Why it changed | Verdict, and what would restore it |
+|---|---|---|---|
+| `polls_that_were_not_seen_to_leave_draw_nothing` | 0219952 | `drawing` now also counts the round trip before the window. | **The cut was moved 300 ms earlier, so that the expected 200 still holds.** With the cut where it was, inside the window, the new code gives 400, as for a sound link. Keep that case too, with its new figure and the reason why it is safe. |
+| `polls_count_for_the_worst_round_trip`, `stalled_polls_count_only_...` | 0219952 | The same. | 40 and not 20, and 120 and not 100. **Both moved towards passing,** and only pin what the code gives. The old figures were careful, and were not shown to be wrong. |
+| `the_deadline_holds_at_full_scale_against_liars` | f5f8d85 | Confirmations broke its bound on the bytes of rows. | The bound had become wrong, but the test now runs with `Confirm::Never`, so **its deadline and audit are no longer checked at full scale with the default settings.** Keep the default, and bound the bytes of nodes that do not confirm. |
+| `missed_announcement` | 34cb240 | It read a metric between the writes of two records. | The old test was wrong. The new one waits for up to 2 s, which is **slightly looser.** Asking for the 404 first, and then reading the metric once, would need no wait. |
+
+**The first row leaves a question of safety open.** With the uplink cut for a whole window, and colluders covering it with answers that they held back, `drawing`
+was about 10 and is now 400. That is sound if a denier had its rival header when it was polled. It is also sound if the header comes later, and
+the answer to the kept poll arrives. But suppose that deniers get a rival's columns during a short cut of the downlink, and the uplink stays cut. Their noes
+then stop, their headers are lost, and polls that drew only "not yet" still count: `working` is 0.8 and `drawing` 320 in the model. **No history plays
+this,** because a denier's standing never changes in one. It has not been shown to pass a withheld blob, nor not to.
+
+### As strict, or stricter
+
+| Test | Commit | Verdict |
+|---|---|---|
+| `bounds.rs`, for `roll_call_rule.rs` | a4229d0, 5c24864 | The old rule is gone. 4,000 draws at 6.2 deviations and not 6.1, in 55 sizes and views and not 50, with exact sums that must be tight. |
+| The two histories that were ignored | 5c24864, 0219952 | Both run again, unchanged, and `tests/verdict-histories` plays a million of the aimed ones. |
+| `restart_within_a_slot` | 85dbd9a | The old test forbade a pass that is right. Each of its checks remains in one of the two slots, and "none passes on silence" and "none votes" are new. |
+| `skipped_slot_numbers`, `slow_syncs` | 34cb240, 5ba3624 | Each had a race in its set-up. No check, limit or fault has changed. |
+| The fuzzer's fixture and `is_enough` | 3c7d5b4 | Stricter: ten yeses, where six or two members' were enough. |
+| The fuzzer's node record | 75fcb0a | An entry with two ports is valid, so 6 bytes alone was wrong. The parser was fixed for the other lengths. |
+| The restored tests | b6fca35, 37e53f8, 3890d1a, d47034e | Each does what the last check asked. The faults of the link have no control to show that a victim was in danger, so they still show only that the scenarios run. |
