@@ -63,7 +63,8 @@ bands apart is far better where there are few, and the limit is now the higher o
 counted from when they were sent, and colluders next door proved that they had left. They now also count from when they were seen to leave.
 
 A search aimed at that corner found a sixth, in one of 18,000: junk takes the first answers, and a stall holds up the next. Each sum over the polls had been right for one
-trouble. There is now one sum, in which each poll counts for the worse of its two dates, and none of two million aimed histories passes. It is less code than what it replaced.
+trouble. There is now one sum, in which each poll counts for the worse of its two dates, and none of two million aimed histories passes. That sum alone also credited answers from before the window,
+which a later check thought unsafe if deniers get a rival header in mid-slot (derived; no history plays it). So the old sum within the window stays as a cap.
 
 The second check found no fault in the counts, and three more in what silence takes for granted.
 

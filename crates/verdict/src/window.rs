@@ -176,7 +176,7 @@ impl Window {
         Some(Exposure {
             working: self.working(window.clone()).iter().sum::<f64>() / TICKS as f64,
             is_spoken: self.start_of(window.start) >= self.unasked_from,
-            drawing: self.drawing(window),
+            drawing: self.drawing_within(window.clone()).min(self.drawing(window)),
         })
     }
 
@@ -227,6 +227,23 @@ impl Window {
             }
             least
         };
+        (0..=slowest).map(drawing).fold(f64::INFINITY, f64::min)
+    }
+
+    /// How many polls were seen to leave, and would have had their answers while the link worked in
+    /// `window` itself, at the worst steady round trip. Earlier answers do not do alone, because the
+    /// builder can hand the deniers a rival header just before the window.
+    fn drawing_within(&self, window: Range<usize>) -> f64 {
+        let working = self.working(window.clone());
+        let left = |tick: Option<usize>| match tick.map(|tick| self.ticks[tick]) {
+            Some(Tick { polls, left_by: Some(_), .. }) => f64::from(polls),
+            _ => 0.0,
+        };
+        let drawing = |round_trip: usize| -> f64 {
+            let ticks = window.clone().zip(&working);
+            ticks.map(|(tick, share)| share * left(tick.checked_sub(round_trip))).sum()
+        };
+        let slowest = ROUND_TRIP_MAX.div_duration_f64(self.tick).ceil() as usize;
         (0..=slowest).map(drawing).fold(f64::INFINITY, f64::min)
     }
 

@@ -192,8 +192,8 @@ fn a_break_lowers_the_limit_and_does_not_start_the_window_again() {
 fn polls_that_were_not_seen_to_leave_draw_nothing() {
     // The uplink is cut, and colluders cover that with answers to earlier polls.
     let answer = |sent| match sent {
-        2200..2400 if sent % 2 == 1 => Some(sent + 200),
-        2400..2600 => None,
+        2500..2700 if sent % 2 == 1 => Some(sent + 200),
+        2700..2900 => None,
         _ => Some(sent),
     };
     let window = listen(3000, answer);
@@ -204,7 +204,7 @@ fn polls_that_were_not_seen_to_leave_draw_nothing() {
 fn polls_count_for_the_worst_round_trip() {
     // The link works in every other 100 ms, so answers that take 100 ms are nearly all lost.
     let window = listen(3000, |sent| (sent / 100 % 2 == 0).then_some(sent));
-    assert_eq!((working(&window), drawing(&window)), (220, 40));
+    assert_eq!((working(&window), drawing(&window)), (220, 20));
     // The farthest witnesses cannot have answered the first 400 ms of polls.
     let window = poll(open(TIMETABLE, announced_late(0)), 1000..1500, Some);
     assert_eq!(drawing(&window), 100);
