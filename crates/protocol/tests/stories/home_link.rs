@@ -54,7 +54,7 @@ fn verdict(population: &Population, world: World, seed: usize) -> Verdict {
     static FIXTURES: std::sync::OnceLock<Fixtures> = std::sync::OnceLock::new();
     let fixtures = FIXTURES.get_or_init(|| Fixtures::new(population, 0, &blob(0)));
     let band = |who: Who| Band::assigned(&context, &population.keys[who].public(), Axis::Column);
-    let is_up = |who: Who| !colludes(who) && who / 5 % 8 != 0 && who != voter;
+    let is_up = |who: Who| !colludes(who) && !(who / 5).is_multiple_of(8) && who != voter;
     let lacks = |who: Who| band(who).index <= context.bands / 2;
     let settings = NodeSettings { holdable_bytes: Some(0), ..<_>::default() };
     let mut node = Endpoint::new(population.setup(voter, |_| true), Node::new(settings));
