@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, LazyLock};
 
 use larkspur_grid::{Column, Grid, Hash, Position, Row, extend};
-use larkspur_protocol::{Keys, PublicKey, Share, Signature};
+use larkspur_wire::{Keys, PublicKey, Share, Signature};
 
 use crate::support::{Fixtures, Population, blob};
 

@@ -1,9 +1,10 @@
 //! The grid's checks: they accept what the builder made, and nothing else.
 
 use bytes::Bytes;
-use larkspur_grid::{Axis, Commitment, Line, LineId, Manifest, Pages, Strand};
-use larkspur_grid::{StrandEncoder, code, verify_page};
-use larkspur_protocol::seeding::{self, SeedShape};
+use larkspur_grid::{
+    Axis, Commitment, Line, LineId, Manifest, Pages, Strand, StrandEncoder, code, verify_page,
+};
+use larkspur_wire::seeding::{self, SeedShape};
 
 use crate::fixture::honest;
 use crate::support::blob;

@@ -17,8 +17,7 @@ use larkspur_node::bundle::{Digest, Table};
 use larkspur_node::discovery::record;
 use larkspur_node::gateway::Commitment;
 use larkspur_node::operator::Config;
-use larkspur_protocol::SlotCodec;
-use larkspur_protocol::wire::Cursor;
+use larkspur_wire::{Cursor, SlotCodec};
 
 use crate::fixture;
 

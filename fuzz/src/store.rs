@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use larkspur_grid::Axis;
-use larkspur_protocol::{Band, Custody, DiskRequest};
+use larkspur_protocol::{Custody, DiskRequest};
 use larkspur_store::{CustodyStore, FakeFolder, Folder, Pool, Store};
+use larkspur_wire::Band;
 
 use crate::fixture::honest;
 use crate::tape::Tape;

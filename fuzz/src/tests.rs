@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use larkspur_protocol::{Ground, Reason};
+use larkspur_wire::{Ground, Reason};
 
 use crate::TARGETS;
 use crate::play::{builder, node, reader};

@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 use larkspur_grid::{Axis, LineId};
-use larkspur_protocol::wire::{Channel, Cookie, Datagram, Hop, Message};
-use larkspur_protocol::{Band, Ground, Heard, Reason, Verdict};
+use larkspur_wire::{
+    Band, Channel, Cookie, Datagram, Ground, Heard, Hop, Message, Reason, Verdict,
+};
 
 use crate::fixture::{honest, population};
 

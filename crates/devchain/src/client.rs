@@ -5,13 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, thread};
 
-use larkspur_protocol::wire::{Cursor, Malformed};
-use larkspur_protocol::{Contact, Decision, Input, Network, PublicKey, SlotCodec, Validator, Vote};
+use larkspur_node::operator::ChainFeed;
+use larkspur_node::runtime::{InputSender, Stopped};
+use larkspur_protocol::Input;
+use larkspur_wire::{
+    Contact, Cursor, Decision, Malformed, Network, PublicKey, SlotCodec, Validator, Vote,
+};
 
 use crate::enrolment::{self, Newcomer};
 use crate::frames::{self, Request};
-use larkspur_node::operator::ChainFeed;
-use larkspur_node::runtime::{InputSender, Stopped};
 
 /// How long the service may take over a request.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);

@@ -10,9 +10,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::BufMut;
-use larkspur_protocol::wire::{Cursor, Malformed};
-use larkspur_protocol::{
-    DevChain, FIRST_UNSEATED, Identity, PublicKey, SlotInfo, Validator, ValidatorSet,
+use larkspur_wire::{
+    Cursor, DevChain, FIRST_UNSEATED, Identity, Malformed, PublicKey, SlotInfo, Validator,
+    ValidatorSet,
 };
 
 /// A key, and the first slot of which it is a validator.

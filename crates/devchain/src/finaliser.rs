@@ -11,7 +11,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
-use larkspur_protocol::{Decision, RETENTION, SLOT, SlotCodec, SlotInfo, Time, VoteTally};
+use larkspur_wire::{Decision, RETENTION, SLOT, SlotCodec, SlotInfo, Time, VoteTally};
 use tokio::sync::Notify;
 
 use crate::frames;

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use bytes::BufMut;
 use larkspur_grid::Side;
-use larkspur_protocol::wire::{Cursor, Malformed};
-use larkspur_protocol::{
-    Contact, Decision, HeaderId, Network, PublicKey, Share, Signature, SlotCodec, SlotInfo, Vote,
+use larkspur_wire::{
+    Contact, Cursor, Decision, HeaderId, Malformed, Network, PublicKey, Share, Signature,
+    SlotCodec, SlotInfo, Vote,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -90,7 +90,7 @@ pub(super) fn network(input: &mut Cursor) -> Result<Network, Malformed> {
         committee: input.u32()?,
         samples: input.u32()?,
         colluders_max: Share::from_thousandths(input.u16()?).ok_or(Malformed)?,
-        band_custodians: larkspur_protocol::wire::BAND_CUSTODIANS,
+        band_custodians: larkspur_wire::BAND_CUSTODIANS,
     })
 }
 

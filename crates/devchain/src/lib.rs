@@ -1,6 +1,6 @@
 //! The development chain as a service, which announces slots, tallies votes and decides.
 //!
-//! A node could work out a [`DevChain`](larkspur_protocol::DevChain) from its own clock, but must
+//! A node could work out a [`DevChain`](larkspur_wire::DevChain) from its own clock, but must
 //! not: with an old disk and a clock that has stepped back, it would decide a slot twice. So it
 //! asks a [`ChainServer`], through a [`ChainClient`], which slots are already out.
 //!

@@ -12,12 +12,12 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use larkspur_protocol::wire::{Cursor, put_contact};
-use larkspur_protocol::{
-    AddressBook, DevChain, NOTICE, PublicKey, SecretKey, SlotCodec, SlotInfo, Time, Validator,
-    Vote, VoteError, VoteTally,
+use larkspur_node::listener::{self, Connection, Party};
+use larkspur_protocol::AddressBook;
+use larkspur_wire::{
+    Cursor, DevChain, NOTICE, PublicKey, SecretKey, SlotCodec, SlotInfo, Time, Validator, Vote,
+    VoteError, VoteTally, put_contact,
 };
-
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::runtime::Runtime;
@@ -26,7 +26,6 @@ use crate::client::ChainClient;
 use crate::enrolment::{self, Enrolments};
 use crate::finaliser::{Finaliser, SLOTS_KEPT};
 use crate::frames::{self, Request};
-use larkspur_node::listener::{self, Connection, Party};
 
 /// How often a service that does not decide copies the list of newcomers.
 const COPY_EVERY: Duration = Duration::from_secs(1);

@@ -6,14 +6,15 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 
 use larkspur_grid::Side;
-use larkspur_protocol::{
-    AddressBook, DevChain, Ground, HeaderId, Heard, Input, Keys, NOTICE, Network, Reason,
-    SecretKey, SlotBuilder, SyncedVerdict, Time, Validator, ValidatorSet, Verdict, Vote,
+use larkspur_node::runtime::Stopped;
+use larkspur_protocol::{AddressBook, Input};
+use larkspur_wire::{
+    DevChain, Ground, HeaderId, Heard, Keys, NOTICE, Network, Reason, SecretKey, SlotBuilder,
+    SyncedVerdict, Time, Validator, ValidatorSet, Verdict, Vote,
 };
 use tempfile::{NamedTempFile, TempDir};
 
 use super::*;
-use larkspur_node::runtime::Stopped;
 
 /// A chain of one validator, whose clock stands a microsecond before slot 3 is announced.
 struct Fixture {
@@ -62,7 +63,7 @@ fn fixture_with(deciding: Deciding) -> Fixture {
         committee: 1,
         samples: 75,
         colluders_max: Network::COLLUDERS_MAX,
-        band_custodians: larkspur_protocol::wire::BAND_CUSTODIANS,
+        band_custodians: larkspur_wire::BAND_CUSTODIANS,
     };
     let chain =
         DevChain { seed: [3; 32], network, genesis: Time(1 << 40), builders: vec![builder], sets };

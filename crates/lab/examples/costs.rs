@@ -9,9 +9,8 @@ use std::time::Instant;
 use larkspur_grid::{
     Column, Context, Grid, Line, LineId, Side, Strand, StrandEncoder, StrandLayout,
 };
-use larkspur_protocol::wire::{LANE_WIDTH, SPLIT};
-use larkspur_protocol::{Keys, SecretKey};
 use larkspur_verdict::Lot;
+use larkspur_wire::{Keys, LANE_WIDTH, SPLIT, SecretKey};
 
 const SIDE: Side = Side::MAX;
 const CONTEXT: Context =

@@ -20,10 +20,8 @@ use larkspur_lab::population::{Population, Who};
 use larkspur_lab::scenario::Scenario;
 use larkspur_lab::sim::{self, GENESIS, Options, stand_in_keys};
 use larkspur_lab::world::World;
-use larkspur_protocol::wire::*;
-use larkspur_protocol::{
-    Counters, Header, Input, Machine, Op, Output, Signature, Time, Validator, Work,
-};
+use larkspur_protocol::{Counters, Input, Machine, Op, Output, Work};
+use larkspur_wire::{Header, Signature, Time, Validator, *};
 
 const PROBE_AT: Duration = Duration::from_millis(1500);
 const DATAGRAMS: u16 = 20_000;

@@ -10,10 +10,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur_grid::{Axis, Context, LineId, Manifest, pages_needed};
-use larkspur_protocol::wire::{
-    Cells, Cookie, Datagram, Declined, Fetch, Message, Page, REQUEST_DATAGRAMS_MAX,
+use larkspur_wire::{
+    Band, Cells, Cookie, Datagram, Declined, Fetch, Message, Page, PublicKey, REQUEST_DATAGRAMS_MAX,
 };
-use larkspur_protocol::{Band, PublicKey};
 
 use crate::records::{Audited, Tag, evidence, position};
 

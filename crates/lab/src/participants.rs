@@ -7,9 +7,10 @@ use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 
-use larkspur_protocol::{
-    AddressBook, Addresses, Contact, DevChain, Identity, Keys, LinkRates, PublicKey, SecretKey,
-    Setup, SlotBuilder, Time, Validator, ValidatorSet, View,
+use larkspur_protocol::{AddressBook, LinkRates, Setup, View};
+use larkspur_wire::{
+    Addresses, Contact, DevChain, Identity, Keys, PublicKey, SecretKey, SlotBuilder, Time,
+    Validator, ValidatorSet,
 };
 
 use crate::adversary::PooledColumns;

@@ -7,9 +7,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use larkspur_grid::CELL_BYTES;
-use larkspur_protocol::{
-    self as protocol, HeaderId, LinkRates, RETENTION, ReadError, Reader, ReaderSetup, Retrieved,
-};
+use larkspur_protocol::{self as protocol, LinkRates, ReadError, Reader, ReaderSetup, Retrieved};
+use larkspur_wire::{HeaderId, RETENTION};
 
 use crate::participants::Participants;
 use crate::population::{self, Population, Who};

@@ -6,8 +6,8 @@
 
 use std::sync::{Arc, Mutex, PoisonError};
 
-use larkspur_protocol::wire::{Message, Piece};
-use larkspur_protocol::{Env, Input, Party, Role, Time};
+use larkspur_protocol::{Env, Input, Party, Role};
+use larkspur_wire::{Message, Piece, Time};
 use rustc_hash::FxHashMap;
 
 /// The pieces of the latest slot.

@@ -18,9 +18,11 @@ use larkspur_lab::scenario::Scenario;
 use larkspur_lab::sim::{self, Options, Tamper, stand_in_keys};
 use larkspur_lab::world::World;
 use larkspur_protocol::{
-    Counters, DiskReply, DiskRequest, Event, EventKind, Ground, HeaderId, Heard, Input, Machine,
-    NodeSettings, Output, Purpose, Reason, Silence, SyncedVerdict, Time, Validator, Verdict, Vote,
-    Work,
+    Counters, DiskReply, DiskRequest, Event, EventKind, Input, Machine, NodeSettings, Output,
+    Silence, Work,
+};
+use larkspur_wire::{
+    Ground, HeaderId, Heard, Purpose, Reason, SyncedVerdict, Time, Validator, Verdict, Vote,
 };
 
 const NETWORK: &str = "

@@ -4,7 +4,8 @@
 //! wrong, or that a blob which it was denied is out after all. The machine does the fetching. The
 //! only record is the blob on the disk, so after a restart a slot without one is unconfirmed.
 
-use larkspur_protocol::{Confirm, EventKind, Ground, HeaderId, Input, Validator};
+use larkspur_protocol::{Confirm, EventKind, Input};
+use larkspur_wire::{Ground, HeaderId, Validator};
 
 use crate::runtime::InputSender;
 use crate::state::NodeState;
@@ -84,7 +85,7 @@ pub(crate) async fn resume(
 mod tests {
     use std::sync::{Arc, mpsc};
 
-    use larkspur_protocol::{Heard, Reason, SlotInfo, SyncedVerdict, Time, Verdict};
+    use larkspur_wire::{Heard, Reason, SlotInfo, SyncedVerdict, Time, Verdict};
 
     use super::*;
     use crate::runtime::Observer;

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_protocol::{Decision, RETENTION, SLOT};
+use larkspur_wire::{Decision, RETENTION, SLOT};
 
 /// How much older than the latest decision another may be, and still be kept or asked for.
 const AGE_MAX: Duration = RETENTION.saturating_add(SLOT);
@@ -83,7 +83,7 @@ impl Decisions {
 
 #[cfg(test)]
 pub(crate) mod tests {
-    use larkspur_protocol::{Certificate, HeaderId, Time};
+    use larkspur_wire::{Certificate, HeaderId, Time};
 
     use super::*;
 

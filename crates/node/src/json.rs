@@ -8,7 +8,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use larkspur_grid::Side;
-use larkspur_protocol::{
+use larkspur_wire::{
     Contact, Contradiction, Identity, Network, PublicKey, Reason, Share, SlotBuilder, SlotInfo,
     Time, Validator, ValidatorSet,
 };
@@ -151,7 +151,7 @@ impl From<Network> for NetworkJson {
 
 impl From<NetworkJson> for Network {
     fn from(NetworkJson { chain, grid, committee, samples, colluders_max }: NetworkJson) -> Self {
-        let band_custodians = larkspur_protocol::wire::BAND_CUSTODIANS;
+        let band_custodians = larkspur_wire::BAND_CUSTODIANS;
         Self { chain: chain.0, side: grid, committee, samples, band_custodians, colluders_max }
     }
 }

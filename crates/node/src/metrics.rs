@@ -6,11 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_protocol::readiness::Abstention;
-use larkspur_protocol::wire::HEADERS_BYTES;
-use larkspur_protocol::{
-    Backlog, Counters, DiskReply, Dropped, Event, EventKind, Ground, Input, Output, Purpose,
-    Reason, Time, Verdict,
-};
+use larkspur_protocol::{Backlog, Counters, DiskReply, Dropped, Event, EventKind, Input, Output};
+use larkspur_wire::{Ground, HEADERS_BYTES, Purpose, Reason, Time, Verdict};
 use prometheus::core::Collector;
 use prometheus::{
     Gauge, HistogramOpts, HistogramVec, IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts,

@@ -11,8 +11,10 @@ use std::time::Duration;
 
 use larkspur_protocol::readiness::{Abstention, Grounds};
 use larkspur_protocol::{
-    AddressBook, Addresses, Backlog, Decision, DiskError, DiskReply, DiskRequest, Event, EventKind,
-    Ground, HeaderId, Input, NOTICE, Output, RETENTION, SLOT, SlotInfo, SyncedVerdict, Time,
+    AddressBook, Backlog, DiskError, DiskReply, DiskRequest, Event, EventKind, Input, Output,
+};
+use larkspur_wire::{
+    Addresses, Decision, Ground, HeaderId, NOTICE, RETENTION, SLOT, SlotInfo, SyncedVerdict, Time,
     Validator, ValidatorSet, Verdict, Vote,
 };
 use tokio::sync::{broadcast, watch};

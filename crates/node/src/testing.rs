@@ -3,7 +3,7 @@
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
-use larkspur_protocol::{PublicKey, SlotBuilder, SlotInfo, Time, Validator, ValidatorSet};
+use larkspur_wire::{PublicKey, SlotBuilder, SlotInfo, Time, Validator, ValidatorSet};
 
 /// The builder and the only validator of every [`slot`].
 pub const BUILDER: SlotBuilder = SlotBuilder {

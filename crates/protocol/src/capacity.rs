@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use larkspur_grid::Side;
 use larkspur_verdict::{Class, DOWN_MAX, reach};
+use larkspur_wire::{Network, Share, column_bands};
 
+use crate::endpoint::LinkRates;
 use crate::node::roll_call::premises;
 use crate::tuning::blobs::HOLD_LINK_TIME;
-use crate::{LinkRates, Network, Share, column_bands};
 
 /// The part of a slot in which pieces can be relayed. The rest goes to hops, samples and syncs.
 const RELAYING_TIME: Duration = Duration::from_secs(2);
@@ -158,8 +159,9 @@ fn check_rate(
 
 #[cfg(test)]
 mod tests {
+    use larkspur_wire::BAND_CUSTODIANS;
+
     use super::*;
-    use crate::wire::BAND_CUSTODIANS;
 
     const HOME: LinkRates = LinkRates::new(25_000_000, 50_000_000);
     const DATA_CENTRE: LinkRates = LinkRates::new(1_000_000_000, 1_000_000_000);

@@ -1,22 +1,19 @@
 //! The data-availability protocol, free of I/O.
-//! Start at [`Machine`], the boundary with the world, then read [`wire::Message`] for what is said.
+//! Start at [`Machine`], the boundary with the world, then read [`larkspur_wire::Message`] for what is said.
 //! There are three machines: a [`Node`] or a [`Builder`] behind an [`Endpoint`], and a [`Reader`].
 //!
 //! | Module | What it is |
 //! |---|---|
-//! | `machine`, `disk`, `event`, `time` | what passes between a machine and its driver |
-//! | `chain`, `identity`, `validators`, `registry`, `view` | the slots, who is who, and the peers that one node knows |
-//! | `assignment`, `header`, `verdict`, `vote_tally`, `decision` | who keeps which band, what builders and voters sign, and what the chain accepts |
-//! | [`capacity`], `share` | the links that a network of a given size needs, and exact fractions of it |
-//! | [`wire`], [`seeding`] | the datagrams, and how a strand is cut into seeds |
+//! | `machine` | what passes between a machine and its driver |
+//! | `peers` | the keys and addresses that one party knows |
 //! | `endpoint` | MACs, proof of addresses, and pacing |
 //! | `builder` | turns a blob into strands and pages |
 //! | `node` | the live slot, from the greetings to the verdict |
 //! | `archive` | serves, completes and repairs a node's lines for an hour, and holds whole blobs |
 //! | `reader` | gets a blob back from its custodians |
 //! | `fetch` | asks custodians for lines, for `archive` and `reader` |
+//! | [`capacity`] | the links that a network of a given size needs |
 //! | [`tuning`] | every number that a node may choose for itself, with its reason |
-//! | `dev_chain` | slots made from a seed, for the lab and the tests |
 //!
 //! `docs/architecture.md` has the glossary, and `spec/` the exact rules. The feature
 //! `unsafe-switches` lets the lab turn off a defence, and is not for a real node.
@@ -31,6 +28,7 @@
 //!
 //! use larkspur_grid::Side;
 //! use larkspur_protocol::*;
+//! use larkspur_wire::*;
 //!
 //! let keys = [0, 1, 2].map(|number| Arc::new(SecretKey::from_seed(&[number; 32])));
 //! let [me, peer, builder] =
@@ -38,7 +36,7 @@
 //! let network = Network {
 //!     chain: [7; 32],
 //!     side: Side::MIN,
-//!     band_custodians: wire::BAND_CUSTODIANS,
+//!     band_custodians: BAND_CUSTODIANS,
 //!     committee: 2,
 //!     samples: 12,
 //!     colluders_max: Network::COLLUDERS_MAX,
@@ -79,54 +77,25 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
-mod addresses;
 mod archive;
-mod assignment;
 mod builder;
 pub mod capacity;
-mod chain;
-mod decision;
-mod dev_chain;
-mod disk;
 mod endpoint;
-mod event;
 mod fetch;
-mod header;
-mod identity;
 mod machine;
 mod node;
+mod peers;
 mod reader;
-mod registry;
-pub mod seeding;
-mod share;
-mod time;
 pub mod tuning;
-mod validators;
-mod verdict;
-mod view;
-mod vote_tally;
-pub mod wire;
 
-pub use addresses::Addresses;
 pub use archive::{is_assigned_server, pairs_owed_to_member};
-pub use assignment::{Band, column_bands};
 pub use builder::{Builder, Seeding};
-pub use chain::{FIRST_UNSEATED, Network, SlotBuilder, SlotInfo, draw_committee};
-pub use decision::{Certificate, Decision, SlotCodec};
-pub use dev_chain::DevChain;
-pub use disk::{Custody, DiskError, DiskReply, DiskRequest};
 pub use endpoint::{Endpoint, Env, LinkRates, OwnAddress, Party, Role, Setup};
-pub use event::{Backlog, Counters, Dropped, Event, EventKind, Publication, Purpose};
-pub use header::{Header, HeaderId, HeaderTag};
-pub use identity::{Contact, Identity, Keys, PublicKey, SecretKey, Signature, Validator};
-pub use larkspur_verdict::{Ground, Silence};
-pub use machine::{Computed, Input, Job, Machine, Op, Output, Work};
+pub use larkspur_verdict::Silence;
+pub use machine::{
+    Backlog, Computed, Counters, Custody, DiskError, DiskReply, DiskRequest, Dropped, Event,
+    EventKind, Input, Job, Machine, Op, Output, Publication, Work,
+};
 pub use node::{Confirm, Node, NodeSettings, quota, readiness, roll_call};
+pub use peers::{AddressBook, Custodians, Registry, View};
 pub use reader::{Progress, Read, ReadError, Reader, ReaderSetup, Retrieved};
-pub use registry::Registry;
-pub use share::Share;
-pub use time::{DEADLINE, GRACE_PERIOD, NOTICE, RETENTION, SLOT, Time};
-pub use validators::{Contradiction, ValidatorSet};
-pub use verdict::{Heard, Reason, SyncedVerdict, Verdict, Vote};
-pub use view::{AddressBook, Custodians, View};
-pub use vote_tally::{VoteError, VoteTally};

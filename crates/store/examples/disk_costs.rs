@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use larkspur_grid::{Axis, Context, Grid, Side};
-use larkspur_protocol::{Band, Custody, DiskRequest, Header, Heard, Reason, SecretKey, Verdict};
+use larkspur_protocol::{Custody, DiskRequest};
 use larkspur_store::{RealFolder, Store};
+use larkspur_wire::{Band, Header, Heard, Reason, SecretKey, Verdict};
 
 const ROUNDS: u64 = 300;
 

@@ -8,7 +8,8 @@
 use std::sync::Arc;
 
 use larkspur_grid::{Axis, CELL_BYTES, Context, Line, LineId, Manifest, Side, other_columns};
-use larkspur_protocol::{Band, Custody, Header};
+use larkspur_protocol::Custody;
+use larkspur_wire::{Band, Header};
 
 /// The bytes that start every file. The last is the format's version.
 const MAGIC: [u8; 4] = *b"LkB1";

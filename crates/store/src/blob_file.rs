@@ -9,7 +9,8 @@
 use std::io::ErrorKind;
 
 use larkspur_grid::{Context, Hash};
-use larkspur_protocol::{Custody, DiskError, HeaderId};
+use larkspur_protocol::{Custody, DiskError};
+use larkspur_wire::HeaderId;
 
 use crate::{File, Folder, band_file};
 

@@ -13,7 +13,8 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 
 use larkspur_grid::{Axis, Context};
-use larkspur_protocol::{Band, Custody, DiskError, DiskReply, DiskRequest, Header, HeaderId};
+use larkspur_protocol::{Custody, DiskError, DiskReply, DiskRequest};
+use larkspur_wire::{Band, Header, HeaderId};
 
 use crate::blob_file::{self, Draft};
 use crate::health::Part;

@@ -18,7 +18,8 @@
 use std::io::ErrorKind;
 use std::sync::Arc;
 
-use larkspur_protocol::{DiskError, DiskReply, DiskRequest, SyncedVerdict, Verdict};
+use larkspur_protocol::{DiskError, DiskReply, DiskRequest};
+use larkspur_wire::{SyncedVerdict, Verdict};
 
 use crate::health::Part;
 use crate::{File, Folder, Health, Lock};

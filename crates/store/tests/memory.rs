@@ -8,7 +8,7 @@ mod net;
 
 use std::alloc::System;
 
-use larkspur_protocol::SLOT;
+use larkspur_wire::SLOT;
 use stats_alloc::{INSTRUMENTED_SYSTEM, StatsAlloc};
 
 use self::net::{NODES, TestNet};

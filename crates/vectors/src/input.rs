@@ -3,7 +3,7 @@
 
 use larkspur_grid::{Axis, Commitment, Context, LineId, Manifest, Side};
 use larkspur_node::json::ValidatorSetJson;
-use larkspur_protocol::{PublicKey, SecretKey, ValidatorSet};
+use larkspur_wire::{PublicKey, SecretKey, ValidatorSet};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 

@@ -17,8 +17,8 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use bytes::Bytes;
-use larkspur_protocol::wire::{Cookie, Datagram, HEADERS_BYTES, Hello, Hop, Message, VERSION};
-use larkspur_protocol::{Input, NOTICE, Time};
+use larkspur_protocol::Input;
+use larkspur_wire::{Cookie, Datagram, HEADERS_BYTES, Hello, Hop, Message, NOTICE, Time, VERSION};
 
 use self::peers::ScriptedPeers;
 use crate::fixture::{self, FIXTURES, NODES, SLOTS};

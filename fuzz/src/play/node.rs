@@ -2,8 +2,8 @@
 //! its disk, and serves only what the builder committed to.
 
 use larkspur_grid::Axis;
-use larkspur_protocol::wire::Message;
-use larkspur_protocol::{Endpoint, EventKind, Ground, Node, NodeSettings, Verdict};
+use larkspur_protocol::{Endpoint, EventKind, Node, NodeSettings};
+use larkspur_wire::{Ground, Message, Verdict};
 
 use super::peers::bare_pair;
 use super::{Play, Step, script};

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use larkspur_grid::LineId;
-use larkspur_protocol::wire::{Cells, Cookie, Datagram, Fetch, Hop, Message, Poll};
+use larkspur_wire::{Cells, Cookie, Datagram, Fetch, Hop, Message, Poll};
 
 use crate::fixture::NODES;
 use crate::support::{Fixtures, Sent, TestNet, Who, answer_to};

@@ -2,8 +2,10 @@
 
 use std::sync::mpsc::{Sender, channel};
 
-use larkspur_protocol::{Counters, Input, Machine, Output, Read, ReadError, Reader, ReaderSetup};
-use larkspur_protocol::{Retrieved, Setup, Time, Work};
+use larkspur_protocol::{
+    Counters, Input, Machine, Output, Read, ReadError, Reader, ReaderSetup, Retrieved, Setup, Work,
+};
+use larkspur_wire::Time;
 
 use super::{Play, Step, script};
 use crate::fixture::FIXTURES;

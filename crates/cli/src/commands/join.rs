@@ -6,14 +6,13 @@ use std::net::SocketAddr;
 use std::path::{self, PathBuf};
 
 use clap::Args;
+use larkspur_daemon::exit::{Failure, Outcome};
+use larkspur_daemon::remote::Remote;
 use larkspur_devchain::ChainClient;
 use larkspur_lab::devnet::UNSHAPED_MBIT;
 use larkspur_node::operator::config::{Chain, Config, HTTP_PORT};
 use larkspur_node::operator::key;
-use larkspur_protocol::{Contact, Keys, SecretKey};
-
-use larkspur_daemon::exit::{Failure, Outcome};
-use larkspur_daemon::remote::Remote;
+use larkspur_wire::{Contact, Keys, SecretKey};
 
 #[derive(Debug, Args)]
 pub struct Arguments {

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use clap::Args;
 use larkspur_node::json::Hex;
 use larkspur_node::operator::key::{self, KeyError};
-use larkspur_protocol::{Keys, SecretKey};
+use larkspur_wire::{Keys, SecretKey};
 
 use crate::exit::{Failure, Outcome};
 

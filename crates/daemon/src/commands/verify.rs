@@ -38,7 +38,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Outcome {
     let validators = read::<ValidatorSetJson>(&arguments.validators)?.try_into();
-    let validators: larkspur_protocol::ValidatorSet = validators.map_err(Failure::bad_input)?;
+    let validators: larkspur_wire::ValidatorSet = validators.map_err(Failure::bad_input)?;
     let seats = validators.len().min(arguments.committee as usize);
     let quorum = arguments.quorum.unwrap_or(seats / 2 + 1);
     let trusted =

@@ -1,16 +1,16 @@
 //! A real node's process, from the inside and from the outside.
 
-use std::fs;
 use std::io::{self, Read};
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
-use std::thread;
+use std::{fs, thread};
 
 use larkspur_lab::participants::Participants;
 use larkspur_lab::population::{NOTICE, Who};
 use larkspur_node::runtime::{KeyAgreement, Runtime, Udp, system_time};
-use larkspur_protocol::{Endpoint, Input, Node, NodeSettings, Time};
+use larkspur_protocol::{Endpoint, Input, Node, NodeSettings};
 use larkspur_store::{RealFolder, Store, VerdictLog};
+use larkspur_wire::Time;
 use tempfile::TempDir;
 
 use crate::{Result, address};

@@ -11,8 +11,7 @@ use larkspur_grid::{Axis, CELL_BYTES, Grid, Line, LineId};
 use larkspur_lab::participants::Participants;
 use larkspur_lab::population::{Who, slot_at};
 use larkspur_node::runtime::system_time;
-use larkspur_protocol::wire::{Cells, Channel, Datagram, Fetch, HEADERS_BYTES, Message};
-use larkspur_protocol::{Keys, NOTICE, Time};
+use larkspur_wire::{Cells, Channel, Datagram, Fetch, HEADERS_BYTES, Keys, Message, NOTICE, Time};
 use rustix::buffer::spare_capacity;
 use rustix::event::{Timespec, epoll};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -90,7 +89,7 @@ impl Peers {
         let secret = self.real[&address(Who::Node(to))].1.shared(&sender.key).expect("a sound key");
         let (epoch, nonce) = (slot_at(at + NOTICE), self.planned as u16);
         let (chain, recipient) =
-            (self.participants.chain().network.chain, larkspur_protocol::Validator(to));
+            (self.participants.chain().network.chain, larkspur_wire::Validator(to));
         let channel = Channel { secret, chain, sender: sender.validator, recipient };
         let bytes = channel.encode(epoch, nonce, message);
         self.planned += 1;

@@ -12,8 +12,8 @@ use bytes::Bytes;
 use larkspur_grid::Hash;
 use larkspur_lab::population::{Population, Who, slot_start};
 use larkspur_lab::sim;
-use larkspur_protocol::{Counters, Input, Keys, Machine, Output, PublicKey, SecretKey};
-use larkspur_protocol::{Signature, Time, Work};
+use larkspur_protocol::{Counters, Input, Machine, Output, Work};
+use larkspur_wire::{Keys, PublicKey, SecretKey, Signature, Time};
 
 use crate::Result;
 

@@ -15,9 +15,10 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use larkspur_protocol::wire::{Channel, Datagram, Hello, Message};
-use larkspur_protocol::{Contact, Counters, Input, Keys, Machine, Output, Purpose, SlotInfo};
-use larkspur_protocol::{Time, Validator, Work};
+use larkspur_protocol::{Counters, Input, Machine, Output, Work};
+use larkspur_wire::{
+    Channel, Contact, Datagram, Hello, Keys, Message, Purpose, SlotInfo, Time, Validator,
+};
 use rustc_hash::FxHashMap;
 
 use crate::participants::Participants;

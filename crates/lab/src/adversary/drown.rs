@@ -10,8 +10,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use larkspur_grid::LineId;
-use larkspur_protocol::wire::HEADERS_BYTES;
-use larkspur_protocol::{Band, Validator};
+use larkspur_wire::{Band, HEADERS_BYTES, Validator};
 
 use super::builder::withheld_columns;
 use super::targets::weakest_bands;

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_protocol::{Counters, Input, Machine, Output, Purpose, SlotInfo, Time, Work};
+use larkspur_protocol::{Counters, Input, Machine, Output, Work};
+use larkspur_wire::{Purpose, SlotInfo, Time};
 
 use super::drown::{Flood, time_to_send};
 use super::junk::JunkSource;

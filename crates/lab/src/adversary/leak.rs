@@ -5,8 +5,7 @@
 //! out.
 
 use larkspur_grid::{Column, LineId, Side};
-use larkspur_protocol::Validator;
-use larkspur_protocol::wire::Message;
+use larkspur_wire::{Message, Validator};
 
 /// A colluder's report that `victim` has asked for one cell of a column, or for a run of pairs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -10,9 +10,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_protocol::tuning::PARKED_MAX;
-use larkspur_protocol::wire::Message;
-use larkspur_protocol::{Counters, Endpoint, Env, Input, Machine, Output, Party, Role, Setup};
-use larkspur_protocol::{NOTICE, Time, Validator, Work};
+use larkspur_protocol::{
+    Counters, Endpoint, Env, Input, Machine, Output, Party, Role, Setup, Work,
+};
+use larkspur_wire::{Message, NOTICE, Time, Validator};
 
 use crate::population::Population;
 use crate::scenario::Group;

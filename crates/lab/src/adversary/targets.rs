@@ -2,7 +2,8 @@
 //! a slot, and they know who is honest.
 
 use larkspur_grid::{Axis, Context};
-use larkspur_protocol::{Band, Custodians, Validator};
+use larkspur_protocol::Custodians;
+use larkspur_wire::{Band, Validator};
 
 use crate::population::Population;
 

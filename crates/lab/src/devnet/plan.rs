@@ -13,9 +13,9 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use larkspur_protocol::wire::{Cursor, put_contact};
-use larkspur_protocol::{Contact, NodeSettings, PublicKey, Time, Validator};
+use larkspur_protocol::NodeSettings;
 use larkspur_store::{Folder, Lock, RealFolder};
+use larkspur_wire::{Contact, Cursor, PublicKey, Time, Validator, put_contact};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 

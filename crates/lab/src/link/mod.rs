@@ -15,7 +15,7 @@ mod tests;
 
 use std::time::Duration;
 
-use larkspur_protocol::wire::HEADERS_BYTES;
+use larkspur_wire::HEADERS_BYTES;
 
 use self::impairments::Impairments;
 use self::queue::Queue;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larkspur_protocol::wire::HEADERS_BYTES;
+use larkspur_wire::HEADERS_BYTES;
 
 use super::impairments::Impairments;
 

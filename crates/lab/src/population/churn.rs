@@ -4,7 +4,7 @@
 //! newcomers, who are numbered on from there. A newcomer joins the group of the node that it
 //! replaces, so every set has the scenario's share of each. All nodes run from boot to end.
 
-use larkspur_protocol::Validator;
+use larkspur_wire::Validator;
 
 use super::Population;
 use crate::scenario::Leavers;

@@ -21,12 +21,11 @@ use std::ops::Range;
 use std::sync::Mutex;
 use std::time::Duration;
 
-use larkspur_grid::{Axis, CELL_BYTES, Context};
-use larkspur_protocol::{Band, DevChain, Network, PublicKey, column_bands};
-pub use larkspur_protocol::{DEADLINE, NOTICE, SLOT};
-
 pub use chain::Announcement;
 pub use faults::Strike;
+use larkspur_grid::{Axis, CELL_BYTES, Context};
+use larkspur_wire::{Band, DevChain, Network, PublicKey, column_bands};
+pub use larkspur_wire::{DEADLINE, NOTICE, SLOT};
 pub use reads::Read;
 use serde::{Deserialize, Serialize};
 
@@ -235,8 +234,7 @@ impl Population {
     pub fn committee(&self, slot: u64) -> Vec<u32> {
         let randomness = DevChain::randomness(&self.chain_seed(), slot);
         let size = self.scenario.network.committee as u32;
-        let members =
-            larkspur_protocol::draw_committee(randomness, &self.validators_of(slot), size);
+        let members = larkspur_wire::draw_committee(randomness, &self.validators_of(slot), size);
         members.into_iter().map(|member| member.0).collect()
     }
 

@@ -1,9 +1,9 @@
 //! The protocol's parameters in a run, and whether its links can carry them.
 
 use larkspur_grid::Side;
+use larkspur_protocol::LinkRates;
 use larkspur_protocol::capacity::{self, Shortfall};
-use larkspur_protocol::wire::BAND_CUSTODIANS;
-use larkspur_protocol::{LinkRates, Network, Share};
+use larkspur_wire::{BAND_CUSTODIANS, Network, Share};
 
 use super::Population;
 use crate::rng::secret;

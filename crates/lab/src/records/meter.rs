@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use larkspur_protocol::{Counters, Dropped, Purpose};
+use larkspur_protocol::{Counters, Dropped};
+use larkspur_wire::Purpose;
 
 use super::{Sent, Traffic};
 

@@ -11,11 +11,11 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use larkspur_grid::{Axis, CELL_BYTES, Side};
-use larkspur_protocol::wire::{self, Datagram, HEADERS_BYTES, Message};
 use larkspur_protocol::{
-    self as protocol, Band, Counters, DiskReply, DiskRequest, Event, EventKind, Input, Network,
-    Output, PublicKey, Publication, SlotInfo, Time,
+    Counters, DiskReply, DiskRequest, Event, EventKind, Input, Output, Publication,
 };
+use larkspur_wire as wire;
+use larkspur_wire::{Band, Datagram, HEADERS_BYTES, Message, Network, PublicKey, SlotInfo, Time};
 
 use super::evidence::{Cells, Tag, checksum};
 use super::meter::Meter;
@@ -235,7 +235,7 @@ impl Recorder {
         }
     }
 
-    fn writing(&mut self, now: Time, verdict: &protocol::Verdict) {
+    fn writing(&mut self, now: Time, verdict: &larkspur_wire::Verdict) {
         let excuse = (!verdict.is_available()).then(|| verdict.to_string());
         let ground = verdict.ground().map(Ground::from);
         let (slot, verdict) = (verdict.slot, Verdict::from(verdict));

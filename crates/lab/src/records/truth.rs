@@ -2,7 +2,8 @@
 
 use larkspur_grid::{CELL_BYTES, Column, Grid, Position, Row, Side};
 use larkspur_node::bundle::is_bundle;
-use larkspur_protocol::{self as protocol, HeaderId, Publication, Vote};
+use larkspur_protocol::Publication;
+use larkspur_wire::{HeaderId, Vote};
 
 use super::{Answer, Committed, Digest, Ground, Tag, Verdict};
 
@@ -17,8 +18,8 @@ impl From<HeaderId> for Digest {
     }
 }
 
-impl From<&protocol::Verdict> for Verdict {
-    fn from(verdict: &protocol::Verdict) -> Self {
+impl From<&larkspur_wire::Verdict> for Verdict {
+    fn from(verdict: &larkspur_wire::Verdict) -> Self {
         if verdict.is_available() {
             Self { answer: Answer::Available, commitment: verdict.header.map(Digest::from) }
         } else {
@@ -27,12 +28,12 @@ impl From<&protocol::Verdict> for Verdict {
     }
 }
 
-impl From<protocol::Ground> for Ground {
-    fn from(ground: protocol::Ground) -> Self {
+impl From<larkspur_wire::Ground> for Ground {
+    fn from(ground: larkspur_wire::Ground) -> Self {
         match ground {
-            protocol::Ground::Held => Self::Held,
-            protocol::Ground::Counted => Self::Counted,
-            protocol::Ground::Silence => Self::Silence,
+            larkspur_wire::Ground::Held => Self::Held,
+            larkspur_wire::Ground::Counted => Self::Counted,
+            larkspur_wire::Ground::Silence => Self::Silence,
         }
     }
 }

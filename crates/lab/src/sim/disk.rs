@@ -8,8 +8,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_protocol::{Custody, DiskReply, DiskRequest, Op, Verdict, Work};
+use larkspur_protocol::{Custody, DiskReply, DiskRequest, Op, Work};
 use larkspur_store::{FakeFolder, Fault, Pool, Store, VerdictLog};
+use larkspur_wire::Verdict;
 
 use super::costs;
 use super::timer_queue::NEVER;

@@ -9,8 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_protocol::HeaderId;
-use larkspur_protocol::wire::HEADERS_BYTES;
+use larkspur_wire::{HEADERS_BYTES, HeaderId};
 
 use super::engine::Engine;
 use super::host::{Host, HostEvent, Probes};

@@ -8,7 +8,8 @@ use std::hash::Hash;
 use std::sync::{Arc, Mutex, Weak};
 
 use larkspur_grid::{Line, LineId, Manifest};
-use larkspur_protocol::{DiskReply, HeaderId};
+use larkspur_protocol::DiskReply;
+use larkspur_wire::HeaderId;
 use rustc_hash::FxHashMap;
 
 use super::lock;

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use larkspur_grid::Hash;
-use larkspur_protocol::{Keys, PublicKey, Signature};
+use larkspur_wire::{Keys, PublicKey, Signature};
 
 struct StandIn(PublicKey);
 

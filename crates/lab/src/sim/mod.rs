@@ -31,10 +31,9 @@ use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use larkspur_protocol::{
-    HeaderId, Input, Machine, NodeSettings, RETENTION, SlotInfo, Time, column_bands,
-};
+use larkspur_protocol::{Input, Machine, NodeSettings};
 use larkspur_store::Pool;
+use larkspur_wire::{HeaderId, RETENTION, SlotInfo, Time, column_bands};
 
 use self::driver::Driver;
 use self::engine::Engine;

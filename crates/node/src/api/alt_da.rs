@@ -10,7 +10,7 @@ use axum::middleware::{self, Next};
 use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
-use larkspur_protocol::SLOT;
+use larkspur_wire::SLOT;
 use tokio::time::Instant;
 
 use super::access::{ApiKeys, authorise};

@@ -17,9 +17,9 @@ use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use larkspur_protocol::readiness::Abstention;
-use larkspur_protocol::wire::SLOT_NUMBER_MAX;
-use larkspur_protocol::{
-    Contradiction, Identity, Input, Network, Registry, SLOT, SlotInfo, ValidatorSet,
+use larkspur_protocol::{Input, Registry};
+use larkspur_wire::{
+    Contradiction, Identity, Network, SLOT, SLOT_NUMBER_MAX, SlotInfo, ValidatorSet,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -293,7 +293,7 @@ impl Announcements {
 
 #[cfg(test)]
 mod tests {
-    use larkspur_protocol::Time;
+    use larkspur_wire::Time;
 
     use super::*;
     use crate::testing;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use larkspur_protocol::{Contact, SlotInfo, ValidatorSet};
+use larkspur_wire::{Contact, SlotInfo, ValidatorSet};
 use reqwest::Certificate;
 use reqwest::blocking::RequestBuilder;
 use serde::Deserialize;

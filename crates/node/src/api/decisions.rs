@@ -10,7 +10,7 @@ use axum::Json;
 use axum::body::Bytes;
 use axum::extract::State;
 use axum::http::StatusCode;
-use larkspur_protocol::{Certificate, Decision, HeaderId, Signature, Validator};
+use larkspur_wire::{Certificate, Decision, HeaderId, Signature, Validator};
 use serde::Deserialize;
 use serde_json::{Value, json};
 

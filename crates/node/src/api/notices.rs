@@ -10,7 +10,7 @@ use axum::response::sse::{Event, KeepAlive, Sse};
 use axum::routing::get;
 use axum::{Json, Router};
 use futures_util::{Stream, StreamExt, stream};
-use larkspur_protocol::{Ground, Heard, Verdict, Vote};
+use larkspur_wire::{Ground, Heard, Verdict, Vote};
 use serde_json::{Value, json};
 
 use super::confirmations::confirmation_json;

@@ -9,7 +9,7 @@ use axum::extract::State;
 use axum::response::Html;
 use axum::routing::get;
 use axum::{Json, Router};
-use larkspur_protocol::{Ground, SlotInfo, Time};
+use larkspur_wire::{Ground, SlotInfo, Time};
 use serde::Serialize;
 
 use crate::gateway::Gateway;

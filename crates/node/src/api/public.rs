@@ -14,8 +14,9 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use futures_util::stream;
+use larkspur_protocol::DiskError;
 use larkspur_protocol::readiness::{Abstention, can_reach_custodians};
-use larkspur_protocol::{Contact, DiskError, Identity, SlotInfo, Validator};
+use larkspur_wire::{Contact, Identity, SlotInfo, Validator};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 

@@ -11,7 +11,7 @@
 
 use std::collections::BTreeMap;
 
-use larkspur_protocol::Validator;
+use larkspur_wire::Validator;
 
 /// The length of a pause, in slots, after a lone failure. Most of those are a builder's mishap.
 const SHORT_PAUSE: usize = 1;

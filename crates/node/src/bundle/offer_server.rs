@@ -25,7 +25,7 @@ use axum::http::StatusCode;
 use axum::routing::put;
 use axum::{Extension, Router};
 use larkspur_grid::Side;
-use larkspur_protocol::{Decision, PublicKey};
+use larkspur_wire::{Decision, PublicKey};
 
 use super::denial::{Outcome, Outcomes};
 use super::format::{Digest, Payload, pack, payload_bytes_max};

@@ -24,7 +24,7 @@ use std::hash::Hash;
 use std::time::{Duration, Instant};
 
 use larkspur_grid::Side;
-use larkspur_protocol::SLOT;
+use larkspur_wire::SLOT;
 
 use super::format::{Digest, ENTRIES_MAX, ENTRY_BYTES, HEAD_BYTES, Payload, charged_bytes};
 use crate::listener::Party;

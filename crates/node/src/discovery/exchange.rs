@@ -9,8 +9,7 @@
 //! the validators that were asked about. So a peer can waste a question, and no more.
 
 use discv5::Enr;
-use larkspur_protocol::wire::{Cursor, put_contact};
-use larkspur_protocol::{Addresses, Contact, Validator};
+use larkspur_wire::{Addresses, Contact, Cursor, Validator, put_contact};
 
 use super::service::Service;
 use crate::state::NodeState;

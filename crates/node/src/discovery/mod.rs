@@ -24,7 +24,8 @@ use std::time::Duration;
 
 use discv5::{Enr, Event};
 use enr::NodeId;
-use larkspur_protocol::{AddressBook, Addresses, Contact, Input, Validator};
+use larkspur_protocol::{AddressBook, Input};
+use larkspur_wire::{Addresses, Contact, Validator};
 use rand::seq::SliceRandom;
 use tokio::sync::mpsc::Receiver;
 use tokio::task::JoinHandle;

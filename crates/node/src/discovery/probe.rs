@@ -15,8 +15,7 @@ use std::time::{Duration, Instant};
 
 use discv5::Enr;
 use futures_util::future::join_all;
-use larkspur_protocol::wire::{Cursor, put_address};
-use larkspur_protocol::{SLOT, Time};
+use larkspur_wire::{Cursor, SLOT, Time, put_address};
 use tokio::net::UdpSocket;
 use tokio::time::timeout;
 

@@ -11,7 +11,7 @@ use std::net::{IpAddr, SocketAddr};
 use bytes::Bytes;
 use discv5::Enr;
 use enr::CombinedKey;
-use larkspur_protocol::{Addresses, Contact, Validator};
+use larkspur_wire::{Addresses, Contact, Validator};
 
 use crate::runtime::system_time;
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use discv5::{ConfigBuilder, Discv5, Enr, Event, ListenConfig, NodeContact};
-use larkspur_protocol::{Addresses, Validator};
+use larkspur_wire::{Addresses, Validator};
 use socket2::{Domain, Socket, Type};
 use tokio::net::UdpSocket;
 use tokio::sync::mpsc::Receiver;

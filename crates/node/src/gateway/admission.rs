@@ -13,7 +13,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use larkspur_grid::Side;
-use larkspur_protocol::SLOT;
+use larkspur_wire::SLOT;
 use tokio::time::Instant;
 
 use super::quota::Quota;

@@ -10,7 +10,7 @@ use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
 
-use larkspur_protocol::HeaderId;
+use larkspur_wire::HeaderId;
 
 use crate::bundle::Digest;
 use crate::json::field;

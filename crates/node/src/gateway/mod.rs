@@ -30,4 +30,4 @@ pub use self::retrieval::custodians::read_from_custodians;
 pub use self::retrieval::store::ArchiveConfig;
 
 /// This machine's clock, which may be wrong and may step.
-pub(crate) type Clock = std::sync::Arc<dyn Fn() -> larkspur_protocol::Time + Send + Sync>;
+pub(crate) type Clock = std::sync::Arc<dyn Fn() -> larkspur_wire::Time + Send + Sync>;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use larkspur_protocol::{PublicKey, SLOT, SlotInfo};
+use larkspur_wire::{PublicKey, SLOT, SlotInfo};
 use reqwest::StatusCode;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
@@ -176,7 +176,7 @@ mod tests {
     use std::net::TcpListener;
 
     use larkspur_grid::Side;
-    use larkspur_protocol::{Keys, SecretKey, SlotBuilder, Time};
+    use larkspur_wire::{Keys, SecretKey, SlotBuilder, Time};
 
     use super::*;
     use crate::bundle::{Gateways, OfferServer};

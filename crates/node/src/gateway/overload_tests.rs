@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use larkspur_grid::Side;
-use larkspur_protocol::SLOT;
+use larkspur_wire::SLOT;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::sync::watch;

@@ -7,7 +7,7 @@
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use larkspur_grid::{self as grid, Context, Hash, Inclusion, Side};
-use larkspur_protocol::{
+use larkspur_wire::{
     Header, PublicKey, SecretKey, Signature, Validator, ValidatorSet, Vote, VoteError,
     draw_committee,
 };

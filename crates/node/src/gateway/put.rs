@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_protocol::{Network, SLOT, SlotInfo, Time};
+use larkspur_wire::{Network, SLOT, SlotInfo, Time};
 use tokio::time::{sleep, timeout};
 
 use super::Clock;

@@ -16,7 +16,7 @@ mod router;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
-use larkspur_protocol::Addresses;
+use larkspur_wire::Addresses;
 
 use self::router::Router;
 

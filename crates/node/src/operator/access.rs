@@ -6,7 +6,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use larkspur_protocol::PublicKey;
+use larkspur_wire::PublicKey;
 use tokio_rustls::TlsAcceptor;
 
 use super::config::{Builder, Gateway, Http};

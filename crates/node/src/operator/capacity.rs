@@ -5,8 +5,9 @@
 
 use std::collections::BTreeSet;
 
+use larkspur_protocol::LinkRates;
 use larkspur_protocol::capacity::{self, Resource, Shortfall};
-use larkspur_protocol::{LinkRates, Network, Validator, ValidatorSet};
+use larkspur_wire::{Network, Validator, ValidatorSet};
 
 use crate::error::InvalidSetting;
 use crate::state::NodeState;

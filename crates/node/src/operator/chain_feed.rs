@@ -6,7 +6,8 @@
 use std::io;
 use std::sync::Arc;
 
-use larkspur_protocol::{Decision, Output, Time, Vote};
+use larkspur_protocol::Output;
+use larkspur_wire::{Decision, Time, Vote};
 
 use crate::runtime::{InputSender, Observer};
 

@@ -4,7 +4,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use larkspur_protocol::{Input, Validator};
+use larkspur_protocol::Input;
+use larkspur_wire::Validator;
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 

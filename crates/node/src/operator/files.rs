@@ -5,8 +5,8 @@ use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
-use larkspur_protocol::Contact;
 use larkspur_store::{Folder, RealFolder};
+use larkspur_wire::Contact;
 
 use crate::json::{ContactJson, Hex};
 

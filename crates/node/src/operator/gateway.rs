@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_protocol::{AddressBook, Contact, Identity, Keys, SecretKey, Validator};
+use larkspur_protocol::AddressBook;
+use larkspur_wire::{Contact, Identity, Keys, SecretKey, Validator};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 

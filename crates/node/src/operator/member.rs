@@ -9,11 +9,9 @@ use std::time::Duration;
 
 use discv5::Enr;
 use larkspur_protocol::capacity::holdable_bytes;
-use larkspur_protocol::{
-    AddressBook, Addresses, Builder, Endpoint, Identity, Keys, Network, Node, NodeSettings, Role,
-    SecretKey, Setup, Validator, View,
-};
+use larkspur_protocol::{AddressBook, Builder, Endpoint, Node, NodeSettings, Role, Setup, View};
 use larkspur_store::{RealFolder, Store};
+use larkspur_wire::{Addresses, Identity, Keys, Network, SecretKey, Validator};
 
 use super::capacity::Duty;
 use super::chain_feed::ChainFeed;

@@ -7,8 +7,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_protocol::{AddressBook, Contact, Endpoint, Role};
+use larkspur_protocol::{AddressBook, Endpoint, Role};
 use larkspur_store::RealFolder;
+use larkspur_wire::Contact;
 use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::sleep;
 

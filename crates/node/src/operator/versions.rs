@@ -6,8 +6,8 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use larkspur_protocol::wire::{Datagram, VERSION};
-use larkspur_protocol::{Counters, Dropped, Input, Time, Validator};
+use larkspur_protocol::{Counters, Dropped, Input};
+use larkspur_wire::{Datagram, Time, VERSION, Validator};
 
 use crate::runtime::Observer;
 use crate::state::NodeState;

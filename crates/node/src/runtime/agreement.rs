@@ -5,12 +5,12 @@
 //! machine needs a secret before that thread has come to it, it computes it itself. So all the
 //! packets in the world cannot cause more agreements than there are validators.
 
-use std::io;
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Weak};
-use std::thread;
+use std::{io, thread};
 
-use larkspur_protocol::{Input, Keys, SlotInfo, Time, ValidatorSet};
+use larkspur_protocol::Input;
+use larkspur_wire::{Keys, SlotInfo, Time, ValidatorSet};
 
 use super::observer::Observer;
 

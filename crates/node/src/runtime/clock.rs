@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use larkspur_protocol::Time;
+use larkspur_wire::Time;
 
 /// The system's clock.
 pub fn system_time() -> Time {

@@ -31,7 +31,8 @@ mod workers;
 use std::io;
 use std::time::Duration;
 
-use larkspur_protocol::{Input, Machine, Output, Purpose, Time};
+use larkspur_protocol::{Input, Machine, Output};
+use larkspur_wire::{Purpose, Time};
 
 pub use self::agreement::KeyAgreement;
 pub use self::batching::{Batching, RECEIVE_TIME_MAX, SOCKET_BUFFER_BYTES, Sleep};

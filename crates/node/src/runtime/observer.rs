@@ -1,6 +1,7 @@
 //! How the rest of a process sees what its machine takes in and gives out.
 
-use larkspur_protocol::{Counters, Input, Output, Time};
+use larkspur_protocol::{Counters, Input, Output};
+use larkspur_wire::Time;
 
 /// Watches a machine from its own thread. It must not block.
 pub trait Observer {

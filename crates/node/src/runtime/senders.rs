@@ -11,7 +11,7 @@ use std::net::SocketAddr;
 use std::{io, mem, thread};
 
 use crossbeam_channel::{Sender, bounded};
-use larkspur_protocol::wire::Unsealed;
+use larkspur_wire::Unsealed;
 
 use super::socket::Socket;
 

@@ -5,8 +5,8 @@ use std::thread;
 use std::time::Duration;
 
 use bytes::Bytes;
-use larkspur_protocol::wire::{Channel, Message};
-use larkspur_protocol::{Counters, Job, Purpose, Validator, Work};
+use larkspur_protocol::{Counters, Job, Work};
+use larkspur_wire::{Channel, Message, Purpose, Validator};
 
 use super::*;
 

@@ -5,8 +5,8 @@ use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::fd::AsFd;
 
 use bytes::Bytes;
-use larkspur_protocol::wire::Unsealed;
-use larkspur_protocol::{Input, Time};
+use larkspur_protocol::Input;
+use larkspur_wire::{Time, Unsealed};
 
 use super::batching::{Batching, Sleep};
 use super::clock::system_time;

@@ -5,9 +5,8 @@ use std::net::UdpSocket;
 use std::sync::Arc;
 
 use larkspur_grid::{Axis, LineId};
-use larkspur_protocol::Validator;
-use larkspur_protocol::wire::{
-    Cookie, DATAGRAM_BYTES_MAX, Datagram, Fetch, Hello, Message, Poll, Question, VERSION,
+use larkspur_wire::{
+    Cookie, DATAGRAM_BYTES_MAX, Datagram, Fetch, Hello, Message, Poll, Question, VERSION, Validator,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};

@@ -13,8 +13,8 @@ use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use larkspur_protocol::wire::{Cookie, Datagram, Message};
-use larkspur_protocol::{Ground, Input, Reason, SecretKey, Time};
+use larkspur_protocol::Input;
+use larkspur_wire::{Cookie, Datagram, Ground, Message, Reason, SecretKey, Time};
 
 use self::hostile::Hostile;
 use self::support::{Fixtures, Population, TestNet, Who, blob, ms};

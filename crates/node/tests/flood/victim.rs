@@ -12,9 +12,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur_node::runtime::{Disks, Runtime, Transport, Udp, Waker};
-use larkspur_protocol::{DevChain, Dropped, Endpoint, Input, Machine, Node, NodeSettings};
-use larkspur_protocol::{Time, Verdict};
+use larkspur_protocol::{Dropped, Endpoint, Input, Machine, Node, NodeSettings};
 use larkspur_store::{RealFolder, Store, VerdictLog};
+use larkspur_wire::{DevChain, Time, Verdict};
 use tempfile::TempDir;
 
 use crate::{TRAITOR, VICTIM, population};

@@ -2,8 +2,9 @@
 
 use fixedbitset::FixedBitSet;
 use larkspur_grid::LineId;
+use larkspur_wire::Band;
 
-use crate::{Band, Custody};
+use crate::machine::Custody;
 
 /// The band that a node must hold along one axis of one slot, and how much of it is on disk.
 #[derive(Debug)]

@@ -9,11 +9,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_grid::{Axis, Context};
+use larkspur_wire::{Band, Header, HeaderId, SLOT, SlotInfo, Time};
 
 use super::holding::Holding;
+use crate::endpoint::Env;
 use crate::fetch::Subject;
+use crate::machine::{Backlog, Custody, Op};
 use crate::tuning::archive::{MISSES_TO_GIVE_UP, QUIET_LEAD, RETRY, RETRY_GROWTH, slots_kept};
-use crate::{Backlog, Band, Custody, Env, Header, HeaderId, Op, SLOT, SlotInfo, Time};
 
 pub(super) const AXES: [Axis; 2] = [Axis::Row, Axis::Column];
 

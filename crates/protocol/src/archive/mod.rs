@@ -30,6 +30,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_grid::Axis;
+use larkspur_wire::{Cells, Declined, Message, SlotInfo, Time, Validator};
 use rand::RngExt;
 
 use self::blobs::Blobs;
@@ -38,11 +39,9 @@ use self::repair::RepairTask;
 use self::scrub::Scrubber;
 use self::serve::{BandCache, Request, Scheduler};
 pub use self::serve::{is_assigned_server, pairs_owed_to_member};
+use crate::endpoint::{Env, Party};
+use crate::machine::{Backlog, Custody, DiskReply, DiskRequest, Dropped, Input};
 use crate::tuning::archive::{COMPLETION_SPREAD, slots_kept};
-use crate::wire::{Cells, Declined, Message};
-use crate::{
-    Backlog, Custody, DiskReply, DiskRequest, Dropped, Env, Input, Party, SlotInfo, Time, Validator,
-};
 
 /// A node's custody of the last hour's slots.
 #[derive(Debug)]

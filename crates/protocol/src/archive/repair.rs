@@ -10,13 +10,14 @@
 use std::sync::Arc;
 
 use larkspur_grid::{Axis, Line, LineId};
+use larkspur_wire::{Declined, Message, Time, Validator};
 
 use super::inventory::Entry;
 use super::serve::is_assigned_server;
+use crate::endpoint::{Env, Party};
 use crate::fetch::{Found, Goal, Holders, NodeFetcher};
+use crate::machine::{Custody, Dropped, Op};
 use crate::tuning::archive::{DOWNLINK_SHARE, STALL, STALL_WITHOUT_HEADER};
-use crate::wire::{Declined, Message};
-use crate::{Custody, Dropped, Env, Op, Party, Time, Validator};
 
 /// One attempt to fetch the lines that one slot lacks.
 #[derive(Debug)]

@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 
 use larkspur_grid::Axis;
+use larkspur_wire::{SLOT, Time};
 
 use super::inventory::{AXES, Inventory};
 use crate::tuning::archive::SCRUB_PASS_SLOTS;
-use crate::{SLOT, Time};
 
 /// Goes through the slots from the newest to the oldest, a few in each slot's time, and starts over.
 #[derive(Debug, Default)]

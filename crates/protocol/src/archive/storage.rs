@@ -5,7 +5,8 @@
 use larkspur_grid::Axis;
 
 use super::Archive;
-use crate::{Custody, DiskError, DiskRequest, Env, EventKind};
+use crate::endpoint::Env;
+use crate::machine::{Custody, DiskError, DiskRequest, EventKind};
 
 impl Archive {
     /// Starts to serve lines that are on their way to the disk.

@@ -3,14 +3,16 @@
 //! Invariant: no repair starts, and nothing is read back, from just before a slot's start until just
 //! after its deadline.
 
+use larkspur_wire::{Message, Time};
+
 use super::Archive;
 use super::inventory::{AXES, Entry};
 use super::repair::RepairTask;
+use crate::endpoint::{Env, Party};
+use crate::machine::{DiskRequest, EventKind};
 use crate::tuning::archive::{
     CHECK_GAP, PROOFS_AFTER_BAD_CELLS, REPAIRS_MAX, SAVES_PENDING_MAX, STALL,
 };
-use crate::wire::Message;
-use crate::{DiskRequest, Env, EventKind, Party, Time};
 
 impl Archive {
     /// Gives cells, a page or a refusal to the repair of their slot, if one is running.

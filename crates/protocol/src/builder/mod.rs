@@ -23,12 +23,14 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use larkspur_grid::Grid;
+use larkspur_wire::{Message, SlotInfo, Time};
 
 use self::publisher::Publisher;
 pub use self::route::Seeding;
+use crate::endpoint::{Env, Party, Role};
+use crate::machine::{Dropped, Input};
+use crate::peers::Custodians;
 use crate::tuning::SLOTS_LIVE_MAX;
-use crate::wire::Message;
-use crate::{Custodians, Dropped, Env, Input, Party, Role, SlotInfo, Time};
 
 /// The role that publishes blobs, in the slots that the chain gives it.
 #[derive(Default)]

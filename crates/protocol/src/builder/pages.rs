@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur_grid::{Context, Grid, Pages, page_count, pages_needed};
+use larkspur_wire::{Header, Hop, Message, Page, Time, Validator};
 
 use super::recipients::Recipients;
 use super::timetable::Timetable;
+use crate::endpoint::Env;
+use crate::machine::{Job, Op, Publication, Work};
 use crate::tuning::PAGE_PASSES;
-use crate::wire::{Hop, Message, Page};
-use crate::{Env, Header, Job, Op, Publication, Time, Validator, Work};
 
 /// The result of the job that commits to a grid.
 pub(super) struct Committed {

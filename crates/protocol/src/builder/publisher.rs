@@ -8,14 +8,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use larkspur_grid::{Context, Grid};
+use larkspur_wire::{Message, SlotInfo, Time, Validator};
 
 use super::pages::{self, Committed, PageFlow};
 use super::recipients::Recipients;
 use super::route::{Route, Seeding};
 use super::strands::{Encoded, StrandFlow};
+use crate::endpoint::Env;
+use crate::machine::{Computed, EventKind};
+use crate::peers::Custodians;
 use crate::tuning::SEEDING_ENDS_BEFORE;
-use crate::wire::Message;
-use crate::{Computed, Custodians, Env, EventKind, SlotInfo, Time, Validator};
 
 /// The builder's state while it publishes one blob.
 pub(super) struct Publisher {
@@ -45,7 +47,7 @@ impl Publisher {
     ) -> Self {
         let context = info.context(&env.network());
         let mut recipients = Recipients::new(env, &context, &custodians);
-        let layout = crate::seeding::layout(&context, context.side.used_rows(blob.len()));
+        let layout = larkspur_wire::seeding::layout(&context, context.side.used_rows(blob.len()));
         let layout = layout.expect("the blob fits");
         let route = Route::choose(seeding, &env.link(), &context, &layout);
         Self {

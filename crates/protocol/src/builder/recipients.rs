@@ -5,11 +5,13 @@
 //! uplink and no more, whatever they do to its downlink.
 
 use larkspur_grid::{Axis, Context};
+use larkspur_wire::{Band, Validator};
 use rand::seq::SliceRandom;
 use rustc_hash::FxHashMap;
 
+use crate::endpoint::Env;
+use crate::peers::Custodians;
 use crate::tuning::DONE_SHARE;
-use crate::{Band, Custodians, Env, Validator};
 
 /// Validators who take turns, in a secret order.
 struct RoundRobin {

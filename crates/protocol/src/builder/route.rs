@@ -7,11 +7,10 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use larkspur_grid::{Context, StrandLayout, pages_needed};
+use larkspur_wire::{DATAGRAM_BYTES_MAX, HEADERS_BYTES, lanes_sent};
 
-use crate::LinkRates;
-use crate::assignment::lanes_sent;
+use crate::endpoint::LinkRates;
 use crate::tuning::{BUILDER_PACKETS_PER_S, DIRECT_SURPLUS, DIRECT_TIME_MAX};
-use crate::wire::{DATAGRAM_BYTES_MAX, HEADERS_BYTES};
 
 /// How a builder gets pieces and pages to their custodians.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

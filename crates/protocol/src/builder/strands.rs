@@ -11,16 +11,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur_grid::{Context, StrandEncoder, StrandLayout};
+use larkspur_wire::seeding::{self, ProvenStrand, SeedShape};
+use larkspur_wire::{BATCH_STRANDS, Band, Hop, Message, Piece, Seed, Time, Validator, lanes_sent};
 use rayon::prelude::*;
 
 use super::recipients::Recipients;
 use super::route::time_to_send;
 use super::timetable::Timetable;
-use crate::assignment::lanes_sent;
-use crate::seeding::{self, ProvenStrand, SeedShape};
+use crate::endpoint::Env;
+use crate::machine::{Job, Op, Work};
 use crate::tuning::{BATCHES_AHEAD, PACER_LEAD, STRAND_GAP_MIN};
-use crate::wire::{BATCH_STRANDS, Hop, Message, Piece, Seed};
-use crate::{Band, Env, Job, Time, Validator};
 
 /// One strand in the form in which it leaves.
 enum Prepared {
@@ -163,7 +163,7 @@ impl StrandFlow {
                 Prepared::Pieces(lanes.map(|lane| strand.piece(lane as u8, Hop::ToRelay)).collect())
             }
         };
-        let job = Job::new(seeding::batch_work(&self.layout, count), move || {
+        let job = Job::new(batch_work(&self.layout, count), move || {
             let (encoder, mut strands) = (encoder(), Vec::new());
             for (distributors, batch) in batches.iter().zip(first..) {
                 let proven = seeding::make_batch(&*keys, &context, &encoder, batch, distributors);
@@ -173,4 +173,14 @@ impl StrandFlow {
         });
         env.compute(job);
     }
+}
+
+/// What it costs to make `batches` batches, and to cut them into seeds.
+fn batch_work(layout: &StrandLayout, batches: usize) -> Work {
+    let (mut work, bytes) = (Work::default(), batches * BATCH_STRANDS * layout.strand_bytes());
+    // Each strand is coded once by the encoder, and once more into seeds.
+    work.add(Op::Encode, 2 * bytes);
+    work.add(Op::ExtendStrand, bytes);
+    work.add(Op::Sign, batches);
+    work
 }

@@ -9,8 +9,8 @@
 
 use std::time::Duration;
 
-use crate::Time;
-use crate::seeding;
+use larkspur_wire::{Time, seeding};
+
 use crate::tuning::{SEEDING_PAUSE, SEEDING_SPAN, SPARE_TIME};
 
 /// The departures of one sequence of coded items, any `needed` of which suffice.

@@ -6,9 +6,8 @@ use std::net::{IpAddr, SocketAddr};
 
 use bytes::BufMut;
 use larkspur_grid::Hash;
+use larkspur_wire::Cookie;
 use subtle::ConstantTimeEq;
-
-use crate::wire::Cookie;
 
 /// The secret from which one run of a machine makes its cookies.
 pub(super) struct CookieKey(pub Hash);

@@ -18,10 +18,11 @@
 
 use std::net::SocketAddr;
 
+use larkspur_wire::{Addresses, Contact, Hello, Purpose, SlotInfo, Validator};
+
 use super::validation::Pending;
 use super::{Endpoint, Env, Role};
-use crate::wire::Hello;
-use crate::{Addresses, Contact, Dropped, Output, Purpose, SlotInfo, Validator};
+use crate::machine::{Dropped, Output};
 
 impl<R: Role> Endpoint<R> {
     /// Asks a validated peer to show that it can still reach this machine. Its answer is counted

@@ -12,10 +12,10 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use larkspur_wire::{Addresses, RETENTION, Share, Time, Validator, ValidatorSet};
 use rustc_hash::FxHashMap;
 
 use crate::tuning::{HINTED_ROUND_GAP_SLOTS, TELLING_GAP_SLOTS_MAX};
-use crate::{Addresses, RETENTION, Share, Time, Validator, ValidatorSet};
 
 /// Where a machine can be reached, and who knows it.
 #[derive(Debug)]

@@ -6,9 +6,9 @@
 
 use std::collections::BTreeMap;
 
+use larkspur_wire::Validator;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::Validator;
 use crate::tuning::REPLAY_TAGS_MAX;
 
 /// The tags that have been seen, by the slot that their MAC key was derived for.

@@ -7,17 +7,17 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use larkspur_grid::Hash;
+use larkspur_wire::{
+    Addresses, Contact, Identity, Keys, Message, Network, SlotBuilder, SyncedVerdict, Time,
+    Validator, ValidatorSet, Vote,
+};
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 
 use super::gauge::Downlink;
 use super::own_address::OwnAddress;
-use crate::wire::Message;
-use crate::{
-    Addresses, Contact, Counters, DiskRequest, Event, EventKind, Identity, Input, Job, Keys,
-    Network, Op, Output, Registry, SlotBuilder, SyncedVerdict, Time, Validator, ValidatorSet, View,
-    Vote, Work,
-};
+use crate::machine::{Counters, DiskRequest, Event, EventKind, Input, Job, Op, Output, Work};
+use crate::peers::{Registry, View};
 
 /// Who a message is from, or for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -6,11 +6,11 @@
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 
+use larkspur_wire::{Addresses, Contact, Cookie, Message, Validator};
 use rustc_hash::FxHashMap;
 
+use crate::machine::Dropped;
 use crate::tuning::PARKED_MAX;
-use crate::wire::{Cookie, Message};
-use crate::{Addresses, Contact, Dropped, Validator};
 
 /// The hellos that are due to one validator.
 #[derive(Clone, Copy, Debug)]

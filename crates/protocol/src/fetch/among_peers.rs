@@ -3,12 +3,14 @@
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
+use larkspur_wire::{Message, SlotInfo, Validator, ValidatorSet};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
 use super::{Fetcher, Holders, Subject};
-use crate::wire::Message;
-use crate::{Custodians, Dropped, Env, SlotInfo, Validator, ValidatorSet};
+use crate::endpoint::Env;
+use crate::machine::Dropped;
+use crate::peers::Custodians;
 
 /// A [`Fetcher`] that finds its own sources.
 #[derive(Debug)]

@@ -5,12 +5,11 @@
 //! of the link idle.
 
 use larkspur_grid::{CELL_BYTES, Side};
+use larkspur_wire::{HEADERS_BYTES, Time};
 
 use super::Goal;
-use crate::Time;
 use crate::endpoint::Pacer;
 use crate::tuning::fetch::UNRESERVED_UNITS_MAX;
-use crate::wire::HEADERS_BYTES;
 
 /// What surrounds a pair of cells and its path in a packet to a reader.
 const UNIT_OVERHEAD_BYTES: usize = HEADERS_BYTES + 12;

@@ -3,9 +3,9 @@
 use std::ops::Range;
 
 use larkspur_grid::{Axis, CELL_BYTES, Context, Line, LineId, Manifest, page_count, pages_needed};
+use larkspur_wire::{Band, Cells, Fetch, Message};
 
-use crate::wire::{Cells, Fetch, Message};
-use crate::{Band, Op, Work};
+use crate::machine::{Op, Work};
 
 /// One thing to fetch, and the way to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

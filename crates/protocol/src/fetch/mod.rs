@@ -27,6 +27,9 @@ use std::time::Duration;
 
 use indexmap::IndexMap;
 use larkspur_grid::{Axis, Context, Line, Manifest, verify_page};
+use larkspur_wire::{
+    Band, Cells, Header, HeaderId, Keys, Message, Page, PublicKey, Time, Validator,
+};
 use rustc_hash::FxBuildHasher;
 
 pub(crate) use self::among_peers::NodeFetcher;
@@ -34,11 +37,10 @@ use self::downlink::DownlinkWindow;
 pub(crate) use self::goal::{Goal, Holders};
 use self::source::Sources;
 use self::transfer::Transfer;
+use crate::machine::{Dropped, Op, Work};
 use crate::tuning::fetch::{
     PLAN_GAP, PLAN_GAP_MAX, PLAN_GAP_SILENT, ROUND_TRIP_MAX, STAKE_FOR_LINES, Stake,
 };
-use crate::wire::{Cells, Message, Page};
-use crate::{Band, Dropped, Header, HeaderId, Keys, Op, PublicKey, Time, Validator, Work};
 
 /// The slot that a fetch is about, and the builder's key and header that answers must match.
 #[derive(Clone, Copy, Debug)]

@@ -13,6 +13,7 @@
 
 use std::time::Duration;
 
+use larkspur_wire::{Time, Validator};
 use rustc_hash::FxHashMap;
 
 use super::Holders;
@@ -20,7 +21,6 @@ use crate::tuning::fetch::{
     BUSY_FOR, LAPSE_PER_UNIT, REFILL_GAP, REST, REST_DOUBLINGS_MAX, ROUND_TRIP_MAX, Stake,
     WINDOW_UNITS_MAX,
 };
-use crate::{Time, Validator};
 
 /// One peer that a fetch may ask, and its record so far.
 #[derive(Debug)]

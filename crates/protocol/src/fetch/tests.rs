@@ -1,10 +1,9 @@
 //! What a fetch costs when nobody has what it wants, and that it takes no damaged answer.
 
 use larkspur_grid::{Axis, CELL_BYTES, Grid, LineId, Side};
+use larkspur_wire::{Band, Datagram, SecretKey};
 
 use super::*;
-use crate::wire::Datagram;
-use crate::{Band, SecretKey};
 
 const SECOND: Duration = Duration::from_secs(1);
 

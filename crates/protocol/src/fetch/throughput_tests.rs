@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use larkspur_grid::{Axis, Grid, LineId, Side};
+use larkspur_wire::{Band, Fetch, SecretKey};
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -13,8 +14,6 @@ use super::*;
 use crate::tuning::blobs::DOWNLINK_SHARE;
 use crate::tuning::fetch::STAKE_FOR_BLOB;
 use crate::tuning::ms;
-use crate::wire::Fetch;
-use crate::{Band, SecretKey};
 
 const CONTEXT: Context =
     Context { chain: [0; 32], slot: 0, randomness: [0; 32], side: Side::MAX, bands: 128 };

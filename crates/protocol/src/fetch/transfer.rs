@@ -10,6 +10,7 @@
 use std::ops::Range;
 
 use larkspur_grid::{CELL_BYTES, Context, Manifest};
+use larkspur_wire::{Time, Validator};
 
 use super::Goal;
 use super::source::{SourceHistory, SourceId, Sources};
@@ -17,7 +18,6 @@ use crate::tuning::fetch::{
     ACROSS_ODDS_MIN, ACROSS_SPARE_UNITS, BACKOFF_GAP, BACKOFF_REQUESTS, REQUEST_UNITS, SPARE_SHARE,
     TRIAL_ODDS, TRIAL_UNITS, TRIALS_MAX,
 };
-use crate::{Time, Validator};
 
 /// The state of one unit of a goal.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use larkspur_grid::Context;
+use larkspur_wire::{Band, Message, SlotInfo, Time, Validator};
 
 use super::quota::Quota;
-use crate::wire::Message;
-use crate::{Band, Custodians, Env, SlotInfo, Time, Validator};
+use crate::endpoint::Env;
+use crate::peers::Custodians;
 
 /// A message and the peer that it is for.
 pub(super) type Addressed = (Validator, Message);

@@ -30,6 +30,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_verdict::Start;
+use larkspur_wire::{Message, SlotInfo, Time};
 
 pub use self::decide::quota;
 use self::readiness::Readiness;
@@ -39,10 +40,10 @@ pub use self::settings::{Confirm, NodeSettings};
 use self::slot::LiveSlot;
 use self::spread::{CheckedHeaders, RebuiltColumns};
 use crate::archive::Archive;
+use crate::endpoint::{Env, Party, Role};
+use crate::machine::{Computed, DiskReply, Dropped, Input};
 use crate::tuning::SLOTS_LIVE_MAX;
 use crate::tuning::sampling::{VERDICT_MARGIN_MAX, VERDICT_MARGIN_MIN};
-use crate::wire::Message;
-use crate::{Computed, DiskReply, Dropped, Env, Input, Party, Role, SlotInfo, Time};
 
 /// The role of an ordinary node.
 pub struct Node {

@@ -17,12 +17,12 @@
 use std::fmt;
 
 use larkspur_verdict::{Class, DOWN_MAX, Ground, Premises, Reach, Silence, reach};
+use larkspur_wire::{Network, Reason, Time, VERSION, ValidatorSet};
 
 use super::roll_call;
 use super::settings::NodeSettings;
+use crate::endpoint::Env;
 use crate::tuning::VIEW_HONEST_SHARE_MIN;
-use crate::wire::VERSION;
-use crate::{Env, Network, Reason, Time, ValidatorSet};
 
 /// Why a node cannot decide a slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

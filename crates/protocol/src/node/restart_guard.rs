@@ -15,7 +15,7 @@
 //!
 //! Invariant: a run admits slots in ascending order, and each of them once at most.
 
-use crate::{SlotInfo, Time};
+use larkspur_wire::{SlotInfo, Time};
 
 /// The slots that this run of a node has yet to take on, and that no earlier run can have decided.
 #[derive(Debug)]

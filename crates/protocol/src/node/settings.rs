@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use larkspur_grid::{Line, LineId, Manifest};
 use larkspur_verdict::{Silence, Start};
+use larkspur_wire::{RETENTION, Time};
 
-use crate::Time;
-
+use crate::builder::Seeding;
+use crate::capacity;
+use crate::endpoint::LinkRates;
 use crate::tuning::blobs::HOLD_LINK_TIME;
-use crate::{LinkRates, RETENTION, Seeding, capacity};
 
 /// In which slots a node fetches the whole blob after its verdict, without being asked.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use larkspur_grid::Axis;
 use larkspur_verdict::{Findings, Premises, ROUND_TRIP_MAX};
+use larkspur_wire::{Band, Message, Reason, SlotInfo, SyncedVerdict, Time, Verdict};
 use rand::RngExt;
 
 use super::context::{Addressed, Estimate, SlotContext};
@@ -21,12 +22,9 @@ use super::roll_call::{RollCall, is_witness};
 use super::settings::NodeSettings;
 use super::spread::{CheckedHeaders, Milestone, Priority, RebuiltColumns, Spread};
 use crate::archive::Archive;
+use crate::endpoint::{Env, Party};
+use crate::machine::{Custody, DiskError, DiskRequest, Dropped, EventKind};
 use crate::tuning::sampling::{OUT_AT_LATEST, SUPPLY_HEEDED};
-use crate::wire::Message;
-use crate::{
-    Band, Custody, DiskError, DiskRequest, Dropped, Env, EventKind, Party, Reason, SlotInfo,
-    SyncedVerdict, Time, Verdict,
-};
 
 /// A node's state in one slot that is in progress.
 pub(super) struct LiveSlot {

@@ -8,12 +8,11 @@
 
 use std::collections::BTreeMap;
 
+use larkspur_wire::{Declined, Share, Time, Validator, ValidatorSet};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use crate::tuning::reader::{ABSENCE_POLL_GAP, ABSENCE_POLL_SIZE};
-use crate::wire::Declined;
-use crate::{Share, Time, Validator, ValidatorSet};
 
 /// A poll of some validators on whether they hold anything of a slot.
 pub(super) struct AbsencePoll {

@@ -6,14 +6,14 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use larkspur_wire::{Cookie, Datagram, Message, SlotInfo, Time, Validator};
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha12Rng;
 use rustc_hash::FxHashMap;
 
 use crate::fetch::{Fetcher, Holders};
+use crate::peers::{Custodians, View};
 use crate::tuning::reader::{PROBE_AGAIN, PROBES};
-use crate::wire::{Cookie, Datagram, Message};
-use crate::{Custodians, SlotInfo, Time, Validator, View};
 
 /// What the reader knows of one node.
 struct Server {

@@ -6,8 +6,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use crate::Validator;
-use crate::wire::Message;
+use larkspur_wire::{Message, Validator};
 
 /// A search among the members of a slot's committee.
 #[derive(Default)]

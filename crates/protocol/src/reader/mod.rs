@@ -23,6 +23,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use larkspur_grid::{Layout, LineId};
+use larkspur_wire::{Band, Datagram, Declined, Keys, Message, Network, Purpose, Time};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
@@ -33,9 +34,8 @@ use self::plan::ReadPlan;
 pub use self::terms::{Progress, Read, ReadError, ReaderSetup, Retrieved};
 use crate::endpoint::Pacer;
 use crate::fetch::{Fetcher, Found, Goal, Holders, Subject};
+use crate::machine::{Counters, Dropped, Input, Machine, Output, Work};
 use crate::tuning::reader::{ABSENCE_POLL_GAP, HEADER_PATIENCE, STALL};
-use crate::wire::{Datagram, Declined, Message};
-use crate::{Band, Counters, Dropped, Input, Keys, Machine, Network, Output, Purpose, Time, Work};
 
 /// One read. It needs only [`Input::Datagram`], and gives only [`Output::Send`].
 pub struct Reader {

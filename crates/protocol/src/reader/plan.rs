@@ -11,8 +11,8 @@ use larkspur_grid::{Column, Line, LineId, Manifest, rebuild_blob};
 
 use super::Progress;
 use crate::fetch::Goal;
+use crate::machine::{Op, Work};
 use crate::tuning::reader::{ACROSS_FIRST_COLUMNS_MAX, BARE_COLUMNS_MIN};
-use crate::{Op, Work};
 
 /// The columns that a read needs, those that it has, and the ways of getting them that it has
 /// tried.

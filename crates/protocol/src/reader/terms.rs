@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_grid::Manifest;
+use larkspur_wire::{Header, HeaderId, Keys, Network, SlotInfo};
 
-use crate::{Header, HeaderId, Keys, LinkRates, Network, SlotInfo, View};
+use crate::endpoint::LinkRates;
+use crate::peers::View;
 
 /// What a reader is given.
 pub struct ReaderSetup {

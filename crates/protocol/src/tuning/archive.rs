@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use larkspur_wire::SLOT;
+
 use super::ms;
-use crate::SLOT;
 
 /// Slots kept before the newest that is announced: the retention, the notice, and one to spare.
 pub const fn slots_kept(retention: Duration) -> usize {

@@ -35,8 +35,6 @@ pub const HINTED_ROUND_GAP_SLOTS: u32 = 2;
 /// Tags that the replay filter keeps for one slot, shared equally among the validators. At full
 /// size each gets 52, which is more than one honest peer sends of anything but data.
 pub const REPLAY_TAGS_MAX: usize = 1 << 19;
-/// Pairwise secrets that a key remembers before it starts afresh: more than an hour's validators.
-pub const SECRETS_KEPT: usize = 1 << 17;
 /// Slots for which an address book remembers who keeps which band. Working that out again takes a
 /// hash per peer.
 pub const ROSTERS_KEPT: usize = 4;

@@ -32,7 +32,7 @@ pub const TRIAL_ODDS: f32 = 0.5;
 /// Datagrams that came unreserved and are still set against reservations that nothing comes for.
 pub const UNRESERVED_UNITS_MAX: f32 = 256.0;
 /// Units in one request.
-pub const REQUEST_UNITS: u16 = crate::wire::REQUEST_DATAGRAMS_MAX;
+pub const REQUEST_UNITS: u16 = larkspur_wire::REQUEST_DATAGRAMS_MAX;
 /// The most units that a peer may owe, so that no fetch depends on one custodian.
 pub const WINDOW_UNITS_MAX: u16 = 96;
 /// One unit in this many is asked for twice over, so that a loss costs no round trip.

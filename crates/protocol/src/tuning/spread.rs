@@ -25,7 +25,7 @@ pub const THIN_VIEW: f64 = 0.95;
 /// A distributor's rounds for a spare strand: one that the worst tolerated adversary should not
 /// make necessary.
 pub const ROUNDS_SPARE: usize = 5;
-const _: () = assert!(ROUNDS <= ROUNDS_THIN && ROUNDS_THIN < crate::wire::ROUNDS_ACCEPTED);
+const _: () = assert!(ROUNDS <= ROUNDS_THIN && ROUNDS_THIN < larkspur_wire::ROUNDS_ACCEPTED);
 /// Rounds that go before the distributor's own relaying.
 pub const ROUNDS_URGENT: usize = 9;
 /// The least time between rounds, which is also what a round takes on an uplink of 25 Mbit/s.

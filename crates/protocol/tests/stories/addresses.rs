@@ -3,9 +3,10 @@
 use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
 
-use larkspur_protocol::wire::{Hello, Message};
-use larkspur_protocol::{Addresses, Contact, Endpoint, Env, Input, Party, Role, SecretKey, Setup};
-use larkspur_protocol::{Share, Time, Validator, ValidatorSet};
+use larkspur_protocol::{Endpoint, Env, Input, Party, Role, Setup};
+use larkspur_wire::{
+    Addresses, Contact, Hello, Message, SecretKey, Share, Time, Validator, ValidatorSet,
+};
 
 use crate::support::{Population, TestNet, Who, answer_to, ms};
 

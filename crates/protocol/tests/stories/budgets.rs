@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use larkspur_grid::{Column, Position, Row};
 use larkspur_protocol::tuning::{REPAIR_CHUNKS_MEMBER, REPAIR_CHUNKS_OTHER};
-use larkspur_protocol::wire::{Datagram, GREETING_ROUNDS, Hop, Message, Poll, Question};
-use larkspur_protocol::{Band, Dropped, EventKind, Input};
+use larkspur_protocol::{Dropped, EventKind, Input};
+use larkspur_wire::{Band, Datagram, GREETING_ROUNDS, Hop, Message, Poll, Question};
 
 use crate::support::{DISTRIBUTOR, Fixtures, Population, TestNet, Who, blob, ms};
 

@@ -2,10 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use larkspur_protocol::wire::{Hello, Hop, Message};
-use larkspur_protocol::{
-    Addresses, Builder, Endpoint, Input, LinkRates, Seeding, Setup, SlotBuilder,
-};
+use larkspur_protocol::{Builder, Endpoint, Input, LinkRates, Seeding, Setup};
+use larkspur_wire::{Addresses, Hello, Hop, Message, SlotBuilder};
 
 use crate::support::{LINK, Population, TestNet, Who, blob, ms};
 

@@ -2,8 +2,9 @@
 
 #![allow(clippy::disallowed_methods, reason = "votes are made here without a verdict log")]
 
-use larkspur_protocol::{Ground, HeaderId, Heard, NOTICE, Reason, SyncedVerdict, VoteTally};
-use larkspur_protocol::{Verdict, Vote, VoteError};
+use larkspur_wire::{
+    Ground, HeaderId, Heard, NOTICE, Reason, SyncedVerdict, Verdict, Vote, VoteError, VoteTally,
+};
 
 use crate::support::{Population, Who, ms};
 

@@ -5,9 +5,13 @@ use std::net::SocketAddr;
 
 use larkspur_grid::{Axis, LineId};
 use larkspur_protocol::tuning::REPLAY_TAGS_MAX;
-use larkspur_protocol::wire::{Cells, Cookie, Datagram, HEADERS_BYTES, Hello, Hop, Message, Page};
-use larkspur_protocol::{Dropped, Endpoint, Env, Input, Party, Role, Time, Validator};
-use larkspur_protocol::{Header, Machine, NOTICE, Node, NodeSettings, Op, Signature};
+use larkspur_protocol::{
+    Dropped, Endpoint, Env, Input, Machine, Node, NodeSettings, Op, Party, Role,
+};
+use larkspur_wire::{
+    Cells, Cookie, Datagram, HEADERS_BYTES, Header, Hello, Hop, Message, NOTICE, Page, Signature,
+    Time, Validator,
+};
 
 use crate::support::{Fixtures, LINK, Population, Sent, TestNet, Who, answer_to, blob, ms};
 

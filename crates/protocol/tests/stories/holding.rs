@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use larkspur_grid::{Axis, LineId, Side};
-use larkspur_protocol::wire::{Cookie, Datagram, Fetch, Message};
-use larkspur_protocol::{Band, Custody, Input};
+use larkspur_protocol::{Custody, Input};
+use larkspur_wire::{Band, Cookie, Datagram, Fetch, Message};
 
 use crate::support::{Fixtures, Population, TestNet, Who, answer_to, blob, ms};
 

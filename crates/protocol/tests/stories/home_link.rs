@@ -5,9 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur_grid::{Axis, LineId};
-use larkspur_protocol::wire::{Datagram, Message, Poll, Question};
-use larkspur_protocol::{Band, Verdict};
-use larkspur_protocol::{Endpoint, Input, Machine, NOTICE, Node, NodeSettings, Output, Time};
+use larkspur_protocol::{Endpoint, Input, Machine, Node, NodeSettings, Output};
+use larkspur_wire::{Band, Datagram, Message, NOTICE, Poll, Question, Time, Verdict};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

@@ -6,7 +6,6 @@ mod addresses;
 mod budgets;
 mod builder;
 mod chain;
-mod encodings;
 mod endpoint;
 mod holding;
 mod home_link;

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use larkspur_protocol::tuning::{
     PROBE_FIRST, PROBE_GAP, PROBE_GAP_STARVED, PROBE_MATES, PROBE_SETTLED, ROUNDS,
 };
-use larkspur_protocol::wire::{Hop, MANIFEST_LANE, Message};
-use larkspur_protocol::{Band, Endpoint, LinkRates, Node, NodeSettings, Setup};
+use larkspur_protocol::{Endpoint, LinkRates, Node, NodeSettings, Setup};
+use larkspur_wire::{Band, Hop, MANIFEST_LANE, Message};
 
 use crate::support::{DISTRIBUTOR, Fixtures, LINK, Population, Sent, TestNet, Who, blob, ms};
 

@@ -2,8 +2,8 @@
 //! The copies are properly authenticated, and come while the node is in the state that expects them.
 
 use larkspur_grid::{Axis, Grid, Side};
-use larkspur_protocol::wire::{Datagram, Hop, Message};
-use larkspur_protocol::{Endpoint, Ground, Node, NodeSettings, Reason, SLOT};
+use larkspur_protocol::{Endpoint, Node, NodeSettings};
+use larkspur_wire::{Datagram, Ground, Hop, Message, Reason, SLOT};
 
 use crate::support::{Fixtures, Population, TestNet, blob, ms};
 

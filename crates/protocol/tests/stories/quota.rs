@@ -1,10 +1,10 @@
 //! What a custodian serves before the deadline when everybody asks for all that it can get.
 
 use larkspur_grid::{Position, Row};
+use larkspur_protocol::EventKind;
 use larkspur_protocol::quota::Quota;
 use larkspur_protocol::tuning::sampling::{ASKING_OTHERS, EXTRAS_SERVED, ROWS_MAX};
-use larkspur_protocol::wire::{LANE_WIDTH, Message};
-use larkspur_protocol::{Band, EventKind, Validator};
+use larkspur_wire::{Band, LANE_WIDTH, Message, Validator};
 
 use crate::support::{Fixtures, Population, TestNet, Who, blob, ms};
 

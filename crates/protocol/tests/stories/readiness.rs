@@ -4,9 +4,8 @@ use std::sync::Arc;
 
 use larkspur_grid::Side;
 use larkspur_protocol::readiness::Abstention;
-use larkspur_protocol::wire::{BAND_CUSTODIANS, VERSION};
-use larkspur_protocol::{Endpoint, Input, Machine, NOTICE, Node, Reason, Time, ValidatorSet};
-use larkspur_protocol::{Network, NodeSettings, SLOT, Silence};
+use larkspur_protocol::{Endpoint, Input, Machine, Node, NodeSettings, Silence};
+use larkspur_wire::{BAND_CUSTODIANS, NOTICE, Network, Reason, SLOT, Time, VERSION, ValidatorSet};
 
 use crate::support::{Population, TestNet, blob, ms};
 

@@ -1,7 +1,7 @@
 //! A member votes, restarts, and is let down by its disk, its chain's client or its clock.
 
-use larkspur_protocol::wire::Hop;
-use larkspur_protocol::{Endpoint, Input, Node, NodeSettings, SLOT};
+use larkspur_protocol::{Endpoint, Input, Node, NodeSettings};
+use larkspur_wire::{Hop, SLOT};
 
 use crate::support::{Fixtures, TestNet, Who, blob, ms};
 

@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur_grid::{LineId, Position};
-use larkspur_protocol::wire::{Message, Poll, Question};
-use larkspur_protocol::{Band, Counters, EventKind, Ground, Input, Machine, Output, Reason, Time};
-use larkspur_protocol::{Endpoint, Node, NodeSettings};
-use larkspur_protocol::{Header, NOTICE, Op, SLOT, SlotInfo, Verdict, Work};
+use larkspur_protocol::{
+    Counters, Endpoint, EventKind, Input, Machine, Node, NodeSettings, Op, Output, Work,
+};
 use larkspur_verdict::{Class, Timetable};
+use larkspur_wire::{
+    Band, Ground, Header, Message, NOTICE, Poll, Question, Reason, SLOT, SlotInfo, Time, Verdict,
+};
 
 use crate::support::{Fixtures, LINK, Population, TestNet, Who, answer_to, blob, ms};
 

@@ -2,7 +2,7 @@
 
 use larkspur_grid::{LineId, Position};
 use larkspur_protocol::EventKind;
-use larkspur_protocol::wire::{Cells, Hop, Message};
+use larkspur_wire::{Cells, Hop, Message};
 
 use crate::support::{Fixtures, Population, TestNet, blob, ms};
 

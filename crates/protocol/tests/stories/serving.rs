@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use larkspur_protocol::wire::{Cookie, Datagram, Declined, Message, REQUEST_DATAGRAMS_MAX};
+use larkspur_wire::{Cookie, Datagram, Declined, Message, REQUEST_DATAGRAMS_MAX};
 
 use crate::support::{Fixtures, Population, TestNet, Who, blob, ms};
 

@@ -1,12 +1,11 @@
 //! Whole slots on a small network, and what may befall one node in them.
 
 use larkspur_grid::{Axis, Column, Grid, Position, Row, Side, extend};
-use larkspur_protocol::Verdict;
 use larkspur_protocol::tuning::sampling::VERDICT_MARGIN_MIN;
-use larkspur_protocol::wire::{BAND_CUSTODIANS, Poll, Question};
-use larkspur_protocol::wire::{Hop, Message};
-use larkspur_protocol::{
-    DEADLINE, EventKind, GRACE_PERIOD, Ground, Input, Reason, SlotInfo, VoteTally,
+use larkspur_protocol::{EventKind, Input};
+use larkspur_wire::{
+    BAND_CUSTODIANS, DEADLINE, GRACE_PERIOD, Ground, Hop, Message, Poll, Question, Reason,
+    SlotInfo, Verdict, VoteTally,
 };
 
 use crate::support::{Fixtures, Population, Sent, TestNet, Who, blob, ms};

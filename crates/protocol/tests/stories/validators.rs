@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use larkspur_protocol::wire::Message;
-use larkspur_protocol::{Contradiction, Dropped, Identity, Input, RETENTION, Registry, SLOT};
-use larkspur_protocol::{SlotInfo, Validator, ValidatorSet};
+use larkspur_protocol::{Dropped, Input, Registry};
+use larkspur_wire::{
+    Contradiction, Identity, Message, RETENTION, SLOT, SlotInfo, Validator, ValidatorSet,
+};
 
 use crate::support::{Population, TestNet, Who, blob, ms};
 

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use larkspur_grid::Axis;
-use larkspur_protocol::{Band, Contact, Identity, Input, Validator, View};
-use larkspur_protocol::{Endpoint, Node, NodeSettings, SecretKey, Setup};
+use larkspur_protocol::{Endpoint, Input, Node, NodeSettings, Setup, View};
+use larkspur_wire::{Band, Contact, Identity, SecretKey, Validator};
 
 use crate::support::{Population, TestNet, ms};
 

@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use larkspur_grid::{Axis, Context, Grid, LineId, Side};
 use larkspur_protocol::tuning::archive::slots_kept;
-use larkspur_protocol::{Band, Custody, DiskError, DiskReply, DiskRequest, Header, SecretKey};
+use larkspur_protocol::{Custody, DiskError, DiskReply, DiskRequest};
 use larkspur_store::{CustodyStore, FakeFolder, Fault, Folder, Pool, Store};
+use larkspur_wire::{Band, Header, SecretKey};
 
 use crate::{blob, open};
 
@@ -147,5 +148,5 @@ fn an_hour_at_the_full_size_fits_400_mb() {
     let bands = [Axis::Row, Axis::Column].map(|axis| band_of(Side::MAX, 1, axis));
     bands.iter().for_each(|band| save(&mut store, band).unwrap());
     assert_eq!(load(&folder, &bands[1]), Ok(ids(&bands[1])));
-    assert!(folder.used_bytes() * (slots_kept(larkspur_protocol::RETENTION) + 1) <= 400_000_000);
+    assert!(folder.used_bytes() * (slots_kept(larkspur_wire::RETENTION) + 1) <= 400_000_000);
 }

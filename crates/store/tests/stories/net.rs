@@ -12,6 +12,7 @@ use larkspur_grid::{Axis, Context, Side};
 use larkspur_protocol::EventKind::{Confirmed, Confirming, Unconfirmed};
 use larkspur_protocol::*;
 use larkspur_store::{CustodyStore, FakeFolder, Store};
+use larkspur_wire::*;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

@@ -1,8 +1,9 @@
 //! A whole node, whose disk lets it down in every way.
 
 use larkspur_grid::Axis;
-use larkspur_protocol::{DiskError, ReadError, Verdict};
+use larkspur_protocol::{DiskError, ReadError};
 use larkspur_store::{CustodyStore, FakeFolder, Fault, Folder};
+use larkspur_wire::Verdict;
 use rayon::prelude::*;
 
 use crate::blob;

@@ -4,8 +4,8 @@ use std::cell::RefCell;
 
 use bytes::Bytes;
 use larkspur_grid::{Axis, LineId};
-use larkspur_protocol::wire::{Cells, Datagram, Declined, Message};
-use larkspur_protocol::{HeaderId, ReadError};
+use larkspur_protocol::ReadError;
+use larkspur_wire::{Cells, Datagram, Declined, HeaderId, Message};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use larkspur_grid::Axis;
-use larkspur_protocol::{Backlog, HeaderId, Input};
+use larkspur_protocol::{Backlog, Input};
 use larkspur_store::{CustodyStore, FakeFolder};
+use larkspur_wire::HeaderId;
 
 use crate::net::{NODES, TestNet};
 

@@ -2,8 +2,9 @@
 
 use std::sync::{Arc, Barrier};
 
-use larkspur_protocol::{DiskError, DiskRequest, Ground, HeaderId, Heard, Reason, Verdict};
+use larkspur_protocol::{DiskError, DiskRequest};
 use larkspur_store::{FakeFolder, Fault, Folder, RealFolder, Store};
+use larkspur_wire::{Ground, HeaderId, Heard, Reason, Verdict};
 
 use crate::open;
 

@@ -8,7 +8,7 @@ pub mod wire;
 
 use larkspur_grid::{Context, Grid, Hash, Manifest, Side};
 use larkspur_node::bundle::Digest;
-use larkspur_protocol::{Header, Keys, SecretKey};
+use larkspur_wire::{Header, Keys, SecretKey};
 use serde_json::{Value, json};
 
 use crate::input::{hex, noise};

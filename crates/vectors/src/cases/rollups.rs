@@ -3,7 +3,7 @@
 use base64::prelude::{BASE64_STANDARD, Engine};
 use larkspur_grid::{Axis, Commitment, Inclusion, LineId};
 use larkspur_node::bundle::{Digest, Table};
-use larkspur_protocol::{Header, Validator, draw_committee};
+use larkspur_wire::{Header, Validator, draw_committee};
 use serde_json::{Value, json};
 
 use super::{
@@ -65,7 +65,7 @@ fn base64(bytes: impl AsRef<[u8]>) -> Value {
 }
 
 fn vote(voter: u32, commitment: &Commitment) -> Value {
-    let id = larkspur_protocol::HeaderId::of(&CONTEXT, commitment).0;
+    let id = larkspur_wire::HeaderId::of(&CONTEXT, commitment).0;
     json!({"validator": voter.to_string(), "signature": vote_signature(voter, CONTEXT.slot, Some(id))})
 }
 

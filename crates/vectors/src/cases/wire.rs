@@ -1,8 +1,7 @@
 //! Cases for datagrams. Those that test the encoding itself are spelt out by hand.
 
 use larkspur_grid::{Axis, Grid, LineId, Pages};
-use larkspur_protocol::wire::{Cells, Channel, Datagram, Hop, Message, Page};
-use larkspur_protocol::{Header, Keys, Validator};
+use larkspur_wire::{Cells, Channel, Datagram, Header, Hop, Keys, Message, Page, Validator};
 use serde_json::{Value, json};
 
 use super::{

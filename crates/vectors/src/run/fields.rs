@@ -1,7 +1,7 @@
 //! A datagram's fields, under the names that `spec/datagrams.md` gives them.
 
 use larkspur_node::json::ContactJson;
-use larkspur_protocol::wire::{Datagram, Declined, Message};
+use larkspur_wire::{Datagram, Declined, Message};
 use serde_json::{Value, json};
 
 use crate::input::{hex, line_json};

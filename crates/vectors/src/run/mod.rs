@@ -9,12 +9,12 @@ use larkspur_grid::{self as grid, Axis, Context, Grid, Line, LineId, Manifest, S
 use larkspur_node::bundle::{Digest, Table};
 use larkspur_node::gateway::{Commitment, Proof, Trusted};
 use larkspur_node::json::from_json;
-use larkspur_protocol::wire::{BAND_CUSTODIANS, Channel, Datagram, Hop, Message};
-use larkspur_protocol::{
-    Band, Header, HeaderId, Keys, Network, SecretKey, Signature, SlotBuilder, SlotInfo, Time,
-    Validator, Vote, VoteError, VoteTally, column_bands, draw_committee, seeding,
-};
 use larkspur_verdict::{Class, Lot, Question, Timetable};
+use larkspur_wire::{
+    BAND_CUSTODIANS, Band, Channel, Datagram, Header, HeaderId, Hop, Keys, Message, Network,
+    SecretKey, Signature, SlotBuilder, SlotInfo, Time, Validator, Vote, VoteError, VoteTally,
+    column_bands, draw_committee, seeding,
+};
 use serde_json::{Value, json};
 
 use crate::file::Outcome;

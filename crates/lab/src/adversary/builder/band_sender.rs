@@ -9,9 +9,9 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use larkspur_grid::{Axis, CELL_BYTES, Grid, LineId, Strand, StrandLayout, code};
-use larkspur_protocol::seeding::{self, ProvenStrand};
-use larkspur_protocol::wire::{BATCH_STRANDS, Hop, Message};
-use larkspur_protocol::{Band, Keys, Party, Validator};
+use larkspur_protocol::Party;
+use larkspur_wire::seeding::{self, ProvenStrand};
+use larkspur_wire::{BATCH_STRANDS, Band, Hop, Keys, Message, Validator};
 use rayon::prelude::*;
 
 /// Pieces made for each one that is needed, to make up for loss on two hops.

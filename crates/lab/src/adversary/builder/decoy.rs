@@ -12,9 +12,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur_grid::{Axis, Grid, Pages, page_count, pages_needed};
-use larkspur_protocol::wire::{Hop, Message, Page};
-use larkspur_protocol::{Band, Builder, Computed, Env, EventKind, Header, Job, Party, Publication};
-use larkspur_protocol::{SlotInfo, Time, Validator, Work};
+use larkspur_protocol::{Builder, Computed, Env, EventKind, Job, Party, Publication, Work};
+use larkspur_wire::{Band, Header, Hop, Message, Page, SlotInfo, Time, Validator};
 
 use super::BuilderStrategy;
 use super::band_sender::BandSender;

@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use larkspur_protocol::wire::Message;
 use larkspur_protocol::{
-    Builder, Computed, Env, Event, EventKind, Input, Job, Output, Party, Role, SlotInfo, Time,
+    Builder, Computed, Env, Event, EventKind, Input, Job, Output, Party, Role,
 };
+use larkspur_wire::{Message, SlotInfo, Time};
 
 use super::BuilderStrategy;
 use crate::population::Population;

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_grid::pages_needed;
-use larkspur_protocol::wire::{Hop, Message, Page};
-use larkspur_protocol::{Builder, Env, GRACE_PERIOD, Party, Role, SlotInfo, Time, Validator};
+use larkspur_protocol::{Builder, Env, Party, Role};
+use larkspur_wire::{GRACE_PERIOD, Hop, Message, Page, SlotInfo, Time, Validator};
 
 use super::{BuilderStrategy, Parting};
 use crate::population::{Population, Who};

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use larkspur_protocol::wire::Message;
-use larkspur_protocol::{Builder, Env, Party, Role, SlotInfo, Time};
+use larkspur_protocol::{Builder, Env, Party, Role};
+use larkspur_wire::{Message, SlotInfo, Time};
 
 use super::BuilderStrategy;
 use crate::scenario::BuilderPlan;

@@ -14,8 +14,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use larkspur_protocol::wire::Message;
-use larkspur_protocol::{Builder, Computed, Env, Input, Party, Role, SlotInfo, Time, Validator};
+use larkspur_protocol::{Builder, Computed, Env, Input, Party, Role};
+use larkspur_wire::{Message, SlotInfo, Time, Validator};
 
 pub(super) use self::reserve::withheld_columns;
 use crate::population::Population;

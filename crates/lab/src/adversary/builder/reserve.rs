@@ -6,7 +6,8 @@
 
 use fixedbitset::FixedBitSet;
 use larkspur_grid::{Axis, Column, Context, LineId, Position, Row, Side};
-use larkspur_protocol::{Band, Custodians};
+use larkspur_protocol::Custodians;
+use larkspur_wire::Band;
 
 use crate::adversary::targets::weakest_bands;
 use crate::population::Population;

@@ -9,9 +9,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use larkspur_grid::{Grid, Pages, page_count};
-use larkspur_protocol::wire::{Hop, Message, Page};
-use larkspur_protocol::{Builder, Computed, Env, EventKind, Header, Job, Party, Publication};
-use larkspur_protocol::{SlotInfo, Validator, Work};
+use larkspur_protocol::{Builder, Computed, Env, EventKind, Job, Party, Publication, Work};
+use larkspur_wire::{Header, Hop, Message, Page, SlotInfo, Validator};
 
 use super::BuilderStrategy;
 use crate::population::Population;

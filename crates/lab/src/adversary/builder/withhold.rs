@@ -17,10 +17,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur_grid::{Axis, CELL_BYTES, Context, Grid, Line, LineId};
-use larkspur_protocol::wire::{Cells, Hop, Message, SPLIT};
-use larkspur_protocol::{
-    Band, Builder, Computed, Env, Input, Job, Party, Role, SlotInfo, Time, Validator, Work,
-};
+use larkspur_protocol::{Builder, Computed, Env, Input, Job, Party, Role, Work};
+use larkspur_wire::{Band, Cells, Hop, Message, SPLIT, SlotInfo, Time, Validator};
 use rustc_hash::FxHashMap;
 
 use super::BuilderStrategy;

@@ -5,12 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_grid::{Axis, Context};
-use larkspur_protocol::roll_call;
-use larkspur_protocol::wire::{Hop, Message};
-use larkspur_protocol::{
-    Band, Custody, DiskReply, Env, Header, Input, Party, Signature, SlotInfo, Time, Validator,
-};
+use larkspur_protocol::{Custody, DiskReply, Env, Input, Party, roll_call};
 use larkspur_verdict::{Class, Timetable};
+use larkspur_wire::{Band, Header, Hop, Message, Signature, SlotInfo, Time, Validator};
 
 use super::drip::PooledColumns;
 use crate::adversary::targets::weakest_bands;

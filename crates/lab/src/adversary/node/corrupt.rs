@@ -6,8 +6,8 @@
 
 use bytes::Bytes;
 use larkspur_grid::{Axis, CELL_BYTES, LineId, page_count};
-use larkspur_protocol::wire::{Cells, Fetch, Hop, Message, Page, Piece};
 use larkspur_protocol::{Custody, Party};
+use larkspur_wire::{Cells, Fetch, Hop, Message, Page, Piece};
 
 use super::Strategy;
 use super::attacker::{Attacker, is_unasked_data};

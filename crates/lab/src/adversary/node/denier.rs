@@ -5,9 +5,9 @@
 
 use std::time::Duration;
 
-use larkspur_protocol::wire::Message;
-use larkspur_protocol::{Party, Time, Validator};
+use larkspur_protocol::Party;
 use larkspur_verdict::{Class, Timetable};
+use larkspur_wire::{Message, Time, Validator};
 
 use super::Strategy;
 use super::attacker::{Attacker, listens_from};

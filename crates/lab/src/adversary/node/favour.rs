@@ -5,7 +5,7 @@
 //! finish early and stop relaying, and the builder may stop too. The rest are left to repair.
 
 use larkspur_protocol::Party;
-use larkspur_protocol::wire::Message;
+use larkspur_wire::Message;
 
 use super::attacker::{Attacker, is_relayed};
 use crate::rng::mix;

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use larkspur_protocol::Party;
-use larkspur_protocol::wire::{Declined, Fetch, Message, Poll};
+use larkspur_wire::{Declined, Fetch, Message, Poll};
 
 use super::Strategy;
 use super::attacker::{Attacker, is_claim, is_request_for_data, is_unasked_data};

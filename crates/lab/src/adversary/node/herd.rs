@@ -1,8 +1,8 @@
 //! Herding: a colluding distributor gives one piece to every honest custodian of its band at once,
 //! and asks each to relay it. The band gains one piece, and spends an uplink's turn at every node.
 
-use larkspur_protocol::wire::{Hop, Message};
-use larkspur_protocol::{Band, Party, Validator};
+use larkspur_protocol::Party;
+use larkspur_wire::{Band, Hop, Message, Validator};
 use rustc_hash::FxHashSet;
 
 use super::attacker::Attacker;

@@ -1,6 +1,7 @@
 //! A node that never sends anything, and so need not listen either.
 
-use larkspur_protocol::{Counters, Input, Machine, Output, Time, Work};
+use larkspur_protocol::{Counters, Input, Machine, Output, Work};
+use larkspur_wire::Time;
 
 use crate::scenario::{AddressConduct, Behaviour, Group, SlotSet, Target};
 

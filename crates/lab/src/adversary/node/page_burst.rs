@@ -4,8 +4,8 @@
 use std::time::Duration;
 
 use larkspur_grid::{Manifest, Pages, page_count, pages_needed};
-use larkspur_protocol::wire::{Hop, Message, Page};
-use larkspur_protocol::{Band, Party, Validator};
+use larkspur_protocol::Party;
+use larkspur_wire::{Band, Hop, Message, Page, Validator};
 use rustc_hash::FxHashMap;
 
 use super::attacker::Attacker;

@@ -2,8 +2,8 @@
 //!
 //! In the roll call they are turncoats.
 
-use larkspur_protocol::wire::{Hop, Message};
-use larkspur_protocol::{Band, Party};
+use larkspur_protocol::Party;
+use larkspur_wire::{Band, Hop, Message};
 use rustc_hash::FxHashSet;
 
 use super::Strategy;

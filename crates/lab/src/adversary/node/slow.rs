@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use larkspur_protocol::Party;
-use larkspur_protocol::wire::Message;
+use larkspur_wire::Message;
 
 use super::Strategy;
 use super::attacker::Attacker;

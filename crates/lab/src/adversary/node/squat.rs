@@ -1,8 +1,8 @@
 //! The part of `squat` that uses the node's own key: a liar that also holds the places which
 //! honest nodes keep for validators that repair their lines.
 
-use larkspur_protocol::wire::{Message, REQUEST_DATAGRAMS_MAX};
-use larkspur_protocol::{Party, Time, Validator};
+use larkspur_protocol::Party;
+use larkspur_wire::{Message, REQUEST_DATAGRAMS_MAX, Time, Validator};
 
 use super::Strategy;
 use super::attacker::Attacker;

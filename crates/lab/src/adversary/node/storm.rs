@@ -4,9 +4,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use larkspur_protocol::Party;
 use larkspur_protocol::quota::Quota;
-use larkspur_protocol::wire::{ASSIGNED_SERVERS, LANE_WIDTH, Message};
-use larkspur_protocol::{Band, Party, Time, Validator};
+use larkspur_wire::{ASSIGNED_SERVERS, Band, LANE_WIDTH, Message, Time, Validator};
 
 use super::attacker::{Attacker, SlotState};
 use super::flood::{ask, poll};

@@ -11,7 +11,7 @@ use std::sync::mpsc::{Receiver, SyncSender};
 use std::time::Duration;
 
 use larkspur_devchain::ChainServer;
-use larkspur_protocol::HeaderId;
+use larkspur_wire::HeaderId;
 
 use super::faults::{Faults, verdicts_on_disk};
 use super::fleet::Fleet;

@@ -154,7 +154,7 @@ impl Faults {
 pub(super) fn verdicts_on_disk(fleet: &Fleet, node: u32, now: Duration) -> Vec<Entry> {
     let folder = RealFolder::open(fleet.data().disk(node)).ok();
     let verdicts = folder.and_then(|folder| VerdictLog::inspect(&folder).ok()).unwrap_or_default();
-    let shown = |verdict: &larkspur_protocol::Verdict| Entry {
+    let shown = |verdict: &larkspur_wire::Verdict| Entry {
         slot: verdict.slot,
         by: Actor::Node(node),
         at_us: now.saturating_sub(slot_start(verdict.slot)).as_micros() as i64,

@@ -27,7 +27,7 @@ use std::time::Duration;
 
 use larkspur_devchain::{ChainClient, ChainServer, ChainSetup, Deciding, Finaliser};
 use larkspur_node::runtime::system_time;
-use larkspur_protocol::Time;
+use larkspur_wire::Time;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 

@@ -10,7 +10,8 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use larkspur_node::runtime::{Runtime, Udp};
-use larkspur_protocol::{Counters, Input, Machine, Output, Purpose, Reader, Time, Work};
+use larkspur_protocol::{Counters, Input, Machine, Output, Reader, Work};
+use larkspur_wire::{Purpose, Time};
 
 use super::{News, Rank, local_flood};
 use crate::adversary::Flood;

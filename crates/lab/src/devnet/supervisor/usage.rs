@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::mpsc::{self, Sender};
 use std::thread::{self, JoinHandle};
 
-use larkspur_protocol::{Network, column_bands};
+use larkspur_wire::{Network, column_bands};
 
 use crate::devnet::{DevnetError, Result, at};
 use crate::population::Population;

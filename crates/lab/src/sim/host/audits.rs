@@ -8,7 +8,8 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use bytes::Bytes;
-use larkspur_protocol::{Input, SlotInfo};
+use larkspur_protocol::Input;
+use larkspur_wire::SlotInfo;
 
 use super::Host;
 use crate::audit::Audit;

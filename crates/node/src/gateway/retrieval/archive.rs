@@ -26,8 +26,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use bytes::Bytes;
 use futures_util::future::join_all;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
-use larkspur_protocol::Network;
-use larkspur_protocol::wire::{Cursor, Malformed};
+use larkspur_wire::{Cursor, Malformed, Network};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use larkspur_protocol::{RETENTION, SLOT, Time};
+use larkspur_wire::{RETENTION, SLOT, Time};
 use rangemap::RangeInclusiveSet;
 
 use super::index::{Index, Keys, Volume};

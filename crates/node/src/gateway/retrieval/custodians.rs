@@ -11,9 +11,10 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use larkspur_protocol::{
-    AddressBook, Decision, LinkRates, Machine, Network, Output, Progress, Read, ReadError, Reader,
-    ReaderSetup, Retrieved, SLOT, SecretKey, View,
+    AddressBook, LinkRates, Machine, Output, Progress, Read, ReadError, Reader, ReaderSetup,
+    Retrieved, View,
 };
+use larkspur_wire::{Decision, Network, SLOT, SecretKey};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
@@ -170,8 +171,7 @@ mod tests {
     use std::net::UdpSocket;
 
     use larkspur_grid::Side;
-    use larkspur_protocol::wire::BAND_CUSTODIANS;
-    use larkspur_protocol::{Contact, Time};
+    use larkspur_wire::{BAND_CUSTODIANS, Contact, Time};
 
     use super::*;
     use crate::testing;

@@ -17,7 +17,7 @@ use bytes::Bytes;
 use futures_util::future::select_ok;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use larkspur_grid::Inclusion;
-use larkspur_protocol::{SLOT, Time};
+use larkspur_wire::{SLOT, Time};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, timeout, timeout_at};
 

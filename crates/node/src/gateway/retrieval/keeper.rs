@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::Duration;
 
 use futures_util::TryStreamExt;
-use larkspur_protocol::SLOT;
+use larkspur_wire::SLOT;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 

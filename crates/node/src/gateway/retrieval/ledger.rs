@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use larkspur_protocol::Decision;
+use larkspur_wire::Decision;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 

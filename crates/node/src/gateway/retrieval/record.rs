@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use bytes::{BufMut, Bytes};
 use larkspur_grid::{Layout, Manifest, Side};
-use larkspur_protocol::wire::{Cursor, Malformed};
-use larkspur_protocol::{
-    Decision, Header, HeaderId, Network, PublicKey, Retrieved, Signature, Time,
+use larkspur_protocol::Retrieved;
+use larkspur_wire::{
+    Cursor, Decision, Header, HeaderId, Malformed, Network, PublicKey, Signature, Time,
 };
 
 use crate::bundle::{Digest, Table};

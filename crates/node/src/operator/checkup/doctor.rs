@@ -9,7 +9,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use discv5::Enr;
-use larkspur_protocol::{Addresses, DEADLINE};
+use larkspur_wire::{Addresses, DEADLINE};
 use tokio::net::UdpSocket;
 use tokio::time::sleep;
 

@@ -1,7 +1,8 @@
 //! Which grounds for "available" a running node's view can reach, and how to reach more.
 
+use larkspur_protocol::Silence;
 use larkspur_protocol::readiness::Abstention;
-use larkspur_protocol::{Addresses, Ground, Silence};
+use larkspur_wire::{Addresses, Ground};
 
 use super::advice;
 use crate::finding::{Check, Finding};

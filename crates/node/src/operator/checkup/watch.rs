@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use discv5::Enr;
-use larkspur_protocol::{Endpoint, Role, SLOT, Silence, Validator};
+use larkspur_protocol::{Endpoint, Role, Silence};
+use larkspur_wire::{SLOT, Validator};
 use rand::seq::IndexedRandom;
 use tokio::time::sleep;
 

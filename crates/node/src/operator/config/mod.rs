@@ -5,7 +5,7 @@ mod sections;
 
 use std::path::{Path, PathBuf};
 
-use larkspur_protocol::{Network, RETENTION, Validator};
+use larkspur_wire::{Network, RETENTION, Validator};
 use serde::{Deserialize, Serialize};
 
 pub use self::sections::*;

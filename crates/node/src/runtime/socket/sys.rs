@@ -7,7 +7,7 @@ use std::os::fd::{AsRawFd, BorrowedFd};
 use std::{array, io, mem, ptr};
 
 use bytes::Bytes;
-use larkspur_protocol::Time;
+use larkspur_wire::Time;
 use socket2::SockAddr;
 
 use crate::runtime::clock::system_time;

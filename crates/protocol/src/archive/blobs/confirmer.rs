@@ -7,12 +7,14 @@
 
 use std::collections::btree_map::{BTreeMap, Entry};
 
+use larkspur_wire::{Message, SLOT, SlotInfo, Time, Validator};
+
 use super::download::Download;
 use crate::archive::inventory::Inventory;
 use crate::archive::serve::BandCache;
+use crate::endpoint::Env;
+use crate::machine::{DiskRequest, EventKind};
 use crate::tuning::blobs::LATE_PATIENCE;
-use crate::wire::Message;
-use crate::{DiskRequest, Env, EventKind, SLOT, SlotInfo, Time, Validator};
 
 /// Runs downloads, and reports how each has ended.
 #[derive(Debug, Default)]

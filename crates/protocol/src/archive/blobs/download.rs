@@ -10,15 +10,16 @@
 use std::sync::Arc;
 
 use larkspur_grid::{Axis, Line};
+use larkspur_wire::{Band, Message, SlotInfo, Time, Validator};
 use rand::seq::SliceRandom;
 
 use crate::archive::inventory::Entry;
 use crate::archive::serve::is_assigned_server;
+use crate::endpoint::Env;
 use crate::fetch::{Found, Goal, NodeFetcher};
+use crate::machine::Custody;
 use crate::tuning::blobs::DOWNLINK_SHARE;
 use crate::tuning::fetch::STAKE_FOR_BLOB;
-use crate::wire::Message;
-use crate::{Band, Custody, Env, SlotInfo, Time, Validator};
 
 /// One attempt to fetch half of a slot's columns.
 #[derive(Debug)]

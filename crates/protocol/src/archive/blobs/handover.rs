@@ -17,16 +17,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_grid::{Axis, Manifest, page_count, pages_needed};
+use larkspur_wire::{Band, Cells, HeaderId, Message, SlotInfo, Time, Validator, ValidatorSet};
 use rand::seq::SliceRandom;
 
 use crate::archive::serve::BandCache;
-use crate::roll_call::premises;
+use crate::endpoint::Env;
+use crate::machine::{Custody, Dropped};
+use crate::node::roll_call::premises;
 use crate::tuning::blobs::{
     HANDOVER_DELAY, HANDOVER_FAILURE_BITS, HANDOVER_PAUSES, HANDOVER_SPAN, HANDOVER_SPARE_SHARE,
     ROUND_GAP,
 };
-use crate::wire::{Cells, Message};
-use crate::{Band, Custody, Dropped, Env, HeaderId, SlotInfo, Time, Validator, ValidatorSet};
 
 /// One held blob, on its way to its custodians.
 #[derive(Debug)]

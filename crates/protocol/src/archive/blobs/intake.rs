@@ -6,12 +6,13 @@
 use std::sync::Arc;
 
 use larkspur_grid::{Axis, Line, LineId};
+use larkspur_wire::{HeaderTag, Message, Time, Validator};
 
 use crate::archive::inventory::Entry;
+use crate::endpoint::Env;
 use crate::fetch::{Found, Goal, NodeFetcher};
+use crate::machine::Custody;
 use crate::tuning::blobs::{ACCEPTANCES_MAX, HANDOVER_SPAN, INTAKE_PAUSE};
-use crate::wire::Message;
-use crate::{Custody, Env, HeaderTag, Time, Validator};
 
 /// The columns of one slot, as far as they have come.
 #[derive(Debug)]

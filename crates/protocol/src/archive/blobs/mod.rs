@@ -27,17 +27,17 @@ mod intake;
 
 use std::collections::{BTreeMap, VecDeque};
 
+use larkspur_wire::{HeaderId, Message, Time, Validator};
+
 use self::confirmer::Confirmer;
 use self::handover::Handover;
 use self::intake::Intake;
 use super::Archive;
 use super::inventory::Entry;
 use super::serve::Request;
+use crate::endpoint::{Env, Party};
+use crate::machine::{Custody, DiskError, DiskRequest, Dropped, EventKind};
 use crate::tuning::blobs::{HANDOVER_SPAN, LOAD_GAP};
-use crate::wire::Message;
-use crate::{
-    Custody, DiskError, DiskRequest, Dropped, Env, EventKind, HeaderId, Party, Time, Validator,
-};
 
 /// The archive's state for whole blobs.
 #[derive(Debug, Default)]

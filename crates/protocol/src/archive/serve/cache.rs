@@ -6,10 +6,11 @@
 use std::sync::Arc;
 
 use larkspur_grid::{Axis, Line, LineId, PAGE_SHARD_BYTES, Pages, page_count};
+use larkspur_wire::{Band, HeaderId, Hop, Page, Time};
 
+use crate::endpoint::Env;
+use crate::machine::{Custody, Op};
 use crate::tuning::serve::{CACHE_IDLE, CACHED_BANDS, PAGES_IDLE};
-use crate::wire::{Hop, Page};
-use crate::{Band, Custody, Env, HeaderId, Op, Time};
 
 /// One band in memory.
 #[derive(Debug)]

@@ -7,11 +7,12 @@
 //! Invariant: every choice is made with the node's secret randomness, and none looks at the asker.
 
 use larkspur_grid::Axis;
+use larkspur_wire::Time;
 use rand::RngExt;
 
 use super::Request;
+use crate::endpoint::{Env, Party};
 use crate::tuning::serve::REQUEST_LIFE;
-use crate::{Env, Party, Time};
 
 /// A request that is waiting, and who made it.
 #[derive(Debug)]

@@ -10,13 +10,13 @@
 use std::collections::BTreeMap;
 
 use larkspur_grid::Axis;
+use larkspur_wire::{Band, Message, Time, Validator};
 use rustc_hash::FxHashMap;
 
 use super::{BandCache, Request, is_assigned_server};
 use crate::archive::inventory::Entry;
+use crate::endpoint::Env;
 use crate::tuning::serve::REQUEST_LIFE;
-use crate::wire::Message;
-use crate::{Band, Env, Time, Validator};
 
 /// The pairs of cells that an assigned server owes a member: half of its `band`.
 ///

@@ -22,6 +22,7 @@ mod request;
 use std::collections::VecDeque;
 
 use larkspur_grid::Axis;
+use larkspur_wire::{Declined, Message, Time, Validator};
 
 pub(super) use self::cache::BandCache;
 use self::lottery::{Lottery, Ticket};
@@ -31,12 +32,11 @@ use self::quota::Quotas;
 pub use self::quota::is_assigned_server;
 pub(super) use self::request::Request;
 use super::inventory::{AXES, Entry, Inventory};
-use crate::endpoint::Pacer;
+use crate::endpoint::{Env, Pacer, Party};
+use crate::machine::Dropped;
 use crate::tuning::serve::{
     CONFIRMING_SHARE, DECLINES_MAX, DECLINES_SHARE, LOAD_GAP, OPEN_SHARE, WAITING_MAX,
 };
-use crate::wire::{Declined, Message};
-use crate::{Dropped, Env, Party, Time, Validator};
 
 /// A share of the uplink.
 #[derive(Debug)]

@@ -8,12 +8,12 @@
 //! Invariant: what a peer is owed does not depend on what any other has claimed.
 
 use larkspur_grid::{Axis, LineId};
+use larkspur_wire::{ASSIGNED_SERVERS, Band, Fetch, Network, SlotInfo, Validator};
 use rustc_hash::FxHashMap;
 
 use super::Request;
 use crate::archive::inventory::Entry;
-use crate::wire::{ASSIGNED_SERVERS, Fetch};
-use crate::{Band, Env, Network, SlotInfo, Validator};
+use crate::endpoint::Env;
 
 /// Whether the column custodian `server` owes `asker` the cells where their bands cross and, if
 /// that is a member, [part of its band](super::pairs_owed_to_member).

@@ -5,10 +5,11 @@
 use std::ops::Range;
 
 use larkspur_grid::{Axis, CELL_BYTES, LineId, Side, page_count};
+use larkspur_wire::{Cells, Fetch, Message, Time};
 
 use super::BandCache;
-use crate::wire::{Cells, Fetch, Message};
-use crate::{Dropped, Env, Time};
+use crate::endpoint::Env;
+use crate::machine::Dropped;
 
 /// The part of a request that has been paid for, and is still to be answered.
 #[derive(Clone, Debug)]

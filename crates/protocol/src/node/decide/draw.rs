@@ -11,10 +11,9 @@
 //! Invariant: the samples are distinct, and every cell of the grid is as likely as any other.
 
 use larkspur_grid::{Axis, Column, Context, Position, Row};
+use larkspur_wire::Band;
 use rand::Rng;
 use rand::seq::{SliceRandom, index};
-
-use crate::Band;
 
 /// Draws `count` cells of the grid of `context`, or all of them if it has no more.
 pub(super) fn samples(rng: &mut impl Rng, context: &Context, count: usize) -> Vec<Position> {

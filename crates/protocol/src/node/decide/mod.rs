@@ -28,15 +28,16 @@ use std::time::Duration;
 
 use larkspur_grid::{LineId, Manifest, Position};
 use larkspur_verdict::{Findings, Ground, Premises};
+use larkspur_wire::{Cells, Header, Reason, Time, Validator};
 
 pub(super) use self::sample_server::SampleServer;
 use self::sampler::Sampler;
 use super::context::{Addressed, Estimate, SlotContext};
 use super::settings::{Confirm, NodeSettings};
 use crate::archive::Archive;
+use crate::endpoint::Env;
+use crate::machine::{Custody, Dropped};
 use crate::tuning::blobs::{HOLD_FROM, HOLD_OVERHEAD};
-use crate::wire::Cells;
-use crate::{Custody, Dropped, Env, Header, Reason, Time, Validator};
 
 /// Whether a member has made up its mind about fetching the whole blob before the deadline.
 #[derive(Clone, Copy, PartialEq, Eq)]

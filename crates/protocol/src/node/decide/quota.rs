@@ -12,10 +12,9 @@
 //! Invariant: a quota depends only on what the chain says of the slot.
 
 use larkspur_grid::Context;
-
-use crate::identity::digest;
-use crate::wire::{ASSIGNED_SERVERS, ROWS_OWED, SAMPLE_SERVERS};
-use crate::{Band, Network, SlotInfo, Validator};
+use larkspur_wire::{
+    ASSIGNED_SERVERS, Band, Network, ROWS_OWED, SAMPLE_SERVERS, SlotInfo, Validator, digest,
+};
 
 /// The lot of `asker` with `custodian` in a slot. The lowest goes first.
 pub fn lot(info: &SlotInfo, asker: Validator, custodian: Validator) -> u16 {

@@ -10,14 +10,14 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use larkspur_grid::{Column, Line, LineId, Manifest, Position, Row};
+use larkspur_wire::{Band, LANE_WIDTH, Message, Time};
 use rand::seq::SliceRandom;
 
 use super::sources::SampleSources;
+use crate::endpoint::Env;
+use crate::machine::Op;
 use crate::node::context::{Addressed, SlotContext};
 use crate::tuning::sampling::ROW_PATIENCE;
-use crate::wire::LANE_WIDTH;
-use crate::wire::Message;
-use crate::{Band, Env, Op, Time};
 
 /// How many cells a round asks for, as a multiple of those that are lacking.
 const SPARE: f64 = 1.25;

@@ -15,13 +15,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use larkspur_grid::{Column, Line, LineId, Position};
+use larkspur_wire::{Cells, LANE_WIDTH, Message, Validator};
 use rustc_hash::FxHashMap;
 
 use super::quota::samples_in_band;
+use crate::endpoint::Env;
+use crate::machine::Dropped;
 use crate::node::context::{Addressed, SlotContext};
 use crate::tuning::sampling::{EXTRAS_HELD_MAX, EXTRAS_SERVED, ROWS_MAX};
-use crate::wire::{Cells, LANE_WIDTH, Message};
-use crate::{Dropped, Env, Validator};
 
 /// How far each cell sets an asker's next request back: as far as ten places among 80 custodians.
 const SETBACK: u32 = (1 << u16::BITS) / 8;

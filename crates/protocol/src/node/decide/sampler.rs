@@ -19,18 +19,19 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use larkspur_grid::{Line, LineId, Manifest, Position};
+use larkspur_wire::{Band, Cells, HeaderId, Message, Time, Validator, Verdict};
 use rustc_hash::FxHashSet;
 
 use super::draw;
 use super::row::RowRepair;
 use super::sources::SampleSources;
+use crate::endpoint::Env;
+use crate::machine::{Dropped, EventKind, Op};
 use crate::node::context::{Addressed, Estimate, SlotContext};
 use crate::tuning::sampling::{
     ANSWERS_PAUSE, ASK_BURST_MAX, ASKING_COMMITTEE, ASKING_OTHERS, Asking, RETRY_CUSTODIANS,
     RETRY_REQUESTS, ROWS_MAX,
 };
-use crate::wire::{Cells, Message};
-use crate::{Band, Dropped, Env, EventKind, HeaderId, Op, Time, Validator, Verdict};
 
 /// This node's samples of one slot: which are missing, and whom it has asked for them.
 pub(super) struct Sampler {

@@ -1,11 +1,12 @@
 //! The custodians from whom a sampler can have cells, and what it has learnt of them in this slot.
 
 use larkspur_grid::LineId;
+use larkspur_wire::{Band, Validator};
 use rustc_hash::FxHashMap;
 
 use super::quota::lot;
+use crate::endpoint::Env;
 use crate::node::context::SlotContext;
-use crate::{Band, Env, Validator};
 
 /// The custodians that a sampler asks, and those that have served it.
 #[derive(Default)]

@@ -10,15 +10,16 @@ use larkspur_grid::Axis;
 use larkspur_verdict::{
     Count, HeadersShown, Listener, Premises, Question, Silence, Start, Timetable, Window,
 };
+use larkspur_wire::{Band, Ground, HeaderTag, Heard, Message, Poll, Time, Validator};
 use rand::RngExt;
 
 use super::pace::Pace;
 use super::{class_of, is_witness, premises};
+use crate::endpoint::Env;
+use crate::machine::{Dropped, Op};
 use crate::node::context::{Addressed, SlotContext};
 use crate::tuning::DROWNED_LAG;
 use crate::tuning::roll_call::{BATCH, Polling, polling};
-use crate::wire::{Message, Poll};
-use crate::{Band, Dropped, Env, Ground, HeaderTag, Heard, Op, Time, Validator};
 
 /// This node's listening in one roll call, from its header on.
 pub(super) struct Listening {

@@ -22,16 +22,17 @@ use std::sync::Arc;
 use larkspur_verdict::{
     Class, HeadersShown, Lot, Premises, Question, Silence, Standing, Start, Timetable,
 };
+use larkspur_wire::{
+    DEADLINE, GRACE_PERIOD, Ground, Header, Heard, Network, Poll, SlotInfo, Time, Validator,
+    column_bands,
+};
 
 use self::listening::Listening;
 use self::speaking::{Answers, Speaker, Vouched};
 use super::context::{Addressed, SlotContext};
 use super::settings::NodeSettings;
-use crate::wire::Poll;
-use crate::{
-    DEADLINE, Dropped, Env, EventKind, GRACE_PERIOD, Ground, Header, Heard, Network, SlotInfo,
-    Time, Validator, column_bands,
-};
+use crate::endpoint::Env;
+use crate::machine::{Dropped, EventKind};
 
 /// The premises of a listener that knows `known` of a slot's `validators`.
 pub fn premises(network: &Network, validators: usize, known: usize) -> Premises {

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use crate::Time;
+use larkspur_wire::Time;
+
 use crate::tuning::roll_call::{BATCH, CATCH_UP_MAX};
 
 /// A timer that gives one turn in every `gap`, and makes up for those that were missed.

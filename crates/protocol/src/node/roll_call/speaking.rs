@@ -3,13 +3,14 @@
 use std::collections::VecDeque;
 
 use larkspur_verdict::{Class, Standing, Start, Witness, Word};
+use larkspur_wire::{Header, HeaderTag, Message, Poll, SlotInfo, Time, Validator};
 use rand::seq::SliceRandom;
 
 use super::pace::Pace;
 use super::{class_of, lot};
+use crate::endpoint::Env;
+use crate::machine::Op;
 use crate::node::context::Addressed;
-use crate::wire::{Message, Poll};
-use crate::{Env, Header, HeaderTag, Op, SlotInfo, Time, Validator};
 
 /// A header that this node vouches for, with the short form by which polls name it.
 pub(super) type Vouched = (HeaderTag, Header);

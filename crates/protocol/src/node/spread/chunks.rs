@@ -8,10 +8,8 @@
 
 use std::iter;
 
+use larkspur_wire::{Band, Hop, MANIFEST_LANE, Message, Page, Piece, Time};
 use rustc_hash::FxHashMap;
-
-use crate::wire::{Hop, MANIFEST_LANE, Message, Page, Piece};
-use crate::{Band, Time};
 
 /// A piece or a page.
 #[derive(Clone)]

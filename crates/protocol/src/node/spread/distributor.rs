@@ -13,19 +13,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur_grid::{Axis, page_count, pages_needed};
+use larkspur_wire::seeding::{self, ProvenStrand, SeedShape};
+use larkspur_wire::{Band, Hop, MANIFEST_LANE, Message, Page, Seed, Time, Validator, lanes_sent};
 use rand::RngExt;
 use rustc_hash::FxHashMap;
 
 use super::order;
-use crate::assignment::lanes_sent;
+use crate::endpoint::Env;
+use crate::machine::{Dropped, EventKind, Op};
 use crate::node::context::{Addressed, SlotContext};
-use crate::seeding::{self, ProvenStrand, SeedShape};
 use crate::tuning::{
     DISTRIBUTOR_SHARES_MAX, FIRST_GAPS_IN_SLACK, PAGE_SLACK, ROUND_GAP_MAX, ROUND_GAP_MIN, ROUNDS,
     ROUNDS_SPARE, ROUNDS_THIN, THIN_VIEW,
 };
-use crate::wire::{Hop, MANIFEST_LANE, Message, Page, Seed};
-use crate::{Band, Dropped, Env, EventKind, Op, Time, Validator};
 
 /// What is being distributed.
 enum Payload {

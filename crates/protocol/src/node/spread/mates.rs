@@ -10,13 +10,16 @@
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 
+use larkspur_wire::{
+    Contact, GREETING_ROUNDS, INTRODUCTIONS_MAX, MATES_LISTED_MAX, Message, Time, Validator,
+};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
+use crate::endpoint::Env;
+use crate::machine::Dropped;
 use crate::node::context::{Addressed, SlotContext};
 use crate::tuning::{DELIVERER_WEIGHT, GREETING_GAP, MATES_COMPARED};
-use crate::wire::{GREETING_ROUNDS, INTRODUCTIONS_MAX, MATES_LISTED_MAX, Message};
-use crate::{Contact, Dropped, Env, Time, Validator};
 
 /// What a node knows of one mate in this slot.
 struct Mate {

@@ -37,6 +37,7 @@ use std::time::Duration;
 
 use larkspur_grid::pages_needed;
 use larkspur_verdict::HeadersShown;
+use larkspur_wire::{Header, Hop, Message, Page, Piece, ROUNDS_ACCEPTED, Seed, Time, Validator};
 
 use self::chunks::{Chunk, ChunkId, ChunkStore};
 use self::distributor::Distributor;
@@ -50,9 +51,9 @@ pub(super) use self::shown::CheckedHeaders;
 use self::shown::ShownHeaders;
 use super::context::{Addressed, SlotContext};
 use super::settings::ColumnCheck;
+use crate::endpoint::{Env, Party};
+use crate::machine::{Custody, Dropped, EventKind, Op};
 use crate::tuning::ROUNDS_URGENT;
-use crate::wire::{Hop, Message, Page, Piece, ROUNDS_ACCEPTED, Seed};
-use crate::{Custody, Dropped, Env, EventKind, Header, Op, Party, Time, Validator};
 
 /// A step of the spreading that the rest of the slot acts on. Each is reached at most once,
 /// except `Equivocation`.

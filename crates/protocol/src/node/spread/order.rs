@@ -6,10 +6,11 @@
 //! due to be asked, and a colluding distributor cannot have a whole band relay one piece. Nobody
 //! else learns the order: a colluding relay that knew who comes after it could silence just those.
 
+use larkspur_wire::{Validator, digest};
+
 use super::chunks::ChunkId;
-use crate::identity::digest;
+use crate::endpoint::Env;
 use crate::node::context::SlotContext;
-use crate::{Env, Validator};
 
 /// The seat that this node and `peer` give each other in this slot.
 pub(super) fn seat(env: &Env, slot: &SlotContext, peer: Validator) -> Option<u32> {

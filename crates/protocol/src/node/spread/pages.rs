@@ -8,11 +8,12 @@
 use std::sync::Arc;
 
 use larkspur_grid::{Manifest, proven_page_bytes, verify_page};
+use larkspur_wire::{Header, Page};
 
 use super::chunks::LaneChunks;
+use crate::endpoint::Env;
+use crate::machine::{Custody, DiskRequest, Dropped, EventKind, Op};
 use crate::node::context::SlotContext;
-use crate::wire::Page;
-use crate::{Custody, DiskRequest, Dropped, Env, EventKind, Header, Op};
 
 /// Checks pages against the builder's header, and watches for a second header.
 #[derive(Default)]

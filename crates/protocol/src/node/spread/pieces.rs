@@ -10,13 +10,14 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use larkspur_grid::{ShortHash, StrandLayout};
+use larkspur_wire::{BATCH_STRANDS, Piece, Signature, StrandProof, Time, seeding};
 use rustc_hash::FxHashMap;
 
 use super::chunks::LaneChunks;
+use crate::endpoint::Env;
+use crate::machine::Op;
 use crate::node::context::SlotContext;
 use crate::tuning::{SUPPLY_LAG, SUPPLY_STRANDS_MIN};
-use crate::wire::{BATCH_STRANDS, Piece, StrandProof};
-use crate::{Env, Op, Signature, Time, seeding};
 
 /// Checks pieces against the builder's signatures, each of which it verifies only once.
 #[derive(Default)]

@@ -10,9 +10,9 @@ use std::sync::Arc;
 use larkspur_grid::{StrandLayout, parity_columns};
 
 use super::chunks::{Chunk, LaneChunks};
+use crate::machine::{Custody, Job, Op, Work};
 use crate::node::context::SlotContext;
 use crate::node::settings::ColumnCheck;
-use crate::{Custody, Job, Op, Work};
 
 /// The result of the job.
 pub(in crate::node) struct RebuiltColumns {

@@ -15,14 +15,14 @@
 
 use std::collections::BTreeMap;
 
+use larkspur_wire::{Hop, Message, ROUNDS_ACCEPTED, Validator};
 use rustc_hash::FxHashSet;
 
 use super::chunks::{Chunk, ChunkId, ChunkStore, LaneChunks};
 use super::mates::{Mates, RelayOrder};
+use crate::endpoint::Env;
 use crate::node::context::Addressed;
 use crate::tuning::RELAY_LINGER;
-use crate::wire::{Hop, Message, ROUNDS_ACCEPTED};
-use crate::{Env, Validator};
 
 /// A message, and the mates that are still to get it, next last.
 type Fanout = (Message, Vec<Validator>);

@@ -13,20 +13,21 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use larkspur_grid::{page_count, pages_needed};
+use larkspur_wire::{Hop, MANIFEST_LANE, Message, REQUEST_DATAGRAMS_MAX, Time, Validator};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use rustc_hash::FxHashMap;
 
 use super::chunks::{Chunk, ChunkStore, LaneChunks};
 use super::mates::Mates;
+use crate::endpoint::Env;
+use crate::machine::Dropped;
 use crate::node::context::{Addressed, SlotContext};
 use crate::tuning::{
     PAGES_ASKED_OF, PAGES_OVERDUE, PROBE_FIRST, PROBE_GAP, PROBE_GAP_STARVED, PROBE_MATES,
     PROBE_SETTLED, REPAIR_CHUNKS_MEMBER, REPAIR_CHUNKS_OTHER, REQUEST_CHUNKS_MAX, STARVED_SHARE,
     STARVED_WINDOW,
 };
-use crate::wire::{Hop, MANIFEST_LANE, Message, REQUEST_DATAGRAMS_MAX};
-use crate::{Dropped, Env, Time, Validator};
 
 /// Indexes past the highest that has come, which a request still shares out among the stripes.
 const INDEXES_AHEAD: usize = 256;

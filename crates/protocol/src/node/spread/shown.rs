@@ -10,10 +10,12 @@
 use std::collections::BTreeSet;
 
 use larkspur_verdict::HeadersShown;
+use larkspur_wire::{Header, Time, Validator};
 use rustc_hash::FxHashSet;
 
+use crate::endpoint::Env;
+use crate::machine::{Dropped, Job, Op, Work};
 use crate::node::context::SlotContext;
-use crate::{Dropped, Env, Header, Job, Op, Time, Validator, Work};
 
 /// The most headers in one job, which then takes about a millisecond.
 const JOB_HEADERS_MAX: usize = 16;

@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use larkspur_grid::{Axis, Context, other_columns};
-use larkspur_protocol::{Custody, DiskError, DiskReply, DiskRequest, Header};
-use larkspur_protocol::{SyncedVerdict, Verdict};
+use larkspur_protocol::{Custody, DiskError, DiskReply, DiskRequest};
+use larkspur_wire::{Header, SyncedVerdict, Verdict};
 
 #[derive(Default)]
 pub struct Disk {

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use larkspur_grid::{Grid, Line, LineId, Pages, Position, StrandEncoder, page_count};
-use larkspur_grid::{StrandLayout, pages_needed};
-use larkspur_protocol::seeding::{self, ProvenStrand};
-use larkspur_protocol::wire::{BATCH_STRANDS, Cells, Hop, Message, Page};
-use larkspur_protocol::{Band, Header, HeaderId, Validator};
+use larkspur_grid::{
+    Grid, Line, LineId, Pages, Position, StrandEncoder, StrandLayout, page_count, pages_needed,
+};
+use larkspur_wire::seeding::{self, ProvenStrand};
+use larkspur_wire::{BATCH_STRANDS, Band, Cells, Header, HeaderId, Hop, Message, Page, Validator};
 
 use super::{Population, Who};
 

@@ -10,9 +10,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use larkspur_protocol::wire::{DATAGRAM_BYTES_MAX, Datagram, Hello, Message};
-use larkspur_protocol::{Builder, Dropped, Endpoint, Event, Input, Machine, NOTICE, Node};
-use larkspur_protocol::{NodeSettings, Output, Time, Verdict, Vote};
+use larkspur_protocol::{
+    Builder, Dropped, Endpoint, Event, Input, Machine, Node, NodeSettings, Output,
+};
+use larkspur_wire::{DATAGRAM_BYTES_MAX, Datagram, Hello, Message, NOTICE, Time, Verdict, Vote};
 
 use super::{Disk, Population, Who, ms};
 

@@ -6,11 +6,11 @@ use std::sync::atomic::{AtomicU16, Ordering};
 
 use bytes::Bytes;
 use larkspur_grid::{Axis, Context, Side};
-use larkspur_protocol::wire::{Channel, Message};
-use larkspur_protocol::{
-    AddressBook, Band, Contact, DevChain, Identity, Keys, LinkRates, Network, Share,
+use larkspur_protocol::{AddressBook, LinkRates, Setup, View};
+use larkspur_wire::{
+    Band, Channel, Contact, DevChain, Identity, Keys, Message, Network, SecretKey, Share,
+    SlotBuilder, Time, Validator, ValidatorSet,
 };
-use larkspur_protocol::{SecretKey, Setup, SlotBuilder, Time, Validator, ValidatorSet, View};
 
 /// A validator's number.
 pub type Who = usize;

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use larkspur_grid::{Grid, Side};
-use larkspur_protocol::wire::BAND_CUSTODIANS;
-use larkspur_protocol::{
-    Certificate, Decision, Header, NOTICE, Network, Retrieved, Signature, SlotInfo, Time,
+use larkspur_protocol::Retrieved;
+use larkspur_wire::{
+    BAND_CUSTODIANS, Certificate, Decision, Header, NOTICE, Network, Signature, SlotInfo, Time,
 };
 use tokio::time::{Instant, sleep};
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use larkspur_protocol::{Certificate, Decision, HeaderId, RETENTION, SLOT};
+use larkspur_wire::{Certificate, Decision, HeaderId, RETENTION, SLOT};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};

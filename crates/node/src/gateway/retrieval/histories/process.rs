@@ -3,7 +3,8 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use larkspur_protocol::{Decision, Input, NOTICE, RETENTION, Time};
+use larkspur_protocol::Input;
+use larkspur_wire::{Decision, NOTICE, RETENTION, Time};
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::BufMut;
 use larkspur_grid::{Layout, Side};
-use larkspur_protocol::{HeaderId, NOTICE, SLOT, Time};
+use larkspur_wire::{HeaderId, NOTICE, SLOT, Time};
 use object_store::memory::InMemory;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};

@@ -39,3 +39,15 @@ pub const GREETING_ROUNDS: u32 = 5;
 /// spare, because a custodian knows its round only to within a few, and a distributor passes over
 /// the custodians whose addresses it lacks.
 pub const ROUNDS_ACCEPTED: usize = 24;
+
+/// The version of the protocol that this program implements. Every datagram begins with it.
+pub const VERSION: u8 = 1;
+
+/// The highest slot number that a datagram can name. At one slot in 12 s it is 1,600 years away.
+pub const SLOT_NUMBER_MAX: u64 = u32::MAX as u64;
+
+/// The IPv4 and UDP headers, which count against a link like any other byte.
+pub const HEADERS_BYTES: usize = 28;
+
+/// The largest payload that fits a 1,500 B packet.
+pub const DATAGRAM_BYTES_MAX: usize = 1500 - HEADERS_BYTES;

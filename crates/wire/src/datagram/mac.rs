@@ -12,8 +12,10 @@ use bytes::{BufMut, Bytes};
 use larkspur_grid::Hash;
 use subtle::ConstantTimeEq;
 
-use super::{Cursor, DATAGRAM_BYTES_MAX, Malformed, Message, VERSION};
-use crate::Validator;
+use crate::cursor::{Cursor, Malformed};
+use crate::datagram::message::Message;
+use crate::identity::Validator;
+use crate::limits::{DATAGRAM_BYTES_MAX, VERSION};
 
 /// The envelope byte of a datagram from a validator.
 pub(super) const FROM_PEER: u8 = 0;

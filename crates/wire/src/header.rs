@@ -5,8 +5,7 @@
 
 use larkspur_grid::{Commitment, Context, Hash};
 
-use crate::identity::digest;
-use crate::{Keys, PublicKey, Signature};
+use crate::identity::{Keys, PublicKey, Signature, digest};
 
 /// The digest that a header signs. It binds the commitment to chain, slot, randomness and side.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

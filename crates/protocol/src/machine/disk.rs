@@ -9,8 +9,7 @@
 use std::sync::Arc;
 
 use larkspur_grid::{Axis, Context, Line, Manifest};
-
-use crate::{Header, HeaderId, SyncedVerdict, Verdict};
+use larkspur_wire::{Header, HeaderId, SyncedVerdict, Verdict};
 
 /// Some of a slot's lines, with everything needed to check and prove them.
 #[derive(Clone)]

@@ -9,11 +9,12 @@ use std::sync::Arc;
 
 use bytes::BufMut;
 
-use crate::wire::{Cursor, Malformed, put_contact};
-use crate::{
-    Contact, HeaderId, Identity, PublicKey, Signature, SlotBuilder, SlotInfo, Time, Validator,
-    ValidatorSet,
-};
+use crate::chain::slot::{SlotBuilder, SlotInfo};
+use crate::chain::validators::ValidatorSet;
+use crate::cursor::{Cursor, Malformed, put_contact};
+use crate::header::HeaderId;
+use crate::identity::{Contact, Identity, PublicKey, Signature, Validator};
+use crate::time::Time;
 
 /// The chain's final decision on one slot. It is never taken back.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -1,17 +1,17 @@
 //! Who the validators are, by the chain's word.
 //!
 //! The chain names a [`ValidatorSet`] for each epoch, and a builder for each slot. No other party
-//! can add a key. A [`Registry`](crate::Registry) keeps what it has said.
+//! can add a key. A node's registry keeps what it has said.
 //!
 //! Invariant: a set is never empty, and no two of its members share a number or a key.
 //!
 //! Nothing here says where a validator is, or whether it is up. That is the node's own
-//! [`View`](crate::View), on which no two nodes need agree.
+//! view, on which no two nodes need agree.
 
 use std::fmt;
 
-use crate::wire::VERSION;
-use crate::{Identity, PublicKey, Validator};
+use crate::identity::{Identity, PublicKey, Validator};
+use crate::limits::VERSION;
 
 /// How the chain's input contradicts itself, or what the chain said before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -7,10 +7,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::tuning::archive::slots_kept;
-use crate::{
+use larkspur_wire::{
     Contact, Contradiction, Identity, PublicKey, RETENTION, SlotInfo, Validator, ValidatorSet,
 };
+
+use crate::tuning::archive::slots_kept;
 
 /// Everybody whom the chain has named for the last hour or for the future, and for which slots.
 ///

@@ -9,9 +9,10 @@ use bytes::BufMut;
 use larkspur_grid::{Column, Hash, Position, Row};
 use larkspur_verdict::Ground;
 
-use crate::identity::digest;
-use crate::wire::{Cursor, Malformed};
-use crate::{HeaderId, Keys, Signature, Validator, ValidatorSet};
+use crate::chain::validators::ValidatorSet;
+use crate::cursor::{Cursor, Malformed};
+use crate::header::HeaderId;
+use crate::identity::{Keys, Signature, Validator, digest};
 
 /// Why a node decided as it did. Every reason but the first means "unavailable".
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

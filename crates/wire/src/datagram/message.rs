@@ -8,13 +8,13 @@ use bytes::{BufMut, Bytes};
 use larkspur_grid::{Axis, CELL_BYTES, Column, LineId, Position, Row};
 use larkspur_verdict::Question;
 
-use super::chunk::{PAGE, PIECE};
-use super::cursor::put_contact;
-use super::{
-    Cursor, DATAGRAM_PRICE_BYTES, Hello, Hop, MANIFEST_LANE, Malformed, Page, Piece,
-    REQUEST_DATAGRAMS_MAX,
-};
-use crate::{Contact, Header, HeaderTag, Purpose, Validator};
+use crate::cursor::{Cursor, Malformed, put_contact};
+use crate::datagram::chunk::{Hop, PAGE, PIECE, Page, Piece};
+use crate::datagram::hello::Hello;
+use crate::header::{Header, HeaderTag};
+use crate::identity::{Contact, Validator};
+use crate::limits::{DATAGRAM_PRICE_BYTES, MANIFEST_LANE, REQUEST_DATAGRAMS_MAX};
+use crate::purpose::Purpose;
 
 /// Everything that one party can say to another. It converts into the name of its kind.
 #[derive(Clone, Debug, PartialEq, Eq, strum::IntoStaticStr)]

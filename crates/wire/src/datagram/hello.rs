@@ -5,9 +5,8 @@ use std::net::SocketAddr;
 
 use bytes::BufMut;
 
-use super::cursor::put_address;
-use super::{Cursor, Malformed};
-use crate::Addresses;
+use crate::addresses::Addresses;
+use crate::cursor::{Cursor, Malformed, put_address};
 
 /// A number that only somebody at a given address can have been sent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

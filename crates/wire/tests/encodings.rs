@@ -3,8 +3,9 @@
 
 use bytes::Bytes;
 use larkspur_grid::{Column, Position, Row};
-use larkspur_protocol::wire::{Channel, Datagram, Message, VERSION};
-use larkspur_protocol::{Ground, HeaderId, Heard, Reason, Validator, Verdict};
+use larkspur_wire::{
+    Channel, Datagram, Ground, HeaderId, Heard, Message, Reason, VERSION, Validator, Verdict,
+};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -29,14 +30,14 @@ fn body(message: &Message) -> Vec<u8> {
 
 /// The encoding of one message of each kind.
 fn bodies() -> Vec<Vec<u8>> {
-    let vectors = include_str!("../../../../spec/vectors/datagram.json");
+    let vectors = include_str!("../../../spec/vectors/datagram.json");
     let datagrams = vectors.split('"').filter_map(|it| hex::decode(it.strip_prefix("0x")?).ok());
     datagrams.filter_map(peer_message).map(|message| body(&message)).collect()
 }
 
 #[test]
 fn every_kind_of_message_is_in_the_specification_and_has_a_vector() {
-    let (table, bodies) = (include_str!("../../../../spec/datagrams.md"), bodies());
+    let (table, bodies) = (include_str!("../../../spec/datagrams.md"), bodies());
     let template = CHANNEL.encode(0, 0, &Message::Greet { slot: 0 });
     for kind in 0..=u8::MAX {
         // Zeros are a valid value of every field, so a kind exists if some run of them parses.

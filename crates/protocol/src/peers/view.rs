@@ -12,11 +12,11 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use fixedbitset::FixedBitSet;
 use larkspur_grid::Context;
+use larkspur_wire::{Band, Contact, Validator, ValidatorSet};
 use rand::{Rng, RngExt};
 use rustc_hash::FxHashMap;
 
 use crate::tuning::ROSTERS_KEPT;
-use crate::{Band, Contact, Validator, ValidatorSet};
 
 /// A fixed list of contacts whose addresses are trusted.
 #[derive(Debug, Default)]

@@ -5,8 +5,10 @@ use std::sync::Arc;
 
 use larkspur_grid::Hash;
 
+use crate::chain::slot::{Network, SlotBuilder, SlotInfo, draw_committee};
+use crate::chain::validators::ValidatorSet;
 use crate::identity::digest;
-use crate::{NOTICE, Network, SLOT, SlotBuilder, SlotInfo, Time, ValidatorSet, draw_committee};
+use crate::time::{NOTICE, SLOT, Time};
 
 /// A chain that needs no set-up: everything follows from a seed and a start time.
 ///

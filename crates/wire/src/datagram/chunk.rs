@@ -6,9 +6,10 @@
 use bytes::{BufMut, Bytes};
 use larkspur_grid::{Context, Hash, ShortHash, ShortTree};
 
-use super::{BATCH_STRANDS, Cursor, Malformed};
-use crate::identity::digest;
-use crate::{Header, Signature, Validator};
+use crate::cursor::{Cursor, Malformed};
+use crate::header::Header;
+use crate::identity::{Signature, Validator, digest};
+use crate::limits::BATCH_STRANDS;
 
 /// The kinds of the two messages. They are far from the others, which count from zero.
 pub(super) const PIECE: u8 = 0x40;

@@ -5,7 +5,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::{Certificate, HeaderId, Keys, Network, Signature, SlotInfo, Validator, Vote};
+use crate::chain::decision::Certificate;
+use crate::chain::slot::{Network, SlotInfo};
+use crate::chain::vote::Vote;
+use crate::header::HeaderId;
+use crate::identity::{Keys, Signature, Validator};
 
 /// Why a vote was not counted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

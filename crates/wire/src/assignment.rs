@@ -17,9 +17,8 @@ use std::ops::Range;
 
 use larkspur_grid::{Axis, Context, LineId, Side};
 
-use crate::PublicKey;
-use crate::identity::digest;
-use crate::wire::LANE_WIDTH;
+use crate::identity::{PublicKey, digest};
+use crate::limits::LANE_WIDTH;
 
 /// The number of column bands in a slot with so many `validators`: the largest power of two that
 /// leaves each band `custodians` of them on average, up to one band for each lane.
@@ -97,7 +96,7 @@ impl Band {
     }
 
     /// The row band and the column band that `node` keeps.
-    pub(crate) fn both_assigned(context: &Context, node: &PublicKey) -> [Self; 2] {
+    pub fn both_assigned(context: &Context, node: &PublicKey) -> [Self; 2] {
         let parts: [&[u8]; 3] = [&node.0, &context.slot.to_le_bytes(), &context.randomness];
         let hash = digest("larkspur assignment v1", &parts);
         [(Axis::Row, 0), (Axis::Column, 2)].map(|(axis, offset)| {
@@ -130,7 +129,7 @@ impl Band {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::wire::BAND_CUSTODIANS;
+    use crate::limits::BAND_CUSTODIANS;
 
     fn bands(side: usize, validators: u32) -> u16 {
         column_bands(Side::new(side).unwrap(), validators, BAND_CUSTODIANS)

@@ -11,22 +11,23 @@ use bytes::Bytes;
 use larkspur_grid::{Context, ShortTree, Strand, StrandEncoder, StrandLayout, code};
 use rayon::prelude::*;
 
-use crate::wire::{
-    BATCH_STRANDS, Cursor, Hop, LANE_WIDTH, Piece, SEED_SHARD_BYTES_MAX, SPLIT, Seed, StrandProof,
-};
-use crate::{Keys, Op, Validator, Work};
+use crate::cursor::Cursor;
+use crate::datagram::chunk::{Hop, Piece, StrandProof};
+use crate::datagram::message::Seed;
+use crate::identity::{Keys, Validator};
+use crate::limits::{BATCH_STRANDS, LANE_WIDTH, SEED_SHARD_BYTES_MAX, SPLIT};
 
 /// The least share of the validators that is honest and up, for the promises to hold.
-pub(crate) const HONEST_SHARE_MIN: f64 = 0.35;
+pub const HONEST_SHARE_MIN: f64 = 0.35;
 
 /// How many strands or pages complete a healthy network, when `needed` of them are enough.
-pub(crate) fn burst(needed: usize) -> usize {
+pub fn burst(needed: usize) -> usize {
     needed + 3 * needed.isqrt() + 2
 }
 
 /// How many strands must go to random validators for `needed` to reach honest ones all but surely.
 /// The margin of five deviations also covers the few pieces that a weak band misses.
-pub(crate) fn worst_case(needed: usize) -> usize {
+pub fn worst_case(needed: usize) -> usize {
     ((needed + 5 * needed.isqrt() + 5) as f64 / HONEST_SHARE_MIN) as usize
 }
 
@@ -163,14 +164,4 @@ pub fn sign_batch(
         ProvenStrand { slot: context.slot, layout, index, proof, strand }
     };
     strands.into_iter().enumerate().map(prove).collect()
-}
-
-/// What it costs to make `batches` batches, and to cut them into seeds.
-pub fn batch_work(layout: &StrandLayout, batches: usize) -> Work {
-    let (mut work, bytes) = (Work::default(), batches * BATCH_STRANDS * layout.strand_bytes());
-    // Each strand is coded once by the encoder, and once more into seeds.
-    work.add(Op::Encode, 2 * bytes);
-    work.add(Op::ExtendStrand, bytes);
-    work.add(Op::Sign, batches);
-    work
 }

@@ -9,9 +9,12 @@
 
 use bytes::{BufMut, Bytes};
 
-use super::mac::FROM_PEER;
-use super::{Cookie, Cursor, DATAGRAM_BYTES_MAX, Malformed, Message, PeerDatagram, VERSION};
-use crate::Validator;
+use crate::cursor::{Cursor, Malformed};
+use crate::datagram::hello::Cookie;
+use crate::datagram::mac::{FROM_PEER, PeerDatagram};
+use crate::datagram::message::Message;
+use crate::identity::Validator;
+use crate::limits::{DATAGRAM_BYTES_MAX, VERSION};
 
 const REQUEST: u8 = 1;
 const COOKIE: u8 = 2;

@@ -12,9 +12,11 @@ use std::sync::Arc;
 use larkspur_grid::{Context, Hash, Side};
 use sha2::{Digest, Sha256};
 
-use crate::{
-    Contact, DEADLINE, GRACE_PERIOD, Identity, PublicKey, Share, Time, Validator, ValidatorSet,
-};
+use crate::assignment::column_bands;
+use crate::chain::share::Share;
+use crate::chain::validators::ValidatorSet;
+use crate::identity::{Contact, Identity, PublicKey, Validator};
+use crate::time::{DEADLINE, GRACE_PERIOD, Time};
 
 /// What every node of one network must agree on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,7 +26,7 @@ pub struct Network {
     /// The side of the extended grid.
     pub side: Side,
     /// The fewest validators for each column band. It is
-    /// [`BAND_CUSTODIANS`](crate::wire::BAND_CUSTODIANS) on every real network. A test lowers it
+    /// [`BAND_CUSTODIANS`](crate::BAND_CUSTODIANS) on every real network. A test lowers it
     /// to get several bands out of a few nodes.
     pub band_custodians: u32,
     /// How many validators vote in a slot.
@@ -88,7 +90,7 @@ impl SlotInfo {
     }
 
     /// When a node's live slot is over, and whatever it has not won is the archive's to fetch.
-    pub(crate) fn live_until(&self) -> Time {
+    pub fn live_until(&self) -> Time {
         self.deadline() + GRACE_PERIOD
     }
 
@@ -100,8 +102,7 @@ impl SlotInfo {
     /// What this slot's commitment is bound to.
     pub fn context(&self, network: &Network) -> Context {
         let Network { chain, side, .. } = *network;
-        let bands =
-            crate::column_bands(side, self.validators.len() as u32, network.band_custodians);
+        let bands = column_bands(side, self.validators.len() as u32, network.band_custodians);
         Context { chain, slot: self.slot, randomness: self.randomness, side, bands }
     }
 }

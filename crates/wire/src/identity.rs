@@ -13,7 +13,8 @@ use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 use larkspur_grid::Hash;
 use rustc_hash::FxHashMap;
 
-use crate::tuning::SECRETS_KEPT;
+/// Pairwise secrets that a key remembers before it starts afresh: more than an hour's validators.
+const SECRETS_KEPT: usize = 1 << 17;
 
 /// An Ed25519 public key, which is also its owner's node ID.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -116,7 +117,7 @@ impl Keys for SecretKey {
 }
 
 /// Hashes fixed-length `parts` in a domain of their own.
-pub(crate) fn digest(domain: &str, parts: &[&[u8]]) -> Hash {
+pub fn digest(domain: &str, parts: &[&[u8]]) -> Hash {
     let mut hasher = blake3::Hasher::new();
     hasher.update(&[domain.len() as u8]).update(domain.as_bytes());
     for part in parts {

@@ -8,18 +8,21 @@
 //! the same outputs, which is what lets a seed replay a simulated run. This crate's `clippy.toml`
 //! bans whatever would break that.
 
+mod disk;
+mod event;
+
 use std::any::Any;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-
-use crate::wire::Unsealed;
-use crate::{
-    Addresses, Contact, Counters, DiskReply, DiskRequest, Event, HeaderId, Purpose, SlotInfo, Time,
-    ValidatorSet, Vote,
+use larkspur_wire::{
+    Addresses, Contact, HeaderId, Purpose, SlotInfo, Time, Unsealed, ValidatorSet, Vote,
 };
+
+pub use self::disk::{Custody, DiskError, DiskReply, DiskRequest};
+pub use self::event::{Backlog, Counters, Dropped, Event, EventKind, Publication};
 
 /// A node, a builder or a reader.
 pub trait Machine: Send {

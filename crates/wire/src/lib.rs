@@ -1,0 +1,50 @@
+//! All that two implementations must agree on: the bytes that parties exchange, and the types and
+//! rules that give them meaning. Nothing here keeps state between messages or decides when to send.
+//! Start at [`Message`].
+//!
+//! | Module | What it is |
+//! |---|---|
+//! | `time`, `identity`, `addresses` | clock readings, who is who, and where they are |
+//! | `chain` | slots and validator sets, and the verdicts, votes and decisions that answer them |
+//! | `assignment` | who keeps which band of the grid |
+//! | `header` | the builder's signed commitment |
+//! | `datagram` | the envelopes, their MACs, and every message |
+//! | [`seeding`] | how the builder signs a strand, and cuts it into seeds |
+//! | `limits` | the numbers that are part of the format |
+//! | `cursor`, `purpose` | a reader of untrusted bytes, and the heads under which traffic is counted |
+//!
+//! `docs/architecture.md` has the glossary, and `spec/` the exact rules and their test vectors.
+
+mod addresses;
+mod assignment;
+mod chain;
+mod cursor;
+mod datagram;
+mod header;
+mod identity;
+mod limits;
+mod purpose;
+pub mod seeding;
+mod time;
+
+pub use addresses::Addresses;
+pub use assignment::{Band, column_bands, lanes_sent};
+pub use chain::decision::{Certificate, Decision, SlotCodec};
+pub use chain::dev_chain::DevChain;
+pub use chain::share::Share;
+pub use chain::slot::{FIRST_UNSEATED, Network, SlotBuilder, SlotInfo, draw_committee};
+pub use chain::validators::{Contradiction, ValidatorSet};
+pub use chain::vote::{Heard, Reason, SyncedVerdict, Verdict, Vote};
+pub use chain::vote_tally::{VoteError, VoteTally};
+pub use cursor::{Cursor, Malformed, put_address, put_contact};
+pub use datagram::chunk::{Hop, Page, Piece, StrandProof};
+pub use datagram::envelope::Datagram;
+pub use datagram::hello::{Cookie, Hello};
+pub use datagram::mac::{Channel, PeerDatagram, Unsealed};
+pub use datagram::message::{Cells, Declined, Fetch, Message, Poll, Seed};
+pub use header::{Header, HeaderId, HeaderTag};
+pub use identity::{Contact, Identity, Keys, PublicKey, SecretKey, Signature, Validator, digest};
+pub use larkspur_verdict::{Ground, Question};
+pub use limits::*;
+pub use purpose::Purpose;
+pub use time::{DEADLINE, GRACE_PERIOD, NOTICE, RETENTION, SLOT, Time};

@@ -1,0 +1,46 @@
+//! What a datagram is for, as records and metrics count it.
+
+/// What a datagram is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Purpose {
+    /// The proof of an address. A driver sends these from a port that no peer ever sends to, so
+    /// that a NAT which lets only replies in does not let them in either.
+    Hello,
+    /// Greetings, introductions and "done" notices.
+    Greeting,
+    /// Pages of the manifest.
+    Manifest,
+    /// Strands, from the builder.
+    Seed,
+    /// Pieces, from a distributor to a relay.
+    Distribute,
+    /// Pieces, from a relay to its mates.
+    Relay,
+    /// Pieces that a mate asked for, and the asking.
+    Repair,
+    /// Samples, and the asking.
+    Sample,
+    /// Noes, polls and their answers.
+    RollCall,
+    /// Lines fetched by other validators, and the asking.
+    Custody,
+    /// Lines fetched by readers, and the asking.
+    Read,
+}
+
+impl Purpose {
+    /// Every purpose, with its name in records and metrics.
+    pub const ALL: [(Purpose, &str); 11] = [
+        (Self::Hello, "hello"),
+        (Self::Greeting, "greeting"),
+        (Self::Manifest, "manifest"),
+        (Self::Seed, "seed"),
+        (Self::Distribute, "distribute"),
+        (Self::Relay, "relay"),
+        (Self::Repair, "repair"),
+        (Self::Sample, "sample"),
+        (Self::RollCall, "roll_call"),
+        (Self::Custody, "custody"),
+        (Self::Read, "read"),
+    ];
+}
