@@ -7,6 +7,7 @@ use larkspur_wire::{Band, Message, SlotInfo, Time, Validator};
 
 use super::quota::Quota;
 use crate::endpoint::Env;
+use crate::machine::Dropped;
 use crate::peers::Custodians;
 
 /// A message and the peer that it is for.
@@ -23,6 +24,11 @@ pub(super) struct SlotContext {
 }
 
 impl SlotContext {
+    /// Refuses a message that only the builder may send, if it is `from` anybody else.
+    pub fn require_builder(&self, from: Validator) -> Result<(), Dropped> {
+        (from == self.info.builder.validator).then_some(()).ok_or(Dropped::Misdirected)
+    }
+
     /// What `custodian`, which keeps `band`, owes `asker` in this slot.
     pub fn quota(
         &self,

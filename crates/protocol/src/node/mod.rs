@@ -170,30 +170,21 @@ impl Node {
 
 impl Role for Node {
     fn receive(&mut self, env: &mut Env, from: Party, message: Message) {
-        let unused = match self.live.iter_mut().find(|live| Some(live.number()) == message.slot()) {
-            Some(live) => live.receive(env, &mut self.archive, from, message),
-            None => Some(message),
-        };
-        match unused {
-            Some(
-                message @ (Message::Fetch(_)
-                | Message::FetchPages { .. }
-                | Message::Cells(_)
-                | Message::Decline { .. }
-                | Message::Offer { .. }
-                | Message::Accept { .. }
-                | Message::Page(_)),
-            ) => self.archive.receive(env, from, message),
-            Some(Message::Poll(poll)) => {
-                let outcome =
-                    match (self.lingering.iter_mut().find(|it| it.number() == poll.slot), from) {
-                        (Some(roll_call), Party::Peer(peer)) => roll_call.polled(env, peer, poll),
-                        _ => Err(Dropped::Misdirected),
-                    };
-                outcome.unwrap_or_else(|cause| env.counters.count(cause));
+        let live = self.live.iter_mut().find(|live| Some(live.number()) == message.slot());
+        let unused = match (from, live, message) {
+            (Party::Peer(peer), Some(live), message) => {
+                live.receive(env, &mut self.archive, peer, message)
             }
-            Some(_) => env.counters.count(Dropped::Misdirected),
-            None => {}
+            (Party::Peer(peer), None, Message::Poll(poll)) => {
+                let lingering = self.lingering.iter_mut().find(|it| it.number() == poll.slot);
+                let outcome =
+                    lingering.map_or(Err(Dropped::Misdirected), |it| it.polled(env, peer, poll));
+                return outcome.unwrap_or_else(|cause| env.counters.count(cause));
+            }
+            (_, _, message) => Some(message),
+        };
+        if let Some(message) = unused {
+            self.archive.receive(env, from, message);
         }
     }
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use larkspur_grid::Axis;
 use larkspur_verdict::{Findings, Premises, ROUND_TRIP_MAX};
-use larkspur_wire::{Band, Message, Reason, SlotInfo, SyncedVerdict, Time, Verdict};
+use larkspur_wire::{Band, Message, Reason, SlotInfo, SyncedVerdict, Time, Validator, Verdict};
 use rand::RngExt;
 
 use super::context::{Addressed, Estimate, SlotContext};
@@ -22,7 +22,7 @@ use super::roll_call::{RollCall, is_witness};
 use super::settings::NodeSettings;
 use super::spread::{CheckedHeaders, Milestone, Priority, RebuiltColumns, Spread};
 use crate::archive::Archive;
-use crate::endpoint::{Env, Party};
+use crate::endpoint::Env;
 use crate::machine::{Custody, DiskError, DiskRequest, Dropped, EventKind};
 use crate::tuning::sampling::{OUT_AT_LATEST, SUPPLY_HEEDED};
 
@@ -124,37 +124,50 @@ impl LiveSlot {
         self.slowest_sync.max(now.since(running.unwrap_or(now)))
     }
 
-    /// Hands a message to the part of the slot that takes its kind, or gives it back if none does.
+    /// Hands a message to the part of the slot that takes its kind. If it is not for the live slot,
+    /// it is given back for the archive.
+    ///
+    /// The match names every kind, so that a new one does not compile until it has an owner.
     pub fn receive(
         &mut self,
         env: &mut Env,
         archive: &mut Archive,
-        from: Party,
+        from: Validator,
         message: Message,
     ) -> Option<Message> {
         let Self { slot, spread, sample_server, roll_call, decider, .. } = self;
-        let outcome = match (from, message, decider) {
+        let outcome = match message {
+            Message::Greet { .. } => Ok(()),
+            Message::Mates { known, .. } => spread.mates.compare(env, slot, from, &known),
+            Message::Introduce { contacts, .. } => spread.mates.introduced(env, from, contacts),
+            Message::Seed(seed) => spread.receive_seed(env, slot, from, seed),
+            Message::Piece(piece) => spread.receive_piece(env, slot, from, piece),
+            Message::Page(page) => spread.receive_page(env, slot, from, page),
+            Message::Done { .. } => spread.receive_done(slot, from),
+            Message::Repair { lane, wanted, settled_ms, have, .. } => {
+                spread.receive_repair(env, slot, from, (lane, wanted, settled_ms), &have)
+            }
+            Message::Ask { position, count, .. } => {
+                sample_server.hold(env, slot, from, (position, count))
+            }
+            Message::Cells(cells) => match decider {
+                Some(decider) if decider.wants(&cells) => decider.receive(env, slot, from, cells),
+                _ => return Some(Message::Cells(cells)),
+            },
+            Message::Poll(poll) => roll_call.polled(env, from, poll),
+            Message::Yes { nonce, .. } => roll_call.said_yes(env, from, nonce),
+            Message::NotYet { .. } => roll_call.said_not_yet(env, slot, from),
             // Only a witness's header bears on silence, and each costs a signature check.
-            (Party::Peer(peer), Message::Header { .. }, _)
-                if !is_witness(env, &slot.info, peer) =>
-            {
-                Err(Dropped::Misdirected)
-            }
-            (_, message, _) if Spread::takes(&message) => spread.receive(env, slot, from, message),
-            (Party::Peer(peer), Message::Poll(poll), _) => roll_call.polled(env, peer, poll),
-            (Party::Peer(peer), Message::Yes { nonce, .. }, _) => {
-                roll_call.said_yes(env, peer, nonce)
-            }
-            (Party::Peer(peer), Message::NotYet { .. }, _) => {
-                roll_call.said_not_yet(env, slot, peer)
-            }
-            (Party::Peer(peer), Message::Ask { position, count, .. }, _) => {
-                sample_server.hold(env, slot, peer, (position, count))
-            }
-            (Party::Peer(peer), Message::Cells(cells), Some(decider)) if decider.wants(&cells) => {
-                decider.receive(env, slot, peer, cells)
-            }
-            (_, other, _) => return Some(other),
+            Message::Header { header, .. } => match is_witness(env, &slot.info, from) {
+                true => spread.receive_header(from, *header),
+                false => Err(Dropped::Misdirected),
+            },
+            Message::Hello(_)
+            | Message::Fetch(_)
+            | Message::FetchPages { .. }
+            | Message::Decline { .. }
+            | Message::Offer { .. }
+            | Message::Accept { .. } => return Some(message),
         };
         match outcome {
             Ok(()) => self.advance(env, archive),

@@ -1,67 +1,70 @@
-//! The messages: a kind byte, the slot, then the fields in order.
+//! The messages, and what each means.
 //!
 //! `spec/datagrams.md` lists them, and `CONTRIBUTING.md` says what else changes with one.
 
 use std::ops::Range;
 
-use bytes::{BufMut, Bytes};
-use larkspur_grid::{Axis, CELL_BYTES, Column, LineId, Position, Row};
+use bytes::Bytes;
+use larkspur_grid::{Axis, CELL_BYTES, LineId, Position};
 use larkspur_verdict::Question;
 
-use crate::cursor::{Cursor, Malformed, put_contact};
 use crate::datagram::chunk::{Hop, PAGE, PIECE, Page, Piece};
 use crate::datagram::hello::Hello;
 use crate::header::{Header, HeaderTag};
 use crate::identity::{Contact, Validator};
-use crate::limits::{DATAGRAM_PRICE_BYTES, MANIFEST_LANE, REQUEST_DATAGRAMS_MAX};
+use crate::limits::{MANIFEST_LANE, REQUEST_DATAGRAMS_MAX};
 use crate::purpose::Purpose;
 
-/// Everything that one party can say to another. It converts into the name of its kind.
-#[derive(Clone, Debug, PartialEq, Eq, strum::IntoStaticStr)]
+/// Everything that one party can say to another.
+///
+/// A variant's discriminant is its kind byte on the wire. A message converts into its kind's name.
+#[derive(Clone, Debug, PartialEq, Eq, strum::IntoStaticStr, strum::EnumDiscriminants)]
 #[strum(serialize_all = "snake_case")]
+#[strum_discriminants(name(Kind), vis(pub(crate)), derive(strum::FromRepr))]
+#[repr(u8)]
 #[expect(missing_docs, reason = "each variant's comment explains its fields")]
 pub enum Message {
     /// "This is where to reach me. Show me that you are where I have sent this."
-    Hello(Box<Hello>),
+    Hello(Box<Hello>) = 0,
     /// "You may need my address in this slot: ask for it if you lack it."
-    Greet { slot: u64 },
+    Greet { slot: u64 } = 2,
     /// "These are the mates whose addresses I have; tell me of others."
-    Mates { slot: u64, known: Vec<Validator> },
+    Mates { slot: u64, known: Vec<Validator> } = 3,
     /// "Here are others."
-    Introduce { slot: u64, contacts: Vec<Contact> },
+    Introduce { slot: u64, contacts: Vec<Contact> } = 4,
     /// Part of a strand.
-    Seed(Seed),
+    Seed(Seed) = 5,
     /// A lane's share of a strand.
-    Piece(Piece),
+    Piece(Piece) = PIECE,
     /// A page of the manifest.
-    Page(Page),
+    Page(Page) = PAGE,
     /// To the builder: "I have rebuilt my columns." From it: "Every band has; stop distributing."
-    Done { slot: u64 },
+    Done { slot: u64 } = 6,
     /// "Send me `wanted` of this lane's pieces of strands that are not in this bitmap, if you have
     /// had them for `settled_ms`." The [`MANIFEST_LANE`] stands for pages.
-    Repair { slot: u64, lane: u8, wanted: u16, settled_ms: u16, have: Bytes },
+    Repair { slot: u64, lane: u8, wanted: u16, settled_ms: u16, have: Bytes } = 7,
     /// "Send me `count` cells of this row, from this one on, as soon as you have them."
-    Ask { slot: u64, position: Position, count: u8 },
+    Ask { slot: u64, position: Position, count: u8 } = 8,
     /// One or two cells, with their proof.
-    Cells(Cells),
+    Cells(Cells) = 9,
     /// "I do not hold my columns."
-    NotYet { slot: u64 },
+    NotYet { slot: u64 } = 12,
     /// "Tell me when you can vouch for this header."
-    Poll(Poll),
+    Poll(Poll) = 10,
     /// "I can": the answer to the poll with this nonce.
-    Yes { slot: u64, nonce: u32 },
+    Yes { slot: u64, nonce: u32 } = 11,
     /// "This is the header that I hold." If it is not the recipient's, the builder has equivocated.
-    Header { slot: u64, header: Box<Header> },
+    Header { slot: u64, header: Box<Header> } = 15,
     /// "Send me `count` pages of the manifest, from page `first` on."
-    FetchPages { slot: u64, first: u16, count: u16 },
+    FetchPages { slot: u64, first: u16, count: u16 } = 13,
     /// "Send me these cells if you hold them."
-    Fetch(Fetch),
+    Fetch(Fetch) = 14,
     /// "I will not answer one of your requests for pages or cells."
-    Decline { slot: u64, reason: Declined },
+    Decline { slot: u64, reason: Declined } = 16,
     /// "I hold the whole blob of this header. Do you lack your columns?"
-    Offer { slot: u64, header: HeaderTag },
+    Offer { slot: u64, header: HeaderTag } = 20,
     /// "I do: send them, after the manifest if I lack that too."
-    Accept { slot: u64, lacks_manifest: bool },
+    Accept { slot: u64, lacks_manifest: bool } = 21,
 }
 
 /// Why a node does not answer a request for pages or cells.
@@ -134,9 +137,6 @@ pub struct Poll {
     /// A random number that ties the answer to this poll.
     pub nonce: u32,
 }
-
-/// The questions of a poll, in the order of their codes.
-const QUESTIONS: [Question; 3] = [Question::Custodian, Question::Member, Question::Witness];
 
 impl From<Hello> for Message {
     fn from(hello: Hello) -> Self {
@@ -233,190 +233,8 @@ impl Message {
         asked.min(REQUEST_DATAGRAMS_MAX.into()) as u16
     }
 
-    /// A request pays for its first datagram with its headers, and for the rest with zeros.
-    fn padding_bytes(&self) -> usize {
-        usize::from(self.datagrams_paid().saturating_sub(1)) * DATAGRAM_PRICE_BYTES
-    }
-
     /// Whether it carries part of a blob or of its manifest.
     pub fn is_data(&self) -> bool {
         matches!(self, Self::Seed(_) | Self::Piece(_) | Self::Page(_) | Self::Cells(_))
     }
-
-    /// The size of the part of a blob or of its manifest that it carries, proof included.
-    pub(super) fn data_len(&self) -> usize {
-        match self {
-            Self::Seed(seed) => seed.shard.len(),
-            Self::Cells(cells) => cells.proven.len(),
-            _ => self.encoded().map_or(0, Bytes::len),
-        }
-    }
-
-    /// The encoding of a message that keeps its own: a piece or a page.
-    fn encoded(&self) -> Option<&Bytes> {
-        match self {
-            Self::Piece(piece) => Some(piece.encoded()),
-            Self::Page(page) => Some(page.encoded()),
-            _ => None,
-        }
-    }
-
-    fn kind(&self) -> u8 {
-        match self {
-            Self::Hello(_) => 0,
-            Self::Greet { .. } => 2,
-            Self::Mates { .. } => 3,
-            Self::Introduce { .. } => 4,
-            Self::Seed(_) => 5,
-            Self::Done { .. } => 6,
-            Self::Repair { .. } => 7,
-            Self::Ask { .. } => 8,
-            Self::Cells(_) => 9,
-            Self::Poll(_) => 10,
-            Self::Yes { .. } => 11,
-            Self::NotYet { .. } => 12,
-            Self::Header { .. } => 15,
-            Self::FetchPages { .. } => 13,
-            Self::Fetch(_) => 14,
-            Self::Decline { .. } => 16,
-            Self::Offer { .. } => 20,
-            Self::Accept { .. } => 21,
-            Self::Page(_) => PAGE,
-            Self::Piece(_) => PIECE,
-        }
-    }
-
-    pub(super) fn encode(&self, out: &mut Vec<u8>) {
-        if let Some(encoded) = self.encoded() {
-            return out.put_slice(encoded);
-        }
-        out.put_u8(self.kind());
-        if let Some(slot) = self.slot() {
-            out.put_u32_le(slot as u32);
-        }
-        match self {
-            Self::Hello(hello) => hello.encode(out),
-            Self::Mates { known, .. } => known.iter().for_each(|mate| out.put_u32_le(mate.0)),
-            Self::Introduce { contacts, .. } => contacts.iter().for_each(|it| put_contact(out, it)),
-            Self::Seed(seed) => {
-                put_u16s(out, &[seed.used_rows, seed.strand, seed.slack_ms]);
-                out.put_u8(seed.index);
-                out.put_slice(&seed.shard);
-            }
-            Self::Repair { lane, wanted, settled_ms, have, .. } => {
-                out.put_u8(*lane);
-                put_u16s(out, &[*wanted, *settled_ms]);
-                out.put_slice(have);
-            }
-            Self::Ask { position, count, .. } => {
-                put_u16s(out, &[position.row.0, position.column.0]);
-                out.put_u8(*count);
-            }
-            Self::Cells(cells) => {
-                put_u16s(out, &[pack_line(cells.line), cells.first]);
-                out.put_u8(cells.count);
-                out.put_slice(&cells.proven);
-            }
-            Self::Poll(poll) => {
-                out.put_u8(poll.question as u8);
-                out.put_slice(&poll.header);
-                out.put_u32_le(poll.nonce);
-            }
-            Self::Yes { nonce, .. } => out.put_u32_le(*nonce),
-            Self::Header { header, .. } => out.put_slice(&header.to_bytes()),
-            Self::FetchPages { first, count, .. } => put_u16s(out, &[*first, *count]),
-            Self::Fetch(fetch) => {
-                put_u16s(out, &[pack_line(fetch.line), fetch.first, fetch.count]);
-                out.put_slice(&[fetch.lines, fetch.bare.into()]);
-            }
-            Self::Decline { reason, .. } => out.put_u8(*reason as u8),
-            Self::Offer { header, .. } => out.put_slice(header),
-            Self::Accept { lacks_manifest, .. } => out.put_u8((*lacks_manifest).into()),
-            Self::Greet { .. }
-            | Self::Done { .. }
-            | Self::NotYet { .. }
-            | Self::Piece(_)
-            | Self::Page(_) => {}
-        }
-        out.put_bytes(0, self.padding_bytes());
-    }
-
-    /// Decodes `body`, which lies within `datagram`, sharing any bulk data with it.
-    pub(super) fn decode(datagram: &Bytes, body: &[u8]) -> Result<Self, Malformed> {
-        let mut input = Cursor::new(body);
-        let message = match input.u8()? {
-            0 => Self::Hello(Box::new(Hello::decode(&mut input)?)),
-            PIECE => return Piece::decode(datagram.slice_ref(body)).map(Self::Piece),
-            PAGE => return Page::decode(datagram.slice_ref(body)).map(Self::Page),
-            kind => Self::decode_in_slot(kind, input.slot()?, &mut input, datagram)?,
-        };
-        let padding = input.rest();
-        let is_padded =
-            padding.len() == message.padding_bytes() && padding.iter().all(|&it| it == 0);
-        is_padded.then_some(message).ok_or(Malformed)
-    }
-
-    fn decode_in_slot(
-        kind: u8,
-        slot: u64,
-        input: &mut Cursor,
-        datagram: &Bytes,
-    ) -> Result<Self, Malformed> {
-        let rest = |input: &mut Cursor| datagram.slice_ref(input.rest());
-        Ok(match kind {
-            2 => Self::Greet { slot },
-            3 => Self::Mates { slot, known: input.list(Cursor::validator)? },
-            4 => Self::Introduce { slot, contacts: input.list(Cursor::contact)? },
-            5 => {
-                let (used_rows, strand, slack_ms) = (input.u16()?, input.u16()?, input.u16()?);
-                let (index, shard) = (input.u8()?, rest(input));
-                Self::Seed(Seed { slot, used_rows, strand, index, slack_ms, shard })
-            }
-            6 => Self::Done { slot },
-            7 => {
-                let (lane, wanted, settled_ms) = (input.u8()?, input.u16()?, input.u16()?);
-                Self::Repair { slot, lane, wanted, settled_ms, have: rest(input) }
-            }
-            8 => {
-                let position = Position { row: Row(input.u16()?), column: Column(input.u16()?) };
-                Self::Ask { slot, position, count: input.u8()? }
-            }
-            9 => {
-                let (line, first, count) = (unpack_line(input.u16()?), input.u16()?, input.u8()?);
-                Self::Cells(Cells { slot, line, first, count, proven: rest(input) })
-            }
-            10 => {
-                let question = *QUESTIONS.get(usize::from(input.u8()?)).ok_or(Malformed)?;
-                Self::Poll(Poll { slot, question, header: input.array()?, nonce: input.u32()? })
-            }
-            11 => Self::Yes { slot, nonce: input.u32()? },
-            12 => Self::NotYet { slot },
-            15 => Self::Header { slot, header: Box::new(Header::from_bytes(&input.array()?)) },
-            13 => Self::FetchPages { slot, first: input.u16()?, count: input.u16()? },
-            14 => {
-                let (line, first, count) = (unpack_line(input.u16()?), input.u16()?, input.u16()?);
-                let (lines, bare) = (input.u8()?, input.bool()?);
-                Self::Fetch(Fetch { slot, line, first, count, lines, bare })
-            }
-            16 => {
-                let reason = if input.bool()? { Declined::Absent } else { Declined::Busy };
-                Self::Decline { slot, reason }
-            }
-            20 => Self::Offer { slot, header: input.array()? },
-            21 => Self::Accept { slot, lacks_manifest: input.bool()? },
-            _ => return Err(Malformed),
-        })
-    }
-}
-
-fn put_u16s(out: &mut Vec<u8>, values: &[u16]) {
-    values.iter().for_each(|&value| out.put_u16_le(value));
-}
-
-fn pack_line(line: LineId) -> u16 {
-    line.index() << 1 | u16::from(line.axis() == Axis::Column)
-}
-
-fn unpack_line(packed: u16) -> LineId {
-    LineId::new(if packed & 1 == 1 { Axis::Column } else { Axis::Row }, packed >> 1)
 }

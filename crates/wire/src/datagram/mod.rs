@@ -7,6 +7,7 @@
 //! [`DATAGRAM_BYTES_MAX`](crate::DATAGRAM_BYTES_MAX). `spec/datagrams.md` specifies every byte.
 
 pub mod chunk;
+mod codec;
 pub mod envelope;
 pub mod hello;
 pub mod mac;

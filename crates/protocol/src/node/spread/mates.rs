@@ -40,7 +40,7 @@ impl Mate {
 }
 
 /// A node's mates in one slot, and the greetings by which it finds their addresses.
-pub(super) struct Mates {
+pub(in crate::node) struct Mates {
     /// In ascending order of validator.
     mates: Vec<Mate>,
     rounds_done: u32,
@@ -49,7 +49,7 @@ pub(super) struct Mates {
 }
 
 /// The order in which a relay serves its mates. Both lists are taken from the end.
-pub(super) struct RelayOrder {
+pub(in crate::node) struct RelayOrder {
     /// Members of the committee, and then the mates that have brought pieces, most first.
     pub front: Vec<Validator>,
     /// Everybody else, if they are the majority.

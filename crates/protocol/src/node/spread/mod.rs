@@ -51,7 +51,7 @@ pub(super) use self::shown::CheckedHeaders;
 use self::shown::ShownHeaders;
 use super::context::{Addressed, SlotContext};
 use super::settings::ColumnCheck;
-use crate::endpoint::{Env, Party};
+use crate::endpoint::Env;
 use crate::machine::{Custody, Dropped, EventKind, Op};
 use crate::tuning::ROUNDS_URGENT;
 
@@ -96,7 +96,7 @@ pub(super) enum Priority {
 
 /// This node's part in spreading one slot's data.
 pub(super) struct Spread {
-    mates: Mates,
+    pub mates: Mates,
     distributor: Distributor,
     pieces: PieceVerifier,
     pages: PageVerifier,
@@ -136,55 +136,36 @@ impl Spread {
         }
     }
 
-    /// Whether `message` is one for [`Spread::receive`].
-    pub fn takes(message: &Message) -> bool {
-        use Message::{Done, Greet, Header, Introduce, Mates, Page, Piece, Repair, Seed};
-        matches!(message, Greet { .. } | Mates { .. } | Introduce { .. } | Done { .. })
-            || matches!(message, Seed(_) | Piece(_) | Page(_) | Header { .. } | Repair { .. })
+    /// Takes the builder's word that every band is complete, which ends the distributing.
+    pub fn receive_done(&mut self, slot: &SlotContext, from: Validator) -> Result<(), Dropped> {
+        slot.require_builder(from)?;
+        self.distributor.stop();
+        Ok(())
     }
 
-    /// Takes in a message that [`Spread::takes`].
-    pub fn receive(
+    /// Takes a header that a witness shows in the roll call.
+    pub fn receive_header(&mut self, from: Validator, header: Header) -> Result<(), Dropped> {
+        match self.pages.without_check(&header) {
+            // A rival that needs no check comes after one that has been acted on.
+            Some(outcome) => outcome.map(drop),
+            None => self.shown.queue(from, header),
+        }
+    }
+
+    /// Takes a mate's request for the chunks that it lacks.
+    pub fn receive_repair(
         &mut self,
         env: &mut Env,
         slot: &SlotContext,
-        from: Party,
-        message: Message,
+        from: Validator,
+        (lane, wanted, settled_ms): (u8, u16, u16),
+        have: &[u8],
     ) -> Result<(), Dropped> {
-        let Party::Peer(peer) = from else { return Err(Dropped::Unauthenticated) };
-        let is_builder = peer == slot.info.builder.validator;
-        match message {
-            Message::Piece(piece) => self.receive_piece(env, slot, peer, piece),
-            Message::Page(page) if is_builder || page.hop() != Hop::ToDistributor => {
-                self.receive_page(env, slot, peer, page)
-            }
-            Message::Seed(seed) if is_builder => self.receive_seed(env, slot, seed),
-            Message::Done { .. } if is_builder => {
-                self.distributor.stop();
-                Ok(())
-            }
-            Message::Header { header, .. } => match self.pages.without_check(&header) {
-                // A rival that needs no check comes after one that has been acted on.
-                Some(outcome) => outcome.map(drop),
-                None => self.shown.queue(peer, *header),
-            },
-            Message::Greet { .. } => Ok(()),
-            Message::Mates { known, .. } => self.mates.compare(env, slot, peer, &known),
-            Message::Introduce { contacts, .. } => self.mates.introduced(env, peer, contacts),
-            Message::Repair { lane, wanted, settled_ms, have, .. } if self.mates.has(peer) => {
-                let held = self.store.of(lane).ok_or(Dropped::Misdirected)?;
-                let settled = Duration::from_millis(settled_ms.into());
-                self.repair_server.serve(
-                    env,
-                    slot,
-                    (peer, self.mates.goes_first(peer)),
-                    held,
-                    (wanted, settled),
-                    &have,
-                )
-            }
-            _ => Err(Dropped::Misdirected),
-        }
+        let held = self.store.of(lane).filter(|_| self.mates.has(from));
+        let held = held.ok_or(Dropped::Misdirected)?;
+        let mate = (from, self.mates.goes_first(from));
+        let settled = Duration::from_millis(settled_ms.into());
+        self.repair_server.serve(env, slot, mate, held, (wanted, settled), have)
     }
 
     /// Takes in shown headers that the workers have checked.
@@ -256,12 +237,15 @@ impl Spread {
         }
     }
 
-    fn receive_seed(
+    /// Takes a seed from the builder, and begins to distribute its strand once that is whole.
+    pub fn receive_seed(
         &mut self,
         env: &mut Env,
         slot: &SlotContext,
+        from: Validator,
         seed: Seed,
     ) -> Result<(), Dropped> {
+        slot.require_builder(from)?;
         let slack = Duration::from_millis(seed.slack_ms.into());
         let Some(strand) = self.distributor.receive_seed(env, slot, seed)? else { return Ok(()) };
         // With only one band, the distributor is an honest custodian of all the strand's pieces. It
@@ -276,7 +260,8 @@ impl Spread {
         Ok(())
     }
 
-    fn receive_piece(
+    /// Takes a piece for one of this node's lanes, and queues it for the mates if asked to relay it.
+    pub fn receive_piece(
         &mut self,
         env: &mut Env,
         slot: &SlotContext,
@@ -310,13 +295,16 @@ impl Spread {
 
     /// Takes in a page. Anybody may ask for a page to be relayed: each such request is a page that
     /// this node lacked, so they end by completing its manifest.
-    fn receive_page(
+    pub fn receive_page(
         &mut self,
         env: &mut Env,
         slot: &SlotContext,
         from: Validator,
         page: Page,
     ) -> Result<(), Dropped> {
+        if page.hop() == Hop::ToDistributor {
+            slot.require_builder(from)?;
+        }
         if !self.pages.accept_header(env, slot, &page)? {
             self.milestones.push_back(Milestone::Equivocation);
             return Ok(());

@@ -1,0 +1,188 @@
+//! The encoding of a message: a kind byte, the slot, then the fields in order.
+
+use bytes::{BufMut, Bytes};
+use larkspur_grid::{Axis, Column, LineId, Position, Row};
+use larkspur_verdict::Question;
+
+use crate::cursor::{Cursor, Malformed, put_contact};
+use crate::datagram::chunk::{Page, Piece};
+use crate::datagram::hello::Hello;
+use crate::datagram::message::{Cells, Declined, Fetch, Kind, Message, Poll, Seed};
+use crate::header::Header;
+use crate::limits::DATAGRAM_PRICE_BYTES;
+
+/// The questions of a poll, in the order of their codes.
+const QUESTIONS: [Question; 3] = [Question::Custodian, Question::Member, Question::Witness];
+
+impl Message {
+    /// Appends the encoding to `out`.
+    pub(super) fn encode(&self, out: &mut Vec<u8>) {
+        if let Some(encoded) = self.encoded() {
+            return out.put_slice(encoded);
+        }
+        out.put_u8(Kind::from(self) as u8);
+        if let Some(slot) = self.slot() {
+            out.put_u32_le(slot as u32);
+        }
+        match self {
+            Self::Hello(hello) => hello.encode(out),
+            Self::Mates { known, .. } => known.iter().for_each(|mate| out.put_u32_le(mate.0)),
+            Self::Introduce { contacts, .. } => contacts.iter().for_each(|it| put_contact(out, it)),
+            Self::Seed(seed) => {
+                put_u16s(out, &[seed.used_rows, seed.strand, seed.slack_ms]);
+                out.put_u8(seed.index);
+                out.put_slice(&seed.shard);
+            }
+            Self::Repair { lane, wanted, settled_ms, have, .. } => {
+                out.put_u8(*lane);
+                put_u16s(out, &[*wanted, *settled_ms]);
+                out.put_slice(have);
+            }
+            Self::Ask { position, count, .. } => {
+                put_u16s(out, &[position.row.0, position.column.0]);
+                out.put_u8(*count);
+            }
+            Self::Cells(cells) => {
+                put_u16s(out, &[pack_line(cells.line), cells.first]);
+                out.put_u8(cells.count);
+                out.put_slice(&cells.proven);
+            }
+            Self::Poll(poll) => {
+                out.put_u8(poll.question as u8);
+                out.put_slice(&poll.header);
+                out.put_u32_le(poll.nonce);
+            }
+            Self::Yes { nonce, .. } => out.put_u32_le(*nonce),
+            Self::Header { header, .. } => out.put_slice(&header.to_bytes()),
+            Self::FetchPages { first, count, .. } => put_u16s(out, &[*first, *count]),
+            Self::Fetch(fetch) => {
+                put_u16s(out, &[pack_line(fetch.line), fetch.first, fetch.count]);
+                out.put_slice(&[fetch.lines, fetch.bare.into()]);
+            }
+            Self::Decline { reason, .. } => out.put_u8(*reason as u8),
+            Self::Offer { header, .. } => out.put_slice(header),
+            Self::Accept { lacks_manifest, .. } => out.put_u8((*lacks_manifest).into()),
+            Self::Greet { .. }
+            | Self::Done { .. }
+            | Self::NotYet { .. }
+            | Self::Piece(_)
+            | Self::Page(_) => {}
+        }
+        out.put_bytes(0, self.padding_bytes());
+    }
+
+    /// Decodes `body`, which lies within `datagram`, sharing any bulk data with it.
+    pub(super) fn decode(datagram: &Bytes, body: &[u8]) -> Result<Self, Malformed> {
+        let input = &mut Cursor::new(body);
+        let kind = Kind::from_repr(input.u8()?).ok_or(Malformed)?;
+        let rest = |input: &mut Cursor| datagram.slice_ref(input.rest());
+        let message = match kind {
+            Kind::Hello => Hello::decode(input)?.into(),
+            Kind::Piece => return Piece::decode(datagram.slice_ref(body)).map(Self::Piece),
+            Kind::Page => return Page::decode(datagram.slice_ref(body)).map(Self::Page),
+            Kind::Greet => Self::Greet { slot: input.slot()? },
+            Kind::Mates => {
+                Self::Mates { slot: input.slot()?, known: input.list(Cursor::validator)? }
+            }
+            Kind::Introduce => {
+                Self::Introduce { slot: input.slot()?, contacts: input.list(Cursor::contact)? }
+            }
+            Kind::Seed => Self::Seed(Seed {
+                slot: input.slot()?,
+                used_rows: input.u16()?,
+                strand: input.u16()?,
+                slack_ms: input.u16()?,
+                index: input.u8()?,
+                shard: rest(input),
+            }),
+            Kind::Done => Self::Done { slot: input.slot()? },
+            Kind::Repair => Self::Repair {
+                slot: input.slot()?,
+                lane: input.u8()?,
+                wanted: input.u16()?,
+                settled_ms: input.u16()?,
+                have: rest(input),
+            },
+            Kind::Ask => Self::Ask {
+                slot: input.slot()?,
+                position: Position { row: Row(input.u16()?), column: Column(input.u16()?) },
+                count: input.u8()?,
+            },
+            Kind::Cells => Self::Cells(Cells {
+                slot: input.slot()?,
+                line: unpack_line(input.u16()?),
+                first: input.u16()?,
+                count: input.u8()?,
+                proven: rest(input),
+            }),
+            Kind::Poll => Self::Poll(Poll {
+                slot: input.slot()?,
+                question: *QUESTIONS.get(usize::from(input.u8()?)).ok_or(Malformed)?,
+                header: input.array()?,
+                nonce: input.u32()?,
+            }),
+            Kind::Yes => Self::Yes { slot: input.slot()?, nonce: input.u32()? },
+            Kind::NotYet => Self::NotYet { slot: input.slot()? },
+            Kind::Header => Self::Header {
+                slot: input.slot()?,
+                header: Box::new(Header::from_bytes(&input.array()?)),
+            },
+            Kind::FetchPages => {
+                Self::FetchPages { slot: input.slot()?, first: input.u16()?, count: input.u16()? }
+            }
+            Kind::Fetch => Self::Fetch(Fetch {
+                slot: input.slot()?,
+                line: unpack_line(input.u16()?),
+                first: input.u16()?,
+                count: input.u16()?,
+                lines: input.u8()?,
+                bare: input.bool()?,
+            }),
+            Kind::Decline => Self::Decline {
+                slot: input.slot()?,
+                reason: if input.bool()? { Declined::Absent } else { Declined::Busy },
+            },
+            Kind::Offer => Self::Offer { slot: input.slot()?, header: input.array()? },
+            Kind::Accept => Self::Accept { slot: input.slot()?, lacks_manifest: input.bool()? },
+        };
+        let padding = input.rest();
+        let is_padded =
+            padding.len() == message.padding_bytes() && padding.iter().all(|&it| it == 0);
+        is_padded.then_some(message).ok_or(Malformed)
+    }
+
+    /// The size of the part of a blob or of its manifest that it carries, proof included.
+    pub(super) fn data_len(&self) -> usize {
+        match self {
+            Self::Seed(seed) => seed.shard.len(),
+            Self::Cells(cells) => cells.proven.len(),
+            _ => self.encoded().map_or(0, Bytes::len),
+        }
+    }
+
+    /// The encoding of a message that keeps its own: a piece or a page.
+    fn encoded(&self) -> Option<&Bytes> {
+        match self {
+            Self::Piece(piece) => Some(piece.encoded()),
+            Self::Page(page) => Some(page.encoded()),
+            _ => None,
+        }
+    }
+
+    /// A request pays for its first datagram with its headers, and for the rest with zeros.
+    fn padding_bytes(&self) -> usize {
+        usize::from(self.datagrams_paid().saturating_sub(1)) * DATAGRAM_PRICE_BYTES
+    }
+}
+
+fn put_u16s(out: &mut Vec<u8>, values: &[u16]) {
+    values.iter().for_each(|&value| out.put_u16_le(value));
+}
+
+fn pack_line(line: LineId) -> u16 {
+    line.index() << 1 | u16::from(line.axis() == Axis::Column)
+}
+
+fn unpack_line(packed: u16) -> LineId {
+    LineId::new(if packed & 1 == 1 { Axis::Column } else { Axis::Row }, packed >> 1)
+}
