@@ -12,7 +12,6 @@ use larkspur_verdict::{Class, DOWN_MAX, reach};
 use larkspur_wire::{Network, Share, column_bands};
 
 use crate::endpoint::LinkRates;
-use crate::node::roll_call::premises;
 use crate::tuning::blobs::HOLD_LINK_TIME;
 
 /// The part of a slot in which pieces can be relayed. The rest goes to hops, samples and syncs.
@@ -115,7 +114,7 @@ fn check_honest_share(network: &Network, validators: u32) -> Result<(), Shortfal
 fn check_roll_call(network: &Network, validators: u32) -> Result<(), Shortfall> {
     let is_in_time = |colluders_max: Share| {
         let (network, all) = (Network { colluders_max, ..*network }, validators as usize);
-        let reach = reach(&premises(&network, all, all - 1), Class::Member);
+        let reach = reach(&network.premises(all, all - 1), Class::Member);
         reach.held || reach.silence
     };
     if is_in_time(network.colluders_max) {

@@ -19,7 +19,6 @@ use std::fmt;
 use larkspur_verdict::{Class, DOWN_MAX, Ground, Premises, Reach, Silence, reach};
 use larkspur_wire::{Network, Reason, Time, VERSION, ValidatorSet};
 
-use super::roll_call;
 use super::settings::NodeSettings;
 use crate::endpoint::Env;
 use crate::tuning::VIEW_HONEST_SHARE_MIN;
@@ -114,7 +113,7 @@ impl Readiness {
         knew_by: Time,
         is_admitted: bool,
     ) -> Self {
-        let bands = roll_call::premises(&env.network(), validators.len(), 0).bands;
+        let bands = env.network().premises(validators.len(), 0).bands;
         let knew_by = if Premises::has_roll_call(bands) { knew_by } else { Time(u64::MAX) };
         Self {
             slot,
@@ -148,7 +147,7 @@ impl Readiness {
     pub fn grounds(&self) -> Grounds {
         // One who is not a validator stands in for one that is, and so cannot know all the others.
         let known = self.known.min(self.validators - 1);
-        let premises = roll_call::premises(&self.network, self.validators as usize, known as usize);
+        let premises = self.network.premises(self.validators as usize, known as usize);
         let Reach { held, counted, silence } = reach(&premises, Class::Member);
         let share = f64::from(known + 1) / f64::from(self.validators);
         Grounds(Reach {

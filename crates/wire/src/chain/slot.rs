@@ -10,6 +10,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use larkspur_grid::{Context, Hash, Side};
+use larkspur_verdict::Premises;
 use sha2::{Digest, Sha256};
 
 use crate::assignment::column_bands;
@@ -41,6 +42,18 @@ pub struct Network {
 impl Network {
     /// The default of [`Network::colluders_max`].
     pub const COLLUDERS_MAX: Share = Share::from_thousandths(600).unwrap();
+
+    /// What a node assumes in the roll call, if it knows `known` of a slot's `validators`.
+    pub fn premises(&self, validators: usize, known: usize) -> Premises {
+        let validators = validators as u32;
+        Premises {
+            validators,
+            colluders: self.colluders_max.of(validators),
+            committee: self.committee.min(validators),
+            known: known as u32,
+            bands: column_bands(self.side, validators, self.band_custodians),
+        }
+    }
 }
 
 /// What the chain says about one slot, [`NOTICE`](crate::NOTICE) before it starts.

@@ -23,7 +23,6 @@ use rand::seq::SliceRandom;
 use crate::archive::serve::BandCache;
 use crate::endpoint::Env;
 use crate::machine::{Custody, Dropped};
-use crate::node::roll_call::premises;
 use crate::tuning::blobs::{
     HANDOVER_DELAY, HANDOVER_FAILURE_BITS, HANDOVER_PAUSES, HANDOVER_SPAN, HANDOVER_SPARE_SHARE,
     ROUND_GAP,
@@ -161,7 +160,7 @@ impl Handover {
     /// A custodian is useless if it colludes or is down, and the view may have every colluder.
     fn is_enough(&self, env: &Env) -> bool {
         let known = env.view().peers(&self.validators).count();
-        let honest = premises(&env.network(), self.validators.len(), known).honest();
+        let honest = env.network().premises(self.validators.len(), known).honest();
         let useless_share = 1.0 - f64::from(honest) / known.max(1) as f64;
         let draws = self.rounds_begun * (self.spare_bands + 1);
         let failure_bits = -useless_share.log2() * draws as f64 - self.bands.len() as f64;

@@ -14,7 +14,7 @@ use larkspur_wire::{Band, Ground, HeaderTag, Heard, Message, Poll, Time, Validat
 use rand::RngExt;
 
 use super::pace::Pace;
-use super::{class_of, is_witness, premises};
+use super::{class_of, is_witness};
 use crate::endpoint::Env;
 use crate::machine::{Dropped, Op};
 use crate::node::context::{Addressed, SlotContext};
@@ -52,7 +52,7 @@ impl Listening {
         (start, silence): (Start, Silence),
     ) -> Self {
         let (info, class) = (&slot.info, class_of(&slot.info, env.me().validator));
-        let premises = premises(&env.network(), info.validators.len(), known.len());
+        let premises = env.network().premises(info.validators.len(), known.len());
         let premises = Premises { committee: info.committee.len() as u32, ..premises };
         let numbers = |peers: &[Validator]| peers.iter().map(|it| it.0).collect();
         let question = class.counts(premises.committee);

@@ -23,8 +23,7 @@ use larkspur_verdict::{
     Class, HeadersShown, Lot, Premises, Question, Silence, Standing, Start, Timetable,
 };
 use larkspur_wire::{
-    DEADLINE, GRACE_PERIOD, Ground, Header, Heard, Network, Poll, SlotInfo, Time, Validator,
-    column_bands,
+    DEADLINE, GRACE_PERIOD, Ground, Header, Heard, Poll, SlotInfo, Time, Validator,
 };
 
 use self::listening::Listening;
@@ -33,18 +32,6 @@ use super::context::{Addressed, SlotContext};
 use super::settings::NodeSettings;
 use crate::endpoint::Env;
 use crate::machine::{Dropped, EventKind};
-
-/// The premises of a listener that knows `known` of a slot's `validators`.
-pub fn premises(network: &Network, validators: usize, known: usize) -> Premises {
-    let validators = validators as u32;
-    Premises {
-        validators,
-        colluders: network.colluders_max.of(validators),
-        committee: network.committee.min(validators),
-        known: known as u32,
-        bands: column_bands(network.side, validators, network.band_custodians),
-    }
-}
 
 /// Whether `peer` is one of this node's witnesses in a slot.
 pub fn is_witness(env: &Env, info: &SlotInfo, peer: Validator) -> bool {
