@@ -23,6 +23,9 @@ pub const RETENTION: Duration = Duration::from_secs(3600);
 pub struct Time(pub u64);
 
 impl Time {
+    /// The earliest time. A timer that is set to it is due at once, whatever the clock does.
+    pub const ZERO: Time = Time(0);
+
     /// The time from `earlier` to `self`, or zero if the clock went backwards.
     pub fn since(self, earlier: Time) -> Duration {
         Duration::from_micros(self.0.saturating_sub(earlier.0))

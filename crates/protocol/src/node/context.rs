@@ -1,4 +1,4 @@
-//! What the parts of a live slot share: the slot's fixed data, and the form of their output.
+//! What the parts of a live slot share: the slot's fixed data, its timers, and the form of their output.
 
 use std::sync::Arc;
 
@@ -6,6 +6,7 @@ use larkspur_grid::Context;
 use larkspur_wire::{Band, Message, SlotInfo, Time, Validator};
 
 use super::quota::Quota;
+use super::timers::Timers;
 use crate::endpoint::Env;
 use crate::machine::Dropped;
 use crate::peers::Custodians;
@@ -13,7 +14,7 @@ use crate::peers::Custodians;
 /// A message and the peer that it is for.
 pub(super) type Addressed = (Validator, Message);
 
-/// What is fixed about a slot, for this node.
+/// What is fixed about a slot for this node, and its timers.
 pub(super) struct SlotContext {
     pub info: Arc<SlotInfo>,
     pub context: Context,
@@ -21,6 +22,7 @@ pub(super) struct SlotContext {
     pub band: Band,
     pub in_committee: bool,
     pub custodians: Custodians,
+    pub timers: Timers,
 }
 
 impl SlotContext {

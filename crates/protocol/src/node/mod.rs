@@ -12,6 +12,8 @@
 //! | `decide` | draws, serves and checks samples, and reaches this node's verdict |
 //! | `roll_call` | learns whether honest nodes hold the blob, and tells others of this one |
 //!
+//! `slot` joins these parts, and `timers` lists all that they wait for.
+//!
 //! Invariants:
 //! - A node takes no part in any slot before it has joined the chain.
 //! - A bounded number of slots are live at once, and none of them twice.
@@ -24,6 +26,7 @@ pub mod roll_call;
 mod settings;
 mod slot;
 mod spread;
+mod timers;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -35,10 +38,10 @@ use larkspur_wire::{Message, SlotInfo, Time};
 pub use self::decide::quota;
 use self::readiness::Readiness;
 use self::restart_guard::RestartGuard;
-use self::roll_call::RollCall;
 pub use self::settings::{Confirm, NodeSettings};
-use self::slot::LiveSlot;
+use self::slot::{Lingering, LiveSlot};
 use self::spread::{CheckedHeaders, RebuiltColumns};
+use self::timers::Timer;
 use crate::archive::Archive;
 use crate::endpoint::{Env, Party, Role};
 use crate::machine::{Computed, DiskReply, Dropped, Input};
@@ -56,7 +59,7 @@ pub struct Node {
     /// How long before the deadline to give up, so that "unavailable" is on disk in time.
     margin: Duration,
     /// The roll calls of slots that are over by our clock, and may not be by other nodes'.
-    lingering: VecDeque<RollCall>,
+    lingering: VecDeque<Lingering>,
     archive: Archive,
 }
 
@@ -164,7 +167,7 @@ impl Node {
 
     fn linger(&mut self, slot: LiveSlot) {
         self.lingering.truncate(SLOTS_LIVE_MAX - 1);
-        self.lingering.push_front(slot.into_roll_call());
+        self.lingering.push_front(slot.linger());
     }
 }
 
@@ -176,7 +179,11 @@ impl Role for Node {
                 live.receive(env, &mut self.archive, peer, message)
             }
             (Party::Peer(peer), None, Message::Poll(poll)) => {
-                let lingering = self.lingering.iter_mut().find(|it| it.number() == poll.slot);
+                let lingering = self
+                    .lingering
+                    .iter_mut()
+                    .map(|it| &mut it.roll_call)
+                    .find(|it| it.number() == poll.slot);
                 let outcome =
                     lingering.map_or(Err(Dropped::Misdirected), |it| it.polled(env, peer, poll));
                 return outcome.unwrap_or_else(|cause| env.counters.count(cause));
@@ -222,15 +229,15 @@ impl Role for Node {
             let over = self.live.remove(place).expect("it has just been found");
             self.retire(env.now(), over);
         }
-        self.lingering.retain(|roll_call| env.now() < roll_call.ends_at());
-        self.lingering.iter_mut().for_each(|roll_call| roll_call.tick(env.now()));
+        // The other timers of a lingering slot only wake the node, which then sends what is due.
+        self.lingering.retain(|it| it.timers.expire(env.now()).all(|timer| timer != Timer::End));
         if self.archive.wake_at().is_some_and(|at| at <= env.now()) {
             self.archive.tick(env);
         }
     }
 
     fn wake_at(&self) -> Option<Time> {
-        let lingering = self.lingering.iter().flat_map(|it| [it.wake_at(), Some(it.ends_at())]);
+        let lingering = self.lingering.iter().map(|it| it.timers.next());
         let slots = self.live.iter().map(LiveSlot::wake_at).chain(lingering);
         Time::earliest(slots.chain([self.archive.wake_at()]))
     }
@@ -238,9 +245,11 @@ impl Role for Node {
     fn next_message(&mut self, env: &mut Env) -> Option<(Party, Message)> {
         // A wrong clock makes slots overlap, and then none may hold up another's "not yet".
         let message = (self.live.iter_mut().find_map(|live| live.next_urgent(env)))
-            .or_else(|| self.lingering.iter_mut().find_map(|it| it.next_urgent(env)))
+            .or_else(|| {
+                self.lingering.iter_mut().find_map(|it| it.roll_call.next_urgent(env, &it.timers))
+            })
             .or_else(|| self.live.iter_mut().find_map(|it| it.next_message(env, &mut self.archive)))
-            .or_else(|| self.lingering.iter_mut().find_map(RollCall::next_yes));
+            .or_else(|| self.lingering.iter_mut().find_map(|it| it.roll_call.next_yes()));
         match message {
             Some((to, message)) => Some((Party::Peer(to), message)),
             None => self.archive.next_message(env),

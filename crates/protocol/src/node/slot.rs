@@ -21,10 +21,18 @@ use super::readiness::Readiness;
 use super::roll_call::{RollCall, is_witness};
 use super::settings::NodeSettings;
 use super::spread::{CheckedHeaders, Milestone, Priority, RebuiltColumns, Spread};
+use super::timers::{Timer, Timers};
 use crate::archive::Archive;
 use crate::endpoint::Env;
 use crate::machine::{Custody, DiskError, DiskRequest, Dropped, EventKind};
 use crate::tuning::sampling::{OUT_AT_LATEST, SUPPLY_HEEDED};
+
+/// What is left of a slot that is over by this node's clock. Listeners whose clocks are behind still
+/// rely on its roll call.
+pub(super) struct Lingering {
+    pub roll_call: RollCall,
+    pub timers: Timers,
+}
 
 /// A node's state in one slot that is in progress.
 pub(super) struct LiveSlot {
@@ -53,8 +61,6 @@ pub(super) struct LiveSlot {
     columns_syncing: Option<Time>,
     verdict_syncing: Option<Time>,
     slowest_sync: Duration,
-    /// The earliest of the parts' timers, kept because it is asked for with every datagram.
-    wake_at: Time,
 }
 
 impl LiveSlot {
@@ -73,7 +79,10 @@ impl LiveSlot {
             custodians: env.view().custodians(&context, &info.validators),
             context,
             info,
+            timers: Timers::default(),
         };
+        slot.timers.set(Timer::Advance, env.now());
+        slot.timers.set(Timer::End, slot.info.live_until());
         Self {
             spread: Spread::new(env, &slot, settings.column_check()),
             sample_server: SampleServer::default(),
@@ -88,7 +97,6 @@ impl LiveSlot {
             columns_syncing: None,
             verdict_syncing: None,
             slowest_sync: Duration::ZERO,
-            wake_at: env.now(),
             readiness,
             slot,
             settings,
@@ -99,7 +107,8 @@ impl LiveSlot {
     /// earlier run may have reached one.
     pub fn without_verdict(mut self) -> Self {
         self.decider = None;
-        self.roll_call.stop_listening();
+        self.slot.timers.stop(Timer::DECIDER);
+        self.roll_call.stop_listening(&self.slot.timers);
         self
     }
 
@@ -111,10 +120,13 @@ impl LiveSlot {
         now >= self.slot.info.live_until()
     }
 
-    /// Ends the slot. Its roll call may have to go on, for listeners whose clocks are behind.
-    pub fn into_roll_call(mut self) -> RollCall {
-        self.roll_call.stop_listening();
-        self.roll_call
+    /// Ends the slot, all but its part as a witness.
+    pub fn linger(mut self) -> Lingering {
+        self.roll_call.stop_listening(&self.slot.timers);
+        let timers = Timers::default();
+        Timer::WITNESS.into_iter().for_each(|it| timers.set(it, self.slot.timers.get(it)));
+        timers.set(Timer::End, self.roll_call.ends_at());
+        Lingering { roll_call: self.roll_call, timers }
     }
 
     /// The longest that the disk took in this slot. A sync that is still running counts only for
@@ -159,7 +171,7 @@ impl LiveSlot {
             Message::NotYet { .. } => roll_call.said_not_yet(env, slot, from),
             // Only a witness's header bears on silence, and each costs a signature check.
             Message::Header { header, .. } => match is_witness(env, &slot.info, from) {
-                true => spread.receive_header(from, *header),
+                true => spread.receive_header(slot, from, *header),
                 false => Err(Dropped::Misdirected),
             },
             Message::Hello(_)
@@ -201,22 +213,26 @@ impl LiveSlot {
     /// Runs the timers that are due, hands a verdict that has been reached to the disk, and votes
     /// one that has been synced.
     pub fn tick(&mut self, env: &mut Env, archive: &mut Archive) {
-        if env.now() >= self.wake_at {
-            self.spread.tick(env, &self.slot);
-            self.roll_call.tick(env.now());
+        let mut has_news = false;
+        for timer in self.slot.timers.expire(env.now()) {
+            self.spread.on_timer(env, &self.slot, timer);
+            has_news |= timer != Timer::Verdict;
+        }
+        if has_news {
             self.advance(env, archive);
         }
         self.write_verdict(env);
         self.vote(env);
     }
 
+    /// When the next timer expires.
     pub fn wake_at(&self) -> Option<Time> {
-        let write_at = self.reached.as_ref().map(|_| self.slot.info.start);
-        Time::earliest([write_at, self.to_vote.as_ref().map(|_| Time(0)), Some(self.wake_at)])
+        self.slot.timers.next()
     }
 
     /// Takes every step that has become possible.
     pub fn advance(&mut self, env: &mut Env, archive: &mut Archive) {
+        self.slot.timers.stop([Timer::Advance]);
         if let (Some(header), Some(decider)) = (self.spread.header(), &mut self.decider) {
             decider.header_known(env, &self.slot, header);
         }
@@ -241,9 +257,8 @@ impl LiveSlot {
         // A member that has passed by silence goes on counting, so that it can vouch to the others.
         let may_vouch = self.roll_call.has_yet_to_vouch() && self.refutation.is_none();
         if self.decider.is_none() && !may_vouch {
-            self.roll_call.stop_listening();
+            self.roll_call.stop_listening(&self.slot.timers);
         }
-        self.set_timer();
     }
 
     /// What this node has found out about its header, apart from its samples.
@@ -305,6 +320,8 @@ impl LiveSlot {
             archive.confirm(env, self.number());
         }
         archive.release_downlink(env, self.number());
+        self.slot.timers.stop(Timer::DECIDER);
+        self.slot.timers.set(Timer::Verdict, self.slot.info.start);
         self.reached = Some(Verdict {
             slot: self.number(),
             header: self.spread.header().map(|header| header.id(&self.slot.context)),
@@ -327,6 +344,7 @@ impl LiveSlot {
         let is_grounded = verdict.header.is_some() && verdict.missing.is_empty();
         assert!(is_grounded || !verdict.is_available(), "\"available\" takes every sample");
         assert!(self.decider.is_none() && self.verdict_syncing.is_none(), "a slot has one verdict");
+        self.slot.timers.stop([Timer::Verdict]);
         self.verdict_syncing = Some(env.now());
         env.use_disk(DiskRequest::RecordVerdict(verdict));
     }
@@ -337,6 +355,7 @@ impl LiveSlot {
         self.synced(env.now(), since);
         let is_voted = |it: &&SyncedVerdict| self.slot.in_committee && !it.verdict().abstains();
         self.to_vote = result.as_ref().ok().filter(is_voted).cloned();
+        self.slot.timers.set(Timer::Verdict, self.to_vote.as_ref().map(|_| Time::ZERO));
     }
 
     /// Signs the synced verdict, unless the deadline has passed. The clock is read again here,
@@ -370,7 +389,7 @@ impl LiveSlot {
         } else {
             self.roll_call.disk_failed();
         }
-        self.wake_at = env.now();
+        self.slot.timers.set(Timer::Advance, env.now());
     }
 
     fn synced(&mut self, now: Time, since: Option<Time>) {
@@ -379,37 +398,26 @@ impl LiveSlot {
 
     /// What this node says as a witness that goes before the other messages of every slot.
     pub fn next_urgent(&mut self, env: &mut Env) -> Option<Addressed> {
-        let message = self.roll_call.next_urgent(env);
-        self.wake_at = self.roll_call.wake_at().map_or(self.wake_at, |at| at.min(self.wake_at));
-        message
+        self.roll_call.next_urgent(env, &self.slot.timers)
     }
 
     /// The most urgent of this slot's other messages. Polls go before samples, because colluding
     /// members can ask for enough samples to break the polls' pace, which lowers the window's limit.
     pub fn next_message(&mut self, env: &mut Env, archive: &mut Archive) -> Option<Addressed> {
         let (number, is_in_time) = (self.number(), env.now() < self.slot.info.deadline());
-        let Self { spread, sample_server, roll_call, decider, is_holdable, .. } = self;
-        let message = (spread.next_message(env, Priority::Control))
-            .or_else(|| roll_call.next_poll(env))
+        let Self { slot, spread, sample_server, roll_call, decider, is_holdable, .. } = self;
+        (spread.next_message(env, slot, Priority::Control))
+            .or_else(|| roll_call.next_poll(env, &slot.timers))
             .or_else(|| sample_server.next_urgent(number))
             .or_else(|| decider.as_mut()?.next_request())
             .or_else(|| archive.next_download_request())
-            .or_else(|| spread.next_message(env, Priority::Forward))
+            .or_else(|| spread.next_message(env, slot, Priority::Forward))
             .or_else(|| roll_call.next_yes())
-            .or_else(|| spread.next_message(env, Priority::Redundant))
+            .or_else(|| spread.next_message(env, slot, Priority::Redundant))
             .or_else(|| archive.next_for_member(env, *is_holdable))
-            .or_else(|| spread.next_message(env, Priority::Repair))
+            .or_else(|| spread.next_message(env, slot, Priority::Repair))
             .or_else(|| is_in_time.then(|| sample_server.next_owed(number)).flatten())
-            .or_else(|| spread.next_message(env, Priority::Spare))
-            .or_else(|| is_in_time.then(|| sample_server.next_extra(number)).flatten());
-        self.set_timer();
-        message
-    }
-
-    fn set_timer(&mut self) {
-        let decider = self.decider.as_ref().map(Decider::wake_at);
-        let timers = [decider, self.spread.wake_at(), self.roll_call.wake_at()];
-        let over_at = self.slot.info.live_until();
-        self.wake_at = Time::earliest(timers).map_or(over_at, |at| at.min(over_at));
+            .or_else(|| spread.next_message(env, slot, Priority::Spare))
+            .or_else(|| is_in_time.then(|| sample_server.next_extra(number)).flatten())
     }
 }

@@ -34,21 +34,11 @@ pub(super) use self::sample_server::SampleServer;
 use self::sampler::Sampler;
 use super::context::{Addressed, Estimate, SlotContext};
 use super::settings::{Confirm, NodeSettings};
+use super::timers::Timer;
 use crate::archive::Archive;
 use crate::endpoint::Env;
 use crate::machine::{Custody, Dropped};
 use crate::tuning::blobs::{HOLD_FROM, HOLD_OVERHEAD};
-
-/// Whether a member has made up its mind about fetching the whole blob before the deadline.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Holding {
-    /// Samples are missing, so the data may not be out.
-    NotYet,
-    /// It does at this time, unless the roll call has passed by then.
-    Due(Time),
-    /// The download has begun, or the blob is too long for the time that is left.
-    Settled,
-}
 
 /// The part of a live slot that gathers the samples, and says when there is ground for a verdict.
 pub(super) struct Decider {
@@ -57,7 +47,8 @@ pub(super) struct Decider {
     sampler: Option<Sampler>,
     /// The header and the manifest.
     known: Option<Custody>,
-    holding: Holding,
+    /// Whether a member has made up its mind about fetching the whole blob before the deadline.
+    has_weighed_holding: bool,
 }
 
 impl Decider {
@@ -65,13 +56,9 @@ impl Decider {
     /// node gives up a quarter of that before it, since nothing depends on its verdict being in
     /// time.
     pub fn new(slot: &SlotContext, settings: NodeSettings, margin: Duration) -> Self {
-        Self {
-            settings,
-            give_up_at: slot.info.deadline() - if slot.in_committee { margin } else { margin / 4 },
-            sampler: None,
-            known: None,
-            holding: Holding::NotYet,
-        }
+        let give_up_at = slot.info.deadline() - if slot.in_committee { margin } else { margin / 4 };
+        slot.timers.set(Timer::GiveUp, give_up_at);
+        Self { settings, give_up_at, sampler: None, known: None, has_weighed_holding: false }
     }
 
     /// Draws the samples, unless that has been done.
@@ -132,14 +119,14 @@ impl Decider {
             return Some(Reason::Available(ground));
         }
         // With one or two bands, a node's own columns are the blob, and are on their way.
-        if self.holding != Holding::Settled
+        if !self.has_weighed_holding
             && slot.in_committee
             && Premises::has_roll_call(slot.context.bands)
         {
             let hold_at = slot.info.start + HOLD_FROM;
-            self.holding =
-                if env.now() < hold_at { Holding::Due(hold_at) } else { Holding::Settled };
-            if self.holding == Holding::Settled && self.can_hold_in_time(env, &known.manifest) {
+            self.has_weighed_holding = env.now() >= hold_at;
+            slot.timers.set(Timer::Hold, (!self.has_weighed_holding).then_some(hold_at));
+            if self.has_weighed_holding && self.can_hold_in_time(env, &known.manifest) {
                 archive.confirm(env, slot.info.slot);
                 archive.release_downlink(env, slot.info.slot);
             }
@@ -182,11 +169,5 @@ impl Decider {
 
     pub fn next_request(&mut self) -> Option<Addressed> {
         self.sampler.as_mut()?.next_request()
-    }
-
-    pub fn wake_at(&self) -> Time {
-        let sampler = self.sampler.as_ref().and_then(Sampler::wake_at);
-        let hold_at = if let Holding::Due(at) = self.holding { Some(at) } else { None };
-        Time::earliest([sampler, hold_at]).map_or(self.give_up_at, |at| at.min(self.give_up_at))
     }
 }

@@ -122,7 +122,8 @@ impl RowRepair {
         self.requests.pop_front()
     }
 
-    pub fn wake_at(&self) -> Time {
+    /// When its next round is due.
+    pub fn round_at(&self) -> Time {
         self.round_at
     }
 }

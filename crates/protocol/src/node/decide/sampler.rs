@@ -28,6 +28,7 @@ use super::sources::SampleSources;
 use crate::endpoint::Env;
 use crate::machine::{Dropped, EventKind, Op};
 use crate::node::context::{Addressed, Estimate, SlotContext};
+use crate::node::timers::Timer;
 use crate::tuning::sampling::{
     ANSWERS_PAUSE, ASK_BURST_MAX, ASKING_COMMITTEE, ASKING_OTHERS, Asking, RETRY_CUSTODIANS,
     RETRY_REQUESTS, ROWS_MAX,
@@ -63,7 +64,6 @@ pub(super) struct Sampler {
     /// Requests for cells that are not owed. They wait for as long as rows do: when a band is late,
     /// everybody's would use up the few that its custodians serve, before anybody needed one.
     extras: Vec<(Validator, Position)>,
-    wake_at: Option<Time>,
 }
 
 impl Sampler {
@@ -90,7 +90,6 @@ impl Sampler {
             rows: Vec::new(),
             queue: VecDeque::new(),
             extras: Vec::new(),
-            wake_at: None,
         }
     }
 
@@ -105,7 +104,7 @@ impl Sampler {
     /// Makes the requests that are due.
     pub fn advance(&mut self, env: &mut Env, slot: &SlotContext, estimate: &Estimate) {
         if self.missing.is_empty() {
-            return;
+            return slot.timers.stop([Timer::Sample]);
         }
         // Requests are held, so the first round goes at once, and grows as the supply becomes known.
         if self.asked == 0 || estimate.supply != self.supply {
@@ -127,10 +126,10 @@ impl Sampler {
         }
         let working = self.working_share();
         self.rows.iter_mut().for_each(|row| row.advance(env, slot, &mut self.sources, working));
-        let rows = self.rows.iter().map(|row| Some(row.wake_at()));
+        let rows = self.rows.iter().map(|row| Some(row.round_at()));
         let extras_at = (!self.extras.is_empty()).then_some(extras_at);
         let timers = [Some(self.next_round_at(estimate)), self.rows_at(slot), extras_at];
-        self.wake_at = Time::earliest(rows.chain(timers));
+        slot.timers.set(Timer::Sample, Time::earliest(rows.chain(timers)));
     }
 
     /// When the next round of requests is due.
@@ -290,9 +289,5 @@ impl Sampler {
             }
             None => self.rows.iter_mut().find_map(RowRepair::next_request),
         }
-    }
-
-    pub fn wake_at(&self) -> Option<Time> {
-        self.wake_at.filter(|_| !self.is_complete())
     }
 }

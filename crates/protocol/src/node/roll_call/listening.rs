@@ -18,6 +18,7 @@ use super::{class_of, is_witness};
 use crate::endpoint::Env;
 use crate::machine::{Dropped, Op};
 use crate::node::context::{Addressed, SlotContext};
+use crate::node::timers::{Timer, Timers};
 use crate::tuning::DROWNED_LAG;
 use crate::tuning::roll_call::{BATCH, Polling, polling};
 
@@ -64,7 +65,8 @@ impl Listening {
             Count::of_custodians(&mut env.rng, &premises, bands)
         };
         let (timetable, polling) = (Timetable::new(class, premises.validators), polling(class));
-        let count_pace = Pace::new(Duration::from_secs(1) / polling.count_per_s, env.now());
+        let count_pace =
+            Pace::new(Timer::PollCount, Duration::from_secs(1) / polling.count_per_s, env.now());
         Self {
             slot: info.slot,
             header,
@@ -84,7 +86,7 @@ impl Listening {
 
     /// Opens the window now, if it is not open. Polls draw a "yes" only once the data is out.
     pub fn open_early(&mut self) {
-        self.unopened.iter_mut().for_each(|(_, at)| *at = Time(0));
+        self.unopened.iter_mut().for_each(|(_, at)| *at = Time::ZERO);
     }
 
     /// Opens the window if it is time, and judges what has been heard.
@@ -98,16 +100,17 @@ impl Listening {
             let witnesses = witnesses.map(|peer| peer.0).collect();
             let (timetable, surplus) = (self.timetable, self.polling.surplus);
             let window = Window::new(&mut env.rng, &self.premises, timetable, witnesses, surplus);
-            self.window_pace = Some(Pace::new(window.poll_gap(), now));
+            self.window_pace = Some(Pace::new(Timer::PollWindow, window.poll_gap(), now));
             self.listener.open(window);
         }
-        self.window_pace.iter_mut().chain([&mut self.count.2]).for_each(|pace| pace.tick(now));
         self.gauge(env);
         let is_due = self.has_news && !(self.judged_at..self.judged_at + BATCH).contains(&now);
         if is_due || self.listener.awaits_headers() {
             (self.has_news, self.judged_at) = (false, now);
             self.listener.judge(shown);
         }
+        slot.timers.set(Timer::OpenWindow, self.unopened.as_ref().map(|&(_, at)| at));
+        slot.timers.set(Timer::Judge, self.has_news.then(|| self.judged_at + BATCH));
     }
 
     /// Tells the window if the downlink has been full since the arrival before the latest.
@@ -120,25 +123,26 @@ impl Listening {
     }
 
     /// The next poll that is due.
-    pub fn next_poll(&mut self, env: &mut Env) -> Option<Addressed> {
+    pub fn next_poll(&mut self, env: &mut Env, timers: &Timers) -> Option<Addressed> {
         let (peer, question, nonce) =
-            self.next_of_window(env).or_else(|| self.next_of_count(env))?;
+            self.next_of_window(env, timers).or_else(|| self.next_of_count(env, timers))?;
         self.heard.polled += 1;
         let poll = Poll { slot: self.slot, question, header: self.header, nonce };
         Some((Validator(peer), Message::Poll(poll)))
     }
 
-    fn next_of_window(&mut self, env: &mut Env) -> Option<(u32, Question, u32)> {
+    fn next_of_window(&mut self, env: &mut Env, timers: &Timers) -> Option<(u32, Question, u32)> {
         let window = self.listener.window()?;
-        let nonce = self.window_pace.as_mut()?.take_turn(env.now()).then(|| env.rng.random())?;
+        let nonce =
+            self.window_pace.as_mut()?.take_turn(env.now(), timers).then(|| env.rng.random())?;
         Some((window.next_to_poll(env.now().into(), nonce)?, Question::Witness, nonce))
     }
 
-    fn next_of_count(&mut self, env: &Env) -> Option<(u32, Question, u32)> {
+    fn next_of_count(&mut self, env: &Env, timers: &Timers) -> Option<(u32, Question, u32)> {
         let (count, (question, nonce, pace)) = (self.listener.count()?, &mut self.count);
         let mut turns = std::iter::from_fn(|| count.next_to_poll());
         let is_known = |&peer: &u32| env.view().is_validated(Validator(peer));
-        let peer = pace.take_turn(env.now()).then(|| turns.find(is_known))??;
+        let peer = pace.take_turn(env.now(), timers).then(|| turns.find(is_known))??;
         Some((peer, *question, *nonce))
     }
 
@@ -183,14 +187,5 @@ impl Listening {
         let tally = self.listener.tally();
         let noes_allowed = tally.and_then(|it| it.allowed).unwrap_or(0);
         Heard { noes: tally.map_or(0, |it| it.noes), noes_allowed, ..self.heard }
-    }
-
-    pub fn wake_at(&self) -> Option<Time> {
-        Time::earliest([
-            self.count.2.wake_at(),
-            self.window_pace.as_ref().and_then(Pace::wake_at),
-            self.unopened.as_ref().map(|&(_, at)| at),
-            self.has_news.then(|| self.judged_at + BATCH),
-        ])
     }
 }

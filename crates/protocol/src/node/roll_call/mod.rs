@@ -30,6 +30,7 @@ use self::listening::Listening;
 use self::speaking::{Answers, Speaker, Vouched};
 use super::context::{Addressed, SlotContext};
 use super::settings::NodeSettings;
+use super::timers::{Timer, Timers};
 use crate::endpoint::Env;
 use crate::machine::{Dropped, EventKind};
 
@@ -83,7 +84,7 @@ impl RollCall {
     pub fn new(env: &Env, slot: &SlotContext, settings: &NodeSettings) -> Self {
         let (info, is_needed) = (&slot.info, Premises::has_roll_call(slot.context.bands));
         let start = Start::new(info.start.into(), env.now().into());
-        let speaker = |class| Speaker::new(class, info, start);
+        let speaker = |class| Speaker::new(class, info, start, &slot.timers);
         Self {
             info: info.clone(),
             start,
@@ -178,7 +179,8 @@ impl RollCall {
     }
 
     /// Ends the listening, or keeps it from beginning. The node goes on being a witness.
-    pub fn stop_listening(&mut self) {
+    pub fn stop_listening(&mut self, timers: &Timers) {
+        timers.stop(Timer::LISTENER);
         (self.known, self.listening) = (None, None);
     }
 
@@ -219,15 +221,18 @@ impl RollCall {
 
     /// The next message that others' safety rests on, or that the committee waits for. The timetable
     /// bounds these, so they can go before everything else.
-    pub fn next_urgent(&mut self, env: &mut Env) -> Option<Addressed> {
+    pub fn next_urgent(&mut self, env: &mut Env, timers: &Timers) -> Option<Addressed> {
         let (info, standing) = (&self.info, self.as_custodian.as_ref());
-        let unasked =
-            self.speakers.iter_mut().flatten().find_map(|it| it.next_unasked(env, info, standing));
+        let unasked = self
+            .speakers
+            .iter_mut()
+            .flatten()
+            .find_map(|it| it.next_unasked(env, info, timers, standing));
         unasked.or_else(|| self.urgent.next(standing))
     }
 
-    pub fn next_poll(&mut self, env: &mut Env) -> Option<Addressed> {
-        self.listening.as_mut()?.next_poll(env)
+    pub fn next_poll(&mut self, env: &mut Env, timers: &Timers) -> Option<Addressed> {
+        self.listening.as_mut()?.next_poll(env, timers)
     }
 
     /// A "yes" for the count of a node outside the committee.
@@ -235,15 +240,5 @@ impl RollCall {
         let [as_custodian, as_member] = &mut self.counts;
         (as_custodian.next(self.as_custodian.as_ref()))
             .or_else(|| as_member.next(self.as_member.as_ref()))
-    }
-
-    /// Runs the witness's timers. The listener's are run by [`RollCall::listen`].
-    pub fn tick(&mut self, now: Time) {
-        self.speakers.iter_mut().flatten().for_each(|speaker| speaker.tick(now));
-    }
-
-    pub fn wake_at(&self) -> Option<Time> {
-        let listening = self.listening.as_ref().and_then(|it| it.wake_at());
-        Time::earliest(self.speakers.iter().flatten().map(Speaker::wake_at).chain([listening]))
     }
 }

@@ -11,6 +11,7 @@ use super::{class_of, lot};
 use crate::endpoint::Env;
 use crate::machine::Op;
 use crate::node::context::Addressed;
+use crate::node::timers::{Timer, Timers};
 
 /// A header that this node vouches for, with the short form by which polls name it.
 pub(super) type Vouched = (HeaderTag, Header);
@@ -19,17 +20,22 @@ pub(super) type Vouched = (HeaderTag, Header);
 pub(super) struct Speaker {
     class: Class,
     witness: Witness,
-    /// When the timetable has it begin, until that time has come.
-    begins_at: Option<Time>,
+    /// The timer of its turns.
+    turns: Timer,
     /// Its listeners in a secret order, the next first. A node that never speaks never draws them.
     round: Option<(VecDeque<Validator>, Pace)>,
 }
 
 impl Speaker {
-    pub fn new(class: Class, info: &SlotInfo, start: Start) -> Self {
+    pub fn new(class: Class, info: &SlotInfo, start: Start, timers: &Timers) -> Self {
         let (validators, members) = (info.validators.len() as u32, info.committee.len() as u32);
         let witness = Witness::new(class, validators, members, start);
-        Self { class, begins_at: Some(witness.speaks_from().into()), witness, round: None }
+        let (beginning, turns) = match class {
+            Class::Member => (Timer::SpeakToMembers, Timer::NextMember),
+            Class::Other => (Timer::SpeakToOthers, Timer::NextOther),
+        };
+        timers.set(beginning, Time::from(witness.speaks_from()));
+        Self { class, turns, witness, round: None }
     }
 
     /// Whether `poll` is one that this node owes an answer to.
@@ -45,6 +51,7 @@ impl Speaker {
         &mut self,
         env: &mut Env,
         info: &SlotInfo,
+        timers: &Timers,
         standing: Standing<&Vouched>,
     ) -> Option<Addressed> {
         let full_at = env.downlink().full_at().map(Into::into);
@@ -52,11 +59,11 @@ impl Speaker {
         if self.round.is_none() {
             let listeners = self.draw_listeners(env, info);
             let gap = self.witness.timetable().window / listeners.len().max(1) as u32;
-            self.round = Some((listeners, Pace::new(gap, env.now())));
+            self.round = Some((listeners, Pace::new(self.turns, gap, env.now())));
         }
         let (listeners, pace) =
             self.round.as_mut().filter(|(listeners, _)| !listeners.is_empty())?;
-        while pace.take_turn(env.now()) {
+        while pace.take_turn(env.now(), timers) {
             let listener = listeners[0];
             listeners.rotate_left(1);
             if env.view().is_validated(listener) {
@@ -75,15 +82,6 @@ impl Speaker {
         listeners.shrink_to_fit();
         listeners.shuffle(&mut env.rng);
         listeners.into()
-    }
-
-    pub fn tick(&mut self, now: Time) {
-        self.begins_at.take_if(|at| *at <= now);
-        self.round.iter_mut().for_each(|(_, pace)| pace.tick(now));
-    }
-
-    pub fn wake_at(&self) -> Option<Time> {
-        Time::earliest([self.begins_at, self.round.as_ref().and_then(|(_, pace)| pace.wake_at())])
     }
 }
 

@@ -22,6 +22,7 @@ use super::order;
 use crate::endpoint::Env;
 use crate::machine::{Dropped, EventKind, Op};
 use crate::node::context::{Addressed, SlotContext};
+use crate::node::timers::{Timer, Timers};
 use crate::tuning::{
     DISTRIBUTOR_SHARES_MAX, FIRST_GAPS_IN_SLACK, PAGE_SLACK, ROUND_GAP_MAX, ROUND_GAP_MIN, ROUNDS,
     ROUNDS_SPARE, ROUNDS_THIN, THIN_VIEW,
@@ -165,13 +166,14 @@ impl Distributor {
     }
 
     /// Ends every task, because the builder says that all bands are complete.
-    pub fn stop(&mut self) {
+    pub fn stop(&mut self, timers: &Timers) {
+        timers.stop([Timer::Distribute]);
         self.ready.clear();
         self.waiting.clear();
     }
 
     /// The next datagram that is due in one of a task's first `rounds` rounds.
-    pub fn next_message(&mut self, now: Time, rounds: usize) -> Option<Addressed> {
+    pub fn next_message(&mut self, now: Time, timers: &Timers, rounds: usize) -> Option<Addressed> {
         loop {
             let mut entry = self.ready.first_entry().filter(|it| it.key().0 < rounds)?;
             let ((round, age), task) = (*entry.key(), entry.get_mut());
@@ -182,21 +184,18 @@ impl Distributor {
             if round + 1 < task.rounds {
                 let due = task.round_began + task.gap_after(round);
                 self.waiting.insert((due, (round + 1, age)), task);
-                self.tick(now);
+                self.release(now, timers);
             }
         }
     }
 
     /// Makes ready the tasks whose next round is due.
-    pub fn tick(&mut self, now: Time) {
+    pub fn release(&mut self, now: Time, timers: &Timers) {
         while let Some(entry) = self.waiting.first_entry().filter(|it| it.key().0 <= now) {
             let ((_, key), task) = entry.remove_entry();
             self.ready.insert(key, task);
         }
-    }
-
-    pub fn wake_at(&self) -> Option<Time> {
-        self.waiting.keys().next().map(|&(due, _)| due)
+        timers.set(Timer::Distribute, self.waiting.keys().next().map(|&(due, _)| due));
     }
 }
 

@@ -11,7 +11,7 @@ use std::cmp::Reverse;
 use std::collections::VecDeque;
 
 use larkspur_wire::{
-    Contact, GREETING_ROUNDS, INTRODUCTIONS_MAX, MATES_LISTED_MAX, Message, Time, Validator,
+    Contact, GREETING_ROUNDS, INTRODUCTIONS_MAX, MATES_LISTED_MAX, Message, Validator,
 };
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -19,6 +19,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use crate::endpoint::Env;
 use crate::machine::Dropped;
 use crate::node::context::{Addressed, SlotContext};
+use crate::node::timers::Timer;
 use crate::tuning::{DELIVERER_WEIGHT, GREETING_GAP, MATES_COMPARED};
 
 /// What a node knows of one mate in this slot.
@@ -44,7 +45,6 @@ pub(in crate::node) struct Mates {
     /// In ascending order of validator.
     mates: Vec<Mate>,
     rounds_done: u32,
-    next_round: Option<Time>,
     outbox: VecDeque<Addressed>,
 }
 
@@ -70,8 +70,8 @@ impl Mates {
         let mates: Vec<_> = others.map(mate).collect();
         debug_assert!(mates.is_sorted_by_key(|mate| mate.peer));
         // Spread out, so that ten thousand greetings do not reach the builder at once.
-        let next_round = Some(env.now() + GREETING_GAP.mul_f32(env.rng.random()));
-        Self { mates, rounds_done: 0, next_round, outbox: VecDeque::new() }
+        slot.timers.set(Timer::Greet, env.now() + GREETING_GAP.mul_f32(env.rng.random()));
+        Self { mates, rounds_done: 0, outbox: VecDeque::new() }
     }
 
     pub fn has(&self, peer: Validator) -> bool {
@@ -112,11 +112,8 @@ impl Mates {
         picked.expect("the weights are positive").map(|mate| mate.peer).collect()
     }
 
-    /// Runs a round of greetings, if one is due.
-    pub fn tick(&mut self, env: &mut Env, slot: &SlotContext) {
-        if self.next_round.is_none_or(|at| at > env.now()) {
-            return;
-        }
+    /// Runs a round of greetings.
+    pub fn greet(&mut self, env: &mut Env, slot: &SlotContext) {
         let known: Vec<_> = self.reachable(env).iter().map(|mate| mate.peer).collect();
         let (is_first, lacks_some) = (self.rounds_done == 0, known.len() < self.mates.len());
         let greeting = Message::Greet { slot: slot.info.slot };
@@ -129,7 +126,9 @@ impl Mates {
             self.outbox.extend(known.iter().map(|&mate| (mate, greeting.clone())));
         }
         self.rounds_done += 1;
-        self.next_round = (self.rounds_done < GREETING_ROUNDS).then(|| env.now() + GREETING_GAP);
+        if self.rounds_done < GREETING_ROUNDS {
+            slot.timers.set(Timer::Greet, env.now() + GREETING_GAP);
+        }
     }
 
     fn offer_list(&mut self, env: &mut Env, slot: &SlotContext, known: &[Validator]) {
@@ -180,10 +179,6 @@ impl Mates {
 
     pub fn next_message(&mut self) -> Option<Addressed> {
         self.outbox.pop_front()
-    }
-
-    pub fn wake_at(&self) -> Option<Time> {
-        self.next_round
     }
 
     fn reachable(&self, env: &Env) -> Vec<&Mate> {

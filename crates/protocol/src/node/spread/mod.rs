@@ -51,6 +51,7 @@ pub(super) use self::shown::CheckedHeaders;
 use self::shown::ShownHeaders;
 use super::context::{Addressed, SlotContext};
 use super::settings::ColumnCheck;
+use super::timers::Timer;
 use crate::endpoint::Env;
 use crate::machine::{Custody, Dropped, EventKind, Op};
 use crate::tuning::ROUNDS_URGENT;
@@ -139,16 +140,21 @@ impl Spread {
     /// Takes the builder's word that every band is complete, which ends the distributing.
     pub fn receive_done(&mut self, slot: &SlotContext, from: Validator) -> Result<(), Dropped> {
         slot.require_builder(from)?;
-        self.distributor.stop();
+        self.distributor.stop(&slot.timers);
         Ok(())
     }
 
     /// Takes a header that a witness shows in the roll call.
-    pub fn receive_header(&mut self, from: Validator, header: Header) -> Result<(), Dropped> {
+    pub fn receive_header(
+        &mut self,
+        slot: &SlotContext,
+        from: Validator,
+        header: Header,
+    ) -> Result<(), Dropped> {
         match self.pages.without_check(&header) {
             // A rival that needs no check comes after one that has been acted on.
             Some(outcome) => outcome.map(drop),
-            None => self.shown.queue(from, header),
+            None => self.shown.queue(slot, from, header),
         }
     }
 
@@ -185,34 +191,32 @@ impl Spread {
         self.shown.progress()
     }
 
-    /// Runs the timers that are due.
-    pub fn tick(&mut self, env: &mut Env, slot: &SlotContext) {
-        self.mates.tick(env, slot);
-        self.repair_client.tick(env, slot, &self.store, &self.mates);
-        self.distributor.tick(env.now());
-        self.shown.tick(env, slot);
-    }
-
-    /// When [`Spread::tick`] is next due.
-    pub fn wake_at(&self) -> Option<Time> {
-        Time::earliest([
-            self.mates.wake_at(),
-            self.repair_client.wake_at(),
-            self.distributor.wake_at(),
-            self.shown.wake_at(),
-        ])
+    /// Acts on a timer that has expired, if it is one of the spreading's.
+    pub fn on_timer(&mut self, env: &mut Env, slot: &SlotContext, timer: Timer) {
+        match timer {
+            Timer::Greet => self.mates.greet(env, slot),
+            Timer::Repair => self.repair_client.look(env, slot, &self.store, &self.mates),
+            Timer::Distribute => self.distributor.release(env.now(), &slot.timers),
+            Timer::CheckHeaders => self.shown.check(env, slot),
+            _ => {}
+        }
     }
 
     /// The next message of the class `priority`.
-    pub fn next_message(&mut self, env: &mut Env, priority: Priority) -> Option<Addressed> {
+    pub fn next_message(
+        &mut self,
+        env: &mut Env,
+        slot: &SlotContext,
+        priority: Priority,
+    ) -> Option<Addressed> {
         let Self { mates, distributor, store, relay, .. } = self;
         match priority {
             Priority::Control => (self.done.take())
                 .or_else(|| mates.next_message())
                 .or_else(|| self.repair_client.next_request()),
-            Priority::Forward => (distributor.next_message(env.now(), ROUNDS_URGENT))
+            Priority::Forward => (distributor.next_message(env.now(), &slot.timers, ROUNDS_URGENT))
                 .or_else(|| relay.next_for_front(env, mates, store)),
-            Priority::Redundant => distributor.next_message(env.now(), usize::MAX),
+            Priority::Redundant => distributor.next_message(env.now(), &slot.timers, usize::MAX),
             Priority::Repair => self.repair_server.next_for_front(),
             Priority::Spare => relay.next_for_back().or_else(|| self.repair_server.next_answer()),
         }

@@ -23,6 +23,7 @@ use super::mates::Mates;
 use crate::endpoint::Env;
 use crate::machine::Dropped;
 use crate::node::context::{Addressed, SlotContext};
+use crate::node::timers::Timer;
 use crate::tuning::{
     PAGES_ASKED_OF, PAGES_OVERDUE, PROBE_FIRST, PROBE_GAP, PROBE_GAP_STARVED, PROBE_MATES,
     PROBE_SETTLED, REPAIR_CHUNKS_MEMBER, REPAIR_CHUNKS_OTHER, REQUEST_CHUNKS_MAX, STARVED_SHARE,
@@ -34,8 +35,6 @@ const INDEXES_AHEAD: usize = 256;
 
 /// The side of repair that asks.
 pub(super) struct RepairClient {
-    /// When next to look whether this node is starved, until it has all that it needs.
-    look_at: Option<Time>,
     /// When next to ask, starved or not.
     probe_at: Time,
     requests: Vec<Addressed>,
@@ -44,14 +43,16 @@ pub(super) struct RepairClient {
 impl RepairClient {
     pub fn new(slot: &SlotContext) -> Self {
         let probe_at = slot.info.start + PROBE_FIRST;
-        Self { look_at: Some(probe_at), probe_at, requests: Vec::new() }
+        slot.timers.set(Timer::Repair, probe_at);
+        Self { probe_at, requests: Vec::new() }
     }
 
-    pub fn tick(&mut self, env: &mut Env, slot: &SlotContext, store: &ChunkStore, mates: &Mates) {
-        if self.look_at.is_none_or(|at| at > env.now()) {
-            return;
+    /// Looks whether this node is starved or a probe is due, and asks accordingly. It keeps looking
+    /// until the node has all that it needs.
+    pub fn look(&mut self, env: &mut Env, slot: &SlotContext, store: &ChunkStore, mates: &Mates) {
+        if store.incomplete().next().is_some() {
+            slot.timers.set(Timer::Repair, env.now() + PROBE_GAP_STARVED);
         }
-        self.look_at = store.incomplete().next().map(|_| env.now() + PROBE_GAP_STARVED);
         let is_probe_due = env.now() >= self.probe_at;
         if is_probe_due {
             self.probe_at = env.now() + PROBE_GAP;
@@ -105,10 +106,6 @@ impl RepairClient {
 
     pub fn next_request(&mut self) -> Option<Addressed> {
         self.requests.pop()
-    }
-
-    pub fn wake_at(&self) -> Option<Time> {
-        self.look_at
     }
 }
 

@@ -16,6 +16,7 @@ use rustc_hash::FxHashSet;
 use crate::endpoint::Env;
 use crate::machine::{Dropped, Job, Op, Work};
 use crate::node::context::SlotContext;
+use crate::node::timers::Timer;
 
 /// The most headers in one job, which then takes about a millisecond.
 const JOB_HEADERS_MAX: usize = 16;
@@ -42,12 +43,22 @@ pub(super) struct ShownHeaders {
 
 impl ShownHeaders {
     /// Queues a header that `peer` has shown, unless it has had its check.
-    pub fn queue(&mut self, peer: Validator, header: Header) -> Result<(), Dropped> {
-        self.senders.insert(peer).then(|| self.waiting.push(header)).ok_or(Dropped::OverBudget)
+    pub fn queue(
+        &mut self,
+        slot: &SlotContext,
+        peer: Validator,
+        header: Header,
+    ) -> Result<(), Dropped> {
+        if !self.senders.insert(peer) {
+            return Err(Dropped::OverBudget);
+        }
+        self.waiting.push(header);
+        slot.timers.set(Timer::CheckHeaders, Time::ZERO);
+        Ok(())
     }
 
     /// Hands the waiting headers to the workers.
-    pub fn tick(&mut self, env: &mut Env, slot: &SlotContext) {
+    pub fn check(&mut self, env: &mut Env, slot: &SlotContext) {
         let (context, builder) = (slot.context, slot.info.builder.key);
         let firsts = (self.in_jobs()..).step_by(JOB_HEADERS_MAX);
         for (headers, first) in
@@ -62,11 +73,6 @@ impl ShownHeaders {
                 CheckedHeaders { slot: context.slot, first, headers }
             }));
         }
-    }
-
-    /// At once, if any header is waiting.
-    pub fn wake_at(&self) -> Option<Time> {
-        (!self.waiting.is_empty()).then_some(Time(0))
     }
 
     /// Takes the result of a job, and gives its headers, each with whether the builder signed it.
