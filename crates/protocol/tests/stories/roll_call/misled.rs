@@ -1,0 +1,159 @@
+//! The blob is withheld, colluders serve a victim its samples, and it is misled about its peers, its
+//! header or the time.
+
+use larkspur_protocol::{Endpoint, Input, Node, NodeSettings};
+use larkspur_wire::{Message, NOTICE, Reason, SlotInfo};
+
+use super::stage::{NODES, Peer, Stage, announce_late, only_colluders, withholding};
+use crate::support::{Fixtures, TestNet, answer_to, blob, ms};
+
+#[test]
+fn a_victim_whose_samples_are_all_served_hears_the_honest_noes() {
+    let verdict = Stage::new().play_out(withholding);
+    assert_eq!((verdict.reason, verdict.missing.len()), (Reason::RollCallFailed, 0));
+    assert!(verdict.heard.noes > verdict.heard.noes_allowed);
+}
+
+#[test]
+fn a_victim_whose_deniers_hold_another_blob_is_shown_its_header() {
+    let with_rival = |who| if who == 4 { Peer::HoldsRival } else { only_colluders(who) };
+    assert_eq!(Stage::new().play_out(with_rival).reason, Reason::Equivocation);
+}
+
+#[test]
+fn the_roll_call_waits_for_a_rival_header_that_slow_workers_are_still_checking() {
+    let unhindered = {
+        let mut stage = Stage::new();
+        stage.play_out(only_colluders);
+        stage.net.now.since(stage.start)
+    };
+    let mut stage = Stage::new();
+    stage.net.hosts[stage.voter].job_delay = unhindered + ms(500);
+    let header = Box::new(Fixtures::new(&stage.net.population, 0, &blob(1)).header);
+    stage.flying.push((stage.start + ms(100), 4, Message::Header { slot: 0, header }));
+    assert_eq!(stage.play_out(only_colluders).reason, Reason::Equivocation);
+}
+
+#[test]
+fn a_victim_that_knows_only_colluders_does_not_take_their_word() {
+    let mut stage = Stage::with(|who| who % 5 < 3, |net, _| net.begin(0));
+    assert!(!stage.play_out(only_colluders).is_available());
+}
+
+#[test]
+fn a_victim_whose_clock_is_behind_stops_listening_before_the_deniers_stop_speaking() {
+    let mut stage = Stage::with(
+        |_| true,
+        |net, voter| {
+            net.hosts[voter].clock_lag = ms(3000);
+            net.begin(0);
+        },
+    );
+    assert_eq!(stage.play_out(withholding).reason, Reason::RollCallFailed);
+}
+
+/// A voter that knows only the colluders, until it meets the others at the time `met_at` gives.
+fn meeting_the_honest(
+    met_at: impl FnOnce(&mut TestNet),
+    announced: impl FnOnce(&mut TestNet),
+) -> Stage {
+    let introduce = |net: &mut TestNet, voter| {
+        met_at(net);
+        for who in (0..NODES).filter(|&who| who % 5 >= 3 && who != voter) {
+            net.give(voter, Input::Peer(net.population.contacts[who]));
+            net.run_for(ms(1));
+            for message in net.mail(who) {
+                let Message::Hello(hello) = message else { continue };
+                net.say(who, voter, answer_to(&hello).into());
+            }
+        }
+        announced(net);
+    };
+    Stage::with(|who| who % 5 < 3, introduce)
+}
+
+#[test]
+fn a_victim_does_not_count_on_witnesses_that_it_met_after_the_bands_were_known() {
+    let late = |net: &mut TestNet| announce_late(net, ms(3000));
+    let named = |net: &mut TestNet| {
+        let set = net.population.chain.sets[0].clone();
+        net.population
+            .clone()
+            .nodes()
+            .for_each(|who| net.give(who, Input::Validators(set.clone())));
+    };
+    let known = |net: &mut TestNet| {
+        named(net);
+        net.run_until(net.population.chain.start_of(0) - NOTICE + ms(100));
+    };
+    assert!(meeting_the_honest(named, late).play_out(only_colluders).is_available());
+    assert!(!meeting_the_honest(known, late).play_out(only_colluders).is_available());
+    assert!(
+        !meeting_the_honest(|net| net.begin(0), |_| {}).play_out(only_colluders).is_available()
+    );
+}
+
+#[test]
+fn a_count_does_not_pass_on_the_word_of_honest_nodes_that_colluders_have_picked() {
+    let mut stage = meeting_the_honest(|net| net.begin(0), |_| {});
+    let population = stage.net.population.clone();
+    let held = population.column_band(stage.voter, 0);
+    let picked = |who| match population.column_band(who, 0) == held {
+        true => Peer::Holds(ms(0)),
+        false => only_colluders(who),
+    };
+    assert!(!stage.play_out(picked).is_available());
+}
+
+#[test]
+fn a_victim_whose_clock_has_stepped_takes_nothing_from_silence() {
+    let mut stage = Stage::new();
+    stage.net.give(stage.voter, Input::ClockStepped);
+    assert_eq!(stage.play_out(only_colluders).reason, Reason::RollCallFailed);
+}
+
+#[test]
+fn a_victim_whose_clock_is_ahead_hears_the_deniers_before_they_speak_unasked() {
+    // To the voter this is a late announcement. Its witnesses begin three seconds later than it thinks.
+    let mut stage = Stage::with(|_| true, |net, _| announce_late(net, ms(3000)));
+    stage.speaks_after = ms(3000);
+    assert_eq!(stage.play_out(withholding).reason, Reason::RollCallFailed);
+}
+
+#[test]
+fn a_victim_that_has_moved_takes_nothing_from_silence() {
+    let mut stage = Stage::new();
+    let moved: std::net::SocketAddr = ([10, 0, 9, 9], 9).into();
+    stage.net.give(stage.voter, Input::Addresses(moved.into()));
+    assert_eq!(stage.play_out(only_colluders).reason, Reason::RollCallFailed);
+}
+
+#[test]
+fn a_victim_that_is_told_of_a_later_slot_too_soon_takes_nothing_from_silence() {
+    // Slot numbers may skip. The honest peers' MACs are then too old for it, and colluders' are not.
+    let mut stage = Stage::new();
+    stage.play(ms(1000), withholding);
+    let (chain, voter) = (&stage.net.population.chain, stage.voter);
+    let next = SlotInfo { start: chain.start_of(1), ..(*chain.slot(2)).clone() };
+    stage.net.give(voter, Input::Slot(next.into()));
+    stage.epoch = |who| if who % 5 < 3 { 2 } else { 0 };
+    assert_eq!(stage.play_out(withholding).reason, Reason::RollCallFailed);
+}
+
+#[test]
+fn a_victim_does_not_count_on_witnesses_that_it_met_after_an_earlier_randomness() {
+    let passes = |randomness_lead| {
+        let restart = |net: &mut TestNet| {
+            let (voter, set) =
+                (net.population.committee(0)[0], net.population.chain.sets[0].clone());
+            let setup = net.population.setup(voter, |who| who % 5 < 3);
+            let settings =
+                NodeSettings { randomness_lead, holdable_bytes: Some(0), ..<_>::default() };
+            net.start(voter, Endpoint::new(setup, Node::new(settings)));
+            net.give(voter, Input::Validators(set));
+        };
+        meeting_the_honest(restart, |net| net.begin(0)).play_out(only_colluders).is_available()
+    };
+    assert!(passes(ms(0)));
+    assert!(!passes(ms(4000)));
+}

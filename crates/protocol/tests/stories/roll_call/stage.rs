@@ -1,0 +1,201 @@
+//! One voter among scripted peers, who give it the data and then behave as the story needs.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use larkspur_grid::{LineId, Position};
+use larkspur_protocol::Input;
+use larkspur_verdict::{Class, Timetable};
+use larkspur_wire::{Band, Message, NOTICE, Poll, Question, Time, Verdict};
+
+use crate::support::{Fixtures, Population, TestNet, Who, blob, ms};
+
+pub const NODES: usize = 320;
+pub const STEP: Duration = ms(10);
+
+/// What a scripted peer does, with the time that its messages take to arrive.
+#[derive(Clone, Copy)]
+pub enum Peer {
+    /// Answers polls with "yes".
+    Holds(Duration),
+    /// Says "not yet" once in a window, and when it is polled as a witness.
+    Lacks(Duration),
+    /// Answers polls with another header.
+    HoldsRival,
+    Silent,
+}
+
+pub struct Stage {
+    pub net: TestNet,
+    pub voter: Who,
+    pub fixtures: Fixtures,
+    pub sample: fn(&Fixtures, Position) -> Message,
+    /// A band whose custodians serve no cells.
+    pub dead_band: Option<Band>,
+    /// Messages on their way: when they arrive, from whom, and what they say.
+    pub flying: Vec<(Time, Who, Message)>,
+    /// How long every message waits in the voter's socket.
+    pub backlog: Duration,
+    /// The true start of the slot, by which the scripted peers go.
+    pub start: Time,
+    /// How much later than by that the peers begin to speak unasked.
+    pub speaks_after: Duration,
+    /// Until when the voter's link holds all that comes.
+    pub stalled_until: Time,
+    /// The times between datagrams of 64 B of junk on the voter's link, which repeat.
+    pub junk_gaps: Vec<Duration>,
+    /// Whether the voter has said "yes" to anybody.
+    pub has_said_yes: bool,
+    /// The latest slot that each peer has been told of.
+    pub epoch: fn(Who) -> u64,
+}
+
+pub fn timetable() -> Timetable {
+    Timetable::new(Class::Member, NODES as u32)
+}
+
+impl Stage {
+    pub fn new() -> Self {
+        Self::with(|_| true, |net, _| net.begin(0))
+    }
+
+    /// A voter that `knows` some peers, and gets its manifest and columns once the slot has `begun`.
+    pub fn with(knows: fn(Who) -> bool, begun: impl FnOnce(&mut TestNet, Who)) -> Self {
+        let mut net = TestNet::new(Population::new(NODES));
+        let (voter, fixtures) =
+            (net.population.committee(0)[0], Fixtures::new(&net.population, 0, &blob(0)));
+        net.start_node(voter, knows);
+        begun(&mut net, voter);
+        let (band, start) =
+            (net.population.column_band(voter, 0), net.population.chain.start_of(0));
+        fixtures.manifest().chain(fixtures.columns(band)).for_each(|it| net.say(NODES, voter, it));
+        let (sample, flying) = (Fixtures::sample, Vec::new());
+        Self {
+            net,
+            voter,
+            fixtures,
+            sample,
+            dead_band: None,
+            flying,
+            backlog: ms(0),
+            start,
+            speaks_after: ms(0),
+            stalled_until: start,
+            junk_gaps: Vec::new(),
+            has_said_yes: false,
+            epoch: |_| 0,
+        }
+    }
+
+    /// Plays the scripted peers for `span`.
+    pub fn play(&mut self, span: Duration, peer: impl Fn(Who) -> Peer) {
+        let end = self.net.now + span;
+        while self.net.now < end {
+            self.net.run_for(STEP);
+            for sent in std::mem::take(&mut self.net.sent) {
+                let who = self.net.population.at(sent.to).unwrap();
+                sent.message().into_iter().for_each(|it| self.answer(who, peer(who), it));
+            }
+            self.speak(&peer);
+            self.land_junk();
+            self.land();
+        }
+    }
+
+    fn answer(&mut self, who: Who, peer: Peer, message: Message) {
+        let now = self.net.now;
+        match (message, peer) {
+            (Message::Ask { position, count, .. }, _)
+                if self.dead_band != Some(self.net.population.column_band(who, 0)) =>
+            {
+                for column in (position.column.0..).take(count.into()) {
+                    let position = LineId::Row(position.row).position(column);
+                    self.flying.push((now, who, (self.sample)(&self.fixtures, position)));
+                }
+            }
+            (Message::Poll(Poll { slot, nonce, .. }), Peer::Holds(delay)) => {
+                self.flying.push((now + delay, who, Message::Yes { slot, nonce }));
+            }
+            (Message::Poll(Poll { slot, question: Question::Witness, .. }), Peer::Lacks(delay)) => {
+                self.flying.push((now + delay, who, Message::NotYet { slot }));
+            }
+            (Message::Poll(Poll { slot, question: Question::Witness, .. }), Peer::HoldsRival) => {
+                let header = Box::new(Fixtures::new(&self.net.population, 0, &blob(1)).header);
+                self.flying.push((now + ms(300), who, Message::Header { slot, header }));
+            }
+            (Message::Yes { .. }, _) => self.has_said_yes = true,
+            _ => {}
+        }
+    }
+
+    /// Has those that lack their columns say so, each at its own moment of the window.
+    fn speak(&mut self, peer: impl Fn(Who) -> Peer) {
+        let (now, Timetable { speaks_from, window, .. }) = (self.net.now, timetable());
+        if !(self.start + self.speaks_after + speaks_from..self.start + ms(4400)).contains(&now) {
+            return;
+        }
+        let steps = (window.as_millis() / STEP.as_millis()) as usize;
+        let step = (now.since(self.start).as_millis() / STEP.as_millis()) as usize;
+        for who in (0..NODES).filter(|who| who / 5 % steps == step % steps && *who != self.voter) {
+            if let Peer::Lacks(delay) = peer(who) {
+                self.flying.push((now + delay, who, Message::NotYet { slot: 0 }));
+            }
+        }
+    }
+
+    /// Hands over the junk that has come off the link in the last step.
+    fn land_junk(&mut self) {
+        let (from, mut waited) = (self.net.population.address(NODES), STEP);
+        for &gap in self.junk_gaps.iter().cycle() {
+            let Some(since) = waited.checked_sub(gap) else { break };
+            waited = since;
+            let bytes = Bytes::from_static(&[0; 64]);
+            self.net.give(self.voter, Input::Datagram { from, bytes, waited });
+        }
+    }
+
+    fn land(&mut self) {
+        let (population, now, waited) = (self.net.population.clone(), self.net.now, self.backlog);
+        for (_, who, message) in
+            self.flying.extract_if(.., |it| it.0.max(self.stalled_until) + waited <= now)
+        {
+            let bytes = population.datagram(who, self.voter, (self.epoch)(who), &message);
+            self.net
+                .give(self.voter, Input::Datagram { from: population.address(who), bytes, waited });
+        }
+    }
+
+    pub fn play_out(&mut self, peer: impl Fn(Who) -> Peer) -> Verdict {
+        while self.net.verdict(self.voter, 0).is_none() {
+            assert!(self.net.now < self.start + 2 * NOTICE, "there is no verdict");
+            self.play(STEP, &peer);
+        }
+        self.net.verdict(self.voter, 0).unwrap().clone()
+    }
+}
+
+/// Three in five collude, and are next door. The rest are far away, and most of them got nothing.
+pub fn withholding(who: Who) -> Peer {
+    match who % 5 {
+        0..3 => Peer::Holds(ms(0)),
+        3 if who.is_multiple_of(2) => Peer::Holds(ms(300)),
+        _ => Peer::Lacks(ms(300)),
+    }
+}
+
+/// The same, where all that honest nodes send is lost.
+pub fn only_colluders(who: Who) -> Peer {
+    if who % 5 < 3 { withholding(who) } else { Peer::Silent }
+}
+
+/// An honest slot in which three in five say nothing.
+pub fn silent_majority(who: Who) -> Peer {
+    if who % 5 < 3 { Peer::Silent } else { Peer::Holds(ms(100)) }
+}
+
+pub fn announce_late(net: &mut TestNet, lag: Duration) {
+    let slot = net.population.chain.slot(0);
+    net.run_until(slot.start - NOTICE + lag);
+    net.population.clone().nodes().for_each(|who| net.give(who, Input::Slot(slot.clone())));
+    net.run_until(slot.start);
+}

@@ -1,0 +1,88 @@
+//! The blob is withheld, colluders serve a victim its samples, and its link or its process is upset.
+
+use std::time::Duration;
+
+use larkspur_protocol::Input;
+use larkspur_wire::{Ground, Reason};
+
+use super::stage::{Peer, STEP, Stage, only_colluders, silent_majority, withholding};
+use crate::support::{LINK, ms};
+
+#[test]
+fn a_victim_is_fooled_if_no_honest_node_can_reach_it() {
+    assert_eq!(Stage::new().play_out(only_colluders).reason, Reason::Available(Ground::Silence));
+}
+
+#[test]
+fn a_victim_that_hears_nobody_does_not_take_that_for_consent() {
+    assert_eq!(Stage::new().play_out(|_| Peer::Silent).reason, Reason::RollCallFailed);
+}
+
+#[test]
+fn a_victim_that_is_paused_at_any_moment_is_not_fooled() {
+    for before in [100, 700, 1300].map(ms) {
+        let mut stage = Stage::new();
+        stage.play(before, withholding);
+        stage.net.hosts[stage.voter].paused_until = stage.net.now + ms(600);
+        assert_eq!(stage.play_out(withholding).reason, Reason::RollCallFailed);
+    }
+}
+
+#[test]
+fn a_victim_that_is_cut_off_is_not_fooled_by_answers_that_were_saved_up() {
+    let mut stage = Stage::new();
+    stage.play(ms(900), withholding);
+    // The noes are lost in the cut. Colluders time their answers for when it is over.
+    stage.flying.clear();
+    stage.play(ms(900), |who| if who % 5 < 3 { Peer::Holds(ms(900)) } else { Peer::Silent });
+    assert_eq!(stage.play_out(withholding).reason, Reason::RollCallFailed);
+}
+
+#[test]
+fn a_victim_whose_socket_overflows_is_not_fooled_by_what_gets_through() {
+    let mut stage = Stage::new();
+    for _ in 0..400 {
+        stage.net.give(stage.voter, Input::Overrun);
+        stage.play(STEP, only_colluders);
+    }
+    assert_eq!(stage.net.verdict(stage.voter, 0).unwrap().reason, Reason::RollCallFailed);
+}
+
+/// The time that 64 B of junk take on the voter's link, if that adds `framing` bytes to each packet.
+fn junk_takes(framing: u64) -> Duration {
+    Duration::from_nanos((64 + 28 + framing) * 8_000_000_000 / LINK.down_bits_per_s)
+}
+
+#[test]
+fn a_victim_whose_link_is_full_of_small_junk_is_not_fooled_whatever_its_framing() {
+    for framing in [0, 18, 38, 100] {
+        let mut stage = Stage::new();
+        stage.junk_gaps = vec![junk_takes(framing)];
+        assert_eq!(stage.play_out(only_colluders).reason, Reason::RollCallFailed, "{framing} B");
+    }
+}
+
+#[test]
+fn small_junk_that_takes_half_of_its_link_does_not_keep_a_member_from_passing_by_silence() {
+    let mut stage = Stage::new();
+    stage.junk_gaps = vec![junk_takes(18), 3 * junk_takes(18)];
+    assert_eq!(stage.play_out(silent_majority).reason, Reason::Available(Ground::Silence));
+}
+
+#[test]
+fn a_victim_that_is_kept_behind_with_its_socket_is_not_fooled() {
+    for backlog in [150, 250, 350].map(ms) {
+        let verdict = Stage { backlog, ..Stage::new() }.play_out(withholding);
+        assert_eq!(verdict.reason, Reason::RollCallFailed, "{backlog:?} behind");
+    }
+}
+
+#[test]
+fn a_victim_is_not_fooled_by_a_stall_that_loses_nothing() {
+    for (from, length) in [1700, 2000, 2300, 2600].into_iter().zip([100, 300, 500, 300]) {
+        let mut stage = Stage::new();
+        stage.play(ms(from), withholding);
+        stage.stalled_until = stage.net.now + ms(length);
+        assert_eq!(stage.play_out(withholding).reason, Reason::RollCallFailed);
+    }
+}
