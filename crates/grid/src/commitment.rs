@@ -1,8 +1,8 @@
 //! What the builder signs, and the circumstances that it is bound to.
 
 use crate::fingerprint::FINGERPRINT_BYTES;
-use crate::hash::Domain;
-use crate::{Hash, ShortHash, Side};
+use crate::geometry::Side;
+use crate::hash::{Domain, Hash, ShortHash};
 
 /// Where and when a grid is published. Its hashes mean nothing in any other context.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -15,8 +15,8 @@
 //! fingerprints of Hendricks, Ganger and Reiter (PODC 2007).
 
 use crate::code::{self, SHARD_ALIGN_BYTES, Symbol, Task};
-use crate::hash::Domain;
-use crate::{CELL_BYTES, Column, Hash, Side};
+use crate::geometry::{CELL_BYTES, Column, Side};
+use crate::hash::{Domain, Hash};
 
 /// The fewest that give 128 bits at the largest side: 15 * 43 - 508 = 137.
 const PAIRS: usize = 43;

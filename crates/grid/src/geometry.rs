@@ -1,6 +1,7 @@
 //! The size of a grid, and the names of its lines and cells.
 
-use crate::{Error, Result};
+use crate::error::{Error, Result};
+use crate::hash::Hash;
 
 /// The size of every cell.
 pub const CELL_BYTES: usize = 512;
@@ -46,7 +47,7 @@ impl Side {
     /// The size of `count` (1 or 2) adjacent cells with their path to a line's root.
     pub const fn proven_cells_bytes(self, count: u16) -> usize {
         let levels = self.0.ilog2() as usize - (count == 2) as usize;
-        count as usize * CELL_BYTES + levels * size_of::<crate::Hash>()
+        count as usize * CELL_BYTES + levels * size_of::<Hash>()
     }
 
     /// Whether `count` cells from `first` on are one cell or an aligned pair, within a line.

@@ -8,12 +8,15 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 
-use crate::hash::Domain;
+use crate::code;
+use crate::commitment::Context;
+use crate::error::{Error, Result};
+use crate::geometry::{Axis, CELL_BYTES, Column, LineId, Position, Row, Side};
+use crate::hash::{Domain, Hash};
+use crate::layout::Layout;
+use crate::line::Line;
+use crate::manifest::Manifest;
 use crate::tree::LineTree;
-use crate::{
-    Axis, CELL_BYTES, Column, Context, Error, Hash, Layout, Line, LineId, Manifest, Position,
-    Result, Row, Side, code,
-};
 
 type Cell = [u8; CELL_BYTES];
 

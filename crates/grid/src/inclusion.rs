@@ -8,14 +8,15 @@
 
 use std::ops::Range;
 
-use crate::error::expect_length;
+use crate::commitment::{Commitment, Context};
+use crate::error::{Error, Result, expect_length};
 use crate::fingerprint::Challenge;
-use crate::hash::Domain;
-use crate::manifest::{fingerprint_leaf, lines_root};
+use crate::geometry::{CELL_BYTES, Column, LineId};
+use crate::hash::{Domain, Hash};
+use crate::layout::Layout;
+use crate::line::Line;
+use crate::manifest::{Manifest, fingerprint_leaf, lines_root};
 use crate::tree::LineTree;
-use crate::{
-    CELL_BYTES, Column, Commitment, Context, Error, Hash, Layout, Line, LineId, Manifest, Result,
-};
 
 /// What leads from some bytes of a blob to its commitment.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -6,7 +6,8 @@
 
 use std::ops::Range;
 
-use crate::{CELL_BYTES, Column, Side, code};
+use crate::code;
+use crate::geometry::{CELL_BYTES, Column, Side};
 
 /// The placement of a blob of some length in a grid of some size.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

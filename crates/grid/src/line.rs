@@ -2,9 +2,12 @@
 
 use std::fmt;
 
-use crate::error::expect_length;
+use crate::code;
+use crate::error::{Error, Result, expect_length};
+use crate::geometry::{Axis, CELL_BYTES, LineId, Side};
+use crate::hash::Hash;
+use crate::manifest::Manifest;
 use crate::tree::LineTree;
-use crate::{Axis, CELL_BYTES, Error, Hash, LineId, Manifest, Result, Side, code};
 
 /// All the cells of one line, which match its committed root.
 #[derive(Clone, PartialEq, Eq)]

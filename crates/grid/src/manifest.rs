@@ -5,15 +5,15 @@
 
 use std::fmt;
 
-use crate::commitment::{manifest_bytes, roots_bytes};
-use crate::error::expect_length;
+use crate::code;
+use crate::commitment::{Commitment, Context, manifest_bytes, roots_bytes};
+use crate::error::{Error, Result, expect_length};
 use crate::fingerprint::{self, Challenge, Fingerprint};
-use crate::hash::Domain;
+use crate::geometry::{CELL_BYTES, Column, LineId, Side};
+use crate::hash::{Domain, Hash};
+use crate::layout::Layout;
+use crate::pages::{PAGE_SHARD_BYTES, Pages, pages_needed};
 use crate::tree::LineTree;
-use crate::{
-    CELL_BYTES, Column, Commitment, Context, Error, Hash, Layout, LineId, PAGE_SHARD_BYTES, Pages,
-    Result, Side, code, pages_needed,
-};
 
 /// The roots and fingerprints that a [`Commitment`] commits to.
 #[derive(Clone, PartialEq, Eq)]
@@ -26,7 +26,7 @@ pub struct Manifest {
 }
 
 impl Manifest {
-    /// The size of [`Self::to_bytes`].
+    /// The size of [`Self::as_bytes`].
     pub const fn byte_length(side: Side) -> usize {
         manifest_bytes(side)
     }
@@ -90,12 +90,7 @@ impl Manifest {
         Self::from_bytes(context, commitment, &padded[..Self::byte_length(context.side)])
     }
 
-    /// The rows' roots, the columns' roots, then the fingerprints.
-    pub fn to_bytes(&self) -> Vec<u8> {
-        self.bytes.clone()
-    }
-
-    /// [`Self::to_bytes`] without the copy.
+    /// The encoding: the rows' roots, the columns' roots, then the fingerprints.
     pub fn as_bytes(&self) -> &[u8] {
         &self.bytes
     }

@@ -3,10 +3,12 @@
 //! Any [`pages_needed`] different pages rebuild the manifest, so it spreads without anybody
 //! keeping track of who has which.
 
-use crate::commitment::manifest_bytes;
-use crate::error::expect_length;
-use crate::hash::{Domain, shorten};
-use crate::{Commitment, Context, Error, Result, ShortHash, ShortTree, Side, code};
+use crate::code;
+use crate::commitment::{Commitment, Context, manifest_bytes};
+use crate::error::{Error, Result, expect_length};
+use crate::geometry::Side;
+use crate::hash::{Domain, ShortHash, shorten};
+use crate::tree::ShortTree;
 
 /// The size of a page without its path.
 pub const PAGE_SHARD_BYTES: usize = 1024;

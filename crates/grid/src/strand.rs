@@ -18,8 +18,12 @@
 
 use std::fmt;
 
-use crate::hash::{Domain, shorten};
-use crate::{CELL_BYTES, Context, Error, Hash, Result, ShortHash, ShortTree, Side, code};
+use crate::code;
+use crate::commitment::Context;
+use crate::error::{Error, Result};
+use crate::geometry::{CELL_BYTES, Side};
+use crate::hash::{Domain, Hash, ShortHash, shorten};
+use crate::tree::ShortTree;
 
 /// The largest piece, which with its proof still fits a packet.
 pub const PIECE_BYTES_MAX: usize = 1024;

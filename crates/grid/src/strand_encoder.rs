@@ -10,7 +10,9 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use rayon::prelude::*;
 
-use crate::{CELL_BYTES, StrandLayout, code};
+use crate::code;
+use crate::geometry::CELL_BYTES;
+use crate::strand::StrandLayout;
 
 /// Two, so that requests around the end of a block need not arrive in order.
 const BLOCKS_KEPT: usize = 2;

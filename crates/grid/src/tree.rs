@@ -6,8 +6,7 @@
 
 use std::ops::Range;
 
-use crate::ShortHash;
-use crate::hash::{Domain, Hash, shorten};
+use crate::hash::{Domain, Hash, ShortHash, shorten};
 
 /// All the nodes: the root is at 1, and the children of node `i` are at `2i` and `2i + 1`.
 #[derive(Clone, Debug, PartialEq, Eq)]

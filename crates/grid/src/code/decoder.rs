@@ -16,8 +16,7 @@ use super::field::Symbol;
 use super::kernel::Task;
 use super::shards::Shards;
 use super::{Shape, shard_limit};
-use crate::error::expect_length;
-use crate::{Error, Result};
+use crate::error::{Error, Result, expect_length};
 
 /// A point's index, and the value there.
 type Known<'a> = (usize, &'a [u8]);

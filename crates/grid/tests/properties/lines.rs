@@ -114,7 +114,7 @@ proptest! {
     fn a_manifest_is_accepted_only_with_its_own_context_and_commitment(case in cases(), bit: Index) {
         let grid = case.grid();
         let (context, commitment) = (context(case.side), *grid.manifest().commitment());
-        let mut bytes = grid.manifest().to_bytes();
+        let mut bytes = grid.manifest().as_bytes().to_vec();
         prop_assert_eq!(Commitment::from_bytes(&commitment.to_bytes()), commitment);
         prop_assert!(Manifest::from_bytes(context, commitment, &bytes).is_ok());
 
