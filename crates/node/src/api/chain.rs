@@ -5,9 +5,7 @@
 //! already out. So that answer has to be fresh. Each *life* of the node has a random name, and a
 //! join must quote it: an answer that was put together for an earlier life is refused.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, PoisonError};
-use std::time::Duration;
+use std::sync::Arc;
 
 use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, Request, State};
@@ -17,25 +15,18 @@ use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use larkspur_protocol::readiness::Abstention;
-use larkspur_protocol::{Input, Registry};
-use larkspur_wire::{
-    Contradiction, Identity, Network, SLOT, SLOT_NUMBER_MAX, SlotInfo, ValidatorSet,
-};
+use larkspur_wire::ValidatorSet;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use super::session::{ChainApi, Session, must_join};
 use super::{confirmations, decisions, jwt, notices};
-use crate::gateway::Gateway;
 use crate::json::{Decimal, Hex, SlotJson, ValidatorSetJson};
 use crate::listener::Party;
 use crate::listener::http::{Caller, Problem, parse_json};
-use crate::runtime::{InputSender, system_time};
-use crate::state::{NodeState, Snapshot};
+use crate::runtime::system_time;
+use crate::state::Snapshot;
 
-/// How many slots are kept to compare later input with: somewhat more than an hour's.
-const SLOTS_KEPT: usize = 320;
-/// How far ahead a slot may start. One wrong start time would otherwise block all later slots.
-const NOTICE_MAX: Duration = Duration::from_secs(60);
 /// The longest request body. It has room for an hour of slots, and for a dozen sets of fifty
 /// thousand validators.
 const BODY_BYTES_MAX: usize = 64 << 20;
@@ -43,29 +34,10 @@ const BODY_BYTES_MAX: usize = 64 << 20;
 /// The party whose connections have shown the JWT secret.
 const CONSENSUS_CLIENT: Party = Party::Key([0; 32]);
 
-/// What the routes of the chain interface need of their node.
-pub(crate) struct ChainApi {
-    pub network: Network,
-    pub me: Identity,
-    pub jwt_secret: [u8; 32],
-    pub state: NodeState,
-    pub send_input: InputSender,
-    pub gateway: Option<Arc<Gateway>>,
-}
-
-/// One life of the node, as its consensus client knows it.
-pub(super) struct Session {
-    pub api: ChainApi,
-    life: Hex<16>,
-    /// What the chain has said, which is `None` until the join. The lock also keeps inputs in order
-    /// on their way to the machine.
-    told: Mutex<Option<Announcements>>,
-}
-
 /// The routes for a consensus client.
 pub(crate) fn routes(api: ChainApi) -> Router {
     let notices = notices::routes(api.state.clone());
-    let session = Arc::new(Session { api, life: Hex(rand::random()), told: Mutex::default() });
+    let session = Arc::new(Session::new(api));
     Router::new()
         .route("/chain/v1/status", get(status))
         .route("/chain/v1/join", post(join))
@@ -93,13 +65,12 @@ async fn authenticate(
 }
 
 async fn status(State(session): State<Arc<Session>>) -> Json<Value> {
-    let told = session.told.lock().unwrap_or_else(PoisonError::into_inner);
-    let latest = told.as_ref().and_then(Announcements::latest).map(|info| Decimal(info.slot));
+    let latest = session.latest_since_join();
     let outlook = session.api.state.read(|snapshot| snapshot.outlook);
     Json(json!({
         "life": session.life,
-        "joined": told.is_some(),
-        "latest_slot": latest,
+        "joined": latest.is_some(),
+        "latest_slot": latest.flatten().map(Decimal),
         "abstaining": outlook.and_then(|it| it.abstention).map(Abstention::name),
         "grounds": session.api.state.read(Snapshot::grounds),
     }))
@@ -137,183 +108,4 @@ async fn announce(State(session): State<Arc<Session>>, body: Bytes) -> Result<St
 fn checked(sets: Vec<ValidatorSetJson>) -> Result<Vec<Arc<ValidatorSet>>, Problem> {
     let sets = sets.into_iter().map(|json| ValidatorSet::try_from(json).map(Arc::new));
     sets.collect::<Result<_, _>>().map_err(Problem::bad_request)
-}
-
-fn must_join(why: &str) -> Problem {
-    Problem::new(StatusCode::PRECONDITION_FAILED, format!("{why}; read /chain/v1/status and join"))
-}
-
-impl Session {
-    /// Takes all of `sets` and `slots`, or nothing.
-    fn tell(
-        &self,
-        sets: Vec<Arc<ValidatorSet>>,
-        slots: Vec<SlotJson>,
-        joining: bool,
-    ) -> Result<StatusCode, Problem> {
-        let mut told = self.told.lock().unwrap_or_else(PoisonError::into_inner);
-        if told.is_none() && !joining {
-            return Err(must_join("the node has not joined since it started"));
-        }
-        let before = told.clone().unwrap_or_else(|| Announcements::new(self.api.me));
-        let before = before.with_sets(&sets).map_err(refuse)?;
-        let slots = slots.into_iter().map(|text| self.complete(text, &before.registry));
-        let slots = slots.collect::<Result<_, _>>()?;
-        let (after, new) = before.with(slots).map_err(refuse)?;
-        // A set goes first, since it cannot be added once a slot that it covers has been.
-        let named = sets.into_iter().map(Input::Validators).try_for_each(&*self.api.send_input);
-        let delivered = match told.replace(after) {
-            None => (self.api.send_input)(Input::Joined(new)),
-            Some(_) => new.into_iter().map(Input::Slot).try_for_each(&*self.api.send_input),
-        };
-        named
-            .and(delivered)
-            .map_err(|stopped| Problem::new(StatusCode::SERVICE_UNAVAILABLE, stopped))?;
-        Ok(StatusCode::NO_CONTENT)
-    }
-
-    /// Completes the slot of a decision, and checks it and its `previous` against the announcements.
-    pub fn decided_slot(
-        &self,
-        text: SlotJson,
-        previous: Option<u64>,
-    ) -> Result<Arc<SlotInfo>, Problem> {
-        let told = self.told.lock().unwrap_or_else(PoisonError::into_inner).clone();
-        let told = told.filter(|told| told.registry.set_of(text.slot()).is_some());
-        let told = told.ok_or_else(|| must_join("the node has no validator set for that slot"))?;
-        let info = self.complete(text, &told.registry)?;
-        let before = told.slots.range(..info.slot).next_back().map(|(&slot, _)| slot);
-        if let Some(skipped) = before.filter(|_| before > previous) {
-            return Err(refuse(Conflict::Skipped(skipped)));
-        }
-        told.with(vec![info.clone()]).map_err(refuse)?;
-        Ok(info)
-    }
-
-    /// Whether the chain has named the validators of `slot`, and the node still remembers them.
-    pub fn has_set_of(&self, slot: u64) -> bool {
-        let told = self.told.lock().unwrap_or_else(PoisonError::into_inner);
-        told.as_ref().is_some_and(|told| told.registry.set_of(slot).is_some())
-    }
-
-    /// Whether the chain has announced `slot`, and the node still remembers it. That is so as soon as
-    /// the announcement is answered, when it may still be on its way to the machine and the snapshot.
-    pub fn is_announced(&self, slot: u64) -> bool {
-        let told = self.told.lock().unwrap_or_else(PoisonError::into_inner);
-        told.as_ref().is_some_and(|told| told.slots.contains_key(&slot))
-    }
-
-    /// Gives a slot its validator set, and checks what can be checked of one slot alone.
-    fn complete(&self, text: SlotJson, registry: &Registry) -> Result<Arc<SlotInfo>, Problem> {
-        let set = registry.set_of(text.slot()).ok_or(Conflict::NoSet(text.slot()));
-        let (info, network) = (text.with(set.map_err(refuse)?.clone()), &self.api.network);
-        let fault = if info.slot > SLOT_NUMBER_MAX {
-            "its number does not fit the 32 bits that datagrams have for it"
-        } else if info.start > system_time() + NOTICE_MAX {
-            "it starts more than a minute from now"
-        } else if info.committee.len() > network.committee as usize {
-            "its committee is larger than the network's"
-        } else if !info.committee.iter().all(|&member| info.validators.contains(member)) {
-            "its committee has a member that is not in its validator set"
-        } else {
-            return Ok(Arc::new(info));
-        };
-        Err(Problem::bad_request(format!("slot {}: {fault}", info.slot)))
-    }
-}
-
-fn refuse(conflict: Conflict) -> Problem {
-    tracing::warn!(%conflict, "the chain's input was refused");
-    Problem::new(StatusCode::CONFLICT, conflict)
-}
-
-/// How input contradicts what the chain said before.
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-enum Conflict {
-    #[error("slot {0} has been announced with other values")]
-    Differs(u64),
-    #[error("slot {1} does not start at least 12 s after slot {0}")]
-    TooClose(u64, u64),
-    #[error("slot {0} has no validator set; post one to /chain/v1/validators first")]
-    NoSet(u64),
-    #[error("`previous` skips slot {0}, which has been announced")]
-    Skipped(u64),
-    #[error(transparent)]
-    Validators(#[from] Contradiction),
-}
-
-/// The slots and validator sets that the chain has named since the process started.
-#[derive(Clone, Debug)]
-struct Announcements {
-    slots: BTreeMap<u64, Arc<SlotInfo>>,
-    registry: Registry,
-}
-
-impl Announcements {
-    fn new(me: Identity) -> Self {
-        Self { slots: BTreeMap::new(), registry: Registry::new(me) }
-    }
-
-    fn with_sets(mut self, sets: &[Arc<ValidatorSet>]) -> Result<Self, Conflict> {
-        sets.iter().try_for_each(|set| self.registry.add_set(set))?;
-        Ok(self)
-    }
-
-    fn latest(&self) -> Option<&Arc<SlotInfo>> {
-        self.slots.values().next_back()
-    }
-
-    /// Adds `slots`, in any order, and tells which of them are new. To repeat a slot is harmless.
-    ///
-    /// Slots stay a slot's length apart, which is what lets custody measure time by counting them.
-    fn with(mut self, slots: Vec<Arc<SlotInfo>>) -> Result<(Self, Vec<Arc<SlotInfo>>), Conflict> {
-        let mut new = Vec::new();
-        for info in slots {
-            match self.slots.get(&info.slot) {
-                Some(known) if *known == info => continue,
-                Some(_) => return Err(Conflict::Differs(info.slot)),
-                None => {}
-            }
-            let before = self.slots.range(..info.slot).next_back().map(|(_, it)| (it, &info));
-            let after = self.slots.range(info.slot..).next().map(|(_, it)| (&info, it));
-            let mut neighbours = before.into_iter().chain(after);
-            if let Some((first, second)) = neighbours.find(|(a, b)| b.start < a.start + SLOT) {
-                return Err(Conflict::TooClose(first.slot, second.slot));
-            }
-            self.slots.insert(info.slot, info.clone());
-            self.registry.add_slot(&info)?;
-            new.push(info);
-        }
-        while self.slots.len() > SLOTS_KEPT {
-            self.slots.pop_first();
-        }
-        Ok((self, new))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use larkspur_wire::Time;
-
-    use super::*;
-    use crate::testing;
-
-    fn slot(slot: u64, randomness: u8) -> Arc<SlotInfo> {
-        let info = testing::slot(slot, Time(0) + SLOT * slot as u32);
-        Arc::new(SlotInfo { randomness: [randomness; 32], ..info })
-    }
-
-    #[test]
-    fn a_slot_may_be_repeated_skipped_or_late_but_never_changed_or_squeezed_in() {
-        let (told, _) = Announcements::new(testing::BUILDER.identity())
-            .with(vec![slot(1, 0), slot(3, 0)])
-            .unwrap();
-        let new = |slots| told.clone().with(slots).map(|(_, new)| new);
-        assert_eq!(new(vec![slot(3, 0), slot(4, 0)]), Ok(vec![slot(4, 0)]));
-        assert_eq!(new(vec![slot(4, 0), slot(3, 9)]), Err(Conflict::Differs(3)));
-        assert_eq!(new(vec![slot(2, 0), slot(0, 0)]), Ok(vec![slot(2, 0), slot(0, 0)]));
-        let at = |start| Arc::new(SlotInfo { start, ..SlotInfo::clone(&slot(2, 0)) });
-        assert_eq!(new(vec![at(slot(1, 0).start)]), Err(Conflict::TooClose(1, 2)));
-        assert_eq!(new(vec![at(slot(3, 0).start)]), Err(Conflict::TooClose(2, 3)));
-    }
 }

@@ -11,7 +11,7 @@ use axum::{Json, Router};
 use larkspur_protocol::Input;
 use serde_json::{Value, json};
 
-use super::chain::Session;
+use super::session::Session;
 use crate::confirmation::Confirmation;
 use crate::json::{Decimal, Hex};
 use crate::listener::http::Problem;

@@ -14,7 +14,7 @@ use larkspur_wire::{Certificate, Decision, HeaderId, Signature, Validator};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::chain::Session;
+use super::session::Session;
 use crate::json::{Decimal, Hex, SlotJson};
 use crate::listener::http::{Problem, parse_json};
 

@@ -20,6 +20,7 @@ pub mod jwt;
 mod notices;
 pub(crate) mod page;
 pub(crate) mod public;
+pub(crate) mod session;
 
 pub use self::client::{Client, ClientError};
 pub use self::public::About;

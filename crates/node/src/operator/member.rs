@@ -18,16 +18,17 @@ use super::chain_feed::ChainFeed;
 use super::checkup::Watch;
 use super::config::{Config, Link};
 use super::frontend::{Frontend, Job, Server};
+use super::resume::resume_confirmation;
 use super::versions::PeerVersions;
 use super::{access, capacity, duties, location, log, outlook, peers};
 use crate::bundle::OfferServer;
 use crate::discovery::{Discovery, Service, Sockets};
+use crate::disk_watch;
 use crate::error::{InvalidSetting, RunError};
 use crate::metrics::{Meter, Metrics};
 use crate::nat::Locator;
 use crate::runtime::{Handle, InputSender, KeyAgreement, Runtime, Udp, sender_count};
 use crate::state::NodeState;
-use crate::{confirmation, disk_watch};
 
 /// Runs a node until SIGINT or SIGTERM. `feed` is needed to follow `chain.dev`.
 pub fn run_node(config: &Config, feed: Option<&dyn ChainFeed>) -> Result<(), RunError> {
@@ -225,7 +226,7 @@ impl<'a> Member<'a> {
         match job {
             Job::Node(_) => {
                 let (me, when) = (validator, config.confirm.into());
-                tokio::spawn(confirmation::resume(me, when, state.clone(), send_input.clone()));
+                tokio::spawn(resume_confirmation(me, when, state.clone(), send_input.clone()));
                 tokio::spawn(location::follow(locator, state.clone(), send_input.clone()));
                 tokio::spawn(duties::pass_on_decisions(state, send_input))
             }

@@ -21,6 +21,7 @@ mod log;
 mod member;
 mod outlook;
 mod peers;
+mod resume;
 mod versions;
 
 pub use self::archive::begin_ledger;

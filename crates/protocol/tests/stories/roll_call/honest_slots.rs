@@ -1,6 +1,6 @@
 //! With an honest builder a member says "available", whatever some of its peers do or leave undone.
 
-use larkspur_protocol::{Machine, Op};
+use larkspur_protocol::Op;
 use larkspur_wire::{Ground, Header, Message, Reason};
 
 use super::stage::{NODES, Peer, STEP, Stage, announce_late, silent_majority};

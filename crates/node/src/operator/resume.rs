@@ -1,0 +1,72 @@
+//! Taking up a confirmation that a restart has interrupted.
+
+use larkspur_protocol::{Confirm, Input};
+use larkspur_wire::{Ground, Validator};
+
+use crate::runtime::InputSender;
+use crate::state::NodeState;
+
+/// Starts again the confirmation that this node may have been busy with when it last stopped.
+/// Otherwise a node that was fooled and then restarted would never raise the alarm.
+pub(super) async fn resume_confirmation(
+    me: Validator,
+    when: Confirm,
+    state: NodeState,
+    send_input: InputSender,
+) {
+    let first_of_this_run = state.wait_for(|snapshot| snapshot.first_slot_after_join).await;
+    let interrupted = state.read(|snapshot| {
+        let (&slot, verdict) = snapshot.verdicts.range(..first_of_this_run).next_back()?;
+        let is_member = snapshot.slots.get(&slot)?.committee.contains(&me);
+        let was_due = match when {
+            Confirm::Never => false,
+            Confirm::AsNeeded => is_member && verdict.ground() == Some(Ground::Silence),
+            Confirm::Always => verdict.is_available(),
+        };
+        (was_due && !snapshot.confirmations.contains_key(&slot)).then_some(slot)
+    });
+    if let Some(slot) = interrupted {
+        _ = send_input(Input::Confirm { slot });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Arc, mpsc};
+
+    use larkspur_wire::{HeaderId, Heard, Reason, SlotInfo, SyncedVerdict, Time, Verdict};
+
+    use super::*;
+    use crate::runtime::Observer;
+    use crate::testing;
+
+    const HEADER: HeaderId = HeaderId([7; 32]);
+    const MEMBER: Validator = Validator(1);
+
+    /// Whether `me` starts to confirm slot 5 after a restart, if it had passed that on `ground`.
+    #[expect(clippy::disallowed_methods, reason = "this stands in for the verdict log")]
+    async fn resumes(me: Validator, when: Confirm, ground: Ground, is_held: bool) -> bool {
+        let (mut state, reason) = (NodeState::new(), Reason::Available(ground));
+        let (header, missing, heard) = (Some(HEADER), Vec::new(), Heard::default());
+        let verdict = Verdict { slot: 5, header, reason, missing, heard };
+        state.restore_verdicts(Ok(vec![SyncedVerdict::after_sync(verdict)]));
+        state.restore_confirmations(Ok(is_held.then_some((5, HEADER)).into_iter().collect()));
+        let info = SlotInfo { committee: vec![MEMBER], ..testing::slot(5, Time(0)) };
+        state.input(Time(0), &Input::Joined(vec![Arc::new(info)]));
+
+        let (sender, sent) = mpsc::channel();
+        let send_input = move |input| sender.send(input).map_err(|_| unreachable!());
+        resume_confirmation(me, when, state, Arc::new(send_input)).await;
+        matches!(sent.try_recv(), Ok(Input::Confirm { slot: 5 }))
+    }
+
+    #[tokio::test]
+    async fn a_restart_does_not_spare_a_member_the_check_of_its_silence() {
+        assert!(resumes(MEMBER, Confirm::AsNeeded, Ground::Silence, false).await);
+        assert!(!resumes(MEMBER, Confirm::AsNeeded, Ground::Silence, true).await);
+        assert!(!resumes(MEMBER, Confirm::AsNeeded, Ground::Counted, false).await);
+        assert!(!resumes(MEMBER, Confirm::Never, Ground::Silence, false).await);
+        assert!(!resumes(Validator(2), Confirm::AsNeeded, Ground::Silence, false).await);
+        assert!(resumes(Validator(2), Confirm::Always, Ground::Counted, false).await);
+    }
+}
