@@ -1,11 +1,12 @@
 //! The `[chain]` table: how the chain and its clients let the nodes down.
 
 use serde::{Deserialize, Serialize};
+use smart_default::SmartDefault;
 
 use super::SlotSet;
 
 /// The faults of the chain. By default it has none, and a devnet's can only lag.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, SmartDefault, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Chain {
     /// Slots that are never announced.
@@ -13,6 +14,7 @@ pub struct Chain {
     /// Slots that are announced only together with the next slot that is not in this set.
     pub stalled: SlotSet,
     /// The share of the honest nodes and builders whose clients lag and drop announcements.
+    #[default(1.0)]
     pub share: f64,
     /// Each announcement reaches each of those up to this much late, so more than a slot's length
     /// changes their order. A client that joins a restarted node is as far behind.
@@ -25,11 +27,5 @@ impl Chain {
     /// Whether every announcement reaches everybody on time.
     pub fn is_reliable(&self) -> bool {
         *self == Self { share: self.share, ..Self::default() }
-    }
-}
-
-impl Default for Chain {
-    fn default() -> Self {
-        Self { skipped: SlotSet::NONE, stalled: SlotSet::NONE, share: 1.0, lag_ms: 0, dropped: 0.0 }
     }
 }

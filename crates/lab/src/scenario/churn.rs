@@ -1,16 +1,19 @@
 //! The `[churn]` table: validators that leave, and newcomers that take their places.
 
 use serde::{Deserialize, Serialize};
+use smart_default::SmartDefault;
 
 /// How the validator set changes. By default it does not.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, SmartDefault, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Churn {
     /// The share of the validators that is replaced in each epoch after the first.
     pub share: f64,
     /// The slots in an epoch.
+    #[default(1)]
     pub epoch_slots: u64,
     /// Who may be drawn to leave.
+    #[default(Leavers::Any)]
     pub leavers: Leavers,
 }
 
@@ -29,11 +32,5 @@ impl Churn {
     pub fn changes(self, slots: u64) -> impl Iterator<Item = u64> {
         let end = if self.share > 0.0 { slots } else { 0 };
         (self.epoch_slots..end).step_by(self.epoch_slots as usize)
-    }
-}
-
-impl Default for Churn {
-    fn default() -> Self {
-        Self { share: 0.0, epoch_slots: 1, leavers: Leavers::Any }
     }
 }

@@ -6,6 +6,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use smart_default::SmartDefault;
 use strum::IntoEnumIterator;
 
 /// A string that is not what its key wants.
@@ -39,9 +40,10 @@ macro_rules! written_as_string {
 written_as_string!(SlotSet, Span, Region, Placement, Latency);
 
 /// Some slots: `""`, `"all"` or like `"0-3,7"`.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, SmartDefault)]
 pub struct SlotSet {
-    /// `None` for all of them.
+    /// `None` for all of them. By default the set is empty.
+    #[default(Some(Vec::new()))]
     ranges: Option<Vec<RangeInclusive<u64>>>,
 }
 
@@ -101,7 +103,7 @@ impl fmt::Display for SlotSet {
 }
 
 /// A length of time, written in `ms`, `s` or `m`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Span(pub Duration);
 
 impl Span {
