@@ -7,7 +7,7 @@
 //! | describe | [`scenario`], [`world`] | read what is to happen, and where |
 //! | | [`population`], [`rng`] | work out who is who, from the seed |
 //! | run | [`participants`], [`adversary`] | make everybody's machine, honest or not |
-//! | | [`link`], [`audit`], [`reader_task`] | model a link, question a custodian, send a reader |
+//! | | [`link`], `probes` | model a link; audit custodians, and send readers |
 //! | | [`sim`], [`devnet`] | drive all of those, in virtual time or as real processes |
 //! | record | [`records`] | keeps what was seen to happen |
 //! | judge | [`check`] | holds the records against the promises |
@@ -17,14 +17,13 @@
 //! find the adversary that makes a slot slowest.
 
 pub mod adversary;
-pub mod audit;
 pub mod breakdown;
 pub mod check;
 pub mod devnet;
 pub mod link;
 pub mod participants;
 pub mod population;
-pub mod reader_task;
+mod probes;
 pub mod records;
 pub mod report;
 pub mod rng;
@@ -33,4 +32,5 @@ pub mod search;
 mod sharing;
 pub mod sim;
 pub mod swarm;
+mod timer_queue;
 pub mod world;

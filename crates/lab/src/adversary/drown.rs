@@ -131,11 +131,3 @@ pub fn time_to_send(len: usize, mbit: f64) -> Duration {
 pub fn roster(participants: &Participants, slot: u64) -> Roster {
     participants.population().roster(slot, &drowned(participants, slot))
 }
-
-/// The nodes that must serve their lines of `slot` in an audit that takes the span `audit`. A node
-/// that was drowned in that slot is excused.
-pub fn audited(participants: &Participants, slot: u64, audit: Range<Duration>) -> Vec<u32> {
-    let (population, drowned) = (participants.population(), drowned(participants, slot));
-    let spared = (0..population.nodes()).filter(|node| drowned.binary_search(node).is_err());
-    spared.filter(|&node| population.is_audited(node, slot, audit.clone())).collect()
-}

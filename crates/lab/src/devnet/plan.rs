@@ -10,19 +10,19 @@
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use larkspur_protocol::NodeSettings;
 use larkspur_store::{Folder, Lock, RealFolder};
 use larkspur_wire::{Contact, Cursor, PublicKey, Time, Validator, put_contact};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::clock::Clock;
 use super::{DevnetError, Result, at};
 use crate::participants::{Directory, Participants, real_keys};
 use crate::population::Population;
+use crate::records::read_json;
 use crate::scenario::Scenario;
 use crate::world::World;
 
@@ -132,7 +132,7 @@ impl Data {
     }
 
     pub(super) fn plan(&self) -> Result<Plan> {
-        read_json(&self.0.join(PLAN))
+        Ok(read_json(&self.0.join(PLAN))?)
     }
 
     pub(super) fn directory(&self) -> Result<Directory> {
@@ -149,7 +149,7 @@ impl Data {
     }
 
     pub(super) fn clock(&self) -> Result<Clock> {
-        read_json(&self.0.join(CLOCK)).map(|saved: SavedClock| saved.clock)
+        Ok(read_json::<SavedClock>(&self.0.join(CLOCK))?.clock)
     }
 
     /// The clock of the run that started at `boot`, if the disks here are that run's.
@@ -169,10 +169,6 @@ impl Data {
 fn is_disk(name: &str) -> bool {
     let number = name.strip_prefix(DISK_PREFIX).and_then(|rest| rest.split('.').next());
     number.is_some_and(|number| number.parse::<u32>().is_ok())
-}
-
-pub(super) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    serde_json::from_slice(&fs::read(path).map_err(at(path))?).map_err(at(path))
 }
 
 fn boot_id() -> String {

@@ -147,7 +147,7 @@ impl<'a> Shaper<'a> {
             socket,
             side_ports: BTreeMap::new(),
             clock,
-            skew_us: participants.population().clock_offset_ns(who) / 1000,
+            skew_us: participants.population().clock_offset_us(who),
             cities,
             paths: if matches!(who, Who::Reader(_)) { 2 } else { 1 },
             tap: Rc::new(tap.into()),

@@ -180,12 +180,12 @@ impl Population {
         }
     }
 
-    /// What the clock of `who` shows minus the true time, in nanoseconds. Only nodes' clocks are
+    /// What the clock of `who` shows minus the true time, in microseconds. Only nodes' clocks are
     /// off.
-    pub fn clock_offset_ns(&self, who: Who) -> i64 {
+    pub fn clock_offset_us(&self, who: Who) -> i64 {
         let Who::Node(node) = who else { return 0 };
         let either_way = 2.0 * self.rng("clock", node.into()).unit() - 1.0;
-        (either_way * self.scenario.links.clock_skew_ms * 1e3) as i64 * 1000
+        (either_way * self.scenario.links.clock_skew_ms * 1e3) as i64
     }
 
     /// The malicious group that `node` belongs to, if any.

@@ -53,7 +53,7 @@ fn a_pause_unsettles_the_slots_around_it_and_no_others() {
 fn a_crash_after_the_deadline_cuts_short_only_nodes_whose_own_deadline_is_later_still() {
     let population = population("links.clock_skew_ms = 500\n[[fault]]\nshare = 1.0\nat = '4200ms'");
     for node in 0..population.nodes() {
-        let is_that_slow = population.clock_offset_ns(Who::Node(node)) <= -200_000_000;
+        let is_that_slow = population.clock_offset_us(Who::Node(node)) <= -200_000;
         assert!(population.is_steady(node, 0));
         assert_eq!(population.is_cut_short(node, 0), is_that_slow);
     }

@@ -2,11 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::evidence::{CellSet, Cells, Digest, GridTags};
 use super::roster::Roster;
+use crate::population::slot_start;
 
 /// Something that happened, filed under the slot that it is about.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -23,6 +25,11 @@ pub struct Entry {
 }
 
 impl Entry {
+    /// The entry about `slot` for something that happened at the lab time `now`.
+    pub fn at(now: Duration, slot: u64, by: Actor, fact: Fact) -> Self {
+        Self { slot, by, at_us: now.saturating_sub(slot_start(slot)).as_micros() as i64, fact }
+    }
+
     /// Appends this entry to `text`, as one line of JSON.
     pub(super) fn write_line(&self, text: &mut Vec<u8>) {
         serde_json::to_writer(&mut *text, self).expect("an entry's maps all have string keys");

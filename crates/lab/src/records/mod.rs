@@ -43,8 +43,8 @@ pub use journal::Journal;
 pub use recorder::Recorder;
 pub use roster::{NodeStatus, Roster};
 pub use run::Run;
-pub(crate) use setup::write_json;
 pub use setup::{Host, Mode, Setup};
+pub(crate) use setup::{read_json, write_json};
 pub use truth::position;
 
 /// The length of a slot, in microseconds.

@@ -21,6 +21,8 @@ use super::evidence::{Cells, Tag, checksum};
 use super::meter::Meter;
 use super::truth::position;
 use super::{Actor, Committed, DEADLINE_US, Entry, Fact, Ground, Phase, SLOT_US, Sampled, Verdict};
+use crate::participants::Participants;
+use crate::population::Who;
 
 /// When in a slot the sums first become entries: soon, because a killed process loses them, but
 /// safely after the deadline, because writing them takes time.
@@ -36,6 +38,7 @@ pub struct Recorder {
     by: Actor,
     network: Network,
     genesis: Time,
+    /// How far the machine's own clock is ahead of the true one.
     clock_offset_us: i64,
     /// An honest node's key. Nobody else's samples and cells are of interest.
     honest: Option<PublicKey>,
@@ -64,26 +67,26 @@ struct Notes {
 }
 
 impl Recorder {
-    /// Records `by`, in a run whose slot 0 starts at `genesis` on the true clock. The machine's own
-    /// clock is `clock_offset_us` ahead of that.
-    pub fn new(by: Actor, network: Network, genesis: Time, clock_offset_us: i64) -> Self {
+    /// Records `who`. Of an honest node it also keeps the evidence that the checks demand.
+    pub fn new(participants: &Participants, who: Who) -> Self {
+        let (population, chain) = (participants.population(), participants.chain());
+        let is_honest = who.node().is_some_and(|node| population.is_honest(node));
         Self {
-            by,
-            network,
-            genesis,
-            clock_offset_us,
-            honest: None,
+            by: match who {
+                Who::Node(node) => Actor::Node(node),
+                Who::Builder(_) => Actor::Builder,
+                Who::Reader(reader) => Actor::Reader(reader),
+            },
+            network: chain.network,
+            genesis: chain.genesis,
+            clock_offset_us: population.clock_offset_us(who),
+            honest: participants.identity(who).filter(|_| is_honest).map(|me| me.key),
             metered_slot: 0,
             flush_us: FIRST_FLUSH_US,
             meter: Meter::default(),
             notes: BTreeMap::new(),
             entries: Vec::new(),
         }
-    }
-
-    /// Also keeps the evidence that the checks demand of an honest node, whose key this is.
-    pub fn honest(self, key: PublicKey) -> Self {
-        Self { honest: Some(key), ..self }
     }
 
     /// Takes note that the machine's own clock has been stepped.
@@ -139,6 +142,11 @@ impl Recorder {
     pub fn note(&mut self, now: Time, slot: u64, fact: Fact) {
         let at_us = self.own_us(now, slot).saturating_sub(self.clock_offset_us);
         self.entries.push(Entry { slot, by: self.by, at_us, fact });
+    }
+
+    /// Adds entries that others have made about this machine.
+    pub fn extend(&mut self, entries: Vec<Entry>) {
+        self.entries.extend(entries);
     }
 
     /// Turns all sums into entries. Call it when the machine stops, however it does.
@@ -248,11 +256,8 @@ impl Recorder {
             };
             self.note(now, slot, Fact::Sampled(sampled));
         }
-        self.note(
-            now,
-            slot,
-            Fact::Writing { verdict, own_us: self.own_us(now, slot), ground, excuse },
-        );
+        let own_us = self.own_us(now, slot);
+        self.note(now, slot, Fact::Writing { verdict, own_us, ground, excuse });
     }
 
     fn event(&mut self, now: Time, &Event { slot, ref kind }: &Event) {

@@ -87,7 +87,7 @@ pub(crate) fn write_json(path: &Path, value: &impl Serialize) -> Result<(), Reco
     fs::write(&draft, text).and_then(|()| fs::rename(&draft, path)).map_err(RecordsError::at(path))
 }
 
-pub(super) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, RecordsError> {
+pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, RecordsError> {
     let text = fs::read(path).map_err(RecordsError::at(path))?;
     serde_json::from_slice(&text).map_err(RecordsError::damaged(path))
 }

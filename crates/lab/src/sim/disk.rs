@@ -13,8 +13,8 @@ use larkspur_store::{FakeFolder, Fault, Pool, Store, VerdictLog};
 use larkspur_wire::Verdict;
 
 use super::costs;
-use super::timer_queue::NEVER;
 use crate::rng::SeededRng;
+use crate::timer_queue::NEVER;
 
 /// Allowances, not measured, for reaching the disk's thread and for copying at 1 GB/s.
 const REQUEST: Duration = Duration::from_micros(50);

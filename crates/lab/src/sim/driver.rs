@@ -14,15 +14,15 @@ use larkspur_wire::{HEADERS_BYTES, HeaderId};
 use super::engine::Engine;
 use super::host::{Host, HostEvent, Probes};
 use crate::adversary::{self, Flood, JunkSource};
-use crate::audit::AUDIT_SPAN;
 use crate::population::{SLOT, Strike, Who, slot_at, slot_start};
-use crate::reader_task::{REBUILD_AGE_MAX, ReadPurpose, ReaderTask};
+use crate::probes::{AuditRound, REBUILD_AGE_MAX, ReadPurpose, ReaderTask};
 use crate::records::{Actor, Entry, Fact, Traffic};
 use crate::scenario::{FaultKind, OLD_DISK_AGE};
 
 /// Rebuilds begin this far apart, since each holds a few copies of a blob.
 const REBUILD_GAP: Duration = Duration::from_secs(1);
 
+#[derive(Default)]
 pub(super) struct Driver {
     /// How many slots the run has. `None` until a run without an end is stopped.
     slots: Option<u64>,
@@ -37,14 +37,7 @@ pub(super) struct Driver {
 
 impl Driver {
     pub(super) fn new(slots: u64) -> Self {
-        let slots = (slots > 0).then_some(slots);
-        Self {
-            slots,
-            owed: BTreeSet::new(),
-            vouches: BTreeMap::new(),
-            readers: 0,
-            entries: Vec::new(),
-        }
+        Self { slots: (slots > 0).then_some(slots), ..Self::default() }
     }
 
     /// How many slots the run has, once that is known.
@@ -101,16 +94,10 @@ impl Driver {
 
     fn run_slot(&mut self, engine: &mut Engine, slot: u64) {
         let population = engine.shared.population().clone();
-        self.note(
-            slot,
-            Duration::ZERO,
-            Fact::Roster(adversary::roster(&engine.shared.participants, slot)),
-        );
-        engine.schedule(
-            Who::Builder(population.builder_of(slot)),
-            slot_start(slot),
-            HostEvent::Blob(slot),
-        );
+        let roster = Fact::Roster(adversary::roster(&engine.shared.participants, slot));
+        self.entries.push(Entry::at(slot_start(slot), slot, Actor::Lab, roster));
+        let builder = Who::Builder(population.builder_of(slot));
+        engine.schedule(builder, slot_start(slot), HostEvent::Blob(slot));
         for read in population.reads(slot) {
             self.send_reader(engine, read.into());
         }
@@ -132,11 +119,9 @@ impl Driver {
             for &target in &flood.targets {
                 engine.schedule(target, flood.during.start, HostEvent::Flood(flood.clone()));
             }
-            let junk = JunkSource::new(
-                &engine.shared.participants,
-                &flood,
-                engine.shared.population().rng("junk", 0),
-            );
+            let participants = &engine.shared.participants;
+            let rng = participants.population().rng("junk", 0);
+            let junk = JunkSource::new(participants, &flood, rng);
             let size = (junk.usual_len() + HEADERS_BYTES) as u64;
             let lasts = flood.during.end - flood.during.start;
             for &(node, mbit) in &flood.attackers {
@@ -151,19 +136,14 @@ impl Driver {
     fn audit(&mut self, engine: &mut Engine, period: &Range<Duration>) {
         let population = engine.shared.population().clone();
         let begun = (0..=slot_at(period.start)).filter(|&slot| self.has_slot(slot));
-        let audits = begun.flat_map(|slot| population.audit_ages(slot).map(move |age| (slot, age)));
-        let due = audits.filter(|&(slot, age)| period.contains(&(slot_start(slot) + age)));
-        for (slot, age) in due.collect::<BTreeSet<_>>() {
-            let (at, info) =
-                (slot_start(slot) + age, engine.shared.participants.chain().slot(slot));
-            let custodians =
-                adversary::audited(&engine.shared.participants, slot, at..at + AUDIT_SPAN);
-            for &node in &custodians {
-                engine.schedule(Who::Node(node), at, HostEvent::Audit(info.clone(), age));
+        let rounds = begun.flat_map(|slot| AuditRound::all(&population, slot));
+        for round in rounds.filter(|it| period.contains(&it.at())).collect::<BTreeSet<_>>() {
+            let (custodians, entry) = round.custodians(&engine.shared.participants);
+            for node in custodians {
+                engine.schedule(Who::Node(node), round.at(), HostEvent::Audit(round, node));
             }
-            self.note(slot, age, Fact::AuditDue { age_ms: age.as_millis() as u64, custodians });
-            let purpose = ReadPurpose::Rebuild { header: None, age: Some(age) };
-            self.send_reader(engine, ReaderTask { at, slot, purpose });
+            self.entries.push(entry);
+            self.send_reader(engine, round.rebuild());
         }
     }
 
@@ -189,10 +169,6 @@ impl Driver {
         engine.admit(self.readers, Host::reader(&engine.shared, self.readers, task));
         self.readers = self.readers.wrapping_add(1);
     }
-
-    fn note(&mut self, slot: u64, age: Duration, fact: Fact) {
-        self.entries.push(Entry { slot, by: Actor::Lab, at_us: age.as_micros() as i64, fact });
-    }
 }
 
 fn announce(engine: &mut Engine, slot: u64) {
@@ -208,11 +184,8 @@ fn strike(engine: &mut Engine, period: &Range<Duration>) {
     let population = engine.shared.population().clone();
     for strike in population.strikes(period.start + OLD_DISK_AGE..period.end + OLD_DISK_AGE) {
         if strike.fault.kind == FaultKind::OldDisk {
-            engine.schedule(
-                Who::Node(strike.node),
-                strike.at - OLD_DISK_AGE,
-                HostEvent::Snapshot(strike.draw),
-            );
+            let copied_at = strike.at - OLD_DISK_AGE;
+            engine.schedule(Who::Node(strike.node), copied_at, HostEvent::Snapshot(strike.draw));
         }
     }
     // A link is told a period ahead, so that a stall also holds what is in its queues by then.

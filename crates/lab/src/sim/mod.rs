@@ -22,7 +22,6 @@ mod keys;
 mod packet;
 mod rack;
 mod router;
-mod timer_queue;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::ControlFlow;

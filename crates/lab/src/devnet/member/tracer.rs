@@ -22,7 +22,7 @@ use crate::devnet::shaper::Tap;
 use crate::devnet::{Result, doing};
 use crate::participants::Participants;
 use crate::population::{Population, Who};
-use crate::records::{Actor, Journal, Recorder};
+use crate::records::{Journal, Recorder};
 use crate::scenario::Behaviour;
 
 /// The journal in which a host's builders say what they committed to.
@@ -53,31 +53,19 @@ impl Tracer {
         tap: Rc<RefCell<Tap>>,
         local_faults: LocalFaults,
     ) -> Result<Self> {
-        let (population, network) =
-            (participants.population().clone(), participants.chain().network);
-        let skew_us = population.clock_offset_ns(who) / 1000;
-        let (actor, honest) = match who {
-            Who::Node(node) => (Actor::Node(node), population.is_honest(node).then_some(node)),
-            _ => (Actor::Builder, None),
-        };
-        let mut recorder = Recorder::new(actor, network, clock.genesis(), skew_us);
-        if let Some(me) = honest.and(participants.identity(who)) {
-            recorder = recorder.honest(me.key);
-        }
+        let population = participants.population().clone();
         let told_to_end = Arc::default();
         signal_hook::flag::register(SIGTERM, Arc::clone(&told_to_end))
             .map_err(doing("catching signals"))?;
-        let journal = Journal::open(&plan.out, &who.to_string().replace(' ', "-"))?;
-        let chain = ChainClient(plan.chain);
         Ok(Self {
+            honest: who.node().filter(|&node| population.is_honest(node)),
+            skew_us: population.clock_offset_us(who),
             population,
-            honest,
-            recorder,
-            journal,
+            recorder: Recorder::new(participants, who),
+            journal: Journal::open(&plan.out, &who.to_string().replace(' ', "-"))?,
             out: plan.out.clone(),
-            chain,
+            chain: ChainClient(plan.chain),
             clock,
-            skew_us,
             tap,
             local_faults,
             told_to_end,

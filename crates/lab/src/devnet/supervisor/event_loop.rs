@@ -20,14 +20,14 @@ use super::scoreboard::Scoreboard;
 use super::usage::Meter;
 use super::{LOOK_EVERY, News, Rank, floods_here};
 use crate::adversary::{self, Flood};
-use crate::audit::AUDIT_SPAN;
 use crate::devnet::clock::Clock;
 use crate::devnet::member::{Decision, Notice};
 use crate::devnet::{Options, Progress, Result, doing};
 use crate::participants::Participants;
 use crate::population::{DEADLINE, Population, SLOT, Who, slot_start};
-use crate::reader_task::{REBUILD_AGE_MAX, ReadPurpose, ReaderTask};
+use crate::probes::{AuditRound, REBUILD_AGE_MAX, ReadPurpose, ReaderTask};
 use crate::records::{Actor, Entry, Fact, Host, Journal};
+use crate::timer_queue::NEVER;
 
 /// The name of the supervisor's own journal. Journals are collected in order of name, and what a
 /// disk showed must come after what its node did.
@@ -47,7 +47,7 @@ enum Task {
     Open(u64),
     Start(u64),
     Close(u64),
-    Audit { slot: u64, age: Duration },
+    Audit(AuditRound),
 }
 
 pub(super) struct EventLoop {
@@ -128,10 +128,9 @@ impl EventLoop {
             self.do_chores(now, tell)?;
             self.probes.act(now)?;
             self.look_around(now, tell);
-            let next_chore = self.tasks.first().map(|task| task.0);
-            let due = [next_chore, self.faults.next_due(), self.probes.next_due()];
-            let wait = due.into_iter().flatten().map(|due| self.clock.until(due));
-            if let Ok(news) = news.recv_timeout(wait.fold(LOOK_EVERY, Duration::min)) {
+            let next_chore = self.tasks.first().map_or(NEVER, |task| task.0);
+            let due = next_chore.min(self.faults.next_at()).min(self.probes.next_at());
+            if let Ok(news) = news.recv_timeout(self.clock.until(due).min(LOOK_EVERY)) {
                 self.hear(news, tell)?;
             }
         }
@@ -156,7 +155,7 @@ impl EventLoop {
     }
 
     fn is_over(&self) -> bool {
-        let is_idle = self.tasks.is_empty() && self.probes.last_due().is_none();
+        let is_idle = self.tasks.is_empty() && !self.probes.is_waiting();
         is_idle
             && !self.probes.is_running()
             && self.end().is_some_and(|end| end <= self.clock.now())
@@ -204,7 +203,7 @@ impl EventLoop {
 
     fn hear(&mut self, news: News, tell: &mut dyn FnMut(Progress)) -> Result<()> {
         match news {
-            News::Entry(entry) => self.note([*entry])?,
+            News::Entries(entries) => self.note(entries)?,
             News::Progress(progress) => tell(progress),
             News::Notice(Notice::Ready(who)) => {
                 if self.fleet.note_ready(who) {
@@ -238,7 +237,7 @@ impl EventLoop {
                 Task::Open(slot) => self.open(slot, due),
                 Task::Start(_) => self.board.iter().for_each(|board| tell(board.so_far())),
                 Task::Close(slot) => self.close_slot(slot, tell)?,
-                Task::Audit { slot, age } => self.audit(slot, age)?,
+                Task::Audit(round) => self.audit(round)?,
             }
         }
         Ok(())
@@ -272,9 +271,7 @@ impl EventLoop {
             (start + CLOSES_AFTER, Task::Close(slot)),
             (due + SLOT, Task::Open(slot + 1)),
         ]);
-        self.tasks.extend(
-            population.audit_ages(slot).map(|age| (start + age, Task::Audit { slot, age })),
-        );
+        self.tasks.extend(AuditRound::all(&population, slot).map(|it| (it.at(), Task::Audit(it))));
         // The turn moves on with each slot, or few reads would never reach the last hosts.
         let (index, hosts) = (u64::from(self.host.index), u64::from(self.host.count));
         for (turn, read) in (slot * hosts / 7..).zip(population.reads(slot)) {
@@ -293,28 +290,19 @@ impl EventLoop {
             self.rebuild(slot, None);
         }
         let roster = Fact::Roster(adversary::roster(&self.participants, slot));
-        self.note([Entry {
-            slot,
-            by: Actor::Lab,
-            at_us: CLOSES_AFTER.as_micros() as i64,
-            fact: roster,
-        }])
+        self.note([Entry::at(slot_start(slot) + CLOSES_AFTER, slot, Actor::Lab, roster)])
     }
 
-    fn audit(&mut self, slot: u64, age: Duration) -> Result<()> {
-        let at = slot_start(slot) + age;
-        let custodians = adversary::audited(&self.participants, slot, at..at + AUDIT_SPAN);
-        if at >= self.joined {
-            let own: Vec<u32> =
-                custodians.iter().copied().filter(|&it| self.fleet.has(it)).collect();
-            self.probes.send_auditors(slot, age, &own);
+    fn audit(&mut self, round: AuditRound) -> Result<()> {
+        let (mut custodians, entry) = round.custodians(&self.participants);
+        if round.at() >= self.joined {
+            custodians.retain(|&node| self.fleet.has(node));
+            self.probes.send_auditors(round, &custodians);
             if self.host.index == 0 {
-                let purpose = ReadPurpose::Rebuild { header: None, age: Some(age) };
-                self.probes.send_reader(ReaderTask { at, slot, purpose });
+                self.probes.send_reader(round.rebuild());
             }
         }
-        let fact = Fact::AuditDue { age_ms: age.as_millis() as u64, custodians };
-        self.note([Entry { slot, by: Actor::Lab, at_us: age.as_micros() as i64, fact }])
+        self.note([entry])
     }
 
     /// Has a dishonest builder's blob rebuilt, which an honest node has called available or confirmed.
@@ -330,11 +318,8 @@ impl EventLoop {
         let at =
             faults_passed.unwrap_or_default().clamp(start + CLOSES_AFTER, start + REBUILD_AGE_MAX);
         if self.joined <= start + REBUILD_AGE_MAX {
-            self.probes.send_reader(ReaderTask {
-                at,
-                slot,
-                purpose: ReadPurpose::Rebuild { header, age: None },
-            });
+            let purpose = ReadPurpose::Rebuild { header, age: None };
+            self.probes.send_reader(ReaderTask { at, slot, purpose });
         }
     }
 

@@ -10,9 +10,10 @@ use larkspur_store::{RealFolder, VerdictLog};
 
 use super::fleet::Fleet;
 use crate::devnet::{Result, at};
-use crate::population::{DEADLINE, Population, SLOT, Strike, slot_start};
+use crate::population::{DEADLINE, Population, SLOT, Strike};
 use crate::records::{Actor, Entry, Fact, Place};
 use crate::scenario::{FaultKind, OLD_DISK_AGE};
+use crate::timer_queue::TimerQueue;
 
 enum Step {
     /// Copy the node's disk, for an `old-disk` fault that is to come.
@@ -24,9 +25,7 @@ enum Step {
 /// The strikes on one host's nodes, step by step.
 #[derive(Default)]
 pub(super) struct Faults {
-    /// The steps to take, by time and then in the order of planning.
-    steps: BTreeMap<(Duration, u64), (Step, Strike)>,
-    planned_count: u64,
+    steps: TimerQueue<(Step, Strike)>,
     planned_until: Duration,
     /// Strikes that wait for a vote.
     armed: Vec<Strike>,
@@ -36,8 +35,8 @@ pub(super) struct Faults {
 
 impl Faults {
     /// When the next step is due.
-    pub(super) fn next_due(&self) -> Option<Duration> {
-        self.steps.first_key_value().map(|(key, _)| key.0)
+    pub(super) fn next_at(&self) -> Duration {
+        self.steps.next_at()
     }
 
     /// Takes every step that is due, and gives what the disks of struck nodes showed.
@@ -49,8 +48,7 @@ impl Faults {
     ) -> Result<Vec<Entry>> {
         self.plan(population, fleet, now);
         let mut entries = Vec::new();
-        while let Some(first) = self.steps.first_entry().filter(|first| first.key().0 <= now) {
-            let ((due, _), (step, strike)) = first.remove_entry();
+        while let Some((due, (step, strike))) = self.steps.pop_due(now) {
             let (node, kind) = (strike.node, strike.fault.kind);
             match step {
                 Step::CopyDisk => self.copy_disk(fleet, &strike, due)?,
@@ -112,21 +110,16 @@ impl Faults {
         let may_begin = [strike.at].into_iter().chain(last_slot.filter(|&at| at > strike.at));
         for due in may_begin.filter_map(|at| at.checked_sub(OLD_DISK_AGE)) {
             if strike.fault.kind == FaultKind::OldDisk && due >= now {
-                self.add(due, Step::CopyDisk, strike.clone());
+                self.steps.add(due, (Step::CopyDisk, strike.clone()));
             }
         }
     }
 
     fn schedule(&mut self, strike: Strike, began: Duration) {
-        self.add(began, Step::Begin, strike.clone());
+        self.steps.add(began, (Step::Begin, strike.clone()));
         if let Some(ends) = strike.ends(began) {
-            self.add(ends, Step::End, strike);
+            self.steps.add(ends, (Step::End, strike));
         }
-    }
-
-    fn add(&mut self, due: Duration, step: Step, strike: Strike) {
-        self.planned_count += 1;
-        self.steps.insert((due, self.planned_count), (step, strike));
     }
 
     fn copy_disk(&mut self, fleet: &Fleet, strike: &Strike, due: Duration) -> Result<()> {
@@ -154,11 +147,9 @@ impl Faults {
 pub(super) fn verdicts_on_disk(fleet: &Fleet, node: u32, now: Duration) -> Vec<Entry> {
     let folder = RealFolder::open(fleet.data().disk(node)).ok();
     let verdicts = folder.and_then(|folder| VerdictLog::inspect(&folder).ok()).unwrap_or_default();
-    let shown = |verdict: &larkspur_wire::Verdict| Entry {
-        slot: verdict.slot,
-        by: Actor::Node(node),
-        at_us: now.saturating_sub(slot_start(verdict.slot)).as_micros() as i64,
-        fact: Fact::Shown { verdict: verdict.into(), place: Place::Disk },
+    let shown = |verdict: &larkspur_wire::Verdict| {
+        let fact = Fact::Shown { verdict: verdict.into(), place: Place::Disk };
+        Entry::at(now, verdict.slot, Actor::Node(node), fact)
     };
     verdicts.iter().map(shown).collect()
 }

@@ -39,11 +39,11 @@ pub use self::gateway::{GatewayAddress, UNSHAPED_MBIT};
 use super::clock::Clock;
 use super::hosts::Layout;
 use super::member::Notice;
-use super::plan::{Data, Plan, read_json};
+use super::plan::{Data, Plan};
 use super::{DevnetError, Hosts, Options, Progress, Result, at, doing};
 use crate::participants::{Directory, Participants, real_keys};
 use crate::population::{Population, slot_start};
-use crate::records::{Entry, History, Host, Mode, write_json};
+use crate::records::{Entry, History, Host, Mode, read_json, write_json};
 
 /// How often a supervisor with nothing to do looks for signals and dead members.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -53,7 +53,7 @@ const NEWS_MAX: usize = 1 << 14;
 /// What other threads tell the supervisor.
 enum News {
     Notice(Notice),
-    Entry(Box<Entry>),
+    Entries(Vec<Entry>),
     Progress(Progress),
 }
 

@@ -13,7 +13,7 @@ use crate::participants::Participants;
 use crate::population::Who;
 use crate::rng::SeededRng;
 use crate::sim::packet::Packet;
-use crate::sim::timer_queue::NEVER;
+use crate::timer_queue::NEVER;
 
 /// The floods that are aimed at one host.
 #[derive(Default)]

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use larkspur_node::runtime::SOCKET_BUFFER_BYTES;
 
-use crate::sim::timer_queue::NEVER;
+use crate::timer_queue::NEVER;
 
 /// The room that Linux grants, where `net.core.rmem_max` is as the documents ask.
 pub(super) const GRANTED_BYTES: usize = 2 * SOCKET_BUFFER_BYTES;

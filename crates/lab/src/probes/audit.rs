@@ -1,9 +1,9 @@
 //! The audit of one custodian, which asks it as a reader for all that it should keep.
 //!
-//! An [`Audit`] does no I/O, so that the simulator and the devnet share it. It fetches the manifest
-//! from the custodian itself, then every pair of cells of its rows and columns, and counts a pair
-//! as served only if its proof holds. It asks in small rounds, and asks again for what goes
-//! unanswered or is declined, so neither loss nor other askers can fail an honest custodian.
+//! An [`Audit`] fetches the manifest from the custodian itself, then every pair of cells of its rows
+//! and columns, and counts a pair as served only if its proof holds. It asks in small rounds, and
+//! asks again for what goes unanswered or is declined, so neither loss nor other askers can fail
+//! an honest custodian.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -16,9 +16,6 @@ use larkspur_wire::{
 
 use crate::records::{Audited, Tag, evidence, position};
 
-/// A custodian is audited only if the scenario leaves it up for this long, which is how long a
-/// busy one may need to serve 2 MB.
-pub const AUDIT_SPAN: Duration = Duration::from_secs(5);
 /// Pairs of cells asked for at a time: 50 ms of a usual uplink.
 const ROUND_PAIRS: usize = 128;
 /// Pairs of a round that may be left for a later one.
