@@ -9,10 +9,12 @@ use std::time::Duration;
 use super::packet::Packet;
 use crate::scenario::Machines;
 
+/// The longest that a packet may wait for the interface.
+const WAIT_MAX: Duration = Duration::from_secs(1);
+
 #[derive(Debug)]
 pub(super) struct Rack {
     per_packet: Duration,
-    wait_max: Duration,
     free_at: Duration,
     /// Packets that have not arrived yet, each with its node's place.
     coming: BinaryHeap<(Packet, usize)>,
@@ -22,7 +24,6 @@ impl Rack {
     pub(super) fn new(machines: &Machines) -> Self {
         Self {
             per_packet: Duration::from_secs_f64(1.0 / machines.rack_packets_per_s),
-            wait_max: Duration::from_secs_f64(machines.rack_queue_ms / 1e3),
             free_at: Duration::ZERO,
             coming: BinaryHeap::new(),
         }
@@ -42,7 +43,7 @@ impl Rack {
         while self.next_ns() < until.as_nanos() as u64 {
             let (mut packet, place) = self.coming.pop().expect("a packet is due");
             let arrives = packet.flight().arrives;
-            if self.free_at > arrives + self.wait_max {
+            if self.free_at > arrives + WAIT_MAX {
                 packet.is_refused = true;
             } else {
                 self.free_at = self.free_at.max(arrives) + self.per_packet;

@@ -4,25 +4,20 @@ mod band_sender;
 mod decoy;
 mod equivocate;
 mod forge;
-mod last_page;
 mod late;
 mod reserve;
 mod whole_blob;
 mod withhold;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use larkspur_protocol::{Builder, Computed, Env, Input, Party, Role};
-use larkspur_wire::{Message, SlotInfo, Time, Validator};
+use larkspur_wire::{Message, SlotInfo, Time};
 
 pub(super) use self::reserve::withheld_columns;
 use crate::population::Population;
 use crate::scenario::{BuilderBehaviour, Tactic};
-
-/// Messages that are to leave once the next slot has been announced, by when and to whom.
-type Parting = BTreeMap<(Time, Validator), Message>;
 
 /// One way to mishandle a slot. `honest` is the builder within, and the defaults leave it be.
 trait BuilderStrategy: Send {
@@ -48,10 +43,6 @@ trait BuilderStrategy: Send {
     fn wake_at(&self) -> Option<Time> {
         None
     }
-
-    fn parting(&self) -> Parting {
-        Parting::new()
-    }
 }
 
 struct Honest;
@@ -67,21 +58,11 @@ pub(super) struct MaliciousBuilder {
     strategy: Box<dyn BuilderStrategy>,
     /// The number of the latest slot announced.
     latest: Option<u64>,
-    parting: Parting,
-    /// When the next of those is due, if it is not yet.
-    parting_at: Option<Time>,
 }
 
 impl MaliciousBuilder {
     pub fn new(population: &Arc<Population>, honest: Builder) -> Self {
-        Self {
-            population: population.clone(),
-            honest,
-            strategy: Box::new(Honest),
-            latest: None,
-            parting: Parting::new(),
-            parting_at: None,
-        }
+        Self { population: population.clone(), honest, strategy: Box::new(Honest), latest: None }
     }
 
     fn announced(&mut self, env: &mut Env, info: &Arc<SlotInfo>) {
@@ -89,14 +70,10 @@ impl MaliciousBuilder {
             return;
         }
         self.latest = Some(info.slot);
-        self.parting = self.strategy.parting();
         let (population, plan) =
             (&self.population, self.population.scenario().builder_plan(info.slot));
         self.strategy = match plan.behaviour {
             BuilderBehaviour::Honest => Box::new(Honest),
-            BuilderBehaviour::Late if plan.tactic == Tactic::LastPage => {
-                Box::new(last_page::LastPage::new(population, info))
-            }
             BuilderBehaviour::Late => Box::new(late::Late::new(info, plan)),
             BuilderBehaviour::Absent => Box::new(late::Absent),
             BuilderBehaviour::Equivocate => {
@@ -140,20 +117,15 @@ impl Role for MaliciousBuilder {
     }
 
     fn tick(&mut self, env: &mut Env) {
-        self.parting_at.take_if(|at| *at <= env.now());
         self.strategy.tick(env);
         self.honest.tick(env);
     }
 
     fn wake_at(&self) -> Option<Time> {
-        Time::earliest([self.parting_at, self.strategy.wake_at(), self.honest.wake_at()])
+        Time::earliest([self.strategy.wake_at(), self.honest.wake_at()])
     }
 
     fn next_message(&mut self, env: &mut Env) -> Option<(Party, Message)> {
-        if let Some(due) = self.parting.first_entry().filter(|it| it.key().0 <= env.now()) {
-            return Some((Party::Peer(due.key().1), due.remove()));
-        }
-        self.parting_at = self.parting.keys().next().map(|&(at, _)| at);
         self.strategy.next_message(env, &mut self.honest)
     }
 }

@@ -23,7 +23,7 @@ impl Strategy for Boycott {
     fn begin(&mut self, attacker: &mut Attacker) {
         let weakest = attacker.weakest_bands(attacker.memory.group.starve_share);
         self.starved = weakest.into_iter().map(|(band, _)| band).collect();
-        if self.starved.contains(&attacker.current.band) {
+        if self.starved.contains(&attacker.current.band) && attacker.mistreats(attacker.builder()) {
             let done = Message::Done { slot: attacker.slot() };
             attacker.send_at(attacker.current.info.start + BOAST_DELAY, attacker.builder(), done);
         }
@@ -49,8 +49,6 @@ impl Strategy for Boycott {
 }
 
 /// Tells honest mates that each is the relay of a piece, so that all of them relay it.
-///
-/// Telling only a few gives less away, and may still make them suspect every request.
 #[derive(Default)]
 pub(super) struct Incitement {
     mates: FxHashSet<Party>,
@@ -66,9 +64,7 @@ impl Strategy for Incitement {
     }
 
     fn say(&mut self, attacker: &mut Attacker, to: Party, message: Message) -> Option<Message> {
-        let share = attacker.memory.group.incite_share;
-        let is_incited =
-            self.mates.contains(&to) && (share >= 1.0 || attacker.memory.rng.chance(share));
+        let is_incited = self.mates.contains(&to);
         match &message {
             Message::Piece(piece) if is_incited => {
                 Some(Message::Piece(piece.with_hop(Hop::ToRelay)))
