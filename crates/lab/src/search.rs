@@ -40,6 +40,7 @@ const CHOICES: &[&[&str]] = &[
     &["forges_ms = [0, 0]", "forges_ms = [2000, 2380]", "forges_ms = [2300, 2680]"],
     &["feeds = 'never'", "feeds = 'nothing'", "feeds = 'half'", "feeds = 'late'"],
     &["hoards_ms = 0", "hoards_ms = 950"],
+    &["baits = false", "baits = true"],
     &["drips_ms = [0, 0]", "drips_ms = [1000, 2250]", "drips_ms = [1000, 2450]"],
     &["drip_gap_ms = 50", "drip_gap_ms = 90", "drip_gap_ms = 250"],
     &["focus_share = 0.04", "focus_share = 0.25", "focus_share = 1.0"],
