@@ -60,7 +60,7 @@ Under an overload that lasts, *all* of a hog's puts become urgent, and its gatew
 75a6891, 15 minutes): 138 of about 740 puts from three modest keys got 503 after the full 64 s. It is worst with several gateways, because each takes on four blobs and
 gets only a part of each. The builder then also fills blobs with payloads whose clients have given up.
 
-`gateway/overload_tests.rs` joins the real admission to the real queue. The figures are *simulated*: three seeds of 100 slots, three gateways, and blobs of 128 KiB. Three modest
+`gateway/retrieval/histories/overload.rs` joins the real admission to the real queue. The figures are *simulated*: three seeds of 100 slots, three gateways, and blobs of 128 KiB. Three modest
 keys want 18% of a blob (3,138 puts) beside a hog that wants 200%. The crowd is a separate run, of 64 equal keys at 150%. A put *lapses* if its 503 comes only after 64 s.
 
 | Order within a gateway | Modest: lapsed, p99 | Hog: lapsed | Crowd: lapsed, bytes confirmed |

@@ -13,8 +13,6 @@
 mod admission;
 mod commitment;
 pub(crate) mod offer;
-#[cfg(test)]
-mod overload_tests;
 mod proof;
 mod put;
 mod quota;

@@ -30,6 +30,7 @@ pub const NETWORK: Network = Network {
 };
 
 pub struct Chain {
+    network: Network,
     genesis: Instant,
     pub bug: Option<Bug>,
     truth: Mutex<Truth>,
@@ -52,8 +53,12 @@ pub struct Truth {
 
 impl Chain {
     pub fn new(bug: Option<Bug>) -> Arc<Self> {
+        Self::of(NETWORK, bug)
+    }
+
+    pub fn of(network: Network, bug: Option<Bug>) -> Arc<Self> {
         let (slots, decisions, custody, published) = Default::default();
-        let (queue, are_custodians_down, spoils_blobs) = (Queue::new(NETWORK.side), false, false);
+        let (queue, are_custodians_down, spoils_blobs) = (Queue::new(network.side), false, false);
         let truth = Truth {
             slots,
             decisions,
@@ -63,7 +68,7 @@ impl Chain {
             published,
             queue,
         };
-        Arc::new(Self { genesis: Instant::now(), bug, truth: Mutex::new(truth) })
+        Arc::new(Self { network, genesis: Instant::now(), bug, truth: Mutex::new(truth) })
     }
 
     pub fn now(&self) -> Time {
@@ -81,6 +86,24 @@ impl Chain {
         truth.slots.push(Arc::new(testing::slot(slot, self.now() + NOTICE)));
     }
 
+    /// Hands the builder an offer that is made at the time `offered`.
+    pub fn queue(
+        &self,
+        payload: &Payload,
+        sender: Sender,
+        is_urgent: bool,
+        offered: Instant,
+    ) -> Answer {
+        let queue = &mut self.truth().queue;
+        if queue.push(payload.clone(), sender, offered.into_std()).is_err() {
+            return Answer::Full;
+        }
+        if is_urgent {
+            queue.make_urgent(sender.gateway, payload.digest);
+        }
+        Answer::Queued
+    }
+
     /// What the builder has waiting, which it then forgets.
     pub fn take_offers(&self) -> Vec<Payload> {
         self.truth().queue.take(Instant::now().into_std())
@@ -91,7 +114,7 @@ impl Chain {
         let mut truth = self.truth();
         let info = truth.slots.last().unwrap().clone();
         let accepted = payloads.map(|payloads| {
-            let (context, mut bytes) = (info.context(&NETWORK), Vec::new());
+            let (context, mut bytes) = (info.context(&self.network), Vec::new());
             pack(&payloads, &mut bytes);
             for payload in payloads.iter().filter(|it| Digest::of(&it.bytes) == it.digest) {
                 *truth.published.entry(payload.digest).or_default() += 1;
@@ -137,13 +160,12 @@ impl Custodians for Chain {
 impl Builders for Chain {
     async fn offer(&self, _: &SlotInfo, client: u64, payload: &Payload, _: bool) -> Answer {
         sleep(Duration::from_millis(20)).await;
-        let mut offered = Instant::now().into_std();
+        let mut offered = Instant::now();
         if self.bug == Some(Bug::OffersOutliveTheirWatch) {
             offered += Duration::from_secs(60);
         }
         let sender = Sender { gateway: Party::Key([0; 32]), client };
-        let queued = self.truth().queue.push(payload.clone(), sender, offered);
-        queued.map_or(Answer::Full, |()| Answer::Queued)
+        self.queue(payload, sender, false, offered)
     }
 
     fn are_out_of_reach(&self) -> bool {

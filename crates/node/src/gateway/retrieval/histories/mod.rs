@@ -11,6 +11,7 @@
 mod chain;
 mod disk;
 mod history;
+mod overload;
 mod process;
 mod stories;
 

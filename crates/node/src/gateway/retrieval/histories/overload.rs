@@ -1,0 +1,200 @@
+//! Real gateways and a builder's real queue under loads that last, in virtual time, on a chain that
+//! accepts every blob.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use larkspur_grid::Side;
+use larkspur_protocol::Input;
+use larkspur_wire::{DEADLINE, NOTICE, Network, SLOT, SlotInfo};
+use object_store::memory::InMemory;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use super::chain::{Chain, NETWORK};
+use super::process::tell;
+use crate::bundle::{Payload, Sender};
+use crate::gateway::offer::{Answer, Builders};
+use crate::gateway::retrieval::archive::Archive;
+use crate::gateway::retrieval::ledger::Ledger;
+use crate::gateway::{Client, Gateway, PutRefusal};
+use crate::listener::Party;
+use crate::runtime::Observer;
+use crate::state::NodeState;
+
+const BLOB: usize = 128 << 10;
+const SLOTS: u32 = 100;
+const PATIENCE: Duration = Duration::from_secs(64);
+
+/// Clients that together offer a steady `share` of the blobs, each put at a random gateway.
+#[derive(Clone, Copy)]
+struct Load {
+    clients: u8,
+    share: f64,
+    lengths: (usize, usize),
+}
+
+const MODEST: Load = Load { clients: 3, share: 0.18, lengths: (1 << 10, 4 << 10) };
+const HOG: Load = Load { clients: 1, share: 2.0, lengths: (1 << 10, BLOB / 4) };
+const WHALE: Load = Load { clients: 1, share: 0.25, lengths: (BLOB, BLOB) };
+const CROWD: Load = Load { clients: 64, share: 1.5, lengths: (1 << 10, 4 << 10) };
+
+/// What became of the puts of one load.
+#[derive(Clone, Debug, Default)]
+struct Outcome {
+    /// For each confirmed put, how long it was until the chain accepted its blob.
+    waits: Vec<Duration>,
+    refused_at_once: usize,
+    lapsed: usize,
+}
+
+impl Outcome {
+    fn p99(&self) -> Duration {
+        let mut waits = self.waits.clone();
+        waits.sort();
+        waits[(waits.len() * 99).div_ceil(100) - 1]
+    }
+}
+
+/// One gateway's connection to the builder, which knows it by this key.
+struct OfferPort(Arc<Chain>, Party);
+
+#[async_trait]
+impl Builders for OfferPort {
+    async fn offer(&self, _: &SlotInfo, client: u64, payload: &Payload, is_urgent: bool) -> Answer {
+        self.0.queue(payload, Sender { gateway: self.1, client }, is_urgent, Instant::now())
+    }
+
+    fn are_out_of_reach(&self) -> bool {
+        false
+    }
+}
+
+fn gateway(chain: &Arc<Chain>, network: Network, number: u8) -> Gateway {
+    let archive = Archive::new(Arc::new(InMemory::new()), network);
+    let ledger = Ledger::new(archive, NodeState::new(), chain.clone(), SLOTS.into());
+    ledger.state.clone().input(chain.now(), &Input::Joined(Vec::new()));
+    let (port, world) = (OfferPort(chain.clone(), Party::Key([number; 32])), chain.clone());
+    let clock = Arc::new(move || world.now());
+    Gateway::new(network, ledger, Arc::new(port), clock, false, PATIENCE)
+}
+
+struct Bench {
+    chain: Arc<Chain>,
+    gateways: Vec<Gateway>,
+    outcomes: Mutex<Vec<Outcome>>,
+}
+
+impl Bench {
+    async fn put(self: Arc<Self>, load: usize, gateway: u8, client: Client, payload: Payload) {
+        let began = self.chain.now();
+        let ended = self.gateways[usize::from(gateway)].put(&client, &payload).await;
+        let outcome = &mut self.outcomes.lock().unwrap()[load];
+        match ended {
+            Ok(place) => {
+                let (_, decided_at) = self.chain.truth().decisions[place.slot as usize];
+                outcome.waits.push(decided_at.since(began));
+            }
+            Err(PutRefusal::Overloaded) => outcome.refused_at_once += 1,
+            Err(_) => outcome.lapsed += 1,
+        }
+    }
+
+    async fn send(self: Arc<Self>, number: usize, load: Load) {
+        let (mut rng, (least, most)) = (StdRng::seed_from_u64(number as u64), load.lengths);
+        loop {
+            let length = least as f64 * (most as f64 / least as f64).powf(rng.random());
+            let mut bytes = vec![0; self.gateways[0].payload_bytes_max().min(length as usize)];
+            rng.fill(&mut bytes[..32]);
+            let name = rng.random_range(0..load.clients).to_string();
+            let client = Client { party: Party::Key([number as u8; 32]), name, quota: None };
+            let gateway = rng.random_range(0..self.gateways.len() as u8);
+            tokio::spawn(self.clone().put(number, gateway, client, Payload::new(bytes.into())));
+            sleep(SLOT.mul_f64(length / (load.share * BLOB as f64))).await;
+        }
+    }
+
+    /// Announces a slot, accepts its blob at the deadline, and says how many bytes of payloads it has.
+    async fn play_slot(&self) -> usize {
+        self.chain.announce(0);
+        let announcement = Input::Slot(self.chain.truth().slots.last().unwrap().clone());
+        for gateway in &self.gateways {
+            gateway.ledger.state.clone().input(self.chain.now(), &announcement);
+        }
+        sleep(NOTICE).await;
+        let blob = self.chain.take_offers();
+        let bytes = blob.iter().map(|it| it.bytes.len()).sum();
+        sleep(DEADLINE).await;
+        self.chain.decide(Some(blob));
+        let (decision, _) = self.chain.truth().decisions.last().unwrap().clone();
+        for gateway in &self.gateways {
+            assert!(tell(gateway, &decision).await);
+        }
+        bytes
+    }
+}
+
+/// Returns the outcome of each load, and the median fill of a blob.
+async fn run<const N: usize>(gateways: u8, loads: [Load; N]) -> ([Outcome; N], f64) {
+    let network = Network { side: Side::new(2 * Side::MIN.get()).unwrap(), ..NETWORK };
+    assert_eq!(network.side.capacity_bytes(), BLOB);
+    let chain = Chain::of(network, None);
+    let gateways = (0..gateways).map(|number| gateway(&chain, network, number)).collect();
+    let bench = Arc::new(Bench { chain, gateways, outcomes: vec![Outcome::default(); N].into() });
+    // Dropping the set ends these tasks.
+    let mut tasks = JoinSet::new();
+    for gateway in &bench.gateways {
+        tasks.spawn(gateway.keeper.clone().run());
+    }
+    for (number, load) in loads.into_iter().enumerate() {
+        tasks.spawn(bench.clone().send(number, load));
+    }
+    sleep(SLOT - NOTICE).await;
+    let mut fills = Vec::new();
+    for _ in 0..SLOTS {
+        fills.push(bench.play_slot().await);
+    }
+    fills.sort();
+    let outcomes = bench.outcomes.lock().unwrap().clone();
+    (outcomes.try_into().unwrap(), fills[fills.len() / 2] as f64 / BLOB as f64)
+}
+
+#[tokio::test(start_paused = true)]
+async fn busy_clients_do_not_crowd_out_the_modest_ones_of_their_gateways() {
+    for (gateways, hogs, slots_max) in [(1, 1, 1), (1, 4, 1), (3, 1, 2)] {
+        let ([modest, _], fill) = run(gateways, [MODEST, Load { clients: hogs, ..HOG }]).await;
+        assert_eq!((modest.refused_at_once, modest.lapsed), (0, 0));
+        assert!(modest.p99() <= slots_max * SLOT + DEADLINE, "{:?}", modest.p99());
+        assert!(fill >= 0.95);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn whole_blobs_pass_a_hog_and_cost_modest_clients_one_slot() {
+    let ([modest, _, whale], _) = run(1, [MODEST, HOG, WHALE]).await;
+    for served in [modest, whale] {
+        assert_eq!((served.refused_at_once, served.lapsed), (0, 0));
+        assert!(served.p99() <= 2 * SLOT + DEADLINE, "{:?}", served.p99());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_the_blobs_cannot_hold_is_refused_at_once() {
+    for gateways in [1, 3] {
+        let ([crowd], fill) = run(gateways, [CROWD]).await;
+        assert!(crowd.refused_at_once > 0 && fill >= 0.95);
+        assert_eq!(crowd.lapsed, 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn below_the_capacity_every_put_is_in_the_next_blob() {
+    for gateways in [1, 3] {
+        let ([crowd], _) = run(gateways, [Load { share: 0.9, ..CROWD }]).await;
+        assert_eq!((crowd.refused_at_once, crowd.lapsed), (0, 0));
+        assert!(crowd.p99() <= SLOT + DEADLINE);
+    }
+}
