@@ -140,10 +140,10 @@ impl Metrics {
             votes: new.counter("votes_total", "Votes handed to the chain."),
             damaged: new.counter("custody_damaged_total", "Files found damaged or missing."),
             blob_bytes: new.counter("published_bytes_total", "The blobs that were published."),
-            sent_bytes: Purpose::ALL.map(|(_, name)| sent.with_label_values(&[name])),
+            sent_bytes: Purpose::ALL.map(|it| sent.with_label_values(&[it.name()])),
             received_bytes: new.counter("received_bytes_total", "Received, with headers."),
             overruns: new.counter("socket_overruns_total", "Times that the socket overflowed."),
-            dropped: Dropped::ALL.map(|(_, name)| dropped.with_label_values(&[name])),
+            dropped: Dropped::ALL.map(|it| dropped.with_label_values(&[it.name()])),
             registry: new.0,
         }
     }
@@ -267,7 +267,7 @@ impl Observer for Meter {
     }
 
     fn rest(&mut self, _: Time, counters: &Counters) {
-        for ((cause, _), counter) in Dropped::ALL.into_iter().zip(&self.0.dropped) {
+        for (cause, counter) in Dropped::ALL.into_iter().zip(&self.0.dropped) {
             counter.inc_by(counters.get(cause) - counter.get());
         }
     }

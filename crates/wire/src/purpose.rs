@@ -1,7 +1,22 @@
 //! What a datagram is for, as records and metrics count it.
 
+use strum::{EnumCount, VariantArray};
+
 /// What a datagram is for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    strum::EnumCount,
+    strum::IntoStaticStr,
+    strum::VariantArray,
+)]
+#[strum(serialize_all = "snake_case")]
 pub enum Purpose {
     /// The proof of an address. A driver sends these from a port that no peer ever sends to, so
     /// that a NAT which lets only replies in does not let them in either.
@@ -29,18 +44,11 @@ pub enum Purpose {
 }
 
 impl Purpose {
-    /// Every purpose, with its name in records and metrics.
-    pub const ALL: [(Purpose, &str); 11] = [
-        (Self::Hello, "hello"),
-        (Self::Greeting, "greeting"),
-        (Self::Manifest, "manifest"),
-        (Self::Seed, "seed"),
-        (Self::Distribute, "distribute"),
-        (Self::Relay, "relay"),
-        (Self::Repair, "repair"),
-        (Self::Sample, "sample"),
-        (Self::RollCall, "roll_call"),
-        (Self::Custody, "custody"),
-        (Self::Read, "read"),
-    ];
+    /// Every purpose.
+    pub const ALL: [Self; Self::COUNT] = *Self::VARIANTS.first_chunk().unwrap();
+
+    /// Its name in records and metrics.
+    pub fn name(self) -> &'static str {
+        self.into()
+    }
 }

@@ -43,10 +43,13 @@ impl Meter {
 
     pub(super) fn read(&mut self, counters: &Counters) {
         if *counters != self.counters {
-            for (cause, name) in Dropped::ALL {
+            for cause in Dropped::ALL {
                 let count = counters.get(cause);
                 // A count that has gone down belongs to a machine that was restarted.
-                self.dropped(name, count.checked_sub(self.counters.get(cause)).unwrap_or(count));
+                self.dropped(
+                    cause.name(),
+                    count.checked_sub(self.counters.get(cause)).unwrap_or(count),
+                );
             }
             self.counters = *counters;
         }
@@ -56,7 +59,7 @@ impl Meter {
     pub(super) fn take(&mut self) -> Option<Traffic> {
         let Self { up, packets, kinds, down, drops, .. } =
             std::mem::replace(self, Self { counters: self.counters, ..Self::default() });
-        let up = Purpose::ALL.map(|(purpose, name)| (name, up[purpose as usize]));
+        let up = Purpose::ALL.map(|purpose| (purpose.name(), up[purpose as usize]));
         let owned = |(name, amount): (&str, u64)| (amount > 0).then(|| (name.to_owned(), amount));
         let [before_deadline, after_deadline] =
             kinds.map(|it| it.into_iter().map(|(kind, sent)| (kind.to_owned(), sent)).collect());

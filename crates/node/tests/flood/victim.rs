@@ -101,7 +101,7 @@ fn process() {
     runtime.run(&mut node, &mut transport, &mut ()).unwrap();
 
     let dropped = |cause| node.counters().get(cause);
-    println!("dropped {:?}", Dropped::ALL.map(|(cause, name)| (name, dropped(cause))));
+    println!("dropped {:?}", Dropped::ALL.map(|cause| (cause.name(), dropped(cause))));
     for cause in [Dropped::Malformed, Dropped::Unauthenticated, Dropped::Replayed] {
         assert!(dropped(cause) > 10_000, "the flood had few that were {cause:?}");
     }

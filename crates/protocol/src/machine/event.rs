@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use larkspur_grid::{Grid, Position};
 use larkspur_wire::{Header, HeaderId, Heard};
+use strum::{EnumCount, VariantArray};
 
 /// A milestone in one slot.
 #[derive(Debug)]
@@ -91,7 +92,20 @@ impl std::fmt::Debug for Publication {
 }
 
 /// Why a datagram or a request was dropped.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    strum::EnumCount,
+    strum::IntoStaticStr,
+    strum::VariantArray,
+)]
+#[strum(serialize_all = "snake_case")]
 pub enum Dropped {
     /// It could not be parsed.
     Malformed,
@@ -114,18 +128,13 @@ pub enum Dropped {
 }
 
 impl Dropped {
-    /// Every cause, with its name in records and metrics.
-    pub const ALL: [(Dropped, &str); 9] = [
-        (Self::Malformed, "malformed"),
-        (Self::UnknownVersion, "unknown_version"),
-        (Self::Unauthenticated, "unauthenticated"),
-        (Self::Replayed, "replayed"),
-        (Self::Unverifiable, "unverifiable"),
-        (Self::Misdirected, "misdirected"),
-        (Self::OverBudget, "over_budget"),
-        (Self::QueueFull, "queue_full"),
-        (Self::Amplification, "amplification"),
-    ];
+    /// Every cause.
+    pub const ALL: [Self; Self::COUNT] = *Self::VARIANTS.first_chunk().unwrap();
+
+    /// Its name in records and metrics.
+    pub fn name(self) -> &'static str {
+        self.into()
+    }
 }
 
 /// A running count of drops by cause.

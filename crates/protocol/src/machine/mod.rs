@@ -20,6 +20,7 @@ use bytes::Bytes;
 use larkspur_wire::{
     Addresses, Contact, HeaderId, Purpose, SlotInfo, Time, Unsealed, ValidatorSet, Vote,
 };
+use strum::{EnumCount, VariantArray};
 
 pub use self::disk::{Custody, DiskError, DiskReply, DiskRequest};
 pub use self::event::{Backlog, Counters, Dropped, Event, EventKind, Publication};
@@ -188,7 +189,7 @@ impl Computed {
 }
 
 /// A costly operation. Sending and receiving datagrams, MACs included, is the driver's to count.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::EnumCount, strum::VariantArray)]
 pub enum Op {
     /// Making a signature; counted in signatures.
     Sign,
@@ -212,17 +213,7 @@ pub enum Op {
 
 impl Op {
     /// Every operation.
-    pub const ALL: [Op; 9] = [
-        Self::Sign,
-        Self::Verify,
-        Self::CheckProof,
-        Self::Decode,
-        Self::Encode,
-        Self::ExtendStrand,
-        Self::BuildLine,
-        Self::Commit,
-        Self::DrawLot,
-    ];
+    pub const ALL: [Self; Self::COUNT] = *Self::VARIANTS.first_chunk().unwrap();
 }
 
 /// How much of each [`Op`] was done.

@@ -16,7 +16,8 @@ pub(super) const PIECE: u8 = 0x40;
 pub(super) const PAGE: u8 = 0x41;
 
 /// Where a piece or a page is on its way. It is a hint that nobody signs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
+#[repr(u8)]
 pub enum Hop {
     /// From the builder to a distributor, who sends it on to every band. Pages only.
     ToDistributor,
@@ -29,12 +30,10 @@ pub enum Hop {
 }
 
 impl Hop {
-    const ALL: [Hop; 4] = [Self::ToDistributor, Self::ToRelay, Self::ToMate, Self::ToAsker];
     const OFFSET: usize = 1;
 
     fn decode(input: &mut Cursor) -> Result<Self, Malformed> {
-        let byte = input.u8()?;
-        Self::ALL.into_iter().find(|&hop| hop as u8 == byte).ok_or(Malformed)
+        Self::from_repr(input.u8()?).ok_or(Malformed)
     }
 
     fn stamped_on(self, encoded: &[u8]) -> Bytes {
