@@ -8,6 +8,7 @@
 //! | [`json`], `error` | how values are written in JSON and TOML, and why a process fails |
 //! | [`runtime`], `compute` | the event loop, the UDP socket, and the threads for disks and computation |
 //! | `nat`, [`finding`] | where peers can reach this machine, and what a check of it has found |
+//! | [`capacity`] | whether a link is enough for a network of a given size |
 //! | `decisions`, `state`, `disk_watch` | what a process knows of the chain, its machine and its disk |
 //! | [`listener`] | the accept loop, TLS and uploads, for every TCP port |
 //! | [`discovery`] | peers, from one boot address |
@@ -18,6 +19,7 @@
 
 pub mod api;
 pub mod bundle;
+pub mod capacity;
 mod compute;
 mod confirmation;
 mod decisions;

@@ -12,7 +12,6 @@
 //! | `archive` | serves, completes and repairs a node's lines for an hour, and holds whole blobs |
 //! | `reader` | gets a blob back from its custodians |
 //! | `fetch` | asks custodians for lines, for `archive` and `reader` |
-//! | [`capacity`] | the links that a network of a given size needs |
 //! | [`tuning`] | every number that a node may choose for itself, with its reason |
 //!
 //! `docs/architecture.md` has the glossary, and `spec/` the exact rules. The feature
@@ -79,7 +78,6 @@
 
 mod archive;
 mod builder;
-pub mod capacity;
 mod endpoint;
 mod fetch;
 mod machine;
@@ -96,6 +94,6 @@ pub use machine::{
     Backlog, Computed, Counters, Custody, DiskError, DiskReply, DiskRequest, Dropped, Event,
     EventKind, Input, Job, Machine, Op, Output, Publication, Work,
 };
-pub use node::{Confirm, Node, NodeSettings, quota, readiness, roll_call};
+pub use node::{Confirm, Node, NodeSettings, holdable_bytes, quota, readiness, roll_call};
 pub use peers::{AddressBook, Custodians, Registry, View};
 pub use reader::{Progress, Read, ReadError, Reader, ReaderSetup, Retrieved};

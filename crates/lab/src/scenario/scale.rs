@@ -1,13 +1,13 @@
 //! `--grid`: the same scenario on a smaller grid, with its ratios kept.
 
-use larkspur_protocol::capacity;
+use larkspur_protocol::holdable_bytes;
 
 use super::{LinkClass, Network, Scenario};
 
 impl Scenario {
     /// The longest blob that a node with a link of this `class` tries to hold before the deadline.
     pub fn holdable_bytes_with(&self, class: LinkClass) -> usize {
-        let by_link = capacity::holdable_bytes((class.down_mbit * 1e6) as u64);
+        let by_link = holdable_bytes((class.down_mbit * 1e6) as u64);
         (by_link as f64 * self.links.holdable_share) as usize
     }
 

@@ -6,9 +6,9 @@
 use std::collections::BTreeSet;
 
 use larkspur_protocol::LinkRates;
-use larkspur_protocol::capacity::{self, Resource, Shortfall};
 use larkspur_wire::{Network, Validator, ValidatorSet};
 
+use crate::capacity::{self, Resource, Shortfall};
 use crate::error::InvalidSetting;
 use crate::state::NodeState;
 

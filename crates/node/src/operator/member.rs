@@ -8,8 +8,9 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use discv5::Enr;
-use larkspur_protocol::capacity::holdable_bytes;
-use larkspur_protocol::{AddressBook, Builder, Endpoint, Node, NodeSettings, Role, Setup, View};
+use larkspur_protocol::{
+    AddressBook, Builder, Endpoint, Node, NodeSettings, Role, Setup, View, holdable_bytes,
+};
 use larkspur_store::{RealFolder, Store};
 use larkspur_wire::{Addresses, Identity, Keys, Network, SecretKey, Validator};
 

@@ -38,7 +38,7 @@ use larkspur_wire::{Message, SlotInfo, Time};
 pub use self::decide::quota;
 use self::readiness::Readiness;
 use self::restart_guard::RestartGuard;
-pub use self::settings::{Confirm, NodeSettings};
+pub use self::settings::{Confirm, NodeSettings, holdable_bytes};
 use self::slot::{Lingering, LiveSlot};
 use self::spread::{CheckedHeaders, RebuiltColumns};
 use self::timers::Timer;

@@ -9,9 +9,8 @@ use larkspur_verdict::{Silence, Start};
 use larkspur_wire::{RETENTION, Time};
 
 use crate::builder::Seeding;
-use crate::capacity;
 use crate::endpoint::LinkRates;
-use crate::tuning::blobs::HOLD_LINK_TIME;
+use crate::tuning::blobs::{HOLD_LINK_TIME, PIECE_OVERHEAD};
 
 /// In which slots a node fetches the whole blob after its verdict, without being asked.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -58,7 +57,7 @@ pub struct NodeSettings {
     /// In which slots it fetches the whole blob after its verdict.
     pub confirm: Confirm,
     /// The longest blob that it tries to hold before the deadline. By default that follows from its
-    /// downlink, by [`capacity::holdable_bytes`].
+    /// downlink, by [`holdable_bytes`].
     pub holdable_bytes: Option<usize>,
     /// How it seeds, if it is a builder.
     pub seeding: Seeding,
@@ -79,7 +78,7 @@ impl NodeSettings {
     /// The time that the blob of `manifest` takes on `link`, if it is short enough to be held
     /// before the deadline.
     pub(super) fn time_to_hold(&self, link: LinkRates, manifest: &Manifest) -> Option<Duration> {
-        let by_link = || capacity::holdable_bytes(link.down_bits_per_s);
+        let by_link = || holdable_bytes(link.down_bits_per_s);
         let (length, limit) =
             (manifest.layout().length(), self.holdable_bytes.unwrap_or_else(by_link));
         (length <= limit).then(|| HOLD_LINK_TIME.mul_f64(length as f64 / limit.max(1) as f64))
@@ -122,4 +121,10 @@ impl Default for NodeSettings {
             skip_encoding_check: false,
         }
     }
+}
+
+/// The longest blob that a member with this downlink tries to hold before the deadline, whatever
+/// others say: a little over 4 MiB at 50 Mbit/s. After a denied slot, a builder keeps to it.
+pub fn holdable_bytes(down_bits_per_s: u64) -> usize {
+    (down_bits_per_s as f64 / 8.0 * HOLD_LINK_TIME.as_secs_f64() / PIECE_OVERHEAD) as usize
 }

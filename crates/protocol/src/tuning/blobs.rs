@@ -10,6 +10,8 @@ pub const HOLD_FROM: Duration = ms(900);
 /// The time on the downlink that the largest blob which can be held takes. The rest of the time
 /// until a member gives up goes to round trips, syncs, and colluders who answer in part.
 pub const HOLD_LINK_TIME: Duration = ms(900);
+/// Bytes on the link for each byte of a piece or of a proven pair of cells.
+pub const PIECE_OVERHEAD: f64 = 1.3;
 /// The time that a download takes on top of its time on the link, at best: a round trip to find
 /// custodians that serve, one for the data, and two syncs.
 pub const HOLD_OVERHEAD: Duration = ms(400);

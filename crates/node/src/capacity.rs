@@ -8,18 +8,16 @@
 use std::time::Duration;
 
 use larkspur_grid::Side;
+use larkspur_protocol::LinkRates;
+use larkspur_protocol::tuning::blobs::PIECE_OVERHEAD;
 use larkspur_verdict::{Class, DOWN_MAX, reach};
 use larkspur_wire::{Network, Share, column_bands};
-
-use crate::endpoint::LinkRates;
-use crate::tuning::blobs::HOLD_LINK_TIME;
 
 /// The part of a slot in which pieces can be relayed. The rest goes to hops, samples and syncs.
 const RELAYING_TIME: Duration = Duration::from_secs(2);
 /// The part of a slot in which the builder's strands can still lead to a verdict.
 const SEEDING_TIME: Duration = Duration::from_millis(2500);
-/// Bytes on the link for each byte of a piece or a proven pair, and for each byte of a strand.
-const PIECE_OVERHEAD: f64 = 1.3;
+/// Bytes on the link for each byte of a strand.
 const STRAND_OVERHEAD: f64 = 1.1;
 
 /// What falls short.
@@ -84,14 +82,8 @@ pub fn check_builder(network: &Network, validators: u32, link: LinkRates) -> Res
     })
 }
 
-/// The longest blob that a member with this downlink tries to hold before the deadline, whatever
-/// others say: a little over 4 MiB at 50 Mbit/s. After a denied slot, a builder keeps to it.
-pub fn holdable_bytes(down_bits_per_s: u64) -> usize {
-    (down_bits_per_s as f64 / 8.0 * HOLD_LINK_TIME.as_secs_f64() / PIECE_OVERHEAD) as usize
-}
-
 /// The share of the validators that neither collude nor are down, at the least.
-pub(crate) fn honest_share(network: &Network) -> f64 {
+fn honest_share(network: &Network) -> f64 {
     1.0 - network.colluders_max.get() - DOWN_MAX
 }
 
