@@ -11,6 +11,7 @@
 //! | `spread` | turns the builder's seeds into this node's columns, and helps the others to |
 //! | `decide` | draws, serves and checks samples, and reaches this node's verdict |
 //! | `roll_call` | learns whether honest nodes hold the blob, and tells others of this one |
+//! | `ballot` | has the verdict synced to disk, and then votes it |
 //!
 //! `slot` joins these parts, and `timers` lists all that they wait for.
 //!
@@ -18,6 +19,7 @@
 //! - A node takes no part in any slot before it has joined the chain.
 //! - A bounded number of slots are live at once, and none of them twice.
 
+mod ballot;
 mod context;
 mod decide;
 pub mod readiness;
@@ -202,7 +204,7 @@ impl Role for Node {
             Input::Slot(info) => self.announced(env, info),
             Input::Disk(DiskReply::VerdictRecorded { slot, result }) => {
                 if let Some(live) = self.live_slot(slot) {
-                    live.verdict_recorded(env, &result);
+                    live.verdict_recorded(env.now(), result);
                 }
             }
             Input::Disk(DiskReply::CustodySaved { custody, result }) => {

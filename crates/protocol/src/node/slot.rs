@@ -2,10 +2,6 @@
 //!
 //! This is the only place where the parts of a slot meet. [`LiveSlot::advance`] says what follows
 //! from what, and [`LiveSlot::next_message`] is the order of priority on the uplink.
-//!
-//! Invariants:
-//! - One verdict at most goes to the disk, and none before the slot starts.
-//! - "Available" is not handed to the disk, and no vote is signed, after the deadline.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,6 +11,7 @@ use larkspur_verdict::{Findings, Premises, ROUND_TRIP_MAX};
 use larkspur_wire::{Band, Message, Reason, SlotInfo, SyncedVerdict, Time, Validator, Verdict};
 use rand::RngExt;
 
+use super::ballot::Ballot;
 use super::context::{Addressed, Estimate, SlotContext};
 use super::decide::{Decider, SampleServer};
 use super::readiness::Readiness;
@@ -53,13 +50,9 @@ pub(super) struct LiveSlot {
     supply_heeded_at: Time,
     /// The proof that this node has against the builder, if any.
     refutation: Option<Reason>,
-    /// The verdict, from when it is reached until the next poll hands it to the disk.
-    reached: Option<Verdict>,
-    /// The verdict, from when it is synced until the next poll signs it.
-    to_vote: Option<SyncedVerdict>,
-    /// When the columns and the verdict were handed to the disk, until it answers.
+    ballot: Ballot,
+    /// When the columns were handed to the disk, until it answers.
     columns_syncing: Option<Time>,
-    verdict_syncing: Option<Time>,
     slowest_sync: Duration,
 }
 
@@ -92,10 +85,8 @@ impl LiveSlot {
             out_at: slot.info.start + OUT_AT_LATEST,
             supply_heeded_at: slot.info.start + env.rng.random_range(SUPPLY_HEEDED),
             refutation: None,
-            reached: None,
-            to_vote: None,
+            ballot: Ballot::Open,
             columns_syncing: None,
-            verdict_syncing: None,
             slowest_sync: Duration::ZERO,
             readiness,
             slot,
@@ -132,7 +123,7 @@ impl LiveSlot {
     /// The longest that the disk took in this slot. A sync that is still running counts only for
     /// its time so far, because the builder can have one begin at any moment.
     pub fn slowest_sync(&self, now: Time) -> Duration {
-        let running = Time::earliest([self.columns_syncing, self.verdict_syncing]);
+        let running = Time::earliest([self.columns_syncing, self.ballot.syncing_since()]);
         self.slowest_sync.max(now.since(running.unwrap_or(now)))
     }
 
@@ -210,19 +201,18 @@ impl LiveSlot {
         self.advance(env, archive);
     }
 
-    /// Runs the timers that are due, hands a verdict that has been reached to the disk, and votes
-    /// one that has been synced.
+    /// Acts on the timers that have expired. Most of them need only [`LiveSlot::advance`], or only
+    /// wake the node so that it sends what has become due.
     pub fn tick(&mut self, env: &mut Env, archive: &mut Archive) {
         let mut has_news = false;
         for timer in self.slot.timers.expire(env.now()) {
             self.spread.on_timer(env, &self.slot, timer);
-            has_news |= timer != Timer::Verdict;
+            has_news |= timer != Timer::Ballot;
         }
         if has_news {
             self.advance(env, archive);
         }
-        self.write_verdict(env);
-        self.vote(env);
+        self.ballot.advance(env, &self.slot, self.refutation);
     }
 
     /// When the next timer expires.
@@ -321,51 +311,20 @@ impl LiveSlot {
         }
         archive.release_downlink(env, self.number());
         self.slot.timers.stop(Timer::DECIDER);
-        self.slot.timers.set(Timer::Verdict, self.slot.info.start);
-        self.reached = Some(Verdict {
+        let verdict = Verdict {
             slot: self.number(),
             header: self.spread.header().map(|header| header.id(&self.slot.context)),
             reason: self.readiness.qualify(reason),
             missing: decider.into_missing(),
             heard: self.roll_call.heard(),
-        });
+        };
+        self.ballot.reach(&self.slot, verdict);
     }
 
-    /// Hands the verdict to the disk. The clock is read again here, because the process may have
-    /// stalled since the input that settled it.
-    fn write_verdict(&mut self, env: &mut Env) {
-        // The restart guard relies on no verdict being recorded before its slot starts.
-        let has_started = env.now() >= self.slot.info.start;
-        let Some(mut verdict) = self.reached.take_if(|_| has_started) else { return };
-        if verdict.is_available() && env.now() > self.slot.info.deadline() {
-            verdict.reason = Reason::Late;
-        }
-        verdict.reason = self.refutation.unwrap_or(verdict.reason);
-        let is_grounded = verdict.header.is_some() && verdict.missing.is_empty();
-        assert!(is_grounded || !verdict.is_available(), "\"available\" takes every sample");
-        assert!(self.decider.is_none() && self.verdict_syncing.is_none(), "a slot has one verdict");
-        self.slot.timers.stop([Timer::Verdict]);
-        self.verdict_syncing = Some(env.now());
-        env.use_disk(DiskRequest::RecordVerdict(verdict));
-    }
-
-    /// Takes the disk's answer to the verdict. A member's vote follows only if the sync succeeded.
-    pub fn verdict_recorded(&mut self, env: &mut Env, result: &Result<SyncedVerdict, DiskError>) {
-        let since = self.verdict_syncing.take();
-        self.synced(env.now(), since);
-        let is_voted = |it: &&SyncedVerdict| self.slot.in_committee && !it.verdict().abstains();
-        self.to_vote = result.as_ref().ok().filter(is_voted).cloned();
-        self.slot.timers.set(Timer::Verdict, self.to_vote.as_ref().map(|_| Time::ZERO));
-    }
-
-    /// Signs the synced verdict, unless the deadline has passed. The clock is read again here,
-    /// because the process may have stalled since the sync.
-    fn vote(&mut self, env: &mut Env) {
-        if let Some(synced) = self.to_vote.take()
-            && env.now() <= self.slot.info.deadline()
-        {
-            env.vote(&synced);
-        }
+    /// Takes the disk's answer to the verdict.
+    pub fn verdict_recorded(&mut self, now: Time, result: Result<SyncedVerdict, DiskError>) {
+        self.synced(now, self.ballot.syncing_since());
+        self.ballot.recorded(&self.slot, result);
     }
 
     /// Takes the disk's answer to a save. If that was of this node's columns and succeeded, the

@@ -41,7 +41,7 @@ pub(super) enum Timer {
     /// Something has changed that the slot has yet to act on.
     Advance,
     /// The verdict is ready to be recorded, or to be voted.
-    Verdict,
+    Ballot,
     /// The end of the slot.
     End,
 }

@@ -12,7 +12,7 @@
 //! | `quota`, `sources` | who owes whom how many cells, and whom to ask first |
 //!
 //! Invariant: a [`Decider`] gives one verdict at most, and never "available" while a sample is
-//! missing. The live slot asserts both as it hands the verdict to the disk.
+//! missing. The ballot asserts both on the verdict's way to the disk.
 //!
 //! The sampling is that of Al-Bassam, Sonnino and Buterin, *Fraud and Data Availability Proofs*
 //! (2018).

@@ -1,0 +1,81 @@
+//! A verdict's way from being reached, over the disk, to being voted.
+//!
+//! The clock is read again at each step, because the process may have stalled since the last.
+//!
+//! Invariants:
+//! - One verdict at most goes to the disk, and none before the slot starts.
+//! - "Available" is not handed to the disk, and no vote is signed, after the deadline.
+
+use larkspur_wire::{Reason, SyncedVerdict, Time, Verdict};
+
+use super::context::SlotContext;
+use super::timers::Timer;
+use crate::endpoint::Env;
+use crate::machine::{DiskError, DiskRequest};
+
+/// How far this node's verdict on one slot has got. It only ever moves down this list.
+pub(super) enum Ballot {
+    /// No verdict has been reached.
+    Open,
+    /// It has been reached, and the next poll hands it to the disk.
+    Reached(Verdict),
+    /// The disk has had it since this time.
+    Syncing(Time),
+    /// It is on disk, and the next poll signs it.
+    Synced(SyncedVerdict),
+    /// It has been voted, or never will be.
+    Closed,
+}
+
+impl Ballot {
+    /// Takes the slot's one verdict.
+    pub fn reach(&mut self, slot: &SlotContext, verdict: Verdict) {
+        assert!(matches!(self, Self::Open), "a slot has one verdict");
+        *self = Self::Reached(verdict);
+        slot.timers.set(Timer::Ballot, slot.info.start);
+    }
+
+    /// Hands a verdict that has been reached to the disk, or votes one that has been synced. A
+    /// `refutation` of the builder overrides a verdict that is not yet with the disk.
+    pub fn advance(&mut self, env: &mut Env, slot: &SlotContext, refutation: Option<Reason>) {
+        let is_late = env.now() > slot.info.deadline();
+        match self {
+            // The restart guard relies on no verdict being recorded before its slot starts.
+            Self::Reached(verdict) if env.now() >= slot.info.start => {
+                if verdict.is_available() && is_late {
+                    verdict.reason = Reason::Late;
+                }
+                verdict.reason = refutation.unwrap_or(verdict.reason);
+                let is_grounded = verdict.header.is_some() && verdict.missing.is_empty();
+                assert!(is_grounded || !verdict.is_available(), "\"available\" takes every sample");
+                env.use_disk(DiskRequest::RecordVerdict(verdict.clone()));
+                *self = Self::Syncing(env.now());
+                slot.timers.stop([Timer::Ballot]);
+            }
+            Self::Synced(synced) => {
+                if !is_late {
+                    env.vote(synced);
+                }
+                *self = Self::Closed;
+            }
+            _ => {}
+        }
+    }
+
+    /// Takes the disk's answer. A member's vote follows only if the sync succeeded.
+    pub fn recorded(&mut self, slot: &SlotContext, result: Result<SyncedVerdict, DiskError>) {
+        *self = match (&self, result) {
+            (Self::Syncing(_), Ok(synced)) if slot.in_committee && !synced.verdict().abstains() => {
+                slot.timers.set(Timer::Ballot, Time::ZERO);
+                Self::Synced(synced)
+            }
+            (Self::Syncing(_), _) => Self::Closed,
+            _ => return,
+        };
+    }
+
+    /// When the verdict was handed to the disk, if that has yet to answer.
+    pub fn syncing_since(&self) -> Option<Time> {
+        if let Self::Syncing(since) = *self { Some(since) } else { None }
+    }
+}
