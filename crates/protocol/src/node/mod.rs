@@ -42,11 +42,11 @@ use self::readiness::Readiness;
 use self::restart_guard::RestartGuard;
 pub use self::settings::{Confirm, NodeSettings, holdable_bytes};
 use self::slot::{Lingering, LiveSlot};
-use self::spread::{CheckedHeaders, RebuiltColumns};
+use self::spread::Finished;
 use self::timers::Timer;
 use crate::archive::Archive;
 use crate::endpoint::{Env, Party, Role};
-use crate::machine::{Computed, DiskReply, Dropped, Input};
+use crate::machine::{DiskReply, Dropped, Input};
 use crate::tuning::SLOTS_LIVE_MAX;
 use crate::tuning::sampling::{VERDICT_MARGIN_MAX, VERDICT_MARGIN_MIN};
 
@@ -135,26 +135,6 @@ impl Node {
         debug_assert!(self.live.len() <= SLOTS_LIVE_MAX);
     }
 
-    /// Hands a job's result to its slot, if that is still live.
-    fn computed(&mut self, env: &mut Env, result: Computed) {
-        let Self { live, archive, .. } = self;
-        let mut live = live.iter_mut();
-        match result.take::<CheckedHeaders>() {
-            Ok(checked) => {
-                if let Some(live) = live.find(|it| it.number() == checked.slot) {
-                    live.headers_checked(env, archive, checked);
-                }
-            }
-            Err(result) => {
-                if let Ok(rebuilt) = result.take::<RebuiltColumns>()
-                    && let Some(live) = live.find(|it| it.number() == rebuilt.slot)
-                {
-                    live.columns_rebuilt(env, archive, rebuilt);
-                }
-            }
-        }
-    }
-
     fn live_slot(&mut self, slot: u64) -> Option<&mut LiveSlot> {
         self.live.iter_mut().find(|live| live.number() == slot)
     }
@@ -217,7 +197,13 @@ impl Role for Node {
                     live.advance(env, &mut self.archive);
                 }
             }
-            Input::Computed(result) => self.computed(env, result),
+            Input::Computed(result) => {
+                if let Ok(Finished { slot, outcome }) = result.take()
+                    && let Some(live) = self.live.iter_mut().find(|live| live.number() == slot)
+                {
+                    live.job_done(env, &mut self.archive, outcome);
+                }
+            }
             _ => {}
         }
     }

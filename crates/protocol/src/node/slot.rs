@@ -17,7 +17,7 @@ use super::decide::{Decider, SampleServer};
 use super::readiness::Readiness;
 use super::roll_call::{RollCall, is_witness};
 use super::settings::NodeSettings;
-use super::spread::{CheckedHeaders, Milestone, Priority, RebuiltColumns, Spread};
+use super::spread::{Milestone, Outcome, Priority, Spread};
 use super::timers::{Timer, Timers};
 use crate::archive::Archive;
 use crate::endpoint::Env;
@@ -179,25 +179,9 @@ impl LiveSlot {
         None
     }
 
-    /// Takes in shown headers that the workers have checked.
-    pub fn headers_checked(
-        &mut self,
-        env: &mut Env,
-        archive: &mut Archive,
-        checked: CheckedHeaders,
-    ) {
-        self.spread.headers_checked(env, &self.slot, checked);
-        self.advance(env, archive);
-    }
-
-    /// Takes in the columns that the workers have rebuilt.
-    pub fn columns_rebuilt(
-        &mut self,
-        env: &mut Env,
-        archive: &mut Archive,
-        rebuilt: RebuiltColumns,
-    ) {
-        self.spread.columns_rebuilt(env, &self.slot, rebuilt);
+    /// Takes in the result of one of this slot's jobs.
+    pub fn job_done(&mut self, env: &mut Env, archive: &mut Archive, outcome: Outcome) {
+        self.spread.job_done(env, &self.slot, outcome);
         self.advance(env, archive);
     }
 

@@ -11,6 +11,7 @@
 //! | `pieces`, `pages` | check what arrives, and decode the manifest |
 //! | `rebuild` | decodes the columns, and checks them against the manifest |
 //! | `shown` | checks the headers that peers show in the roll call |
+//! | `jobs` | the results of those two, which run on the worker cores |
 //! | `chunks` | keeps the pieces and pages, which are both *chunks* |
 //! | `relay` | passes a chunk from a distributor on to the mates |
 //! | `repair` | pulls missing chunks from mates, and serves them |
@@ -23,6 +24,7 @@
 
 mod chunks;
 mod distributor;
+mod jobs;
 mod mates;
 mod order;
 mod pages;
@@ -41,13 +43,12 @@ use larkspur_wire::{Header, Hop, Message, Page, Piece, ROUNDS_ACCEPTED, Seed, Ti
 
 use self::chunks::{Chunk, ChunkId, ChunkStore};
 use self::distributor::Distributor;
+pub(super) use self::jobs::{Finished, Outcome};
 use self::mates::Mates;
 use self::pages::PageVerifier;
 use self::pieces::{PieceVerifier, SupplyMeter};
-pub(super) use self::rebuild::RebuiltColumns;
 use self::relay::Relay;
 use self::repair::{RepairClient, RepairServer};
-pub(super) use self::shown::CheckedHeaders;
 use self::shown::ShownHeaders;
 use super::context::{Addressed, SlotContext};
 use super::settings::ColumnCheck;
@@ -174,9 +175,26 @@ impl Spread {
         self.repair_server.serve(env, slot, mate, held, (wanted, settled), have)
     }
 
-    /// Takes in shown headers that the workers have checked.
-    pub fn headers_checked(&mut self, env: &mut Env, slot: &SlotContext, checked: CheckedHeaders) {
-        for (header, is_signed) in self.shown.finish(checked) {
+    /// Takes in the result of a job.
+    pub fn job_done(&mut self, env: &mut Env, slot: &SlotContext, outcome: Outcome) {
+        match outcome {
+            Outcome::Columns(Some(custody)) => {
+                env.note(slot.info.slot, EventKind::ColumnsRebuilt(slot.band.index));
+                self.milestones.push_back(Milestone::ColumnsRebuilt(custody));
+            }
+            Outcome::Columns(None) => {
+                env.note(slot.info.slot, EventKind::ColumnsRefused);
+                self.milestones.push_back(Milestone::BadEncoding);
+            }
+            Outcome::Headers { first, checked } => {
+                self.shown.finish(first);
+                self.headers_checked(env, slot, checked);
+            }
+        }
+    }
+
+    fn headers_checked(&mut self, env: &mut Env, slot: &SlotContext, checked: Vec<(Header, bool)>) {
+        for (header, is_signed) in checked {
             let signed = is_signed.then_some(header).ok_or(Dropped::Unverifiable);
             match signed.and_then(|header| self.pages.accept_signed(env, slot, header)) {
                 Ok(true) => {}
@@ -388,16 +406,7 @@ impl Spread {
             return env.compute(job);
         }
         Op::ALL.into_iter().for_each(|op| env.work.add(op, job.work.get(op) as usize));
-        self.columns_rebuilt(env, slot, job.run().take().expect("it rebuilds columns"));
-    }
-
-    /// Takes in the columns that have been decoded and checked.
-    pub fn columns_rebuilt(&mut self, env: &mut Env, slot: &SlotContext, rebuilt: RebuiltColumns) {
-        let Some(custody) = rebuilt.custody else {
-            env.note(slot.info.slot, EventKind::ColumnsRefused);
-            return self.milestones.push_back(Milestone::BadEncoding);
-        };
-        env.note(slot.info.slot, EventKind::ColumnsRebuilt(slot.band.index));
-        self.milestones.push_back(Milestone::ColumnsRebuilt(custody));
+        let Finished { outcome, .. } = job.run().take().expect("it is a job of the live slot");
+        self.job_done(env, slot, outcome);
     }
 }

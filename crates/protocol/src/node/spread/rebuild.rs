@@ -10,16 +10,10 @@ use std::sync::Arc;
 use larkspur_grid::{StrandLayout, parity_columns};
 
 use super::chunks::{Chunk, LaneChunks};
+use super::jobs::{Finished, Outcome};
 use crate::machine::{Custody, Job, Op, Work};
 use crate::node::context::SlotContext;
 use crate::node::settings::ColumnCheck;
-
-/// The result of the job.
-pub(in crate::node) struct RebuiltColumns {
-    pub slot: u64,
-    /// `None` if the columns contradict the manifest.
-    pub custody: Option<Custody>,
-}
 
 /// The job that rebuilds the band from its complete `lanes`. `known` has the manifest.
 pub(super) fn job(
@@ -47,9 +41,9 @@ pub(super) fn job(
         let lines = band.lines().zip(&halves);
         let lines = lines.map(|(id, half)| check_column(&known.manifest, id, half).map(Arc::new));
         let lines = lines.collect::<Result<_, _>>().ok();
-        RebuiltColumns {
+        Finished {
             slot: known.slot(),
-            custody: lines.map(|lines| Custody { lines, ..known }),
+            outcome: Outcome::Columns(lines.map(|lines| Custody { lines, ..known })),
         }
     })
 }

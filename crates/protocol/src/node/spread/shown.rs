@@ -13,6 +13,7 @@ use larkspur_verdict::HeadersShown;
 use larkspur_wire::{Header, Time, Validator};
 use rustc_hash::FxHashSet;
 
+use super::jobs::{Finished, Outcome};
 use crate::endpoint::Env;
 use crate::machine::{Dropped, Job, Op, Work};
 use crate::node::context::SlotContext;
@@ -20,15 +21,6 @@ use crate::node::timers::Timer;
 
 /// The most headers in one job, which then takes about a millisecond.
 const JOB_HEADERS_MAX: usize = 16;
-
-/// The result of one job.
-pub(in crate::node) struct CheckedHeaders {
-    pub slot: u64,
-    /// How many headers had been queued before this job's.
-    first: usize,
-    /// Each header, and whether the builder signed it.
-    headers: Vec<(Header, bool)>,
-}
 
 /// The shown headers whose signatures have yet to be checked.
 #[derive(Default)]
@@ -69,16 +61,15 @@ impl ShownHeaders {
             self.running.insert(first);
             env.compute(Job::new(work, move || {
                 let check = |it: Header| (it, it.is_valid(&*keys, &context, &builder));
-                let headers = headers.into_iter().map(check).collect();
-                CheckedHeaders { slot: context.slot, first, headers }
+                let checked = headers.into_iter().map(check).collect();
+                Finished { slot: context.slot, outcome: Outcome::Headers { first, checked } }
             }));
         }
     }
 
-    /// Takes the result of a job, and gives its headers, each with whether the builder signed it.
-    pub fn finish(&mut self, checked: CheckedHeaders) -> Vec<(Header, bool)> {
-        self.running.remove(&checked.first);
-        checked.headers
+    /// Notes that the job that began with header number `first` has finished.
+    pub fn finish(&mut self, first: usize) {
+        self.running.remove(&first);
     }
 
     pub fn progress(&self) -> HeadersShown {
