@@ -28,7 +28,8 @@ impl Context {
     }
 }
 
-/// Fixes a [`Manifest`](crate::Manifest), and through it every cell of a grid.
+/// The hashes that the builder signs. They determine a [`Manifest`](crate::Manifest), and through
+/// it every cell of a grid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Commitment {
     /// The blob's length in bytes.

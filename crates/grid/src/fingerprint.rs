@@ -18,7 +18,8 @@ use crate::code::{self, SHARD_ALIGN_BYTES, Symbol, Task};
 use crate::geometry::{CELL_BYTES, Column, Side};
 use crate::hash::{Domain, Hash};
 
-/// The fewest that give 128 bits at the largest side: 15 * 43 - 508 = 137.
+/// The number of pairs of vectors in a challenge. It is the fewest that give 128 bits of security
+/// at the largest side: 15 * 43 - 508 = 137.
 const PAIRS: usize = 43;
 
 pub const FINGERPRINT_BYTES: usize = 2 * PAIRS;
@@ -26,14 +27,16 @@ pub const FINGERPRINT_BYTES: usize = 2 * PAIRS;
 /// A little-endian symbol for each pair.
 pub type Fingerprint = [u8; FINGERPRINT_BYTES];
 
-/// The pairs of vectors. At 43 KiB they are drawn when needed, and not kept.
+/// The random pairs of vectors from which a grid's fingerprints are taken. They are 43 KiB, so they
+/// are drawn again when needed, and not kept.
 pub struct Challenge {
     side: Side,
     vectors: Vec<u8>,
 }
 
 impl Challenge {
-    /// `lines_root` already binds the context and the blob's length.
+    /// Draws the challenge of a grid from its `lines_root`, which also binds the context and the
+    /// blob's length.
     pub fn new(side: Side, lines_root: &Hash) -> Self {
         let mut vectors = vec![0; PAIRS * Self::pair_bytes(side)];
         Domain::CHALLENGE.expand(lines_root, &mut vectors);
@@ -75,7 +78,8 @@ pub fn expected(published: &[Fingerprint], column: Column) -> Fingerprint {
     std::array::from_fn(|index| shard[offset_in_shard(index)])
 }
 
-/// The code keeps the low bytes of 32 symbols together, and then their high bytes.
+/// Where a byte of a fingerprint goes in a shard of the erasure code, which keeps the low bytes of
+/// 32 symbols together, and then their high bytes.
 const fn offset_in_shard(fingerprint_byte: usize) -> usize {
     let (symbol, half) = (fingerprint_byte / 2, fingerprint_byte % 2);
     64 * (symbol / 32) + 32 * half + symbol % 32

@@ -136,8 +136,8 @@ impl Grid {
         Self::new(context, length, None, cells)
     }
 
-    /// Commits to the rows of one square and the columns of another. Fingerprints and
-    /// [`Self::cell`] follow the columns.
+    /// Commits to the rows of one square and the columns of another, as only a dishonest builder
+    /// would. Fingerprints and [`Self::cell`] follow the columns.
     pub fn commit_axes(
         context: Context,
         length: usize,

@@ -1,8 +1,8 @@
 //! Where a blob's bytes lie in the grid.
 //!
-//! The blob fills the data columns one after another, each down to the last row that it uses. So a
-//! range of bytes needs few columns, which are what can be trusted one at a time, and a short blob
-//! leaves whole rows of zeros, which nobody has to send.
+//! The blob fills the data columns one after another, each down to the last row that it uses. A
+//! range of bytes therefore lies in few columns, which matters because a column, unlike a row, can
+//! be checked by itself. And a short blob leaves whole rows of zeros, which nobody has to send.
 
 use std::ops::Range;
 

@@ -75,9 +75,9 @@ impl Manifest {
 
     /// Rebuilds and checks a manifest from [`pages_needed`] or more pages, with their indexes.
     ///
-    /// Their paths are not looked at. If all of them passed [`verify_page`](crate::verify_page), then
-    /// [`Error::WrongManifest`] is the builder's fault, and no other
-    /// pages would do better.
+    /// The pages' paths are not checked here. If all of them passed
+    /// [`verify_page`](crate::verify_page), then [`Error::WrongManifest`] is the builder's fault,
+    /// and no other pages would do better.
     pub fn from_pages<'a>(
         context: Context,
         commitment: Commitment,
@@ -155,7 +155,8 @@ impl Manifest {
         self.cell_domain
     }
 
-    /// `used_cells` are the column's cells in the rows that the blob uses.
+    /// Checks that `column` has the fingerprint that the manifest implies for it. `used_cells` are
+    /// its cells in the rows that the blob uses.
     pub(crate) fn check_fingerprint(&self, column: Column, used_cells: &[u8]) -> Result<()> {
         let side = self.context.side;
         let published = self.bytes[roots_bytes(side)..].as_chunks().0;
@@ -183,8 +184,8 @@ impl fmt::Debug for Manifest {
     }
 }
 
-/// The trees over the two parts of a manifest's `bytes`. Nodes hold all of both, so these are only
-/// for an [`Inclusion`](crate::Inclusion).
+/// The Merkle trees over the roots and over the fingerprints in a manifest's `bytes`. A node has
+/// the whole manifest, so only an [`Inclusion`](crate::Inclusion) needs paths in these.
 fn trees(side: Side, bytes: &[u8]) -> (LineTree, LineTree) {
     let (roots, fingerprints) = bytes.split_at(roots_bytes(side));
     let leaves: Vec<_> = fingerprints.as_chunks().0.iter().map(fingerprint_leaf).collect();

@@ -40,8 +40,10 @@ pub struct StrandLayout {
     used_rows: usize,
     lane_width: usize,
     split: usize,
-    /// Differs from slot to slot, or whoever has a say in a blob could plant in it one half of a
-    /// collision of short hashes, found at leisure, and pass the other half off as a piece.
+    /// The hash key for the parts of a piece. It depends on the slot's randomness.
+    ///
+    /// With a fixed key, somebody could search at leisure for two pieces with the same short hash,
+    /// get one of them into a blob, and then pass off the other as the builder's.
     part_domain: Domain,
 }
 
@@ -164,7 +166,8 @@ pub struct Strand {
 }
 
 impl Strand {
-    /// Extends strand number `index`. Whether `data` was right shows in [`Self::root`].
+    /// Extends strand number `index` with the row code. If `data` is not what the builder signed,
+    /// [`Self::root`] will differ from the signed root.
     ///
     /// # Panics
     /// If `data` is longer than [`StrandLayout::strand_bytes`].
@@ -174,7 +177,8 @@ impl Strand {
         Self::from_pieces(layout, index, pieces)
     }
 
-    /// Takes every lane's piece as it comes, end to end, whether or not they are a codeword.
+    /// Builds the tree over `pieces`, which has every lane's piece end to end, without checking
+    /// that they are a codeword.
     pub fn from_pieces(layout: StrandLayout, index: u16, pieces: Vec<u8>) -> Self {
         let piece_bytes = layout.piece_bytes();
         let part_hashes = layout.part_domain.hash_chunks::<PART_BYTES>(&pieces);

@@ -14,10 +14,12 @@ use crate::code;
 use crate::geometry::CELL_BYTES;
 use crate::strand::StrandLayout;
 
-/// Two, so that requests around the end of a block need not arrive in order.
+/// How many blocks of parity are cached. With two, requests around the end of a block need not
+/// arrive in order.
 const BLOCKS_KEPT: usize = 2;
 
-/// Keeps a tiny blob from going to the thread pool for every strand.
+/// The fewest strands that are coded at once, so that a tiny blob does not go to the thread pool
+/// for every strand.
 const BLOCK_STRANDS_MIN: usize = 64;
 
 /// A run of strands, held as the run of shards of each data column.

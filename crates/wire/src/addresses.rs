@@ -31,7 +31,8 @@ impl Addresses {
         self == Self::default()
     }
 
-    /// Whether there is any, and each has its IP address.
+    /// Whether the machine knows exactly where it is: it has an address, and none has an
+    /// unspecified IP.
     pub fn are_sure(self) -> bool {
         !self.is_empty() && self.iter().all(|address| !address.ip().is_unspecified())
     }

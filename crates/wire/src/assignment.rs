@@ -29,7 +29,8 @@ pub fn column_bands(side: Side, validators: u32, custodians: u32) -> u16 {
     1 << (validators / custodians.max(1)).clamp(1, lanes).ilog2()
 }
 
-/// How many lanes travel in the slot of `context`. They are the first so many.
+/// How many lanes the builder's strands are cut into for sending, in the slot of `context`. They
+/// are numbered from zero. That is all of the grid's lanes, unless there is only one band.
 pub fn lanes_sent(context: &Context) -> usize {
     usize::from(context.bands) * Band::new(context, Axis::Column, 0).lanes().len()
 }
@@ -58,8 +59,10 @@ impl Band {
         }
     }
 
-    /// How many bands `axis` has. Rows are only a second way to the columns, so a node keeps a
-    /// single row however small the network is.
+    /// How many bands `axis` has.
+    ///
+    /// A row band is always a single row, however small the network is. Safety rests on the
+    /// columns, and rows only offer a second way to get a cell.
     pub fn count(context: &Context, axis: Axis) -> u16 {
         debug_assert!(context.bands.is_power_of_two());
         match axis {
@@ -117,8 +120,11 @@ impl Band {
         line.axis() == self.axis && line.index() / self.width == self.index
     }
 
-    /// The lanes in which a column band travels, in order. Each strand has a piece for each of them.
-    /// An only band leaves out those of the parity columns, which its custodians work out.
+    /// The lanes in which a column band travels, in order. Each strand has a piece for each of
+    /// them.
+    ///
+    /// If there is only one band, the lanes of the parity columns are left out: its custodians have
+    /// the whole blob, and compute those columns themselves.
     pub fn lanes(self) -> Range<u8> {
         debug_assert!(self.axis == Axis::Column && self.width.is_multiple_of(LANE_WIDTH));
         let count = if self.is_only { self.width / 2 } else { self.width } / LANE_WIDTH;

@@ -4,40 +4,46 @@
 pub const LANE_WIDTH: u16 = 4;
 /// The lane under which a request for repair names the pages of the manifest. No grid has so many.
 pub const MANIFEST_LANE: u8 = u8::MAX;
-/// Strands in a row's worth of data. It makes a piece 1,024 B, which is all that a datagram holds.
+/// How many shards a cell is cut into, and so how many strands each used row of the grid makes.
+/// With two, a piece has 1,024 B, which with its proof is all that a datagram holds.
 pub const SPLIT: usize = 2;
 /// Strands under one signature. A node checks a signature per batch, and each piece carries a path
 /// within it.
 pub const BATCH_STRANDS: usize = 32;
 /// The most of a strand that one datagram carries. The erasure code wants a multiple of 64.
 pub const SEED_SHARD_BYTES_MAX: usize = 1408;
-/// Mates that fit one list.
+/// The most mates that one list names, so that it fits a datagram.
 pub const MATES_LISTED_MAX: usize = 320;
 /// Contacts that fit one datagram, even if all their addresses are IPv6.
 pub const INTRODUCTIONS_MAX: usize = 48;
 
-/// The fewest validators for each column band. A band is as slow as its share of honest custodians
-/// is low, and more custodians have a less extreme share. But each must then receive more.
+/// The fewest validators for each column band.
+///
+/// A band with few custodians may by chance have very few honest ones, and then it is slow. More
+/// custodians make that rarer, but need wider bands, so each must receive more.
 pub const BAND_CUSTODIANS: u32 = 64;
 
 /// The most datagrams that one request for pages or cells is answered with: a burst of 20 KB.
 pub const REQUEST_DATAGRAMS_MAX: u16 = 16;
-/// The bytes that a request for pages or cells must have for each datagram that it asks for. A full
-/// request then fills a datagram.
+/// The bytes of padding with which a request for pages or cells pays for each datagram that it asks
+/// for. A request for the most that is allowed then fills a datagram.
 pub const DATAGRAM_PRICE_BYTES: usize = 80;
-/// Custodians of each column band that owe one asker its cells. Where a quarter are honest and
-/// known, four bands in five have one who is, and half would do.
+/// How many custodians of each column band, on average, are assigned to serve one asker its cells.
+/// If only a quarter of the validators are honest and known to the asker, four bands in five still
+/// have such a custodian for it, and it needs only half of the bands.
 pub const ASSIGNED_SERVERS: u64 = 6;
 /// Custodians of each column band, on average, that owe a node outside the committee its samples.
 /// Where 35% are honest, all but 0.3% of the nodes have an honest one for every sample.
 pub const SAMPLE_SERVERS: u64 = 28;
-/// The rows for which a member's assigned servers owe it cells before the deadline.
+/// How many rows a committee member may rebuild before the deadline from cells that its assigned
+/// servers owe it.
 pub const ROWS_OWED: usize = 4;
 /// The rounds of greetings before a slot, and so the most lists of one mate that a node answers.
 pub const GREETING_ROUNDS: u32 = 5;
-/// The rounds of a distributor in which a custodian accepts being asked to relay. It has room to
-/// spare, because a custodian knows its round only to within a few, and a distributor passes over
-/// the custodians whose addresses it lacks.
+/// How many of a distributor's rounds a custodian agrees to relay in.
+///
+/// It is more than an honest distributor makes, because a custodian can work out its round only
+/// roughly, and a distributor skips the custodians whose addresses it lacks.
 pub const ROUNDS_ACCEPTED: usize = 24;
 
 /// The version of the protocol that this program implements. Every datagram begins with it.

@@ -20,13 +20,15 @@ use crate::limits::{BATCH_STRANDS, LANE_WIDTH, SEED_SHARD_BYTES_MAX, SPLIT};
 /// The least share of the validators that is honest and up, for the promises to hold.
 pub const HONEST_SHARE_MIN: f64 = 0.35;
 
-/// How many strands or pages complete a healthy network, when `needed` of them are enough.
+/// How many strands or pages the builder sends at once, at full speed, if `needed` of them rebuild
+/// the data. They are enough for a network in which everybody is honest, with a margin for loss.
 pub fn burst(needed: usize) -> usize {
     needed + 3 * needed.isqrt() + 2
 }
 
-/// How many strands must go to random validators for `needed` to reach honest ones all but surely.
-/// The margin of five deviations also covers the few pieces that a weak band misses.
+/// How many strands the builder must send for `needed` of them to reach honest distributors all but
+/// surely, if as few as [`HONEST_SHARE_MIN`] are honest. The margin of five standard deviations
+/// also covers the few pieces that a band with few honest custodians misses.
 pub fn worst_case(needed: usize) -> usize {
     ((needed + 5 * needed.isqrt() + 5) as f64 / HONEST_SHARE_MIN) as usize
 }
@@ -104,7 +106,8 @@ impl ProvenStrand {
         Piece::new(hop, self.slot, used_rows, (self.index, lane), &self.proof, &proven)
     }
 
-    /// Its seeds, in order, with no slack.
+    /// Cuts the strand and its proof into seeds, parity last. Their `slack_ms` is zero, for the
+    /// builder to fill in.
     pub fn seeds(&self) -> Vec<Seed> {
         let SeedShape { needed, count, shard_bytes } = SeedShape::of(&self.layout);
         let mut joined = Vec::with_capacity(StrandProof::BYTES + self.layout.strand_bytes());
@@ -142,7 +145,8 @@ pub fn make_batch(
     sign_batch(keys, context, layout, batch, strands, distributors)
 }
 
-/// Signs for `strands` as they are, which must be the whole of batch number `batch`.
+/// Signs batch number `batch`, whose `strands` must all be given, without checking that they come
+/// from any blob.
 pub fn sign_batch(
     keys: &dyn Keys,
     context: &Context,

@@ -59,14 +59,16 @@ pub enum DiskRequest {
     HoldColumns {
         /// Columns that it does not have yet.
         columns: Custody,
-        /// How many it has. With 0 a new blob begins, in place of any that is unfinished.
+        /// How many columns have been added before. With 0 a new blob begins, in place of any that
+        /// is unfinished.
         earlier: usize,
     },
     /// Say which whole blobs are on the disk.
     ListBlobs,
     /// Read a whole blob back, and work out the other half of its columns.
     LoadBlob(Context),
-    /// Delete the custody that is old by both of these measures. No reply.
+    /// Delete the custody of every slot that is both older than `before` and not among the `spared`
+    /// newest. No reply.
     ExpireCustody {
         /// The oldest slot that the node knows of. It and all later ones are kept.
         before: u64,
@@ -127,7 +129,8 @@ pub enum DiskReply {
     },
     /// The outcome of [`DiskRequest::SaveCustody`].
     CustodySaved {
-        /// What was to be saved. The driver may swap in equal copies that it shares.
+        /// What was to be saved. A driver that runs many nodes may replace lines with equal ones
+        /// that it shares among them, to save memory.
         custody: Custody,
         /// Whether it is now durable.
         result: Result<(), DiskError>,
@@ -138,7 +141,7 @@ pub enum DiskReply {
         slot: u64,
         /// Which of its two bands.
         axis: Axis,
-        /// Checked but for the header's signature. The driver may swap in equal copies.
+        /// The lines, checked against the header. The header's signature has not been checked.
         result: Result<Custody, DiskError>,
     },
     /// The outcome of [`DiskRequest::HoldColumns`].
@@ -154,8 +157,8 @@ pub enum DiskReply {
     BlobLoaded {
         /// The slot.
         slot: u64,
-        /// Every column that passes, which is half of them at least. They are checked but for the
-        /// header's signature, and the driver may swap in equal copies.
+        /// Every column that passes its checks, which is at least half of them. The header's
+        /// signature has not been checked.
         result: Result<Custody, DiskError>,
     },
 }
@@ -172,7 +175,8 @@ pub enum DiskError {
     /// What was read is not what was written.
     #[error("a stored file is damaged")]
     Damaged,
-    /// The log has moved on, and cannot rule out that it once had a verdict for this slot.
+    /// The log has verdicts for later slots and may have trimmed older ones, so it cannot rule out
+    /// that it once had a verdict for this slot.
     #[error(
         "a later slot already has a verdict; if its number was a mistake, see docs/operating.md"
     )]

@@ -207,7 +207,7 @@ pub enum Op {
     BuildLine,
     /// Extending a blob and committing to it; counted in cells of the full grid.
     Commit,
-    /// Going through all peers for a node's witnesses or listeners; counted in lots drawn.
+    /// Drawing the lots that say which peers are a node's witnesses or listeners; counted in lots.
     DrawLot,
 }
 

@@ -1,8 +1,8 @@
 //! A node: custodian, sampler and, when the chain says so, voter.
 //!
 //! Each announced slot gets a `LiveSlot`, which races to a verdict and is dropped just after the
-//! deadline. What it has won by then lives on in the archive. The parts of a live slot, in the
-//! order in which a cell meets them:
+//! deadline. The lines that it has gathered by then live on in the archive. The parts of a live
+//! slot, in the order in which a cell meets them:
 //!
 //! | Module | What it does |
 //! |---|---|
@@ -55,7 +55,7 @@ pub struct Node {
     settings: NodeSettings,
     /// Which slots this run of the node may decide; `None` before it has joined.
     guard: Option<RestartGuard>,
-    /// The announced slot that starts last, and what the node had to go on when it heard of it.
+    /// The announced slot that starts last, and the node's readiness for it at its announcement.
     latest: Option<(Arc<SlotInfo>, Readiness)>,
     live: VecDeque<LiveSlot>,
     /// How long before the deadline to give up, so that "unavailable" is on disk in time.
@@ -114,8 +114,9 @@ impl Node {
         if self.latest.as_ref().is_none_or(|(latest, _)| latest.start < info.start) {
             self.latest = Some((info.clone(), readiness));
         }
-        // Slots are announced so early that most restarts fall between an announcement and its
-        // slot. The node must not decide that one, but its band need not lose a custodian.
+        // A slot is announced 8 s ahead, so most restarts fall between an announcement and its
+        // slot. The node must not decide that slot, but it still takes part as a custodian, so that
+        // its band does not lose one.
         if !may_decide && (env.now() >= info.start || self.live_slot(info.slot).is_some()) {
             return;
         }
@@ -212,7 +213,7 @@ impl Role for Node {
         for live in &mut self.live {
             live.tick(env, &mut self.archive);
         }
-        // Nothing but the chain's good sense puts the slots' start times in order.
+        // The slots are in the order of their announcement, which need not be that of their ends.
         while let Some(place) = self.live.iter().position(|live| live.is_over(env.now())) {
             let over = self.live.remove(place).expect("it has just been found");
             self.retire(env.now(), over);
@@ -231,7 +232,8 @@ impl Role for Node {
     }
 
     fn next_message(&mut self, env: &mut Env) -> Option<(Party, Message)> {
-        // A wrong clock makes slots overlap, and then none may hold up another's "not yet".
+        // With a wrong clock several slots are live at once. Other nodes' safety rests on the "not
+        // yet"s of each, so those of all slots go before anything else.
         let message = (self.live.iter_mut().find_map(|live| live.next_urgent(env)))
             .or_else(|| {
                 self.lingering.iter_mut().find_map(|it| it.roll_call.next_urgent(env, &it.timers))

@@ -1,5 +1,5 @@
-//! The one test of whether a node can decide a slot. It gates the node's vote, and its operator
-//! sees the same test as the node's health.
+//! Whether a node is fit to decide a slot. The same test holds back the node's vote, and is shown
+//! to its operator as the node's health.
 //!
 //! A node that fails it *abstains*: it casts no "unavailable", which would blame the builder for
 //! the node's own state. It still does what it can for others.
@@ -32,7 +32,8 @@ pub enum Abstention {
     /// An earlier run of the node may have decided the slot.
     #[error("the slot was announced before this run of the node joined, or after a later slot")]
     Restarted,
-    /// The view reaches no ground, so a healthy slot may look no different from a withheld blob.
+    /// The node knows too few peers to pass a roll call on any ground, so to it a healthy slot may
+    /// look no different from a withheld blob.
     #[error("too few of the validators are in the view: {known} of {validators}")]
     ThinView {
         /// The validators in the view, counting this node.
@@ -84,8 +85,8 @@ impl fmt::Display for Grounds {
     }
 }
 
-/// What a node has to go on in one slot. It is fixed when the slot is announced, because the roll
-/// call counts only on the peers that were known by then.
+/// The facts that say whether a node is fit to decide one slot. They are fixed when the slot is
+/// announced, because the roll call counts only on the peers that were known by then.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Readiness {
     /// The slot.
@@ -145,7 +146,8 @@ impl Readiness {
     /// The grounds that the node's view and its settings can reach. They are those of a member of
     /// the committee, so that a node's health does not change with each draw.
     pub fn grounds(&self) -> Grounds {
-        // One who is not a validator stands in for one that is, and so cannot know all the others.
+        // A node outside the set is judged as if it were a validator, which has one peer fewer to
+        // know.
         let known = self.known.min(self.validators - 1);
         let premises = self.network.premises(self.validators as usize, known as usize);
         let Reach { held, counted, silence } = reach(&premises, Class::Member);
@@ -157,8 +159,9 @@ impl Readiness {
         })
     }
 
-    /// The reason to record for a verdict that was reached for `reason`. That something did not
-    /// come says nothing about the builder if the node knew too few peers to hear it from.
+    /// The reason to record for a verdict that was reached for `reason`. If something did not
+    /// arrive and the node knew too few peers to get it from, that is no evidence against the
+    /// builder, and the reason becomes [`Reason::ThinView`].
     pub(super) fn qualify(&self, reason: Reason) -> Reason {
         let is_for_want =
             matches!(reason, Reason::NoHeader | Reason::SamplesMissing | Reason::RollCallFailed);
@@ -167,7 +170,8 @@ impl Readiness {
 }
 
 /// Whether a view with this `share` of the validators will do for sending and fetching data, which
-/// is all that a builder or a reader needs. It asks for no more than silent colluders must leave.
+/// is all that a builder or a reader needs. The threshold is below the share that is honest and up,
+/// so colluders cannot make a view fail by keeping silent.
 pub fn can_reach_custodians(network: &Network, share: f64) -> bool {
     share >= VIEW_HONEST_SHARE_MIN * (1.0 - network.colluders_max.get() - DOWN_MAX)
 }

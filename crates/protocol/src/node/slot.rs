@@ -160,7 +160,8 @@ impl LiveSlot {
             Message::Poll(poll) => roll_call.polled(env, from, poll),
             Message::Yes { nonce, .. } => roll_call.said_yes(env, from, nonce),
             Message::NotYet { .. } => roll_call.said_not_yet(env, slot, from),
-            // Only a witness's header bears on silence, and each costs a signature check.
+            // A header costs a signature check, and only those that witnesses show can affect the
+            // verdict.
             Message::Header { header, .. } => match is_witness(env, &slot.info, from) {
                 true => spread.receive_header(slot, from, *header),
                 false => Err(Dropped::Misdirected),
@@ -228,7 +229,8 @@ impl LiveSlot {
             }
             reason.into_iter().for_each(|reason| self.decide(env, archive, reason));
         }
-        // A member that has passed by silence goes on counting, so that it can vouch to the others.
+        // Silence is not enough for a member to say "yes" to other nodes, so after a verdict on
+        // that ground it goes on listening, in case its count passes.
         let may_vouch = self.roll_call.has_yet_to_vouch() && self.refutation.is_none();
         if self.decider.is_none() && !may_vouch {
             self.roll_call.stop_listening(&self.slot.timers);
@@ -339,13 +341,16 @@ impl LiveSlot {
         self.slowest_sync = self.slowest_sync.max(now.since(since.unwrap_or(now)));
     }
 
-    /// What this node says as a witness that goes before the other messages of every slot.
+    /// The next of this node's words as a witness, which go before the other messages of every
+    /// slot.
     pub fn next_urgent(&mut self, env: &mut Env) -> Option<Addressed> {
         self.roll_call.next_urgent(env, &self.slot.timers)
     }
 
-    /// The most urgent of this slot's other messages. Polls go before samples, because colluding
-    /// members can ask for enough samples to break the polls' pace, which lowers the window's limit.
+    /// The most urgent of this slot's other messages. This is the order of priority on the uplink.
+    ///
+    /// Polls go before the answers to samples. Otherwise colluding members could ask for so many
+    /// samples that this node's polls fell behind, and a window with too few polls does not pass.
     pub fn next_message(&mut self, env: &mut Env, archive: &mut Archive) -> Option<Addressed> {
         let (number, is_in_time) = (self.number(), env.now() < self.slot.info.deadline());
         let Self { slot, spread, sample_server, roll_call, decider, is_holdable, .. } = self;

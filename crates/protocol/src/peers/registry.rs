@@ -21,7 +21,7 @@ use crate::tuning::archive::slots_kept;
 pub struct Registry {
     /// The node that keeps this registry. It knows its own key whatever the chain says.
     owner: Identity,
-    /// By first slot.
+    /// The validator sets, by their first slot.
     sets: BTreeMap<u64, Arc<ValidatorSet>>,
     /// The builder of each slot that has been announced.
     builders: BTreeMap<u64, Contact>,
@@ -34,8 +34,9 @@ impl Registry {
         Self { owner, sets: [].into(), builders: [].into(), builder_keys: [].into() }
     }
 
-    /// Takes in a set. To repeat one is harmless, and a new one must cover no announced slot.
-    /// One whose slots are all more than an hour old is ignored.
+    /// Takes in a validator set. Repeating one is harmless, but a new one is refused if it would
+    /// cover a slot that has been announced. A set whose slots are all more than an hour old is
+    /// ignored.
     pub fn add_set(&mut self, set: &Arc<ValidatorSet>) -> Result<(), Contradiction> {
         if self.set_of(self.oldest_kept()).is_some_and(|kept| kept.first_slot() > set.first_slot())
         {
@@ -47,7 +48,8 @@ impl Registry {
         Ok(())
     }
 
-    /// Takes in a slot's set and its builder, and forgets what only older slots than an hour need.
+    /// Takes in a slot's validator set and its builder, and forgets the sets and builders of slots
+    /// that are more than an hour old.
     pub fn add_slot(&mut self, info: &SlotInfo) -> Result<(), Contradiction> {
         let (set, builder) = (&info.validators, info.builder.identity());
         let is_superseded =

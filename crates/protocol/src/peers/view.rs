@@ -26,7 +26,8 @@ pub struct AddressBook {
     rosters: Mutex<VecDeque<(RosterKey, Arc<Roster>)>>,
 }
 
-/// A slot, and the first slot of the set that it is taken to have.
+/// What a cached roster was computed for: a slot's context, and the first slot of its validator
+/// set.
 type RosterKey = (Context, u64);
 /// Who keeps each band in one slot.
 type Roster = FxHashMap<Band, Vec<Validator>>;
@@ -85,7 +86,8 @@ impl AddressBook {
 #[derive(Clone, Debug)]
 struct Learned {
     contact: Contact,
-    /// How many more bytes it may be sent, until its address is validated.
+    /// How many more bytes it may be sent while its address is unproven, or `None` once that is
+    /// validated.
     credit_bytes: Option<usize>,
 }
 
@@ -95,7 +97,8 @@ pub struct View {
     book: Arc<AddressBook>,
     listed: FixedBitSet,
     learned: FxHashMap<Validator, Learned>,
-    /// Where peers say that they are in their other IP family. It is kept only to be passed on.
+    /// The second address of each dual-stack peer, in the IP family that this view does not use for
+    /// it. It is unproven, and is kept only to be passed on.
     second_addresses: FxHashMap<Validator, SocketAddr>,
 }
 

@@ -34,8 +34,9 @@ pub struct Network {
     pub committee: u32,
     /// How many cells each node samples.
     pub samples: u32,
-    /// The share of colluders against which "available" must be safe. The lower it is, the more
-    /// false deniers the network survives.
+    /// The largest share of colluding validators against which "available" must be safe. A lower
+    /// value also lets the network pass its roll calls despite more validators that falsely say
+    /// "not yet".
     pub colluders_max: Share,
 }
 
@@ -102,7 +103,8 @@ impl SlotInfo {
         self.start + DEADLINE
     }
 
-    /// When a node's live slot is over, and whatever it has not won is the archive's to fetch.
+    /// When a node's live slot ends. Any lines that it still lacks then are for its archive to
+    /// fetch.
     pub fn live_until(&self) -> Time {
         self.deadline() + GRACE_PERIOD
     }

@@ -1,12 +1,12 @@
 //! Who the validators are, by the chain's word.
 //!
 //! The chain names a [`ValidatorSet`] for each epoch, and a builder for each slot. No other party
-//! can add a key. A node's registry keeps what it has said.
+//! can add a key.
 //!
 //! Invariant: a set is never empty, and no two of its members share a number or a key.
 //!
-//! Nothing here says where a validator is, or whether it is up. That is the node's own
-//! view, on which no two nodes need agree.
+//! A set does not say where a validator is, or whether it is up. Each node finds that out for
+//! itself, and no two nodes need agree on it.
 
 use std::fmt;
 
@@ -41,7 +41,8 @@ pub enum Contradiction {
 pub struct ValidatorSet {
     first_slot: u64,
     version: u8,
-    /// Ascending, and apart from the keys so that a search touches little memory.
+    /// The members' numbers, in ascending order. They are kept apart from the keys so that a search
+    /// touches little memory.
     numbers: Vec<Validator>,
     keys: Vec<PublicKey>,
     builders: Vec<Identity>,
@@ -69,8 +70,9 @@ impl ValidatorSet {
         Ok(Self { first_slot, version: VERSION, numbers, keys, builders: Vec::new() })
     }
 
-    /// The same set, which also names those outside it who may build its slots. That gives them
-    /// no part in any slot. It lets them find their peers before their first is announced.
+    /// The same set, with a list of the builders who are not validators and may build its slots.
+    /// Being listed gives them no part in any slot, but lets them find their peers before their
+    /// first slot is announced.
     pub fn with_builders(
         mut self,
         builders: impl IntoIterator<Item = Identity>,

@@ -31,7 +31,8 @@ pub enum Reason {
     RollCallFailed,
     /// Everything came, but too late for "available" to be on disk by the deadline.
     Late,
-    /// Something did not come, but the node knew too few peers to tell whose fault that was.
+    /// Something did not arrive, but the node knew too few peers to blame the builder for it. The
+    /// node abstains: such a verdict is recorded and not voted.
     ThinView,
 }
 
@@ -62,9 +63,10 @@ pub struct Heard {
     pub polled: u32,
     /// Polls that were answered with "yes".
     pub answered: u32,
-    /// The possible deniers in the last tally, or the bands that they are in.
+    /// The witnesses that said "not yet" in the last window that was judged, as far as they
+    /// counted.
     pub noes: u32,
-    /// The highest `noes` with which the last tally would have passed.
+    /// The highest `noes` with which that window would have passed.
     pub noes_allowed: u32,
 }
 
@@ -122,7 +124,8 @@ impl Verdict {
         out
     }
 
-    /// Reads the encoding, of which a verdict has only one.
+    /// Reads the encoding on disk. It refuses any bytes that [`Verdict::to_bytes`] would not have
+    /// written.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, Malformed> {
         let mut input = Cursor::new(bytes);
         let slot = input.u64()?;

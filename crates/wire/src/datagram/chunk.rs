@@ -11,7 +11,7 @@ use crate::header::Header;
 use crate::identity::{Signature, Validator, digest};
 use crate::limits::BATCH_STRANDS;
 
-/// The kinds of the two messages. They are far from the others, which count from zero.
+/// The kind bytes of a piece and of a page, with which their stored encodings begin.
 pub(super) const PIECE: u8 = 0x40;
 pub(super) const PAGE: u8 = 0x41;
 

@@ -169,7 +169,8 @@ impl Message {
         }
     }
 
-    /// A request pays for its first datagram with its headers, and for the rest with zeros.
+    /// The zeros at the end of a request. Its headers pay for the first datagram of the answer, and
+    /// the zeros for the rest.
     fn padding_bytes(&self) -> usize {
         usize::from(self.datagrams_paid().saturating_sub(1)) * DATAGRAM_PRICE_BYTES
     }

@@ -22,7 +22,7 @@ pub struct Hello {
     pub cookie: Cookie,
     /// The cookie of the hello that this one answers, or zeros.
     pub echo: Cookie,
-    /// Whether the sender has validated the recipient at `to`, and wants no answer.
+    /// Whether the sender already has proof that the recipient is at `to`, and so needs no answer.
     pub is_settled: bool,
     /// Where the sender has sent this.
     pub to: SocketAddr,

@@ -81,8 +81,8 @@ impl Channel {
         Unsealed { channel: *self, latest_slot, covered: out }
     }
 
-    /// Whether `datagram` was made on this channel, by a sender whose latest slot was at most one
-    /// away from the recipient's `latest_slot`. If so, it gives the sender's.
+    /// Checks that `datagram` was made on this channel, and returns the latest slot that its sender
+    /// had been told of. That must be within one of the recipient's own `latest_slot`.
     pub fn verify(&self, datagram: &PeerDatagram, latest_slot: u64) -> Option<u64> {
         let mut nearby = latest_slot.saturating_sub(1)..=latest_slot.saturating_add(1);
         let theirs = nearby.find(|&slot| slot as u8 == datagram.latest_slot_low)?;

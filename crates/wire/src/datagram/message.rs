@@ -87,7 +87,8 @@ pub struct Seed {
     pub strand: u16,
     /// Which shard this is. The later ones are parity.
     pub index: u8,
-    /// How long the strand's pieces can take to arrive without delaying a hostile slot.
+    /// How much time the distributor may take over this strand without delaying the slot, even if
+    /// as many collude as the network assumes. It spreads its rounds over that time.
     pub slack_ms: u16,
     /// The shard.
     pub shard: Bytes,
@@ -121,7 +122,9 @@ pub struct Fetch {
     pub first: u16,
     /// How many cells of each.
     pub count: u16,
-    /// Whether to leave out the paths. A row is then cut from the recipient's columns.
+    /// Whether to send the cells without their Merkle paths. A bare request for part of a row is
+    /// answered from the recipient's columns that cross it, so the recipient need not keep that
+    /// row.
     pub bare: bool,
 }
 
@@ -130,7 +133,7 @@ pub struct Fetch {
 pub struct Poll {
     /// The slot.
     pub slot: u64,
-    /// The capacity in which the recipient is asked.
+    /// Whether the recipient is asked as a custodian, as a committee member or as a witness.
     pub question: Question,
     /// The header that the asker knows.
     pub header: HeaderTag,
@@ -196,7 +199,7 @@ impl Message {
         }
     }
 
-    /// What it is for, between validators.
+    /// The purpose under which its bytes are counted when one validator sends it to another.
     pub fn purpose(&self) -> Purpose {
         match self {
             Self::Hello(_) => Purpose::Hello,
@@ -220,7 +223,8 @@ impl Message {
         }
     }
 
-    /// The datagrams that a request for pages or cells has paid for with its padding.
+    /// How many datagrams of answer a request for pages or cells has paid for with its padding. It
+    /// is zero for any other message.
     ///
     /// A node that cannot serve all requests serves a random share of them. Since each datagram
     /// costs the asker the same number of bytes, the only way to a larger share is to send more.

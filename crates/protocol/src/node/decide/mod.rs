@@ -141,8 +141,9 @@ impl Decider {
         on_link.is_some_and(|it| env.now() + it + HOLD_OVERHEAD <= self.give_up_at)
     }
 
-    /// Whether the blob should be fetched after a verdict for this `reason`. That is so for a member
-    /// that has all its samples, and either trusted its link or found no ground at all.
+    /// Whether the node should fetch the whole blob after a verdict for this `reason`, to settle
+    /// the matter. A member does if it had all its samples, and either passed only by silence or
+    /// did not pass.
     pub fn leaves_doubt(&self, slot: &SlotContext, reason: Reason) -> bool {
         use Reason::{Available, RollCallFailed};
         matches!(reason, Available(Ground::Silence) | RollCallFailed)

@@ -1,10 +1,10 @@
 //! Which custodians owe an asker cells before the deadline, and how many.
 //!
-//! Asking is free, and a custodian cannot tell a colluder's request from an honest one. So each pair
-//! of validators has a [`lot`], which neither chooses. A node asks a band's custodians in the order
-//! of its lots with them. A custodian serves in the order of lots too, and owes an asker only what
-//! an honest one could need of a custodian so far down its order. This is rendezvous hashing (Thaler
-//! and Ravishankar, 1998).
+//! Asking is free, and a custodian cannot tell a colluder's request from an honest one. So each
+//! pair of validators has a [`lot`], a hash that neither of them chooses. A node asks a band's
+//! custodians in the order of its lots with them, as in rendezvous hashing (Thaler and Ravishankar,
+//! 1998). From the lot, a custodian can tell how far down the asker's order it is, and it owes only
+//! what an honest asker could need of a custodian in that place.
 //!
 //! A quota is a number of cells, and says nothing of which. It can be small because a node spreads
 //! its samples evenly over the bands ([`samples_in_band`]).

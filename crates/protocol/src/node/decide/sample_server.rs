@@ -1,13 +1,15 @@
 //! Serving other nodes' samples, and cells for their rows.
 //!
 //! A request is held until the columns are rebuilt, so a sample costs one hop after the data exists
-//! and nobody has to guess a time-out. Members are served before other nodes, and low lots before
-//! high ones. Each cell that an asker has asked for sets its next one back.
+//! and nobody has to guess a time-out. Members are served before other nodes, and within each class
+//! requests are served by *rank*: the asker's lot, plus a penalty for each cell that it has asked
+//! for before.
 //!
-//! A cell beyond the asker's [quota](super::quota) is an *extra*. Honest nodes need a few when they lose answers
-//! or know few custodians, and very many when a band is dead. No asker can show that it is in such a
-//! plight, but a dead band is missing from most nodes' samples. So a custodian serves only a few
-//! extras, unless it has had to turn to rows itself.
+//! A cell beyond the asker's [quota](super::quota) is an *extra*. Honest nodes need a few when they
+//! lose answers or know few custodians, and very many when a band is dead and they must rebuild
+//! samples from rows. An asker cannot prove that need. But a dead band affects most nodes, this one
+//! included, so a custodian serves only a few extras unless it has had to rebuild a sample from a
+//! row itself.
 //!
 //! Invariant: what an asker is owed is served before any extra, and is never dropped for lack of room.
 
@@ -24,10 +26,12 @@ use crate::machine::Dropped;
 use crate::node::context::{Addressed, SlotContext};
 use crate::tuning::sampling::{EXTRAS_HELD_MAX, EXTRAS_SERVED, ROWS_MAX};
 
-/// How far each cell sets an asker's next request back: as far as ten places among 80 custodians.
+/// The penalty that each cell adds to the rank of the asker's next request. It is an eighth of the
+/// range of lots: ten places, in a band of 80 custodians.
 const SETBACK: u32 = (1 << u16::BITS) / 8;
-/// The rank below which a member's further samples are urgent, as its first always is. All
-/// malicious members together can then take about 90 ms of an uplink, however wide the bands are.
+/// A member's first sample is always urgent, and its further ones are if their rank is below this.
+/// All malicious members together can then take about 90 ms of an uplink, however wide the bands
+/// are.
 const URGENT_RANK: u32 = 3 * SETBACK;
 
 /// A request for one cell that is being held. The least is served first.

@@ -151,9 +151,10 @@ impl RollCall {
             self.listening = Some(Box::new(Listening::new(env, slot, known, tag, terms)));
         }
         let Some(listening) = &mut self.listening else { return };
-        // After an upset the witnesses may be speaking to an old address, or at another time. A node
-        // that does not know its own address could move without noticing. One that has been told of
-        // a slot two numbers on refuses the MACs of witnesses that have not.
+        // Silence proves nothing if the witnesses' words might not be reaching this node. That is
+        // so if it has moved or its clock has stepped; if it does not know its own address, and so
+        // could move without noticing; or if it has been told of a slot two numbers on, and so
+        // refuses the MACs of witnesses that have not.
         let is_ahead = env.registry().latest_slot() > Some(self.info.slot + 1);
         if self.upsets != env.upsets() || !env.own_address().given().are_sure() || is_ahead {
             listening.ignore_silence();

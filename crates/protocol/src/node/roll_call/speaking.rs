@@ -22,7 +22,8 @@ pub(super) struct Speaker {
     witness: Witness,
     /// The timer of its turns.
     turns: Timer,
-    /// Its listeners in a secret order, the next first. A node that never speaks never draws them.
+    /// Its listeners in a secret order, the next first, and the pace at which it goes round them.
+    /// They are drawn only when it first has something to say unasked.
     round: Option<(VecDeque<Validator>, Pace)>,
 }
 

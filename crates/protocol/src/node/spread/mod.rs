@@ -153,7 +153,8 @@ impl Spread {
         header: Header,
     ) -> Result<(), Dropped> {
         match self.pages.without_check(&header) {
-            // A rival that needs no check comes after one that has been acted on.
+            // If it needs no check, it is either this node's own header, or comes after the
+            // builder's equivocation is already known.
             Some(outcome) => outcome.map(drop),
             None => self.shown.queue(slot, from, header),
         }
@@ -315,8 +316,10 @@ impl Spread {
         Ok(())
     }
 
-    /// Takes in a page. Anybody may ask for a page to be relayed: each such request is a page that
-    /// this node lacked, so they end by completing its manifest.
+    /// Takes a page of the manifest, and relays it if asked to.
+    ///
+    /// Unlike with pieces, anybody may ask for that. Only a page that is new to this node is
+    /// relayed, so whoever abuses this soon completes the node's manifest, and the relaying stops.
     pub fn receive_page(
         &mut self,
         env: &mut Env,
@@ -353,7 +356,8 @@ impl Spread {
         Ok(())
     }
 
-    /// Whether `chunk` is held already. A copy from a relay spares this node relaying it.
+    /// Whether `chunk` is held already. If this copy comes from a mate that is relaying it, this
+    /// node cancels its own relaying of it.
     fn is_duplicate(&mut self, chunk: &Chunk) -> Result<bool, Dropped> {
         let id @ (lane, index) = chunk.id();
         let Some(ours) = self.store.of(lane).and_then(|held| held.get(index)) else {
@@ -400,8 +404,9 @@ impl Spread {
         let layout = self.pieces.layout().expect("a piece has verified");
         let job =
             rebuild::job(slot, (layout, self.store.lanes()), known.clone(), self.check_column);
-        // One lane takes less than the gap between two batches of noes, and delays no verdict. Many
-        // nodes on one host then need no further threads.
+        // A single lane is decoded right here. That takes less than the gap between two batches of
+        // "not yet"s and delays no verdict, and it spares a host with many nodes a thread pool for
+        // each.
         if self.store.lanes().len() > 1 {
             return env.compute(job);
         }

@@ -50,7 +50,8 @@ impl PageVerifier {
         self.accept_signed(env, slot, header)
     }
 
-    /// Whether `header` is the one that this node stays with, if it takes no signature check to say.
+    /// Says whether `header` is the one that this node stays with, if that can be told without
+    /// checking its signature. Otherwise it gives `None`.
     pub fn without_check(&self, header: &Header) -> Option<Result<bool, Dropped>> {
         // A second header settles the matter, so a third is not worth a signature check.
         if self.header() == Some(header) || self.has_rival {

@@ -1,9 +1,9 @@
 //! Decoding this node's columns from their pieces, and checking them against the manifest.
 //!
-//! The builder chooses the moment, by holding back one piece, and can choose the same one for every
-//! denier. So this is a job for the worker cores: a wide band takes as long as the silence that
-//! convinces a listener, and "not yet" must go on leaving meanwhile. The widest takes most of a
-//! member's margin before the deadline, and its verdict must not wait either.
+//! This runs on the worker cores, because it must not hold up the node's "not yet"s. Decoding a
+//! wide band takes as long as the silence that convinces a listener, and by holding back one piece
+//! the builder can make every denier begin at the same moment. Nor must it hold up the verdict: the
+//! widest band takes most of a member's margin before the deadline.
 
 use std::sync::Arc;
 

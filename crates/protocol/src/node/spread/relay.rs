@@ -4,12 +4,15 @@
 //! from a mate before it begins stays quiet. Colluders can use that to leave some mates out, and
 //! those then pull what they lack (`repair`).
 //!
-//! Chunks are relayed one at a time, those of the earliest round first. A colluding distributor can
-//! give a piece to the custodians of all its rounds at once. But then they do not march in step:
-//! where uplinks are busy the earliest serves it, and its copy cancels the others.
+//! Chunks are relayed one at a time, those of the earliest round first. That limits what a
+//! colluding distributor gains by giving a piece to the custodians of all its rounds at once: where
+//! uplinks are busy, the custodian of the earliest round relays it first, and its copy cancels the
+//! others.
 //!
 //! Where few custodians are honest their uplinks are the limit, and most of what they send goes to
-//! mates that give nothing back. So those mates wait until nobody else does. Nobody is refused.
+//! mates that give nothing back. So a relay serves two groups: the *front* is the committee's
+//! members and the mates that have brought it pieces, and the *back* is everybody else. The back
+//! gets its copies when the uplink has nothing better to send.
 //!
 //! Invariant: a node relays a chunk once at most, and only a chunk that it has verified.
 
@@ -71,7 +74,8 @@ impl Relay {
                 return Some(addressed);
             }
             let (turn, id @ (lane, index)) = self.queue.pop_first()?;
-            // A little after this node has enough, so have the mates that were sent the same.
+            // Shortly after this node has enough chunks of a lane, its mates have too, because they
+            // are sent the same ones. From then on it relays no more of that lane.
             let is_needed =
                 |it: &&LaneChunks| it.completed_at().is_none_or(|at| env.now() < at + RELAY_LINGER);
             let chunk = store.of(lane).filter(is_needed).and_then(|held| held.get(index));
