@@ -9,6 +9,7 @@
 //! | `restart_guard` | says which slots this run of the node may decide |
 //! | `readiness` | says whether the node can decide a slot, or must abstain |
 //! | `spread` | turns the builder's seeds into this node's columns, and helps the others to |
+//! | `quota` | says how many cells each custodian owes each asker |
 //! | `decide` | draws, serves and checks samples, and reaches this node's verdict |
 //! | `roll_call` | learns whether honest nodes hold the blob, and tells others of this one |
 //! | `ballot` | has the verdict synced to disk, and then votes it |
@@ -22,6 +23,7 @@
 mod ballot;
 mod context;
 mod decide;
+pub mod quota;
 pub mod readiness;
 mod restart_guard;
 pub mod roll_call;
@@ -37,7 +39,6 @@ use std::time::Duration;
 use larkspur_verdict::Start;
 use larkspur_wire::{Message, SlotInfo, Time};
 
-pub use self::decide::quota;
 use self::readiness::Readiness;
 use self::restart_guard::RestartGuard;
 pub use self::settings::{Confirm, NodeSettings, holdable_bytes};

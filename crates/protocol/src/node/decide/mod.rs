@@ -9,7 +9,7 @@
 //! | `sampler` | asks for them and checks them |
 //! | `row` | rebuilds a sample from its row when its column band does not answer |
 //! | `sample_server` | holds other nodes' requests for samples, and answers them |
-//! | `quota`, `sources` | who owes whom how many cells, and whom to ask first |
+//! | `sources` | says which custodians to ask first |
 //!
 //! Invariant: a [`Decider`] gives one verdict at most, and never "available" while a sample is
 //! missing. The ballot asserts both on the verdict's way to the disk.
@@ -18,7 +18,6 @@
 //! (2018).
 
 mod draw;
-pub mod quota;
 mod row;
 mod sample_server;
 mod sampler;

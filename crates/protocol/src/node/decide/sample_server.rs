@@ -5,7 +5,7 @@
 //! requests are served by *rank*: the asker's lot, plus a penalty for each cell that it has asked
 //! for before.
 //!
-//! A cell beyond the asker's [quota](super::quota) is an *extra*. Honest nodes need a few when they
+//! A cell beyond the asker's [quota](crate::node::quota) is an *extra*. Honest nodes need a few when they
 //! lose answers or know few custodians, and very many when a band is dead and they must rebuild
 //! samples from rows. An asker cannot prove that need. But a dead band affects most nodes, this one
 //! included, so a custodian serves only a few extras unless it has had to rebuild a sample from a
@@ -20,10 +20,10 @@ use larkspur_grid::{Column, Line, LineId, Position};
 use larkspur_wire::{Cells, LANE_WIDTH, Message, Validator};
 use rustc_hash::FxHashMap;
 
-use super::quota::samples_in_band;
 use crate::endpoint::Env;
 use crate::machine::Dropped;
 use crate::node::context::{Addressed, SlotContext};
+use crate::node::quota::samples_in_band;
 use crate::tuning::sampling::{EXTRAS_HELD_MAX, EXTRAS_SERVED, ROWS_MAX};
 
 /// The penalty that each cell adds to the rank of the asker's next request. It is an eighth of the

@@ -4,9 +4,9 @@ use larkspur_grid::LineId;
 use larkspur_wire::{Band, Validator};
 use rustc_hash::FxHashMap;
 
-use super::quota::lot;
 use crate::endpoint::Env;
 use crate::node::context::SlotContext;
+use crate::node::quota::lot;
 
 /// The custodians that a sampler asks, and those that have served it.
 #[derive(Default)]
