@@ -2,17 +2,19 @@
 //! Start at [`Machine`], the boundary with the world, then read [`larkspur_wire::Message`] for what is said.
 //! There are three machines: a [`Node`] or a [`Builder`] behind an [`Endpoint`], and a [`Reader`].
 //!
+//! Each module uses only those above it:
+//!
 //! | Module | What it is |
 //! |---|---|
+//! | [`tuning`] | every number that a node may choose for itself, with its reason |
 //! | `machine` | what passes between a machine and its driver |
 //! | `peers` | the keys and addresses that one party knows |
 //! | `endpoint` | MACs, proof of addresses, and pacing |
-//! | `builder` | turns a blob into strands and pages |
-//! | `node` | the live slot, from the greetings to the verdict |
-//! | `archive` | serves, completes and repairs a node's lines for an hour, and holds whole blobs |
-//! | `reader` | gets a blob back from its custodians |
 //! | `fetch` | asks custodians for lines, for `archive` and `reader` |
-//! | [`tuning`] | every number that a node may choose for itself, with its reason |
+//! | `builder` | turns a blob into strands and pages |
+//! | `reader` | gets a blob back from its custodians |
+//! | `archive` | serves, completes and repairs a node's lines for an hour, and holds whole blobs |
+//! | `node` | the live slot, from the greetings to the verdict |
 //!
 //! `docs/architecture.md` has the glossary, and `spec/` the exact rules. The feature
 //! `unsafe-switches` lets the lab turn off a defence, and is not for a real node.

@@ -1,0 +1,79 @@
+# Crates that show the design, and one table of timers
+
+## The problem
+
+`protocol` had 15,400 lines and 27 parts at its top level, 19 of them loose files. The wire format lay among them, so the
+test vectors were built against a node's logic. Nearly every file imported through `lib.rs`, so no file showed what it
+rested on. A live slot had twelve `wake_at`s, each of which its owner had to remember to ask. And the kinds of message were
+listed by hand in three places where the compiler could not check them: the decoder, `Spread::takes`, and the node's list
+for the archive. A kind that was left out was dropped at run time.
+
+Nothing here was meant to change behaviour. After each step that touched code, eight scenarios (`calm`, `hostile-worst`,
+`deny-some`, `withhold`, `attack-equivocation`, `one-holder`, `rough` and `reads`; simulated, grid 32, two slots) gave
+the `trace_hash` that they had before the first.
+
+## What is in `wire`
+
+| Option | For | Against |
+|---|---|---|
+| Only the datagrams, and the keys and header that they name | The smallest crate, about 1,500 lines. | The vectors also cover the assignment, the committee and votes, and would still need `protocol`. |
+| **All that two implementations must agree on** | The rule is easy to apply, and matches `spec/`. The vectors no longer import `protocol`. | About 2,750 lines, and "wire" stretches to the chain's slots. |
+
+The order is `grid`, `verdict`, `wire`, `protocol`. The plan had `wire` before `verdict`, which would have meant moving
+`Question`, `Ground` and the deadline out of it. But `verdict` is what gets audited, and it now needs no other crate of
+ours. That is worth more than the order, and `wire` takes only a few names from it.
+
+`protocol` does not re-export `wire`. That would have spared the other crates a change to their imports, and hidden the new
+boundary just as `lib.rs` hid the old ones. Its top level now has nine folders, each of which uses only those before it.
+
+Two things are not where one might look. The check of an operator's link (`capacity.rs`, 160 lines) went to the `node`
+crate, because no machine calls it and it speaks of the configuration file. That lowers the protocol's count of lines without
+removing any. The development chain stayed in `wire`, because the protocol's own tests need it, and `devchain` depends
+on `node`, sockets and all.
+
+## The circles
+
+| Circle | Opened by |
+|---|---|
+| the capacity check, the roll call and the node's settings; the archive and the live slot | the roll call's premises now come from `Network` |
+| a slot's context and `decide/` | the quotas moved up beside the context |
+| the chain interface's routes and their session | a file for the session |
+| a node's state and its confirmations | resuming one after a restart moved to `operator/` |
+
+What remains is one type whose methods lie in several files of its own folder, such as `Endpoint` and `Archive`.
+
+## The timers
+
+As in `quinn-proto`, there is one enum and one array of deadlines. The question was how a part reaches the array.
+
+| Option | Outcome |
+|---|---|
+| Pass `&mut Timers` down | Not built. It adds an argument to some twenty functions that already take the slot's context. |
+| Keep it in `Env`, by slot | Not built. `Role::wake_at` has no `Env`, and every datagram would cost a look-up. |
+| **Cells in the slot's context** | Most parts already have that. The price is that a shared reference can change a timer. |
+
+Twelve `wake_at`s became one, and the slot no longer caches the earliest deadline, so there is no cache to forget to
+refresh. We hoped for less code and did not get it: the parts lost 18 lines, and the table has about 90, half of them the
+list of what a slot waits for. A timer must now be stopped when its part ends, where a dropped part used to take its timer
+with it. Forgetting that costs one idle wake-up, whereas forgetting to ask a `wake_at` cost a missed deadline.
+
+Only four timers have a handler of their own. The others run `LiveSlot::advance`, which takes every step that has become
+possible, so a part still compares the clock with its own deadline. For giving up that is what we want: a node that wakes
+from a pause must notice before it reads its queue.
+
+The archive, the reader and the builder keep their `wake_at`s. Their timers belong to transfers that come and go, and
+have no fixed names.
+
+## A new message
+
+A kind's byte is its variant's discriminant, and the decoder matches on an enum that is derived from those. One match in
+`LiveSlot::receive` names every kind. Adding a variant now stops the build at four matches in `wire`, then at that one, and
+then in the vectors. A macro that generates both directions of the codec from one table would save perhaps 80 lines. We did
+not write it: the decoder reads strangers' bytes, and should be plain to read.
+
+## The size
+
+Moving code removes none. These steps together left `protocol`, `wire` and `verdict` about as long as they were: imports by
+owner, two new module headers and the table of timers cost what the lists and the wrappers had. A search for public items
+with no caller found one. A search for repeated runs of six lines found none that was more than a signature, or the
+accessors that a piece and a page share. What makes the protocol smaller is deleting rules, which has entries of its own.
