@@ -13,9 +13,8 @@ use larkspur_wire::{
     Validator, ValidatorSet,
 };
 
-use crate::adversary::PooledColumns;
 use crate::population::{Population, Who};
-use crate::sharing::SharedPieces;
+use crate::sharing::{PooledColumns, SharedPieces};
 
 /// Makes keys from their seed.
 pub type MakeKeys = fn(&[u8; 32]) -> Arc<dyn Keys>;

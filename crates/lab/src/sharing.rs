@@ -1,4 +1,4 @@
-//! One copy in memory of each piece, however many simulated nodes hold it.
+//! One copy in memory of what many nodes of one process hold: each piece, and the colluders' grid.
 //!
 //! Each recipient of a piece gets a datagram with its own MAC, and keeps the piece inside it for
 //! the slot. For 10,000 nodes that comes to 8 GB, so a piece is swapped for an equal one that is
@@ -6,9 +6,12 @@
 
 use std::sync::{Arc, Mutex, PoisonError};
 
+use larkspur_grid::{Column, Context, Grid, Line, LineId};
 use larkspur_protocol::{Env, Input, Party, Role};
 use larkspur_wire::{Message, Piece, Time};
 use rustc_hash::FxHashMap;
+
+use crate::population::Population;
 
 /// The pieces of the latest slot.
 #[derive(Debug)]
@@ -40,6 +43,26 @@ impl SharedPieces {
         let key = (piece.strand(), piece.hop() as u8);
         let first = lane.pieces.entry(key).or_insert_with(|| piece.clone());
         if *first == piece { first.clone() } else { piece }
+    }
+}
+
+/// All the columns of the latest slot, which the colluders of one process share.
+#[derive(Debug, Default)]
+pub struct PooledColumns(Mutex<Option<(Context, Arc<[Line]>)>>);
+
+impl PooledColumns {
+    /// The columns of the slot of `context`, which the first caller makes.
+    pub fn of(&self, population: &Population, context: Context) -> Arc<[Line]> {
+        let mut latest = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        latest.take_if(|(known, _)| *known != context);
+        let commit = || {
+            let grid = Grid::commit(context, &population.blob(context.slot)).expect("a blob fits");
+            (0..context.side.get() as u16).map(|it| grid.line(LineId::Column(Column(it)))).collect()
+        };
+        // All the simulator's threads may be waiting for this lock, so the work gets its own.
+        let pool = || rayon::ThreadPoolBuilder::new().build().expect("threads start");
+        let apart = || std::thread::scope(|all| all.spawn(|| pool().install(commit)).join());
+        latest.get_or_insert_with(|| (context, apart().expect("it does not panic"))).1.clone()
     }
 }
 

@@ -9,12 +9,12 @@ use larkspur_protocol::{Custody, DiskReply, Env, Input, Party, roll_call};
 use larkspur_verdict::{Class, Timetable};
 use larkspur_wire::{Band, Header, Hop, Message, Signature, SlotInfo, Time, Validator};
 
-use super::drip::PooledColumns;
 use crate::adversary::targets::weakest_bands;
 use crate::participants::Participants;
 use crate::population::{Population, Who};
 use crate::rng::SeededRng;
 use crate::scenario::{Group, Target};
+use crate::sharing::PooledColumns;
 
 /// The most messages that may be scheduled for later: several seconds of a node's uplink.
 const WAITING_MAX: usize = 8192;
