@@ -23,6 +23,13 @@ fn it_has_no_fake_disk_and_no_switch_that_turns_off_a_defence() {
 }
 
 #[test]
+fn its_coverage_marks_do_nothing() {
+    let tree = dependencies();
+    let mut marks = tree.lines().filter(|line| line.contains("cov-mark")).peekable();
+    assert!(marks.peek().is_some() && marks.all(|line| !line.contains("enable")), "{tree}");
+}
+
+#[test]
 fn it_refuses_to_follow_a_development_chain() {
     let folder = tempfile::tempdir().unwrap();
     let run = |arguments: &[&str]| {

@@ -95,6 +95,7 @@ impl CustodyStore {
             return Err(DiskError::Missing);
         }
         band_file::decode(context, axis, &bytes).ok_or_else(|| {
+            cov_mark::hit!(band_is_damaged);
             tracing::warn!("{name} is torn or damaged, and will not be served");
             DiskError::Damaged
         })
@@ -136,6 +137,7 @@ impl CustodyStore {
         let name = file_name(columns.slot(), BLOB);
         let outcome = blob_file::append(&*self.folder, &mut self.draft, (columns, earlier), &name);
         if let Err(error) = &outcome {
+            cov_mark::hit!(whole_blob_cannot_be_kept);
             // On a disk that is nearly full, the node's own columns need the room more.
             blob_file::discard_draft(&*self.folder).ok();
             tracing::warn!("the blob of slot {} cannot be kept: {error}", columns.slot());
@@ -152,6 +154,7 @@ impl CustodyStore {
             && let Ok(stored) = Self::load(&*self.folder, *custody.manifest.context(), axis)
             && stored.header == custody.header
         {
+            cov_mark::hit!(part_of_a_band_is_saved);
             all.lines.extend(stored.lines);
             all.lines.sort_by_key(|line| line.id());
             all.lines.dedup_by_key(|line| line.id());
@@ -172,6 +175,7 @@ impl CustodyStore {
 
     fn prepare(&mut self, slot: u64) -> Result<(), DiskError> {
         if self.health.is_failing(Part::Custody) {
+            cov_mark::hit!(failing_disk_is_probed);
             self.health.note(Part::Custody, self.probe())?;
         }
         let file = match self.folder.create(&band_name(slot, Axis::Column)) {

@@ -79,6 +79,7 @@ impl VerdictLog {
             return Ok(earlier);
         }
         if self.ensure_durable()?.last().is_some_and(|newest| newest.slot > verdict.slot) {
+            cov_mark::hit!(verdict_is_older_than_the_log);
             return Err(DiskError::Superseded);
         }
         let outcome = self.append(&verdict);
@@ -127,6 +128,7 @@ impl VerdictLog {
         }
         self.folder.evict(NAME);
         if self.folder.read(NAME, FILE_BYTES_MAX).ok() != Some(self.contents()) {
+            cov_mark::hit!(verdict_log_is_damaged_while_open);
             tracing::warn!("the verdict log is damaged or gone, and is written again from memory");
             self.file = None;
         }
@@ -189,6 +191,7 @@ fn decode_all(mut bytes: &[u8]) -> Vec<Verdict> {
         }
     }
     if damaged_bytes > 0 {
+        cov_mark::hit!(verdict_log_has_a_torn_record);
         tracing::warn!("dropped {damaged_bytes} torn or damaged bytes from the verdict log");
     }
     verdicts

@@ -125,6 +125,7 @@ impl Window {
     /// is `None` once the witnesses would answer no more.
     pub fn next_to_poll(&mut self, now: Moment, nonce: u32) -> Option<Peer> {
         if self.polled == self.polls_max {
+            cov_mark::hit!(window_has_spent_its_polls);
             return None;
         }
         let witness = self.order[self.polled % self.order.len()];
@@ -138,7 +139,10 @@ impl Window {
 
     /// Takes a "yes" that arrived `at`, and says whether it answers a poll.
     pub fn said_yes(&mut self, witness: Peer, nonce: u32, at: Moment) -> bool {
-        let Some(polled_at) = self.awaited.remove(&(witness, nonce)) else { return false };
+        let Some(polled_at) = self.awaited.remove(&(witness, nonce)) else {
+            cov_mark::hit!(yes_answers_no_poll);
+            return false;
+        };
         if let Some(tick) = self.tick_of(polled_at) {
             self.ticks[tick].left_by = self.ticks[tick].left_by.or(self.tick_of(at));
         }

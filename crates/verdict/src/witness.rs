@@ -104,7 +104,10 @@ impl Witness {
         let may_miss_polls = full_at.is_some_and(|at| now < at + self.timetable.window);
         match standing {
             Standing::Lacks if may_miss_polls || now >= self.speaks_from() => Some(Word::NotYet),
-            Standing::Holds(header) if may_miss_polls => Some(Word::Shows(header)),
+            Standing::Holds(header) if may_miss_polls => {
+                cov_mark::hit!(flooded_holder_shows_its_header);
+                Some(Word::Shows(header))
+            }
             _ => None,
         }
     }

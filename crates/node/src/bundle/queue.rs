@@ -135,11 +135,13 @@ impl Queue {
         }
         self.waiting.push(newest);
         if self.is_newest_hopeless(sender) {
+            cov_mark::hit!(offer_is_hopeless);
             self.waiting.pop();
             return Err(Refusal::Full);
         }
         let mut room = BLOBS_MAX * self.side.capacity_bytes();
         if self.waiting.iter().map(|it| it.cost).sum::<usize>() > room {
+            cov_mark::hit!(offers_outgrow_the_queue);
             let fits = |it: &Waiting| room.checked_sub(it.cost).map(|left| room = left).is_some();
             self.waiting = self.split(fits).0;
         }

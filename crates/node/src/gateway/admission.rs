@@ -112,6 +112,7 @@ impl Admission {
         let free = (blobs * self.side.capacity_bytes()).saturating_sub(waiting);
         // One put is always let in, to find out whether the trouble has ended.
         if waiting > 0 && state.unserved_since.is_some_and(|it| it.elapsed() > STUCK_AFTER) {
+            cov_mark::hit!(gateway_is_stuck);
             Err(PutRefusal::Stuck)
         } else if state.held_bytes.get(&pseudonym).copied().unwrap_or(0) >= free * 3 / 2 {
             Err(PutRefusal::Overloaded)
@@ -200,6 +201,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_queue_that_is_stuck_takes_one_put_at_a_time_until_one_is_served() {
+        cov_mark::check!(gateway_is_stuck);
         let admission = admission();
         let first = admission.admit(&client(1), 1).unwrap();
         sleep(admission.patience).await;

@@ -167,6 +167,7 @@ impl Transport for Timeless {
 
 #[test]
 fn after_a_stall_the_loss_and_the_backlog_come_before_any_timer() {
+    cov_mark::check!(socket_has_overflowed);
     let ((told, news), alarm) = (mpsc::channel(), Some(Time(0)));
     let mut echo = Echo { outputs: [].into(), alarm, counters: Counters::default(), told };
     let mut socket = Timeless(Udp::bind("127.0.0.1:0".parse().unwrap()).unwrap());

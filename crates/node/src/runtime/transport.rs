@@ -98,6 +98,7 @@ impl Transport for Udp {
 
     fn receive(&mut self) -> io::Result<Option<Input>> {
         if self.socket.take_drops() > 0 {
+            cov_mark::hit!(socket_has_overflowed);
             return Ok(Some(Input::Overrun));
         }
         let Some(Received { from, bytes, at }) = self.socket.receive()? else { return Ok(None) };

@@ -36,6 +36,7 @@ impl<R: Role> Endpoint<R> {
     pub(super) fn receive_hello(&mut self, from: Contact, hello: &Hello) -> Result<(), Dropped> {
         // It has come through a third party, or its sender lies about where it has sent it.
         if !self.env.own.may_be(hello.to) {
+            cov_mark::hit!(hello_was_sent_elsewhere);
             return Err(Dropped::Misdirected);
         }
         let (peer, named) = (from.validator, self.usable_addresses(from.address, hello));

@@ -30,6 +30,7 @@ impl ReplayFilter {
         let Generation { tags, counts } = self.0.entry(slot).or_default();
         let count = counts.entry(sender).or_default();
         if *count as usize * senders >= REPLAY_TAGS_MAX {
+            cov_mark::hit!(sender_has_filled_its_replay_share);
             return !tags.contains(&tag);
         }
         let is_new = tags.insert(tag);

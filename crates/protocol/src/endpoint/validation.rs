@@ -40,6 +40,7 @@ impl Validation {
     pub fn queue(&mut self, peer: Validator, new: Pending) {
         match self.pending.entry(peer) {
             Entry::Occupied(mut old) => {
+                cov_mark::hit!(hello_is_already_queued);
                 let kept = if new.echo.is_some() { new } else { *old.get() };
                 old.insert(Pending { asks: new.asks || old.get().asks, ..kept });
             }

@@ -43,9 +43,13 @@ impl Ballot {
             // The restart guard relies on no verdict being recorded before its slot starts.
             Self::Reached(verdict) if env.now() >= slot.info.start => {
                 if verdict.is_available() && is_late {
+                    cov_mark::hit!(available_is_too_late_to_write);
                     verdict.reason = Reason::Late;
                 }
-                verdict.reason = refutation.unwrap_or(verdict.reason);
+                if let Some(reason) = refutation.filter(|&it| it != verdict.reason) {
+                    cov_mark::hit!(proof_overrides_a_reached_verdict);
+                    verdict.reason = reason;
+                }
                 let is_grounded = verdict.header.is_some() && verdict.missing.is_empty();
                 assert!(is_grounded || !verdict.is_available(), "\"available\" takes every sample");
                 env.use_disk(DiskRequest::RecordVerdict(verdict.clone()));
@@ -53,7 +57,9 @@ impl Ballot {
                 slot.timers.stop([Timer::Ballot]);
             }
             Self::Synced(synced) => {
-                if !is_late {
+                if is_late {
+                    cov_mark::hit!(vote_is_too_late_to_sign);
+                } else {
                     env.vote(synced);
                 }
                 *self = Self::Closed;

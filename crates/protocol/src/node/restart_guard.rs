@@ -45,7 +45,10 @@ impl RestartGuard {
     /// Whether the node may decide the slot of `info`. It says so at most once for each slot.
     pub fn admit(&mut self, now: Time, info: &SlotInfo) -> bool {
         // A clock that was ahead at the join must not silence the node once it is put right.
-        self.joined_at = self.joined_at.min(now);
+        if now < self.joined_at {
+            cov_mark::hit!(clock_is_back_before_the_join);
+            self.joined_at = now;
+        }
         let is_new = info.slot >= self.next_slot && info.start > self.joined_at;
         self.rule_out(info);
         is_new

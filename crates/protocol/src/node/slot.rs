@@ -332,6 +332,7 @@ impl LiveSlot {
             env.note(self.number(), EventKind::ColumnsSynced);
             self.roll_call.columns_synced(&self.slot, saved.header);
         } else {
+            cov_mark::hit!(columns_cannot_be_synced);
             self.roll_call.disk_failed();
         }
         self.slot.timers.set(Timer::Advance, env.now());

@@ -272,6 +272,7 @@ fn a_flood_of_challenges_leaves_most_of_the_uplink_to_the_role() {
 
 #[test]
 fn a_validators_flood_makes_nobody_elses_datagram_replayable() {
+    cov_mark::check!(sender_has_filled_its_replay_share);
     let mut net = generous();
     let (home, once) =
         (net.population.address(FRIEND), net.population.datagram(FRIEND, NODE, 0, &request(1)));
@@ -348,6 +349,7 @@ fn answers_that_waited_for_many_echoes_at_once_leave_most_of_the_uplink_to_the_r
 
 #[test]
 fn a_peers_datagram_that_a_third_party_passes_on_does_not_cancel_the_echo_to_that_peer() {
+    cov_mark::check!(hello_was_sent_elsewhere);
     let mut net = TestNet::new(Population::new(200));
     let setup = net.population.setup(NODE, |it| it == FRIEND);
     net.start(NODE, Endpoint::new(setup, Generous::default()));
@@ -356,5 +358,17 @@ fn a_peers_datagram_that_a_third_party_passes_on_does_not_cancel_the_echo_to_tha
     let genuine = hello(&net, net.population.address(FRIEND));
     let passed_on = Hello { cookie: Cookie([1; 8]), to: elsewhere(), ..genuine };
     knock_as(&mut net, FRIEND, elsewhere(), passed_on.into());
+    assert!(matches!(&net.mail(FRIEND)[..], [Message::Hello(it)] if it.echo == genuine.cookie));
+}
+
+#[test]
+fn nor_does_the_search_for_that_peer_at_the_third_partys_address() {
+    cov_mark::check!(hello_is_already_queued);
+    let mut net = TestNet::new(Population::new(200));
+    let setup = net.population.setup(NODE, |it| it == FRIEND);
+    net.start(NODE, Endpoint::new(setup, Generous::default()));
+    (FRIEND..200).rev().for_each(|who| say_hello(&mut net, who));
+    let genuine = hello(&net, net.population.address(FRIEND));
+    knock_as(&mut net, FRIEND, elsewhere(), request(0));
     assert!(matches!(&net.mail(FRIEND)[..], [Message::Hello(it)] if it.echo == genuine.cookie));
 }

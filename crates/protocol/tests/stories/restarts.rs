@@ -76,6 +76,7 @@ fn a_builder_that_comes_early_gets_no_verdict_before_the_slot_starts() {
 
 #[test]
 fn a_clock_that_was_far_ahead_at_the_join_costs_no_slot_once_it_is_right() {
+    cov_mark::check!(clock_is_back_before_the_join);
     let mut net = TestNet::running(NODES);
     let voter = net.population.committee(0)[0];
     net.stop(voter);

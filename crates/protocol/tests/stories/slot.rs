@@ -218,6 +218,7 @@ fn a_restarted_node_sits_out_the_slot_even_with_no_disk_and_joins_the_next() {
 
 #[test]
 fn a_node_with_a_full_disk_does_not_vote_nor_claim_its_columns_nor_hold_anybody_up() {
+    cov_mark::check!(columns_cannot_be_synced);
     let (mut net, voter) = with_voter();
     net.hosts[voter].disk.is_full = true;
     net.publish(0, blob(0));
@@ -239,6 +240,7 @@ fn a_node_with_a_full_disk_does_not_vote_nor_claim_its_columns_nor_hold_anybody_
 
 #[test]
 fn a_verdict_whose_sync_ends_after_the_deadline_is_not_voted() {
+    cov_mark::check!(vote_is_too_late_to_sign);
     let (mut net, voter) = with_voter();
     net.begin(0);
     net.hosts[voter].disk.delay = VERDICT_MARGIN_MIN + ms(50);
@@ -335,6 +337,7 @@ fn columns_that_come_as_a_slot_ends_do_not_make_a_member_give_up_early_in_later_
 
 #[test]
 fn proof_of_two_headers_overrides_an_available_that_is_not_yet_with_the_disk() {
+    cov_mark::check!(proof_overrides_a_reached_verdict);
     let mut net = TestNet::running(NODES);
     net.announce(0);
     let builder = net.population.builder;

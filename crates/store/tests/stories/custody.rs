@@ -59,6 +59,7 @@ fn the_columns_of_a_prepared_slot_take_one_sync() {
 
 #[test]
 fn a_crash_at_any_step_loses_no_line_that_was_confirmed() {
+    cov_mark::check!(part_of_a_band_is_saved);
     let band = columns(1);
     for (steps, seed) in (0..16).flat_map(|steps| (0..16).map(move |seed| (steps, seed))) {
         let folder = FakeFolder::default();
@@ -77,6 +78,7 @@ fn a_crash_at_any_step_loses_no_line_that_was_confirmed() {
 
 #[test]
 fn damage_anywhere_is_never_loaded_as_good() {
+    cov_mark::check!(band_is_damaged);
     let (folder, band) = (FakeFolder::default(), columns(1));
     save(&mut open(&folder), &band).unwrap();
     for offset in (0..200).chain((200..folder.used_bytes()).step_by(37)) {
@@ -102,6 +104,7 @@ fn another_slots_file_is_not_taken_for_this_ones() {
 
 #[test]
 fn a_full_disk_shows_in_the_health_until_there_is_room() {
+    cov_mark::check!(failing_disk_is_probed);
     let folder = FakeFolder::default();
     let mut store = open(&folder);
     folder.set_fault(Some(Fault::Full));

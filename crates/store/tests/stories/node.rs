@@ -90,6 +90,7 @@ fn a_band_that_all_its_custodians_lose_is_rebuilt_from_the_rows() {
 
 #[test]
 fn damage_that_a_reader_runs_into_is_not_served_and_is_repaired() {
+    cov_mark::check!(band_is_damaged);
     // One byte of the signature, of the manifest, and of a line.
     for offset in [100, 1000, 10_000] {
         let mut net = TestNet::new(2);

@@ -100,6 +100,7 @@ fn a_log_that_starts_on_a_full_disk_repairs_itself() {
 
 #[test]
 fn a_damaged_byte_costs_one_record_and_changes_none() {
+    cov_mark::check!(verdict_log_has_a_torn_record);
     let folder = FakeFolder::default();
     let mut store = open(&folder);
     (0..4).for_each(|slot| drop(record(&mut store, yes(slot))));
@@ -114,7 +115,21 @@ fn a_damaged_byte_costs_one_record_and_changes_none() {
 }
 
 #[test]
+fn a_log_that_is_damaged_under_a_running_node_is_whole_again_before_the_next_verdict() {
+    cov_mark::check!(verdict_log_is_damaged_while_open);
+    let folder = FakeFolder::default();
+    let mut store = open(&folder);
+    record(&mut store, yes(5)).unwrap();
+    folder.damage("verdicts", |bytes| bytes[10] ^= 1);
+    store.execute(DiskRequest::PrepareVerdict);
+
+    folder.lose_power(0);
+    assert_eq!(record(&mut open(&folder), no(5)), Ok(yes(5)));
+}
+
+#[test]
 fn the_log_stays_small_and_takes_no_verdict_for_a_slot_that_it_has_forgotten() {
+    cov_mark::check!(verdict_is_older_than_the_log);
     let folder = FakeFolder::default();
     let mut store = open(&folder);
     for slot in 0..2000 {

@@ -141,6 +141,7 @@ fn no_window_ends_after_the_deadline_by_either_reference() {
 
 #[test]
 fn a_yes_must_answer_a_poll_and_does_so_once() {
+    cov_mark::check!(yes_answers_no_poll);
     let mut window = open(TIMETABLE, announced_late(0));
     let witness = window.next_to_poll(at(1000), 7).unwrap();
     assert!(!window.said_yes(witness, 8, at(1000)) && !window.said_yes(witness + 1, 7, at(1000)));
@@ -231,6 +232,7 @@ fn after_a_break_the_paths_may_be_a_round_trip_longer() {
 
 #[test]
 fn witnesses_are_polled_in_a_secret_order_and_no_more_often_than_they_answer() {
+    cov_mark::check!(window_has_spent_its_polls);
     let mut window = open(Timetable { laps: 2, ..TIMETABLE }, announced_late(0));
     let polled: Vec<_> = (0..1000).map_while(|nonce| window.next_to_poll(at(0), nonce)).collect();
     let (first, second) = polled.split_at(WITNESSES as usize);

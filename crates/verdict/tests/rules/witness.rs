@@ -56,6 +56,7 @@ fn a_witness_that_lacks_its_columns_speaks_unasked_once_either_reference_says_so
 
 #[test]
 fn a_flooded_witness_speaks_unasked_for_a_window() {
+    cov_mark::check!(flooded_holder_shows_its_header);
     let (witness, full_at) = (witness(Class::Member, 0), at(-2000));
     let until = full_at + witness.timetable().window;
     for (standing, word) in [(Standing::Lacks, Word::NotYet), (Standing::Holds(7), Word::Shows(7))]

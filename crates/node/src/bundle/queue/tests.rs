@@ -41,6 +41,18 @@ fn a_hog_that_has_filled_the_queue_is_refused_and_a_latecomer_is_in_the_next_blo
 }
 
 #[test]
+fn hogs_at_many_gateways_push_out_each_others_last_payloads_and_all_have_a_turn() {
+    cov_mark::check!(offers_outgrow_the_queue);
+    let mut bench = Bench::new();
+    for gateway in 0..12 {
+        while bench.offer(gateway, 0, 4000).is_ok() {}
+    }
+    assert!(bench.queue.bytes() <= BLOBS_MAX * Side::MIN.capacity_bytes());
+    let taken: Vec<_> = (0..BLOBS_AHEAD_MAX).flat_map(|_| bench.next_blob()).collect();
+    assert!((0..12).all(|gateway| taken.contains(&(gateway, 4000))), "{taken:?}");
+}
+
+#[test]
 fn a_gateway_that_invents_a_client_for_each_payload_still_gets_only_half() {
     let mut bench = Bench::new();
     (0..20).for_each(|client| _ = bench.offer(1, client, 4000));

@@ -157,6 +157,7 @@ impl RollCall {
         // refuses the MACs of witnesses that have not.
         let is_ahead = env.registry().latest_slot() > Some(self.info.slot + 1);
         if self.upsets != env.upsets() || !env.own_address().given().are_sure() || is_ahead {
+            cov_mark::hit!(silence_is_given_up);
             listening.ignore_silence();
         }
         if slot.in_committee && matches!(self.as_custodian, Standing::Holds(_)) {

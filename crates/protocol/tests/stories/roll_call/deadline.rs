@@ -33,6 +33,7 @@ impl Machine for Stalled {
 
 #[test]
 fn available_is_not_written_late_by_a_node_that_stalls_just_as_it_is_convinced() {
+    cov_mark::check!(available_is_too_late_to_write);
     let yes = |_| Peer::Holds(ms(100));
     let passed = |stage: &Stage| {
         let events = &stage.net.hosts[stage.voter].events;
@@ -53,6 +54,7 @@ fn available_is_not_written_late_by_a_node_that_stalls_just_as_it_is_convinced()
 
 #[test]
 fn no_vote_is_cast_late_by_a_node_that_stalls_just_as_its_verdict_is_synced() {
+    cov_mark::check!(vote_is_too_late_to_sign);
     let mut stage = Stage::new();
     stage.net.hosts[stage.voter].disk.delay = ms(50);
     while stage.net.verdict(stage.voter, 0).is_none() {

@@ -107,6 +107,7 @@ fn a_count_does_not_pass_on_the_word_of_honest_nodes_that_colluders_have_picked(
 
 #[test]
 fn a_victim_whose_clock_has_stepped_takes_nothing_from_silence() {
+    cov_mark::check!(silence_is_given_up);
     let mut stage = Stage::new();
     stage.net.give(stage.voter, Input::ClockStepped);
     assert_eq!(stage.play_out(only_colluders).reason, Reason::RollCallFailed);
@@ -122,6 +123,7 @@ fn a_victim_whose_clock_is_ahead_hears_the_deniers_before_they_speak_unasked() {
 
 #[test]
 fn a_victim_that_has_moved_takes_nothing_from_silence() {
+    cov_mark::check!(silence_is_given_up);
     let mut stage = Stage::new();
     let moved: std::net::SocketAddr = ([10, 0, 9, 9], 9).into();
     stage.net.give(stage.voter, Input::Addresses(moved.into()));
@@ -130,6 +132,7 @@ fn a_victim_that_has_moved_takes_nothing_from_silence() {
 
 #[test]
 fn a_victim_that_is_told_of_a_later_slot_too_soon_takes_nothing_from_silence() {
+    cov_mark::check!(silence_is_given_up);
     // Slot numbers may skip. The honest peers' MACs are then too old for it, and colluders' are not.
     let mut stage = Stage::new();
     stage.play(ms(1000), withholding);

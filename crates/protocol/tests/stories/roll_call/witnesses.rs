@@ -81,6 +81,7 @@ fn a_custodian_says_yes_only_after_its_sync_and_shows_its_header_to_whoever_has_
 
 #[test]
 fn a_holder_is_quiet_until_it_is_flooded_and_then_shows_its_header_unasked() {
+    cov_mark::check!(flooded_holder_shows_its_header);
     let (mut net, custodian, member) = custodian(ms(0));
     let (fixtures, band) =
         (Fixtures::new(&net.population, 0, &blob(0)), net.population.column_band(custodian, 0));

@@ -183,6 +183,7 @@ async fn whole_blobs_pass_a_hog_and_cost_modest_clients_one_slot() {
 
 #[tokio::test(start_paused = true)]
 async fn what_the_blobs_cannot_hold_is_refused_at_once() {
+    cov_mark::check!(offer_is_hopeless);
     for gateways in [1, 3] {
         let ([crowd], fill) = run(gateways, [CROWD]).await;
         assert!(crowd.refused_at_once > 0 && fill >= 0.95);
