@@ -18,6 +18,7 @@
 //!   unless the live slot lets it, and its answers go when the live slot has nothing better to say.
 
 mod blobs;
+mod fetcher;
 mod holding;
 mod inventory;
 mod repair;
@@ -103,6 +104,7 @@ impl Archive {
             }
             Input::Disk(DiskReply::CustodySaved { custody, result }) => {
                 self.saved(env, custody, result.is_ok());
+                self.save_intake(env, custody.slot());
             }
             Input::Disk(DiskReply::CustodyLoaded { slot, axis, result }) => {
                 self.loaded(env, (*slot, *axis), result);
@@ -130,11 +132,13 @@ impl Archive {
     /// has no use for.
     pub fn receive(&mut self, env: &mut Env, from: Party, message: Message) {
         let outcome = match (from, &message) {
-            (_, Message::Cells(Cells { count: 2, .. }) | Message::Page(_)) => {
-                self.receive_for_blobs(env, &message);
-                return self.receive_answer(env, from, &message);
+            (Party::Peer(peer), Message::Cells(Cells { count: 2, .. }) | Message::Page(_)) => {
+                self.receive_for_blobs(env, peer, &message);
+                return self.receive_answer(env, peer, &message);
             }
-            (_, Message::Decline { .. }) => return self.receive_answer(env, from, &message),
+            (Party::Peer(peer), Message::Decline { .. }) => {
+                return self.receive_answer(env, peer, &message);
+            }
             // A sample that came too late, or twice.
             (_, Message::Cells(_)) => Ok(()),
             (Party::Peer(peer), Message::Offer { .. } | Message::Accept { .. }) => {
@@ -177,9 +181,9 @@ impl Archive {
             self.review(env);
         }
         for task in &mut self.repairs {
-            match self.inventory.entries.get(&task.slot) {
-                Some(entry) => task.tick(env, entry),
-                None => task.interrupt(),
+            match self.inventory.entries.contains_key(&task.fetcher.slot()) {
+                true => task.tick(env),
+                false => task.interrupt(),
             }
         }
         self.finish_repairs(env);
@@ -212,8 +216,9 @@ impl Archive {
 
     /// The next message: its own requests first, then answers, then any handover.
     pub fn next_message(&mut self, env: &mut Env) -> Option<(Party, Message)> {
-        (self.repairs.iter_mut().find_map(RepairTask::next_request))
-            .or_else(|| self.blobs.next_request().map(|(peer, it)| (Party::Peer(peer), it)))
+        (self.repairs.iter_mut().find_map(|task| task.fetcher.next_request()))
+            .or_else(|| self.blobs.next_request())
+            .map(|(peer, request)| (Party::Peer(peer), request))
             .or_else(|| self.scheduler.next_answer(env, (&self.inventory, &mut self.cache)))
             .or_else(|| self.next_for_handover(env))
     }

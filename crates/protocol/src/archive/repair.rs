@@ -5,199 +5,97 @@
 //! columns needs nobody for its row.
 //!
 //! A row's cells are asked for *bare*, which means without proofs, and are checked together against
-//! the row's root. If that fails, they are all asked for again with proofs.
+//! the row's root.
 
 use std::sync::Arc;
 
 use larkspur_grid::{Axis, Line, LineId};
-use larkspur_wire::{Declined, Message, Time, Validator};
+use larkspur_wire::Time;
 
+use super::fetcher::NodeFetcher;
 use super::inventory::Entry;
-use super::serve::is_assigned_server;
-use crate::endpoint::{Env, Party};
-use crate::fetch::{Found, Goal, Holders, NodeFetcher};
-use crate::machine::{Custody, Dropped, Op};
+use crate::endpoint::Env;
+use crate::fetch::Goal;
+use crate::machine::{Custody, Op};
 use crate::tuning::archive::{DOWNLINK_SHARE, STALL, STALL_WITHOUT_HEADER};
 
 /// One attempt to fetch the lines that one slot lacks.
 #[derive(Debug)]
 pub(super) struct RepairTask {
-    pub slot: u64,
-    fetcher: NodeFetcher,
-    /// The lines that are still sought.
-    lacking: Vec<LineId>,
-    /// Lines that wait for the rest of their band, so that it is written once.
-    found: Vec<Arc<Line>>,
-    /// Whether rows are sought with proofs.
-    wants_proofs: bool,
-    /// Whether bare cells have turned out to be wrong in this attempt.
-    pub had_bad_cells: bool,
-    /// Whether the first way of seeking the lines has stalled, so that rows are now sought among
-    /// their own custodians, and columns in the rows.
-    is_fallback: bool,
-    /// Whether the slot is known to have a header, so that silence means more than a wrong guess.
-    has_header: bool,
-    has_found: bool,
-    was_interrupted: bool,
-    is_over: bool,
+    pub fetcher: NodeFetcher,
+    /// Whether the first way of seeking the lines has stalled.
+    has_widened: bool,
+    /// Whether it has found a line, or was interrupted. Otherwise its end counts against the slot.
+    pub is_excused: bool,
+    is_stopped: bool,
 }
 
 impl RepairTask {
-    /// Begins to fetch what `entry` lacks. `known` is any custody of that slot, which saves
-    /// fetching the manifest.
+    /// Begins to fetch what `entry` lacks. `known` is any custody of that slot.
     pub fn new(env: &mut Env, entry: &Entry, known: Option<&Custody>, wants_proofs: bool) -> Self {
-        let mut task = Self {
-            slot: entry.info.slot,
-            fetcher: NodeFetcher::new(env, entry.subject(env), &entry.info, DOWNLINK_SHARE),
-            lacking: entry.holdings.iter().flat_map(|holding| holding.lacking()).collect(),
-            found: Vec::new(),
-            wants_proofs,
-            had_bad_cells: false,
-            is_fallback: false,
-            has_header: entry.header.is_some(),
-            has_found: false,
-            was_interrupted: false,
-            is_over: false,
-        };
-        match known {
-            Some(known) => {
-                task.fetcher.set_manifest(known.header, known.manifest.clone());
-                task.cut_row(env, known);
-                task.seek_lines(env);
-            }
-            None => task.fetcher.want(env.now(), Goal::Manifest, &mut env.work),
+        let mut fetcher = NodeFetcher::new(env, entry, known, DOWNLINK_SHARE);
+        for line in entry.holdings.iter().flat_map(|holding| holding.lacking()) {
+            let is_bare = line.axis() == Axis::Row && !wants_proofs;
+            let way = if is_bare { Goal::Bare } else { Goal::proven };
+            fetcher.want(env.now(), line, way, &mut env.work);
         }
-        task.collect(env);
-        task
+        let row = fetcher.lacking().iter().copied().find(|line| line.axis() == Axis::Row);
+        if let Some(row) = row.zip(known).and_then(|(row, known)| cut_row(env, row, known)) {
+            fetcher.supply(Arc::new(row));
+        }
+        Self { fetcher, has_widened: false, is_excused: false, is_stopped: false }
     }
 
-    /// Takes in a peer's answer.
-    pub fn receive(&mut self, env: &mut Env, from: Party, message: &Message) {
-        let outcome = match (from, message) {
-            (Party::Peer(peer), Message::Cells(cells)) if cells.is_bare() => {
-                self.fetcher.receive_bare(env.now(), peer, cells, &mut env.work)
-            }
-            (Party::Peer(peer), Message::Decline { reason: Declined::Busy, .. }) => {
-                return self.fetcher.receive_busy(env.now(), peer);
-            }
-            _ => self.fetcher.receive_proven(env, message),
-        };
-        outcome.unwrap_or_else(|cause| env.counters.count(cause));
-        self.collect(env);
-    }
-
-    /// Makes new requests. After a stall it falls back on the other way, and after a second it ends.
-    pub fn tick(&mut self, env: &mut Env, entry: &Entry) {
+    /// Makes new requests. After a stall it tries the other way too, and after a second it ends.
+    pub fn tick(&mut self, env: &mut Env) {
         if self.stalls_at() <= env.now() {
-            if self.is_fallback || self.fetcher.manifest().is_none() {
-                return self.stop();
+            if self.has_widened || self.fetcher.manifest().is_none() {
+                self.is_stopped = true;
+                return;
             }
-            self.is_fallback = true;
-            self.seek_lines(env);
+            self.has_widened = true;
+            self.fetcher.widen(env.now(), &mut env.work);
         }
-        let (network, me) = (env.network(), env.me().validator);
-        self.fetcher.tick_among_peers(env, |holders, peer: Validator| {
-            matches!(holders, Holders::Of(band) if band.axis == Axis::Column)
-                && is_assigned_server(&network, &entry.info, peer, me)
-        });
+        self.fetcher.tick(env);
     }
 
     pub fn wake_at(&self) -> Time {
         self.fetcher.wake_at().map_or(self.stalls_at(), |at| at.min(self.stalls_at()))
     }
 
-    pub fn next_request(&mut self) -> Option<(Party, Message)> {
-        self.fetcher.next_request().map(|(peer, request)| (Party::Peer(peer), request))
-    }
-
     /// Ends the attempt early, so that its failure says nothing about the slot.
     pub fn interrupt(&mut self) {
-        (self.is_over, self.was_interrupted) = (true, true);
-    }
-
-    fn stop(&mut self) {
-        self.is_over = true;
-    }
-
-    /// Whether the attempt ran to its end without finding a line.
-    pub fn was_in_vain(&self) -> bool {
-        !self.has_found && !self.was_interrupted
+        (self.is_stopped, self.is_excused) = (true, true);
     }
 
     pub fn is_over(&self) -> bool {
-        self.is_over || self.lacking.is_empty()
+        self.is_stopped || self.fetcher.lacking().is_empty()
     }
 
-    /// The lines along `axis` that have been found, once no more are to be expected.
+    /// The lines along `axis` that have been found, once no more are to be expected. So a band is
+    /// written once.
     pub fn take_band(&mut self, axis: Axis) -> Option<Custody> {
-        let is_settled = self.is_over || self.lacking.iter().all(|line| line.axis() != axis);
-        let (header, manifest) = self.fetcher.manifest().filter(|_| is_settled)?;
-        let mut lines: Vec<_> = self.found.extract_if(.., |it| it.id().axis() == axis).collect();
-        lines.sort_by_key(|line| line.id());
-        (!lines.is_empty()).then(|| Custody { header, manifest: manifest.clone(), lines })
+        if !self.is_stopped && self.fetcher.lacking().iter().any(|line| line.axis() == axis) {
+            return None;
+        }
+        self.fetcher.take_custody(axis).inspect(|_| self.is_excused = true)
     }
 
     fn stalls_at(&self) -> Time {
-        let has_header = self.has_header || self.fetcher.header().is_some();
-        let patience = if has_header { STALL } else { STALL_WITHOUT_HEADER };
+        let patience =
+            if self.fetcher.header_id().is_some() { STALL } else { STALL_WITHOUT_HEADER };
         self.fetcher.progressed_at() + patience
     }
+}
 
-    /// Works out the row from the node's own columns, if it has half of them. In so small a network
-    /// there may be nobody else to ask.
-    fn cut_row(&mut self, env: &mut Env, Custody { manifest, lines, .. }: &Custody) {
-        let side = manifest.context().side;
-        let columns = lines.iter().filter(|line| line.id().axis() == Axis::Column);
-        let row = self.lacking.iter().copied().find(|line| line.axis() == Axis::Row);
-        let Some(row) = row.filter(|_| columns.clone().count() >= side.half()) else { return };
-        env.work.add(Op::BuildLine, side.get());
-        let cells = columns.map(|column| (column.id().index(), column.cell(row.index())));
-        if let Ok(line) = Line::rebuild(manifest, row, cells) {
-            self.stop_seeking(row);
-            self.found.push(Arc::new(line));
-            self.has_found = true;
-        }
+/// Works out `row` from the node's own columns, if it has half of them. In so small a network there
+/// may be nobody else to ask.
+fn cut_row(env: &mut Env, row: LineId, Custody { manifest, lines, .. }: &Custody) -> Option<Line> {
+    let side = manifest.context().side;
+    let columns = lines.iter().filter(|line| line.id().axis() == Axis::Column);
+    if columns.clone().count() < side.half() {
+        return None;
     }
-
-    fn seek_lines(&mut self, env: &mut Env) {
-        for &line in &self.lacking {
-            let goal = match (line.axis(), self.is_fallback) {
-                (Axis::Row, false) if !self.wants_proofs => Goal::Bare(line),
-                (Axis::Row, false) | (Axis::Column, true) => Goal::across(line),
-                (Axis::Row, true) | (Axis::Column, false) => Goal::Line(line),
-            };
-            self.fetcher.want(env.now(), goal, &mut env.work);
-        }
-    }
-
-    fn collect(&mut self, env: &mut Env) {
-        while let Some(found) = self.fetcher.next_found() {
-            match found {
-                Found::Manifest => self.seek_lines(env),
-                Found::Line(line) if self.lacking.contains(&line.id()) => {
-                    self.stop_seeking(line.id());
-                    self.found.push(line);
-                    self.has_found = true;
-                }
-                Found::Refused(Goal::Manifest) => self.stop(),
-                // A line that fails by its own cells would fail whoever sent them.
-                Found::Refused(Goal::Line(line)) => self.stop_seeking(line),
-                Found::Refused(Goal::Bare(row)) if self.lacking.contains(&row) => {
-                    env.counters.count(Dropped::Unverifiable);
-                    (self.wants_proofs, self.had_bad_cells) = (true, true);
-                    self.fetcher.want(env.now(), Goal::across(row), &mut env.work);
-                }
-                Found::Line(_) | Found::Refused(Goal::Across(_) | Goal::Bare(_)) => {}
-            }
-        }
-    }
-
-    fn stop_seeking(&mut self, line: LineId) {
-        self.lacking.retain(|&other| other != line);
-        self.fetcher.cancel(Goal::Line(line));
-        self.fetcher.cancel(Goal::Bare(line));
-        if self.lacking.iter().all(|&other| Goal::across(other) != Goal::across(line)) {
-            self.fetcher.cancel(Goal::across(line));
-        }
-    }
+    env.work.add(Op::BuildLine, side.get());
+    Line::rebuild(manifest, row, columns.map(|it| (it.id().index(), it.cell(row.index())))).ok()
 }

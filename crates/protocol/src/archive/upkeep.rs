@@ -3,12 +3,12 @@
 //! Invariant: no repair starts, and nothing is read back, from just before a slot's start until just
 //! after its deadline.
 
-use larkspur_wire::{Message, Time};
+use larkspur_wire::{Message, Time, Validator};
 
 use super::Archive;
 use super::inventory::{AXES, Entry};
 use super::repair::RepairTask;
-use crate::endpoint::{Env, Party};
+use crate::endpoint::Env;
 use crate::machine::{DiskRequest, EventKind};
 use crate::tuning::archive::{
     CHECK_GAP, PROOFS_AFTER_BAD_CELLS, REPAIRS_MAX, SAVES_PENDING_MAX, STALL,
@@ -16,11 +16,9 @@ use crate::tuning::archive::{
 
 impl Archive {
     /// Gives cells, a page or a refusal to the repair of their slot, if one is running.
-    pub(super) fn receive_answer(&mut self, env: &mut Env, from: Party, message: &Message) {
-        if let Some(task) = self.repairs.iter_mut().find(|it| Some(it.slot) == message.slot()) {
-            task.receive(env, from, message);
-            self.finish_repairs(env);
-        }
+    pub(super) fn receive_answer(&mut self, env: &mut Env, from: Validator, message: &Message) {
+        self.repairs.iter_mut().for_each(|task| task.fetcher.receive(env, from, message));
+        self.finish_repairs(env);
     }
 
     /// Brings the next review forward. The short wait lets one review serve many changes.
@@ -83,7 +81,7 @@ impl Archive {
         let is_disk_behind = self.is_disk_failing || saves >= SAVES_PENDING_MAX;
         let current = inventory.current(now).map(|entry| entry.info.slot);
         let is_due = |entry: &&Entry| {
-            let is_running = self.repairs.iter().any(|task| task.slot == entry.info.slot);
+            let is_running = self.repairs.iter().any(|task| task.fetcher.slot() == entry.info.slot);
             entry.due_at <= now
                 && entry.unchecked().is_none()
                 && entry.needs_repair()
@@ -126,11 +124,11 @@ impl Archive {
         }
         while let Some(place) = self.repairs.iter().position(RepairTask::is_over) {
             let task = self.repairs.remove(place);
-            if task.had_bad_cells {
+            if task.fetcher.was_spoilt() {
                 self.wants_proofs_until = env.now() + PROOFS_AFTER_BAD_CELLS;
             }
             // This counts even if it succeeded, since its saves may yet fail.
-            self.inventory.attempted(env.now(), task.slot, task.was_in_vain());
+            self.inventory.attempted(env.now(), task.fetcher.slot(), !task.is_excused);
             self.review_soon(env);
         }
     }

@@ -39,6 +39,11 @@ impl Goal {
         Self::Across(LineId::new(line.axis(), line.index() & !1))
     }
 
+    /// The goal that gets `line` with proofs from the custodians of columns.
+    pub fn proven(line: LineId) -> Self {
+        if line.axis() == Axis::Column { Self::Line(line) } else { Self::across(line) }
+    }
+
     /// The two goals that a pair of cells can be a unit of, each with the unit's number.
     pub fn served_by(cells: &Cells) -> [(Self, u16); 2] {
         let across = Self::Across(crossing(cells.line, cells.first));
@@ -105,12 +110,13 @@ impl Goal {
     }
 
     /// The lines that it yields.
-    pub fn lines(self) -> Vec<LineId> {
-        match self {
-            Self::Manifest => Vec::new(),
-            Self::Line(line) | Self::Bare(line) => vec![line],
-            Self::Across(line) => vec![line, LineId::new(line.axis(), line.index() + 1)],
-        }
+    pub fn lines(self) -> impl Iterator<Item = LineId> {
+        let (first, count) = match self {
+            Self::Manifest => (LineId::new(Axis::Row, 0), 0),
+            Self::Line(line) | Self::Bare(line) => (line, 1),
+            Self::Across(line) => (line, 2),
+        };
+        (0..count).map(move |step| LineId::new(first.axis(), first.index() + step))
     }
 
     /// Decodes and checks one of its lines from enough units.

@@ -1,17 +1,17 @@
 //! Getting a slot's manifest and lines out of custodians, most of whom may be useless.
 //!
-//! One engine serves readers, row completion, repair and the download of a whole blob. Its owner
-//! names [`Goal`]s, supplies peers when it runs out of them, and carries its messages. The engine
-//! decides whom to ask for what, paces its requests so that the answers fit the downlink, checks
-//! all that comes against the builder's signed header, and hands back what it has [`Found`].
+//! One engine serves readers, row completion, repair, the download of a whole blob and the intake of
+//! a handover. Its owner names the lines that it wants, supplies peers when the engine runs out of
+//! them, and carries its messages. The engine decides whom to ask for what, paces its requests so
+//! that the answers fit the downlink, and checks all that comes against the builder's signed header.
 //!
-//! It never gives up. The owner watches [`Fetcher::progressed_at`] and decides when to try another
-//! way, or to stop.
+//! It never gives up. The owner watches [`Fetcher::progressed_at`] and decides when to try
+//! [the other way](Fetcher::widen), or to stop.
 //!
 //! Invariant: whatever is found has been checked against one header that the builder signed, and
 //! that header never changes during a fetch.
 
-mod among_peers;
+mod answers;
 mod downlink;
 mod goal;
 mod source;
@@ -21,26 +21,22 @@ mod tests;
 mod throughput_tests;
 mod transfer;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use indexmap::IndexMap;
-use larkspur_grid::{Axis, Context, Line, Manifest, verify_page};
-use larkspur_wire::{
-    Band, Cells, Header, HeaderId, Keys, Message, Page, PublicKey, Time, Validator,
-};
+use larkspur_grid::{Axis, Context, Line, LineId, Manifest};
+use larkspur_verdict::ROUND_TRIP_MAX;
+use larkspur_wire::{Band, Header, HeaderId, Message, PublicKey, Time, Validator};
 use rustc_hash::FxBuildHasher;
 
-pub(crate) use self::among_peers::NodeFetcher;
 use self::downlink::DownlinkWindow;
 pub(crate) use self::goal::{Goal, Holders};
 use self::source::Sources;
 use self::transfer::Transfer;
-use crate::machine::{Dropped, Op, Work};
-use crate::tuning::fetch::{
-    PLAN_GAP, PLAN_GAP_MAX, PLAN_GAP_SILENT, ROUND_TRIP_MAX, STAKE_FOR_LINES, Stake,
-};
+use crate::machine::Work;
+use crate::tuning::fetch::{BACKOFF_GAP, PLAN_GAP, PLAN_GAP_MAX, STAKE_FOR_LINES, Stake};
 
 /// The slot that a fetch is about, and the builder's key and header that answers must match.
 #[derive(Clone, Copy, Debug)]
@@ -51,17 +47,6 @@ pub(crate) struct Subject {
     pub header: Option<HeaderId>,
 }
 
-/// The result of a goal that has ended.
-#[derive(Debug)]
-pub(crate) enum Found {
-    /// The manifest, which [`Fetcher::manifest`] now has.
-    Manifest,
-    /// A line that matches its root. If it is a column, it passes.
-    Line(Arc<Line>),
-    /// The units do not make what was committed to. Unless they were bare, the builder has cheated.
-    Refused(Goal),
-}
-
 /// The engine that fetches one slot's manifest and lines.
 #[derive(Debug)]
 pub(crate) struct Fetcher {
@@ -69,6 +54,11 @@ pub(crate) struct Fetcher {
     header: Option<Header>,
     manifest: Option<Arc<Manifest>>,
     saw_other_header: bool,
+    was_spoilt: bool,
+    lacking: BTreeSet<LineId>,
+    /// The lines that match their roots, and have not been taken. The columns among them pass.
+    found: Vec<Arc<Line>>,
+    refused: Vec<LineId>,
     /// In the order in which they were wanted, which is their order of priority.
     transfers: IndexMap<Goal, Transfer, FxBuildHasher>,
     sources: Sources,
@@ -78,7 +68,6 @@ pub(crate) struct Fetcher {
     plan_at: Option<Time>,
     progressed_at: Time,
     requests: VecDeque<(Validator, Message)>,
-    found: VecDeque<Found>,
 }
 
 impl Fetcher {
@@ -89,6 +78,10 @@ impl Fetcher {
             header: None,
             manifest: None,
             saw_other_header: false,
+            was_spoilt: false,
+            lacking: BTreeSet::new(),
+            found: Vec::new(),
+            refused: Vec::new(),
             transfers: IndexMap::default(),
             sources: Sources::new(STAKE_FOR_LINES),
             downlink: DownlinkWindow::new(subject.context.side, down_bits_per_s),
@@ -97,18 +90,27 @@ impl Fetcher {
             plan_at: None,
             progressed_at: Time::default(),
             requests: VecDeque::new(),
-            found: VecDeque::new(),
         }
     }
 
-    /// Sets how much is asked of peers that have yet to deliver. It is [`STAKE_FOR_LINES`] at first.
+    /// How much is asked of peers that have yet to deliver. It is [`STAKE_FOR_LINES`] at first.
+    pub fn stake(&self) -> Stake {
+        self.sources.stake
+    }
+
     pub fn set_stake(&mut self, stake: Stake) {
         self.sources.stake = stake;
     }
 
-    /// Supplies a manifest that has been checked elsewhere, with its header.
+    /// Sets out to fetch the manifest. No line is asked for until that has come.
+    pub fn want_manifest(&mut self, now: Time) {
+        self.pursue(now, Goal::Manifest, &mut Work::default());
+    }
+
+    /// Supplies a manifest that has been checked, with its header.
     pub fn set_manifest(&mut self, header: Header, manifest: Arc<Manifest>) {
-        self.cancel(Goal::Manifest);
+        self.cancel(|goal| goal == Goal::Manifest);
+        self.transfers.values_mut().for_each(|transfer| transfer.fill_in_zeros(&manifest));
         (self.header, self.manifest) = (Some(header), Some(manifest));
     }
 
@@ -132,28 +134,63 @@ impl Fetcher {
         self.saw_other_header
     }
 
-    /// Adds a goal, after the others. Any but [`Goal::Manifest`] needs the manifest to be known.
-    pub fn want(&mut self, now: Time, goal: Goal, work: &mut Work) {
-        let (context, manifest) = (&self.subject.context, self.manifest.as_deref());
-        self.transfers
-            .entry(goal)
-            .or_insert_with(|| Transfer::new(goal, context, manifest, self.offset));
-        self.progressed_at = now;
-        self.conclude(goal, work);
-        self.plan_soon();
+    /// Whether a line that was sought bare has come out wrong.
+    pub fn was_spoilt(&self) -> bool {
+        self.was_spoilt
     }
 
-    /// Drops a goal, with whatever has come for it.
-    pub fn cancel(&mut self, goal: Goal) {
-        if let Some(mut transfer) = self.transfers.shift_remove(&goal) {
-            transfer.excuse_all(&mut self.sources);
+    /// Seeks `line` by the goal that `way` makes of it, after the lines that were wanted before.
+    pub fn want(&mut self, now: Time, line: LineId, way: fn(LineId) -> Goal, work: &mut Work) {
+        self.lacking.insert(line);
+        self.pursue(now, way(line), work);
+    }
+
+    /// Seeks every lacking line where it was not sought at first, too: a column in the rows, and a
+    /// row among its own custodians.
+    pub fn widen(&mut self, now: Time, work: &mut Work) {
+        for line in self.lacking.clone() {
+            let way = if line.axis() == Axis::Column { Goal::across } else { Goal::Line };
+            self.pursue(now, way(line), work);
         }
     }
 
-    /// Drops every goal, and the requests that have not left.
+    /// Counts a line that has been checked as found.
+    pub fn supply(&mut self, line: Arc<Line>) {
+        self.stop_seeking(line.id());
+        self.found.push(line);
+    }
+
+    /// Stops seeking anything, and drops the requests that have not left.
     pub fn cancel_all(&mut self) {
-        self.transfers.drain(..).for_each(|(_, mut it)| it.excuse_all(&mut self.sources));
+        self.cancel(|_| true);
+        self.lacking.clear();
         self.requests.clear();
+    }
+
+    /// The lines that are wanted, and have been neither found nor refused.
+    pub fn lacking(&self) -> &BTreeSet<LineId> {
+        &self.lacking
+    }
+
+    /// The lines that have been found, and not yet taken.
+    pub fn found(&self) -> &[Arc<Line>] {
+        &self.found
+    }
+
+    /// Takes the lines along `axis` that have been found, in ascending order.
+    pub fn take_found(&mut self, axis: Axis) -> Vec<Arc<Line>> {
+        self.found.sort_by_key(|line| line.id());
+        self.found.extract_if(.., |line| line.id().axis() == axis).collect()
+    }
+
+    /// The lines that the builder has committed to wrongly, as their own proven cells show.
+    pub fn refused(&self) -> &[LineId] {
+        &self.refused
+    }
+
+    /// Whether the pages that the builder has committed to make no manifest.
+    pub fn has_bad_manifest(&self) -> bool {
+        self.header.is_some() && self.manifest.is_none() && self.transfers.is_empty()
     }
 
     /// The goals that have not ended, each with how much of it is here, from 0 to 1.
@@ -202,11 +239,6 @@ impl Fetcher {
         self.requests.pop_front()
     }
 
-    /// The next goal that has ended.
-    pub fn next_found(&mut self) -> Option<Found> {
-        self.found.pop_front()
-    }
-
     /// When to call [`Self::tick`].
     pub fn wake_at(&self) -> Option<Time> {
         self.plan_at
@@ -226,7 +258,7 @@ impl Fetcher {
             self.ask(now, true);
         }
         let is_silent = now.since(self.progressed_at) > ROUND_TRIP_MAX;
-        let soonest = if is_silent { now + PLAN_GAP_SILENT } else { now };
+        let soonest = if is_silent { now + BACKOFF_GAP } else { now };
         let lapses =
             self.transfers.values().filter_map(Transfer::next_lapse).map(|at| at.max(soonest));
         let paced = self.downlink.wake_at(now);
@@ -234,55 +266,10 @@ impl Fetcher {
         (self.planned_at, self.plan_at) = (now, (!self.transfers.is_empty()).then_some(next));
     }
 
-    /// Takes in a page or cells. What it has no use for is ignored without being checked.
-    pub fn receive(
-        &mut self,
-        now: Time,
-        message: &Message,
-        keys: &dyn Keys,
-        work: &mut Work,
-    ) -> Result<(), Dropped> {
-        self.downlink.arrived();
-        match message {
-            _ if message.slot() != Some(self.subject.context.slot) => Err(Dropped::Misdirected),
-            Message::Page(page) => self.receive_page(now, page, keys, work),
-            Message::Cells(cells) => self.receive_cells(now, cells, work),
-            _ => Err(Dropped::Misdirected),
-        }
-    }
-
-    /// Takes in a peer's word that it is too busy to answer a request.
-    pub fn receive_busy(&mut self, now: Time, from: Validator) {
-        self.sources.mark_busy(now, from);
-    }
-
-    /// Takes in a bare pair. Only a peer that was asked is given the chance to spoil a line.
-    pub fn receive_bare(
-        &mut self,
-        now: Time,
-        from: Validator,
-        cells: &Cells,
-        work: &mut Work,
-    ) -> Result<(), Dropped> {
-        self.downlink.arrived();
-        let (goal, unit) = (Goal::Bare(cells.line), cells.first / 2);
-        if !self.lacks(goal, unit) {
-            return Ok(());
-        }
-        if !self.subject.context.side.is_provable(cells.first, 2)
-            || cells.count != 2
-            || cells.slot != self.subject.context.slot
-            || !self.sources.has_asked(goal.holders(&self.subject.context, unit), from)
-        {
-            return Err(Dropped::Misdirected);
-        }
-        self.add(now, goal, unit, &cells.proven, work);
-        Ok(())
-    }
-
     fn ask(&mut self, now: Time, with_spare: bool) {
         let slot = self.subject.context.slot;
-        for (goal, transfer) in &mut self.transfers {
+        let goals = if self.transfers.contains_key(&Goal::Manifest) { 1 } else { usize::MAX };
+        for (goal, transfer) in self.transfers.iter_mut().take(goals) {
             while self.downlink.has_room(now)
                 && let Some(request) = transfer.ask(now, &mut self.sources, with_spare)
             {
@@ -296,92 +283,39 @@ impl Fetcher {
         self.plan_at = Some(self.planned_at + PLAN_GAP);
     }
 
-    fn lacks(&self, goal: Goal, unit: u16) -> bool {
-        self.transfers.get(&goal).is_some_and(|transfer| transfer.lacks(unit))
-    }
-
-    fn receive_page(
-        &mut self,
-        now: Time,
-        page: &Page,
-        keys: &dyn Keys,
-        work: &mut Work,
-    ) -> Result<(), Dropped> {
-        if !self.lacks(Goal::Manifest, page.index()) {
-            return Ok(());
-        }
-        let (header, context) = (page.header(), &self.subject.context);
-        work.add(Op::CheckProof, 1);
-        if !verify_page(context, &header.commitment, page.index(), page.proven()) {
-            return Err(Dropped::Unverifiable);
-        }
-        if self.header != Some(header) {
-            self.adopt(header, keys, work)?;
-        }
-        self.add(now, Goal::Manifest, page.index(), page.proven(), work);
-        Ok(())
-    }
-
-    fn adopt(&mut self, header: Header, keys: &dyn Keys, work: &mut Work) -> Result<(), Dropped> {
-        let Subject { context, builder, .. } = &self.subject;
-        work.add(Op::Verify, 1);
-        if !header.is_valid(keys, context, builder) {
-            return Err(Dropped::Unverifiable);
-        }
-        let id = header.id(context);
-        if *self.subject.header.get_or_insert(id) != id {
-            self.saw_other_header = true;
-            return Err(Dropped::Misdirected);
-        }
-        self.header = Some(header);
-        Ok(())
-    }
-
-    fn receive_cells(&mut self, now: Time, cells: &Cells, work: &mut Work) -> Result<(), Dropped> {
-        if cells.count != 2 {
-            return Err(Dropped::Misdirected);
-        }
-        let uses = Goal::served_by(cells).map(|it| Some(it).filter(|it| self.lacks(it.0, it.1)));
-        let Some(manifest) = self.manifest.as_ref().filter(|_| uses != [None, None]) else {
-            return Ok(());
-        };
-        work.add(Op::CheckProof, 1);
-        let pair = manifest.verify(cells.line, cells.first, 2, &cells.proven);
-        let pair = pair.map_err(|_| Dropped::Unverifiable)?;
-        for (goal, unit) in uses.into_iter().flatten() {
-            self.add(now, goal, unit, pair.bytes(), work);
-        }
-        Ok(())
-    }
-
-    fn add(&mut self, now: Time, goal: Goal, unit: u16, bytes: &[u8], work: &mut Work) {
-        let transfer = self.transfers.get_mut(&goal).expect("only a goal in progress lacks a unit");
-        transfer.add(now, &mut self.sources, unit, bytes);
+    /// Adds a goal, after the others.
+    fn pursue(&mut self, now: Time, goal: Goal, work: &mut Work) {
+        let (context, manifest) = (&self.subject.context, self.manifest.as_deref());
+        self.transfers
+            .entry(goal)
+            .or_insert_with(|| Transfer::new(goal, context, manifest, self.offset));
         self.progressed_at = now;
-        // Across lines, an answer opens no window that is of any further use.
-        if !goal.is_scattered() {
-            self.plan_soon();
-        }
-        self.conclude(goal, work);
+        self.conclude(now, goal, work);
+        self.plan_soon();
     }
 
-    /// Ends `goal` if enough of it is here.
-    fn conclude(&mut self, goal: Goal, work: &mut Work) {
-        let Some(transfer) = self.transfers.get(&goal).filter(|transfer| transfer.is_complete())
-        else {
-            return;
-        };
-        let (context, refused) = (self.subject.context, |_| Found::Refused(goal));
-        if let Some(manifest) = &self.manifest {
-            let rebuild = |line| goal.rebuild(manifest, line, transfer.units(), work).map(Arc::new);
-            let lines = goal.lines().into_iter().map(rebuild);
-            self.found.extend(lines.map(|line| line.map_or_else(refused, Found::Line)));
-        } else if let Some(header) = self.header {
-            work.add(Op::Decode, Manifest::byte_length(context.side));
-            let manifest = Manifest::from_pages(context, header.commitment, transfer.units());
-            self.manifest = manifest.as_ref().ok().cloned().map(Arc::new);
-            self.found.push_back(manifest.map_or_else(refused, |_| Found::Manifest));
+    /// Seeks the `spoilt` line with proofs, and with it all others that are sought bare.
+    fn insist_on_proofs(&mut self, now: Time, spoilt: LineId, work: &mut Work) {
+        let is_bare = |goal| matches!(goal, Goal::Bare(_));
+        let bare = self.transfers.keys().filter(|&&it| is_bare(it)).flat_map(|it| it.lines());
+        let lines: Vec<_> = [spoilt].into_iter().chain(bare).collect();
+        self.cancel(is_bare);
+        self.was_spoilt = true;
+        lines.into_iter().for_each(|line| self.pursue(now, Goal::proven(line), work));
+    }
+
+    fn stop_seeking(&mut self, line: LineId) {
+        self.lacking.remove(&line);
+        let across = Goal::across(line);
+        let is_across_done = across.lines().all(|other| !self.lacking.contains(&other));
+        let goals = [Goal::Line(line), Goal::Bare(line)];
+        self.cancel(|goal| goals.contains(&goal) || (goal == across && is_across_done));
+    }
+
+    /// Drops the goals that are chosen, with whatever has come for them.
+    fn cancel(&mut self, is_chosen: impl Fn(Goal) -> bool) {
+        for (_, mut transfer) in self.transfers.extract_if(.., |&goal, _| is_chosen(goal)) {
+            transfer.excuse_all(&mut self.sources);
         }
-        self.cancel(goal);
     }
 }

@@ -1,7 +1,7 @@
 //! What a fetch costs when nobody has what it wants, and that it takes no damaged answer.
 
 use larkspur_grid::{Axis, CELL_BYTES, Grid, LineId, Side};
-use larkspur_wire::{Band, Datagram, SecretKey};
+use larkspur_wire::{Band, Cells, Datagram, Keys, SecretKey};
 
 use super::*;
 
@@ -24,9 +24,9 @@ impl Search {
         for (band, peer) in bands.zip(0..) {
             fetcher.add_source(Holders::Of(band), Validator(peer), None);
         }
-        let (goal, now) = (Goal::across(LineId::new(Axis::Column, 0)), Time(0) + SECOND);
-        fetcher.want(now, goal, &mut Work::default());
-        Self { fetcher, goal, now }
+        let (column, now) = (LineId::new(Axis::Column, 0), Time(0) + SECOND);
+        fetcher.want(now, column, Goal::across, &mut Work::default());
+        Self { fetcher, goal: Goal::across(column), now }
     }
 
     /// How often it wakes in the next `span`, and how many requests it makes.
@@ -67,10 +67,10 @@ fn a_pair_with_a_wrong_byte_anywhere_is_not_taken() {
     let subject = Subject { context, builder: keys.public(), header: None };
     let mut fetcher = Fetcher::new(subject, 10_000_000, 0);
     fetcher.set_manifest(header, grid.manifest().clone());
-    fetcher.want(now, Goal::Line(line), work);
+    fetcher.want(now, line, Goal::Line, work);
     let mut is_taken = |datagram: Vec<u8>| {
         if let Ok(Datagram::Open(message)) = Datagram::decode(datagram.into()) {
-            _ = fetcher.receive(now, &message, &keys, work);
+            _ = fetcher.receive(now, None, &message, &keys, work);
         }
         fetcher.goals().any(|(_, share)| share > 0.0)
     };

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use larkspur_grid::{Axis, Grid, LineId, Side};
-use larkspur_wire::{Band, Fetch, SecretKey};
+use larkspur_wire::{Band, Cells, Fetch, Keys, SecretKey};
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -65,7 +65,7 @@ fn download(blob: &Blob, conduct: Conduct, seed: u64) -> Duration {
     bands
         .into_iter()
         .flat_map(Band::lines)
-        .for_each(|it| fetcher.want(start, Goal::Line(it), work));
+        .for_each(|it| fetcher.want(start, it, Goal::Line, work));
 
     // Each custodian's lot, which gives its role, its round trip, and the pairs that it has sent.
     let custodian = |_| (rng.random::<f64>(), ms(rng.random_range(20..320)), 0);
@@ -86,9 +86,9 @@ fn download(blob: &Blob, conduct: Conduct, seed: u64) -> Duration {
             let column: &Line = &blob.columns[usize::from(LineId::index(line))];
             let cells =
                 Cells { slot: 0, line, first, count: 2, proven: column.prove(first, 2).into() };
-            fetcher.receive(now, &Message::Cells(cells), &*KEYS, work).unwrap();
+            fetcher.receive(now, None, &Message::Cells(cells), &*KEYS, work).unwrap();
         }
-        passed += std::iter::from_fn(|| fetcher.next_found()).count();
+        passed += fetcher.take_found(Axis::Column).len();
         fetcher.tick(now);
         while let Some(holders @ Holders::Of(band)) = fetcher.next_shortage() {
             let peers =

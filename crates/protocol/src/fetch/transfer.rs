@@ -84,17 +84,13 @@ impl Transfer {
     /// `goal`.
     pub fn new(goal: Goal, context: &Context, manifest: Option<&Manifest>, offset: u16) -> Self {
         let (count, enough) = goal.units(context);
-        let zeros = manifest.map_or(0..0, |manifest| goal.zero_units(manifest));
-        let needed = enough - zeros.len();
-        let mut units = vec![Unit::Wanted; count];
-        units[zeros].fill(Unit::Zero);
         let cursor = if goal.is_scattered() { offset % count as u16 } else { 0 };
-        Self {
+        let mut transfer = Self {
             goal,
             context: *context,
-            units,
-            needed,
-            lacking: needed,
+            units: vec![Unit::Wanted; count],
+            needed: enough,
+            lacking: enough,
             outstanding: Vec::new(),
             history: SourceHistory::default(),
             cursor,
@@ -103,7 +99,17 @@ impl Transfer {
             delivered_at: Time::default(),
             asks_in_vain: 0,
             probe_at: Time::default(),
-        }
+        };
+        manifest.into_iter().for_each(|manifest| transfer.fill_in_zeros(manifest));
+        transfer
+    }
+
+    /// Counts the units that `manifest` shows to be zeros. Nothing else may have come yet.
+    pub fn fill_in_zeros(&mut self, manifest: &Manifest) {
+        let zeros = self.goal.zero_units(manifest);
+        self.needed -= zeros.len();
+        self.lacking = self.needed;
+        self.units[zeros].fill(Unit::Zero);
     }
 
     pub fn is_complete(&self) -> bool {

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use larkspur_wire::{Message, Validator};
+use larkspur_wire::{Declined, Message, Validator};
 
 /// A search among the members of a slot's committee.
 #[derive(Default)]
@@ -34,8 +34,8 @@ impl HolderSearch {
         self.open.remove(&peer)
     }
 
-    /// Notes that `peer` has said that it is busy.
-    pub fn declined(&mut self, peer: Validator) {
-        self.has_met_busy |= self.open.contains(&peer);
+    /// Notes that `peer` has declined a request.
+    pub fn declined(&mut self, peer: Validator, reason: Declined) {
+        self.has_met_busy |= reason == Declined::Busy && self.open.contains(&peer);
     }
 }

@@ -33,7 +33,7 @@ use self::holders::HolderSearch;
 use self::plan::ReadPlan;
 pub use self::terms::{Progress, Read, ReadError, ReaderSetup, Retrieved};
 use crate::endpoint::Pacer;
-use crate::fetch::{Fetcher, Found, Goal, Holders, Subject};
+use crate::fetch::{Fetcher, Goal, Holders, Subject};
 use crate::machine::{Counters, Dropped, Input, Machine, Output, Work};
 use crate::tuning::reader::{ABSENCE_POLL_GAP, HEADER_PATIENCE, STALL};
 
@@ -107,7 +107,7 @@ impl Reader {
     /// blob were full. Most blobs are, so that saves a round trip.
     fn start(&mut self, now: Time) {
         (self.started_at, self.absence.due_at) = (Some(now), now + ABSENCE_POLL_GAP);
-        self.fetcher.want(now, Goal::Manifest, &mut self.work);
+        self.fetcher.want_manifest(now);
         let context = self.read.slot.context(&self.network);
         let side = context.side;
         let columns = Layout::new(side, side.capacity_bytes()).locate(self.read.bytes.clone());
@@ -118,61 +118,43 @@ impl Reader {
     }
 
     fn receive(&mut self, now: Time, from: SocketAddr, bytes: Bytes) -> Result<(), Dropped> {
-        match Datagram::decode(bytes).map_err(|_| Dropped::Malformed)? {
-            Datagram::Open(Message::Cells(cells)) if cells.is_bare() => {
-                let peer = self.cookies.peer_at(from).ok_or(Dropped::Misdirected)?;
-                self.fetcher.receive_bare(now, peer, &cells, &mut self.work)
-            }
-            Datagram::Open(Message::Decline { slot, reason }) if slot == self.read.slot.slot => {
-                let peer = self.cookies.peer_at(from).ok_or(Dropped::Misdirected)?;
-                self.absence.heard(peer, reason);
-                if reason == Declined::Busy {
-                    self.fetcher.receive_busy(now, peer);
-                    self.holders.declined(peer);
-                }
-                Ok(())
-            }
-            Datagram::Open(message) => {
-                let outcome = self.fetcher.receive(now, &message, &*self.keys, &mut self.work);
-                // A node keeps one header, so one that sends a page of another lacks the one sought.
-                if outcome == Err(Dropped::Misdirected)
-                    && matches!(message, Message::Page(_))
-                    && let Some(peer) = self.cookies.peer_at(from)
-                {
-                    self.absence.heard(peer, Declined::Absent);
-                }
-                if outcome.is_ok()
-                    && let Some(peer) = self.cookies.peer_at(from)
-                    && self.holders.answered(peer)
-                {
-                    self.fetcher.add_holder(peer);
-                }
-                outcome
-            }
+        let message = match Datagram::decode(bytes).map_err(|_| Dropped::Malformed)? {
+            Datagram::Open(message) if message.slot() == Some(self.read.slot.slot) => message,
             Datagram::Cookie(cookie) if self.cookies.add(now, from, cookie, &mut self.fetcher) => {
-                Ok(())
+                return Ok(());
             }
-            _ => Err(Dropped::Misdirected),
+            _ => return Err(Dropped::Misdirected),
+        };
+        let sender = self.cookies.peer_at(from);
+        let outcome = self.fetcher.receive(now, sender, &message, &*self.keys, &mut self.work);
+        match (sender, message, outcome) {
+            (Some(peer), Message::Decline { reason, .. }, _) => {
+                self.absence.heard(peer, reason);
+                self.holders.declined(peer, reason);
+            }
+            // A node keeps one header, so one that sends a page of another lacks the one sought.
+            (Some(peer), Message::Page(_), Err(Dropped::Misdirected)) => {
+                self.absence.heard(peer, Declined::Absent);
+            }
+            (Some(peer), _, Ok(())) if self.holders.answered(peer) => self.fetcher.add_holder(peer),
+            _ => {}
         }
+        outcome
     }
 
     fn advance(&mut self, now: Time) {
         if self.started_at.is_none() {
             self.start(now);
         }
+        let out_of_time = |reader: &Self| (reader.gives_up_at() <= now).then(|| reader.failure());
+        self.outcome = self.conclusion(now).or_else(|| out_of_time(self).map(Err));
+        self.is_finished = self.outcome.is_some();
         if self.stalls_at() <= now {
             self.widened_at = now;
-            let goals = self.plan.as_mut().map(ReadPlan::further_goals).unwrap_or_default();
-            if goals.is_empty() {
+            let Self { plan, fetcher, work, .. } = self;
+            if !plan.as_mut().is_some_and(|plan| plan.widen(now, fetcher, work)) {
                 self.seek_holders();
             }
-            self.pursue(now, goals);
-        }
-        while let Some(found) = self.fetcher.next_found().filter(|_| !self.is_finished) {
-            self.take_in(now, found);
-        }
-        if !self.is_finished && self.gives_up_at() <= now {
-            self.finish(Err(self.failure()));
         }
         if self.fetcher.header().is_none() {
             self.absence.round(now).into_iter().for_each(|peer| self.cookies.probe(now, peer));
@@ -191,47 +173,25 @@ impl Reader {
         self.holders.begin_round(&self.read.slot.committee, &question);
     }
 
-    fn pursue(&mut self, now: Time, goals: Vec<Goal>) {
-        goals.into_iter().for_each(|goal| self.fetcher.want(now, goal, &mut self.work));
-    }
-
-    fn take_in(&mut self, now: Time, found: Found) {
-        let Some((signed, manifest)) = self.fetcher.manifest() else {
-            return self.finish(Err(ReadError::BadEncoding));
-        };
+    /// The outcome, if what has come settles it. Once the manifest has come, this makes the plan.
+    fn conclusion(&mut self, now: Time) -> Option<Result<Retrieved, ReadError>> {
+        // With more than half of the columns wrong, the rest define no blob.
+        if self.fetcher.has_bad_manifest()
+            || self.fetcher.refused().len() > self.network.side.half()
+        {
+            return Some(Err(ReadError::BadEncoding));
+        }
+        if self.plan.is_none() {
+            self.plan = ReadPlan::new(now, &mut self.fetcher, &self.read.bytes, &mut self.work);
+        } else if self.fetcher.found().is_empty() {
+            return None;
+        }
+        let plan = self.plan.as_mut()?;
+        plan.collect(&mut self.fetcher);
+        let (bytes, (signed, manifest)) =
+            (plan.assemble(&mut self.work)?, self.fetcher.manifest()?);
         let (header, blob_length) = (signed.id(manifest.context()), manifest.layout().length());
-        let manifest = manifest.clone();
-        let new = || ReadPlan::new(manifest.clone(), &self.read.bytes);
-        let plan = self.plan.get_or_insert_with(new);
-        let mut goals = Vec::new();
-        match found {
-            Found::Manifest => goals = plan.first_goals(),
-            Found::Line(line) => {
-                self.fetcher.cancel(Goal::Line(line.id()));
-                self.fetcher.cancel(Goal::Bare(line.id()));
-                plan.add(line);
-            }
-            Found::Refused(Goal::Line(line)) => plan.refuse(line),
-            Found::Refused(Goal::Bare(_)) => {
-                self.counters.count(Dropped::Unverifiable);
-                goals = plan.proven_goals();
-                let lines = goals.iter().flat_map(|goal| goal.lines());
-                lines.for_each(|line| self.fetcher.cancel(Goal::Bare(line)));
-            }
-            Found::Refused(_) => {}
-        }
-        match plan.assemble(&mut self.work) {
-            Some(bytes) => {
-                self.finish(Ok(Retrieved { header, signed, manifest, blob_length, bytes }))
-            }
-            None if plan.is_hopeless() => self.finish(Err(ReadError::BadEncoding)),
-            None => self.pursue(now, goals),
-        }
-    }
-
-    fn finish(&mut self, outcome: Result<Retrieved, ReadError>) {
-        debug_assert!(!self.is_finished, "a read has one outcome");
-        (self.is_finished, self.outcome) = (true, Some(outcome));
+        Some(Ok(Retrieved { header, signed, manifest: manifest.clone(), blob_length, bytes }))
     }
 
     /// Why the read has come to nothing, once it is out of time.

@@ -7,10 +7,11 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use larkspur_grid::{Column, Line, LineId, Manifest, rebuild_blob};
+use larkspur_grid::{Axis, Column, Line, LineId, Manifest, rebuild_blob};
+use larkspur_wire::Time;
 
 use super::Progress;
-use crate::fetch::Goal;
+use crate::fetch::{Fetcher, Goal};
 use crate::machine::{Op, Work};
 use crate::tuning::reader::{ACROSS_FIRST_COLUMNS_MAX, BARE_COLUMNS_MIN};
 
@@ -22,64 +23,57 @@ pub(super) struct ReadPlan {
     /// The columns that hold those bytes, each with its part of them.
     parts: BTreeMap<Column, Range<usize>>,
     passed: BTreeMap<Column, Arc<Line>>,
-    refused: Vec<Column>,
     has_tried_rows: bool,
     has_tried_other_columns: bool,
 }
 
 impl ReadPlan {
-    pub fn new(manifest: Arc<Manifest>, bytes: &Range<usize>) -> Self {
+    /// Has `fetcher` begin on the cheapest way to read: each column from its own custodians.
+    pub fn new(
+        now: Time,
+        fetcher: &mut Fetcher,
+        bytes: &Range<usize>,
+        work: &mut Work,
+    ) -> Option<Self> {
+        let manifest = fetcher.manifest()?.1.clone();
         let end = bytes.end.min(manifest.layout().length());
-        Self {
+        let plan = Self {
             bytes: bytes.start.min(end)..end,
             parts: manifest.layout().locate(bytes.clone()).collect(),
             manifest,
             passed: BTreeMap::new(),
-            refused: Vec::new(),
             has_tried_rows: false,
             has_tried_other_columns: false,
-        }
+        };
+        let way = if plan.parts.len() >= BARE_COLUMNS_MIN { Goal::Bare } else { Goal::Line };
+        plan.lacking().for_each(|column| fetcher.want(now, column, way, work));
+        Some(plan)
     }
 
-    /// The goals of the cheapest way to read: each column from its own custodians.
-    pub fn first_goals(&self) -> Vec<Goal> {
-        let is_long = self.lacking().count() >= BARE_COLUMNS_MIN;
-        self.lacking().map(if is_long { Goal::Bare } else { Goal::Line }).collect()
-    }
-
-    /// The goals that fetch each lacking column with proofs, for when a bare column has been
-    /// spoilt.
-    pub fn proven_goals(&self) -> Vec<Goal> {
-        self.lacking().map(Goal::Line).collect()
-    }
-
-    /// The goals of the cheapest way that has not been tried, if there is one.
-    pub fn further_goals(&mut self) -> Vec<Goal> {
+    /// Has `fetcher` add the cheapest way that has not been tried, and says whether there was one.
+    pub fn widen(&mut self, now: Time, fetcher: &mut Fetcher, work: &mut Work) -> bool {
         let is_few = self.lacking().count() <= ACROSS_FIRST_COLUMNS_MAX;
         if !self.has_tried_rows && (is_few || self.has_tried_other_columns) {
             self.has_tried_rows = true;
-            return self.lacking().map(Goal::across).collect();
+            self.lacking().for_each(|column| fetcher.want(now, column, Goal::across, work));
+            return true;
         }
         if std::mem::replace(&mut self.has_tried_other_columns, true) {
-            return Vec::new();
+            return false;
         }
-        let all = (0..self.manifest.context().side.get() as u16).map(Column);
-        let open = all.filter(|it| !self.passed.contains_key(it) && !self.refused.contains(it));
-        open.map(|column| Goal::Line(LineId::Column(column))).collect()
+        for column in (0..self.manifest.context().side.get() as u16).map(Column) {
+            let line = LineId::Column(column);
+            if !self.passed.contains_key(&column) && !fetcher.refused().contains(&line) {
+                fetcher.want(now, line, Goal::Line, work);
+            }
+        }
+        true
     }
 
-    pub fn add(&mut self, line: Arc<Line>) {
-        self.passed.insert(Column(line.id().index()), line);
-    }
-
-    /// Notes that a column has failed its check, so that it is not sought again.
-    pub fn refuse(&mut self, line: LineId) {
-        self.refused.push(Column(line.index()));
-    }
-
-    /// Whether so many columns have failed that the rest define no blob.
-    pub fn is_hopeless(&self) -> bool {
-        self.refused.len() > self.manifest.context().side.half()
+    /// Takes the columns that `fetcher` has found.
+    pub fn collect(&mut self, fetcher: &mut Fetcher) {
+        let found = fetcher.take_found(Axis::Column).into_iter();
+        self.passed.extend(found.map(|line| (Column(line.id().index()), line)));
     }
 
     /// The bytes, if the columns that have passed are enough.

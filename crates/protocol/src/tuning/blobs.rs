@@ -37,8 +37,3 @@ pub const HANDOVER_FAILURE_BITS: f64 = 20.0;
 pub const HANDOVER_SPARE_SHARE: usize = 32;
 /// The least time from a round's last offer to the next round: the longest round trip, twice.
 pub const ROUND_GAP: Duration = ms(800);
-/// How long a custodian waits for the rest of its band before it saves part of it.
-pub const INTAKE_PAUSE: Duration = ms(1000);
-/// Acceptances of one slot's offers that may wait for the uplink. In a live slot's time an honest
-/// network makes a custodian about ten offers.
-pub const ACCEPTANCES_MAX: usize = 64;

@@ -45,7 +45,8 @@ pub const ACROSS_ODDS_MIN: f32 = 0.25;
 /// Requests that must go unanswered in a row before a goal backs off. Where a fifth of the peers
 /// serve, that happens less than once in a million times.
 pub const BACKOFF_REQUESTS: u32 = 64;
-/// The least time between the requests of a goal that has backed off.
+/// The least time between the requests of a goal that has backed off, and between rounds of planning
+/// once a whole round trip has brought nothing.
 pub const BACKOFF_GAP: Duration = ms(60);
 /// The longest round trip that is waited for, and what an unknown one is taken to be.
 pub const ROUND_TRIP_MAX: Duration = larkspur_verdict::ROUND_TRIP_MAX;
@@ -62,7 +63,5 @@ pub const BUSY_FOR: Duration = ms(6000);
 pub const REFILL_GAP: Duration = ms(250);
 /// The least time between rounds of planning, which then serve many datagrams each.
 pub const PLAN_GAP: Duration = ms(2);
-/// The least time between rounds of planning once a whole round trip has brought nothing.
-pub const PLAN_GAP_SILENT: Duration = ms(50);
 /// The most time between rounds of planning. By then a peer that was resting may be asked again.
 pub const PLAN_GAP_MAX: Duration = ms(250);

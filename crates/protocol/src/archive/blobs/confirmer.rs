@@ -13,7 +13,7 @@ use super::download::Download;
 use crate::archive::inventory::Inventory;
 use crate::archive::serve::BandCache;
 use crate::endpoint::Env;
-use crate::machine::{DiskRequest, EventKind};
+use crate::machine::EventKind;
 use crate::tuning::blobs::LATE_PATIENCE;
 
 /// Runs downloads, and reports how each has ended.
@@ -47,7 +47,7 @@ impl Confirmer {
 
     /// Reports the `outcome` of `slot`, if it is pending.
     pub fn end(&mut self, env: &mut Env, slot: u64, outcome: EventKind) {
-        self.download.take_if(|download| download.slot == slot);
+        self.download.take_if(|download| download.fetcher.slot() == slot);
         if self.pending.remove(&slot).is_some() {
             env.note(slot, outcome);
         }
@@ -72,11 +72,11 @@ impl Confirmer {
             && let Some(entry) = inventory.entries.get(slot)
         {
             until.get_or_insert(now + LATE_PATIENCE);
-            self.download.take_if(|download| download.slot != *slot);
+            self.download.take_if(|download| download.fetcher.slot() != *slot);
             let new = || Download::new(env, entry, cache.any(*slot));
             let download = self.download.get_or_insert_with(new);
-            download.tick(env);
-            plan_at = download.wake_at();
+            download.fetcher.tick(env);
+            plan_at = download.fetcher.wake_at();
             self.write(env);
         }
         let ends = self.pending.values().flatten().copied().filter(|&at| at > now).min();
@@ -88,17 +88,16 @@ impl Confirmer {
     }
 
     /// Takes in a page or a pair of cells, if it is for the download.
-    pub fn receive(&mut self, env: &mut Env, message: &Message) {
-        if let Some(download) = self.download.as_mut().filter(|it| Some(it.slot) == message.slot())
-        {
-            download.receive(env, message);
-            self.wake_at = Time::earliest([self.wake_at, download.wake_at()]);
+    pub fn receive(&mut self, env: &mut Env, from: Validator, message: &Message) {
+        if let Some(Download { fetcher, .. }) = &mut self.download {
+            fetcher.receive(env, from, message);
+            self.wake_at = Time::earliest([self.wake_at, fetcher.wake_at()]);
             self.write(env);
         }
     }
 
     pub fn next_request(&mut self) -> Option<(Validator, Message)> {
-        self.download.as_mut()?.next_request()
+        self.download.as_mut()?.fetcher.next_request()
     }
 
     /// Takes the disk's answer to some columns of `slot`. A failed write ends the attempt.
@@ -112,11 +111,8 @@ impl Confirmer {
     /// Hands the disk the columns that have passed. There is one write at a time, so a slow disk
     /// gets larger ones, and its queue stays short.
     fn write(&mut self, env: &mut Env) {
-        if let (None, Some(download)) = (self.writing, &mut self.download)
-            && let Some((columns, earlier)) = download.take_columns()
-        {
-            self.writing = Some((download.slot, download.is_complete()));
-            env.use_disk(DiskRequest::HoldColumns { columns, earlier });
+        if let (None, Some(download)) = (self.writing, &mut self.download) {
+            self.writing = download.write(env).map(|is_last| (download.fetcher.slot(), is_last));
         }
     }
 }

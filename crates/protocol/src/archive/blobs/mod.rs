@@ -27,6 +27,7 @@ mod intake;
 
 use std::collections::{BTreeMap, VecDeque};
 
+use larkspur_grid::Axis;
 use larkspur_wire::{HeaderId, Message, Time, Validator};
 
 use self::confirmer::Confirmer;
@@ -57,8 +58,7 @@ pub(super) struct Blobs {
 impl Blobs {
     pub fn wake_at(&self) -> Option<Time> {
         let handovers = self.handovers.iter().map(Handover::wake_at);
-        let intakes = self.intakes.values().map(Intake::wake_at);
-        Time::earliest(handovers.chain(intakes).chain([self.confirmer.wake_at(), self.load_at]))
+        Time::earliest(handovers.chain([self.confirmer.wake_at(), self.load_at]))
     }
 
     /// The download's next request.
@@ -176,7 +176,7 @@ impl Archive {
         match *message {
             Message::Offer { slot, header } if Intake::is_wanted(env, entry, header) => {
                 let new = || Intake::new(env, entry, self.cache.any(slot));
-                self.blobs.intakes.entry(slot).or_insert_with(new).accept(from);
+                self.blobs.intakes.entry(slot).or_insert_with(new).offers.insert(from);
             }
             Message::Accept { slot, lacks_manifest } => {
                 let handover = self.blobs.handovers.iter_mut().find(|it| it.slot == slot);
@@ -189,10 +189,26 @@ impl Archive {
     }
 
     /// Gives a page or a pair of cells to the download and the intake of its slot.
-    pub(super) fn receive_for_blobs(&mut self, env: &mut Env, message: &Message) {
-        self.blobs.confirmer.receive(env, message);
-        if let Some(intake) = message.slot().and_then(|slot| self.blobs.intakes.get_mut(&slot)) {
-            intake.receive(env, message);
+    pub(super) fn receive_for_blobs(&mut self, env: &mut Env, from: Validator, message: &Message) {
+        self.blobs.confirmer.receive(env, from, message);
+        if let Some(slot) = message.slot()
+            && let Some(intake) = self.blobs.intakes.get_mut(&slot)
+        {
+            intake.fetcher.receive(env, from, message);
+            self.save_intake(env, slot);
+        }
+    }
+
+    /// Saves the columns that a handover has brought. There is one save at a time, so that a wide
+    /// band is not written anew for each column.
+    pub(super) fn save_intake(&mut self, env: &mut Env, slot: u64) {
+        if let Some(entry) = self.inventory.entries.get(&slot)
+            && entry.holding(Axis::Column).saves == 0
+            && let Some(intake) = self.blobs.intakes.get_mut(&slot)
+            && intake.is_current(env.now(), entry)
+            && let Some(columns) = intake.fetcher.take_custody(Axis::Column)
+        {
+            self.save(env, columns);
         }
     }
 
@@ -214,10 +230,6 @@ impl Archive {
         self.blobs.intakes.retain(|slot, intake| {
             self.inventory.entries.get(slot).is_some_and(|entry| intake.is_current(now, entry))
         });
-        let intakes = self.blobs.intakes.values_mut();
-        for columns in intakes.filter_map(|it| it.take_columns(now)).collect::<Vec<_>>() {
-            self.save(env, columns);
-        }
     }
 
     /// The next datagram of a handover: acceptances and offers, which are tiny, and then columns.

@@ -1,0 +1,99 @@
+//! The fetch engine as a validator uses it, with sources drawn from its view.
+
+use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
+
+use larkspur_grid::Axis;
+use larkspur_wire::{Message, SlotInfo, Validator};
+use rand::RngExt;
+use rand::seq::SliceRandom;
+
+use super::inventory::Entry;
+use super::serve::is_assigned_server;
+use crate::endpoint::Env;
+use crate::fetch::{Fetcher, Holders};
+use crate::machine::Custody;
+use crate::peers::Custodians;
+
+/// A [`Fetcher`] that finds its own sources.
+#[derive(Debug)]
+pub(super) struct NodeFetcher {
+    fetcher: Fetcher,
+    info: Arc<SlotInfo>,
+    /// Worked out only once lines are asked for, since it takes a hash for every peer.
+    custodians: Option<Custodians>,
+}
+
+impl NodeFetcher {
+    /// An engine for the slot of `entry`, which fills at most `downlink_share` of the downlink.
+    /// `known` is any custody of that slot, which saves fetching the manifest.
+    pub fn new(env: &mut Env, entry: &Entry, known: Option<&Custody>, downlink_share: f64) -> Self {
+        let rate = (env.link().down_bits_per_s as f64 * downlink_share) as u64;
+        let mut fetcher = Fetcher::new(entry.subject(env), rate, env.rng.random());
+        match known {
+            Some(known) => fetcher.set_manifest(known.header, known.manifest.clone()),
+            None => fetcher.want_manifest(env.now()),
+        }
+        Self { fetcher, info: entry.info.clone(), custodians: None }
+    }
+
+    pub fn slot(&self) -> u64 {
+        self.info.slot
+    }
+
+    /// Takes in a peer's answer, if it is about this slot.
+    pub fn receive(&mut self, env: &mut Env, from: Validator, message: &Message) {
+        if message.slot() == Some(self.slot()) {
+            let (now, (keys, work)) = (env.now(), env.verifier());
+            let outcome = self.fetcher.receive(now, Some(from), message, keys, work);
+            outcome.unwrap_or_else(|cause| env.counters.count(cause));
+        }
+    }
+
+    /// Takes the lines along `axis` that have been found, if there are any.
+    pub fn take_custody(&mut self, axis: Axis) -> Option<Custody> {
+        let lines = self.fetcher.take_found(axis);
+        let (header, manifest) = self.fetcher.manifest().filter(|_| !lines.is_empty())?;
+        Some(Custody { header, manifest: manifest.clone(), lines })
+    }
+
+    /// Runs the engine's timers. Peers are tried in a secret order, and those that owe this node
+    /// an answer come first.
+    pub fn tick(&mut self, env: &mut Env) {
+        self.fetcher.tick(env.now());
+        let (network, me, trials) = (env.network(), env.me().validator, self.stake().trials);
+        while let Some(holders) = self.fetcher.next_shortage() {
+            let mut peers = self.peers(env, holders);
+            peers.sort_by_cached_key(|&peer| !is_assigned_server(&network, &self.info, peer, me));
+            let is_new = |&peer: &Validator| self.fetcher.add_source(holders, peer, None);
+            peers.into_iter().filter(is_new).take(trials).for_each(drop);
+        }
+    }
+
+    fn peers(&mut self, env: &mut Env, holders: Holders) -> Vec<Validator> {
+        let validators = &self.info.validators;
+        let Holders::Of(band) = holders else {
+            return (0..self.stake().trials).filter_map(|_| env.draw_peer(validators)).collect();
+        };
+        let context = self.info.context(&env.network());
+        let custodians =
+            self.custodians.get_or_insert_with(|| env.view().custodians(&context, validators));
+        let mut peers = custodians.of(env.view(), band);
+        peers.shuffle(&mut env.rng);
+        peers
+    }
+}
+
+impl Deref for NodeFetcher {
+    type Target = Fetcher;
+
+    fn deref(&self) -> &Fetcher {
+        &self.fetcher
+    }
+}
+
+impl DerefMut for NodeFetcher {
+    fn deref_mut(&mut self) -> &mut Fetcher {
+        &mut self.fetcher
+    }
+}
