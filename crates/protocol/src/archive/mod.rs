@@ -156,27 +156,24 @@ impl Archive {
         message: &Message,
     ) -> Result<(), Dropped> {
         let request = Request::new(env.network().side, message)?;
-        if Scheduler::can_answer(env, (&self.inventory, &mut self.cache), &request) {
-            let outcome =
-                self.scheduler.take(env, (&self.inventory, &mut self.cache), from, request);
-            self.load_for_requests(env);
-            return outcome;
+        let (slot, is_for_pages) = (request.slot, request.source().is_none());
+        let outcome = self.scheduler.take(env, (&self.inventory, &mut self.cache), from, request);
+        if outcome == Err(Dropped::Misdirected) {
+            if self.needs_blob(env, slot) {
+                self.scheduler.decline(env, from, slot, Declined::Busy);
+                return Err(Dropped::QueueFull);
+            }
+            // Only a reader draws any conclusion from this.
+            if is_for_pages && matches!(from, Party::Reader(_)) {
+                self.scheduler.decline(env, from, slot, Declined::Absent);
+            }
         }
-        if self.needs_blob(env, &request) {
-            self.scheduler.decline(env, from, request.slot, Declined::Busy);
-            return Err(Dropped::QueueFull);
-        }
-        // Only a reader draws any conclusion from this.
-        if request.source().is_none() && matches!(from, Party::Reader(_)) {
-            self.scheduler.decline(env, from, request.slot, Declined::Absent);
-        }
-        Err(Dropped::Misdirected)
+        outcome
     }
 
     /// Runs the timers that are due.
     pub fn tick(&mut self, env: &mut Env) {
         self.scheduler.resume();
-        self.load_for_requests(env);
         if self.review_at.is_some_and(|at| at <= env.now()) {
             self.review(env);
         }
@@ -208,14 +205,12 @@ impl Archive {
         env: &mut Env,
         is_holdable: bool,
     ) -> Option<(Validator, Message)> {
-        match is_holdable {
-            true => self.scheduler.next_for_member(env, &mut self.cache),
-            false => self.scheduler.next_for_confirming(env, &mut self.cache),
-        }
+        self.scheduler.next_claimed(env, &mut self.cache, !is_holdable)
     }
 
     /// The next message: its own requests first, then answers, then any handover.
     pub fn next_message(&mut self, env: &mut Env) -> Option<(Party, Message)> {
+        self.load_for_requests(env);
         (self.repairs.iter_mut().find_map(|task| task.fetcher.next_request()))
             .or_else(|| self.blobs.next_request())
             .map(|(peer, request)| (Party::Peer(peer), request))

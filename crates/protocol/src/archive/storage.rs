@@ -66,6 +66,7 @@ impl Archive {
         read: &Result<Custody, DiskError>,
     ) {
         self.is_loading = false;
+        let is_awaited = self.scheduler.loaded(env.now(), slot, axis);
         // A load that was never tried says nothing about the file.
         let was_tried = !matches!(read, Err(DiskError::Hung));
         if let Some(entry) = self.inventory.entries.get_mut(&slot).filter(|_| was_tried) {
@@ -73,13 +74,11 @@ impl Archive {
             if entry.found_on_disk(env.now(), axis, custody) {
                 env.note(slot, EventKind::CustodyDamaged);
             }
-            if let Some(custody) = custody.filter(|_| self.scheduler.waits_for(slot, axis)) {
+            if let Some(custody) = custody.filter(|_| is_awaited) {
                 self.cache.put(env.now(), axis, custody.clone());
             }
         }
         self.review_soon(env);
-        self.scheduler.loaded(env, slot, axis);
-        self.load_for_requests(env);
     }
 
     /// Loads the next band that somebody is waiting for.
@@ -92,7 +91,7 @@ impl Archive {
                     self.is_loading = true;
                     env.use_disk(DiskRequest::LoadCustody(entry.context(env), axis));
                 }
-                None => self.scheduler.loaded(env, slot, axis),
+                None => _ = self.scheduler.loaded(env.now(), slot, axis),
             }
         }
     }

@@ -8,17 +8,14 @@ use super::ms;
 pub const CACHED_BANDS: usize = 4;
 /// How long a band that nobody asks for stays in memory.
 pub const CACHE_IDLE: Duration = ms(6000);
-/// How long a manifest's coded pages stay in memory when nobody asks for them. They are quick to
-/// make again.
-pub const PAGES_IDLE: Duration = ms(500);
 
 /// The share of the uplink with which members who confirm go before other nodes' samples. They need
 /// about half of that, and would otherwise lose a second to colluders who ask for samples.
 pub const CONFIRMING_SHARE: f64 = 0.15;
 /// The share of the uplink for readers and for repair. A flood can make a node spend no more.
 pub const OPEN_SHARE: f64 = 0.5;
-/// The requests of readers and for repair that may wait, for the uplink and again for the disk: a
-/// second's worth at most.
+/// The requests of readers and for repair that may wait, which is a second's worth at most. As many
+/// declines may wait while the live slot has the uplink.
 pub const WAITING_MAX: usize = 64;
 /// How long a request may wait. By then its sender has asked somebody else.
 pub const REQUEST_LIFE: Duration = ms(1000);
@@ -26,5 +23,3 @@ pub const REQUEST_LIFE: Duration = ms(1000);
 pub const LOAD_GAP: Duration = ms(25);
 /// The share of the uplink for saying "busy" and "absent": 7,000 a second on a usual link.
 pub const DECLINES_SHARE: f64 = 0.1;
-/// Declines that may wait while the live slot has the uplink.
-pub const DECLINES_MAX: usize = 64;

@@ -35,7 +35,6 @@ use self::handover::Handover;
 use self::intake::Intake;
 use super::Archive;
 use super::inventory::Entry;
-use super::serve::Request;
 use crate::endpoint::{Env, Party};
 use crate::machine::{Custody, DiskError, DiskRequest, Dropped, EventKind};
 use crate::tuning::blobs::{HANDOVER_SPAN, LOAD_GAP};
@@ -149,10 +148,9 @@ impl Archive {
         self.review_soon(env);
     }
 
-    /// Whether `request` can be answered only from a held blob that is not in memory. If so, that
-    /// blob is loaded as soon as may be.
-    pub(super) fn needs_blob(&mut self, env: &mut Env, request: &Request) -> bool {
-        let slot = request.slot;
+    /// Whether the blob of `slot`, which has been asked for, is held but not in memory. If so, it
+    /// is loaded as soon as may be.
+    pub(super) fn needs_blob(&mut self, env: &mut Env, slot: u64) -> bool {
         let is_needed = self.inventory.entries.get(&slot).is_some_and(|it| self.blobs.holds(it))
             && self.cache.blob(slot).is_none();
         if is_needed {

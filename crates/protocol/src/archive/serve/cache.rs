@@ -10,7 +10,7 @@ use larkspur_wire::{Band, HeaderId, Hop, Page, Time};
 
 use crate::endpoint::Env;
 use crate::machine::{Custody, Op};
-use crate::tuning::serve::{CACHE_IDLE, CACHED_BANDS, PAGES_IDLE};
+use crate::tuning::serve::{CACHE_IDLE, CACHED_BANDS};
 
 /// One band in memory.
 #[derive(Debug)]
@@ -18,9 +18,9 @@ struct Item {
     axis: Axis,
     custody: Custody,
     used_at: Time,
-    /// The manifest coded into pages, and when one was last asked for. Each band keeps its own, or
+    /// The manifest coded into pages, once one has been asked for. Each band keeps its own, or
     /// requests that alternate between two slots would have it coded anew every time.
-    pages: Option<(Pages, Time)>,
+    pages: Option<Pages>,
 }
 
 /// The bands that were asked for most recently, and the current slot's columns.
@@ -88,11 +88,10 @@ impl BandCache {
     pub fn page(&mut self, env: &mut Env, slot: u64, index: u16) -> Option<Page> {
         let item = self.items.iter_mut().find(|item| item.custody.slot() == slot)?;
         let Custody { header, manifest, .. } = &item.custody;
-        let (pages, used_at) = item.pages.get_or_insert_with(|| {
+        let pages = item.pages.get_or_insert_with(|| {
             env.work.add(Op::Encode, page_count(env.network().side) * PAGE_SHARD_BYTES);
-            (Pages::new(manifest), env.now())
+            Pages::new(manifest)
         });
-        *used_at = env.now();
         Some(Page::new(Hop::ToAsker, slot, index, header, &pages.page(index)))
     }
 
@@ -106,8 +105,7 @@ impl BandCache {
 
     /// Frees what nobody has asked for lately, and the slots before `oldest`.
     pub fn tidy(&mut self, now: Time, oldest: u64) {
-        self.items.retain_mut(|item| {
-            item.pages.take_if(|(_, used_at)| now.since(*used_at) >= PAGES_IDLE);
+        self.items.retain(|item| {
             let is_in_use = item.is_pinned(self.pinned) || now.since(item.used_at) < CACHE_IDLE;
             is_in_use && item.custody.slot() >= oldest
         });

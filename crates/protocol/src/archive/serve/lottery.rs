@@ -12,14 +12,14 @@ use rand::RngExt;
 
 use super::Request;
 use crate::endpoint::{Env, Party};
-use crate::tuning::serve::REQUEST_LIFE;
+use crate::tuning::serve::{REQUEST_LIFE, WAITING_MAX};
 
 /// A request that is waiting, and who made it.
 #[derive(Debug)]
 pub(super) struct Ticket {
     pub party: Party,
     pub request: Request,
-    /// The band that had to be loaded for it when it came.
+    /// The band that has to be loaded for it, unless that is in memory.
     pub to_load: Option<Axis>,
     pub since: Time,
 }
@@ -31,28 +31,19 @@ impl Ticket {
 }
 
 /// A bounded set of tickets, from which the next to be served is drawn at random.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct Lottery {
     tickets: Vec<Ticket>,
-    tickets_max: usize,
 }
 
 impl Lottery {
-    pub fn new(tickets_max: usize) -> Self {
-        Self { tickets: Vec::new(), tickets_max }
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.tickets.is_empty()
-    }
-
-    pub fn tickets(&self) -> &[Ticket] {
-        &self.tickets
+    pub fn tickets(&mut self) -> &mut [Ticket] {
+        &mut self.tickets
     }
 
     /// Adds a ticket, and returns the one that had to make room for it, if any.
     pub fn enter(&mut self, env: &mut Env, ticket: Ticket) -> Option<Ticket> {
-        if self.tickets.len() < self.tickets_max {
+        if self.tickets.len() < WAITING_MAX {
             self.tickets.push(ticket);
             return None;
         }
@@ -61,20 +52,16 @@ impl Lottery {
     }
 
     /// Draws a ticket that its asker is still waiting on, with odds in proportion to `weight`.
-    pub fn draw(&mut self, env: &mut Env, weight: fn(&Request) -> usize) -> Option<Ticket> {
+    pub fn draw(&mut self, env: &mut Env, weight: fn(&Ticket) -> usize) -> Option<Ticket> {
         self.tickets.retain(|ticket| env.now().since(ticket.since) < REQUEST_LIFE);
-        let weights = || self.tickets.iter().map(|ticket| weight(&ticket.request));
-        let mut lot = env.rng.random_range(0..weights().sum::<usize>().max(1));
+        let weights = || self.tickets.iter().map(weight);
+        let total = Some(weights().sum::<usize>()).filter(|&total| total > 0)?;
+        let mut lot = env.rng.random_range(0..total);
         let place = weights().position(|weight| {
             let is_drawn = lot < weight;
             lot = lot.saturating_sub(weight);
             is_drawn
         })?;
         Some(self.tickets.swap_remove(place))
-    }
-
-    /// Takes out the tickets for which `is_chosen` holds.
-    pub fn withdraw(&mut self, is_chosen: impl Fn(&Ticket) -> bool) -> Vec<Ticket> {
-        self.tickets.extract_if(.., |ticket| is_chosen(ticket)).collect()
     }
 }

@@ -7,16 +7,15 @@
 //! shrink only as far as the downlink lets it. A loser is told that the node is busy, and asks
 //! again. This is the "speak-up" defence of Walfish and others (SIGCOMM 2006).
 //!
-//! Two kinds of request go ahead of that lottery, and the chain bounds both: the cells that a
-//! peer's own row needs ([`Quotas`]), and a member's download of the blob ([`MemberQueue`]).
+//! The uplink and the disk each draw from that one lottery. Only the [`Claims`] of validators in the
+//! current slot go ahead of it, and the chain bounds those.
 //!
 //! Invariant: the chance that a request is served does not depend on any earlier request from the
 //! same address, and nothing that an asker has done keeps its request ahead of a later one.
 
 mod cache;
+mod claims;
 mod lottery;
-mod members;
-mod quota;
 mod request;
 
 use std::collections::VecDeque;
@@ -25,18 +24,14 @@ use larkspur_grid::Axis;
 use larkspur_wire::{Declined, Message, Time, Validator};
 
 pub(super) use self::cache::BandCache;
+use self::claims::Claims;
+pub use self::claims::{is_assigned_server, pairs_owed_to_member};
 use self::lottery::{Lottery, Ticket};
-use self::members::MemberQueue;
-pub use self::members::pairs_owed_to_member;
-use self::quota::Quotas;
-pub use self::quota::is_assigned_server;
 pub(super) use self::request::Request;
 use super::inventory::{AXES, Entry, Inventory};
 use crate::endpoint::{Env, Pacer, Party};
 use crate::machine::Dropped;
-use crate::tuning::serve::{
-    CONFIRMING_SHARE, DECLINES_MAX, DECLINES_SHARE, LOAD_GAP, OPEN_SHARE, WAITING_MAX,
-};
+use crate::tuning::serve::{CONFIRMING_SHARE, DECLINES_SHARE, LOAD_GAP, OPEN_SHARE, WAITING_MAX};
 
 /// A share of the uplink.
 #[derive(Debug)]
@@ -44,70 +39,42 @@ struct Budget {
     share: f64,
     /// Made at first use, when the link's rate is known.
     pacer: Option<Pacer>,
+    /// When it has room again, if it has run out.
+    wake_at: Option<Time>,
 }
 
 impl Budget {
     fn new(share: f64) -> Self {
-        Self { share, pacer: None }
+        Self { share, pacer: None, wake_at: None }
     }
 
-    fn pacer(&mut self, env: &Env) -> &mut Pacer {
-        let bits_per_s = self.share * env.link().up_bits_per_s as f64;
-        self.pacer.get_or_insert_with(|| Pacer::new(bits_per_s as u64))
-    }
-}
-
-/// A lottery for a share of the uplink. Each winner is answered in full before the next draw.
-#[derive(Debug)]
-struct Class {
-    waiting: Lottery,
-    winners: VecDeque<Ticket>,
-    budget: Budget,
-    /// When to go on, if the budget has run out.
-    resume_at: Option<Time>,
-}
-
-impl Class {
-    fn new(waiting_max: usize, share: f64) -> Self {
-        let (waiting, budget) = (Lottery::new(waiting_max), Budget::new(share));
-        Self { waiting, winners: VecDeque::new(), budget, resume_at: None }
-    }
-
-    fn next_answer(&mut self, env: &mut Env, cache: &mut BandCache) -> Option<(Party, Message)> {
-        while self.resume_at.is_none() && !(self.winners.is_empty() && self.waiting.is_empty()) {
-            if !self.budget.pacer(env).is_ready(env.now()) {
-                self.resume_at = Some(self.budget.pacer(env).wake_at());
-                break;
-            }
-            let mut ticket = self.winners.pop_front().or_else(|| self.waiting.draw(env, |_| 1))?;
-            if let Some(answer) = ticket.request.next_answer(env, cache) {
-                let bytes = env.network().side.proven_cells_bytes(2);
-                self.budget.pacer(env).sent(env.now(), bytes);
-                let party = ticket.party;
-                if !ticket.request.is_answered() {
-                    self.winners.push_front(ticket);
-                }
-                return Some((party, answer));
-            }
+    /// Gives the `next` datagram, which takes so many `bytes`, if there is room for one.
+    fn spend<T>(
+        &mut self,
+        env: &mut Env,
+        bytes: usize,
+        next: impl FnOnce(&mut Env) -> Option<T>,
+    ) -> Option<T> {
+        let (now, bits_per_s) = (env.now(), self.share * env.link().up_bits_per_s as f64);
+        let pacer = self.pacer.get_or_insert_with(|| Pacer::new(bits_per_s as u64));
+        if !pacer.is_ready(now) {
+            self.wake_at = Some(pacer.wake_at());
+            return None;
         }
-        None
+        next(env).inspect(|_| pacer.sent(now, bytes))
     }
 }
 
 /// Decides which requests for pages and cells are answered, and in what order.
 #[derive(Debug)]
 pub(super) struct Scheduler {
-    /// Requests that are within a quota, and so sure of an answer.
-    granted: VecDeque<Ticket>,
-    quotas: Quotas,
-    members: MemberQueue,
+    claims: Claims,
     confirming_budget: Budget,
-    /// When to go on serving members, if that budget has run out.
-    confirming_at: Option<Time>,
     /// Every other request, from validators and readers alike.
-    open: Class,
-    /// Requests for bands that are not in memory. They have a lottery of their own, for the disk.
-    uncached: Lottery,
+    lottery: Lottery,
+    /// The requests that have been drawn. Each is answered in full before the next draw.
+    winners: VecDeque<Ticket>,
+    open_budget: Budget,
     /// The request whose band is being loaded, and since when.
     loading: Option<(Ticket, Time)>,
     /// When the last load ended, and when the next may begin.
@@ -120,13 +87,11 @@ pub(super) struct Scheduler {
 impl Scheduler {
     pub fn new() -> Self {
         Self {
-            members: MemberQueue::default(),
+            claims: Claims::default(),
             confirming_budget: Budget::new(CONFIRMING_SHARE),
-            confirming_at: None,
-            granted: VecDeque::new(),
-            quotas: Quotas::default(),
-            open: Class::new(WAITING_MAX, OPEN_SHARE),
-            uncached: Lottery::new(WAITING_MAX),
+            lottery: Lottery::default(),
+            winners: VecDeque::new(),
+            open_budget: Budget::new(OPEN_SHARE),
             loading: None,
             disk_rest: Default::default(),
             load_at: None,
@@ -135,19 +100,8 @@ impl Scheduler {
         }
     }
 
-    /// Whether what `request` is for is in memory, or in one of the node's bands on disk.
-    pub fn can_answer(
-        env: &Env,
-        (inventory, cache): (&Inventory, &mut BandCache),
-        request: &Request,
-    ) -> bool {
-        let entry = inventory.entries.get(&request.slot);
-        entry
-            .is_some_and(|it| is_cached(env, cache, request) || axis_on_disk(it, request).is_some())
-    }
-
-    /// Takes a request that it [can answer](Self::can_answer). An error names this or another
-    /// request that will not be answered.
+    /// Takes a request for what is in memory, or in one of the node's bands on disk. It is
+    /// `Misdirected` if it is for anything else, and `QueueFull` if it has displaced another.
     pub fn take(
         &mut self,
         env: &mut Env,
@@ -155,72 +109,58 @@ impl Scheduler {
         party: Party,
         request: Request,
     ) -> Result<(), Dropped> {
-        let (slot, is_cached) = (request.slot, is_cached(env, cache, &request));
-        let entry = inventory.entries.get(&slot).ok_or(Dropped::Misdirected)?;
-        let is_current = inventory.current(env.now()).is_some_and(|it| it.info.slot == slot);
-        let to_load = axis_on_disk(entry, &request).filter(|_| !is_cached);
-        let ticket = Ticket { party, request, to_load, since: env.now() };
-        let loser = match party {
-            _ if !is_cached => self.uncached.enter(env, ticket),
-            Party::Peer(peer)
-                if is_current && self.quotas.claim(env, entry, peer, &ticket.request) =>
-            {
-                self.granted.push_back(ticket);
-                None
-            }
-            Party::Peer(peer)
-                if is_current && self.members.claim(env, (entry, cache), peer, &ticket.request) =>
-            {
-                None
-            }
-            _ => self.open.waiting.enter(env, ticket),
+        let entry = inventory.entries.get(&request.slot).ok_or(Dropped::Misdirected)?;
+        let to_load = match is_cached(env, cache, &request) {
+            true => None,
+            false => Some(axis_on_disk(entry, &request).ok_or(Dropped::Misdirected)?),
         };
-        loser.map_or(Ok(()), |loser| Err(self.turn_away(env, &loser)))
+        if let (Party::Peer(peer), None) = (party, to_load)
+            && inventory.current(env.now()).is_some_and(|it| it.info.slot == request.slot)
+            && self.claims.claim(env, (entry, cache), peer, &request)
+        {
+            return Ok(());
+        }
+        let ticket = Ticket { party, request, to_load, since: env.now() };
+        let Some(loser) = self.lottery.enter(env, ticket) else { return Ok(()) };
+        self.decline(env, loser.party, loser.request.slot, Declined::Busy);
+        Err(Dropped::QueueFull)
     }
 
     /// Draws the next band to load, unless the disk is resting. [`Self::loaded`] must follow.
     pub fn next_load(&mut self, env: &mut Env) -> Option<(u64, Axis)> {
         debug_assert!(self.loading.is_none(), "one load at a time");
-        if self.uncached.is_empty() {
+        if self.disk_rest.contains(&env.now()) {
+            self.load_at = Some(self.disk_rest.end);
             return None;
         }
         // Loads take turns with the other winners, so they cannot use up the whole budget.
-        let is_turn = self.open.winners.iter().all(|winner| winner.to_load.is_none());
-        if self.disk_rest.contains(&env.now()) || !is_turn {
-            self.load_at = Some(if is_turn { self.disk_rest.end } else { env.now() + LOAD_GAP });
+        if self.winners.iter().any(|winner| winner.to_load.is_some()) {
             return None;
         }
         // A load costs the same whatever was asked for, so the odds follow what was paid.
-        let winner = self.uncached.draw(env, Request::datagrams_left)?;
+        let paid = |it: &Ticket| it.to_load.map_or(0, |_| it.request.datagrams_left());
+        let winner = self.lottery.draw(env, paid)?;
         self.loading.insert((winner, env.now())).0.band_to_load()
     }
 
-    /// Whether any request waits for this band to be loaded.
-    pub fn waits_for(&self, slot: u64, axis: Axis) -> bool {
-        let mut tickets = self.loading.iter().map(|it| &it.0).chain(self.uncached.tickets());
-        tickets.any(|ticket| ticket.band_to_load() == Some((slot, axis)))
-    }
-
-    /// Moves on the requests that waited for a band. If it did not come, they end unanswered.
-    pub fn loaded(&mut self, env: &mut Env, slot: u64, axis: Axis) {
+    /// Moves on the requests that waited for a band, and says whether there were any. If it did not
+    /// come, they end unanswered.
+    pub fn loaded(&mut self, now: Time, slot: u64, axis: Axis) -> bool {
         let waited = |ticket: &Ticket| ticket.band_to_load() == Some((slot, axis));
-        if let Some((winner, since)) = self.loading.take_if(|(ticket, _)| waited(ticket)) {
-            // The disk rests for as long as it worked, so askers get at most half of its time.
-            self.disk_rest = env.now()..env.now() + LOAD_GAP.max(env.now().since(since));
-            self.open.winners.push_back(winner);
-        }
-        for ticket in self.uncached.withdraw(waited) {
-            let ticket = Ticket { since: env.now(), to_load: None, ..ticket };
-            if let Some(loser) = self.open.waiting.enter(env, ticket) {
-                let cause = self.turn_away(env, &loser);
-                env.counters.count(cause);
-            }
-        }
+        let tickets = self.lottery.tickets().iter_mut().filter(|ticket| waited(ticket));
+        let others = tickets.map(|ticket| ticket.to_load = None).count();
+        let Some((winner, since)) = self.loading.take_if(|(ticket, _)| waited(ticket)) else {
+            return others > 0;
+        };
+        // The disk rests for as long as it worked, so askers get at most half of its time.
+        self.disk_rest = now..now + LOAD_GAP.max(now.since(since));
+        self.winners.push_back(winner);
+        true
     }
 
-    /// The next datagram: declines, which are tiny, and then answers in their order of urgency.
-    /// Before a slot's deadline members get only their share here, even of an idle uplink, or
-    /// colluding ones could keep every node's host busy just when verdicts are due.
+    /// The next datagram: declines, which are tiny, then claims, and then the lottery's winners.
+    /// Before a slot's deadline claims get only their share here, even of an idle uplink, or
+    /// colluding members could keep every node's host busy just when verdicts are due.
     pub fn next_answer(
         &mut self,
         env: &mut Env,
@@ -228,69 +168,64 @@ impl Scheduler {
     ) -> Option<(Party, Message)> {
         let is_racing =
             inventory.current(env.now()).is_some_and(|it| env.now() < it.info.deadline());
-        let for_member = if is_racing { Self::next_for_confirming } else { Self::next_for_member };
         (self.declines.pop_front())
-            .or_else(|| self.next_granted(env, cache))
-            .or_else(|| for_member(self, env, cache).map(|(to, it)| (Party::Peer(to), it)))
-            .or_else(|| self.open.next_answer(env, cache))
+            .or_else(|| {
+                self.next_claimed(env, cache, is_racing).map(|(to, it)| (Party::Peer(to), it))
+            })
+            .or_else(|| self.next_won(env, cache))
     }
 
-    /// The next datagram that is owed to a member who fetches the whole blob.
-    pub fn next_for_member(
+    /// The next datagram that a validator has claimed. If claims are `rationed`, they get no more
+    /// than [`CONFIRMING_SHARE`] of the uplink.
+    pub fn next_claimed(
         &mut self,
         env: &mut Env,
         cache: &mut BandCache,
+        rationed: bool,
     ) -> Option<(Validator, Message)> {
-        self.members.next_answer(env, cache)
-    }
-
-    /// The same, as far as [`CONFIRMING_SHARE`] of the uplink goes.
-    pub fn next_for_confirming(
-        &mut self,
-        env: &mut Env,
-        cache: &mut BandCache,
-    ) -> Option<(Validator, Message)> {
-        let pacer = self.confirming_budget.pacer(env);
-        if !pacer.is_ready(env.now()) {
-            self.confirming_at = Some(pacer.wake_at());
-            return None;
+        let bytes = env.network().side.proven_cells_bytes(2);
+        match rationed {
+            true => {
+                self.confirming_budget.spend(env, bytes, |env| self.claims.next_answer(env, cache))
+            }
+            false => self.claims.next_answer(env, cache),
         }
-        let answer = self.members.next_answer(env, cache)?;
-        pacer.sent(env.now(), env.network().side.proven_cells_bytes(2));
-        Some(answer)
+    }
+
+    fn next_won(&mut self, env: &mut Env, cache: &mut BandCache) -> Option<(Party, Message)> {
+        let (bytes, is_cached) = (env.network().side.proven_cells_bytes(2), |it: &Ticket| {
+            usize::from(it.to_load.is_none())
+        });
+        self.open_budget.spend(env, bytes, |env| {
+            loop {
+                let mut winner =
+                    self.winners.pop_front().or_else(|| self.lottery.draw(env, is_cached))?;
+                if let Some(answer) = winner.request.next_answer(env, cache) {
+                    let party = winner.party;
+                    if !winner.request.is_answered() {
+                        self.winners.push_front(winner);
+                    }
+                    return Some((party, answer));
+                }
+            }
+        })
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        Time::earliest([self.open.resume_at, self.confirming_at, self.load_at])
+        Time::earliest([self.open_budget.wake_at, self.confirming_budget.wake_at, self.load_at])
     }
 
     /// Clears every timer. Whatever still has to wait sets its own anew.
     pub fn resume(&mut self) {
-        (self.open.resume_at, self.confirming_at, self.load_at) = (None, None, None);
-    }
-
-    fn next_granted(&mut self, env: &mut Env, cache: &mut BandCache) -> Option<(Party, Message)> {
-        loop {
-            let ticket = self.granted.front_mut()?;
-            match ticket.request.next_answer(env, cache) {
-                Some(answer) => return Some((ticket.party, answer)),
-                None => self.granted.pop_front(),
-            };
-        }
-    }
-
-    fn turn_away(&mut self, env: &Env, loser: &Ticket) -> Dropped {
-        self.decline(env, loser.party, loser.request.slot, Declined::Busy);
-        Dropped::QueueFull
+        (self.open_budget.wake_at, self.confirming_budget.wake_at, self.load_at) =
+            (None, None, None);
     }
 
     /// Tells `party` that a request will not be answered, if the budget for that has room.
-    pub fn decline(&mut self, env: &Env, party: Party, slot: u64, reason: Declined) {
-        let pacer = self.decline_budget.pacer(env);
-        if pacer.is_ready(env.now()) && self.declines.len() < DECLINES_MAX {
-            pacer.sent(env.now(), Declined::DATAGRAM_BYTES);
-            self.declines.push_back((party, Message::Decline { slot, reason }));
-        }
+    pub fn decline(&mut self, env: &mut Env, party: Party, slot: u64, reason: Declined) {
+        let decline = (self.declines.len() < WAITING_MAX)
+            .then_some((party, Message::Decline { slot, reason }));
+        self.declines.extend(self.decline_budget.spend(env, Declined::DATAGRAM_BYTES, |_| decline));
     }
 }
 
