@@ -10,9 +10,7 @@ use super::inventory::{AXES, Entry};
 use super::repair::RepairTask;
 use crate::endpoint::Env;
 use crate::machine::{DiskRequest, EventKind};
-use crate::tuning::archive::{
-    CHECK_GAP, PROOFS_AFTER_BAD_CELLS, REPAIRS_MAX, SAVES_PENDING_MAX, STALL,
-};
+use crate::tuning::archive::{CHECK_GAP, PROOFS_AFTER_BAD_CELLS, REPAIRS_MAX, STALL};
 
 impl Archive {
     /// Gives cells, a page or a refusal to the repair of their slot, if one is running.
@@ -77,8 +75,6 @@ impl Archive {
         debug_assert!(inventory.quiet_until(now).is_none(), "no repair starts in a live slot");
         let holdings = inventory.entries.values().flat_map(|entry| &entry.holdings);
         let saves: usize = holdings.map(|holding| usize::from(holding.saves)).sum();
-        // There is no use in fetching faster than the disk can write.
-        let is_disk_behind = self.is_disk_failing || saves >= SAVES_PENDING_MAX;
         let current = inventory.current(now).map(|entry| entry.info.slot);
         let is_due = |entry: &&Entry| {
             let is_running = self.repairs.iter().any(|task| task.fetcher.slot() == entry.info.slot);
@@ -90,13 +86,14 @@ impl Archive {
         let mut due: Vec<_> = inventory.in_custody(now).filter(is_due).collect();
         due.sort_by_key(|entry| (Some(entry.info.slot) != current, entry.due_at));
         for entry in due {
-            // The last place is kept for the slot that must be complete before the next.
+            // The last place is kept for the slot that must be complete before the next. There is
+            // no use in fetching older ones faster than the disk can write.
             let places = match Some(entry.info.slot) == current {
                 true => REPAIRS_MAX,
-                false if is_disk_behind => 1,
-                false => REPAIRS_MAX - 1,
+                false if self.is_disk_failing => 1,
+                false => (REPAIRS_MAX - 1).saturating_sub(saves),
             };
-            if self.repairs.len() >= places || saves >= 2 * SAVES_PENDING_MAX {
+            if self.repairs.len() >= places {
                 return;
             }
             let known = self.cache.any(entry.info.slot);

@@ -19,11 +19,9 @@ pub const COMPLETION_SPREAD: Duration = ms(700);
 /// How long a node asks for rows with proofs after a peer has sent wrong cells without them. Such
 /// peers then cost it a tenth more at most.
 pub const PROOFS_AFTER_BAD_CELLS: Duration = ms(120_000);
-/// Slots that are repaired at once. Each holds a band in memory meanwhile.
+/// Slots that are repaired at once, less any saves that the disk has not answered. Each holds a band
+/// in memory meanwhile.
 pub const REPAIRS_MAX: usize = 5;
-/// Saves that the disk has not answered, at which only one old slot is repaired at a time. At twice
-/// as many no repair starts.
-pub const SAVES_PENDING_MAX: usize = 4;
 /// Repairs that must come to nothing, while peers deliver other things, before a slot counts as
 /// lost. Each tries at least a dozen peers, and where a third serve, all fail once in two million.
 pub const MISSES_TO_GIVE_UP: u8 = 3;

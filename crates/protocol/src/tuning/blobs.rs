@@ -23,9 +23,6 @@ pub const LATE_PATIENCE: Duration = ms(24_000);
 /// The least time between two loads of a whole blob, which keeps them to a tenth of a core.
 pub const LOAD_GAP: Duration = ms(3000);
 
-/// How long after the live slot a handover begins, so that custodians who were only late have had
-/// their columns from their mates.
-pub const HANDOVER_DELAY: Duration = ms(1500);
 /// How long after a slot's start its blob may be handed on. Four rounds of a full blob take two
 /// minutes of a usual uplink if everybody accepts.
 pub const HANDOVER_SPAN: Duration = ms(300_000);
@@ -35,5 +32,6 @@ pub const HANDOVER_PAUSES: [Duration; 2] = [ms(24_000), ms(96_000)];
 pub const HANDOVER_FAILURE_BITS: f64 = 20.0;
 /// One datagram in this many is sent on top in a handover, against loss.
 pub const HANDOVER_SPARE_SHARE: usize = 32;
-/// The least time from a round's last offer to the next round: the longest round trip, twice.
+/// The least time from a round's last offer to the next round: the longest round trip, twice. The
+/// first round waits as long after the live slot, for custodians that were only late.
 pub const ROUND_GAP: Duration = ms(800);

@@ -24,8 +24,7 @@ use crate::archive::serve::BandCache;
 use crate::endpoint::Env;
 use crate::machine::{Custody, Dropped};
 use crate::tuning::blobs::{
-    HANDOVER_DELAY, HANDOVER_FAILURE_BITS, HANDOVER_PAUSES, HANDOVER_SPAN, HANDOVER_SPARE_SHARE,
-    ROUND_GAP,
+    HANDOVER_FAILURE_BITS, HANDOVER_PAUSES, HANDOVER_SPAN, HANDOVER_SPARE_SHARE, ROUND_GAP,
 };
 
 /// One held blob, on its way to its custodians.
@@ -82,7 +81,7 @@ impl Handover {
             unsent: Vec::new(),
             open: BTreeMap::new(),
             parcels: BTreeMap::new(),
-            round_at: info.live_until() + HANDOVER_DELAY,
+            round_at: info.live_until() + ROUND_GAP,
             pauses: HANDOVER_PAUSES.iter(),
             ends_at: info.start + HANDOVER_SPAN,
         }
