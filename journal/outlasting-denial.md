@@ -34,6 +34,11 @@ brackets the mean wait in slots under bursts that average 40% of it.
 
 The pause is a function of the decisions and keeps no state of its own. A restarted builder is given the last hour's again, so it forgets nothing.
 
+**Deniers can choose their builders.** An independent check denied only the honest ones, one after another, until each was taken for down. With ten
+builders, no honest one had a blob accepted from slot 118 on (*model*). But a builder knows that it was not down. So one that is excused in this way now
+keeps its own next six blobs small. With 7 to 50 builders, three slots in four are then accepted, and each honest builder has a third of its own at least.
+Heeding every failure of one's own would put off the return of full blobs whenever the trial falls on the same builder again.
+
 ## Payloads that do not fit
 
 | Option | Verdict |

@@ -6,12 +6,13 @@
 //! publishes only blobs that can be held, and then it tries a full one again.
 //!
 //! The pause depends on nothing but the chain's decisions, whoever built the slots. So builders who
-//! take turns pause together and lose one slot between them, and a restart forgets nothing.
+//! take turns pause together and lose one slot between them, and a restart forgets nothing. Only a
+//! builder that the others take for down, and so do not pause for, pauses by itself.
 //! `journal/outlasting-denial.md` has the policies that lost.
 
 use std::collections::BTreeMap;
 
-use larkspur_wire::Validator;
+use larkspur_wire::PublicKey;
 
 /// The length of a pause, in slots, after a lone failure. Most of those are a builder's mishap.
 const SHORT_PAUSE: usize = 1;
@@ -29,7 +30,7 @@ const OUTCOMES_KEPT: usize = 300;
 /// Who was to build a slot, and whether the chain accepted a blob in it.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Outcome {
-    pub builder: Validator,
+    pub builder: PublicKey,
     pub is_accepted: bool,
 }
 
@@ -47,15 +48,28 @@ impl Outcomes {
         is_new
     }
 
-    /// For how many more slots blobs should be small enough to be held.
-    pub fn pause(&self) -> usize {
+    /// How many more of the blobs of the builder `me` should be small enough to be held.
+    pub fn pause(&self, me: PublicKey) -> usize {
         let newest_first: Vec<_> = self.0.values().rev().copied().collect();
-        let mut failures =
-            (0..newest_first.len()).filter(|&age| may_be_denial(&newest_first[age..]));
-        let Some(age) = failures.next() else { return 0 };
-        let follows_another = failures.next().is_some_and(|older| older - age <= FOLLOWS_WITHIN);
-        (if follows_another { LONG_PAUSE } else { SHORT_PAUSE }).saturating_sub(age)
+        shared_pause(&newest_first).max(own_pause(&newest_first, me))
     }
+}
+
+/// The slots that are left of the pause that all builders keep.
+fn shared_pause(newest_first: &[Outcome]) -> usize {
+    let mut failures = (0..newest_first.len()).filter(|&age| may_be_denial(&newest_first[age..]));
+    let Some(age) = failures.next() else { return 0 };
+    let follows_another = failures.next().is_some_and(|older| older - age <= FOLLOWS_WITHIN);
+    (if follows_another { LONG_PAUSE } else { SHORT_PAUSE }).saturating_sub(age)
+}
+
+/// The turns that are left of the pause that `me` keeps alone, after a failure for which it was
+/// taken for down. Deniers who strike only its slots could otherwise shut it out for good.
+fn own_pause(newest_first: &[Outcome], me: PublicKey) -> usize {
+    let mut own = (0..newest_first.len()).filter(|&age| newest_first[age].builder == me);
+    let is_excused =
+        |age: usize| !newest_first[age].is_accepted && !may_be_denial(&newest_first[age..]);
+    own.position(is_excused).map_or(0, |turns| LONG_PAUSE.saturating_sub(turns))
 }
 
 /// Whether the first of these slots, which go back in time, may have been denied.
@@ -80,18 +94,23 @@ mod tests {
     /// `fails` is given the slot, its builder and whether the blob is full. In the result a slot is
     /// `F` if a full blob was accepted, `s` if a small one was, and `-` if none was.
     fn run(builders: u32, fails: impl Fn(usize, u32, bool) -> bool) -> String {
+        run_for(200, builders, fails)
+    }
+
+    fn run_for(slots: usize, builders: u32, fails: impl Fn(usize, u32, bool) -> bool) -> String {
         let mut outcomes = Outcomes::default();
         let slot = |slot: usize| {
-            let (builder, is_full) = (slot as u32 % builders, outcomes.pause() == 0);
+            let key = PublicKey([(slot as u32 % builders) as u8; 32]);
+            let (builder, is_full) = (slot as u32 % builders, outcomes.pause(key) == 0);
             let is_accepted = !fails(slot, builder, is_full);
-            outcomes.add(slot as u64, Outcome { builder: Validator(builder), is_accepted });
+            outcomes.add(slot as u64, Outcome { builder: key, is_accepted });
             match (is_accepted, is_full) {
                 (true, true) => 'F',
                 (true, false) => 's',
                 (false, _) => '-',
             }
         };
-        (0..200).map(slot).collect()
+        (0..slots).map(slot).collect()
     }
 
     #[test]
@@ -125,6 +144,26 @@ mod tests {
         for builders in 1..=20 {
             let slots = run(builders, |slot, _, is_full| slot < 100 || is_full);
             assert!(slots[100..].matches('s').count() >= 75, "{builders} builders: {slots}");
+        }
+    }
+
+    /// The deniers strike only honest builders, and one more of them after every fourth round, so
+    /// that each in turn is taken for down.
+    #[test]
+    fn deniers_who_pick_off_the_honest_builders_one_by_one_shut_none_out() {
+        for builders in 7..=50 {
+            let honest: Vec<_> =
+                (0..builders - 1).filter(|it| [0, 2].contains(&(it % 5))).collect();
+            let slots = run_for(5000, builders, |slot, builder, is_full| {
+                let mut targets = honest.iter().take(1 + slot / builders as usize / 4);
+                is_full && targets.any(|&it| it == builder)
+            });
+            assert!(slots[1000..].matches('-').count() <= 1000, "{builders} builders: {slots}");
+            for &builder in &honest {
+                let own = slots.chars().skip(builder as usize).step_by(builders as usize);
+                let (accepted, missed): (Vec<_>, Vec<_>) = own.partition(|&it| it != '-');
+                assert!(2 * accepted.len() >= missed.len(), "{builder} of {builders}: {slots}");
+            }
         }
     }
 }

@@ -25,7 +25,7 @@ use axum::http::StatusCode;
 use axum::routing::put;
 use axum::{Extension, Router};
 use larkspur_grid::Side;
-use larkspur_wire::{Decision, PublicKey};
+use larkspur_wire::{Decision, Keys, PublicKey, SecretKey};
 
 use super::denial::{Outcome, Outcomes};
 use super::format::{Digest, Payload, pack, payload_bytes_max};
@@ -52,6 +52,8 @@ pub struct OfferServer {
     uploads: Uploads,
     queue: Mutex<Queue>,
     holdable_bytes: usize,
+    /// The builder's own key.
+    key: PublicKey,
     outcomes: Mutex<Outcomes>,
 }
 
@@ -67,7 +69,8 @@ impl OfferServer {
     ) -> io::Result<Arc<Self>> {
         let uploads = Uploads::new(payload_bytes_max(side));
         let (queue, outcomes) = (Mutex::new(Queue::new(side)), Mutex::default());
-        let server = Arc::new(Self { gateways, uploads, queue, holdable_bytes, outcomes });
+        let key = SecretKey::from_seed(seed).public();
+        let server = Arc::new(Self { gateways, uploads, queue, holdable_bytes, key, outcomes });
         let routes = Router::new().route("/offers/{client}/{digest}", put(offer));
         let (listener, tls) = (TcpListener::bind(address)?, SelfSigned::new(seed).acceptor());
         let serving =
@@ -82,7 +85,7 @@ impl OfferServer {
     /// Takes in the chain's decision on any builder's slot. After one that accepts no blob, the next
     /// blobs are kept small enough to be held. Decisions may come in any order, and more than once.
     pub fn heed(&self, decision: &Decision) {
-        let (slot, builder) = (decision.info.slot, decision.info.builder.validator);
+        let (slot, builder) = (decision.info.slot, decision.info.builder.key);
         let outcome = Outcome { builder, is_accepted: decision.accepted.is_some() };
         let mut outcomes = self.outcomes.lock().unwrap_or_else(PoisonError::into_inner);
         if !outcomes.add(slot, outcome) {
@@ -90,7 +93,7 @@ impl OfferServer {
         }
         let mut queue = self.queue();
         let before = queue.blob_bytes_max();
-        queue.keep_small(outcomes.pause(), self.holdable_bytes);
+        queue.keep_small(outcomes.pause(self.key), self.holdable_bytes);
         match queue.blob_bytes_max() {
             bytes if bytes < before => {
                 tracing::warn!(slot, bytes, "a slot may have been denied, so blobs are kept small");
