@@ -19,6 +19,10 @@ The table is under the same commitment and custody as the payloads, so it is ava
 they are. A put is confirmed only if the table lists it, so a builder cannot publish a payload and
 hide it from the others. Gateways store nothing.
 
+A table can also list a digest falsely. An independent check gave a confirmed payload's digest to 32 MiB of zeros in 22 later blobs. A gateway on
+another archive read the newest listings first, and ran out of patience before the true one. It now tries the last hour's from the earliest, since a
+builder can list a digest only once it has seen it. Searching the sealed volumes first would do too, but would make every such get wait for the archive.
+
 ## When is a slot known to be empty?
 
 *This rule gave wrong 404s, and [the chain's decisions](decisions.md) have replaced it.*

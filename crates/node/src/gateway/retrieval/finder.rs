@@ -150,6 +150,9 @@ impl Finder {
 
     /// Tries every slot that lists the payload, until the ledger rules out any more. `refusal` is
     /// the answer so far, and any doubt that is met on the way takes the place of an "unknown".
+    ///
+    /// The last hour's listings are tried first, from the earliest. A builder can list a digest
+    /// falsely, and have a whole blob read in vain, but only once it has seen the payload.
     async fn search(&self, query: &Query<'_>, mut refusal: GetRefusal) -> Result<Found> {
         let _room = self.searches.try_acquire().map_err(|_| GetRefusal::Busy)?;
         let mut catalogue = self.ledger.catalogue.subscribe();
@@ -160,9 +163,10 @@ impl Finder {
             // All three are of one moment, so that no record can slip between them.
             let (slots, volumes, completeness) = {
                 let catalogue = catalogue.borrow_and_update();
-                let pending =
-                    catalogue.pending.values().filter(|it| it.place_of(query.digest).is_some());
-                let slots = catalogue.index.search(query.digest).chain(pending.map(|it| it.slot()));
+                let lists = |record: &&Arc<Record>| record.place_of(query.digest).is_some();
+                let [recent, pending] = [&catalogue.recent, &catalogue.pending]
+                    .map(|records| records.values().filter(lists).map(|it| it.slot()));
+                let slots = recent.chain(catalogue.index.search(query.digest)).chain(pending);
                 let is_wanted = |volume: &&Arc<Volume>| {
                     query.place.is_none_or(|place| volume.settles.contains(&place.slot))
                         && searched.insert(volume.number)
@@ -179,7 +183,7 @@ impl Finder {
             while let Some(batch) = batches.next().await {
                 let slots =
                     batch.inspect_err(|doubt| refusal = (*doubt).into()).unwrap_or_default();
-                for slot in slots.into_iter().rev() {
+                for slot in slots {
                     if may_hold(&slot) && tried.insert(slot) {
                         match self.try_slot(slot, query).await {
                             Ok(found) => return Ok(found),

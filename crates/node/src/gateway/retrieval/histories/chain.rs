@@ -46,6 +46,8 @@ pub struct Truth {
     pub are_custodians_down: bool,
     /// Whether the builder commits to other bytes than its blobs have, so that nothing can be proven.
     pub spoils_blobs: bool,
+    /// How long a gateway's link takes for a full blob.
+    pub full_read: Duration,
     /// How many accepted blobs hold each payload.
     pub published: BTreeMap<Digest, usize>,
     queue: Queue,
@@ -65,6 +67,7 @@ impl Chain {
             custody,
             are_custodians_down,
             spoils_blobs,
+            full_read: Duration::ZERO,
             published,
             queue,
         };
@@ -143,7 +146,9 @@ impl Custodians for Chain {
         decision: &Decision,
         bytes: Range<usize>,
     ) -> Result<Retrieved, Unread> {
-        sleep(Duration::from_millis(100)).await;
+        let share = bytes.len() as f64 / NETWORK.side.capacity_bytes() as f64;
+        let on_link = self.truth().full_read.mul_f64(share.min(1.0));
+        sleep(Duration::from_millis(100) + on_link).await;
         let truth = self.truth();
         let blob = truth.custody.get(&decision.info.slot).filter(|_| !truth.are_custodians_down);
         let blob = blob.filter(|blob| Some(blob.header) == decision.header());

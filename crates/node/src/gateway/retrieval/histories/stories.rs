@@ -148,3 +148,24 @@ async fn after_days_of_full_tables_the_index_has_every_digest_and_no_other() {
         );
     }
 }
+
+/// A builder's table entry that gives `digest` to a whole blob of other bytes.
+fn false_listing(digest: Digest) -> Payload {
+    Payload { digest, bytes: vec![0; crate::bundle::payload_bytes_max(NETWORK.side)].into() }
+}
+
+#[tokio::test(start_paused = true)]
+async fn false_listings_do_not_keep_a_payload_from_a_gateway_on_another_archive() {
+    let ((chain, process), payload) = (start(false), Payload::new("a batch".into()));
+    // 32 MiB at the default `read_mbit` of 100.
+    chain.truth().full_read = Duration::from_millis(2684);
+    let name = Commitment::Keccak(payload.digest);
+    publish(&chain, 0, &payload).await;
+    for listings in 0..=30 {
+        let run_chain = async {
+            publish(&chain, 0, &false_listing(payload.digest)).await;
+        };
+        let got = tokio::join!(process.gateway.finder.get(&name), run_chain).0;
+        assert_eq!(got, Ok(payload.bytes.clone()), "after {listings} false listings");
+    }
+}
