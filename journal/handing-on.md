@@ -36,6 +36,31 @@ gives it more rounds than a band has custodians. After an honest slot nobody acc
 **The first version made its rounds once.** To a holder, silence means that nobody is in need, so four seconds of a cut or a flood at the right
 moment would have ended the handover for good. It now does it all three times, 24 s and 96 s apart.
 
+## No number of rounds is enough
+
+*This replaces the bound and the three passes above.* An independent check broke them, with one real holder among 10,000 scripted peers
+(`stories/handing_on.rs`, *simulated*). Times are from the slot's start, and the holder has a full blob at 11.4 s.
+
+| Attack | Before | The mend | After |
+|---|---|---|---|
+| Three floods of 5 to 7 s, at the times of the passes (4 MiB) | no column arrives | Rounds go on for five minutes, and only grow rarer. | 25 s |
+| 8% loss | 89 of 256 columns | Each round sends 3% more to spare than the last. | 107 s |
+| Colluders accept, and a reader asks once a second | 12 of 316 answered, with a blob in every slot | The blob that is being sent has its own place in memory, and goes after readers' cookies. | 298 of 316, with four blobs |
+| Colluders also accept the blobs of honest slots | 169 s, with a blob in every slot | A blob whose roll call has passed goes last. | see below |
+| The builder spoils the first column, which is the one that a reader asks members for | the holder is never found | The reader draws another in each round. | found |
+
+A pause of a fixed share of the handover's age was tried first. A quarter left a holder with a thin view short of half of the bands after 25 s, and a fifth made 16
+rounds after an honest slot. The share is now that of the honest validators in the view.
+
+The starved reader had two causes, and the first mend left 137 of 316. Cookies are sent only on an idle uplink, and a handover never let it idle.
+
+Blobs that were denied cannot be told apart, and share the uplink: with three others it takes 118 s, and with one in every slot it does not end in time.
+The stories pass no roll call, so they show that case, and not the gain from the fourth mend.
+
+**Why a full blob takes 56 s,** where 32 MiB are 11 s of the uplink (*derived*): only 37% of those who accept are honest (29 s), proofs and headers add 31%
+(38 s), spare pairs and the manifest 15% (44 s), and a band that already has an honest custodian is sent again (50 s). The rest is the pause between rounds and the first load. Only the
+proofs could go, and then a taker would have to keep each sender's pairs apart.
+
 ## Results
 
 *Simulated* at full scale, one seed each. 60% collude and accept every offer, 5% are down, and the holder dies a minute after it has the blob.

@@ -93,4 +93,8 @@ impl<R: Role> Role for Sharing<R> {
     fn next_message(&mut self, env: &mut Env) -> Option<(Party, Message)> {
         self.0.next_message(env)
     }
+
+    fn next_idle_message(&mut self, env: &mut Env) -> Option<(Party, Message)> {
+        self.0.next_idle_message(env)
+    }
 }

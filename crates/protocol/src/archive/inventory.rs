@@ -35,6 +35,8 @@ pub(super) struct Entry {
     pub holdings: [Holding; 2],
     /// When next to fetch what is lacking.
     pub due_at: Time,
+    /// Whether this node's roll call has passed.
+    pub is_out: bool,
     /// Whether the node is in the slot's validator set, and knows its version of the protocol. If
     /// not, the slot only marks time.
     is_custodian: bool,
@@ -179,6 +181,7 @@ impl Inventory {
             header: None,
             holdings: bands.map(|band| Holding::new(band, is_inherited && is_custodian)),
             due_at,
+            is_out: false,
             is_custodian,
             outcome: None,
             may_have_lost: is_inherited && env.now() >= info.start,

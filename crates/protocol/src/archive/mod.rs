@@ -208,7 +208,7 @@ impl Archive {
         self.scheduler.next_claimed(env, &mut self.cache, !is_holdable)
     }
 
-    /// The next message: its own requests first, then answers, then any handover.
+    /// The next message: its own requests first, then answers, then offers and acceptances.
     pub fn next_message(&mut self, env: &mut Env) -> Option<(Party, Message)> {
         self.load_for_requests(env);
         (self.repairs.iter_mut().find_map(|task| task.fetcher.next_request()))

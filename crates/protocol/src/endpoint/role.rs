@@ -1,6 +1,6 @@
 //! The inner side of an endpoint: typed messages from parties that have been authenticated.
 //!
-//! Invariant: a role sends only through [`Role::next_message`], so all that it sends is paced.
+//! Invariant: a role sends only when it is asked for a message, so all that it sends is paced.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -45,6 +45,12 @@ pub trait Role: Send {
     /// The most urgent message. This is called only when the uplink is free, so queues stay in the
     /// role, where they can be reordered and cancelled until the last moment.
     fn next_message(&mut self, env: &mut Env) -> Option<(Party, Message)>;
+
+    /// A message for an uplink that has nothing else to send, not even a reader's cookie. Bulk that
+    /// can fill the uplink for minutes belongs here.
+    fn next_idle_message(&mut self, _env: &mut Env) -> Option<(Party, Message)> {
+        None
+    }
 
     /// Whether this machine answers hellos, and so becomes its number's entry in peers' views.
     fn proves_its_address(&self, _env: &Env) -> bool {

@@ -246,4 +246,8 @@ impl Role for Node {
             None => self.archive.next_message(env),
         }
     }
+
+    fn next_idle_message(&mut self, env: &mut Env) -> Option<(Party, Message)> {
+        self.archive.next_for_taker(env).map(|(to, message)| (Party::Peer(to), message))
+    }
 }

@@ -297,6 +297,9 @@ impl LiveSlot {
         }
         archive.release_downlink(env, self.number());
         self.slot.timers.stop(Timer::DECIDER);
+        if self.roll_call.ground().is_some() {
+            archive.roll_call_passed(self.number());
+        }
         let verdict = Verdict {
             slot: self.number(),
             header: self.spread.header().map(|header| header.id(&self.slot.context)),

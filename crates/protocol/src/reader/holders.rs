@@ -2,7 +2,8 @@
 //!
 //! A builder can give its blob to one member and to nobody else, and that member may then rightly
 //! say "available". So a read that has run out of other ways asks every member for one datagram of
-//! what it lacks. Whoever sends it is then asked for the rest.
+//! what it lacks. Whoever sends it is then asked for the rest. The builder may have spoilt half of
+//! the columns, so each round asks for another, drawn in secret.
 
 use std::collections::{BTreeSet, VecDeque};
 

@@ -24,6 +24,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use larkspur_grid::{Layout, LineId};
 use larkspur_wire::{Band, Datagram, Declined, Keys, Message, Network, Purpose, Time};
+use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
@@ -47,6 +48,7 @@ pub struct Reader {
     absence: AbsencePoll,
     holders: HolderSearch,
     plan: Option<ReadPlan>,
+    rng: ChaCha12Rng,
     uplink: Pacer,
     /// Whether the last poll stopped for the pacer, and not for want of requests.
     is_paced: bool,
@@ -70,7 +72,8 @@ impl Reader {
         Self {
             fetcher: Fetcher::new(subject, link.down_bits_per_s, rng.random()),
             absence: AbsencePoll::new(&mut rng, &read.slot.validators, network.colluders_max),
-            cookies: CookieJar::new(read.slot.clone(), view, custodians, rng),
+            cookies: CookieJar::new(read.slot.clone(), view, custodians, rng.fork()),
+            rng,
             holders: HolderSearch::default(),
             plan: None,
             uplink: Pacer::new(link.up_bits_per_s),
@@ -167,7 +170,7 @@ impl Reader {
 
     /// Asks every member for the first page, or for the first pair of a column that is lacking.
     fn seek_holders(&mut self) {
-        let lacking = self.plan.as_ref().and_then(|plan| plan.lacking().next());
+        let lacking = self.fetcher.lacking().iter().copied().choose(&mut self.rng);
         let question =
             lacking.map_or(Goal::Manifest, Goal::Line).request(self.read.slot.slot, 0..1);
         self.holders.begin_round(&self.read.slot.committee, &question);

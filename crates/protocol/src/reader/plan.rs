@@ -107,7 +107,7 @@ impl ReadPlan {
     }
 
     /// The columns that hold the bytes, and have not passed.
-    pub fn lacking(&self) -> impl Iterator<Item = LineId> {
+    fn lacking(&self) -> impl Iterator<Item = LineId> {
         let lacking = self.parts.keys().filter(|column| !self.passed.contains_key(column));
         lacking.map(|&column| LineId::Column(column))
     }

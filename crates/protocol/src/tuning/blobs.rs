@@ -23,14 +23,11 @@ pub const LATE_PATIENCE: Duration = ms(24_000);
 /// The least time between two loads of a whole blob, which keeps them to a tenth of a core.
 pub const LOAD_GAP: Duration = ms(3000);
 
-/// How long after a slot's start its blob may be handed on. Four rounds of a full blob take two
-/// minutes of a usual uplink if everybody accepts.
+/// How long after a slot's start its blob may be handed on. It bounds the uplink that colluders who
+/// accept can waste, and the bands that they can leave unfinished in a custodian's memory.
 pub const HANDOVER_SPAN: Duration = ms(300_000);
-/// The pauses after which a handover is made again, in case the holder's link was down or flooded.
-pub const HANDOVER_PAUSES: [Duration; 2] = [ms(24_000), ms(96_000)];
-/// A handover leaves honest custodians short of half of the columns once in two to this power.
-pub const HANDOVER_FAILURE_BITS: f64 = 20.0;
-/// One datagram in this many is sent on top in a handover, against loss.
+/// One datagram in this many is sent on top in a handover's first round, against loss, two in
+/// the second, and so on.
 pub const HANDOVER_SPARE_SHARE: usize = 32;
 /// The least time from a round's last offer to the next round: the longest round trip, twice. The
 /// first round waits as long after the live slot, for custodians that were only late.

@@ -7,6 +7,8 @@ mod budgets;
 mod builder;
 mod chain;
 mod endpoint;
+mod finding_holders;
+mod handing_on;
 mod holding;
 mod home_link;
 mod mates;

@@ -2,30 +2,28 @@
 //!
 //! It goes in rounds. In each, the holder offers every band to one more of its custodians, and
 //! sends the band to each that accepts. After an honest slot nobody accepts, and it all costs a few
-//! hundred small datagrams.
+//! thousand small datagrams.
 //!
 //! A holder cannot tell an honest custodian from a colluder who accepts and keeps nothing, nor
-//! believe one who says that the band is safe. So it draws the custodians itself, in secret, and
-//! makes as many rounds as it takes for honest ones to get half of the columns all but certainly.
-//! Nor can it tell custodians with no need from a link that is down, so it does it all again later.
+//! custodians with no need from a link that is down or lossy. So it draws the custodians itself, in
+//! secret, and never concludes that it has done enough. Rounds that nobody accepts only grow rarer,
+//! and each round sends more to spare than the last.
 //!
-//! Invariant: nothing that a peer says adds a round, ends the rounds, or earns it more than it
+//! Invariant: nothing that a peer says ends the rounds, prolongs them, or earns it more than it
 //! was offered.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_grid::{Axis, Manifest, page_count, pages_needed};
+use larkspur_grid::{Axis, page_count, pages_needed};
 use larkspur_wire::{Band, Cells, HeaderId, Message, SlotInfo, Time, Validator, ValidatorSet};
 use rand::seq::SliceRandom;
 
-use crate::archive::serve::BandCache;
+use crate::archive::serve::Cached;
 use crate::endpoint::Env;
-use crate::machine::{Custody, Dropped};
-use crate::tuning::blobs::{
-    HANDOVER_FAILURE_BITS, HANDOVER_PAUSES, HANDOVER_SPAN, HANDOVER_SPARE_SHARE, ROUND_GAP,
-};
+use crate::machine::Dropped;
+use crate::tuning::blobs::{HANDOVER_SPAN, HANDOVER_SPARE_SHARE, ROUND_GAP};
 
 /// One held blob, on its way to its custodians.
 #[derive(Debug)]
@@ -37,8 +35,6 @@ pub(super) struct Handover {
     /// the view when their turn comes are passed over, since a view can be empty after a restart.
     bands: Vec<(Band, VecDeque<Validator>)>,
     validators: Arc<ValidatorSet>,
-    /// The bands that may fail to reach an honest custodian, with half of the columns still there.
-    spare_bands: usize,
     /// This round's offers that have yet to be sent.
     unsent: Vec<Validator>,
     /// This round's offers that have not been accepted.
@@ -47,8 +43,7 @@ pub(super) struct Handover {
     parcels: BTreeMap<Band, Parcel>,
     /// The earliest time for the next round, which also waits for the last parcel.
     round_at: Time,
-    /// The pauses after which all the rounds have yet to be made again.
-    pauses: std::slice::Iter<'static, Duration>,
+    begins_at: Time,
     ends_at: Time,
 }
 
@@ -64,6 +59,7 @@ struct Parcel {
 impl Handover {
     /// Draws the order in which each band's custodians get their offers.
     pub fn new(env: &mut Env, info: &SlotInfo, header: HeaderId) -> Self {
+        let begins_at = env.now().max(info.live_until() + ROUND_GAP);
         let context = info.context(&env.network());
         let custodians = env.view().custodians(&context, &info.validators);
         let shuffled = |band| {
@@ -77,12 +73,11 @@ impl Handover {
             header,
             bands: Band::all(&context, Axis::Column).map(shuffled).collect(),
             validators: info.validators.clone(),
-            spare_bands: usize::from(context.bands / 2),
             unsent: Vec::new(),
             open: BTreeMap::new(),
             parcels: BTreeMap::new(),
-            round_at: info.live_until() + ROUND_GAP,
-            pauses: HANDOVER_PAUSES.iter(),
+            round_at: begins_at,
+            begins_at,
             ends_at: info.start + HANDOVER_SPAN,
         }
     }
@@ -94,11 +89,6 @@ impl Handover {
             if now >= self.ends_at {
                 return false;
             }
-            if self.is_enough(env) {
-                let Some(&pause) = self.pauses.next() else { return false };
-                (self.rounds_begun, self.round_at) = (0, now + pause);
-                return true;
-            }
             let next = |(band, peers): &mut (Band, VecDeque<_>)| {
                 let place = peers.iter().position(|&peer| env.view().is_validated(peer))?;
                 peers.rotate_left(place + 1);
@@ -106,9 +96,18 @@ impl Handover {
             };
             self.open = self.bands.iter_mut().filter_map(next).collect();
             self.unsent = self.open.keys().copied().collect();
-            (self.rounds_begun, self.round_at) = (self.rounds_begun + 1, now + ROUND_GAP);
+            self.rounds_begun += 1;
+            self.round_at = now + self.pause(env);
         }
         true
+    }
+
+    /// The time to the next round, unless somebody accepts. It grows with the handover's age, and
+    /// more slowly for a view with few honest validators, which takes more rounds to reach them.
+    fn pause(&self, env: &Env) -> Duration {
+        let known = env.view().peers(&self.validators).count();
+        let honest = env.network().premises(self.validators.len(), known).honest();
+        ROUND_GAP.max(env.now().since(self.begins_at) * honest / known.max(1) as u32)
     }
 
     pub fn wake_at(&self) -> Option<Time> {
@@ -117,8 +116,14 @@ impl Handover {
     }
 
     /// Takes a custodian's acceptance of this round's offer.
-    pub fn accepted(&mut self, to: Validator, lacks_manifest: bool) -> Result<(), Dropped> {
+    pub fn accepted(
+        &mut self,
+        now: Time,
+        to: Validator,
+        lacks_manifest: bool,
+    ) -> Result<(), Dropped> {
         let band = self.open.remove(&to).ok_or(Dropped::Misdirected)?;
+        self.round_at = self.round_at.min(now + ROUND_GAP);
         self.parcels.insert(band, Parcel { to, lacks_manifest, pages_sent: 0, pairs_sent: 0 });
         Ok(())
     }
@@ -128,45 +133,29 @@ impl Handover {
         !self.parcels.is_empty()
     }
 
-    /// The next offer, or else the next datagram of a parcel if `cache` has the blob.
-    pub fn next_message(
+    /// The next of this round's offers.
+    pub fn next_offer(&mut self, now: Time) -> Option<(Validator, Message)> {
+        let to = self.unsent.pop()?;
+        // A live slot may have held the offers up, and their answers need their time.
+        self.round_at = self.round_at.max(now + ROUND_GAP);
+        Some((to, Message::Offer { slot: self.slot, header: self.header.tag() }))
+    }
+
+    /// The next datagram for a taker, out of `blob`.
+    pub fn next_datagram(
         &mut self,
         env: &mut Env,
-        cache: &mut BandCache,
+        blob: &mut Cached,
     ) -> Option<(Validator, Message)> {
-        if let Some(to) = self.unsent.pop() {
-            // A live slot may have held the offers up, and their answers need their time.
-            self.round_at = env.now() + ROUND_GAP;
-            return Some((to, Message::Offer { slot: self.slot, header: self.header.tag() }));
-        }
         while let Some(mut first) = self.parcels.first_entry() {
-            let Custody { manifest, lines, .. } = cache.blob(self.slot)?;
-            let (band, manifest) = (*first.key(), manifest.clone());
-            // If the builder has committed to some columns wrongly, more of the rest must arrive.
-            let spare_columns = lines.len() - manifest.context().side.half();
-            self.spare_bands = spare_columns / usize::from(band.width);
-            match first.get_mut().next_message(env, cache, &manifest, band) {
+            let band = *first.key();
+            match first.get_mut().next_message(env, blob, band, self.rounds_begun) {
                 Some(message) => return Some((first.get().to, message)),
                 None => first.remove(),
             };
         }
-        None
-    }
-
-    /// Whether it is all but certain that no more than the spare bands went only to useless
-    /// custodians. There are fewer than `2^bands` ways to choose one band more than that.
-    ///
-    /// A custodian is useless if it colludes or is down, and the view may have every colluder.
-    fn is_enough(&self, env: &Env) -> bool {
-        let known = env.view().peers(&self.validators).count();
-        let honest = env.network().premises(self.validators.len(), known).honest();
-        let useless_share = 1.0 - f64::from(honest) / known.max(1) as f64;
-        let draws = self.rounds_begun * (self.spare_bands + 1);
-        let failure_bits = -useless_share.log2() * draws as f64 - self.bands.len() as f64;
-        let in_view =
-            |peers: &VecDeque<_>| peers.iter().filter(|&&it| env.view().is_validated(it)).count();
-        let custodians_max = self.bands.iter().map(|(_, peers)| in_view(peers)).max();
-        failure_bits >= HANDOVER_FAILURE_BITS || Some(self.rounds_begun) >= custodians_max
+        // The next round may have waited for the last parcel.
+        self.tick(env).then(|| self.next_offer(env.now()))?
     }
 }
 
@@ -175,16 +164,19 @@ impl Parcel {
     fn next_message(
         &mut self,
         env: &mut Env,
-        cache: &mut BandCache,
-        manifest: &Manifest,
+        blob: &mut Cached,
         band: Band,
+        round: usize,
     ) -> Option<Message> {
+        // Nobody asks again for what is lost.
+        let with_spare = |needed| needed + 2 + round * needed / HANDOVER_SPARE_SHARE;
+        let manifest = &blob.custody.manifest;
         let (slot, side) = (manifest.context().slot, manifest.context().side);
         if self.lacks_manifest
             && self.pages_sent < with_spare(pages_needed(side)).min(page_count(side))
         {
             self.pages_sent += 1;
-            return cache.page(env, slot, self.pages_sent as u16 - 1).map(Message::Page);
+            return Some(Message::Page(blob.page(env, self.pages_sent as u16 - 1)));
         }
         // Nobody needs the zeros between the used rows and the parity rows.
         let used_rows = manifest.layout().used_rows();
@@ -195,15 +187,10 @@ impl Parcel {
             let first = pairs.clone().nth(self.pairs_sent / width)? as u16;
             let line = band.lines().nth(self.pairs_sent % width)?;
             self.pairs_sent += 1;
-            if let Some(column) = cache.line(env.now(), slot, line) {
+            if let Some(column) = blob.line(line) {
                 let proven = column.prove(first, 2).into();
                 return Some(Message::Cells(Cells { slot, line, first, count: 2, proven }));
             }
         }
     }
-}
-
-/// How many datagrams are sent where `needed` must arrive. Nobody asks again for what is lost.
-fn with_spare(needed: usize) -> usize {
-    needed + 2 + needed / HANDOVER_SPARE_SHARE
 }

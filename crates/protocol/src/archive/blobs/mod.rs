@@ -17,8 +17,10 @@
 //!
 //! Invariants:
 //! - A blob counts as held only once the disk has said that it is synced.
-//! - One blob at most is in memory, and none is loaded during a live slot. A load takes the disk's
-//!   thread for a quarter of a second, and the live slot's columns must not wait for it.
+//! - Two blobs at most are in memory: one for those who ask, and one that is being handed on. So
+//!   neither can keep the other on the disk.
+//! - None is loaded during a live slot. A load takes the disk's thread for a quarter of a second,
+//!   and the live slot's columns must not wait for it.
 
 mod confirmer;
 mod download;
@@ -35,6 +37,7 @@ use self::handover::Handover;
 use self::intake::Intake;
 use super::Archive;
 use super::inventory::Entry;
+use super::serve::Cached;
 use crate::endpoint::{Env, Party};
 use crate::machine::{Custody, DiskError, DiskRequest, Dropped, EventKind};
 use crate::tuning::blobs::{HANDOVER_SPAN, LOAD_GAP};
@@ -46,6 +49,8 @@ pub(super) struct Blobs {
     held: BTreeMap<u64, HeaderId>,
     confirmer: Confirmer,
     handovers: Vec<Handover>,
+    /// The blob whose takers are being served.
+    outgoing: Option<Cached>,
     intakes: BTreeMap<u64, Intake>,
     /// The held blobs that have been asked for while they were not in memory. They take turns, so
     /// that asking for one cannot keep another on the disk.
@@ -98,6 +103,12 @@ impl Archive {
         self.tick_blobs(env);
     }
 
+    /// Notes that the roll call of `slot` has passed, so that its blob is most likely with its
+    /// custodians.
+    pub fn roll_call_passed(&mut self, slot: u64) {
+        self.inventory.entries.entry(slot).and_modify(|entry| entry.is_out = true);
+    }
+
     /// Takes the disk's answer to a download's columns.
     pub(super) fn columns_held(
         &mut self,
@@ -117,6 +128,7 @@ impl Archive {
         self.blobs.held.insert(slot, header);
         self.blobs.confirmer.end(env, slot, EventKind::Confirmed(header));
         self.blobs.handovers.retain(|handover| handover.slot != slot);
+        self.blobs.outgoing.take_if(|blob| blob.custody.slot() == slot);
         if let Some(entry) = self.inventory.entries.get_mut(&slot)
             && *entry.header.get_or_insert(header) == header
             && env.now() < entry.info.start + HANDOVER_SPAN
@@ -133,10 +145,14 @@ impl Archive {
         read: &Result<Custody, DiskError>,
     ) {
         (self.is_loading, self.blobs.load_at) = (false, Some(env.now() + LOAD_GAP));
+        let is_outgoing = self.blob_to_hand_on() == Some(slot);
         match (read, self.inventory.entries.get_mut(&slot)) {
             (Err(DiskError::Hung), _) | (_, None) => {}
             (read, Some(entry)) => {
                 match read.as_ref().ok().filter(|blob| entry.accepts(env, &blob.header)) {
+                    Some(blob) if is_outgoing => {
+                        self.blobs.outgoing = Some(Cached::new(blob.clone()))
+                    }
                     Some(blob) => self.cache.put_blob(env.now(), blob.clone()),
                     None => {
                         self.blobs.held.remove(&slot);
@@ -178,7 +194,7 @@ impl Archive {
             }
             Message::Accept { slot, lacks_manifest } => {
                 let handover = self.blobs.handovers.iter_mut().find(|it| it.slot == slot);
-                handover.ok_or(Dropped::Misdirected)?.accepted(from, lacks_manifest)?;
+                handover.ok_or(Dropped::Misdirected)?.accepted(env.now(), from, lacks_manifest)?;
                 self.load_blob(env);
             }
             _ => {}
@@ -221,6 +237,9 @@ impl Archive {
             let entry = self.inventory.entries.get(&handover.slot);
             entry.is_some_and(|it| self.blobs.holds(it)) && handover.tick(env)
         });
+        self.blobs
+            .outgoing
+            .take_if(|blob| handovers.iter().all(|it| it.slot != blob.custody.slot()));
         self.blobs.handovers = handovers;
         self.blobs.load_at.take_if(|at| *at <= now || *at > now + LOAD_GAP);
         self.load_blob(env);
@@ -230,31 +249,48 @@ impl Archive {
         });
     }
 
-    /// The next datagram of a handover: acceptances and offers, which are tiny, and then columns.
-    pub(super) fn next_for_handover(&mut self, env: &mut Env) -> Option<(Party, Message)> {
+    /// The next acceptance, or else the next offer.
+    pub(super) fn next_for_handover(&mut self, env: &Env) -> Option<(Party, Message)> {
         let Blobs { handovers, intakes, .. } = &mut self.blobs;
-        let (peer, message) =
-            (intakes.values_mut().find_map(Intake::next_acceptance)).or_else(|| {
-                handovers.iter_mut().find_map(|it| it.next_message(env, &mut self.cache))
-            })?;
+        let (peer, message) = (intakes.values_mut().find_map(Intake::next_acceptance))
+            .or_else(|| handovers.iter_mut().find_map(|it| it.next_offer(env.now())))?;
         Some((Party::Peer(peer), message))
     }
 
-    /// Loads the blob that is needed most, if it is time. Handovers go before requests, which
-    /// anybody can make, and the one that has come least far goes first.
+    /// The next page or pair for a custodian that has accepted an offer.
+    pub fn next_for_taker(&mut self, env: &mut Env) -> Option<(Validator, Message)> {
+        let blob = self.blobs.outgoing.as_mut()?;
+        let handover = self.blobs.handovers.iter_mut().find(|it| it.slot == blob.custody.slot())?;
+        handover.next_datagram(env, blob)
+    }
+
+    /// The slot whose takers are to be served next, unless its blob is in memory for them already.
+    ///
+    /// Colluders accept every offer. So a blob that the roll call has found to be out comes last,
+    /// and of the others, the one that has had the fewest rounds comes first.
+    fn blob_to_hand_on(&self) -> Option<u64> {
+        let is_out = |slot| self.inventory.entries.get(&slot).is_some_and(|entry| entry.is_out);
+        let waiting = self.blobs.handovers.iter().filter(|handover| handover.has_takers());
+        let neediest = waiting.min_by_key(|it| (is_out(it.slot), it.rounds_begun))?.slot;
+        self.blobs
+            .outgoing
+            .as_ref()
+            .is_none_or(|it| it.custody.slot() != neediest)
+            .then_some(neediest)
+    }
+
+    /// Loads the blob that is needed most, if it is time. A handover goes before requests, which
+    /// anybody can make.
     fn load_blob(&mut self, env: &mut Env) {
-        let Blobs { held, handovers, asked_for, load_at, .. } = &mut self.blobs;
-        let waiting = || handovers.iter().filter(|handover| handover.has_takers());
         if self.is_loading
-            || load_at.is_some()
+            || self.blobs.load_at.is_some()
             || self.inventory.quiet_until(env.now()).is_some()
-            || waiting().any(|handover| self.cache.blob(handover.slot).is_some())
         {
             return;
         }
-        let neediest = waiting().min_by_key(|handover| handover.rounds_begun).map(|it| it.slot);
+        let Blobs { held, asked_for, .. } = &mut self.blobs;
         asked_for.retain(|&it| held.contains_key(&it) && self.cache.blob(it).is_none());
-        let slot = neediest.or_else(|| asked_for.pop_front());
+        let slot = self.blob_to_hand_on().or_else(|| self.blobs.asked_for.pop_front());
         if let Some(entry) = slot.and_then(|slot| self.inventory.entries.get(&slot)) {
             self.is_loading = true;
             env.use_disk(DiskRequest::LoadBlob(entry.context(env)));

@@ -12,15 +12,41 @@ use crate::endpoint::Env;
 use crate::machine::{Custody, Op};
 use crate::tuning::serve::{CACHE_IDLE, CACHED_BANDS};
 
+/// Lines in memory, and the pages of their manifest.
+#[derive(Debug)]
+pub(in crate::archive) struct Cached {
+    pub custody: Custody,
+    /// The manifest coded into pages, once one has been asked for. Each band keeps its own, or
+    /// requests that alternate between two slots would have it coded anew every time.
+    pages: Option<Pages>,
+}
+
+impl Cached {
+    pub fn new(custody: Custody) -> Self {
+        Self { custody, pages: None }
+    }
+
+    pub fn line(&self, id: LineId) -> Option<&Arc<Line>> {
+        self.custody.lines.iter().find(|line| line.id() == id)
+    }
+
+    /// A page, whose index must be in range.
+    pub fn page(&mut self, env: &mut Env, index: u16) -> Page {
+        let Custody { header, manifest, .. } = &self.custody;
+        let pages = self.pages.get_or_insert_with(|| {
+            env.work.add(Op::Encode, page_count(env.network().side) * PAGE_SHARD_BYTES);
+            Pages::new(manifest)
+        });
+        Page::new(Hop::ToAsker, self.custody.slot(), index, header, &pages.page(index))
+    }
+}
+
 /// One band in memory.
 #[derive(Debug)]
 struct Item {
     axis: Axis,
-    custody: Custody,
+    cached: Cached,
     used_at: Time,
-    /// The manifest coded into pages, once one has been asked for. Each band keeps its own, or
-    /// requests that alternate between two slots would have it coded anew every time.
-    pages: Option<Pages>,
 }
 
 /// The bands that were asked for most recently, and the current slot's columns.
@@ -40,10 +66,11 @@ impl BandCache {
     /// Adds the manifest, and the lines along `axis`, in place of any copies that are here.
     pub fn put(&mut self, now: Time, axis: Axis, mut custody: Custody) {
         custody.lines.retain(|line| line.id().axis() == axis);
-        let is_same = |item: &mut Item| (item.custody.slot(), item.axis) == (custody.slot(), axis);
+        let is_same =
+            |item: &mut Item| (item.cached.custody.slot(), item.axis) == (custody.slot(), axis);
         let earlier = self.items.extract_if(.., is_same).next();
-        if let Some(earlier) = earlier.filter(|it| it.custody.header == custody.header) {
-            for line in earlier.custody.lines {
+        if let Some(earlier) = earlier.filter(|it| it.cached.custody.header == custody.header) {
+            for line in earlier.cached.custody.lines {
                 if custody.lines.iter().all(|other| other.id() != line.id()) {
                     custody.lines.push(line);
                 }
@@ -55,7 +82,7 @@ impl BandCache {
             let (stalest, _) = loose.min_by_key(|(_, it)| it.used_at).expect("only two stay");
             self.items.remove(stalest);
         }
-        self.items.push(Item { axis, custody, used_at: now, pages: None });
+        self.items.push(Item { axis, cached: Cached::new(custody), used_at: now });
         debug_assert!(self.items.len() <= CACHED_BANDS);
     }
 
@@ -67,32 +94,29 @@ impl BandCache {
 
     /// The columns of `slot`, if enough of them are in memory to rebuild its blob.
     pub fn blob(&self, slot: u64) -> Option<&Custody> {
-        let mut of_slot = self.items.iter().map(|it| &it.custody).filter(|it| it.slot() == slot);
+        let mut of_slot =
+            self.items.iter().map(|it| &it.cached.custody).filter(|it| it.slot() == slot);
         of_slot.find(|it| it.lines.len() >= it.manifest.context().side.half())
     }
 
     /// Any band of `slot` that is in memory, for the sake of its header and manifest.
     pub fn any(&self, slot: u64) -> Option<&Custody> {
-        self.items.iter().map(|item| &item.custody).find(|custody| custody.slot() == slot)
+        self.items.iter().map(|item| &item.cached.custody).find(|custody| custody.slot() == slot)
     }
 
     /// The line `id` of `slot` if it is in memory, which then counts as recently used.
     pub fn line(&mut self, now: Time, slot: u64, id: LineId) -> Option<&Arc<Line>> {
         let mut items = self.items.iter_mut();
-        let item = items.find(|item| (item.custody.slot(), item.axis) == (slot, id.axis()))?;
+        let item =
+            items.find(|item| (item.cached.custody.slot(), item.axis) == (slot, id.axis()))?;
         item.used_at = now;
-        item.custody.lines.iter().find(|line| line.id() == id)
+        item.cached.line(id)
     }
 
     /// A page, whose index must be in range.
     pub fn page(&mut self, env: &mut Env, slot: u64, index: u16) -> Option<Page> {
-        let item = self.items.iter_mut().find(|item| item.custody.slot() == slot)?;
-        let Custody { header, manifest, .. } = &item.custody;
-        let pages = item.pages.get_or_insert_with(|| {
-            env.work.add(Op::Encode, page_count(env.network().side) * PAGE_SHARD_BYTES);
-            Pages::new(manifest)
-        });
-        Some(Page::new(Hop::ToAsker, slot, index, header, &pages.page(index)))
+        let item = self.items.iter_mut().find(|item| item.cached.custody.slot() == slot)?;
+        Some(item.cached.page(env, index))
     }
 
     /// Drops whatever it has of `slot` under another header than `accepted`.
@@ -100,24 +124,25 @@ impl BandCache {
         let is_rival = |Custody { header, manifest, .. }: &Custody| {
             manifest.context().slot == slot && header.id(manifest.context()) != accepted
         };
-        self.items.retain(|item| !is_rival(&item.custody));
+        self.items.retain(|item| !is_rival(&item.cached.custody));
     }
 
     /// Frees what nobody has asked for lately, and the slots before `oldest`.
     pub fn tidy(&mut self, now: Time, oldest: u64) {
         self.items.retain(|item| {
             let is_in_use = item.is_pinned(self.pinned) || now.since(item.used_at) < CACHE_IDLE;
-            is_in_use && item.custody.slot() >= oldest
+            is_in_use && item.cached.custody.slot() >= oldest
         });
     }
 }
 
 impl Item {
     fn is_wider_than_band(&self) -> bool {
-        self.custody.lines.len() > Band::width(self.custody.manifest.context(), self.axis).into()
+        self.cached.custody.lines.len()
+            > Band::width(self.cached.custody.manifest.context(), self.axis).into()
     }
 
     fn is_pinned(&self, pinned: u64) -> bool {
-        (self.custody.slot(), self.axis) == (pinned, Axis::Column)
+        (self.cached.custody.slot(), self.axis) == (pinned, Axis::Column)
     }
 }

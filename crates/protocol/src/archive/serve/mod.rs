@@ -23,7 +23,7 @@ use std::collections::VecDeque;
 use larkspur_grid::Axis;
 use larkspur_wire::{Declined, Message, Time, Validator};
 
-pub(super) use self::cache::BandCache;
+pub(super) use self::cache::{BandCache, Cached};
 use self::claims::Claims;
 pub use self::claims::{is_assigned_server, pairs_owed_to_member};
 use self::lottery::{Lottery, Ticket};

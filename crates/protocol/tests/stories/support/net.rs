@@ -288,7 +288,10 @@ impl TestNet {
 
     fn send(&mut self, sent: Sent) {
         assert!(sent.bytes.len() <= DATAGRAM_BYTES_MAX, "{sent:?} would be fragmented");
-        let stayed = self.population.at(sent.to).filter(|&it| self.hosts[it].moved_to.is_none());
+        let stayed = self
+            .population
+            .at(sent.to)
+            .filter(|&it| self.hosts.get(it).is_some_and(|it| it.moved_to.is_none()));
         let at = stayed.or_else(|| self.hosts.iter().position(|it| it.moved_to == Some(sent.to)));
         let at = at.or_else(|| Some(self.also_at.iter().find(|it| it.0 == sent.to)?.1));
         if let Some(to) = at.filter(|_| !(self.loses)(&sent)) {
