@@ -6,7 +6,7 @@ use clap::Args;
 use larkspur_lab::population::Population;
 use larkspur_lab::scenario::{Overrides, Scenario};
 use larkspur_lab::world::World;
-use larkspur_protocol::{Confirm, NodeSettings, Seeding, Silence};
+use larkspur_protocol::{Confirm, NodeSettings, Silence};
 
 use larkspur_daemon::exit::{Failure, Outcome};
 
@@ -34,9 +34,6 @@ pub struct RunOptions {
     /// Whether nodes may say "available" because few peers deny it: trust or ignore
     #[arg(long, value_name = "HOW", default_value_t = Silence::Trust)]
     pub silence: Silence,
-    /// How the builder seeds: auto, strands (through distributors) or direct (straight to relays)
-    #[arg(long, value_name = "HOW", default_value_t = Seeding::Auto)]
-    pub seeding: Seeding,
 }
 
 impl RunOptions {
@@ -60,12 +57,7 @@ impl RunOptions {
 
     /// What every node is set to.
     pub fn settings(&self) -> NodeSettings {
-        NodeSettings {
-            confirm: self.confirm,
-            silence: self.silence,
-            seeding: self.seeding,
-            ..NodeSettings::default()
-        }
+        NodeSettings { confirm: self.confirm, silence: self.silence, ..NodeSettings::default() }
     }
 
     /// The folder for the records of a run called `name`.

@@ -89,7 +89,7 @@ mod reader;
 pub mod tuning;
 
 pub use archive::{is_assigned_server, pairs_owed_to_member};
-pub use builder::{Builder, Seeding};
+pub use builder::Builder;
 pub use endpoint::{Endpoint, Env, LinkRates, OwnAddress, Party, Role, Setup};
 pub use larkspur_verdict::Silence;
 pub use machine::{

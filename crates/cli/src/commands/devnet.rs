@@ -90,7 +90,6 @@ impl Arguments {
             name,
             scenario: population.scenario().clone(),
             confirm: self.run.confirm,
-            seeding: self.run.seeding,
             silence: self.run.silence,
             shaping: !self.no_shaping,
             local_flood: self.local_flood,

@@ -50,8 +50,6 @@ pub struct Options {
     pub world: Option<PathBuf>,
     /// The nodes' `confirm` setting.
     pub confirm: Confirm,
-    /// The builders' `seeding` setting.
-    pub seeding: larkspur_protocol::Seeding,
     /// The nodes' `silence` setting.
     pub silence: larkspur_protocol::Silence,
     /// Whether the lab shapes the links. If not, they are left to the real network.

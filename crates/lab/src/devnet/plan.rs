@@ -37,7 +37,6 @@ pub(super) struct Plan {
     pub(super) scenario: Scenario,
     pub(super) world: Option<PathBuf>,
     pub(super) confirm: String,
-    pub(super) seeding: String,
     pub(super) silence: String,
     pub(super) shaping: bool,
     pub(super) local_flood: bool,
@@ -54,9 +53,8 @@ impl Plan {
 
     pub(super) fn settings(&self) -> NodeSettings {
         let confirm = self.confirm.parse().expect("the supervisor wrote it");
-        let seeding = self.seeding.parse().unwrap_or_default();
         let silence = self.silence.parse().expect("the supervisor wrote it");
-        NodeSettings { confirm, seeding, silence, ..NodeSettings::default() }
+        NodeSettings { confirm, silence, ..NodeSettings::default() }
     }
 
     pub(super) fn participants(

@@ -74,12 +74,7 @@ pub fn run_builder(config: &Config, feed: Option<&dyn ChainFeed>) -> Result<(), 
         .map_err(|error| InvalidSetting::new("link.listen", error))?;
     let state = NodeState::new();
     state.restore_verdicts(Ok(Vec::new()));
-    member.run(
-        Builder::with_seeding(config.seeding.into()),
-        Runtime::new()?,
-        state,
-        Job::Builder(offers),
-    )
+    member.run(Builder::new(), Runtime::new()?, state, Job::Builder(offers))
 }
 
 /// What a node and a builder have in common, checked and ready to run.

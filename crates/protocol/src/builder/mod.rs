@@ -2,8 +2,7 @@
 //!
 //! It cannot tell who is honest, and does not try to. Every strand is new and goes to a different,
 //! secretly chosen custodian, so whatever share of them is honest, that share of the builder's
-//! link is useful and none of it is a repeat. Where its link has room, it cuts the strands into
-//! pieces itself, and sends those straight to their bands ([`Seeding`]).
+//! link is useful and none of it is a repeat.
 //!
 //! Invariant: the builder needs to hear nobody. The only message that it acts on is "done", and it
 //! stops when nearly all of every band have said so. Colluders are too few to stop it, and by
@@ -15,7 +14,6 @@
 mod pages;
 mod publisher;
 mod recipients;
-mod route;
 mod strands;
 mod timetable;
 
@@ -26,7 +24,6 @@ use larkspur_grid::Grid;
 use larkspur_wire::{Message, SlotInfo, Time};
 
 use self::publisher::Publisher;
-pub use self::route::Seeding;
 use crate::endpoint::{Env, Party, Role};
 use crate::machine::{Dropped, Input};
 use crate::peers::Custodians;
@@ -35,7 +32,6 @@ use crate::tuning::SLOTS_LIVE_MAX;
 /// The role that publishes blobs, in the slots that the chain gives it.
 #[derive(Default)]
 pub struct Builder {
-    seeding: Seeding,
     /// The first slot that has not been announced yet.
     next_slot: u64,
     /// This builder's slots that have no blob yet.
@@ -44,14 +40,9 @@ pub struct Builder {
 }
 
 impl Builder {
-    /// A builder with nothing to do yet, which chooses its own [`Seeding`].
+    /// A builder with nothing to do yet.
     pub fn new() -> Self {
         Self::default()
-    }
-
-    /// A builder with nothing to do yet, which seeds in the given way.
-    pub fn with_seeding(seeding: Seeding) -> Self {
-        Self { seeding, ..Self::default() }
     }
 
     /// Starts to publish `blob`. The header commits to `grid` if one is given, and otherwise to
@@ -67,9 +58,7 @@ impl Builder {
         let place = self.upcoming.iter().position(|(info, _)| info.slot == slot && fits);
         // The slot leaves the list, since a second blob for it would be an equivocation.
         match place.and_then(|place| self.upcoming.remove(place)) {
-            Some(slot) => {
-                self.publisher = Some(Publisher::start(env, slot, self.seeding, blob, grid))
-            }
+            Some(slot) => self.publisher = Some(Publisher::start(env, slot, blob, grid)),
             None => env.counters.count(Dropped::Misdirected),
         }
     }

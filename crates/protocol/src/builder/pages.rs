@@ -41,23 +41,15 @@ pub(super) fn commit(env: &mut Env, context: Context, blob: Bytes, grid: Option<
 /// The pages of one manifest, and how far the builder has got with sending them.
 pub(super) struct PageFlow {
     pages: Vec<Page>,
-    bands: u16,
-    is_direct: bool,
     timetable: Timetable,
     sent: usize,
 }
 
 impl PageFlow {
     /// Starts to send `pages`, beside strands that take at least `strands_time` to leave.
-    pub fn start(
-        now: Time,
-        context: &Context,
-        pages: Vec<Page>,
-        is_direct: bool,
-        strands_time: Duration,
-    ) -> Self {
+    pub fn start(now: Time, context: &Context, pages: Vec<Page>, strands_time: Duration) -> Self {
         let timetable = Timetable::new(now, pages_needed(context.side), strands_time / 3);
-        Self { pages, bands: context.bands, is_direct, timetable, sent: 0 }
+        Self { pages, timetable, sent: 0 }
     }
 
     /// When the next page may leave, if there is one.
@@ -65,17 +57,10 @@ impl PageFlow {
         (self.sent < PAGE_PASSES * self.pages.len()).then(|| self.timetable.due(self.sent))
     }
 
-    /// The datagrams of the next page.
-    pub fn next(&mut self, recipients: &mut Recipients) -> Vec<(Validator, Message)> {
-        let page = &self.pages[self.sent % self.pages.len()];
+    /// The next page, for the next distributor.
+    pub fn next(&mut self, recipients: &mut Recipients) -> Option<(Validator, Message)> {
+        let page = self.pages[self.sent % self.pages.len()].clone();
         self.sent += 1;
-        let (page, peers): (_, Vec<_>) = match self.is_direct {
-            false => (page.clone(), recipients.next_distributor().into_iter().collect()),
-            true => {
-                let relays = (0..self.bands).filter_map(|band| recipients.next_relay(band));
-                (page.with_hop(Hop::ToRelay), relays.collect())
-            }
-        };
-        peers.into_iter().map(|to| (to, Message::Page(page.clone()))).collect()
+        Some((recipients.next_distributor()?, Message::Page(page)))
     }
 }

@@ -12,7 +12,6 @@ use larkspur_wire::{Message, SlotInfo, Time, Validator};
 
 use super::pages::{self, Committed, PageFlow};
 use super::recipients::Recipients;
-use super::route::{Route, Seeding};
 use super::strands::{Encoded, StrandFlow};
 use crate::endpoint::Env;
 use crate::machine::{Computed, EventKind};
@@ -23,7 +22,6 @@ use crate::tuning::SEEDING_ENDS_BEFORE;
 pub(super) struct Publisher {
     info: Arc<SlotInfo>,
     context: Context,
-    route: Route,
     recipients: Recipients,
     strands: StrandFlow,
     /// What to commit to, until that job is started.
@@ -41,7 +39,6 @@ impl Publisher {
     pub fn start(
         env: &mut Env,
         (info, custodians): (Arc<SlotInfo>, Custodians),
-        seeding: Seeding,
         blob: Bytes,
         grid: Option<Arc<Grid>>,
     ) -> Self {
@@ -49,18 +46,10 @@ impl Publisher {
         let mut recipients = Recipients::new(env, &context, &custodians);
         let layout = larkspur_wire::seeding::layout(&context, context.side.used_rows(blob.len()));
         let layout = layout.expect("the blob fits");
-        let route = Route::choose(seeding, &env.link(), &context, &layout);
         Self {
             info,
             context,
-            route,
-            strands: StrandFlow::start(
-                env,
-                context,
-                (blob.clone(), layout),
-                route.direct_pieces,
-                &mut recipients,
-            ),
+            strands: StrandFlow::start(env, context, (blob.clone(), layout), &mut recipients),
             recipients,
             uncommitted: Some((blob, grid)),
             pages: None,
@@ -92,9 +81,8 @@ impl Publisher {
                 self.strands.keep_ahead(env, &mut self.recipients);
             }
             Err(Ok(done)) if done.publication.grid.manifest().context() == &self.context => {
-                let (is_direct, beside) = (self.route.direct_pages, self.strands.least_time());
-                self.pages =
-                    Some(PageFlow::start(env.now(), &self.context, done.pages, is_direct, beside));
+                let beside = self.strands.least_time();
+                self.pages = Some(PageFlow::start(env.now(), &self.context, done.pages, beside));
                 env.note(self.slot(), EventKind::Published(Box::new(done.publication)));
             }
             _ => {}
@@ -135,15 +123,16 @@ impl Publisher {
             let (page_due, strand_due) =
                 (self.pages.as_ref().and_then(PageFlow::due), self.strands.due());
             let is_due = |due: Option<Time>| due.is_some_and(|at| at <= env.now());
-            let datagrams = match &mut self.pages {
-                Some(pages) if is_due(page_due) => pages.next(&mut self.recipients),
+            self.sending = match &mut self.pages {
+                Some(pages) if is_due(page_due) => {
+                    pages.next(&mut self.recipients).into_iter().collect()
+                }
                 _ if is_due(strand_due) => self.strands.next(env, &mut self.recipients),
                 _ => {
                     self.wake_at = Time::earliest([page_due, strand_due]);
                     return None;
                 }
             };
-            self.sending = datagrams.into();
         }
         self.sending.pop_front()
     }

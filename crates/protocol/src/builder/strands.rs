@@ -12,23 +12,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use larkspur_grid::{Context, StrandEncoder, StrandLayout};
 use larkspur_wire::seeding::{self, ProvenStrand, SeedShape};
-use larkspur_wire::{BATCH_STRANDS, Band, Hop, Message, Piece, Seed, Time, Validator, lanes_sent};
+use larkspur_wire::{
+    BATCH_STRANDS, DATAGRAM_BYTES_MAX, HEADERS_BYTES, Message, Seed, Time, Validator,
+};
 use rayon::prelude::*;
 
 use super::recipients::Recipients;
-use super::route::time_to_send;
 use super::timetable::Timetable;
 use crate::endpoint::Env;
 use crate::machine::{Job, Op, Work};
 use crate::tuning::{BATCHES_AHEAD, PACER_LEAD, STRAND_GAP_MIN};
 
-/// One strand in the form in which it leaves.
-enum Prepared {
-    /// For this distributor.
-    Seeds(Validator, Vec<Seed>),
-    /// For one relay in each lane's band.
-    Pieces(Vec<Piece>),
-}
+/// One strand as it leaves: its distributor, and its seeds.
+type Prepared = (Validator, Vec<Seed>);
 
 /// The result of a job that makes batches.
 pub(super) struct Encoded {
@@ -41,7 +37,6 @@ pub(super) struct Encoded {
 pub(super) struct StrandFlow {
     context: Context,
     layout: StrandLayout,
-    is_direct: bool,
     timetable: Timetable,
     /// How long one strand takes to leave.
     strand_time: Duration,
@@ -60,14 +55,14 @@ impl StrandFlow {
         env: &mut Env,
         context: Context,
         (blob, layout): (Bytes, StrandLayout),
-        is_direct: bool,
         recipients: &mut Recipients,
     ) -> Self {
-        let seeds_time = time_to_send(&env.link(), SeedShape::of(&layout).count);
+        let seeds_bits = 8 * SeedShape::of(&layout).count * (DATAGRAM_BYTES_MAX + HEADERS_BYTES);
+        let seeds_time =
+            Duration::from_secs(seeds_bits as u64).div_f64(env.link().up_bits_per_s.max(1) as f64);
         let mut flow = Self {
             context,
             layout,
-            is_direct,
             timetable: Timetable::new(env.now(), layout.needed(), Duration::ZERO),
             strand_time: seeds_time.max(STRAND_GAP_MIN),
             encoder: None,
@@ -112,25 +107,18 @@ impl StrandFlow {
         &mut self,
         env: &mut Env,
         recipients: &mut Recipients,
-    ) -> Vec<(Validator, Message)> {
+    ) -> VecDeque<(Validator, Message)> {
         let slack = self.timetable.slack(env.now(), self.sent, self.strand_time);
         let slack_ms = slack.as_millis().try_into().unwrap_or(u16::MAX);
-        let datagrams = match self.ready.pop_front().expect("a strand is due") {
-            Prepared::Seeds(distributor, seeds) => (seeds.into_iter())
-                .map(|seed| (distributor, Message::Seed(Seed { slack_ms, ..seed })))
-                .collect(),
-            Prepared::Pieces(pieces) => (pieces.into_iter())
-                .filter_map(|piece| {
-                    let band = Band::of_lane(&self.context, piece.lane());
-                    Some((recipients.next_relay(band.index)?, Message::Piece(piece)))
-                })
-                .collect(),
-        };
+        let (distributor, seeds) = self.ready.pop_front().expect("a strand is due");
         self.sent += 1;
         debug_assert!(self.sent + self.ready.len() <= self.batches_made * BATCH_STRANDS);
         self.paced_until = self.paced_until.max(env.now() - PACER_LEAD) + STRAND_GAP_MIN;
         self.keep_ahead(env, recipients);
-        datagrams
+        seeds
+            .into_iter()
+            .map(|seed| (distributor, Message::Seed(Seed { slack_ms, ..seed })))
+            .collect()
     }
 
     /// Starts a job for more strands, if few are ready and none is running.
@@ -151,18 +139,11 @@ impl StrandFlow {
         encoder: impl FnOnce() -> StrandEncoder + Send + 'static,
     ) {
         let (keys, context, me) = (env.keys_for_job(), self.context, env.me().validator);
-        let (first, is_direct) = (self.batches_made as u16, self.is_direct);
+        let first = self.batches_made as u16;
         self.batches_made += count;
-        let mut distributor = || (!is_direct).then(|| recipients.next_distributor()).flatten();
-        let batch = |_| std::array::from_fn(|_| distributor().unwrap_or(me));
+        let batch = |_| std::array::from_fn(|_| recipients.next_distributor().unwrap_or(me));
         let batches: Vec<[Validator; BATCH_STRANDS]> = (0..count).map(batch).collect();
-        let prepare = move |strand: ProvenStrand| match is_direct {
-            false => Prepared::Seeds(strand.proof.distributor, strand.seeds()),
-            true => {
-                let lanes = 0..lanes_sent(&context);
-                Prepared::Pieces(lanes.map(|lane| strand.piece(lane as u8, Hop::ToRelay)).collect())
-            }
-        };
+        let prepare = |strand: ProvenStrand| (strand.proof.distributor, strand.seeds());
         let job = Job::new(batch_work(&self.layout, count), move || {
             let (encoder, mut strands) = (encoder(), Vec::new());
             for (distributors, batch) in batches.iter().zip(first..) {

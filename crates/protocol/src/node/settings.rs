@@ -8,7 +8,6 @@ use larkspur_grid::{Line, LineId, Manifest};
 use larkspur_verdict::{Silence, Start};
 use larkspur_wire::{RETENTION, Time};
 
-use crate::builder::Seeding;
 use crate::endpoint::LinkRates;
 use crate::tuning::blobs::{HOLD_LINK_TIME, PIECE_OVERHEAD};
 
@@ -59,8 +58,6 @@ pub struct NodeSettings {
     /// The longest blob that it tries to hold before the deadline. By default that follows from its
     /// downlink, by [`holdable_bytes`].
     pub holdable_bytes: Option<usize>,
-    /// How it seeds, if it is a builder.
-    pub seeding: Seeding,
     /// Unsafe: decide on samples alone. It exists to show what the roll call prevents.
     #[cfg(feature = "unsafe-switches")]
     pub skip_roll_call: bool,
@@ -114,7 +111,6 @@ impl Default for NodeSettings {
             randomness_lead: Duration::ZERO,
             confirm: Confirm::default(),
             holdable_bytes: None,
-            seeding: Seeding::Auto,
             #[cfg(feature = "unsafe-switches")]
             skip_roll_call: false,
             #[cfg(feature = "unsafe-switches")]

@@ -22,11 +22,3 @@ pub const DONE_SHARE: f64 = 0.9;
 pub const SEEDING_ENDS_BEFORE: Duration = ms(300);
 /// How many times each page is sent while seeding lasts. Once is enough if a third are honest.
 pub const PAGE_PASSES: usize = 2;
-/// The most datagrams in a second that a builder counts on sending, however fast its link is. One
-/// thread manages as many, so the choice of a route holds on any machine.
-pub const BUILDER_PACKETS_PER_S: u64 = 130_000;
-/// Direct pieces that a weak band takes for each one that it needs: a fifth of it may be honest.
-pub const DIRECT_SURPLUS: usize = 5;
-/// The longest that a blob's direct pieces may take to leave. Beyond that, distributors are
-/// quicker.
-pub const DIRECT_TIME_MAX: Duration = ms(400);

@@ -1,21 +1,20 @@
-//! A builder among scripted peers: whom it seeds, in which way, and what it tells them.
+//! A builder among scripted peers: whom it seeds, and what it tells them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use larkspur_protocol::{Builder, Endpoint, Input, LinkRates, Seeding, Setup};
-use larkspur_wire::{Addresses, Hello, Hop, Message, SlotBuilder};
+use larkspur_protocol::{Builder, Endpoint, Input, Setup};
+use larkspur_wire::{Addresses, Hello, Message, SlotBuilder};
 
-use crate::support::{LINK, Population, TestNet, Who, blob, ms};
+use crate::support::{Population, TestNet, Who, blob, ms};
 
 const NODES: usize = 40;
 const BUILDER: Who = NODES;
 
-/// A builder with this uplink, at the start of slot 0.
-fn builder(seeding: Seeding, up_bits_per_s: u64) -> TestNet {
+/// A builder at the start of slot 0.
+fn builder() -> TestNet {
     let mut net = TestNet::new(Population::new(NODES));
-    let link = LinkRates { up_bits_per_s, ..LINK };
-    let setup = Setup { link, ..net.population.setup(BUILDER, |_| true) };
-    net.start(BUILDER, Endpoint::new(setup, Builder::with_seeding(seeding)));
+    let setup = net.population.setup(BUILDER, |_| true);
+    net.start(BUILDER, Endpoint::new(setup, Builder::new()));
     net.begin(0);
     net
 }
@@ -35,7 +34,7 @@ fn sent_within(net: &mut TestNet, span_ms: u64) -> Vec<(Who, Message)> {
 
 #[test]
 fn those_who_greet_the_builder_get_no_more_of_its_uplink_than_those_whom_it_never_hears() {
-    let mut net = builder(Seeding::Strands, LINK.up_bits_per_s);
+    let mut net = builder();
     for colluder in (0..NODES * 6 / 10).cycle().take(200) {
         net.say(colluder, BUILDER, Message::Greet { slot: 0 });
     }
@@ -51,7 +50,7 @@ fn those_who_greet_the_builder_get_no_more_of_its_uplink_than_those_whom_it_neve
 
 #[test]
 fn a_builder_answers_hellos_only_once_its_seeding_is_over() {
-    let mut net = builder(Seeding::Strands, LINK.up_bits_per_s);
+    let mut net = builder();
     let hellos = |sent: &[(Who, Message)]| {
         sent.iter().filter(|(_, message)| matches!(message, Message::Hello(_))).count()
     };
@@ -65,36 +64,8 @@ fn a_builder_answers_hellos_only_once_its_seeding_is_over() {
 }
 
 #[test]
-fn a_builder_seeds_directly_if_its_link_has_room_or_it_is_told_to() {
-    let cases = [
-        (Seeding::Auto, 1_000_000, false),
-        (Seeding::Auto, 1_000_000_000, true),
-        (Seeding::Strands, 1_000_000_000, false),
-        (Seeding::Direct, 1_000_000, true),
-    ];
-    for (seeding, rate, is_direct) in cases {
-        let sent = publish(&mut builder(seeding, rate), 1000);
-        let has_seeds = sent.iter().any(|(_, it)| matches!(it, Message::Seed(_)));
-        let has_pieces = sent.iter().any(|(_, it)| matches!(it, Message::Piece(_)));
-        assert_eq!((has_pieces, has_seeds), (is_direct, !is_direct), "{seeding} at {rate}");
-    }
-}
-
-#[test]
-fn a_direct_piece_goes_once_to_one_custodian_of_its_lane() {
-    let mut net = builder(Seeding::Direct, LINK.up_bits_per_s);
-    let mut seen = BTreeSet::new();
-    for (to, message) in publish(&mut net, 1000) {
-        let Message::Piece(piece) = message else { continue };
-        assert!(net.population.column_band(to, 0).lanes().contains(&piece.lane()));
-        assert!(piece.hop() == Hop::ToRelay && seen.insert((piece.lane(), piece.strand())));
-    }
-    assert!(!seen.is_empty());
-}
-
-#[test]
 fn once_every_band_is_done_the_builder_tells_its_distributors_and_sends_nothing_else() {
-    let mut net = builder(Seeding::Strands, LINK.up_bits_per_s);
+    let mut net = builder();
     let distributors: BTreeSet<_> = publish(&mut net, 50).into_iter().map(|(to, _)| to).collect();
     net.population.nodes().for_each(|who| net.say(who, BUILDER, Message::Done { slot: 0 }));
     net.finish();

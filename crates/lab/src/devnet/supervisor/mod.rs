@@ -156,7 +156,6 @@ fn lay_out(options: &Options) -> Result<(Layout, TcpListener, Plan, Arc<Populati
         scenario: options.scenario.clone(),
         world: options.world.clone(),
         confirm: options.confirm.to_string(),
-        seeding: options.seeding.to_string(),
         silence: options.silence.to_string(),
         shaping: options.shaping,
         local_flood: options.local_flood,

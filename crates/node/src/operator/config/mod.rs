@@ -66,9 +66,6 @@ pub struct Config {
     /// The largest blob that a member can fetch whole before the deadline. A builder falls back to
     /// this size while full blobs are denied.
     pub holdable_bytes: Option<usize>,
-    /// How a builder gets its blob to the custodians.
-    #[serde(default)]
-    pub seeding: Seeding,
     /// What all nodes agree on.
     pub network: NetworkJson,
     /// Where slots come from.
@@ -130,7 +127,6 @@ impl Config {
             randomness_lead_s: default_randomness_lead_s(),
             confirm: Confirm::default(),
             holdable_bytes: None,
-            seeding: Seeding::default(),
             network,
             chain,
             link,

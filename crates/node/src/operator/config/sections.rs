@@ -57,29 +57,6 @@ impl From<Confirm> for larkspur_protocol::Confirm {
     }
 }
 
-/// The values of `seeding`, which [`larkspur_protocol::Seeding`] explains.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Seeding {
-    /// Directly where the link has room, and otherwise in strands.
-    #[default]
-    Auto,
-    /// Through distributors.
-    Strands,
-    /// Straight to the relays.
-    Direct,
-}
-
-impl From<Seeding> for larkspur_protocol::Seeding {
-    fn from(seeding: Seeding) -> Self {
-        match seeding {
-            Seeding::Auto => Self::Auto,
-            Seeding::Strands => Self::Strands,
-            Seeding::Direct => Self::Direct,
-        }
-    }
-}
-
 /// The source of slots. A node has exactly one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
