@@ -74,6 +74,6 @@ not write it: the decoder reads strangers' bytes, and should be plain to read.
 ## The size
 
 Moving code removes none. These steps together left `protocol`, `wire` and `verdict` about as long as they were: imports by
-owner, two new module headers and the table of timers cost what the lists and the wrappers had. A search for public items
-with no caller found one. A search for repeated runs of six lines found none that was more than a signature, or the
+owner, two new module headers and the table of timers cost what the lists and the wrappers had. No public item lacked a caller.
+A search for repeated runs of six lines found none that was more than a signature, or the
 accessors that a piece and a page share. What makes the protocol smaller is deleting rules, which has entries of its own.
