@@ -38,15 +38,15 @@ pub(super) struct Entry {
     /// Whether this node's roll call has passed.
     pub is_out: bool,
     /// Whether the node is in the slot's validator set, and knows its version of the protocol. If
-    /// not, the slot only marks time.
+    /// not, it keeps nothing of the slot, whose entry only helps to count off the hour.
     is_custodian: bool,
     outcome: Option<Outcome>,
     /// Whether the node may have held lines of this slot before it restarted or its disk failed it.
     may_have_lost: bool,
     /// Attempts since something last changed, which set the wait before the next.
     attempts: u8,
-    /// The failed attempts that say something about the slot, and not about the node's own
-    /// connection.
+    /// How many attempts have brought nothing although the node's connection was seen to work.
+    /// Enough of them make the slot count as lost.
     misses: u8,
     /// [`Inventory::deliveries`] at the latest miss.
     deliveries_at_miss: u64,
@@ -214,8 +214,9 @@ impl Inventory {
         self.entries.first_key_value().map_or(0, |(&slot, _)| slot)
     }
 
-    /// The slots that are checked and repaired: all but those that are too old both by the node's
-    /// clock and by the chain's. Any others are still served until they are forgotten.
+    /// The slots that are checked and repaired. A slot drops out once it is older than the
+    /// retention both by the node's clock and by the newest slot's start. It is still served until
+    /// it is forgotten.
     pub fn in_custody(&self, now: Time) -> impl DoubleEndedIterator<Item = &Entry> {
         let newest = self.entries.values().next_back().map_or(now, |entry| entry.info.start);
         let earliest = now.min(newest) - self.retention;
@@ -235,8 +236,9 @@ impl Inventory {
     /// Notes the end of a repair, and puts off the next. `was_in_vain` says that it ran to its end
     /// and brought no line.
     ///
-    /// Silence is easy to come by, so it counts against the slot only if peers have delivered
-    /// something else since it last did. A node that is cut off gives up on nothing.
+    /// A node that is cut off also gets nothing, and must not give up on the slot for that. So a
+    /// vain attempt counts as a miss only if peers have delivered something else since the last
+    /// miss.
     pub fn attempted(&mut self, now: Time, slot: u64, was_in_vain: bool) {
         let Some(entry) = self.entries.get_mut(&slot) else { return };
         if was_in_vain && entry.deliveries_at_miss < self.deliveries {
@@ -249,8 +251,8 @@ impl Inventory {
         entry.attempts = entry.attempts.saturating_add(1);
     }
 
-    /// Tries again for the slots with no line along `axis` that lead up to `slot`, whose lines along
-    /// it have just come. The node may have been cut off for longer than it kept asking.
+    /// Brings forward the repair of the slots just before `slot` that have no line along `axis`.
+    /// Lines of `slot` have just come, so the node may have been cut off, and is now back.
     pub fn retry_gap_before(&mut self, now: Time, slot: u64, axis: Axis) {
         let earlier = self.entries.range_mut(..slot).rev().map(|(_, entry)| entry);
         let gap = earlier.take_while(|entry| !entry.holding(axis).may_have_any());
@@ -267,7 +269,9 @@ impl Inventory {
         self.entries.values().rev().find(|entry| entry.info.start - QUIET_LEAD <= now)
     }
 
-    /// The end of the live slot, while there is one to keep out of the way of.
+    /// When the live slot ends, if there is one now. Until then the archive keeps *quiet*: it
+    /// starts no repair and reads nothing back, so as to leave the link and the disk to the live
+    /// slot.
     pub fn quiet_until(&self, now: Time) -> Option<Time> {
         self.current(now).map(|entry| entry.info.live_until()).filter(|&end| now < end)
     }

@@ -163,7 +163,7 @@ impl Archive {
                 self.scheduler.decline(env, from, slot, Declined::Busy);
                 return Err(Dropped::QueueFull);
             }
-            // Only a reader draws any conclusion from this.
+            // Only a reader makes use of "absent", when it asks whether the slot has a blob at all.
             if is_for_pages && matches!(from, Party::Reader(_)) {
                 self.scheduler.decline(env, from, slot, Declined::Absent);
             }
@@ -220,14 +220,14 @@ impl Archive {
 
     fn announce(&mut self, env: &mut Env, slots: &[Arc<SlotInfo>], is_join: bool) {
         for info in slots {
-            // Ten thousand nodes do not all ask for their rows in the same instant.
+            // A random delay, so that ten thousand nodes do not all ask for their rows at once.
             let due_at = info.live_until() + COMPLETION_SPREAD.mul_f64(env.rng.random());
             self.inventory.announce(env, info, due_at, is_join || env.now() >= info.start);
         }
         let before = self.inventory.oldest();
         self.cache.tidy(env.now(), before);
-        // Only the next slot gets the disk ready, and pushes out the oldest. So a client that
-        // hands in many old slots at once neither floods the disk nor clears it.
+        // Only a slot that is still ahead prepares the disk and expires old custody. So a client
+        // that hands in many old slots at once neither floods the disk nor clears it.
         let next = slots.last().filter(|info| env.now() < info.deadline());
         if let Some(&SlotInfo { slot, .. }) = next.map(Arc::as_ref) {
             // Room is made first, for a disk that is nearly full.

@@ -1,8 +1,8 @@
 //! One attempt to fetch what a slot lacks: the manifest if need be, and then the lines.
 //!
-//! Rows are first sought in the columns, which is how every slot is completed, and columns first
-//! among mates. Whatever that leaves is sought the other way. A node that holds half of the
-//! columns needs nobody for its row.
+//! A row is first sought from the custodians of the columns that cross it, which is how every node
+//! gets its row after the deadline. A column is first sought from the node's mates. If that stalls,
+//! each is sought the other way too. A node that holds half of the columns computes its row itself.
 //!
 //! A row's cells are asked for *bare*, which means without proofs, and are checked together against
 //! the row's root.
@@ -72,8 +72,8 @@ impl RepairTask {
         self.is_stopped || self.fetcher.lacking().is_empty()
     }
 
-    /// The lines along `axis` that have been found, once no more are to be expected. So a band is
-    /// written once.
+    /// Takes the lines along `axis` that have been found, but only once no more are to be expected,
+    /// so that a band is written to the disk once.
     pub fn take_band(&mut self, axis: Axis) -> Option<Custody> {
         if !self.is_stopped && self.fetcher.lacking().iter().any(|line| line.axis() == axis) {
             return None;

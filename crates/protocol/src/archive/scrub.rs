@@ -13,7 +13,7 @@ use crate::tuning::archive::SCRUB_PASS_SLOTS;
 pub(super) struct Scrubber {
     /// The bands whose turn has come.
     due: VecDeque<(u64, Axis)>,
-    /// The slot below which this pass goes on.
+    /// The slot whose turn came last. The pass goes on with the older ones.
     below: u64,
     /// When more bands get their turn.
     pub next_at: Time,

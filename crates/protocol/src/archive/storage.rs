@@ -54,7 +54,8 @@ impl Archive {
         if axis == Axis::Row && holding.is_whole() {
             env.note(slot, EventKind::RowsSynced(holding.band.index));
         }
-        // The driver's copies may be shared with other nodes.
+        // The driver may have swapped in copies that it shares with other nodes, which saves
+        // memory.
         self.cache.put(env.now(), axis, custody.clone());
     }
 

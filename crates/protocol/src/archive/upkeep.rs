@@ -69,7 +69,8 @@ impl Archive {
         }
     }
 
-    /// Fills the free places with the current slot, and then with those that have waited longest.
+    /// Starts repairs while there are places for them: the current slot's first, and then those
+    /// that have been due for longest.
     fn start_repairs(&mut self, env: &mut Env) {
         let (now, inventory) = (env.now(), &self.inventory);
         debug_assert!(inventory.quiet_until(now).is_none(), "no repair starts in a live slot");

@@ -34,7 +34,8 @@ impl<R: Role> Endpoint<R> {
     }
 
     pub(super) fn receive_hello(&mut self, from: Contact, hello: &Hello) -> Result<(), Dropped> {
-        // It has come through a third party, or its sender lies about where it has sent it.
+        // A hello that was sent to another address has come through a third party, or its sender
+        // lies about where it has sent it.
         if !self.env.own.may_be(hello.to) {
             cov_mark::hit!(hello_was_sent_elsewhere);
             return Err(Dropped::Misdirected);
@@ -95,9 +96,9 @@ impl<R: Role> Endpoint<R> {
         self.env.own.given().like(address).is_some()
     }
 
-    /// Looks for a validated peer at the IP address that its datagram came from, once in a slot, if
-    /// that is not the one at its `home`. A peer that does not know its address finds out in no
-    /// other way that it has moved.
+    /// Greets a validated peer at the IP address that its datagram came from, if that differs from
+    /// its `home`, the address at which it was validated. It does so once in a slot. A peer that
+    /// does not know its own address has no other way to find out that it has moved.
     pub(super) fn notice_source(&mut self, from: Contact, home: SocketAddr) {
         let address = SocketAddr::new(from.address.ip(), home.port());
         if address != home
@@ -132,7 +133,8 @@ impl<R: Role> Endpoint<R> {
         }
     }
 
-    /// Tells again, as the slot of `info` is announced, the peers that have not answered.
+    /// Sends another hello to the peers that have not confirmed this machine's address, as the slot
+    /// of `info` is announced.
     pub(super) fn tell_again(&mut self, info: &SlotInfo) {
         let Env { own, network, registry, now, .. } = &mut self.env;
         own.count_reports_among(info.validators.clone(), network.colluders_max);
@@ -178,7 +180,8 @@ impl<R: Role> Endpoint<R> {
     }
 }
 
-/// Those of a peer's `named` addresses that are better than its `home`: all, if it has left that.
+/// The addresses that a peer has `named` and prefers to its `home`, the one at which it is
+/// validated. If it no longer names its home, that is all of them.
 fn preferred(named: Addresses, home: Option<SocketAddr>) -> impl Iterator<Item = SocketAddr> {
     named.iter().take_while(move |&address| Some(address) != home)
 }

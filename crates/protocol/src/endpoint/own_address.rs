@@ -23,10 +23,11 @@ pub struct OwnAddress {
     given: Addresses,
     /// How many times the driver has changed them.
     moves: u32,
-    /// The validated peers that have not said that they reach this machine where it now is, each
-    /// with the number of slots for which that has been so.
+    /// The *untold* peers: those that this machine has validated, and that have not confirmed that
+    /// they reach it at its present address. Each has the number of slots for which that has been
+    /// so.
     untold: BTreeMap<Validator, u32>,
-    /// When each peer that has lately ceased to be untold did so.
+    /// When each peer confirmed this machine's address, if that was within the last hour.
     told_at: FxHashMap<Validator, Time>,
     /// Where each peer has last said that it reaches this machine, if the IP address is not given.
     /// Those of a coming set's validators are kept too, since they will not be asked again.
@@ -85,8 +86,8 @@ impl OwnAddress {
         self.moves
     }
 
-    /// Whether `peer`, which is validated, has reached this machine where it now is since `by` at
-    /// the latest. That must be within the last hour.
+    /// Whether `peer`, which is validated, had confirmed this machine's present address by the time
+    /// `by`, which must be within the last hour.
     pub(super) fn was_told(&self, peer: Validator, by: Time) -> bool {
         !self.is_untold(peer) && self.told_at.get(&peer).is_none_or(|&at| at <= by)
     }
@@ -95,7 +96,9 @@ impl OwnAddress {
         self.untold.contains_key(&peer)
     }
 
-    /// Whether a datagram that was sent to `address` has surely come with nobody in between.
+    /// Whether `address` is surely this machine's: the driver gave it in full, or more peers report
+    /// it than can be colluding. A datagram that was sent to it has then not come through a third
+    /// party.
     pub(super) fn is_mine(&self, address: SocketAddr) -> bool {
         let is_agreed = self.tally.get(&address).is_some_and(|&count| count > self.colluders_max);
         is_agreed || (self.given.contains(address) && !address.ip().is_unspecified())
@@ -122,12 +125,14 @@ impl OwnAddress {
         (self.is_hinted, self.slots_since_round) = (false, 0);
     }
 
-    /// Whether to tell all peers anew on a hint. A liar can cause that, so it is rationed.
+    /// Whether to send all peers a hello again, because one has reported a new address for this
+    /// machine. A liar can cause that, so it is rationed.
     pub(super) fn is_round_due(&self) -> bool {
         self.is_hinted && self.slots_since_round >= HINTED_ROUND_GAP_SLOTS
     }
 
-    /// Notes that `peer` has been validated for the first time, and may not have done the same.
+    /// Notes that this machine has validated `peer` for the first time. The peer may not have
+    /// validated this machine yet.
     pub(super) fn met(&mut self, peer: Validator) {
         self.untold.insert(peer, 0);
     }

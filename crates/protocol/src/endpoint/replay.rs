@@ -18,8 +18,8 @@ pub(super) struct ReplayFilter(BTreeMap<u64, Generation>);
 /// The tags made for one slot, and how many of them each sender has.
 #[derive(Debug, Default)]
 struct Generation {
-    /// Keeping 32 bits mistakes one datagram in 8,000 for a replay when every sender fills its
-    /// share, which is far below any network's own loss.
+    /// The last 32 bits of each tag. Even if every sender fills its share, only one new datagram in
+    /// 8,000 is mistaken for a replay, which is far below any network's own loss.
     tags: FxHashSet<u32>,
     counts: FxHashMap<Validator, u32>,
 }

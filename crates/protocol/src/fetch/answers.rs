@@ -119,7 +119,8 @@ impl Fetcher {
         };
         transfer.add(now, &mut self.sources, unit, bytes);
         self.progressed_at = now;
-        // Across lines, an answer opens no window that is of any further use.
+        // A scattered goal needs only a few units of each source, so an answer is no reason to ask
+        // that source for more.
         if !goal.is_scattered() {
             self.plan_soon();
         }
@@ -155,7 +156,8 @@ impl Fetcher {
                     self.stop_seeking(id);
                     self.refused.push(id);
                 }
-                // The lines that cross it may be the wrong ones.
+                // It was rebuilt from the lines that cross it, and those may be what is wrong. So
+                // the line itself is still sought.
                 (Err(_), _) => {}
             }
         }

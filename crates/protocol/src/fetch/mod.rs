@@ -139,7 +139,8 @@ impl Fetcher {
         self.was_spoilt
     }
 
-    /// Seeks `line` by the goal that `way` makes of it, after the lines that were wanted before.
+    /// Adds `line` to what is wanted, after the lines that were wanted before. `way` says how to
+    /// get it: it is one of the constructors of [`Goal`].
     pub fn want(&mut self, now: Time, line: LineId, way: fn(LineId) -> Goal, work: &mut Work) {
         self.lacking.insert(line);
         self.pursue(now, way(line), work);

@@ -1,8 +1,9 @@
 //! The peers that a fetch may ask, and what each has done for it so far.
 //!
-//! A source starts *unproven*, and is asked for next to nothing. Each unit that it delivers in time
-//! widens its window, and a request that it lets lapse makes it unproven again. Nobody is struck
-//! off, because an honest custodian may be busy, or still fetching its own lines.
+//! A source starts *unproven*, and is asked for next to nothing: a *trial*. Each unit that it
+//! delivers in time widens its *window*, the number of units that it may owe at once. A request
+//! *lapses* if it is not answered in time, and that makes the source unproven again. Nobody is
+//! struck off, because an honest custodian may be busy, or still fetching its own lines.
 //!
 //! A source that says that it is *busy* serves a random share of the requests that it gets. Backing
 //! off would leave that share to whoever floods it, so it is asked for full requests, without rest.
@@ -110,7 +111,8 @@ struct Group {
     refill_at: Time,
 }
 
-/// Every source, and the groups that each is in. One that has served pages is proven for its lines.
+/// Every source, and the groups that each is in. A source has one record for all its groups, so one
+/// that has served pages is already proven when it is asked for lines.
 #[derive(Debug)]
 pub(super) struct Sources {
     pub stake: Stake,

@@ -163,7 +163,7 @@ impl Transfer {
             } else {
                 self.asks_in_vain += u32::from(ask.sent_at > self.delivered_at);
             }
-            // Half is more than loss explains.
+            // A source that has left more than half unanswered is to blame. Less may be plain loss.
             if 2 * usize::from(ask.owed) > units.len() {
                 let stake = sources.stake;
                 sources.get(ask.source).lapsed(ask.owed, stake);
@@ -241,8 +241,8 @@ impl Transfer {
         match sources.proven(holders, &self.history, size) {
             Some(source) => Some(Choice { source, units: self.run(first, size), trial_odds: None }),
             None => {
-                // Useless peers have idle links, so they are quick to be first in the line. Each
-                // that fails therefore makes way for two.
+                // Peers that serve nothing have idle links, so they look nearest and tend to be
+                // tried first. Each failed trial therefore allows one more at a time.
                 let trials_max =
                     (sources.stake.trials + self.trials_failed as usize).min(TRIALS_MAX);
                 let source = sources.unproven(now, holders, &self.history, trials_max)?;

@@ -4,7 +4,8 @@
 //! header polls a secret sample of the slot's validators, and believes that there is none only if
 //! clearly more of them say so than can be colluding.
 //!
-//! Invariant: a validator that is silent, busy or at an unknown address counts against absence.
+//! Invariant: only a validator that has said "absent" counts towards absence. One that is silent,
+//! busy or at an unknown address does not.
 
 use std::collections::BTreeMap;
 

@@ -53,7 +53,7 @@ pub struct Reader {
     /// Whether the last poll stopped for the pacer, and not for want of requests.
     is_paced: bool,
     started_at: Option<Time>,
-    /// When the search last widened, or would have if there had been a way left.
+    /// When the read last stalled, and so tried a further way to its columns if it had one left.
     widened_at: Time,
     is_finished: bool,
     outcome: Option<Result<Retrieved, ReadError>>,

@@ -16,8 +16,8 @@ pub const QUIET_LEAD: Duration = ms(200);
 /// The time over which nodes start on their rows, once the live slot is over. It leaves time to
 /// fetch a row twice.
 pub const COMPLETION_SPREAD: Duration = ms(700);
-/// How long a node asks for rows with proofs after a peer has sent wrong cells without them. Such
-/// peers then cost it a tenth more at most.
+/// How long a node asks for its rows with proofs, after a peer has sent it wrong cells without
+/// them. Such peers can then make it fetch a row twice in one slot of ten at most.
 pub const PROOFS_AFTER_BAD_CELLS: Duration = ms(120_000);
 /// Slots that are repaired at once, less any saves that the disk has not answered. Each holds a band
 /// in memory meanwhile.
@@ -25,8 +25,8 @@ pub const REPAIRS_MAX: usize = 5;
 /// Repairs that must come to nothing, while peers deliver other things, before a slot counts as
 /// lost. Each tries at least a dozen peers, and where a third serve, all fail once in two million.
 pub const MISSES_TO_GIVE_UP: u8 = 3;
-/// The slots that one pass of the scrubber takes at most: six minutes. That leaves four to repair
-/// what it finds within ten.
+/// How many slots' time one pass of the scrubber takes at most: six minutes. Damage is to be mended
+/// within ten, which leaves four for the repair.
 pub const SCRUB_PASS_SLOTS: usize = 30;
 /// The share of the downlink that one repair may fill.
 pub const DOWNLINK_SHARE: f64 = 0.2;
@@ -38,5 +38,6 @@ pub const STALL_WITHOUT_HEADER: Duration = ms(480);
 pub const RETRY: Duration = ms(2000);
 /// The factor by which each wait between attempts at one slot is longer than the last.
 pub const RETRY_GROWTH: u32 = 7;
-/// The time between two bands that are read back. An hour's take two slots.
+/// The time between two bands that are read back from the disk. At this pace, checking a whole hour
+/// after a restart takes two slots.
 pub const CHECK_GAP: Duration = ms(10);

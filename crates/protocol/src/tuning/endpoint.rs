@@ -9,7 +9,8 @@ pub const PACER_SHARE: f64 = 0.995;
 /// How far ahead of its uplink a machine sends: how late its timer may fire without idling the
 /// link, and how long an urgent message may wait behind others.
 pub const PACER_LEAD: Duration = ms(5);
-/// A downlink that is busier than this share for long may be dropping datagrams.
+/// The share of its rate above which a downlink, if it stays there, may be dropping datagrams. The
+/// gauge's model link is slower than the real one by this factor.
 pub const DROWNED_SHARE: f64 = 0.9;
 /// The most that a downlink is taken to carry with each datagram besides IPv4 and UDP headers.
 /// Ethernet adds 38 B with its preamble and gap, and IPv6, VLANs, PPPoE or a tunnel add to that.
@@ -29,8 +30,9 @@ pub const PARKED_MAX: usize = 4;
 pub const VALIDATION_SHARE: f64 = 0.1;
 /// The most slots between two hellos to a peer that has not answered since this machine moved.
 pub const TELLING_GAP_SLOTS_MAX: u32 = 64;
-/// The fewest slots between two rounds of hellos to all peers on the mere hint of a move. One liar
-/// can cause such a round, which takes two small datagrams for each validator.
+/// The fewest slots between two rounds of hellos to all peers, if the only sign of a move is that a
+/// peer reports another address for this machine. One liar can cause such a round, which takes two
+/// small datagrams for each validator.
 pub const HINTED_ROUND_GAP_SLOTS: u32 = 2;
 /// Tags that the replay filter keeps for one slot, shared equally among the validators. At full
 /// size each gets 52, which is more than one honest peer sends of anything but data.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::ms;
 
-/// How much a fetch stakes on peers that have yet to earn it.
+/// How much a fetch asks of peers that have not yet shown that they serve.
 #[derive(Clone, Copy, Debug)]
 pub struct Stake {
     /// Unproven peers of one band that are tried at first.
@@ -15,13 +15,16 @@ pub struct Stake {
     pub slack: Duration,
 }
 
-/// The stake of a fetch that needs certain lines, and is bound by round trips. Where a third of the
-/// peers serve, all its trials fail once in 170 times. Its window is 20 ms of a usual uplink, and
-/// its slack is for jitter and a load from disk.
+/// The stake of a fetch that needs particular lines, whose time goes mostly to round trips.
+///
+/// If a third of the peers serve, all twelve trials fail once in 170 times. The window is 20 ms of
+/// a usual uplink, and the slack is for jitter and a load from disk.
 pub const STAKE_FOR_LINES: Stake = Stake { trials: 12, window_units: 48, slack: ms(45) };
-/// The stake of a fetch that any half of the columns will do for. It is bound by its downlink, and
-/// whatever a colluder is asked for and sends too late is that link's time lost. It has other
-/// columns to get on with, so it can wait for a custodian that serves other members first.
+/// The stake of a fetch of a whole blob, for which any half of the columns will do.
+///
+/// Its time goes to its downlink, of which a colluder can waste as much as it is asked for, by
+/// answering too late. So the window is small. The slack is long, because the fetch has other
+/// columns to get on with while a custodian serves other members first.
 pub const STAKE_FOR_BLOB: Stake = Stake { trials: 6, window_units: 8, slack: ms(170) };
 /// The most unproven peers that are tried at once, after many have failed.
 pub const TRIALS_MAX: usize = 96;
@@ -29,18 +32,21 @@ pub const TRIALS_MAX: usize = 96;
 pub const TRIAL_UNITS: u16 = 2;
 /// The share of the requests to unproven peers whose answers the downlink is reserved for.
 pub const TRIAL_ODDS: f32 = 0.5;
-/// Datagrams that came unreserved and are still set against reservations that nothing comes for.
+/// How many datagrams that came without a reservation are remembered. They used the downlink too,
+/// so that much of any unused reservation is not handed back.
 pub const UNRESERVED_UNITS_MAX: f32 = 256.0;
 /// Units in one request.
 pub const REQUEST_UNITS: u16 = larkspur_wire::REQUEST_DATAGRAMS_MAX;
 /// The most units that a peer may owe, so that no fetch depends on one custodian.
 pub const WINDOW_UNITS_MAX: u16 = 96;
-/// One unit in this many is asked for twice over, so that a loss costs no round trip.
+/// For every so many units that a goal needs, one more is asked for, so that a loss costs no round
+/// trip.
 pub const SPARE_SHARE: usize = 12;
 /// Spare units that are asked for when a line is fetched from the lines that cross it, so that one
 /// more round is rarely needed.
 pub const ACROSS_SPARE_UNITS: usize = 6;
-/// The lowest odds that are put on a trial across lines, which bounds the surplus.
+/// The lowest chance of success that is assumed for a trial, when a line is fetched from the lines
+/// that cross it. It bounds how many more are asked than are needed.
 pub const ACROSS_ODDS_MIN: f32 = 0.25;
 /// Requests that must go unanswered in a row before a goal backs off. Where a fifth of the peers
 /// serve, that happens less than once in a million times.

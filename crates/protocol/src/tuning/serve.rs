@@ -9,8 +9,9 @@ pub const CACHED_BANDS: usize = 4;
 /// How long a band that nobody asks for stays in memory.
 pub const CACHE_IDLE: Duration = ms(6000);
 
-/// The share of the uplink with which members who confirm go before other nodes' samples. They need
-/// about half of that, and would otherwise lose a second to colluders who ask for samples.
+/// The share of the uplink in which the cells for members who fetch a whole blob go before other
+/// nodes' samples. They need about half of that, and would otherwise lose a second to colluders who
+/// ask for samples.
 pub const CONFIRMING_SHARE: f64 = 0.15;
 /// The share of the uplink for readers and for repair. A flood can make a node spend no more.
 pub const OPEN_SHARE: f64 = 0.5;

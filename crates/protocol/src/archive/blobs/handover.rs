@@ -4,10 +4,10 @@
 //! sends the band to each that accepts. After an honest slot nobody accepts, and it all costs a few
 //! thousand small datagrams.
 //!
-//! A holder cannot tell an honest custodian from a colluder who accepts and keeps nothing, nor
-//! custodians with no need from a link that is down or lossy. So it draws the custodians itself, in
-//! secret, and never concludes that it has done enough. Rounds that nobody accepts only grow rarer,
-//! and each round sends more to spare than the last.
+//! A holder cannot tell an honest custodian from a colluder who accepts and keeps nothing. And if
+//! nobody accepts, it cannot tell whether nobody needs the blob, or its own link is down or lossy.
+//! So it draws the custodians itself, in secret, and never concludes that it has done enough.
+//! Rounds that nobody accepts only grow rarer, and each round sends more spare cells than the last.
 //!
 //! Invariant: nothing that a peer says ends the rounds, prolongs them, or earns it more than it
 //! was offered.
@@ -39,7 +39,9 @@ pub(super) struct Handover {
     unsent: Vec<Validator>,
     /// This round's offers that have not been accepted.
     open: BTreeMap<Validator, Band>,
-    /// This round's takers. They are served by band, so that it gains nothing to accept early.
+    /// What is being sent to the *takers*: the custodians that have accepted this round's offers.
+    /// They are served in the order of their bands, so that a colluder gains nothing by accepting
+    /// early.
     parcels: BTreeMap<Band, Parcel>,
     /// The earliest time for the next round, which also waits for the last parcel.
     round_at: Time,
@@ -168,7 +170,7 @@ impl Parcel {
         band: Band,
         round: usize,
     ) -> Option<Message> {
-        // Nobody asks again for what is lost.
+        // A taker does not ask again for what is lost, so it is sent more than it needs.
         let with_spare = |needed| needed + 2 + round * needed / HANDOVER_SPARE_SHARE;
         let manifest = &blob.custody.manifest;
         let (slot, side) = (manifest.context().slot, manifest.context().side);

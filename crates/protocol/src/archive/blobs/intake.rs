@@ -1,7 +1,8 @@
 //! A custodian's side of a handover: gathering the columns that holders send it.
 //!
 //! An intake asks for nothing and trusts nobody. Every page and every pair proves itself, so it
-//! takes them from anybody, and a colluder's empty offer is in no honest holder's way.
+//! takes them from any sender. A colluder who offers the columns and never sends them therefore
+//! does not keep an honest holder from doing so.
 
 use std::collections::BTreeSet;
 
@@ -18,7 +19,7 @@ use crate::tuning::blobs::HANDOVER_SPAN;
 /// The columns of one slot, as far as they have come.
 #[derive(Debug)]
 pub(super) struct Intake {
-    /// It is never ticked, so it makes no requests.
+    /// What checks and decodes the cells. It is never ticked, so it makes no requests.
     pub fetcher: NodeFetcher,
     /// The holders whose offers have yet to be accepted.
     pub offers: BTreeSet<Validator>,

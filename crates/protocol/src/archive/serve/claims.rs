@@ -107,8 +107,9 @@ impl Claims {
     }
 }
 
-/// The need that `peer` can claim `request` for, and the most that it may have claimed for that need
-/// before. Nobody needs a row before the deadline, when it would only hold up members' downloads.
+/// What `peer` can claim `request` for, and how many datagrams it may already have claimed for that
+/// need. Rows can be claimed only after the deadline: nobody needs one sooner, and it would hold up
+/// the members' downloads.
 fn terms(
     env: &Env,
     (entry, cache): (&Entry, &BandCache),
@@ -124,7 +125,8 @@ fn terms(
     let mut rows =
         Band::assigned(&entry.context(env), info.validators.key(peer)?, Axis::Row).lines();
     if env.now() >= info.deadline() && rows.any(|row| is_for_row(request.cells, row)) {
-        // Once bare, two columns to a datagram, and once more with a proof in each column.
+        // Enough to get the band's cells twice: bare, two columns to a datagram, and then, if the
+        // row has failed its check, with a proof for each column.
         let owed = usize::from(band.width / 2 + band.width);
         return Some((Need::Row, owed.checked_sub(request.datagrams_left())?));
     }

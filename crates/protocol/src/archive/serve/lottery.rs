@@ -1,4 +1,4 @@
-//! A waiting room in which no place can be held.
+//! The requests that wait to be served, from which the next is drawn at random.
 //!
 //! A request is never refused for coming late: when the room is full it replaces one chosen at
 //! random. The next to be served is drawn at random too. Arriving early, arriving in bursts or
