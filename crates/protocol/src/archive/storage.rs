@@ -12,7 +12,7 @@ impl Archive {
     /// Starts to serve lines that are on their way to the disk.
     pub(super) fn keep(&mut self, env: &Env, axis: Axis, custody: Custody) {
         let Some(entry) = self.inventory.entries.get_mut(&custody.slot()) else { return };
-        let header = custody.header.id(custody.manifest.context());
+        let header = custody.header_id();
         let is_wanted = *entry.header.get_or_insert(header) == header;
         let holding = entry.holding_mut(axis);
         let is_saving = holding.overlaps(&custody);
@@ -44,7 +44,7 @@ impl Archive {
         }
         self.review_soon(env);
         let Some(entry) = self.inventory.entries.get_mut(&slot) else { return };
-        let is_wanted = entry.header == Some(custody.header.id(custody.manifest.context()));
+        let is_wanted = entry.header == Some(custody.header_id());
         let axis = line.id().axis();
         let holding = entry.holding_mut(axis);
         holding.saves = holding.saves.saturating_sub(1);

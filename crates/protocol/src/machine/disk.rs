@@ -27,6 +27,11 @@ impl Custody {
     pub fn slot(&self) -> u64 {
         self.manifest.context().slot
     }
+
+    /// The ID of its header.
+    pub fn header_id(&self) -> HeaderId {
+        self.header.id(self.manifest.context())
+    }
 }
 
 impl std::fmt::Debug for Custody {

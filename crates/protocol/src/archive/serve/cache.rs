@@ -121,9 +121,7 @@ impl BandCache {
 
     /// Drops whatever it has of `slot` under another header than `accepted`.
     pub fn keep_only(&mut self, slot: u64, accepted: HeaderId) {
-        let is_rival = |Custody { header, manifest, .. }: &Custody| {
-            manifest.context().slot == slot && header.id(manifest.context()) != accepted
-        };
+        let is_rival = |it: &Custody| it.slot() == slot && it.header_id() != accepted;
         self.items.retain(|item| !is_rival(&item.cached.custody));
     }
 

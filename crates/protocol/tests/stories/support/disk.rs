@@ -67,7 +67,7 @@ impl Disk {
             }
             DiskRequest::ListBlobs => {
                 let whole = self.blobs.values().filter(|blob| is_whole(blob));
-                let blobs = whole.map(|it| (it.slot(), it.header.id(it.manifest.context())));
+                let blobs = whole.map(|it| (it.slot(), it.header_id()));
                 return Some(DiskReply::BlobsListed(Ok(blobs.collect())));
             }
             DiskRequest::LoadBlob(Context { slot, .. }) => {
