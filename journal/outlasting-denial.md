@@ -21,7 +21,7 @@ brackets the mean wait in slots under bursts that average 40% of it.
 | the same, backing off: 1, 2, 4, 6 slots | 15 | 7 | 0.96 (0.21) | 0.73 (2.5) | **0.09** (unbounded) |
 | the same: 1, then 6 | 16 | 7 | 0.95 (0.27) | 0.66 (4.0) | **0.09** (unbounded) |
 | 1 then 6, but not for a builder's second miss in a row | 16, 16, **14**, 16 | 7 | 0.95 (0.27) | 0.69 (3.3) | 0.75 (0.54) |
-| **1 then 6, but not from a builder's third miss in a row** | 16, 16, 15, 16 | 7 | 0.95 (0.27) | 0.66 (4.0) | 0.75 (0.55) |
+| 1 then 6, but not from a builder's third miss in a row (built first) | 16, 16, 15, 16 | 7 | 0.95 (0.27) | 0.66 (4.0) | 0.75 (0.55) |
 
 - **A builder's own failures are not enough.** That was the first guess, and it is right with one builder, which is all that a devnet has by default. With 50
   taking turns, each finds out for itself and the chain stalls for a whole round.
@@ -32,12 +32,31 @@ brackets the mean wait in slots under bursts that average 40% of it.
   loses a slot too. That still happens, but a third as often: 319 of 400 slots are accepted with seven builders, and 342 otherwise.
 - **Doubling the pause** is a little cheaper when builders are flaky, and meets the target with nothing to spare.
 
-The pause is a function of the decisions and keeps no state of its own. A restarted builder is given the last hour's again, so it forgets nothing.
+## That choice could be broken
 
-**Deniers can choose their builders.** An independent check denied only the honest ones, one after another, until each was taken for down. With ten
-builders, no honest one had a blob accepted from slot 118 on (*model*). But a builder knows that it was not down. So one that is excused in this way now
-keeps its own next six blobs small. With 7 to 50 builders, three slots in four are then accepted, and each honest builder has a third of its own at least.
-Heeding every failure of one's own would put off the return of full blobs whenever the trial falls on the same builder again.
+The model only had deniers who strike every full blob. An independent check let them choose. With ten builders in turn, six of them colluding, they deny one
+honest builder until it is taken for down, and then the next. Nobody pauses for a builder that is down, *not even that builder*, so no honest blob
+was accepted from slot 118 to slot 5,000. The wrong guess was a sentence in the code: "denial strikes every builder".
+
+The mend is that a builder's own failure always makes its own next blob small. *Picked off* is the share of the honest builders' slots that are accepted
+under that attack, and the other columns are as above, with four builders in the last two (*model*).
+
+| Besides the pause of 1, then 6 | Picked off | Accepted | Back | 10% missed | One of four down |
+|---|---|---|---|---|---|
+| down from the third miss, if the slot before succeeded | **0** | 16, 16, 15, 16 | 7 | 0.66 | 0.75 |
+| the same, and small after my own failure | 0.67 | 16 | 8 | 0.63 | 0.75 |
+| small after my own failure, and nobody is taken for down | 0.67 | 16 | 8 | 0.63 | **0.09** |
+| **small after my own failure, and down from the second miss** | 0.67 | 16 | 8 | 0.66 | 0.75 |
+
+- **The first mend** (2a09f655) added a case: a builder that had been taken for down kept its own next six blobs small. Deniers could still take three of
+  its turns in a row.
+- **Taking nobody for down** is the least code, but then one crashed builder does all the harm of denial, with no attacker.
+- **The new rule turns the old guess into a deduction.** A blob that follows a failure is small, so a second miss in a row is no denial. The count
+  of three went, and so did the condition on the slot before: after an outage every builder's next blob is small, and its success clears it.
+- **It costs** a round of small blobs after an outage of all builders, and one more slot until full blobs are back.
+- A builder remembers its own last slot however old it is, or one whose turns are over an hour apart could still be shut out.
+
+The policy is a function of the decisions. A restarted builder is given the last hour's again, so a restart costs it one turn at most.
 
 ## Payloads that do not fit
 
@@ -52,6 +71,7 @@ The gateway passes on the builder's refusal only for a new put, as it does when 
 ## What it does not do
 
 - Denial still takes seven eighths of the capacity, and locks out any payload that is larger than a small blob.
+- Deniers who choose their slots can take every second turn of one builder.
 - A dishonest builder can start a pause by leaving slots empty. Deniers can do as much already.
 - Where decisions come late, every full blob that is published before the first failure is known fails too.
 
@@ -63,7 +83,7 @@ an eighth, and 60% denying. One client always had a nearly full blob to put, and
 | | |
 |---|---|
 | Denied slots that were accepted with data in them | 16 of 20 |
-| The first full blob after the denial | in the next slot, which was luck; the worst case is the seventh |
+| The first full blob after the denial | in the next slot, which was luck; the worst case is the eighth |
 | Confirmed puts that read back | all 128 |
 | Small puts that were refused | none |
 | Tries of the large put that got a 503 | 34 at once, and 2 when their patience ended |

@@ -52,8 +52,6 @@ pub struct OfferServer {
     uploads: Uploads,
     queue: Mutex<Queue>,
     holdable_bytes: usize,
-    /// The builder's own key.
-    key: PublicKey,
     outcomes: Mutex<Outcomes>,
 }
 
@@ -68,9 +66,9 @@ impl OfferServer {
         holdable_bytes: usize,
     ) -> io::Result<Arc<Self>> {
         let uploads = Uploads::new(payload_bytes_max(side));
-        let (queue, outcomes) = (Mutex::new(Queue::new(side)), Mutex::default());
-        let key = SecretKey::from_seed(seed).public();
-        let server = Arc::new(Self { gateways, uploads, queue, holdable_bytes, key, outcomes });
+        let queue = Mutex::new(Queue::new(side));
+        let outcomes = Mutex::new(Outcomes::new(SecretKey::from_seed(seed).public()));
+        let server = Arc::new(Self { gateways, uploads, queue, holdable_bytes, outcomes });
         let routes = Router::new().route("/offers/{client}/{digest}", put(offer));
         let (listener, tls) = (TcpListener::bind(address)?, SelfSigned::new(seed).acceptor());
         let serving =
@@ -93,7 +91,7 @@ impl OfferServer {
         }
         let mut queue = self.queue();
         let before = queue.blob_bytes_max();
-        queue.keep_small(outcomes.pause(self.key), self.holdable_bytes);
+        queue.keep_small(outcomes.small_blobs(), self.holdable_bytes);
         match queue.blob_bytes_max() {
             bytes if bytes < before => {
                 tracing::warn!(slot, bytes, "a slot may have been denied, so blobs are kept small");
