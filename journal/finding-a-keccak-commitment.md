@@ -22,6 +22,16 @@ hide it from the others. Gateways store nothing.
 A table can also list a digest falsely. An independent check gave a confirmed payload's digest to 32 MiB of zeros in 22 later blobs. A gateway on
 another archive read the newest listings first, and ran out of patience before the true one. It now tries the last hour's from the earliest, since a
 builder can list a digest only once it has seen it. Searching the sealed volumes first would do too, but would make every such get wait for the archive.
+The seeded histories had such lies, and missed this because every read in them took 100 ms.
+
+- **No order is enough.** A builder that is offered a payload knows its digest before it is published, and can lie first. Trying the shortest listing first
+  would not help a long payload. So a gateway remembers the listings that it has refuted, and each costs one read. With 50 such blobs before the true one,
+  the third get succeeds (*simulated*).
+- **One false listing turned a withheld batch's 404 into a lasting 503,** because other bytes in a payload's place were taken for a doubt. They are none: a header
+  has one blob, so every gateway finds the same. A record that the archive has yet to take still denies nothing.
+
+A listing that nobody can read any more stays a doubt ([limits](../docs/limits.md#false-listings)). To settle every listing in time, each gateway would have to
+read every blob, which is what keeping everything does.
 
 ## When is a slot known to be empty?
 

@@ -2,15 +2,16 @@
 //! or from the custodians, and check it against its digest.
 //!
 //! [`GetRefusal::Unknown`] halts a rollup. Invariant: it is said only if the ledger has the record
-//! of every slot that the commitment could name, and none of them lists it. Every doubt, and every
-//! payload that is listed but cannot be had, is a "not now".
+//! of every slot that the commitment could name, and each of them either does not list it or has been
+//! seen to have other bytes in its place. Every doubt, and every listing that cannot be read, is a
+//! "not now".
 //!
 //! A payload whose put was confirmed before the question came is in a slot that had started by then.
 //! So the ledger has to reach the last such slot, and a get that comes just before a slot waits for it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -49,6 +50,8 @@ const LEDGER_PATIENCE: Duration = SLOT.saturating_mul(2);
 const TIME_ERROR_MAX: Duration = Duration::from_secs(4);
 /// Segments of one payload that are asked of the archive at once.
 const SEGMENTS_AT_ONCE: usize = 8;
+/// How many false listings are remembered, at 40 bytes each. One more has them all forgotten.
+const FALSE_LISTINGS_MAX: usize = 200_000;
 
 /// Why a get did not succeed. All but the first may succeed later, or at another gateway.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -65,8 +68,6 @@ pub(crate) enum GetRefusal {
     Unread,
     #[error("this gateway can neither find the payload nor rule out that it was published: {0}")]
     Archive(#[from] ArchiveError),
-    #[error("slot {0} lists this payload, and has other bytes in its place")]
-    Misplaced(u64),
     #[error("the builder committed to other bytes than its blob has, so there is no proof")]
     Unprovable,
 }
@@ -94,13 +95,16 @@ pub(crate) struct Finder {
     reads: Semaphore,
     searches: Semaphore,
     volumes: Semaphore,
+    /// The slots that list a digest and have other bytes in its place. Finding that out can take
+    /// the read of a whole blob, so a get that runs out of time leaves less to do for the next.
+    false_listings: Mutex<HashSet<(u64, Digest)>>,
 }
 
 impl Finder {
     pub fn new(ledger: Arc<Ledger>, keeper: Arc<Keeper>, clock: Clock) -> Self {
         let [reads, searches, volumes] =
             [READS_MAX, SEARCHES_MAX, VOLUMES_AT_ONCE].map(Semaphore::new);
-        Self { ledger, keeper, clock, reads, searches, volumes }
+        Self { ledger, keeper, clock, reads, searches, volumes, false_listings: Mutex::default() }
     }
 
     /// The payload that `commitment` names.
@@ -151,8 +155,8 @@ impl Finder {
     /// Tries every slot that lists the payload, until the ledger rules out any more. `refusal` is
     /// the answer so far, and any doubt that is met on the way takes the place of an "unknown".
     ///
-    /// The last hour's listings are tried first, from the earliest. A builder can list a digest
-    /// falsely, and have a whole blob read in vain, but only once it has seen the payload.
+    /// The last hour's slots come first, from the earliest. Any builder can list a digest falsely,
+    /// but only once it has learnt it, which is seldom long before the payload is published.
     async fn search(&self, query: &Query<'_>, mut refusal: GetRefusal) -> Result<Found> {
         let _room = self.searches.try_acquire().map_err(|_| GetRefusal::Busy)?;
         let mut catalogue = self.ledger.catalogue.subscribe();
@@ -166,7 +170,7 @@ impl Finder {
                 let lists = |record: &&Arc<Record>| record.place_of(query.digest).is_some();
                 let [recent, pending] = [&catalogue.recent, &catalogue.pending]
                     .map(|records| records.values().filter(lists).map(|it| it.slot()));
-                let slots = recent.chain(catalogue.index.search(query.digest)).chain(pending);
+                let slots = recent.chain(pending).chain(catalogue.index.search(query.digest));
                 let is_wanted = |volume: &&Arc<Volume>| {
                     query.place.is_none_or(|place| volume.settles.contains(&place.slot))
                         && searched.insert(volume.number)
@@ -187,7 +191,7 @@ impl Finder {
                     if may_hold(&slot) && tried.insert(slot) {
                         match self.try_slot(slot, query).await {
                             Ok(found) => return Ok(found),
-                            // Another digest starts alike.
+                            // Another digest starts alike, or the listing is false.
                             Err(GetRefusal::Unknown) => {}
                             Err(doubt) => refusal = doubt,
                         }
@@ -224,17 +228,21 @@ impl Finder {
     }
 
     /// Reads the payload from the blob of `slot`. "Unknown" means that the ledger's record of that
-    /// slot does not list it, and a gap that there is no record.
+    /// slot does not list it or lists it falsely, and a gap that there is no record.
     async fn try_slot(&self, slot: u64, query: &Query<'_>) -> Result<Found> {
+        if self.false_listings().contains(&(slot, query.digest)) {
+            return Err(GetRefusal::Unknown);
+        }
         let _room = self.reads.try_acquire().map_err(|_| GetRefusal::Busy)?;
         let place_in = |record: &Record| {
             let place = record.place_of(query.digest).filter(|place| !place.range.is_empty());
             place.filter(|place| query.place.is_none_or(|wanted| wanted == place))
         };
-        let known = {
+        let (known, is_pending) = {
             let catalogue = self.ledger.catalogue.borrow();
             let pending = catalogue.pending.get(&slot).filter(|it| place_in(it).is_some());
-            catalogue.recent.get(&slot).or(pending).cloned()
+            let recent = catalogue.recent.get(&slot);
+            (recent.or(pending).cloned(), recent.is_none() && pending.is_some())
         };
         let record = match known {
             Some(record) => record,
@@ -253,13 +261,26 @@ impl Finder {
         let payload = around.slice(bytes.start - whole.start..bytes.end - whole.start);
         let Payload { digest, bytes: payload } = Payload::hash(payload).await;
         if digest != query.digest {
-            return Err(GetRefusal::Misplaced(slot));
+            // The ledger may yet refuse a pending record, for one that has the payload.
+            if is_pending {
+                return Err(GetRefusal::Behind);
+            }
+            self.false_listings().insert((slot, query.digest));
+            return Err(GetRefusal::Unknown);
         }
         let Some(Evidence { accepted, manifest }) = evidence else { return Ok((payload, None)) };
         let offset = bytes.start;
         let inclusion = compute(around.len(), move || Inclusion::prove(&manifest, bytes, &around));
         let inclusion = inclusion.await.map_err(|_| GetRefusal::Unprovable)?;
         Ok((payload.clone(), Some(Proof { accepted, offset, payload, inclusion })))
+    }
+
+    fn false_listings(&self) -> MutexGuard<'_, HashSet<(u64, Digest)>> {
+        let mut listings = self.false_listings.lock().unwrap_or_else(PoisonError::into_inner);
+        if listings.len() > FALSE_LISTINGS_MAX {
+            listings.clear();
+        }
+        listings
     }
 
     /// Reads `bytes` of a blob from the archive. If that fails or is slow, the custodians are asked

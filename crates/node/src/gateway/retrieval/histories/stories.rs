@@ -9,7 +9,7 @@ use larkspur_wire::{HeaderId, NOTICE, SLOT, Time};
 use object_store::memory::InMemory;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::chain::{Chain, NETWORK};
 use super::disk::Disk;
@@ -167,5 +167,65 @@ async fn false_listings_do_not_keep_a_payload_from_a_gateway_on_another_archive(
         };
         let got = tokio::join!(process.gateway.finder.get(&name), run_chain).0;
         assert_eq!(got, Ok(payload.bytes.clone()), "after {listings} false listings");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_false_listing_does_not_keep_a_withheld_batch_from_its_404() {
+    let ((chain, process), digest) = (start(true), Digest([7; 32]));
+    publish(&chain, 0, &false_listing(digest)).await;
+    let run_chain = async {
+        for _ in 0..3 {
+            publish(&chain, 0, &Payload::new("a batch".into())).await;
+        }
+    };
+    let name = Commitment::Keccak(digest);
+    let got = tokio::join!(process.gateway.finder.get(&name), run_chain).0;
+    assert_eq!(got, Err(GetRefusal::Unknown));
+}
+
+/// Publishes `blobs` blobs that list `digest` falsely, each of which takes long to read.
+async fn list_falsely(chain: &Chain, digest: Digest, blobs: usize) {
+    chain.truth().full_read = Duration::from_millis(2684);
+    for _ in 0..blobs {
+        publish(chain, 0, &false_listing(digest)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn false_listings_after_a_payload_do_not_delay_even_the_first_get() {
+    let ((chain, process), payload) = (start(false), Payload::new("a batch".into()));
+    publish(&chain, 0, &payload).await;
+    list_falsely(&chain, payload.digest, 50).await;
+    let name = Commitment::Keccak(payload.digest);
+    let got = timeout(Duration::from_secs(1), process.gateway.finder.get(&name)).await;
+    assert_eq!(got, Ok(Ok(payload.bytes)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn false_listings_before_a_payload_are_each_read_once_so_a_repeated_get_finds_it() {
+    let ((chain, process), payload) = (start(false), Payload::new("a batch".into()));
+    list_falsely(&chain, payload.digest, 50).await;
+    publish(&chain, 0, &payload).await;
+    let name = Commitment::Keccak(payload.digest);
+    for outcome in [Err(GetRefusal::Unread), Err(GetRefusal::Unread), Ok(payload.bytes)] {
+        assert_eq!(process.gateway.finder.get(&name).await, outcome);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_false_listing_that_can_no_longer_be_read_is_refuted_only_by_an_archive_of_everything() {
+    for everything in [false, true] {
+        let ((chain, process), digest) = (start(everything), Digest([7; 32]));
+        publish(&chain, 0, &false_listing(digest)).await;
+        chain.truth().custody.clear();
+        let run_chain = async {
+            for _ in 0..3 {
+                publish(&chain, 0, &Payload::new("a batch".into())).await;
+            }
+        };
+        let name = Commitment::Keccak(digest);
+        let got = tokio::join!(process.gateway.finder.get(&name), run_chain).0;
+        assert_eq!(got, Err(if everything { GetRefusal::Unknown } else { GetRefusal::Unread }));
     }
 }
