@@ -146,13 +146,14 @@ impl CustodyStore {
     }
 
     /// `custody` with the lines of its band that are on disk already. A save replaces the file, so
-    /// saving part of a band would otherwise lose the rest.
+    /// saving part of a band would otherwise lose the rest. The signatures may differ, since a
+    /// builder can sign one commitment twice.
     fn with_stored_lines(&self, custody: &Custody, axis: Axis) -> Custody {
         let mut all = custody.clone();
         let count = custody.lines.iter().filter(|line| line.id().axis() == axis).count();
         if (1..Band::width(custody.manifest.context(), axis).into()).contains(&count)
             && let Ok(stored) = Self::load(&*self.folder, *custody.manifest.context(), axis)
-            && stored.header == custody.header
+            && stored.header_id() == custody.header_id()
         {
             cov_mark::hit!(part_of_a_band_is_saved);
             all.lines.extend(stored.lines);

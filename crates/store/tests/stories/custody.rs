@@ -77,6 +77,16 @@ fn a_crash_at_any_step_loses_no_line_that_was_confirmed() {
 }
 
 #[test]
+fn lines_that_come_under_a_second_signature_are_added_to_those_of_the_first() {
+    let (folder, band) = (FakeFolder::default(), columns(1));
+    let (mut store, mut first, mut second) = (open(&folder), band.clone(), band.clone());
+    second.lines = first.lines.split_off(1);
+    second.header.signature.0[0] ^= 1;
+    [first, second].iter().for_each(|part| save(&mut store, part).unwrap());
+    assert_eq!(load(&folder, &band), Ok(ids(&band)));
+}
+
+#[test]
 fn damage_anywhere_is_never_loaded_as_good() {
     cov_mark::check!(band_is_damaged);
     let (folder, band) = (FakeFolder::default(), columns(1));

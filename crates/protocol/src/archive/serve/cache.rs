@@ -69,7 +69,9 @@ impl BandCache {
         let is_same =
             |item: &mut Item| (item.cached.custody.slot(), item.axis) == (custody.slot(), axis);
         let earlier = self.items.extract_if(.., is_same).next();
-        if let Some(earlier) = earlier.filter(|it| it.cached.custody.header == custody.header) {
+        if let Some(earlier) =
+            earlier.filter(|it| it.cached.custody.header_id() == custody.header_id())
+        {
             for line in earlier.cached.custody.lines {
                 if custody.lines.iter().all(|other| other.id() != line.id()) {
                     custody.lines.push(line);
