@@ -78,6 +78,17 @@ before 3.5 s**: colluders' samples filled every uplink, and both a member's requ
 | Served last, 96% of the downlink | 11,194, 11,909 | 1 of 141 |
 | Requests early, answers with 15% of the uplink, 99% of the downlink; `worst` now feeds late and hoards | 11,053, 11,333 | 0 |
 
+## Where the code and the specification differed
+
+An independent check found three differences by reading.
+
+- **One failed read ended a holder's service** until its next start. A sole holder could so lose a blob to one I/O error. Now only a file that is missing
+  or damaged ends it. It also ends when the chain accepts another header, which loses nothing, and the specification now says so.
+- **The store and the cache compared headers with their signatures.** A builder can sign one commitment twice. Lines that were repaired under the second
+  signature then replaced the rest of their band, which the node still counted as held. Both now compare IDs.
+- **A live slot drops pages under a second signature,** and still does. To take them unchecked would have honest nodes relay anybody's false signature,
+  and to check them would cost a signature for each page. A builder gains nothing that withholding would not give it, so the specification now allows this.
+
 ## What was left out
 
 - **A download that a count overtakes is not cancelled.** It is short, and every "confirming" then has an outcome.

@@ -105,6 +105,20 @@ fn strangers_cannot_shut_a_reader_out_of_a_held_blob() {
     assert!(blobs.0 > blobs.1 / 10 && bands.0 > bands.1 / 10);
 }
 
+#[test]
+fn a_holder_goes_on_serving_after_a_read_that_failed() {
+    let (mut net, reader) = (holder(), SocketAddr::from(([192, 0, 2, 1], 1)));
+    net.hosts[NODE].disk.failing_blob_loads = 1;
+    let cookie = cookie(&mut net, reader);
+    for _ in 0..8 {
+        let request = fetch(SOLE, foreign(&net, SOLE));
+        net.deliver(reader, NODE, Datagram::Request(cookie, request).encode());
+        net.run_for(ms(1000));
+    }
+    assert_eq!(net.hosts[NODE].disk.failing_blob_loads, 0);
+    assert!(net.take_sent(reader).iter().any(|it| matches!(it.message(), Some(Message::Cells(_)))));
+}
+
 /// Of the 128 bands of a full-size slot, how many the only holder offers to an honest custodian
 /// before its first pause. It knows every colluder, and so many in twenty of the other validators.
 fn bands_offered_to_the_honest(known_in_twenty: usize) -> usize {

@@ -147,7 +147,8 @@ impl Archive {
         (self.is_loading, self.blobs.load_at) = (false, Some(env.now() + LOAD_GAP));
         let is_outgoing = self.blob_to_hand_on() == Some(slot);
         match (read, self.inventory.entries.get_mut(&slot)) {
-            (Err(DiskError::Hung), _) | (_, None) => {}
+            // Such a failure says nothing about the file, which may be the blob's only copy.
+            (Err(DiskError::Hung | DiskError::Failed(_)), _) | (_, None) => {}
             (read, Some(entry)) => {
                 match read.as_ref().ok().filter(|blob| entry.accepts(env, &blob.header)) {
                     Some(blob) if is_outgoing => {

@@ -15,6 +15,8 @@ pub struct Disk {
     pub delay: Duration,
     /// Whether every write fails.
     pub is_full: bool,
+    /// How many of the next loads of a blob fail, although its file is sound.
+    pub failing_blob_loads: usize,
     pub verdicts: BTreeMap<u64, Verdict>,
     /// The slots for which it has been given a verdict, whether or not it could keep it.
     pub decided: BTreeSet<u64>,
@@ -69,6 +71,11 @@ impl Disk {
                 let whole = self.blobs.values().filter(|blob| is_whole(blob));
                 let blobs = whole.map(|it| (it.slot(), it.header_id()));
                 return Some(DiskReply::BlobsListed(Ok(blobs.collect())));
+            }
+            DiskRequest::LoadBlob(Context { slot, .. }) if self.failing_blob_loads > 0 => {
+                self.failing_blob_loads -= 1;
+                let result = Err(DiskError::Failed(std::io::ErrorKind::Other));
+                return Some(DiskReply::BlobLoaded { slot, result });
             }
             DiskRequest::LoadBlob(Context { slot, .. }) => {
                 let result = self.blobs.get(&slot).map(with_all_columns).ok_or(DiskError::Missing);
