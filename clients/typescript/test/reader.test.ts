@@ -13,6 +13,7 @@ import { type Datagram, decodeDatagram, encodeDatagram, type Request } from "../
 import { Grid, PAGE_BYTES } from "../src/core/grid.js";
 import { encodeGridCommitment, headerId } from "../src/core/header.js";
 import { fullTree, shortTree } from "../src/core/tree.js";
+import { Api } from "../src/net/api.js";
 import { SlotReader, Unavailable } from "../src/net/reader.js";
 import { parseAddress, Transport } from "../src/net/transport.js";
 import { columnsOf, commit, pathOf } from "./validator.js";
@@ -168,4 +169,13 @@ test("endless cookies draw one repeat", async (t) => {
     false,
   );
   assert.ok(repeats <= 1);
+});
+
+test("a slot of another version of the protocol is not read", async (t) => {
+  const api = new Api(new URL("http://127.0.0.1"));
+  const set = { first_slot: "0", validators: [{ validator: "0", key: `0x${"00".repeat(32)}` }] };
+  const answer = t.mock.method(api, "json", () => Promise.resolve(set));
+  assert.equal((await api.validators(5n)).keys.size, 1);
+  answer.mock.mockImplementation(() => Promise.resolve({ ...set, version: "2" }));
+  await assert.rejects(api.validators(5n), /version 2 of the protocol/);
 });

@@ -19,7 +19,8 @@ import type { Line } from "./grid.js";
 import { HEADER_BYTES } from "./header.js";
 import { demand } from "./refusal.js";
 
-const VERSION = 1;
+/** The one version of the protocol that this client implements. */
+export const VERSION = 1;
 const DATAGRAM_BYTES_MAX = 1472;
 const TAG_BYTES = 12;
 /** The most datagrams that answer one request. */

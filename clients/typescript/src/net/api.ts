@@ -6,6 +6,7 @@
 import type { Bytes } from "../core/bytes.js";
 import { parseValidatorSet, type ValidatorSet } from "../core/chain.js";
 import { type Commitment, formatCommitment } from "../core/commitment.js";
+import { VERSION } from "../core/datagram.js";
 import * as json from "../core/json.js";
 
 export interface Network {
@@ -63,8 +64,16 @@ export class Api {
     };
   }
 
+  /** A slot's validator set. It throws if the set names a version of the protocol that this client lacks. */
   async validators(slot: bigint): Promise<ValidatorSet> {
-    return parseValidatorSet(await this.json(`v1/slots/${slot}/validators`));
+    const set = json.object(await this.json(`v1/slots/${slot}/validators`));
+    const version = json.integer32(set.version ?? "1");
+    if (version !== VERSION) {
+      throw new Error(
+        `slot ${slot} has version ${version} of the protocol, and this client must be upgraded`,
+      );
+    }
+    return parseValidatorSet(set);
   }
 
   /** The UDP addresses that the server knows, its own among them, by validator. Wrong ones cost only time. */
