@@ -102,6 +102,8 @@ pub(crate) struct Snapshot {
     pub backlog: Option<Backlog>,
     /// The number after the last slot that was already announced when this run joined the chain.
     pub first_slot_after_join: Option<u64>,
+    /// The last slot that had already started when this run joined the chain.
+    pub started_before_join: Option<Arc<SlotInfo>>,
     /// The validator sets of the slots in `slots` and of slots to come, by first slot.
     pub sets: BTreeMap<u64, Arc<ValidatorSet>>,
     /// The earliest start of a slot that is yet to be announced. `None` until the chain answers.
@@ -127,6 +129,13 @@ impl Snapshot {
     /// Whether a slot is being decided at `now`, so that all other traffic should wait.
     pub fn is_deciding(&self, now: Time) -> bool {
         self.slots.values().rev().take(2).any(|info| (info.start..info.deadline()).contains(&now))
+    }
+
+    /// The slot that `builder` should be building at `now`, if it has started before this run did.
+    /// An earlier run may have signed a header for it, so this one publishes nothing.
+    pub fn skipped_slot(&self, builder: Validator, now: Time) -> Option<u64> {
+        let info = self.started_before_join.as_ref()?;
+        (info.builder.validator == builder && now < info.start + SLOT).then_some(info.slot)
     }
 
     /// The share of the latest slot's validators that are in the view, counting this node.
@@ -359,6 +368,8 @@ impl Observer for NodeState {
                     slots.iter().for_each(|info| snapshot.announce(info));
                     let after = slots.iter().map(|info| info.slot.saturating_add(1)).max();
                     snapshot.first_slot_after_join = Some(after.unwrap_or(0));
+                    let started = slots.iter().filter(|info| info.start <= now);
+                    snapshot.started_before_join = started.max_by_key(|info| info.slot).cloned();
                 });
             }
             Input::Validators(set) => self.snapshot.send_modify(|snapshot| {
@@ -399,5 +410,23 @@ fn keep<T>(by_slot: &mut BTreeMap<u64, T>, slot: u64, value: T) {
     by_slot.insert(slot, value);
     if by_slot.len() > VERDICTS_KEPT {
         by_slot.pop_first();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{BUILDER, slot};
+
+    #[test]
+    fn a_builder_skips_only_its_own_slot_that_began_before_it_joined() {
+        let (mut state, start) = (NodeState::new(), Time(0) + SLOT);
+        let slots = [slot(1, start), slot(2, start + SLOT)].map(Arc::new);
+        let joined = start + SLOT - NOTICE;
+        state.input(joined, &Input::Joined(slots.into()));
+        let skipped = |builder, now| state.read(|it| it.skipped_slot(builder, now));
+        assert_eq!(skipped(BUILDER.validator, joined), Some(1));
+        assert_eq!(skipped(BUILDER.validator, start + SLOT), None);
+        assert_eq!(skipped(Validator(7), joined), None);
     }
 }

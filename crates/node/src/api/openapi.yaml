@@ -120,7 +120,7 @@ paths:
       summary: Whether the node is ready
       responses:
         "200": { description: Ready., content: &health { application/json: { schema: { $ref: "#/components/schemas/Health" } } } }
-        "206": { description: "It cannot decide the next slot, or is waiting for the chain, for peers, or for its custody to be restored. Or its gateway's archive is failing or damaged.", content: *health }
+        "206": { description: "It cannot decide the next slot, or is a builder that skips this one, or is waiting for the chain, for peers, or for its custody to be restored. Or its gateway's archive is failing or damaged.", content: *health }
         "503": { description: "The disk is failing or hung, the chain is silent, or this program must be upgraded.", content: *health }
   /metrics:
     get:

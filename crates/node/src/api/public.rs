@@ -92,6 +92,8 @@ enum Unready {
     ThinView,
     #[error("cannot decide slot {0}: {1}")]
     Abstaining(u64, Abstention),
+    #[error("skipping slot {0}, which began before this builder did")]
+    Skipping(u64),
     #[error("restoring custody")]
     Restoring,
     #[error("the gateway's archive is failing, so puts are refused")]
@@ -124,6 +126,12 @@ impl Parts {
                 Some(Unready::Outdated(set.version()))
             }
             Some(_) if self.disk.is_some() => unready_node(snapshot),
+            Some(_)
+                if let Some(builder) = self.validator
+                    && let Some(slot) = snapshot.skipped_slot(builder, system_time()) =>
+            {
+                Some(Unready::Skipping(slot))
+            }
             Some(_) => {
                 let has_peers =
                     can_reach_custodians(&self.about.network.into(), snapshot.view_share());
@@ -176,7 +184,11 @@ async fn health(State(parts): State<Arc<Parts>>) -> impl IntoResponse {
         // Gets may still succeed, so a load balancer should not drop every gateway on the archive.
         Some(Unready::ArchiveFailing | Unready::ArchiveDamaged(_)) => StatusCode::PARTIAL_CONTENT,
         Some(
-            Unready::NotJoined | Unready::ThinView | Unready::Abstaining(..) | Unready::Restoring,
+            Unready::NotJoined
+            | Unready::ThinView
+            | Unready::Abstaining(..)
+            | Unready::Skipping(_)
+            | Unready::Restoring,
         ) => StatusCode::PARTIAL_CONTENT,
         Some(Unready::Disk(_) | Unready::ChainSilent | Unready::Outdated(_)) => {
             StatusCode::SERVICE_UNAVAILABLE
