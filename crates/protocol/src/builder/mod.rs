@@ -128,8 +128,9 @@ impl Role for Builder {
         Some((Party::Peer(to), message))
     }
 
-    /// A validator that builds has two addresses under one number. Peers must keep its node's, and
-    /// they have the builder's from the chain.
+    /// A validator that also builds has two machines under one number. Its builder keeps out of
+    /// peers' views, so that they keep the address of its node. They have the builder's address
+    /// from the chain.
     fn proves_its_address(&self, env: &Env) -> bool {
         !env.registry().is_validator(env.me().validator)
     }

@@ -73,7 +73,8 @@ impl Publisher {
         match result.take::<Encoded>().map_err(Computed::take::<Committed>) {
             Ok(done) if done.slot == self.slot() => {
                 self.strands.encoded(done);
-                // The commitment takes every core, so the link gets its reserve first.
+                // Committing takes every core, so it waits until enough strands are ready to keep
+                // the link busy meanwhile.
                 if let Some((blob, grid)) = self.uncommitted.take_if(|_| self.strands.has_reserve())
                 {
                     pages::commit(env, self.context, blob, grid);

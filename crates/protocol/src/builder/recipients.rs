@@ -61,8 +61,8 @@ impl Recipients {
         debug_assert_eq!(self.bands_awaited, self.awaited.iter().filter(|&&it| it > 0).count());
     }
 
-    /// Whether every band is done. A count over all would let colluders starve a few bands while
-    /// they serve the rest.
+    /// Whether enough custodians of every band have said "done". It goes by band, because with one
+    /// count for the whole network colluders could starve a few bands while they serve the rest.
     pub fn is_satisfied(&self) -> bool {
         self.bands_awaited == 0
     }

@@ -20,7 +20,8 @@ pub(super) struct Timetable {
     pause: Duration,
     /// The time between the items that follow the pause.
     step: Duration,
-    /// The item with which a network is complete on average, if it has the fewest honest nodes.
+    /// The index of the item that, on average, completes a network with as few honest nodes as the
+    /// promises allow.
     last_needed: usize,
 }
 
@@ -46,8 +47,9 @@ impl Timetable {
         self.start + self.pause + paced + SPARE_TIME * spare as u32 / self.needed as u32
     }
 
-    /// How long after item `index`, which leaves `now`, the last one leaves that a hostile slot
-    /// needs, if each takes at least `item_time`. The item can take that long to arrive for free.
+    /// How long item `index`, which leaves `now`, can take to arrive without delaying a hostile
+    /// slot. That is the time until the last item that such a slot needs will leave, if each takes
+    /// at least `item_time` on the link.
     pub fn slack(&self, now: Time, index: usize, item_time: Duration) -> Duration {
         let on_the_link = item_time * self.last_needed.saturating_sub(index) as u32;
         on_the_link.max(self.due(self.last_needed).since(now))
