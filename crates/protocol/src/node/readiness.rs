@@ -18,13 +18,17 @@ use std::fmt;
 
 use larkspur_verdict::{Class, DOWN_MAX, Ground, Premises, Reach, Silence, reach};
 use larkspur_wire::{Network, Reason, Time, VERSION, ValidatorSet};
+use strum::VariantNames;
 
 use super::settings::NodeSettings;
 use crate::endpoint::Env;
 use crate::tuning::VIEW_HONEST_SHARE_MIN;
 
 /// Why a node cannot decide a slot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, strum::IntoStaticStr, strum::VariantNames,
+)]
+#[strum(serialize_all = "snake_case")]
 pub enum Abstention {
     /// The slot has this version of the protocol, which the node does not implement.
     #[error("it has version {0} of the protocol, and this program must be upgraded")]
@@ -45,15 +49,11 @@ pub enum Abstention {
 
 impl Abstention {
     /// Every [`Abstention::name`].
-    pub const NAMES: [&str; 3] = ["unknown_version", "restarted", "thin_view"];
+    pub const NAMES: [&str; Self::VARIANTS.len()] = *Self::VARIANTS.first_chunk().unwrap();
 
     /// Its name in metrics and in JSON.
     pub fn name(self) -> &'static str {
-        match self {
-            Self::UnknownVersion(_) => "unknown_version",
-            Self::Restarted => "restarted",
-            Self::ThinView { .. } => "thin_view",
-        }
+        self.into()
     }
 }
 
