@@ -82,8 +82,7 @@ pub fn judge(
     if findings.iter().any(|(check, found)| check == Check::ReadsSucceed && found.cases == 0) {
         warnings.push("reads are expected to succeed, but none is on record".into());
     }
-    if tally.cut_short > 0 {
-        let count = tally.cut_short;
+    if let count @ 1.. = tally.summary.cut_short {
         warnings.push(format!("`decided` excused {count} stopped before their own clocks' 4 s"));
     }
 

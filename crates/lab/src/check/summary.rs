@@ -15,7 +15,7 @@ use crate::records::{Digest, Host, Mode, Run, Setup};
 
 /// A run's figures. Percentiles and shares are over the steady honest nodes in the slots of
 /// `expect.available`. A percentile of `None` is infinite, and a share of `None` is over nobody.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct Summary {
     /// What drove the nodes.
     pub mode: Mode,
@@ -94,22 +94,14 @@ impl fmt::Display for Summary {
     }
 }
 
-/// The running totals from which a [`Summary`] is made.
+/// A [`Summary`] in the making, with the totals from which its percentiles and means will come.
 #[derive(Default)]
 pub(super) struct Tally {
+    pub(super) summary: Summary,
     pub(super) committee: Histogram,
     honest: Histogram,
-    false_available: u64,
-    victims_fooled: u64,
-    merely_late: u64,
-    pub(super) cut_short: u64,
-    builder_up_bytes: Vec<u64>,
-    packets_by_slot: Vec<u64>,
-    honest_up_bytes: u64,
-    grounds: ByGroup<Outcomes>,
     confirmed: Histogram,
-    datagrams_before_deadline: Vec<u64>,
-    sent_by_kind: ByGroup<Census>,
+    honest_up_bytes: u64,
 }
 
 impl Tally {
@@ -120,15 +112,17 @@ impl Tally {
             self.honest_up_bytes +=
                 slot.steady().flat_map(|node| node.up_bytes().into_values()).sum::<u64>();
         }
-        self.builder_up_bytes.push(slot.builder_up_bytes().values().sum());
-        self.packets_by_slot.push(slot.packets());
-        self.merely_late +=
-            slot.committee().filter(|it| standing::is_merely_late(it)).count() as u64;
-        self.cut_short += slot.committee().filter(|it| it.standing.cut_short).count() as u64;
-        self.grounds.add(slot);
         self.confirmed.extend(slot.trusting().map(Node::confirmed_ms));
-        self.datagrams_before_deadline.push(datagrams_before_deadline(slot));
-        self.sent_by_kind.add(slot);
+        let summary = &mut self.summary;
+        summary.builder_up_bytes.push(slot.builder_up_bytes().values().sum());
+        summary.packets_by_slot.push(slot.packets());
+        summary.honest_datagrams_before_deadline.push(datagrams_before_deadline(slot));
+        for member in slot.committee() {
+            summary.merely_late += u64::from(standing::is_merely_late(member));
+            summary.cut_short += u64::from(member.standing.cut_short);
+        }
+        summary.grounds.add(slot);
+        summary.sent_by_kind.add(slot);
         self.count_the_fooled(slot, setup);
     }
 
@@ -141,9 +135,9 @@ impl Tally {
         for node in slot.honest() {
             let Some(verdict) = node.said_available() else { continue };
             if is_excused(node, setup) {
-                self.victims_fooled += 1;
+                self.summary.victims_fooled += 1;
             } else if forbidden || verdict.commitment.is_none_or(is_lost) {
-                self.false_available += 1;
+                self.summary.false_available += 1;
             }
         }
     }
@@ -161,24 +155,17 @@ impl Tally {
             honest_p50_ms: self.honest.percentile(50),
             honest_p99_ms: self.honest.percentile(99),
             honest_on_time: self.honest.share_present(),
-            false_available: self.false_available,
-            victims_fooled: self.victims_fooled,
-            grounds: self.grounds,
             confirmed_p50_ms: self.confirmed.percentile(50),
             confirmed_p99_ms: self.confirmed.percentile(99),
-            honest_datagrams_before_deadline: self.datagrams_before_deadline,
-            sent_by_kind: self.sent_by_kind.per_node(),
-            builder_up_bytes: self.builder_up_bytes,
-            packets_by_slot: self.packets_by_slot,
+            sent_by_kind: self.summary.sent_by_kind.per_node(),
             honest_up_bytes_mean: self.honest_up_bytes / self.honest.total().max(1),
             checks: findings.iter().map(|(check, it)| (check.name(), it.passed())).collect(),
             offences: findings.iter().map(|(check, it)| (check.name(), it.offences)).collect(),
-            merely_late: self.merely_late,
-            cut_short: self.cut_short,
             warnings: warnings.to_vec(),
             trace_hash: run.hosts.values().find_map(|(host, _)| host.trace_hash.clone()),
             node_cpu_ms_per_slot: mean_over_hosts(run, |host| host.node_cpu_ms_per_slot),
             node_pss_mib: mean_over_hosts(run, |host| host.node_pss_mib),
+            ..self.summary
         }
     }
 }

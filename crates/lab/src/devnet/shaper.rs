@@ -197,7 +197,7 @@ impl<'a> Shaper<'a> {
             let ((arrives, _), (side, datagram)) = first.remove_entry();
             match tap.link.receive(Flight { arrives, side }, datagram.bytes.len()) {
                 Ok(through) => self.landing.push_back((through, datagram)),
-                Err(dropped) => tap.dropped(dropped.name(), 1),
+                Err(dropped) => tap.dropped(dropped.into(), 1),
             }
         }
         Ok(())
@@ -280,7 +280,7 @@ impl Transport for Shaper<'_> {
             Ok(Flight { arrives, side }) => {
                 self.leaving.push_back((arrives, to, with_side(bytes, side)));
             }
-            Err(dropped) => tap.dropped(dropped.name(), 1),
+            Err(dropped) => tap.dropped(dropped.into(), 1),
         }
     }
 

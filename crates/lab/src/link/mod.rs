@@ -26,8 +26,9 @@ use crate::scenario::FaultKind;
 /// The largest packet, headers included.
 pub const PACKET_BYTES_MAX: usize = 1500;
 
-/// Why a packet went no further.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Why a packet went no further. The records give its name in lower case.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
+#[strum(serialize_all = "lowercase")]
 pub enum Dropped {
     /// It was over 1,500 B.
     Oversize,
@@ -39,19 +40,6 @@ pub enum Dropped {
     Partition,
     /// The receiver's queue was full.
     Downlink,
-}
-
-impl Dropped {
-    /// The name of this cause of loss in the records.
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::Oversize => "oversize",
-            Self::Uplink => "uplink",
-            Self::Path => "path",
-            Self::Partition => "partition",
-            Self::Downlink => "downlink",
-        }
-    }
 }
 
 /// A packet on its way.

@@ -13,10 +13,11 @@ pub(super) const SETUP_FILE: &str = "run.json";
 pub(super) const HOST_FILE: &str = "host.json";
 
 /// What drove the nodes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Mode {
     /// The simulator, in virtual time.
+    #[default]
     Sim,
     /// Real processes, in real time.
     Devnet,
