@@ -26,21 +26,23 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
+use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_protocol::Confirm;
+use serde::{Deserialize, Serialize};
 
 pub use self::hosts::{Hosts, HostsError};
 pub use self::member::{SUBCOMMAND, die_with, run_member};
 pub use self::supervisor::{GatewayAddress, UNSHAPED_MBIT, run};
 use crate::check::Histogram;
-use crate::population::Who;
+use crate::population::{Population, Who};
 use crate::records::RecordsError;
-use crate::scenario::{Scenario, ScenarioError};
-use crate::world::WorldError;
+use crate::scenario::{Scenario, ScenarioError, as_string};
+use crate::world::{World, WorldError};
 
-/// What to run.
-#[derive(Clone, Debug)]
+/// What to run. Members read it from a file, without what only their supervisor needs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Options {
     /// The scenario's name, for the records.
     pub name: String,
@@ -49,8 +51,10 @@ pub struct Options {
     /// The world's folder, or `None` for the built-in one.
     pub world: Option<PathBuf>,
     /// The nodes' `confirm` setting.
+    #[serde(with = "as_string")]
     pub confirm: Confirm,
     /// The nodes' `silence` setting.
+    #[serde(with = "as_string")]
     pub silence: larkspur_protocol::Silence,
     /// Whether the lab shapes the links. If not, they are left to the real network.
     pub shaping: bool,
@@ -61,9 +65,17 @@ pub struct Options {
     /// The folder for the nodes' disks.
     pub data: PathBuf,
     /// Where this host serves a gateway, if it does.
+    #[serde(skip)]
     pub gateway: Option<GatewayAddress>,
     /// This host's part in a run on several, if it is in one.
+    #[serde(skip)]
     pub part: Option<Part>,
+}
+
+impl Options {
+    fn population(&self) -> Result<Arc<Population>> {
+        Ok(Population::new(self.scenario.clone(), World::open(self.world.as_deref())?)?.into())
+    }
 }
 
 /// One host's part in a run on several.

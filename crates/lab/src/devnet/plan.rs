@@ -1,7 +1,7 @@
 //! What a supervisor leaves in the data folder for its members, so that each starts in moments.
 //!
 //! ```text
-//! plan.json     the scenario and the settings
+//! plan.json     the run's options
 //! directory     everybody's public key and address
 //! clock.json    the true clock, once it is set
 //! node-N/       a node's disk
@@ -9,63 +9,21 @@
 
 use std::fs;
 use std::io::{self, ErrorKind};
-use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::Arc;
 
-use larkspur_protocol::NodeSettings;
 use larkspur_store::{Folder, Lock, RealFolder};
 use larkspur_wire::{Contact, Cursor, PublicKey, Time, Validator, put_contact};
 use serde::{Deserialize, Serialize};
 
 use super::clock::Clock;
-use super::{DevnetError, Result, at};
-use crate::participants::{Directory, Participants, real_keys};
-use crate::population::Population;
+use super::{DevnetError, Options, Result, at};
+use crate::participants::Directory;
 use crate::records::read_json;
-use crate::scenario::Scenario;
-use crate::world::World;
 
 const PLAN: &str = "plan.json";
 const DIRECTORY: &str = "directory";
 const CLOCK: &str = "clock.json";
 const DISK_PREFIX: &str = "node-";
-
-/// What every process of one host must know.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Plan {
-    pub(super) scenario: Scenario,
-    pub(super) world: Option<PathBuf>,
-    pub(super) confirm: String,
-    pub(super) silence: String,
-    pub(super) shaping: bool,
-    pub(super) local_flood: bool,
-    /// The folder of the records.
-    pub(super) out: PathBuf,
-    /// Where the host's chain service listens.
-    pub(super) chain: SocketAddr,
-}
-
-impl Plan {
-    pub(super) fn population(&self) -> Result<Population> {
-        Ok(Population::new(self.scenario.clone(), World::open(self.world.as_deref())?)?)
-    }
-
-    pub(super) fn settings(&self) -> NodeSettings {
-        let confirm = self.confirm.parse().expect("the supervisor wrote it");
-        let silence = self.silence.parse().expect("the supervisor wrote it");
-        NodeSettings { confirm, silence, ..NodeSettings::default() }
-    }
-
-    pub(super) fn participants(
-        &self,
-        population: Arc<Population>,
-        directory: Directory,
-        clock: &Clock,
-    ) -> Participants {
-        Participants::new(population, directory, clock.genesis(), real_keys)
-    }
-}
 
 /// The true clock, as it is saved. It is valid only until the machine is booted again.
 #[derive(Serialize, Deserialize)]
@@ -119,7 +77,7 @@ impl Data {
         fs::read_dir(&self.0).and_then(|mut all| all.try_for_each(remove)).map_err(at(&self.0))
     }
 
-    pub(super) fn write_plan(&self, plan: &Plan, directory: &Directory) -> Result<()> {
+    pub(super) fn write_plan(&self, plan: &Options, directory: &Directory) -> Result<()> {
         let mut contacts = Vec::new();
         for (&(key, address), number) in directory.0.iter().zip(0..) {
             contacts.extend(key.0);
@@ -129,7 +87,7 @@ impl Data {
         self.write(PLAN, &serde_json::to_vec(plan).map_err(at(&self.0))?)
     }
 
-    pub(super) fn plan(&self) -> Result<Plan> {
+    pub(super) fn plan(&self) -> Result<Options> {
         Ok(read_json(&self.0.join(PLAN))?)
     }
 

@@ -21,17 +21,34 @@ fn not(text: &str, wanted: &'static str) -> ValueError {
     ValueError { text: text.into(), wanted }
 }
 
+/// Has serde write a value as it is displayed, and read it back by parsing that.
+pub(crate) mod as_string {
+    use super::{Deserialize, Deserializer, FromStr, Serializer, de, fmt};
+
+    pub fn serialize<S: Serializer>(value: &impl fmt::Display, to: S) -> Result<S::Ok, S::Error> {
+        to.collect_str(value)
+    }
+
+    pub fn deserialize<'de, T, D>(from: D) -> Result<T, D::Error>
+    where
+        T: FromStr<Err: fmt::Display>,
+        D: Deserializer<'de>,
+    {
+        String::deserialize(from)?.parse().map_err(de::Error::custom)
+    }
+}
+
 macro_rules! written_as_string {
     ($($value:ty),*) => {$(
         impl Serialize for $value {
             fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-                serializer.collect_str(self)
+                as_string::serialize(self, serializer)
             }
         }
 
         impl<'de> Deserialize<'de> for $value {
             fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-                String::deserialize(deserializer)?.parse().map_err(de::Error::custom)
+                as_string::deserialize(deserializer)
             }
         }
     )*};

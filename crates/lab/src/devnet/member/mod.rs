@@ -8,6 +8,7 @@ mod local_faults;
 mod tracer;
 
 use std::io::{self, Read, Write};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
@@ -15,7 +16,7 @@ use std::time::Duration;
 use larkspur_devchain::ChainClient;
 use larkspur_node::bundle::{Gateways, OfferServer};
 use larkspur_node::runtime::{Disks, Handle, KeyAgreement, Runtime, Stopped};
-use larkspur_protocol::{Input, Machine};
+use larkspur_protocol::{Input, Machine, NodeSettings};
 use larkspur_store::{RealFolder, Store};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
@@ -28,7 +29,7 @@ use super::plan::Data;
 use super::shaper::{Cities, Shaper};
 use super::{DevnetError, Result, at, doing};
 use crate::adversary::{self, Flooder};
-use crate::participants::{Directory, key_seed, real_keys};
+use crate::participants::{Directory, Participants, key_seed, real_keys};
 use crate::population::{NOTICE, Population, Who, slot_at, slot_start};
 use crate::scenario::Drown;
 
@@ -46,6 +47,8 @@ pub(super) struct MemberConfig {
     pub(super) spent: Vec<u64>,
     pub(super) supervisor: u32,
     pub(super) data: Data,
+    /// Where the host's chain service listens.
+    pub(super) chain: SocketAddr,
 }
 
 /// What a member tells its supervisor.
@@ -88,7 +91,7 @@ pub fn run_member(config: &str) -> Result<()> {
     die_with(config.supervisor)?;
     let (who, data) = (config.who, &config.data);
     let plan = data.plan()?;
-    let population = Arc::new(plan.population()?);
+    let population = plan.population()?;
     let directory = data.directory()?;
     let seed = key_seed(&population, who, real_keys);
     let keys = real_keys(&seed);
@@ -96,8 +99,8 @@ pub fn run_member(config: &str) -> Result<()> {
     meet_everybody(&agreement, directory.clone(), who);
     io::stdin().read_to_end(&mut Vec::new()).map_err(doing("waiting for the start"))?;
     let clock = data.clock()?;
-    let participants =
-        Arc::new(plan.participants(population.clone(), directory, &clock).with_keys(who, keys));
+    let participants = Participants::new(population.clone(), directory, clock.genesis(), real_keys);
+    let participants = Arc::new(participants.with_keys(who, keys));
     clock.sleep_until(Duration::ZERO);
 
     let cities = Cities::new(&participants);
@@ -106,8 +109,10 @@ pub fn run_member(config: &str) -> Result<()> {
     let full = FullSpans::new(clock);
     let runtime = runtime(&population, who, data, full.clone())?;
     let local_faults = LocalFaults::new(population.clone(), &config, clock, shaper.tap(), full);
-    let tracer = Tracer::new(&plan, &participants, who, clock, shaper.tap(), local_faults)?;
-    let mut machine = adversary::machine(&participants, who, config.life, &plan.settings());
+    let tracer = Tracer::new(&config, plan.out, &participants, clock, shaper.tap(), local_faults)?;
+    let (confirm, silence) = (plan.confirm, plan.silence);
+    let settings = NodeSettings { confirm, silence, ..NodeSettings::default() };
+    let mut machine = adversary::machine(&participants, who, config.life, &settings);
     let group = who.node().and_then(|node| population.group(node));
     if !(plan.local_flood && group.is_some_and(|it| it.drown == Drown::Builder)) {
         machine = Flooder::around(machine, &participants, who);
@@ -122,14 +127,14 @@ pub fn run_member(config: &str) -> Result<()> {
             OfferServer::start(address, side, &seed, Gateways::Any, small_blob_bytes(&population))
                 .map_err(doing(address))?;
         let heeding = offers.clone();
-        let following = ChainClient(plan.chain).follow_decisions(move |decision| {
+        let following = ChainClient(config.chain).follow_decisions(move |decision| {
             heeding.heed(&decision);
             Ok(())
         });
         following.map_err(doing("starting a thread"))?;
         thread::spawn(move || supply_blobs(&population, builder, clock, &offers, &handle));
     }
-    let following = ChainClient(plan.chain)
+    let following = ChainClient(config.chain)
         .follow(move |input| pass_on(input, &population, who, clock, &handle));
     following.map_err(doing("starting a thread"))?;
     runtime

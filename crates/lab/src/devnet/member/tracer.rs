@@ -15,13 +15,12 @@ use larkspur_wire::{Time, Verdict, Vote};
 use signal_hook::consts::SIGTERM;
 
 use super::local_faults::LocalFaults;
-use super::{Decision, Notice};
+use super::{Decision, MemberConfig, Notice};
 use crate::devnet::clock::Clock;
-use crate::devnet::plan::Plan;
 use crate::devnet::shaper::Tap;
 use crate::devnet::{Result, doing};
 use crate::participants::Participants;
-use crate::population::{Population, Who};
+use crate::population::Population;
 use crate::records::{Journal, Recorder};
 use crate::scenario::Behaviour;
 
@@ -46,9 +45,9 @@ pub(super) struct Tracer {
 
 impl Tracer {
     pub(super) fn new(
-        plan: &Plan,
+        &MemberConfig { who, chain, .. }: &MemberConfig,
+        out: PathBuf,
         participants: &Participants,
-        who: Who,
         clock: Clock,
         tap: Rc<RefCell<Tap>>,
         local_faults: LocalFaults,
@@ -62,9 +61,9 @@ impl Tracer {
             skew_us: population.clock_offset_us(who),
             population,
             recorder: Recorder::new(participants, who),
-            journal: Journal::open(&plan.out, &who.to_string().replace(' ', "-"))?,
-            out: plan.out.clone(),
-            chain: ChainClient(plan.chain),
+            journal: Journal::open(&out, &who.to_string().replace(' ', "-"))?,
+            out,
+            chain: ChainClient(chain),
             clock,
             tap,
             local_faults,

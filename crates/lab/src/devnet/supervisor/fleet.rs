@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, PipeReader, PipeWriter};
+use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus};
@@ -13,10 +14,11 @@ use std::time::{Duration, Instant};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::News;
+use crate::devnet::hosts::Layout;
 use crate::devnet::member::{MemberConfig, SUBCOMMAND};
-use crate::devnet::plan::{Data, Plan};
-use crate::devnet::{Result, at, doing};
-use crate::population::{Population, Who};
+use crate::devnet::plan::Data;
+use crate::devnet::{Options, Result, at, doing};
+use crate::population::Who;
 
 /// The file in the records' folder that takes every member's standard error.
 pub(super) const LOG: &str = "members.log";
@@ -60,11 +62,10 @@ pub(super) struct Fleet {
 }
 
 impl Fleet {
-    /// A fleet of `here`, none of whom runs yet. Their notices will go to `news`.
+    /// The fleet of this host, none of whom runs yet. Their notices will go to `news`.
     pub(super) fn new(
-        plan: &Plan,
-        population: &Population,
-        here: &[Who],
+        options: &Options,
+        layout: &Layout,
         data: Data,
         news: SyncSender<News>,
     ) -> Result<Self> {
@@ -75,22 +76,20 @@ impl Fleet {
             let mut notices = lines.filter_map(|line| serde_json::from_str(&line).ok());
             notices.try_for_each(|notice| news.send(News::Notice(notice)).ok())
         });
-        let log_path = plan.out.join(LOG);
+        let log_path = options.out.join(LOG);
+        let log = File::options().create(true).append(true).open(&log_path);
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let launcher = Launcher {
             program: std::env::current_exe().map_err(doing("finding this program"))?,
-            builder_cores: cores.min(population.scenario().machines.builder_cores),
-            log: File::options()
-                .create(true)
-                .append(true)
-                .open(&log_path)
-                .map_err(at(&log_path))?,
+            builder_cores: cores.min(options.scenario.machines.builder_cores),
+            log: log.map_err(at(&log_path))?,
             log_path,
             data,
+            chain: layout.chain.into(),
             stdin,
             stdout,
         };
-        let members = here.iter().map(|&who| (who, Member::default())).collect();
+        let members = layout.here.iter().map(|&who| (who, Member::default())).collect();
         Ok(Self { members, launcher, gate: Some(gate) })
     }
 
@@ -204,6 +203,7 @@ impl Drop for Fleet {
 struct Launcher {
     program: PathBuf,
     data: Data,
+    chain: SocketAddr,
     builder_cores: usize,
     stdin: PipeReader,
     stdout: PipeWriter,
@@ -219,13 +219,8 @@ impl Launcher {
         }
         // The time tells lives apart even across a restart of the supervisor.
         let (life, spent) = (now.as_millis() as u32, member.spent.clone());
-        let config = MemberConfig {
-            who,
-            life,
-            spent,
-            supervisor: std::process::id(),
-            data: self.data.clone(),
-        };
+        let (supervisor, data, chain) = (std::process::id(), self.data.clone(), self.chain);
+        let config = MemberConfig { who, life, spent, supervisor, data, chain };
         member.process = Some(self.spawn(&config).map_err(doing(format_args!("starting {who}")))?);
         if member.pauses > 0 {
             member.signal(Signal::STOP);

@@ -39,7 +39,7 @@ pub use self::gateway::{GatewayAddress, UNSHAPED_MBIT};
 use super::clock::Clock;
 use super::hosts::Layout;
 use super::member::Notice;
-use super::plan::{Data, Plan};
+use super::plan::Data;
 use super::{DevnetError, Hosts, Options, Progress, Result, at, doing};
 use crate::participants::{Directory, Participants, real_keys};
 use crate::population::{Population, slot_start};
@@ -93,7 +93,8 @@ const INFO_FILE: &str = "devnet.json";
 /// the calling thread.
 pub fn run(options: &Options, stop: &AtomicBool, tell: &mut dyn FnMut(Progress)) -> Result<()> {
     options.scenario.validate_for_devnet()?;
-    let (layout, listener, plan, population) = lay_out(options)?;
+    let population = options.population()?;
+    let (layout, listener) = lay_out(options, &population)?;
     let data = Data(std::path::absolute(&options.data).map_err(at(&options.data))?);
     let _lock = data.lock()?;
     let claim = options.gateway.map(GatewayAddress::claim).transpose()?;
@@ -105,16 +106,16 @@ pub fn run(options: &Options, stop: &AtomicBool, tell: &mut dyn FnMut(Progress))
     }
     let (history, mut host) = open_records(options, &population, &layout, boot)?;
     let directory = Directory::new(&population, real_keys, |who| layout.address(who));
-    data.write_plan(&plan, &directory)?;
+    data.write_plan(options, &directory)?;
 
     let (tell_news, news) = mpsc::sync_channel(NEWS_MAX);
-    let mut fleet = Fleet::new(&plan, &population, &layout.here, data.clone(), tell_news.clone())?;
+    let mut fleet = Fleet::new(options, &layout, data.clone(), tell_news.clone())?;
     let clock = match boot {
         Some(boot) => resumed_clock.unwrap_or_else(|| Clock::new(boot)),
         None => gather(&mut fleet, &news, stop, tell).map(|()| Clock::new(system_time()))?,
     };
     data.write_clock(clock)?;
-    let mut participants = plan.participants(population, directory, &clock);
+    let mut participants = Participants::new(population, directory, clock.genesis(), real_keys);
     if floods_here(options) {
         participants = local_flood::with_attackers_keys(participants);
     }
@@ -125,17 +126,13 @@ pub fn run(options: &Options, stop: &AtomicBool, tell: &mut dyn FnMut(Progress))
 
     let mut event_loop =
         EventLoop::new(options, participants.clone(), clock, fleet, chain, tell_news)?;
-    let info = DevnetInfo {
-        start_us: clock.boot().0,
-        chain: plan.chain,
-        gateway,
-        pids: event_loop.pids(),
-    };
+    let (chain, pids) = (layout.chain.into(), event_loop.pids());
+    let info = DevnetInfo { start_us: clock.boot().0, chain, gateway, pids };
     write_json(&options.out.join(INFO_FILE), &info)?;
     // It comes last, so that whoever finds it healthy also finds the info.
     let serve = |claim| Gateway::start(claim, &participants, &layout, &data, &options.out);
     let _gateway = claim.map(serve).transpose()?;
-    tell(Progress::Up { chain: plan.chain, gateway, slot_0_in: clock.until(slot_start(0)) });
+    tell(Progress::Up { chain, gateway, slot_0_in: clock.until(slot_start(0)) });
     let collector = Collector::start(history, clock, options.scenario.slots == 0);
     event_loop.run(&news, stop, tell)?;
     event_loop.close(&mut host)?;
@@ -148,32 +145,20 @@ fn floods_here(options: &Options) -> bool {
 }
 
 /// Works out who runs where, and claims this host's addresses.
-fn lay_out(options: &Options) -> Result<(Layout, TcpListener, Plan, Arc<Population>)> {
+fn lay_out(options: &Options, population: &Population) -> Result<(Layout, TcpListener)> {
     // The chain service holds a connection for each member, which a usual soft limit forbids.
     let most = getrlimit(Resource::Nofile).maximum;
     _ = setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
-    let mut plan = Plan {
-        scenario: options.scenario.clone(),
-        world: options.world.clone(),
-        confirm: options.confirm.to_string(),
-        silence: options.silence.to_string(),
-        shaping: options.shaping,
-        local_flood: options.local_flood,
-        out: options.out.clone(),
-        chain: SocketAddr::from(([0; 4], 0)),
-    };
-    let population = Arc::new(plan.population()?);
     let (layout, listener) = if let Some(part) = &options.part {
-        let layout = Layout::new(&part.hosts, part.index, &population)?;
+        let layout = Layout::new(&part.hosts, part.index, population)?;
         let listener = TcpListener::bind(layout.chain).map_err(doing(layout.chain))?;
         (layout, listener)
     } else {
         let (hosts, listener) = Hosts::claim_loopback().map_err(doing("claiming an address"))?;
-        (Layout::new(&hosts, 0, &population)?, listener)
+        (Layout::new(&hosts, 0, population)?, listener)
     };
-    usage::check_room(&population, layout.nodes().count())?;
-    plan.chain = layout.chain.into();
-    Ok((layout, listener, plan, population))
+    usage::check_room(population, layout.nodes().count())?;
+    Ok((layout, listener))
 }
 
 /// Starts the records, unless they are those of the run that started at `boot`.
