@@ -45,7 +45,8 @@ impl Strategy for Squat {
         self.next_at = Some(now + SQUAT_GAP / self.hosts.len() as u32);
         self.claims += 1;
         let host = self.hosts[self.claims % self.hosts.len()];
-        Some((Party::Peer(host), fetch(attacker, host, REQUEST_DATAGRAMS_MAX)?))
+        let to = Some(Party::Peer(host)).filter(|&to| attacker.mistreats(to))?;
+        Some((to, fetch(attacker, host, REQUEST_DATAGRAMS_MAX)?))
     }
 
     fn wake_at(&self) -> Option<Time> {
