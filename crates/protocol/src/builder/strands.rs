@@ -21,7 +21,7 @@ use super::recipients::Recipients;
 use super::timetable::Timetable;
 use crate::endpoint::Env;
 use crate::machine::{Job, Op, Work};
-use crate::tuning::{BATCHES_AHEAD, PACER_LEAD, STRAND_GAP_MIN};
+use crate::tuning::BATCHES_AHEAD;
 
 /// One strand as it leaves: its distributor, and its seeds.
 type Prepared = (Validator, Vec<Seed>);
@@ -45,8 +45,6 @@ pub(super) struct StrandFlow {
     batches_made: usize,
     ready: VecDeque<Prepared>,
     sent: usize,
-    /// When the next strand may leave without overloading the relays.
-    paced_until: Time,
 }
 
 impl StrandFlow {
@@ -58,18 +56,17 @@ impl StrandFlow {
         recipients: &mut Recipients,
     ) -> Self {
         let seeds_bits = 8 * SeedShape::of(&layout).count * (DATAGRAM_BYTES_MAX + HEADERS_BYTES);
-        let seeds_time =
+        let strand_time =
             Duration::from_secs(seeds_bits as u64).div_f64(env.link().up_bits_per_s.max(1) as f64);
         let mut flow = Self {
             context,
             layout,
             timetable: Timetable::new(env.now(), layout.needed(), Duration::ZERO),
-            strand_time: seeds_time.max(STRAND_GAP_MIN),
+            strand_time,
             encoder: None,
             batches_made: 0,
             ready: VecDeque::new(),
             sent: 0,
-            paced_until: env.now(),
         };
         flow.encode(env, recipients, 1, move || StrandEncoder::new(layout, &blob));
         flow
@@ -99,7 +96,7 @@ impl StrandFlow {
 
     /// When the next strand may leave, if one is ready.
     pub fn due(&self) -> Option<Time> {
-        self.ready.front().map(|_| self.timetable.due(self.sent).max(self.paced_until))
+        self.ready.front().map(|_| self.timetable.due(self.sent))
     }
 
     /// The datagrams of the next strand, which must be due.
@@ -113,7 +110,6 @@ impl StrandFlow {
         let (distributor, seeds) = self.ready.pop_front().expect("a strand is due");
         self.sent += 1;
         debug_assert!(self.sent + self.ready.len() <= self.batches_made * BATCH_STRANDS);
-        self.paced_until = self.paced_until.max(env.now() - PACER_LEAD) + STRAND_GAP_MIN;
         self.keep_ahead(env, recipients);
         seeds
             .into_iter()

@@ -6,8 +6,6 @@ use super::ms;
 
 /// Batches kept ready: enough to keep the link busy while the grid is being committed.
 pub const BATCHES_AHEAD: usize = 8;
-/// The least time between strands. A faster builder would only fill the relays' uplinks.
-pub const STRAND_GAP_MIN: Duration = Duration::from_micros(450);
 /// The builder's pause after it has sent what a healthy network needs: about as long as the three
 /// hops take.
 pub const SEEDING_PAUSE: Duration = ms(200);
