@@ -65,13 +65,14 @@ impl StrandEncoder {
     pub fn strands(&self, indexes: Range<usize>) -> Vec<Vec<u8>> {
         assert!(indexes.end <= self.layout.strand_count(), "the layout has no such strand");
         let shard_bytes = self.layout.shard_bytes();
-        let strand = |index| {
-            let block = self.block_with(index);
+        // The blocks are found in order, so that each is coded once.
+        let blocks: Vec<_> = indexes.map(|index| (index, self.block_with(index))).collect();
+        let strand = |(index, block): (usize, Arc<Block>)| {
             let offset = (index - block.strands.start) * shard_bytes;
             let shards = block.columns.iter().map(|column| &column[offset..][..shard_bytes]);
             shards.collect::<Vec<_>>().concat()
         };
-        indexes.map(strand).collect()
+        blocks.into_par_iter().map(strand).collect()
     }
 
     fn block_with(&self, strand: usize) -> Arc<Block> {
