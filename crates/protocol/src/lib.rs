@@ -94,7 +94,7 @@ pub use endpoint::{Endpoint, Env, LinkRates, OwnAddress, Party, Role, Setup};
 pub use larkspur_verdict::Silence;
 pub use machine::{
     Backlog, Computed, Counters, Custody, DiskError, DiskReply, DiskRequest, Dropped, Event,
-    EventKind, Input, Job, Machine, Op, Output, Publication, Work,
+    EventKind, Input, Job, Machine, Op, Output, Publication, Screen, Work,
 };
 pub use node::{Confirm, Node, NodeSettings, holdable_bytes, quota, readiness, roll_call};
 pub use peers::{AddressBook, Custodians, Registry, View};

@@ -134,7 +134,7 @@ impl<'a> Member<'a> {
         let agreement = KeyAgreement::start(self.keys.clone())?;
         let mut machine = Endpoint::new(self.setup(addresses), role);
         if self.udp.has_senders() {
-            machine = machine.leaving_macs();
+            machine = machine.threaded();
         }
         let mut observers = (
             ((self.feed, agreement), PeerVersions::default()),

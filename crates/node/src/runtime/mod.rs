@@ -11,7 +11,8 @@
 //! - Just before its timers run, the machine has either emptied the socket or been told how long
 //!   its latest datagram waited. So it never mistakes its own absence for its peers' silence.
 //!
-//! A builder's transport has threads of its own, which seal and send what the loop gives them.
+//! A builder's transport has threads of its own, which seal and send what the loop gives them. While
+//! it seeds, another reads the socket, and the loop gets only what it needs.
 //!
 //! The runtime does nothing with votes and events but show them to its [`Observer`].
 
@@ -21,6 +22,7 @@ mod clock;
 mod handle;
 mod heap;
 mod observer;
+mod screener;
 mod senders;
 mod socket;
 #[cfg(test)]
@@ -29,6 +31,7 @@ mod transport;
 mod workers;
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_protocol::{Input, Machine, Output};
@@ -121,7 +124,7 @@ impl<M: Machine + ?Sized + 'static> Runtime<M> {
                 }
             }
             let (now, is_empty) = turn.take_in()?;
-            turn.act(now, &self.workers);
+            turn.act(now, &self.workers, &self.inbox);
             if done(turn.machine) {
                 return Ok(());
             }
@@ -162,7 +165,7 @@ impl<M: Machine + ?Sized + 'static, T: Transport, O: Observer> Turn<'_, M, T, O>
         self.machine.handle(now, input);
     }
 
-    fn act(&mut self, now: Time, workers: &Workers<M>) {
+    fn act(&mut self, now: Time, workers: &Workers<M>, inbox: &Inbox<M>) {
         while let Some(output) = self.machine.poll(now) {
             self.observer.output(now, &output);
             match output {
@@ -172,6 +175,10 @@ impl<M: Machine + ?Sized + 'static, T: Transport, O: Observer> Turn<'_, M, T, O>
                 Output::Send { to, bytes, .. } => self.transport.send(to, bytes),
                 Output::SealAndSend { to, datagram, .. } => {
                     self.transport.seal_and_send(to, datagram);
+                }
+                Output::Screen(screen) => {
+                    let handle = inbox.handle();
+                    self.transport.screen(screen, Arc::new(move |input| handle.input(input)));
                 }
                 Output::Disk(request) => {
                     workers.ask_disk(request).into_iter().for_each(|it| self.feed(Input::Disk(it)));

@@ -5,8 +5,10 @@ use std::thread;
 use std::time::Duration;
 
 use bytes::Bytes;
-use larkspur_protocol::{Counters, Job, Work};
-use larkspur_wire::{Channel, Message, Purpose, Validator};
+use larkspur_protocol::{Counters, Job, Screen, Work};
+use larkspur_wire::{
+    Channel, Identity, Keys, Message, Purpose, SecretKey, Validator, ValidatorSet,
+};
 
 use super::*;
 
@@ -128,6 +130,51 @@ fn sending_threads_seal_every_datagram_once_and_send_it_from_the_listening_port(
         assert_eq!(from, udp.address().unwrap());
         awaited.swap_remove(awaited.iter().position(|it| *it == buffer[..length]).unwrap());
     }
+}
+
+#[test]
+fn behind_a_screen_the_loop_gets_one_done_from_each_validator_and_nothing_else() {
+    let keys = [0, 1, 2, 3].map(|seed| Arc::new(SecretKey::from_seed(&[seed; 32])));
+    let (builder, chain, client) = (Validator(0), [2; 32], client());
+    let member = |it: u32| Identity { validator: Validator(it), key: keys[it as usize].public() };
+    let validators = Arc::new(ValidatorSet::new(0, [1, 2].map(member)).unwrap());
+    let screen = Screen::new(chain, (7, validators), (builder, keys[0].clone()));
+    let said = |sender, key: usize, nonce, message| {
+        let secret = keys[key].shared(&keys[0].public()).unwrap();
+        Channel { secret, chain, sender: Validator(sender), recipient: builder }
+            .encode(7, nonce, &message)
+    };
+    let (handle, _news) = start("127.0.0.1:0", |_, echo| client.connect(echo).unwrap());
+    let set = |screen| {
+        handle.ask(|echo, _| echo.outputs.push_back(Output::Screen(screen))).unwrap();
+        while !handle.ask(|echo, _| echo.outputs.is_empty()).unwrap() {}
+    };
+    let echoed = || {
+        let mut buffer = [0; 100];
+        client.recv(&mut buffer).map(|length| buffer[..length].to_vec()).unwrap()
+    };
+
+    set(Some(screen.into()));
+    let done = |slot| Message::Done { slot };
+    let [first, second] = [said(1, 1, 0, done(7)), said(2, 2, 0, done(7))];
+    let refused = [
+        Bytes::from_static(b"junk"),
+        said(1, 1, 1, done(7)),
+        said(2, 1, 0, done(7)),
+        said(2, 2, 0, done(6)),
+        said(2, 2, 0, Message::Greet { slot: 7 }),
+        said(3, 3, 0, done(7)),
+    ];
+    for bytes in [&first].into_iter().chain(&refused).chain([&second]) {
+        client.send(bytes).unwrap();
+    }
+    assert_eq!([echoed(), echoed()], [first, second]);
+
+    // The thread may take the socket's next batch with it as it ends.
+    set(None);
+    (0..100).for_each(|_| _ = client.send(b"junk").unwrap());
+    assert_eq!(echoed(), b"junk");
+    handle.stop();
 }
 
 #[test]

@@ -5,12 +5,13 @@ use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::fd::AsFd;
 
 use bytes::Bytes;
-use larkspur_protocol::Input;
+use larkspur_protocol::{Input, Screen};
 use larkspur_wire::{Time, Unsealed};
 
 use super::batching::{Batching, Sleep};
 use super::clock::system_time;
-use super::handle::Waker;
+use super::handle::{InputSender, Waker};
+use super::screener::Screener;
 use super::senders::Senders;
 use super::socket::{Received, Socket, bind_udp};
 
@@ -36,6 +37,10 @@ pub trait Transport {
         self.send(to, bytes);
     }
 
+    /// Has another thread receive, and `deliver` what the screen admits, until this is called with
+    /// `None`. A transport without threads goes on receiving everything.
+    fn screen(&mut self, _screen: Option<Box<Screen>>, _deliver: InputSender) {}
+
     /// Hands over the datagrams that have been sent.
     fn flush(&mut self);
 
@@ -50,6 +55,7 @@ pub struct Udp {
     /// The socket of [`Transport::send_as_stranger`]. Nothing is read from it.
     side_socket: UdpSocket,
     senders: Option<Senders>,
+    screener: Option<Screener>,
     batching: Batching,
     /// Whether the turn since the last wait has taken in a datagram.
     is_busy: bool,
@@ -60,7 +66,8 @@ impl Udp {
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
         let socket = Socket::bind(address)?;
         let side_socket = bind_udp(SocketAddr::new(address.ip(), 0))?;
-        Ok(Self { socket, side_socket, senders: None, batching: Batching::EAGER, is_busy: false })
+        let batching = Batching::EAGER;
+        Ok(Self { socket, side_socket, senders: None, screener: None, batching, is_busy: false })
     }
 
     /// Makes this socket a node's, which accepts a few milliseconds of delay for far fewer
@@ -97,6 +104,9 @@ impl Transport for Udp {
     }
 
     fn receive(&mut self) -> io::Result<Option<Input>> {
+        if self.screener.is_some() && !self.socket.has_unread() {
+            return Ok(None);
+        }
         if self.socket.take_drops() > 0 {
             cov_mark::hit!(socket_has_overflowed);
             return Ok(Some(Input::Overrun));
@@ -123,6 +133,14 @@ impl Transport for Udp {
         }
     }
 
+    fn screen(&mut self, screen: Option<Box<Screen>>, deliver: InputSender) {
+        self.screener = screen.and_then(|screen| {
+            Screener::start(self.socket.share(), *screen, deliver)
+                .inspect_err(|error| tracing::warn!(%error, "the event loop reads while it seeds"))
+                .ok()
+        });
+    }
+
     fn flush(&mut self) {
         self.senders.iter_mut().for_each(Senders::flush);
         self.socket.flush();
@@ -135,6 +153,7 @@ impl Transport for Udp {
         let timer = until.map(|until| until.since(system_time()));
         let Sleep { timeout, watches_socket } =
             self.batching.sleep(std::mem::take(&mut self.is_busy), timer);
+        let watches_socket = watches_socket && self.screener.is_none();
         waker.wait(watches_socket.then(|| self.socket.as_fd()), timeout)
     }
 }

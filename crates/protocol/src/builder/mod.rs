@@ -136,7 +136,7 @@ impl Role for Builder {
     }
 
     /// A blob's recipients are chosen before its first strand leaves, so no reply can help it.
-    fn defers_replies(&self) -> bool {
-        self.publisher.as_ref().is_some_and(Publisher::is_seeding)
+    fn seeding(&self) -> Option<u64> {
+        self.publisher.as_ref().filter(|it| it.is_seeding()).map(Publisher::slot)
     }
 }

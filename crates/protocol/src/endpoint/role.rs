@@ -57,10 +57,10 @@ pub trait Role: Send {
         true
     }
 
-    /// Whether the role needs the uplink and the processor to itself. Hellos and readers' cookies,
-    /// which others can ask for at will, then wait in their bounded queues.
-    fn defers_replies(&self) -> bool {
-        false
+    /// The slot that the role is seeding, if any. It then needs the uplink and its thread to itself,
+    /// and to hear only "done". Hellos and readers' cookies wait in their bounded queues.
+    fn seeding(&self) -> Option<u64> {
+        None
     }
 }
 

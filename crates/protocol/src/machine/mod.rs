@@ -10,6 +10,7 @@
 
 mod disk;
 mod event;
+mod screen;
 
 use std::any::Any;
 use std::net::SocketAddr;
@@ -24,6 +25,7 @@ use strum::{EnumCount, VariantArray};
 
 pub use self::disk::{Custody, DiskError, DiskReply, DiskRequest};
 pub use self::event::{Backlog, Counters, Dropped, Event, EventKind, Publication};
+pub use self::screen::Screen;
 
 /// A node, a builder or a reader.
 pub trait Machine: Send {
@@ -122,7 +124,7 @@ pub enum Output {
         purpose: Purpose,
     },
     /// Seal a datagram and send it, on any thread. It is paced like [`Output::Send`], and comes
-    /// only to a driver that has asked for it by [`Endpoint::leaving_macs`](crate::Endpoint).
+    /// only to a driver that has asked for it by [`Endpoint::threaded`](crate::Endpoint).
     SealAndSend {
         /// Where to.
         to: SocketAddr,
@@ -131,6 +133,9 @@ pub enum Output {
         /// What it is for.
         purpose: Purpose,
     },
+    /// Read the socket on another thread, and hand in only what this screen admits, until `None`
+    /// comes. It too comes only to a driver that has asked for it.
+    Screen(Option<Box<Screen>>),
     /// Use the disk, off the packet path, and answer with [`Input::Disk`].
     Disk(DiskRequest),
     /// Run a job on worker cores, and answer with [`Input::Computed`]. Jobs may overlap.

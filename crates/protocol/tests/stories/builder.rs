@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use larkspur_protocol::{Builder, Endpoint, Input, Setup};
+use larkspur_protocol::{Builder, Endpoint, Input, Machine, Output, Setup};
 use larkspur_wire::{Addresses, Hello, Message, SlotBuilder};
 
 use crate::support::{Population, TestNet, Who, blob, ms};
@@ -61,6 +61,23 @@ fn a_builder_answers_hellos_only_once_its_seeding_is_over() {
     }
     assert_eq!(hellos(&sent_within(&mut net, 3000)), 0);
     assert_eq!(hellos(&sent_within(&mut net, 1100)), NODES);
+}
+
+#[test]
+fn a_threaded_builder_is_screened_from_its_blob_until_its_seeding_is_over() {
+    let population = Population::new(NODES);
+    let mut builder = Endpoint::new(population.setup(BUILDER, |_| true), Builder::new()).threaded();
+    let slot = population.chain.slot(0);
+    builder.handle(slot.start, Input::Slot(slot.clone()));
+    builder.handle(slot.start, Input::Blob { slot: 0, bytes: blob(0) });
+    let mut screens_at = |now| {
+        let screen = |output| if let Output::Screen(it) = output { Some(it) } else { None };
+        std::iter::from_fn(|| builder.poll(now)).filter_map(screen).collect::<Vec<_>>()
+    };
+    let [Some(screen)] = &mut screens_at(slot.start)[..] else { panic!("it has no screen") };
+    assert!(screen.admits(&population.datagram(3, BUILDER, 0, &Message::Done { slot: 0 })));
+    assert!(screens_at(slot.start + ms(3000)).is_empty());
+    assert!(matches!(screens_at(slot.deadline())[..], [None]));
 }
 
 #[test]

@@ -277,7 +277,7 @@ impl TestNet {
                     self.hosts[who].events.push(event);
                 }
                 Output::Event(_) => {}
-                Output::SealAndSend { .. } => unreachable!("these machines make their own MACs"),
+                Output::SealAndSend { .. } | Output::Screen(_) => unreachable!("it has no threads"),
             }
         }
     }

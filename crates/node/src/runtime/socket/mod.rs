@@ -43,7 +43,16 @@ impl Socket {
         SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
         SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
         sys::enable_timestamps(socket.as_fd())?;
-        Ok(Self {
+        Ok(Self::new(socket))
+    }
+
+    /// The same socket for another thread. Each datagram goes to whichever reads first.
+    pub(super) fn share(&self) -> Self {
+        Self::new(self.socket.clone())
+    }
+
+    fn new(socket: Arc<UdpSocket>) -> Self {
+        Self {
             outbox: Outbox::new(socket.clone()),
             socket,
             buffers: sys::Buffers::new(),
@@ -51,7 +60,7 @@ impl Socket {
             drained: false,
             drops_seen: 0,
             drops_reported: 0,
-        })
+        }
     }
 
     /// Sends from `ip` in its family, if that is one of this machine's own addresses.

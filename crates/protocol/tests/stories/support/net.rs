@@ -282,7 +282,7 @@ impl TestNet {
                 host.votes.push(*vote);
             }
             Output::Event(event) => host.events.push(event),
-            Output::SealAndSend { .. } => unreachable!("these machines make their own MACs"),
+            Output::SealAndSend { .. } | Output::Screen(_) => unreachable!("it has no threads"),
         }
     }
 
