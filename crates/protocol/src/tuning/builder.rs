@@ -10,8 +10,8 @@ pub const BATCHES_AHEAD: usize = 8;
 /// hops take.
 pub const SEEDING_PAUSE: Duration = ms(200);
 /// The time within which the builder may send all that the worst tolerated adversary makes
-/// necessary.
-pub const SEEDING_SPAN: Duration = ms(300);
+/// necessary. After the pause, that is a pace of 10 Gbit/s for a full blob.
+pub const SEEDING_SPAN: Duration = ms(270);
 /// The time that each further blob's worth, or manifest's worth, takes after [`SEEDING_SPAN`].
 pub const SPARE_TIME: Duration = ms(550);
 /// The share of every band that must say "done" for the builder to stop. Liars alone are too few.
