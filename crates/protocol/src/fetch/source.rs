@@ -6,7 +6,7 @@
 //! struck off, because an honest custodian may be busy, or still fetching its own lines.
 //!
 //! A source that says that it is *busy* serves a random share of the requests that it gets. Backing
-//! off would leave that share to whoever floods it, so it is asked for full requests, without rest.
+//! off would leave that share to whoever floods it, so it is asked for full requests throughout.
 //! A colluder that claims to be busy can thus raise a fetch's effort, and never lower it.
 //!
 //! Goals share what they learn of a source, but a goal's own [`SourceHistory`] comes first: a peer may
@@ -14,14 +14,12 @@
 
 use std::time::Duration;
 
+use larkspur_verdict::ROUND_TRIP_MAX;
 use larkspur_wire::{Time, Validator};
 use rustc_hash::FxHashMap;
 
 use super::Holders;
-use crate::tuning::fetch::{
-    BUSY_FOR, LAPSE_PER_UNIT, REFILL_GAP, REST, REST_DOUBLINGS_MAX, ROUND_TRIP_MAX, Stake,
-    WINDOW_UNITS_MAX,
-};
+use crate::tuning::fetch::{BUSY_FOR, LAPSE_PER_UNIT, PLAN_GAP_MAX, Stake};
 
 /// One peer that a fetch may ask, and its record so far.
 #[derive(Debug)]
@@ -52,9 +50,9 @@ impl Source {
         now < self.busy_until
     }
 
-    pub fn delivered(&mut self, after: Duration) {
+    pub fn delivered(&mut self, after: Duration, stake: Stake) {
         self.owed -= 1;
-        self.window = (self.window + 1).min(WINDOW_UNITS_MAX);
+        self.window = (self.window + 1).min(stake.window_units_max);
         self.round_trip = self.round_trip.min(after);
         (self.is_proven, self.lapses) = (true, 0);
     }
@@ -75,32 +73,11 @@ impl Source {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct SourceId(u32);
 
-/// For each source that one goal has asked: its lapses in a row, and until when it is left alone.
-#[derive(Debug, Default)]
-pub(super) struct SourceHistory(FxHashMap<SourceId, (u8, Time)>);
+/// For each source that one goal has asked, whether it delivered or let that request lapse.
+pub(super) type SourceHistory = FxHashMap<SourceId, bool>;
 
-impl SourceHistory {
-    pub fn delivered(&mut self, id: SourceId) {
-        self.0.insert(id, (0, Time::default()));
-    }
-
-    pub fn lapsed(&mut self, now: Time, id: SourceId) {
-        let (lapses, rests_until) = self.0.entry(id).or_default();
-        *rests_until = now + REST * (1 << REST_DOUBLINGS_MAX.min(*lapses));
-        *lapses = lapses.saturating_add(1);
-    }
-
-    pub fn forget(&mut self, id: SourceId) {
-        self.0.remove(&id);
-    }
-
-    fn trusts(&self, id: SourceId, source: &Source) -> bool {
-        self.0.get(&id).map_or(source.is_proven, |&(lapses, _)| lapses == 0)
-    }
-
-    fn is_resting(&self, now: Time, id: SourceId) -> bool {
-        self.0.get(&id).is_some_and(|&(_, rests_until)| now < rests_until)
-    }
+fn is_trusted(own: &SourceHistory, id: SourceId, source: &Source) -> bool {
+    own.get(&id).copied().unwrap_or(source.is_proven)
 }
 
 /// The sources that hold the same units.
@@ -178,11 +155,12 @@ impl Sources {
     /// The nearest proven source that has room for `units`.
     pub fn proven(&self, holders: Holders, own: &SourceHistory, units: u16) -> Option<SourceId> {
         let with_room = self.members(holders).filter(|(_, it)| it.owed + units <= it.window);
-        let proven = with_room.filter(|&(id, source)| own.trusts(id, source));
+        let proven = with_room.filter(|&(id, source)| is_trusted(own, id, source));
         proven.min_by_key(|(_, source)| source.round_trip).map(|(id, _)| id)
     }
 
-    /// The next unproven source to try, unless `trials_max` are being tried.
+    /// The next unproven source to try, unless `trials_max` of the group owe units already. Every
+    /// stranger that is tried is another chance for a colluder to waste the downlink.
     pub fn unproven(
         &mut self,
         now: Time,
@@ -190,17 +168,15 @@ impl Sources {
         own: &SourceHistory,
         trials_max: usize,
     ) -> Option<SourceId> {
-        let unproven = || self.members(holders).filter(|&(id, source)| !own.trusts(id, source));
-        if unproven().filter(|(_, source)| source.owed > 0).count() >= trials_max {
+        if self.members(holders).filter(|(_, source)| source.owed > 0).count() >= trials_max {
             return None;
         }
-        let idle = unproven().filter(|&(id, source)| {
-            source.owed == 0 && (source.is_busy(now) || !own.is_resting(now, id))
-        });
+        let idle =
+            self.members(holders).filter(|&(id, it)| it.owed == 0 && !is_trusted(own, id, it));
         let next = idle.map(|(id, source)| (id, source.lapses)).min_by_key(|&(_, lapses)| lapses);
         let group = self.groups.entry(holders).or_default();
         if next.is_none_or(|(_, lapses)| lapses > 0) && group.refill_at <= now {
-            group.refill_at = now + REFILL_GAP;
+            group.refill_at = now + PLAN_GAP_MAX;
             self.run_out.push(holders);
         }
         next.map(|(id, _)| id)

@@ -10,13 +10,13 @@
 use std::ops::Range;
 
 use larkspur_grid::{CELL_BYTES, Context, Manifest};
-use larkspur_wire::{Time, Validator};
+use larkspur_wire::{REQUEST_DATAGRAMS_MAX, Time, Validator};
 
 use super::Goal;
 use super::source::{SourceHistory, SourceId, Sources};
 use crate::tuning::fetch::{
-    ACROSS_ODDS_MIN, ACROSS_SPARE_UNITS, BACKOFF_GAP, BACKOFF_REQUESTS, REQUEST_UNITS, SPARE_SHARE,
-    TRIAL_ODDS, TRIAL_UNITS, TRIALS_MAX,
+    ACROSS_ODDS_MIN, BACKOFF_GAP, BACKOFF_REQUESTS, SPARE_SHARE, TRIAL_ODDS, TRIAL_UNITS,
+    TRIALS_MAX,
 };
 
 /// The state of one unit of a goal.
@@ -143,8 +143,9 @@ impl Transfer {
             return;
         };
         let ask = &mut self.outstanding[place];
-        sources.get(ask.source).delivered(now.since(ask.sent_at));
-        self.history.delivered(ask.source);
+        let stake = sources.stake;
+        sources.get(ask.source).delivered(now.since(ask.sent_at), stake);
+        self.history.insert(ask.source, true);
         self.trials_passed += u32::from(std::mem::take(&mut ask.is_trial));
         ask.owed -= 1;
         if ask.owed == 0 {
@@ -167,7 +168,7 @@ impl Transfer {
             if 2 * usize::from(ask.owed) > units.len() {
                 let stake = sources.stake;
                 sources.get(ask.source).lapsed(ask.owed, stake);
-                self.history.lapsed(now, ask.source);
+                self.history.insert(ask.source, false);
             } else {
                 sources.get(ask.source).excused(ask.owed);
             }
@@ -176,7 +177,7 @@ impl Transfer {
 
     /// Forgets the requests that `source` has let lapse, and stops backing off.
     pub fn forgive(&mut self, source: SourceId) {
-        self.history.forget(source);
+        self.history.remove(&source);
         self.asks_in_vain = 0;
     }
 
@@ -233,9 +234,9 @@ impl Transfer {
     /// Chooses the next request for a goal whose units all have the same holders. Small trials find
     /// some that serve, and only those are counted on, so a useless source costs no time.
     fn choose_along(&self, now: Time, sources: &mut Sources, with_spare: bool) -> Option<Choice> {
-        let spare = if with_spare { 2 + self.needed / SPARE_SHARE } else { 0 };
+        let spare = if with_spare { self.spare() } else { 0 };
         let short = (self.lacking + spare).checked_sub(self.expected(0.0) as usize)?;
-        let size = short.min(REQUEST_UNITS.min(sources.stake.window_units).into()) as u16;
+        let size = short.min(REQUEST_DATAGRAMS_MAX.min(sources.stake.window_units).into()) as u16;
         let first = self.wanted_from_cursor().next().filter(|_| size > 0)?;
         let holders = self.goal.holders(&self.context, first);
         match sources.proven(holders, &self.history, size) {
@@ -247,7 +248,8 @@ impl Transfer {
                     (sources.stake.trials + self.trials_failed as usize).min(TRIALS_MAX);
                 let source = sources.unproven(now, holders, &self.history, trials_max)?;
                 let is_busy = sources.get(source).is_busy(now);
-                let units = self.run(first, if is_busy { REQUEST_UNITS } else { TRIAL_UNITS });
+                let units =
+                    self.run(first, if is_busy { REQUEST_DATAGRAMS_MAX } else { TRIAL_UNITS });
                 Some(Choice { source, units, trial_odds: Some(TRIAL_ODDS) })
             }
         }
@@ -259,7 +261,7 @@ impl Transfer {
     fn choose_across(&self, now: Time, sources: &mut Sources) -> Option<Choice> {
         let trials = self.trials_passed + self.trials_failed;
         let odds = ((self.trials_passed + 1) as f32 / (trials + 1) as f32).max(ACROSS_ODDS_MIN);
-        if self.expected(odds) >= (self.lacking + ACROSS_SPARE_UNITS) as f32 {
+        if self.expected(odds) >= (self.lacking + self.spare()) as f32 {
             return None;
         }
         self.wanted_from_cursor().find_map(|first| {
@@ -268,8 +270,13 @@ impl Transfer {
             let source =
                 proven.or_else(|| sources.unproven(now, holders, &self.history, TRIALS_MAX))?;
             let trial_odds = proven.is_none().then_some(odds);
-            Some(Choice { source, units: self.run(first, REQUEST_UNITS), trial_odds })
+            Some(Choice { source, units: self.run(first, REQUEST_DATAGRAMS_MAX), trial_odds })
         })
+    }
+
+    /// The units that are asked for on top of those that are lacking.
+    fn spare(&self) -> usize {
+        2 + self.needed / SPARE_SHARE
     }
 
     /// The units that are likely to come, if a trial succeeds with these odds.
