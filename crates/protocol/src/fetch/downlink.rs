@@ -1,6 +1,6 @@
 //! Pacing requests so that their answers fill the downlink, and do not overflow it.
 //!
-//! Time on the link is reserved when a request is made, for the units that are likely to come.
+//! Time on the link is reserved when a request is made.
 //! Reservations that nothing came for are handed back, or loss and useless peers would leave part
 //! of the link idle.
 
@@ -20,14 +20,14 @@ pub(super) struct DownlinkWindow {
     pacer: Pacer,
     side: Side,
     /// The size of the units that were reserved last.
-    unit_bytes: f32,
+    unit_bytes: usize,
     /// The units that were reserved, less the datagrams that have come.
-    reserved_units: f32,
+    reserved_units: isize,
 }
 
 impl DownlinkWindow {
     pub fn new(side: Side, bits_per_s: u64) -> Self {
-        Self { pacer: Pacer::new(bits_per_s), side, unit_bytes: 0.0, reserved_units: 0.0 }
+        Self { pacer: Pacer::new(bits_per_s), side, unit_bytes: 0, reserved_units: 0 }
     }
 
     pub fn has_room(&mut self, now: Time) -> bool {
@@ -40,27 +40,26 @@ impl DownlinkWindow {
     }
 
     /// Reserves time on the link for so many `units` of `goal`.
-    pub fn reserve(&mut self, now: Time, goal: Goal, units: f32) {
+    pub fn reserve(&mut self, now: Time, goal: Goal, units: usize) {
         let pair_bytes = match goal {
             Goal::Bare(_) => 2 * CELL_BYTES,
             _ => self.side.proven_cells_bytes(2),
         };
-        self.unit_bytes = (pair_bytes + UNIT_OVERHEAD_BYTES) as f32;
-        self.reserved_units += units;
-        self.pacer.sent(now, (units * self.unit_bytes) as usize);
+        self.unit_bytes = pair_bytes + UNIT_OVERHEAD_BYTES;
+        self.reserved_units += units as isize;
+        self.pacer.sent(now, units * self.unit_bytes);
     }
 
     /// Counts a datagram, good or bad. One that was not reserved holds back no request, or anybody
     /// could stop a fetch with junk.
     pub fn arrived(&mut self) {
-        self.reserved_units -= 1.0;
+        self.reserved_units -= 1;
     }
 
-    /// Hands back whatever is reserved beyond the units that are still expected.
-    pub fn settle(&mut self, expected_units: f32) {
-        let idle_units = (self.reserved_units - expected_units).max(0.0);
-        self.pacer.refund((idle_units * self.unit_bytes) as usize);
-        self.reserved_units =
-            self.reserved_units.clamp(expected_units - UNRESERVED_UNITS_MAX, expected_units);
+    /// Hands back whatever is reserved beyond the units that are still owed.
+    pub fn settle(&mut self, owed_units: usize) {
+        let idle_units = self.reserved_units - owed_units as isize;
+        self.pacer.refund(idle_units.max(0) as usize * self.unit_bytes);
+        self.reserved_units = owed_units as isize + idle_units.clamp(-UNRESERVED_UNITS_MAX, 0);
     }
 }

@@ -251,7 +251,7 @@ impl Fetcher {
             return;
         }
         self.transfers.values_mut().for_each(|transfer| transfer.lapse(now, &mut self.sources));
-        self.downlink.settle(self.transfers.values().map(Transfer::reserved_units).sum());
+        self.downlink.settle(self.transfers.values().map(Transfer::owed_units).sum());
         // Requests that have not left by now would only be late.
         if self.requests.is_empty() {
             // Spare units are worth asking for only with a downlink that has nothing better to do.
@@ -272,10 +272,10 @@ impl Fetcher {
         let goals = if self.transfers.contains_key(&Goal::Manifest) { 1 } else { usize::MAX };
         for (goal, transfer) in self.transfers.iter_mut().take(goals) {
             while self.downlink.has_room(now)
-                && let Some(request) = transfer.ask(now, &mut self.sources, with_spare)
+                && let Some((peer, units)) = transfer.ask(now, &mut self.sources, with_spare)
             {
-                self.downlink.reserve(now, *goal, request.expected_units);
-                self.requests.push_back((request.to, goal.request(slot, request.units)));
+                self.downlink.reserve(now, *goal, units.len());
+                self.requests.push_back((peer, goal.request(slot, units)));
             }
         }
     }

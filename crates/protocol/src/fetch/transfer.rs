@@ -15,8 +15,7 @@ use larkspur_wire::{REQUEST_DATAGRAMS_MAX, Time, Validator};
 use super::Goal;
 use super::source::{SourceHistory, SourceId, Sources};
 use crate::tuning::fetch::{
-    ACROSS_ODDS_MIN, BACKOFF_GAP, BACKOFF_REQUESTS, SPARE_SHARE, TRIAL_ODDS, TRIAL_UNITS,
-    TRIALS_MAX,
+    ACROSS_ODDS_MIN, BACKOFF_GAP, BACKOFF_REQUESTS, SPARE_SHARE, TRIAL_UNITS, TRIALS_MAX,
 };
 
 /// The state of one unit of a goal.
@@ -36,8 +35,6 @@ struct Outstanding {
     owed: u16,
     /// Whether its source was unproven.
     is_trial: bool,
-    /// The odds that each unit comes, as they were judged when it was made.
-    odds: f32,
     sent_at: Time,
     lapses_at: Time,
 }
@@ -46,16 +43,7 @@ struct Outstanding {
 struct Choice {
     source: SourceId,
     units: Range<u16>,
-    /// The odds that it answers, unless it is proven.
-    trial_odds: Option<f32>,
-}
-
-/// A request to send.
-pub(super) struct UnitRequest {
-    pub to: Validator,
-    pub units: Range<u16>,
-    /// How many of them are likely to come.
-    pub expected_units: f32,
+    is_trial: bool,
 }
 
 /// One goal that is being fetched.
@@ -181,9 +169,9 @@ impl Transfer {
         self.asks_in_vain = 0;
     }
 
-    /// The units for which the downlink should still be reserved.
-    pub fn reserved_units(&self) -> f32 {
-        self.outstanding.iter().map(|ask| f32::from(ask.owed) * ask.odds).sum()
+    /// The units that have been asked for, and are still waited for.
+    pub fn owed_units(&self) -> usize {
+        self.outstanding.iter().map(|ask| usize::from(ask.owed)).sum()
     }
 
     pub fn next_lapse(&self) -> Option<Time> {
@@ -201,14 +189,14 @@ impl Transfer {
         now: Time,
         sources: &mut Sources,
         with_spare: bool,
-    ) -> Option<UnitRequest> {
+    ) -> Option<(Validator, Range<u16>)> {
         if self.asks_in_vain >= BACKOFF_REQUESTS {
             if now < self.probe_at {
                 return None;
             }
             self.probe_at = now + BACKOFF_GAP;
         }
-        let Choice { source, units, trial_odds } = match self.goal.is_scattered() {
+        let Choice { source, units, is_trial } = match self.goal.is_scattered() {
             true => self.choose_across(now, sources)?,
             false => self.choose_along(now, sources, with_spare)?,
         };
@@ -217,18 +205,15 @@ impl Transfer {
         self.cursor = units.end % self.units.len() as u16;
         let (owed, stake, asked) = (units.len() as u16, sources.stake, sources.get(source));
         let lapses_at = asked.asked(now, owed, stake);
-        let (is_trial, odds) = (trial_odds.is_some(), trial_odds.unwrap_or(1.0));
         self.outstanding.push(Outstanding {
             source,
             units: units.clone(),
             owed,
             is_trial,
-            odds,
             sent_at: now,
             lapses_at,
         });
-        let expected_units = f32::from(owed) * odds;
-        Some(UnitRequest { to: asked.peer, units, expected_units })
+        Some((asked.peer, units))
     }
 
     /// Chooses the next request for a goal whose units all have the same holders. Small trials find
@@ -240,7 +225,7 @@ impl Transfer {
         let first = self.wanted_from_cursor().next().filter(|_| size > 0)?;
         let holders = self.goal.holders(&self.context, first);
         match sources.proven(holders, &self.history, size) {
-            Some(source) => Some(Choice { source, units: self.run(first, size), trial_odds: None }),
+            Some(source) => Some(Choice { source, units: self.run(first, size), is_trial: false }),
             None => {
                 // Peers that serve nothing have idle links, so they look nearest and tend to be
                 // tried first. Each failed trial therefore allows one more at a time.
@@ -250,7 +235,7 @@ impl Transfer {
                 let is_busy = sources.get(source).is_busy(now);
                 let units =
                     self.run(first, if is_busy { REQUEST_DATAGRAMS_MAX } else { TRIAL_UNITS });
-                Some(Choice { source, units, trial_odds: Some(TRIAL_ODDS) })
+                Some(Choice { source, units, is_trial: true })
             }
         }
     }
@@ -269,8 +254,8 @@ impl Transfer {
             let proven = sources.proven(holders, &self.history, 1);
             let source =
                 proven.or_else(|| sources.unproven(now, holders, &self.history, TRIALS_MAX))?;
-            let trial_odds = proven.is_none().then_some(odds);
-            Some(Choice { source, units: self.run(first, REQUEST_DATAGRAMS_MAX), trial_odds })
+            let is_trial = proven.is_none();
+            Some(Choice { source, units: self.run(first, REQUEST_DATAGRAMS_MAX), is_trial })
         })
     }
 

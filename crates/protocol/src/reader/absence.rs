@@ -13,7 +13,7 @@ use larkspur_wire::{Declined, Share, Time, Validator, ValidatorSet};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use crate::tuning::reader::{ABSENCE_POLL_GAP, ABSENCE_POLL_SIZE};
+use crate::tuning::reader::{ABSENCE_POLL_SIZE, PROBE_AGAIN};
 
 /// A poll of some validators on whether they hold anything of a slot.
 pub(super) struct AbsencePoll {
@@ -36,7 +36,7 @@ impl AbsencePoll {
         if now < self.due_at {
             return Vec::new();
         }
-        self.due_at = now + ABSENCE_POLL_GAP;
+        self.due_at = now + PROBE_AGAIN;
         let open = self.answers.iter().filter(|(_, said)| **said != Some(Declined::Absent));
         open.map(|(&validator, _)| validator).collect()
     }

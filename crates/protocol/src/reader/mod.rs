@@ -36,7 +36,7 @@ pub use self::terms::{Progress, Read, ReadError, ReaderSetup, Retrieved};
 use crate::endpoint::Pacer;
 use crate::fetch::{Fetcher, Goal, Holders, Subject};
 use crate::machine::{Counters, Dropped, Input, Machine, Output, Work};
-use crate::tuning::reader::{ABSENCE_POLL_GAP, HEADER_PATIENCE, STALL};
+use crate::tuning::reader::{HEADER_PATIENCE, PROBE_AGAIN, STALL};
 
 /// One read. It needs only [`Input::Datagram`], and gives only [`Output::Send`].
 pub struct Reader {
@@ -109,7 +109,7 @@ impl Reader {
     /// Asks for the manifest, and for cookies from the custodians that would have the bytes if the
     /// blob were full. Most blobs are, so that saves a round trip.
     fn start(&mut self, now: Time) {
-        (self.started_at, self.absence.due_at) = (Some(now), now + ABSENCE_POLL_GAP);
+        (self.started_at, self.absence.due_at) = (Some(now), now + PROBE_AGAIN);
         self.fetcher.want_manifest(now);
         let context = self.read.slot.context(&self.network);
         let side = context.side;

@@ -34,11 +34,9 @@ pub const STAKE_FOR_BLOB: Stake =
 pub const TRIALS_MAX: usize = 96;
 /// Units asked of an unproven peer: all that a corrupt one can make us receive.
 pub const TRIAL_UNITS: u16 = 2;
-/// The share of the requests to unproven peers whose answers the downlink is reserved for.
-pub const TRIAL_ODDS: f32 = 0.5;
 /// How many datagrams that came without a reservation are remembered. They used the downlink too,
 /// so that much of any unused reservation is not handed back.
-pub const UNRESERVED_UNITS_MAX: f32 = 256.0;
+pub const UNRESERVED_UNITS_MAX: isize = 256;
 /// For every so many units that a goal needs, one more is asked for, so that a loss costs no round
 /// trip.
 pub const SPARE_SHARE: usize = 12;

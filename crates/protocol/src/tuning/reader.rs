@@ -6,16 +6,14 @@ use super::ms;
 
 /// Custodians of a band that are asked for a cookie at once, so that the nearest can be used.
 pub const PROBES: usize = 48;
-/// How long until a custodian that has not sent a cookie is asked again.
-pub const PROBE_AGAIN: Duration = ms(1000);
+/// How long until a node that has sent no cookie, or has not said that a slot has no blob, is asked
+/// again. The poll on that begins as long after the read.
+pub const PROBE_AGAIN: Duration = ms(700);
 /// How long a read may bring nothing before it tries a wider way.
 pub const STALL: Duration = ms(1200);
 /// Validators that are polled on whether a slot has a blob. Where 60% collude, a sample has four
 /// fifths of colluders once in a million times.
 pub const ABSENCE_POLL_SIZE: usize = 128;
-/// The time before the first round of the poll on whether a slot has a blob, and between its
-/// rounds.
-pub const ABSENCE_POLL_GAP: Duration = ms(700);
 /// How long a header is sought at least: longer than a live slot can keep every uplink busy.
 pub const HEADER_PATIENCE: Duration = ms(6000);
 /// A read of this many columns asks for them without proofs, which are a fifth of the bytes. A
