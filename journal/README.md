@@ -48,6 +48,7 @@ since changed, which [Plain names](names.md) translates.
 - [Serving by lottery: no places to hold](serving-by-lottery.md)
 - [Ready means restored, and nothing that a node is told deletes custody](restoring-custody.md)
 - [Reads: small trials, and no unit asked twice](reads.md)
+- [A smaller archive: what went, and what had to stay](a-smaller-archive.md)
 
 ## Rollups and operators
 

@@ -53,6 +53,8 @@ We took 6, 8 and 170 ms. The slack is for honest custodians with other members i
 against late colluders took 2.37 s at 45 ms and 1.98 s at 200. No setting ends this attack, since colluders can send the same junk
 unasked. **If all 60% play it, a full blob takes over 9 s, and some members miss the slot's end.** They are then unconfirmed, which is safe.
 
+*The stake has since become [smaller still](a-smaller-archive.md#members-that-were-unconfirmed-at-12-s).*
+
 ## Who is served
 
 Colluders have 240 of the 400 seats. The old download's lottery went by bytes asked, which they would win. Now a custodian owes a member
