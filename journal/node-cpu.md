@@ -1,6 +1,6 @@
 # A node's CPU with the new roll call, and two regressions
 
-**Result.** The goal was 0.7 times the CPU of f4c723d before the deadline. **It is missed:** a node takes 1.2 times as much against liars, and the same
+**Result.** The goal was 0.7 times the CPU of f4c723d before the deadline. **It is missed:** a node takes 1.0 to 1.2 times as much against liars, and the same
 against `worst`. After the deadline it takes nearly three times as much.
 
 Figures are *real*, from virtual machines of 32 cores (AMD EPYC), unless they say otherwise. The versions took turns, and every run is listed.
@@ -25,6 +25,28 @@ for a node, whose datagrams go to different peers.
 
 We tried not watching the socket when a timer is due within the gathering time. It saved 25 to 32 wake-ups and no CPU that we could tell
 (114, 122, 124 and 152, 147, 163 ms), and was not committed. What is left to save is datagrams.
+
+### A second look
+
+The code of 7978e8d4, just before its rebase, took turns with f4c723d on an idle machine. That version's `node_cost` gives only the whole slot, of which about 30 ms come after the deadline.
+
+| CPU, ms | f4c723d, whole slot | Now, whole slot | Now, before the deadline | *Simulated*, whole slot |
+|---|---|---|---|---|
+| `hostile-liar` | 124, 165, 145 | 186, 195, 198 | 102, 114, 116 | 158 |
+| `hostile-worst` | 166, 184, 181 | 261, 259, 233 | 160, 165, 149 | 234 |
+
+Before the deadline that is 1.0 and 1.1 times (medians, *derived*), and the simulator's table still holds. We profiled all four seconds against liars, on the busy Xeon:
+
+| Part | Share |
+|---|---|
+| The kernel: `sendmmsg` 19%, half of it loopback's delivery; sleeping and waking 6%; `recvmmsg` 3%; page faults 3% | 34% |
+| BLAKE3, signatures and the erasure code | 20% |
+| Finding a peer's secret, key and address, which we take to be misses of the cache | 13% |
+| The allocator and copying | 7% |
+| All else, of which no function has 1.5% | 26% |
+
+Over half is system calls and cryptography, which the datagrams fix. To reach 0.7, two thirds of all the rest would have to go. The largest single item is the table of
+secrets, at 9%. An array by validator number might halve that, for a second way to name a peer in `Keys`, and we did not build it.
 
 ## The simulator
 
@@ -59,5 +81,15 @@ Each run is one slot, with seeds 101, 102 and 103, and "now" is 13bf715 just bef
 The real committee is fast again now that the other nodes finish long after it, as they did before the loss. That fits [our reading](real-processes.md) that
 they had taken its cores. They are 0.7 s later for it.
 
-**`hostile-liar` is the protocol's, and stays.** It had been 1,810 to 2,110 ms at 4c003f4, with the first roll call. The simulator is as slow as the real processes, so it is not the runtime.
-With 60% silent a member passes by silence, which takes a whole window, and the timetable for that is the same at any size. We did not bisect the loss.
+**`hostile-liar` is the protocol's, and stays.** It had been 1,810 to 2,110 ms at 4c003f4, with the first roll call. The simulator shows the same loss, so it is not the runtime.
+These are medians of the committee's p99 over seeds 101 to 115, *simulated* at grid 32:
+
+| Version | Columns | Samples | Verdict | Its range |
+|---|---|---|---|---|
+| 4c003f4 | 1,591 | 1,793 | 1,888 | 1,459 to 2,203 |
+| f4c723d | 1,814 | 2,020 | 2,431 | 2,375 to 2,844 |
+
+- **320 ms are the roll call's, and safety bought them.** The first one polled, and passed as soon as the data was out, but [a flood could silence its deniers](pushed-noes.md). Since then witnesses
+  speak unasked, on a timetable that is the same at any size. No seed passes before 2,375 ms, even with its samples in by 1,705.
+- **220 ms are later columns.** The builder sends the same bytes, and relays send half as many. That fits [rounds that no peer can shorten](who-sets-the-effort.md), which are
+  spread out to avoid duplicates. We did not bisect it. Mending it alone would gain nothing here, since the verdict waits for the timetable.
