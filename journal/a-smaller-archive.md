@@ -46,6 +46,7 @@ were busy, so it met colluder after colluder. Now it tries nobody new while six 
 | Full scale, the measured world, one slot | Before | After |
 |---|---|---|
 | `hostile-worst`: confirmed, p50 and the last | 11,747 ms; 6 of 142 never | 11,050 and 11,420 ms |
+| `hostile-liar`, on the built-in world: what an honest node sends for rows | 0.42 MB | 0.44 MB |
 | `deny-most-small-worst`: the committee's p99 | 2,783 to 2,799 ms, on the built-in world | 2,741 ms |
 
 That leaves 0.6 s. A member whose verdict comes after about 3.3 s still misses the slot's end, and only a shorter blob or a faster link would change that.

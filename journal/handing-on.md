@@ -59,7 +59,8 @@ The stories pass no roll call, so they show that case, and not the gain from the
 
 **Why a full blob takes 56 s,** where 32 MiB are 11 s of the uplink (*derived*): only 37% of those who accept are honest (29 s), proofs and headers add 31%
 (38 s), spare pairs and the manifest 15% (44 s), and a band that already has an honest custodian is sent again (50 s). The rest is the pause between rounds and the first load. Only the
-proofs could go, and then a taker would have to keep each sender's pairs apart.
+proofs could go, and then a taker would have to keep each sender's pairs apart. `one-holder-full`, which has no later slots, passes on three fresh seeds
+(*simulated* at full scale, at bd4c01bd).
 
 ## Results
 
