@@ -3,8 +3,7 @@
 //! Worker cores stay a little ahead of the uplink, making batches of strands. The first strands
 //! are the blob itself and need no commitment, so the link is busy within milliseconds.
 //!
-//! Invariant: each strand is made once and leaves once, in the order of the indexes. Nodes measure
-//! the supply by that order.
+//! Invariant: each strand is made once and leaves once, in the order of the indexes.
 
 use std::collections::VecDeque;
 use std::time::Duration;

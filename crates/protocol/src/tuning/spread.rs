@@ -38,10 +38,6 @@ pub const FIRST_GAPS_IN_SLACK: u32 = 4;
 pub const PAGE_SLACK: Duration = ms(900);
 /// How long after it has enough chunks a node still relays new ones, for mates that lost some.
 pub const RELAY_LINGER: Duration = ms(40);
-/// How long a strand is given to arrive before it counts against the supply.
-pub const SUPPLY_LAG: Duration = ms(300);
-/// The fewest strands from which the supply is judged.
-pub const SUPPLY_STRANDS_MIN: u16 = 12;
 
 // Repair.
 

@@ -1,10 +1,11 @@
 //! This node's samples.
 //!
 //! Requests go to the custodians of each sample's column, who hold them. So the only question is
-//! how many to ask. Too few, and none is honest; too many, and the answers fill our downlink. The
-//! supply of pieces shows what share of the network is working, and the first round follows from
-//! that. Whatever is still missing once custodians have begun to have their columns is asked of ever
-//! more of them, and the last few samples are rebuilt from their rows.
+//! how many to ask. Too few, and none is honest; too many, and the answers fill our downlink. So a
+//! node first asks as many as a healthy network calls for. If a sample is still missing when a
+//! healthy slot would be over, it widens that round to what the worst adversary calls for. Whatever
+//! is missing once custodians have begun to have their columns is asked of ever more of them, and
+//! the last few samples are rebuilt from their rows.
 //!
 //! Invariants:
 //! - The samples are drawn once, in secret, after the builder has committed to the grid.
@@ -19,37 +20,33 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use larkspur_grid::{Line, LineId, Manifest, Position};
-use larkspur_wire::{Band, Cells, HeaderId, Message, Time, Validator, Verdict};
-use rustc_hash::FxHashSet;
+use larkspur_wire::seeding::HONEST_SHARE_MIN;
+use larkspur_wire::{Band, Cells, Message, Time, Validator, Verdict};
+use rand::RngExt;
 
 use super::draw;
 use super::row::RowRepair;
 use super::sources::SampleSources;
 use crate::endpoint::Env;
-use crate::machine::{Dropped, EventKind, Op};
-use crate::node::context::{Addressed, Estimate, SlotContext};
+use crate::machine::{Custody, Dropped, EventKind, Op};
+use crate::node::context::{Addressed, SlotContext};
 use crate::node::timers::Timer;
 use crate::tuning::sampling::{
-    ANSWERS_PAUSE, ASK_BURST_MAX, ASKING_COMMITTEE, ASKING_OTHERS, Asking, RETRY_CUSTODIANS,
-    RETRY_REQUESTS, ROWS_MAX,
+    ANSWERS_PAUSE, ASK_BURST_MAX, ASKING_COMMITTEE, ASKING_OTHERS, Asking, HEALTHY_SHARE,
+    OUT_AT_LATEST, RETRY_REQUESTS, ROW_PATIENCE, ROWS_MAX, WIDEN_AT,
 };
 
 /// This node's samples of one slot: which are missing, and whom it has asked for them.
 pub(super) struct Sampler {
     slot: u64,
     asking: Asking,
-    manifest: Option<Arc<Manifest>>,
-    /// Answers that came before the manifest, and cannot be checked yet.
-    unchecked: Vec<(Validator, Cells)>,
-    /// The requests made before the manifest that have no answer in `unchecked`. Each request has
-    /// room for one answer, so no peer can take up another's.
-    awaited: FxHashSet<(Validator, Position)>,
+    manifest: Arc<Manifest>,
     missing: Vec<Position>,
     sources: SampleSources,
     /// How many custodians each missing sample has been asked of.
     asked: usize,
-    /// The supply that the first round was made for.
-    supply: Option<f64>,
+    /// When the first round is to be widened, until it has been.
+    widen_at: Option<Time>,
     /// When the latest further round was made.
     retried_at: Time,
     /// How many custodians had been asked before that round, and when one of the rest first answered.
@@ -67,21 +64,20 @@ pub(super) struct Sampler {
 }
 
 impl Sampler {
-    /// Draws the samples of the grid that `header` commits to.
-    pub fn draw(env: &mut Env, slot: &SlotContext, header: HeaderId) -> Self {
+    /// Draws the samples of the grid whose header and manifest are `known`, and asks for them.
+    pub fn draw(env: &mut Env, slot: &SlotContext, known: &Custody) -> Self {
         let count = env.network().samples as usize;
         let missing = draw::samples(&mut env.rng, &slot.context, count);
+        let header = known.header.id(&slot.context);
         env.note(slot.info.slot, EventKind::SamplesDrawn(header, missing.clone()));
-        Self {
+        let mut sampler = Self {
             slot: slot.info.slot,
             asking: if slot.in_committee { ASKING_COMMITTEE } else { ASKING_OTHERS },
-            manifest: None,
-            unchecked: Vec::new(),
-            awaited: FxHashSet::default(),
+            manifest: known.manifest.clone(),
             missing,
             sources: SampleSources::default(),
             asked: 0,
-            supply: None,
+            widen_at: Some(slot.info.start + env.rng.random_range(WIDEN_AT)),
             retried_at: Time::default(),
             asked_before: 0,
             answered_at: None,
@@ -90,30 +86,30 @@ impl Sampler {
             rows: Vec::new(),
             queue: VecDeque::new(),
             extras: Vec::new(),
-        }
+        };
+        sampler.ask_ahead(env, slot, HEALTHY_SHARE);
+        sampler
     }
 
-    /// Takes the manifest of the header that the samples were drawn for.
-    pub fn set_manifest(&mut self, env: &mut Env, slot: &SlotContext, manifest: Arc<Manifest>) {
-        (self.manifest, self.awaited) = (Some(manifest), FxHashSet::default());
-        for (from, cells) in std::mem::take(&mut self.unchecked) {
-            self.arrived(env, slot, from, cells).unwrap_or_else(|it| env.counters.count(it));
-        }
+    pub fn manifest(&self) -> &Manifest {
+        &self.manifest
     }
 
-    /// Makes the requests that are due.
-    pub fn advance(&mut self, env: &mut Env, slot: &SlotContext, estimate: &Estimate) {
+    /// Makes the requests that are due. `completed_at` is when this node's own band had enough
+    /// pieces, if it has.
+    pub fn advance(&mut self, env: &mut Env, slot: &SlotContext, completed_at: Option<Time>) {
         if self.missing.is_empty() {
             return slot.timers.stop([Timer::Sample]);
         }
-        // Requests are held, so the first round goes at once, and grows as the supply becomes known.
-        if self.asked == 0 || estimate.supply != self.supply {
-            self.supply = estimate.supply;
-            self.ask(env, slot, self.first_round(env).saturating_sub(self.asked));
+        if self.widen_at.take_if(|at| *at <= env.now()).is_some() {
+            self.ask_ahead(env, slot, HONEST_SHARE_MIN);
         }
-        if self.next_round_at(estimate) <= env.now() {
+        // The data is *out* once custodians have begun to have their columns.
+        let latest = slot.info.start + OUT_AT_LATEST;
+        let out_at = completed_at.map_or(latest, |at| at.min(latest));
+        if self.next_round_at(out_at) <= env.now() {
             // The fewer samples are missing, the more custodians each can be asked of.
-            let affordable = (RETRY_REQUESTS / self.missing.len()).clamp(1, RETRY_CUSTODIANS);
+            let affordable = (RETRY_REQUESTS / self.missing.len()).max(1);
             (self.retried_at, self.asked_before, self.answered_at) = (env.now(), self.asked, None);
             self.ask(env, slot, affordable.min(2 * self.asked));
         }
@@ -124,11 +120,11 @@ impl Sampler {
         if self.rows_at(slot).is_some_and(|at| at <= env.now()) {
             self.begin_rows(env, slot);
         }
-        let working = self.working_share();
-        self.rows.iter_mut().for_each(|row| row.advance(env, slot, &mut self.sources, working));
+        self.rows.iter_mut().for_each(|row| row.advance(env, slot, &mut self.sources));
         let rows = self.rows.iter().map(|row| Some(row.round_at()));
         let extras_at = (!self.extras.is_empty()).then_some(extras_at);
-        let timers = [Some(self.next_round_at(estimate)), self.rows_at(slot), extras_at];
+        let timers =
+            [self.widen_at, Some(self.next_round_at(out_at)), self.rows_at(slot), extras_at];
         slot.timers.set(Timer::Sample, Time::earliest(rows.chain(timers)));
     }
 
@@ -136,42 +132,35 @@ impl Sampler {
     ///
     /// Ten thousand nodes that asked again by the clock would turn any congestion into a collapse.
     /// So a large round waits until the answers to the last have come and have stopped, but for no
-    /// more than twice the usual time, since colluders can drip them. A small one does not wait,
-    /// but the gaps between them double while nothing comes.
-    fn next_round_at(&self, estimate: &Estimate) -> Time {
-        let asked_at = self.retried_at;
+    /// more than twice the usual time, since colluders can drip them. A small one does not wait.
+    fn next_round_at(&self, out_at: Time) -> Time {
         let Asking { patience, few, .. } = self.asking;
-        let from = asked_at.max(estimate.out_at);
-        let stalled = asked_at.since(self.progress_at.unwrap_or_default().max(estimate.out_at));
+        let from = self.retried_at.max(out_at);
         match self.answered_at.map(|at| at.max(from)).zip(self.progress_at) {
-            _ if self.missing.len() <= few => from + patience.max(stalled),
+            _ if self.missing.len() <= few => from + patience,
             Some((first, last)) => {
                 (last + ANSWERS_PAUSE).clamp(first + patience, first + 2 * patience)
             }
-            None => from + (4 * patience).max(stalled),
+            None => from + 4 * patience,
         }
     }
 
     /// When to rebuild the missing samples from their rows, if they are few enough.
     fn rows_at(&self, slot: &SlotContext) -> Option<Time> {
         let may_begin = !self.has_begun_rows && self.missing.len() <= ROWS_MAX;
-        let stalled_at = self.progress_at.filter(|_| may_begin)? + self.asking.row_wait;
+        let stalled_at = self.progress_at.filter(|_| may_begin)? + ROW_PATIENCE;
         Some(stalled_at.max(slot.info.start + self.asking.rows_from))
     }
 
-    /// The chance that a custodian answers, to judge by the supply.
-    fn working_share(&self) -> f64 {
-        self.supply.unwrap_or(1.0).clamp(0.3, 0.9)
-    }
-
-    /// How many custodians to ask for each sample ahead of the data: enough that all of them fail
-    /// only by the chance that we accept, if the downlink has room for the answers.
-    fn first_round(&self, env: &Env) -> usize {
-        let working = self.working_share();
+    /// Asks ahead of the data, as if this share of the custodians were `working`: so many for each
+    /// sample that all fail only by the chance that we accept, if the downlink has room for the
+    /// answers.
+    fn ask_ahead(&mut self, env: &Env, slot: &SlotContext, working: f64) {
         let enough = self.asking.miss_chance.log(1.0 - working);
         let cell_bits = 8 * env.network().side.proven_cells_bytes(1);
         let room_bits = ASK_BURST_MAX.as_secs_f64() * env.link().down_bits_per_s as f64;
-        enough.min(room_bits / (working * (cell_bits * self.missing.len()) as f64)).ceil() as usize
+        let fitting = room_bits / (working * (cell_bits * self.missing.len()) as f64);
+        self.ask(env, slot, (enough.min(fitting).ceil() as usize).saturating_sub(self.asked));
     }
 
     /// Asks `count` further custodians for each missing sample.
@@ -189,7 +178,6 @@ impl Sampler {
                         true => self.queue.push_back((custodian, position)),
                         false => self.extras.push((custodian, position)),
                     }
-                    self.awaited.extend(self.manifest.is_none().then_some((custodian, position)));
                 }
             }
         }
@@ -221,13 +209,8 @@ impl Sampler {
         if !self.missing.contains(&position) && !self.rows.iter().any(wants) {
             return Ok(());
         }
-        let Some(manifest) = self.manifest.clone() else {
-            let has_room = self.awaited.remove(&(from, position));
-            self.unchecked.extend(has_room.then_some((from, cells)));
-            return has_room.then_some(()).ok_or(Dropped::OverBudget);
-        };
         env.work.add(Op::CheckProof, 1);
-        let verified = manifest.verify(cells.line, cells.first, 1, &cells.proven);
+        let verified = self.manifest.verify(cells.line, cells.first, 1, &cells.proven);
         let cell = cells.proven.slice_ref(verified.or(Err(Dropped::Unverifiable))?.bytes());
         self.sources.served(slot, cells.line, from);
         if self.sources.place_of(slot, cells.line, from).is_none_or(|it| it >= self.asked_before) {
@@ -236,7 +219,7 @@ impl Sampler {
         self.accept(env, position, cell.clone());
 
         if let Some(index) = self.rows.iter().position(wants)
-            && let Some(row) = self.rows[index].insert(env, &manifest, (position.column, cell))
+            && let Some(row) = self.rows[index].insert(env, &self.manifest, (position.column, cell))
         {
             self.rows.remove(index);
             row.iter().for_each(|row| self.take_from(env, row));

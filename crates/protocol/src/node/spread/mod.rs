@@ -1,7 +1,7 @@
 //! Spreading the data: everything between the builder's seeds and this node's rebuilt columns.
 //!
-//! The rest of the slot sees only [`Spread`], the [`Milestone`]s that it reaches and its
-//! [`BandProgress`]. Its parts, in the order in which a cell meets them:
+//! The rest of the slot sees only [`Spread`] and the [`Milestone`]s that it reaches. Its parts,
+//! in the order in which a cell meets them:
 //!
 //! | Module | What it does |
 //! |---|---|
@@ -46,7 +46,7 @@ use self::distributor::Distributor;
 pub(super) use self::jobs::{Finished, Outcome};
 use self::mates::Mates;
 use self::pages::PageVerifier;
-use self::pieces::{PieceVerifier, SupplyMeter};
+use self::pieces::PieceVerifier;
 use self::relay::Relay;
 use self::repair::{RepairClient, RepairServer};
 use self::shown::ShownHeaders;
@@ -68,17 +68,6 @@ pub(super) enum Milestone {
     BadEncoding,
     /// The builder has signed two headers.
     Equivocation,
-}
-
-/// How far this node's column band has got.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct BandProgress {
-    /// The share of the builder's strands that reaches the band, once there are enough to tell.
-    pub supply: Option<f64>,
-    /// An estimate of the time until the band has enough pieces, once there are enough to tell.
-    pub remaining: Option<Duration>,
-    /// When the band had enough pieces.
-    pub completed_at: Option<Time>,
 }
 
 /// The classes of what [`Spread`] sends, most urgent first. The slot puts its own between them.
@@ -104,7 +93,6 @@ pub(super) struct Spread {
     pages: PageVerifier,
     shown: ShownHeaders,
     store: ChunkStore,
-    supply: SupplyMeter,
     relay: Relay,
     repair_client: RepairClient,
     repair_server: RepairServer,
@@ -126,7 +114,6 @@ impl Spread {
             pages: PageVerifier::default(),
             shown: ShownHeaders::default(),
             store: ChunkStore::new(slot.band),
-            supply: SupplyMeter::default(),
             relay: Relay::default(),
             repair_client: RepairClient::new(slot),
             repair_server: RepairServer::default(),
@@ -251,13 +238,9 @@ impl Spread {
         self.pages.header()
     }
 
-    /// How far the band has got. Its lanes fare alike, so the first one's flow stands for all.
-    pub fn progress(&self) -> BandProgress {
-        BandProgress {
-            supply: self.supply.supply(),
-            remaining: pieces::time_remaining(&self.store.lanes()[0]),
-            completed_at: self.store.band_completed_at(),
-        }
+    /// When this node's band had enough pieces, if it has.
+    pub fn completed_at(&self) -> Option<Time> {
+        self.store.band_completed_at()
     }
 
     /// Takes a seed from the builder, and begins to distribute its strand once that is whole.
@@ -305,9 +288,6 @@ impl Spread {
         let may_ask = [piece.proof().distributor, slot.info.builder.validator].contains(&from);
         if piece.hop() == Hop::ToRelay && may_ask {
             self.take_on(env, slot, from, chunk.id());
-        }
-        if !was_complete && piece.lane() == slot.band.lanes().start {
-            self.supply.observe(env.now(), piece.strand(), &self.store.lanes()[0]);
         }
         if !was_complete && self.store.band_completed_at().is_some() {
             env.note(slot.info.slot, EventKind::PiecesComplete);
