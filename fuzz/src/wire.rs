@@ -40,7 +40,7 @@ pub fn datagrams() -> Vec<Vec<u8>> {
         ),
         fixtures.cells(LineId::new(Axis::Row, 0), 0, 2),
         Message::Seed(fixtures.strands[0].seeds().remove(0)),
-        Message::Introduce { slot: 0, contacts: population.contacts[..2].to_vec() },
+        Message::Greet { slot: 0 },
         request.clone(),
     ];
     let authentic = messages.iter().map(|message| population.datagram(0, 1, 0, message));

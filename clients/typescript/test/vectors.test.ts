@@ -129,12 +129,7 @@ const RUNNERS: Record<string, (input: Json) => unknown> = {
       const [to, from] = [addressText(message.to), message.from.map(addressText)];
       return { envelope, sender, message: { ...message, to, from } };
     }
-    if (message.kind !== "Introduce") return { envelope, sender, message };
-    const contacts = message.contacts.map(({ validator, address }) => ({
-      validator: String(validator),
-      address: addressText(address),
-    }));
-    return { envelope, sender, message: { ...message, contacts } };
+    return { envelope, sender, message };
   },
   mac(input) {
     const own = { seed: bytes(input.seed), number: input.recipient, latestSlot: input.latest_slot };

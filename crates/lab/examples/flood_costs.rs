@@ -81,7 +81,6 @@ fn messages(piece: Piece, page: Page) -> Vec<(&'static str, Message)> {
     vec![
         ("Hello", Hello::new(anywhere, anywhere).into()),
         ("Greet", Message::Greet { slot }),
-        ("Mates", Message::Mates { slot, known: Vec::new() }),
         ("Repair for none", repair(0, 0)),
         ("Repair in vain", repair(1, u16::MAX)),
         ("Repair", repair(1, 0)),

@@ -12,10 +12,6 @@ pub const SPLIT: usize = 2;
 pub const BATCH_STRANDS: usize = 32;
 /// The most of a strand that one datagram carries. The erasure code wants a multiple of 64.
 pub const SEED_SHARD_BYTES_MAX: usize = 1408;
-/// The most mates that one list names, so that it fits a datagram.
-pub const MATES_LISTED_MAX: usize = 320;
-/// Contacts that fit one datagram, even if all their addresses are IPv6.
-pub const INTRODUCTIONS_MAX: usize = 48;
 
 /// The fewest validators for each column band.
 ///
@@ -38,8 +34,6 @@ pub const SAMPLE_SERVERS: u64 = 28;
 /// How many rows a committee member may rebuild before the deadline from cells that its assigned
 /// servers owe it.
 pub const ROWS_OWED: usize = 4;
-/// The rounds of greetings before a slot, and so the most lists of one mate that a node answers.
-pub const GREETING_ROUNDS: u32 = 5;
 /// How many of a distributor's rounds a custodian agrees to relay in.
 ///
 /// It is more than an honest distributor makes, because a custodian can work out its round only

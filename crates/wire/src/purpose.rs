@@ -21,7 +21,7 @@ pub enum Purpose {
     /// The proof of an address. A driver sends these from a port that no peer ever sends to, so
     /// that a NAT which lets only replies in does not let them in either.
     Hello,
-    /// Greetings, introductions and "done" notices.
+    /// Greetings and "done" notices.
     Greeting,
     /// Pages of the manifest.
     Manifest,

@@ -83,13 +83,6 @@ pub fn bare_pair(fixtures: &Fixtures, line: LineId, first: u16) -> Message {
 
 fn reply(net: &TestNet, fixtures: &Fixtures, subject: Who, request: Message) -> Vec<Message> {
     match request {
-        Message::Mates { slot, .. } => {
-            let mates = net.population.mates(subject, slot).into_iter().take(4);
-            vec![Message::Introduce {
-                slot,
-                contacts: mates.map(|it| net.population.contacts[it]).collect(),
-            }]
-        }
         Message::Repair { wanted, .. } => {
             let band = net.population.column_band(subject, fixtures.slot);
             (0..wanted.min(3).into()).map(|at| fixtures.piece(band, at, Hop::ToAsker)).collect()

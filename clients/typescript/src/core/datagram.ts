@@ -92,8 +92,6 @@ const anyMessage = union("kind", {
   ...ANSWERS,
   Hello: [0, struct({ cookie, echo: cookie, settled: flag, to: address, from: ownAddresses })],
   Greet: [2, struct({ slot })],
-  Mates: [3, struct({ slot, known: list(u32) })],
-  Introduce: [4, struct({ slot, contacts: list(struct({ validator: u32, address })) })],
   Seed: [5, struct({ slot, usedRows: u16, strand: u16, slackMs: u16, index: u8, shard: rest })],
   Done: [6, struct({ slot })],
   Repair: [7, struct({ slot, lane: u8, wanted: u16, settledMs: u16, have: rest })],

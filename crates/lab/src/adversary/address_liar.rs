@@ -4,7 +4,6 @@
 //!
 //! - Every hello tells its recipient that it is at one colluder's address. All liars name the same
 //!   one, and another in each slot. They also say so unasked, to a few honest nodes in each slot.
-//! - Every introduction gives the liar's own address. It passes on the hellos that then come.
 //! - Whatever is for a peer goes to where that peer's datagrams last came from. So a node that has
 //!   moved without noticing still hears the colluders, and nobody else.
 //!
@@ -30,7 +29,7 @@ use crate::scenario::AddressConduct;
 /// honest node about a dozen times.
 const LIES_PER_SLOT: usize = 8;
 
-/// A malicious node's machine, with its hellos and introductions rewritten.
+/// A malicious node's machine, with its hellos rewritten.
 pub(super) struct AddressLiar {
     inner: Box<dyn Machine>,
     conduct: AddressConduct,
@@ -41,12 +40,10 @@ pub(super) struct AddressLiar {
     book: Arc<larkspur_protocol::AddressBook>,
     rng: SeededRng,
     slot: Option<Arc<SlotInfo>>,
-    /// The peers that have sent it a hello or a list of mates, by the addresses that they have had.
+    /// The peers that have sent it a hello, by the addresses that they have had.
     askers: FxHashMap<SocketAddr, Validator>,
     /// Where each peer that has moved was last heard from, by the address that it had at the start.
     followed: FxHashMap<SocketAddr, SocketAddr>,
-    /// For each peer that it has misled, the true addresses of those that it has posed as.
-    posed_as: FxHashMap<Validator, Vec<SocketAddr>>,
     outbox: VecDeque<(SocketAddr, Bytes)>,
 }
 
@@ -70,7 +67,6 @@ impl AddressLiar {
             slot: None,
             askers: FxHashMap::default(),
             followed: FxHashMap::default(),
-            posed_as: FxHashMap::default(),
             outbox: VecDeque::new(),
         }
     }
@@ -110,16 +106,12 @@ impl AddressLiar {
         if from != first {
             self.followed.insert(first, from);
         }
-        if let Message::Hello(_) | Message::Mates { .. } = datagram.message {
-            self.askers.extend([(first, validator), (from, validator)]);
-        }
         if let Message::Hello(_) = datagram.message {
-            let targets = self.posed_as.remove(&validator).into_iter().flatten();
-            self.outbox.extend(targets.map(|to| (to, bytes.clone())));
+            self.askers.extend([(first, validator), (from, validator)]);
         }
     }
 
-    /// What to send in place of `bytes`, a hello or an introduction for the peer at `to`.
+    /// What to send in place of `bytes`, a hello for the peer at `to`.
     fn falsify(&mut self, to: SocketAddr, bytes: Bytes) -> Option<Bytes> {
         let (Ok(Datagram::FromPeer(datagram)), Some(&peer)) =
             (Datagram::decode(bytes.clone()), self.askers.get(&to))
@@ -129,12 +121,6 @@ impl AddressLiar {
         match datagram.message {
             Message::Hello(hello) => {
                 self.encode(peer, &Hello { to: self.false_address(to), ..*hello }.into())
-            }
-            Message::Introduce { slot, contacts } => {
-                self.posed_as.insert(peer, contacts.iter().map(|it| it.address).collect());
-                let pose = |it: &Contact| Contact { address: self.me.address, ..*it };
-                let contacts = contacts.iter().map(pose).collect();
-                self.encode(peer, &Message::Introduce { slot, contacts })
             }
             _ => Some(bytes),
         }

@@ -5,7 +5,7 @@
 //! out.
 
 use larkspur_grid::{Column, LineId, Side};
-use larkspur_wire::{Message, Validator};
+use larkspur_wire::{Cursor, Message, Validator};
 
 /// A colluder's report that `victim` has asked for one cell of a column, or for a run of pairs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,16 +17,18 @@ pub(super) struct Leak {
 }
 
 impl Leak {
-    /// Encodes the leak as a list of mates, a message that no builder is otherwise sent.
+    /// Encodes the leak as the bitmap of a `Repair`, a message that no builder is otherwise sent.
     pub fn encode(self, slot: u64) -> Message {
-        let fields = [self.line.index(), self.first, self.count].map(|it| Validator(it.into()));
-        Message::Mates { slot, known: [&[self.victim][..], &fields].concat() }
+        let fields = [self.line.index(), self.first, self.count].map(u16::to_le_bytes);
+        let have = [&self.victim.0.to_le_bytes(), fields.as_flattened()].concat().into();
+        Message::Repair { slot, lane: 0, wanted: 0, settled_ms: 0, have }
     }
 
     pub fn decode(message: &Message, side: Side) -> Option<Self> {
-        let Message::Mates { known, .. } = message else { return None };
-        let [victim, column, first, count] = known[..] else { return None };
-        let [column, first, count] = [column, first, count].map(|field| field.0 as u16);
+        let Message::Repair { have, .. } = message else { return None };
+        let mut input = Cursor::new(have);
+        let victim = input.validator().ok()?;
+        let (column, first, count) = (input.u16().ok()?, input.u16().ok()?, input.u16().ok()?);
         let fits = usize::from(column) < side.get()
             && usize::from(first) + usize::from(count) <= side.get()
             && (count == 1 || (first | count).is_multiple_of(2));

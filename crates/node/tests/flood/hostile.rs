@@ -97,7 +97,7 @@ impl Hostile {
                 Hello { cookie: Cookie(self.rng.random()), ..Hello::new(from, to) }.into()
             }
             1 => Message::Greet { slot: about },
-            2 => Message::Mates { slot: about, known: vec![self.anybody()] },
+            2 => Message::Done { slot: about },
             3 => Message::FetchPages { slot: about, first: 0, count: u16::MAX },
             4 => Message::Ask { slot: about, position: self.line().position(0), count: 1 },
             5 => {

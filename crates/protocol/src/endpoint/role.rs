@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use larkspur_grid::Hash;
 use larkspur_wire::{
-    Addresses, Contact, Identity, Keys, Message, Network, SlotBuilder, SyncedVerdict, Time,
-    Validator, ValidatorSet, Vote,
+    Addresses, Identity, Keys, Message, Network, SlotBuilder, SyncedVerdict, Time, Validator,
+    ValidatorSet, Vote,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
@@ -122,7 +122,6 @@ pub struct Env {
     pub(super) outputs: VecDeque<Output>,
     pub(super) registry: Registry,
     pub(super) downlink: Downlink,
-    pub(super) unverified: Vec<Contact>,
 }
 
 impl Env {
@@ -144,7 +143,6 @@ impl Env {
             counters: Counters::default(),
             outputs: VecDeque::new(),
             downlink: Downlink::new(link.down_bits_per_s),
-            unverified: Vec::new(),
         }
     }
 
@@ -263,10 +261,5 @@ impl Env {
     /// What the arrivals so far show of this machine's own downlink.
     pub(crate) fn downlink(&self) -> &Downlink {
         &self.downlink
-    }
-
-    /// Has the endpoint check a contact that a peer passed on, and add it to the view if it holds.
-    pub fn follow_up(&mut self, contact: Contact) {
-        self.unverified.push(contact);
     }
 }

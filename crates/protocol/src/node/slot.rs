@@ -133,8 +133,6 @@ impl LiveSlot {
         let Self { slot, spread, sample_server, roll_call, decider, .. } = self;
         let outcome = match message {
             Message::Greet { .. } => Ok(()),
-            Message::Mates { known, .. } => spread.mates.compare(env, slot, from, &known),
-            Message::Introduce { contacts, .. } => spread.mates.introduced(env, from, contacts),
             Message::Seed(seed) => spread.receive_seed(env, slot, from, seed),
             Message::Piece(piece) => spread.receive_piece(env, slot, from, piece),
             Message::Page(page) => spread.receive_page(env, slot, from, page),

@@ -11,7 +11,7 @@ use strum::{EnumCount, IntoEnumIterator};
 /// Something that a live slot waits for. Timers that expire together are served in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::EnumCount, strum::EnumIter)]
 pub(super) enum Timer {
-    /// The next round of greetings to the mates.
+    /// The greetings to the builder and the mates.
     Greet,
     /// The next look at whether chunks must be pulled from the mates.
     Repair,

@@ -6,10 +6,8 @@ use super::ms;
 
 // Greetings.
 
-/// The time between rounds of greetings: several round trips, and all rounds fit the notice.
-pub const GREETING_GAP: Duration = ms(1400);
-/// Mates with which a list is compared in one round.
-pub const MATES_COMPARED: usize = 6;
+/// The time from a slot's announcement within which each node, at its own moment, greets.
+pub const GREETING_SPAN: Duration = ms(1400);
 
 // Distributing and relaying.
 

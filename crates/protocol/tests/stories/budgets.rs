@@ -4,7 +4,7 @@ use bytes::Bytes;
 use larkspur_grid::{Column, Position, Row};
 use larkspur_protocol::tuning::{REPAIR_CHUNKS_MEMBER, REPAIR_CHUNKS_OTHER};
 use larkspur_protocol::{Dropped, EventKind, Input};
-use larkspur_wire::{Band, Datagram, GREETING_ROUNDS, Hop, Message, Poll, Question};
+use larkspur_wire::{Band, Datagram, Hop, Message, Poll, Question};
 
 use crate::support::{DISTRIBUTOR, Fixtures, Population, TestNet, Who, blob, ms};
 
@@ -97,15 +97,6 @@ fn a_mate_gets_only_so_many_pieces_and_anybody_else_gets_none() {
         assert_eq!(pester(&mut net, *mate, repair.clone(), is_piece), cap);
     }
     assert_eq!(pester(&mut net, outsider, repair, is_piece), 0);
-}
-
-#[test]
-fn a_mate_is_introduced_to_others_only_so_often() {
-    let (mut net, _) = lone_node();
-    let (mate, list) =
-        (net.population.mates(NODE, 0)[0], Message::Mates { slot: 0, known: vec![] });
-    let replies = pester(&mut net, mate, list, |it| matches!(it, Message::Introduce { .. }));
-    assert_eq!(replies, GREETING_ROUNDS as usize);
 }
 
 #[test]

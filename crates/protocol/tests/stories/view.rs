@@ -47,11 +47,12 @@ fn a_peer_that_moves_away_and_back_is_listed_once_and_other_views_are_unmoved() 
 }
 
 #[test]
-fn two_mates_who_have_never_heard_of_each_other_meet_before_the_slot() {
+fn a_node_that_lacks_some_mates_meets_those_that_have_never_heard_of_it_before_the_slot() {
     let mut net = TestNet::new(Population::new(40));
-    let (one, other) = (0, net.population.mates(0, 0)[0]);
+    let (one, mates) = (0, net.population.mates(0, 0));
+    let (other, unknown) = (mates[0], mates[1]);
     for who in net.population.nodes() {
-        net.start_node(who, |peer| ![(one, other), (other, one)].contains(&(who, peer)));
+        net.start_node(who, |peer| ![(one, unknown), (other, one)].contains(&(who, peer)));
     }
     net.begin(0);
     for (from, to) in [(one, other), (other, one)] {

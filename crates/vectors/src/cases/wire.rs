@@ -11,11 +11,9 @@ use crate::file::Plan;
 use crate::input::hex;
 
 /// One message of each kind, and the envelope other than 0 that may carry it.
-const MESSAGES: [(&str, &str, &str); 20] = [
+const MESSAGES: [(&str, &str, &str); 18] = [
     ("Hello", "00 0102030405060708 bb*8 01 00 0a000001 0201 00 00*4 0301 01 00*15 01 0401", ""),
     ("Greet", "02 09000000", ""),
-    ("Mates", "03 09000000 01000000 02010000", ""),
-    ("Introduce", "04 09000000 02010000 00 0a000001 0201 03010000 01 00*15 01 0301", ""),
     ("Seed", "05 09000000 0001 0300 0500 04 eeff", ""),
     ("Done", "06 09000000", ""),
     ("Repair", "07 09000000 02 0300 0400 eeff", ""),
@@ -74,7 +72,7 @@ pub fn datagram() -> Plan {
         ("no such kind", from_peer("3f 09000000")),
         ("no room for a tag", within("01 00 02010000 05 0700", "06 09000000")),
         ("a byte after a message", from_peer("06 09000000 00")),
-        ("part of a number", from_peer("03 09000000 010000")),
+        ("part of a number", from_peer("0b 09000000 010000")),
         ("the family 6 before 4", from_peer("00 00*17 00 0a000001 0201 01 00*18 00 00*6")),
         ("one family twice", from_peer("00 00*17 00 0a000001 0201 00 00*6 00 00*6")),
         ("no such reason", within(ANSWER, "10 09000000 02")),

@@ -1,6 +1,5 @@
 //! A datagram's fields, under the names that `spec/datagrams.md` gives them.
 
-use larkspur_node::json::ContactJson;
 use larkspur_wire::{Datagram, Declined, Message};
 use serde_json::{Value, json};
 
@@ -26,13 +25,6 @@ pub fn of_message(message: &Message) -> Value {
             "settled": it.is_settled, "to": it.to, "from": it.from.iter().collect::<Vec<_>>(),
         }),
         Message::Greet { .. } => json!({"kind": "Greet"}),
-        Message::Mates { known, .. } => {
-            json!({"kind": "Mates", "known": known.iter().map(|it| it.0).collect::<Value>()})
-        }
-        Message::Introduce { contacts, .. } => {
-            let contacts: Vec<_> = contacts.iter().copied().map(ContactJson::from).collect();
-            json!({"kind": "Introduce", "contacts": contacts})
-        }
         Message::Seed(it) => json!({
             "kind": "Seed", "used_rows": it.used_rows, "strand": it.strand,
             "slack_ms": it.slack_ms, "index": it.index, "shard": hex(&it.shard),

@@ -4,7 +4,7 @@ use bytes::{BufMut, Bytes};
 use larkspur_grid::{Axis, Column, LineId, Position, Row};
 use larkspur_verdict::Question;
 
-use crate::cursor::{Cursor, Malformed, put_contact};
+use crate::cursor::{Cursor, Malformed};
 use crate::datagram::chunk::{Page, Piece};
 use crate::datagram::hello::Hello;
 use crate::datagram::message::{Cells, Declined, Fetch, Kind, Message, Poll, Seed};
@@ -26,8 +26,6 @@ impl Message {
         }
         match self {
             Self::Hello(hello) => hello.encode(out),
-            Self::Mates { known, .. } => known.iter().for_each(|mate| out.put_u32_le(mate.0)),
-            Self::Introduce { contacts, .. } => contacts.iter().for_each(|it| put_contact(out, it)),
             Self::Seed(seed) => {
                 put_u16s(out, &[seed.used_rows, seed.strand, seed.slack_ms]);
                 out.put_u8(seed.index);
@@ -81,12 +79,6 @@ impl Message {
             Kind::Piece => return Piece::decode(datagram.slice_ref(body)).map(Self::Piece),
             Kind::Page => return Page::decode(datagram.slice_ref(body)).map(Self::Page),
             Kind::Greet => Self::Greet { slot: input.slot()? },
-            Kind::Mates => {
-                Self::Mates { slot: input.slot()?, known: input.list(Cursor::validator)? }
-            }
-            Kind::Introduce => {
-                Self::Introduce { slot: input.slot()?, contacts: input.list(Cursor::contact)? }
-            }
             Kind::Seed => Self::Seed(Seed {
                 slot: input.slot()?,
                 used_rows: input.u16()?,

@@ -11,7 +11,6 @@ use larkspur_verdict::Question;
 use crate::datagram::chunk::{Hop, PAGE, PIECE, Page, Piece};
 use crate::datagram::hello::Hello;
 use crate::header::{Header, HeaderTag};
-use crate::identity::{Contact, Validator};
 use crate::limits::{MANIFEST_LANE, REQUEST_DATAGRAMS_MAX};
 use crate::purpose::Purpose;
 
@@ -28,10 +27,6 @@ pub enum Message {
     Hello(Box<Hello>) = 0,
     /// "You may need my address in this slot: ask for it if you lack it."
     Greet { slot: u64 } = 2,
-    /// "These are the mates whose addresses I have; tell me of others."
-    Mates { slot: u64, known: Vec<Validator> } = 3,
-    /// "Here are others."
-    Introduce { slot: u64, contacts: Vec<Contact> } = 4,
     /// Part of a strand.
     Seed(Seed) = 5,
     /// A lane's share of a strand.
@@ -180,8 +175,6 @@ impl Message {
             Self::Piece(piece) => Some(piece.slot()),
             Self::Page(page) => Some(page.slot()),
             Self::Greet { slot, .. }
-            | Self::Mates { slot, .. }
-            | Self::Introduce { slot, .. }
             | Self::Seed(Seed { slot, .. })
             | Self::Done { slot }
             | Self::Repair { slot, .. }
@@ -204,7 +197,7 @@ impl Message {
         match self {
             Self::Hello(_) => Purpose::Hello,
             Self::Done { .. } => Purpose::Greeting,
-            Self::Greet { .. } | Self::Mates { .. } | Self::Introduce { .. } => Purpose::Greeting,
+            Self::Greet { .. } => Purpose::Greeting,
             Self::Seed(_) => Purpose::Seed,
             Self::Piece(piece) => match piece.hop() {
                 Hop::ToDistributor | Hop::ToRelay => Purpose::Distribute,

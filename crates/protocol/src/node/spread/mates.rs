@@ -1,26 +1,23 @@
 //! A node's mates: the other custodians of its column band.
 //!
-//! The chain says who they are, eight seconds early. What may be missing is their addresses, so in
-//! that time a node shows a few mates whose addresses it has, and is introduced to the rest. The
-//! endpoint learns the address of whoever sends it anything, so a greeting carries nothing.
+//! The chain says who they are, eight seconds early. What may be missing is their addresses. The
+//! endpoint learns the address of whoever sends it anything, so in that time a node greets the mates
+//! that it can reach. Two mates that both lack the other's address stay apart, and each repairs
+//! from the rest what the other would have relayed.
 //!
 //! Invariant: silence means nothing. A mate is served whether or not it has been heard from, so a
 //! node that was cut off or flooded before the slot needs no special case.
 
 use std::cmp::Reverse;
-use std::collections::VecDeque;
 
-use larkspur_wire::{
-    Contact, GREETING_ROUNDS, INTRODUCTIONS_MAX, MATES_LISTED_MAX, Message, Validator,
-};
+use larkspur_wire::{Message, Validator};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use crate::endpoint::Env;
-use crate::machine::Dropped;
 use crate::node::context::{Addressed, SlotContext};
 use crate::node::timers::Timer;
-use crate::tuning::{DELIVERER_WEIGHT, GREETING_GAP, MATES_COMPARED};
+use crate::tuning::{DELIVERER_WEIGHT, GREETING_SPAN};
 
 /// What a node knows of one mate in this slot.
 struct Mate {
@@ -28,10 +25,6 @@ struct Mate {
     in_committee: bool,
     /// Pieces that it was the first to bring. A piece cannot be made without the builder.
     delivered: u32,
-    /// Whether it has been sent our list, and has not answered yet.
-    may_introduce: bool,
-    /// Lists that it has sent and we have answered.
-    lists_answered: u32,
 }
 
 impl Mate {
@@ -40,12 +33,11 @@ impl Mate {
     }
 }
 
-/// A node's mates in one slot, and the greetings by which it finds their addresses.
+/// A node's mates in one slot, and the greetings by which they learn its address.
 pub(in crate::node) struct Mates {
     /// In ascending order of validator.
     mates: Vec<Mate>,
-    rounds_done: u32,
-    outbox: VecDeque<Addressed>,
+    outbox: Vec<Addressed>,
 }
 
 /// The order in which a relay serves its mates. Both lists are taken from the end.
@@ -60,18 +52,12 @@ impl Mates {
     pub fn new(env: &mut Env, slot: &SlotContext) -> Self {
         env.add_builder(&slot.info.builder);
         let others = slot.custodians.all(slot.band).iter().filter(|&&it| it != env.me().validator);
-        let mate = |&peer| Mate {
-            peer,
-            in_committee: slot.info.in_committee(peer),
-            delivered: 0,
-            may_introduce: false,
-            lists_answered: 0,
-        };
+        let mate = |&peer| Mate { peer, in_committee: slot.info.in_committee(peer), delivered: 0 };
         let mates: Vec<_> = others.map(mate).collect();
         debug_assert!(mates.is_sorted_by_key(|mate| mate.peer));
         // Spread out, so that ten thousand greetings do not reach the builder at once.
-        slot.timers.set(Timer::Greet, env.now() + GREETING_GAP.mul_f32(env.rng.random()));
-        Self { mates, rounds_done: 0, outbox: VecDeque::new() }
+        slot.timers.set(Timer::Greet, env.now() + GREETING_SPAN.mul_f32(env.rng.random()));
+        Self { mates, outbox: Vec::new() }
     }
 
     pub fn has(&self, peer: Validator) -> bool {
@@ -80,8 +66,8 @@ impl Mates {
 
     /// Notes that `peer` was the first to bring a piece.
     pub fn delivered(&mut self, peer: Validator) {
-        if let Some(mate) = self.find(peer) {
-            mate.delivered += 1;
+        if let Some(place) = self.place(peer) {
+            self.mates[place].delivered += 1;
         }
     }
 
@@ -112,73 +98,20 @@ impl Mates {
         picked.expect("the weights are positive").map(|mate| mate.peer).collect()
     }
 
-    /// Runs a round of greetings.
-    pub fn greet(&mut self, env: &mut Env, slot: &SlotContext) {
-        let known: Vec<_> = self.reachable(env).iter().map(|mate| mate.peer).collect();
-        let (is_first, lacks_some) = (self.rounds_done == 0, known.len() < self.mates.len());
-        let greeting = Message::Greet { slot: slot.info.slot };
-        if is_first || lacks_some {
-            self.outbox.push_back((slot.info.builder.validator, greeting.clone()));
-            self.offer_list(env, slot, &known);
+    /// Greets the builder. A node that lacks some of its mates' addresses takes it that some lack its
+    /// own, and greets them too.
+    pub fn greet(&mut self, env: &Env, slot: &SlotContext) {
+        let mut peers: Vec<_> = self.reachable(env).iter().map(|mate| mate.peer).collect();
+        if peers.len() == self.mates.len() {
+            peers.clear();
         }
-        // A node that lacks some addresses takes it that some mates lack its own.
-        if is_first && lacks_some {
-            self.outbox.extend(known.iter().map(|&mate| (mate, greeting.clone())));
-        }
-        self.rounds_done += 1;
-        if self.rounds_done < GREETING_ROUNDS {
-            slot.timers.set(Timer::Greet, env.now() + GREETING_GAP);
-        }
-    }
-
-    fn offer_list(&mut self, env: &mut Env, slot: &SlotContext, known: &[Validator]) {
-        let listed: Vec<_> = known.sample(&mut env.rng, MATES_LISTED_MAX).copied().collect();
-        for &peer in listed.iter().take(MATES_COMPARED) {
-            self.find(peer).expect("it is a mate").may_introduce = true;
-            let list = Message::Mates { slot: slot.info.slot, known: listed.clone() };
-            self.outbox.push_back((peer, list));
-        }
-    }
-
-    /// Tells `peer` of the mates that are not in `known`, its list.
-    pub fn compare(
-        &mut self,
-        env: &Env,
-        slot: &SlotContext,
-        peer: Validator,
-        known: &[Validator],
-    ) -> Result<(), Dropped> {
-        let asker = self.find(peer).ok_or(Dropped::Misdirected)?;
-        if asker.lists_answered == GREETING_ROUNDS {
-            return Err(Dropped::OverBudget);
-        }
-        asker.lists_answered += 1;
-        let ours = self.reachable(env).into_iter().map(|mate| mate.peer);
-        let news = ours.filter(|mate| *mate != peer && !known.contains(mate));
-        let contacts = news.filter_map(|mate| env.view().contact(mate).copied());
-        let contacts: Vec<_> = contacts.take(INTRODUCTIONS_MAX).collect();
-        if !contacts.is_empty() {
-            self.outbox.push_back((peer, Message::Introduce { slot: slot.info.slot, contacts }));
-        }
-        Ok(())
-    }
-
-    /// Has the endpoint try the addresses with which `peer` answers our list.
-    pub fn introduced(
-        &mut self,
-        env: &mut Env,
-        peer: Validator,
-        contacts: Vec<Contact>,
-    ) -> Result<(), Dropped> {
-        if !self.find(peer).is_some_and(|mate| std::mem::take(&mut mate.may_introduce)) {
-            return Err(Dropped::Misdirected);
-        }
-        contacts.into_iter().filter(|it| self.has(it.validator)).for_each(|it| env.follow_up(it));
-        Ok(())
+        peers.push(slot.info.builder.validator);
+        let greet = |peer| (peer, Message::Greet { slot: slot.info.slot });
+        self.outbox = peers.into_iter().map(greet).collect();
     }
 
     pub fn next_message(&mut self) -> Option<Addressed> {
-        self.outbox.pop_front()
+        self.outbox.pop()
     }
 
     fn reachable(&self, env: &Env) -> Vec<&Mate> {
@@ -187,9 +120,5 @@ impl Mates {
 
     fn place(&self, peer: Validator) -> Option<usize> {
         self.mates.binary_search_by_key(&peer, |mate| mate.peer).ok()
-    }
-
-    fn find(&mut self, peer: Validator) -> Option<&mut Mate> {
-        self.place(peer).map(|place| &mut self.mates[place])
     }
 }

@@ -5,7 +5,7 @@
 //!
 //! | Module | What it does |
 //! |---|---|
-//! | `mates` | finds the addresses of the other custodians of this node's column band |
+//! | `mates` | knows and greets the other custodians of this node's column band |
 //! | `distributor` | extends a strand from the builder, and deals its pieces to every band |
 //! | `order` | says which custodian a distributor tries in which round |
 //! | `pieces`, `pages` | check what arrives, and decode the manifest |
@@ -87,7 +87,7 @@ pub(super) enum Priority {
 
 /// This node's part in spreading one slot's data.
 pub(super) struct Spread {
-    pub mates: Mates,
+    mates: Mates,
     distributor: Distributor,
     pieces: PieceVerifier,
     pages: PageVerifier,
