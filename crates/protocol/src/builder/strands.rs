@@ -6,14 +6,11 @@
 //! Invariant: each strand is made once and leaves once, in the order of the indexes.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur_grid::{Context, StrandEncoder, StrandLayout};
-use larkspur_wire::seeding::{self, ProvenStrand, SeedShape};
-use larkspur_wire::{
-    BATCH_STRANDS, DATAGRAM_BYTES_MAX, HEADERS_BYTES, Message, Seed, Time, Validator,
-};
+use larkspur_wire::seeding::{self, ProvenStrand};
+use larkspur_wire::{BATCH_STRANDS, Message, Seed, Time, Validator};
 use rayon::prelude::*;
 
 use super::recipients::Recipients;
@@ -37,8 +34,6 @@ pub(super) struct StrandFlow {
     context: Context,
     layout: StrandLayout,
     timetable: Timetable,
-    /// How long one strand takes to leave.
-    strand_time: Duration,
     /// The encoder, except while a job has it.
     encoder: Option<StrandEncoder>,
     batches_made: usize,
@@ -54,14 +49,10 @@ impl StrandFlow {
         (blob, layout): (Bytes, StrandLayout),
         recipients: &mut Recipients,
     ) -> Self {
-        let seeds_bits = 8 * SeedShape::of(&layout).count * (DATAGRAM_BYTES_MAX + HEADERS_BYTES);
-        let strand_time =
-            Duration::from_secs(seeds_bits as u64).div_f64(env.link().up_bits_per_s.max(1) as f64);
         let mut flow = Self {
             context,
             layout,
-            timetable: Timetable::new(env.now(), layout.needed(), Duration::ZERO),
-            strand_time,
+            timetable: Timetable::new(env.now(), layout.needed()),
             encoder: None,
             batches_made: 0,
             ready: VecDeque::new(),
@@ -80,12 +71,7 @@ impl StrandFlow {
     /// Whether enough strands are ready to keep the link busy while the grid is being committed.
     pub fn has_reserve(&self) -> bool {
         let made = self.sent + self.ready.len();
-        made > BATCH_STRANDS || made >= self.timetable.burst()
-    }
-
-    /// How long it takes to send the strands that a healthy network needs.
-    pub fn least_time(&self) -> Duration {
-        self.strand_time * self.layout.needed() as u32
+        made > BATCH_STRANDS || made >= seeding::burst(self.layout.needed())
     }
 
     /// How many strands have left.
@@ -104,16 +90,11 @@ impl StrandFlow {
         env: &mut Env,
         recipients: &mut Recipients,
     ) -> VecDeque<(Validator, Message)> {
-        let slack = self.timetable.slack(env.now(), self.sent, self.strand_time);
-        let slack_ms = slack.as_millis().try_into().unwrap_or(u16::MAX);
         let (distributor, seeds) = self.ready.pop_front().expect("a strand is due");
         self.sent += 1;
         debug_assert!(self.sent + self.ready.len() <= self.batches_made * BATCH_STRANDS);
         self.keep_ahead(env, recipients);
-        seeds
-            .into_iter()
-            .map(|seed| (distributor, Message::Seed(Seed { slack_ms, ..seed })))
-            .collect()
+        seeds.into_iter().map(|seed| (distributor, Message::Seed(seed))).collect()
     }
 
     /// Starts a job for more strands, if few are ready and none is running.

@@ -339,7 +339,6 @@ impl LiveSlot {
             .or_else(|| archive.next_download_request())
             .or_else(|| spread.next_message(env, slot, Priority::Forward))
             .or_else(|| roll_call.next_yes())
-            .or_else(|| spread.next_message(env, slot, Priority::Redundant))
             .or_else(|| archive.next_for_member(env, *is_holdable))
             .or_else(|| spread.next_message(env, slot, Priority::Repair))
             .or_else(|| is_in_time.then(|| sample_server.next_owed(number)).flatten())

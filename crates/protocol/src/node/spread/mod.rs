@@ -55,7 +55,6 @@ use super::settings::ColumnCheck;
 use super::timers::Timer;
 use crate::endpoint::Env;
 use crate::machine::{Custody, Dropped, EventKind, Op};
-use crate::tuning::ROUNDS_URGENT;
 
 /// A step of the spreading that the rest of the slot acts on. Each is reached at most once,
 /// except `Equivocation`.
@@ -75,10 +74,8 @@ pub(super) enum Milestone {
 pub(super) enum Priority {
     /// Greetings and requests, which are few and small.
     Control,
-    /// The first copies of each piece, which the whole network waits for.
+    /// The distributor's rounds, and relayed copies for the mates that have brought pieces.
     Forward,
-    /// Further copies, in case the first went to colluders.
-    Redundant,
     /// Answers to mates that are in the committee, or have brought pieces.
     Repair,
     /// Relayed copies and answers for the mates that give nothing.
@@ -220,9 +217,8 @@ impl Spread {
             Priority::Control => (self.done.take())
                 .or_else(|| mates.next_message())
                 .or_else(|| self.repair_client.next_request()),
-            Priority::Forward => (distributor.next_message(env.now(), &slot.timers, ROUNDS_URGENT))
+            Priority::Forward => (distributor.next_message(env.now(), &slot.timers))
                 .or_else(|| relay.next_for_front(env, mates, store)),
-            Priority::Redundant => distributor.next_message(env.now(), &slot.timers, usize::MAX),
             Priority::Repair => self.repair_server.next_for_front(),
             Priority::Spare => relay.next_for_back().or_else(|| self.repair_server.next_answer()),
         }
@@ -252,7 +248,6 @@ impl Spread {
         seed: Seed,
     ) -> Result<(), Dropped> {
         slot.require_builder(from)?;
-        let slack = Duration::from_millis(seed.slack_ms.into());
         let Some(strand) = self.distributor.receive_seed(env, slot, seed)? else { return Ok(()) };
         // With only one band, the distributor is an honest custodian of all the strand's pieces. It
         // relays them itself, which saves a hop and every duplicate.
@@ -261,7 +256,7 @@ impl Spread {
             self.receive_piece(env, slot, env.me().validator, strand.piece(lane, hop))?;
         }
         if !slot.band.is_only {
-            self.distributor.add_strand(env, slot, strand, slack);
+            self.distributor.add_strand(env, slot, strand);
         }
         Ok(())
     }
