@@ -340,7 +340,6 @@ impl LiveSlot {
             .or_else(|| spread.next_message(env, slot, Priority::Forward))
             .or_else(|| roll_call.next_yes())
             .or_else(|| archive.next_for_member(env, *is_holdable))
-            .or_else(|| spread.next_message(env, slot, Priority::Repair))
             .or_else(|| is_in_time.then(|| sample_server.next_owed(number)).flatten())
             .or_else(|| spread.next_message(env, slot, Priority::Spare))
             .or_else(|| is_in_time.then(|| sample_server.next_extra(number)).flatten())

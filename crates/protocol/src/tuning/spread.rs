@@ -29,8 +29,6 @@ pub const RELAY_LINGER: Duration = ms(40);
 
 // Repair.
 
-/// When a node first probes for chunks that it has missed.
-pub const PROBE_FIRST: Duration = ms(640);
 /// The time between probes: a round trip to most mates.
 pub const PROBE_GAP: Duration = ms(240);
 /// The time between a starved node's requests. Shorter would mostly fetch chunks twice.
@@ -46,15 +44,6 @@ pub const STARVED_WINDOW: usize = 64;
 /// A node is starved if it had to ask for more than this share of its latest chunks. Plain loss
 /// accounts for less.
 pub const STARVED_SHARE: f64 = 0.2;
-/// Chunks asked of one peer at once.
-pub const REQUEST_CHUNKS_MAX: usize = 32;
-/// Chunks that a mate outside the committee is served in a slot, for each lane of the band. The 14
+/// Chunks that a mate is served for one request, and in a slot for each lane of the band. The 14
 /// honest custodians of a weak band can then make up for all that colluding relays keep from it.
-pub const REPAIR_CHUNKS_OTHER: usize = 32;
-/// Chunks that a mate in the committee is served in a slot, for each lane of the band. It must not
-/// have to search for mates that still owe it some.
-pub const REPAIR_CHUNKS_MEMBER: usize = 96;
-/// When a node that still lacks the manifest starts to ask peers of other bands for it.
-pub const PAGES_OVERDUE: Duration = ms(1200);
-/// Peers of other bands that are asked at once for overdue pages.
-pub const PAGES_ASKED_OF: usize = 6;
+pub const REPAIR_CHUNKS: usize = 32;

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use larkspur_grid::{Column, Position, Row};
-use larkspur_protocol::tuning::{REPAIR_CHUNKS_MEMBER, REPAIR_CHUNKS_OTHER};
+use larkspur_protocol::tuning::REPAIR_CHUNKS;
 use larkspur_protocol::{Dropped, EventKind, Input};
 use larkspur_wire::{Band, Datagram, Hop, Message, Poll, Question};
 
@@ -92,9 +92,9 @@ fn a_mate_gets_only_so_many_pieces_and_anybody_else_gets_none() {
     };
     let is_piece = |message: &Message| matches!(message, Message::Piece(_));
     let committee = net.population.committee(0);
-    for (is_member, cap) in [(false, REPAIR_CHUNKS_OTHER), (true, REPAIR_CHUNKS_MEMBER)] {
+    for is_member in [false, true] {
         let mate = mates.iter().find(|mate| committee.contains(mate) == is_member).unwrap();
-        assert_eq!(pester(&mut net, *mate, repair.clone(), is_piece), cap);
+        assert_eq!(pester(&mut net, *mate, repair.clone(), is_piece), REPAIR_CHUNKS);
     }
     assert_eq!(pester(&mut net, outsider, repair, is_piece), 0);
 }

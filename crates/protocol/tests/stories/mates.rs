@@ -4,9 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use larkspur_protocol::tuning::{
-    PROBE_FIRST, PROBE_GAP, PROBE_GAP_STARVED, PROBE_MATES, PROBE_SETTLED, ROUNDS,
-};
+use larkspur_protocol::tuning::{PROBE_GAP, PROBE_GAP_STARVED, PROBE_MATES, PROBE_SETTLED, ROUNDS};
 use larkspur_protocol::{Endpoint, LinkRates, Node, NodeSettings, Setup};
 use larkspur_wire::{Band, Hop, MANIFEST_LANE, Message};
 
@@ -15,6 +13,7 @@ use crate::support::{DISTRIBUTOR, Fixtures, LINK, Population, Sent, TestNet, Who
 /// Enough for about forty mates.
 const NODES: usize = 160;
 const NODE: Who = 80;
+const PROBE_FIRST: Duration = PROBE_GAP.saturating_add(PROBE_SETTLED);
 
 struct Stage {
     net: TestNet,
@@ -42,12 +41,6 @@ impl Stage {
 
     fn bring(&mut self, from: Who, strand: usize, hop: Hop) {
         self.net.say(from, NODE, self.fixtures.piece(self.band, strand, hop));
-    }
-
-    /// The mates that are in the committee, and the others.
-    fn members_and_others(&self) -> (Vec<Who>, Vec<Who>) {
-        let committee = self.net.population.committee(0);
-        self.mates.iter().partition(|mate| committee.contains(mate))
     }
 
     /// Who has been sent `message`, in order.
@@ -87,10 +80,9 @@ fn as_set(nodes: &[Who]) -> BTreeSet<Who> {
 }
 
 #[test]
-fn a_piece_goes_to_the_committee_then_to_those_who_brought_most_and_then_to_all_the_rest() {
+fn a_piece_goes_to_those_who_have_brought_one_and_then_to_all_the_rest() {
     let mut stage = Stage::new();
-    let (members, others) = stage.members_and_others();
-    let (best, second, parrot) = (others[0], others[1], others[2]);
+    let (best, second, parrot) = (stage.mates[0], stage.mates[1], stage.mates[2]);
     for (from, strand) in [(second, 0), (best, 1), (best, 2), (parrot, 0), (parrot, 1), (parrot, 2)]
     {
         stage.bring(from, strand, Hop::ToMate);
@@ -99,9 +91,7 @@ fn a_piece_goes_to_the_committee_then_to_those_who_brought_most_and_then_to_all_
     stage.net.run_for(ms(400));
 
     let line = stage.relayed_to(3);
-    assert!(!members.is_empty());
-    assert_eq!(as_set(&line[..members.len()]), as_set(&members));
-    assert_eq!(line[members.len()..][..2], [best, second]);
+    assert_eq!(as_set(&line[..2]), [best, second].into());
     assert_eq!((as_set(&line), line.len()), (as_set(&stage.mates), stage.mates.len()));
 }
 
@@ -169,15 +159,14 @@ fn a_node_that_is_asked_to_relay_everything_still_serves_every_mate_oldest_piece
 #[test]
 fn a_burst_of_pages_earns_no_place_in_the_line_and_keeps_no_piece_from_any_mate() {
     let mut stage = Stage::new();
-    let (members, others) = stage.members_and_others();
-    let (worker, colluder) = (others[0], others[1]);
+    let (worker, colluder) = (stage.mates[0], stage.mates[1]);
     stage.bring(worker, 0, Hop::ToMate);
     (0..64).for_each(|at| stage.net.say(colluder, NODE, stage.fixtures.page(at, Hop::ToRelay)));
     stage.bring(NODES, 1, Hop::ToRelay);
     stage.net.run_for(ms(1000));
 
     let line = stage.relayed_to(1);
-    assert_eq!((line[members.len()], as_set(&line)), (worker, as_set(&stage.mates)));
+    assert_eq!((line[0], as_set(&line)), (worker, as_set(&stage.mates)));
 }
 
 #[test]
@@ -233,7 +222,7 @@ fn a_node_whose_flow_stops_asks_until_it_has_enough_and_no_longer() {
     let mut stage = Stage::new();
     stage.bring(stage.mates[0], 0, Hop::ToMate);
     stage.net.run_for(PROBE_FIRST);
-    assert!(stage.requests(PROBE_GAP).len() >= 2 * PROBE_MATES);
+    assert!(stage.requests(PROBE_GAP).len() >= PROBE_MATES);
 
     stage.fixtures.columns(stage.band).for_each(|piece| stage.net.say(NODES, NODE, piece));
     stage.net.run_for(ms(100));

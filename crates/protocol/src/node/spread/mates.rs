@@ -8,8 +8,6 @@
 //! Invariant: silence means nothing. A mate is served whether or not it has been heard from, so a
 //! node that was cut off or flooded before the slot needs no special case.
 
-use std::cmp::Reverse;
-
 use larkspur_wire::{Message, Validator};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -22,29 +20,22 @@ use crate::tuning::{DELIVERER_WEIGHT, GREETING_SPAN};
 /// What a node knows of one mate in this slot.
 struct Mate {
     peer: Validator,
-    in_committee: bool,
-    /// Pieces that it was the first to bring. A piece cannot be made without the builder.
-    delivered: u32,
-}
-
-impl Mate {
-    fn goes_first(&self) -> bool {
-        self.in_committee || self.delivered > 0
-    }
+    /// Whether it has been the first to bring a piece. A piece cannot be made without the builder.
+    has_delivered: bool,
 }
 
 /// A node's mates in one slot, and the greetings by which they learn its address.
-pub(in crate::node) struct Mates {
+pub(super) struct Mates {
     /// In ascending order of validator.
     mates: Vec<Mate>,
     outbox: Vec<Addressed>,
 }
 
 /// The order in which a relay serves its mates. Both lists are taken from the end.
-pub(in crate::node) struct RelayOrder {
-    /// Members of the committee, and then the mates that have brought pieces, most first.
+pub(super) struct RelayOrder {
+    /// The mates that have brought pieces.
     pub front: Vec<Validator>,
-    /// Everybody else, if they are the majority.
+    /// Everybody else.
     pub back: Vec<Validator>,
 }
 
@@ -52,7 +43,7 @@ impl Mates {
     pub fn new(env: &mut Env, slot: &SlotContext) -> Self {
         env.add_builder(&slot.info.builder);
         let others = slot.custodians.all(slot.band).iter().filter(|&&it| it != env.me().validator);
-        let mate = |&peer| Mate { peer, in_committee: slot.info.in_committee(peer), delivered: 0 };
+        let mate = |&peer| Mate { peer, has_delivered: false };
         let mates: Vec<_> = others.map(mate).collect();
         debug_assert!(mates.is_sorted_by_key(|mate| mate.peer));
         // Spread out, so that ten thousand greetings do not reach the builder at once.
@@ -67,32 +58,24 @@ impl Mates {
     /// Notes that `peer` was the first to bring a piece.
     pub fn delivered(&mut self, peer: Validator) {
         if let Some(place) = self.place(peer) {
-            self.mates[place].delivered += 1;
+            self.mates[place].has_delivered = true;
         }
-    }
-
-    /// Whether `peer` is served ahead of the mates that give nothing, because it is in the
-    /// committee or has brought pieces.
-    pub fn goes_first(&self, peer: Validator) -> bool {
-        self.place(peer).is_some_and(|place| self.mates[place].goes_first())
     }
 
     /// Every mate that can be reached, in the order in which to relay a chunk to them.
     pub fn relay_order(&self, env: &mut Env) -> RelayOrder {
         let mut mates = self.reachable(env);
         mates.shuffle(&mut env.rng);
-        mates.sort_by_key(|mate| Reverse((mate.in_committee, mate.delivered)));
-        let split = mates.partition_point(|mate| mate.goes_first());
-        // Where most mates work, the rest are more likely unlucky than idle, and cost little.
-        let split = if 2 * split > mates.len() { mates.len() } else { split };
-        let peers = |mates: &[&Mate]| mates.iter().rev().map(|mate| mate.peer).collect();
-        RelayOrder { front: peers(&mates[..split]), back: peers(&mates[split..]) }
+        let group = |has_delivered| {
+            mates.iter().filter(|it| it.has_delivered == has_delivered).map(|it| it.peer).collect()
+        };
+        RelayOrder { front: group(true), back: group(false) }
     }
 
     /// Up to `count` mates to ask for help, mostly those that have brought pieces. The others get
     /// a turn too, so that colluders cannot take every place by bringing a few pieces each.
     pub fn pick_for_repair(&self, env: &mut Env, count: usize) -> Vec<Validator> {
-        let weight = |mate: &&Mate| if mate.delivered > 0 { DELIVERER_WEIGHT } else { 1.0 };
+        let weight = |mate: &&Mate| if mate.has_delivered { DELIVERER_WEIGHT } else { 1.0 };
         let reachable = self.reachable(env);
         let picked = reachable.sample_weighted(&mut env.rng, count, weight);
         picked.expect("the weights are positive").map(|mate| mate.peer).collect()

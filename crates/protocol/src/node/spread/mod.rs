@@ -76,9 +76,7 @@ pub(super) enum Priority {
     Control,
     /// The distributor's rounds, and relayed copies for the mates that have brought pieces.
     Forward,
-    /// Answers to mates that are in the committee, or have brought pieces.
-    Repair,
-    /// Relayed copies and answers for the mates that give nothing.
+    /// Relayed copies for the mates that give nothing, and then repair.
     Spare,
 }
 
@@ -155,9 +153,8 @@ impl Spread {
     ) -> Result<(), Dropped> {
         let held = self.store.of(lane).filter(|_| self.mates.has(from));
         let held = held.ok_or(Dropped::Misdirected)?;
-        let mate = (from, self.mates.goes_first(from));
         let settled = Duration::from_millis(settled_ms.into());
-        self.repair_server.serve(env, slot, mate, held, (wanted, settled), have)
+        self.repair_server.serve(env, slot, from, held, (wanted, settled), have)
     }
 
     /// Takes in the result of a job.
@@ -219,7 +216,6 @@ impl Spread {
                 .or_else(|| self.repair_client.next_request()),
             Priority::Forward => (distributor.next_message(env.now(), &slot.timers))
                 .or_else(|| relay.next_for_front(env, mates, store)),
-            Priority::Repair => self.repair_server.next_for_front(),
             Priority::Spare => relay.next_for_back().or_else(|| self.repair_server.next_answer()),
         }
     }

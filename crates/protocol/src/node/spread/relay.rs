@@ -10,9 +10,9 @@
 //! others.
 //!
 //! Where few custodians are honest their uplinks are the limit, and most of what they send goes to
-//! mates that give nothing back. So a relay serves two groups: the *front* is the committee's
-//! members and the mates that have brought it pieces, and the *back* is everybody else. The back
-//! gets its copies when the uplink has nothing better to send.
+//! mates that give nothing back. So a relay serves two groups: the *front* is the mates that
+//! have brought it pieces, and the *back* is everybody else. The back gets its copies when
+//! the uplink has nothing better to send.
 //!
 //! Invariant: a node relays a chunk once at most, and only a chunk that it has verified.
 
@@ -62,7 +62,7 @@ impl Relay {
         self.wanted.remove(&id);
     }
 
-    /// The next datagram for a member of the committee, or for a mate that has brought pieces.
+    /// The next datagram for a mate that has brought pieces.
     pub fn next_for_front(
         &mut self,
         env: &mut Env,

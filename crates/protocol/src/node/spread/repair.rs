@@ -2,19 +2,17 @@
 //!
 //! A node cannot tell a slot with few honest distributors from one in which relays pass it over:
 //! either way few pieces come. So it keeps *probing*: it shows a few mates what it has, and they
-//! send what they have long had and it has not. Usually that is next to nothing. If it is much, or
-//! if the flow stops, the node is *starved*, and asks more often, and for fresh chunks too. Each
-//! mate is asked for a different stripe of the indexes, so the answers do not overlap.
+//! send what they have long had and it has not. Usually that is next to nothing. If it is much,
+//! the node is *starved*, and asks more often, and for fresh chunks too. Each mate is asked for a
+//! different stripe of the indexes, so the answers do not overlap.
 //!
 //! Invariant: a mate is served a bounded number of chunks in a slot, all of them already held,
-//! and of mates with the same standing, whoever has had least is served first.
+//! and whoever has had least is served first.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use larkspur_grid::{page_count, pages_needed};
-use larkspur_wire::{Hop, MANIFEST_LANE, Message, REQUEST_DATAGRAMS_MAX, Time, Validator};
-use rand::RngExt;
+use larkspur_wire::{Hop, Message, Time, Validator};
 use rand::seq::IteratorRandom;
 use rustc_hash::FxHashMap;
 
@@ -25,8 +23,7 @@ use crate::machine::Dropped;
 use crate::node::context::{Addressed, SlotContext};
 use crate::node::timers::Timer;
 use crate::tuning::{
-    PAGES_ASKED_OF, PAGES_OVERDUE, PROBE_FIRST, PROBE_GAP, PROBE_GAP_STARVED, PROBE_MATES,
-    PROBE_SETTLED, REPAIR_CHUNKS_MEMBER, REPAIR_CHUNKS_OTHER, REQUEST_CHUNKS_MAX, STARVED_SHARE,
+    PROBE_GAP, PROBE_GAP_STARVED, PROBE_MATES, PROBE_SETTLED, REPAIR_CHUNKS, STARVED_SHARE,
     STARVED_WINDOW,
 };
 
@@ -42,7 +39,8 @@ pub(super) struct RepairClient {
 
 impl RepairClient {
     pub fn new(slot: &SlotContext) -> Self {
-        let probe_at = slot.info.start + PROBE_FIRST;
+        // Before this, no mate has a chunk that a probe would get.
+        let probe_at = slot.info.start + PROBE_GAP + PROBE_SETTLED;
         slot.timers.set(Timer::Repair, probe_at);
         Self { probe_at, requests: Vec::new() }
     }
@@ -58,19 +56,12 @@ impl RepairClient {
             self.probe_at = env.now() + PROBE_GAP;
         }
         self.requests.clear();
-        // Until something has come the builder may be absent, and one request shows that as well
-        // as one for each lane.
-        let has_begun = [store.pages(), &store.lanes()[0]].iter().any(|it| it.needed().is_some());
         for (lane, held) in store.incomplete() {
-            let is_starved = is_starved(env.now(), held);
-            if is_starved || is_probe_due && (has_begun || lane == MANIFEST_LANE) {
+            let is_starved = is_starved(held);
+            if is_starved || is_probe_due {
                 let settled = if is_starved { Duration::ZERO } else { PROBE_SETTLED };
                 self.ask_mates(slot, &mates.pick_for_repair(env, PROBE_MATES), lane, held, settled);
             }
-        }
-        let is_overdue = env.now() >= slot.info.start + PAGES_OVERDUE;
-        if is_probe_due && is_overdue && store.pages().completed_at().is_none() {
-            self.ask_strangers_for_pages(env, slot, store.pages());
         }
     }
 
@@ -83,25 +74,12 @@ impl RepairClient {
         settled: Duration,
     ) {
         let lacking = held.needed().map_or(usize::MAX, |needed| needed - held.chunks().len());
-        let (wanted, settled_ms) = (lacking.min(REQUEST_CHUNKS_MAX) as _, settled.as_millis() as _);
+        let (wanted, settled_ms) = (lacking.min(REPAIR_CHUNKS) as _, settled.as_millis() as _);
         let request = |(stripe, &mate)| {
             let have = bitmap(held, |index| index % mates.len() == stripe).into();
             (mate, Message::Repair { slot: slot.info.slot, lane, wanted, settled_ms, have })
         };
         self.requests.extend(mates.iter().enumerate().map(request));
-    }
-
-    /// Asks peers of any band, since a node needs the manifest even if its whole band has failed.
-    fn ask_strangers_for_pages(&mut self, env: &mut Env, slot: &SlotContext, pages: &LaneChunks) {
-        let side = slot.context.side;
-        let count =
-            (pages_needed(side) + 1 - pages.chunks().len()).min(REQUEST_DATAGRAMS_MAX.into());
-        for _ in 0..PAGES_ASKED_OF {
-            let first = env.rng.random_range(0..=page_count(side) - count) as u16;
-            let request = Message::FetchPages { slot: slot.info.slot, first, count: count as u16 };
-            let peer = env.draw_peer(&slot.info.validators);
-            self.requests.extend(peer.map(|peer| (peer, request)));
-        }
     }
 
     pub fn next_request(&mut self) -> Option<Addressed> {
@@ -114,9 +92,8 @@ impl RepairClient {
 pub(super) struct RepairServer {
     /// How many chunks each mate has been promised.
     served: FxHashMap<Validator, usize>,
-    /// Keyed by whether the mate waits for those that give something back, and then by how many it
-    /// had been promised before.
-    answers: BTreeMap<(bool, usize, Validator), Chunk>,
+    /// Keyed by how many the mate had been promised before.
+    answers: BTreeMap<(usize, Validator), Chunk>,
 }
 
 impl RepairServer {
@@ -126,15 +103,13 @@ impl RepairServer {
         &mut self,
         env: &mut Env,
         slot: &SlotContext,
-        (mate, goes_first): (Validator, bool),
+        mate: Validator,
         held: &LaneChunks,
         (wanted, settled): (u16, Duration),
         have: &[u8],
     ) -> Result<(), Dropped> {
         let served = self.served.entry(mate).or_default();
-        let is_member = slot.info.in_committee(mate);
-        let each_lane = if is_member { REPAIR_CHUNKS_MEMBER } else { REPAIR_CHUNKS_OTHER };
-        let quota = each_lane * slot.band.lanes().len();
+        let quota = REPAIR_CHUNKS * slot.band.lanes().len();
         let budget = quota - *served;
         if budget == 0 {
             return Err(Dropped::OverBudget);
@@ -145,33 +120,26 @@ impl RepairServer {
             let index = usize::from(chunk.id().1);
             have.get(index / 8).is_none_or(|byte| byte >> (index % 8) & 1 == 0)
         });
-        let count = usize::from(wanted).min(REQUEST_CHUNKS_MAX).min(budget);
+        let count = usize::from(wanted).min(REPAIR_CHUNKS).min(budget);
         for chunk in useful.sample(&mut env.rng, count) {
-            self.answers.insert((!goes_first, *served, mate), chunk.clone());
+            self.answers.insert((*served, mate), chunk.clone());
             *served += 1;
         }
         debug_assert!(*served <= quota);
         Ok(())
     }
 
-    /// The next answer for a mate that [goes first](Mates::goes_first).
-    pub fn next_for_front(&mut self) -> Option<Addressed> {
-        let (&(waits, ..), _) = self.answers.first_key_value()?;
-        (!waits).then(|| self.next_answer())?
-    }
-
     /// The next answer, for whichever mate has had least.
     pub fn next_answer(&mut self) -> Option<Addressed> {
-        self.answers.pop_first().map(|((.., mate), chunk)| (mate, chunk.message(Hop::ToAsker)))
+        self.answers.pop_first().map(|((_, mate), chunk)| (mate, chunk.message(Hop::ToAsker)))
     }
 }
 
-/// Whether the flow into `held` has stopped, or much of it lately has had to be asked for.
-fn is_starved(now: Time, held: &LaneChunks) -> bool {
+/// Whether much of the latest flow into `held` has had to be asked for.
+fn is_starved(held: &LaneChunks) -> bool {
     let latest = || held.chunks().iter().rev().take(STARVED_WINDOW);
     let pulled = latest().filter(|(_, chunk)| chunk.hop() == Hop::ToAsker).count();
-    let has_stalled = latest().next().is_some_and(|(at, _)| now.since(*at) >= PROBE_GAP / 2);
-    has_stalled || pulled as f64 > STARVED_SHARE * latest().count() as f64
+    pulled as f64 > STARVED_SHARE * latest().count() as f64
 }
 
 /// A set bit for each index that is in `held`, or that is not `in_stripe`.
