@@ -31,14 +31,9 @@ impl SlotContext {
         (from == self.info.builder.validator).then_some(()).ok_or(Dropped::Misdirected)
     }
 
-    /// What `custodian`, which keeps `band`, owes `asker` in this slot.
-    pub fn quota(
-        &self,
-        env: &Env,
-        asker: Validator,
-        (band, custodian): (Band, Validator),
-    ) -> Quota {
-        let band = (band, self.custodians.all(band).len());
-        Quota::new(&env.network(), &self.info, band, asker, custodian)
+    /// What this node owes `asker` in this slot.
+    pub fn quota(&self, env: &Env, asker: Validator) -> Quota {
+        let band = (self.band, self.custodians.all(self.band).len());
+        Quota::new(&env.network(), &self.info, band, asker, env.me().validator)
     }
 }

@@ -26,8 +26,8 @@ pub struct Asking {
     pub patience: Duration,
     /// The missing samples up to which a round does not wait for the answers to pause.
     pub few: usize,
-    /// The time in a slot before which no sample is rebuilt from its row, or asked of a custodian
-    /// that does not owe it, because a late band may still come.
+    /// The time in a slot before which no sample is rebuilt from its row, because a late band may
+    /// still come.
     pub rows_from: Duration,
 }
 

@@ -122,20 +122,3 @@ fn a_custodian_serves_the_rows_of_other_nodes_once_it_has_needed_one_itself() {
     let (served, _, asked) = served_with(1);
     assert_eq!(served, asked);
 }
-
-#[test]
-fn a_node_asks_beyond_its_quotas_only_once_a_late_band_should_have_come() {
-    let mut node = Custodian::new(1);
-    let start = node.net.population.chain.slot(0).start;
-    // Its own columns show that the data is out, so it asks round after round.
-    node.net.run_until(start + ASKING_OTHERS.rows_from + ms(100));
-    let asks = node
-        .net
-        .sent
-        .iter()
-        .filter(|it| matches!(it.message(), Some(Message::Ask { count: 1, .. })));
-    let is_owed = |to| node.quota_of(node.who, node.net.population.at(to).unwrap()).samples > 0;
-    let first_extra = asks.filter(|it| !is_owed(it.to)).map(|it| it.at).min();
-    let waited = first_extra.expect("it has asked beyond them").since(start);
-    assert!(waited >= ASKING_OTHERS.rows_from, "after {waited:?}");
-}

@@ -2,8 +2,7 @@
 //!
 //! A request is held until the columns are rebuilt, so a sample costs one hop after the data exists
 //! and nobody has to guess a time-out. Members are served before other nodes, and within each class
-//! requests are served by *rank*: the asker's lot, plus a penalty for each cell that it has asked
-//! for before.
+//! low lots before high ones.
 //!
 //! A cell beyond the asker's [quota](crate::node::quota) is an *extra*. Honest nodes need a few when they
 //! lose answers or know few custodians, and very many when a band is dead and they must rebuild
@@ -26,19 +25,11 @@ use crate::node::context::{Addressed, SlotContext};
 use crate::node::quota::samples_in_band;
 use crate::tuning::sampling::{EXTRAS_HELD_MAX, EXTRAS_SERVED, ROWS_MAX};
 
-/// The penalty that each cell adds to the rank of the asker's next request. It is an eighth of the
-/// range of lots: ten places, in a band of 80 custodians.
-const SETBACK: u32 = (1 << u16::BITS) / 8;
-/// A member's first sample is always urgent, and its further ones are if their rank is below this.
-/// All malicious members together can then take about 90 ms of an uplink, however wide the bands
-/// are.
-const URGENT_RANK: u32 = 3 * SETBACK;
-
 /// A request for one cell that is being held. The least is served first.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct CellRequest {
     is_outside_committee: bool,
-    rank: u32,
+    lot: u16,
     asker: Validator,
     position: Position,
 }
@@ -48,7 +39,7 @@ struct CellRequest {
 pub(in crate::node) struct SampleServer {
     /// This node's columns, once they have been rebuilt and have passed.
     columns: Vec<Arc<Line>>,
-    /// Members' first samples, which go before the pieces that other nodes wait for.
+    /// Each member's first cell, which goes before the pieces that other nodes wait for.
     urgent: BTreeSet<CellRequest>,
     /// The other requests that are within their askers' quotas.
     owed: BTreeSet<CellRequest>,
@@ -91,18 +82,21 @@ impl SampleServer {
         if usize::from(*asked) + columns.len() > honest_max {
             return Err(Dropped::OverBudget);
         }
-        let quota = slot.quota(env, asker, (slot.band, env.me().validator));
+        let quota = slot.quota(env, asker);
         let is_member = slot.info.in_committee(asker);
         for (column, earlier) in columns.zip(usize::from(*asked)..) {
-            let rank = u32::from(quota.lot) + SETBACK * earlier as u32;
-            let is_first = earlier == 0 || earlier < quota.samples && rank < URGENT_RANK;
             let queue = match earlier < quota.cells() {
-                true if is_member && is_first => &mut self.urgent,
+                true if is_member && earlier == 0 => &mut self.urgent,
                 true => &mut self.owed,
                 false => &mut self.extras,
             };
             let position = Position { column: Column(column), ..first };
-            queue.insert(CellRequest { is_outside_committee: !is_member, rank, asker, position });
+            queue.insert(CellRequest {
+                is_outside_committee: !is_member,
+                lot: quota.lot,
+                asker,
+                position,
+            });
         }
         *asked = asked.saturating_add(count.into());
         let is_full = self.extras.len() > EXTRAS_HELD_MAX;
@@ -112,7 +106,7 @@ impl SampleServer {
         if is_full { Err(Dropped::QueueFull) } else { Ok(()) }
     }
 
-    /// One of a member's first samples.
+    /// A member's first cell.
     pub fn next_urgent(&mut self, slot: u64) -> Option<Addressed> {
         answer(&mut self.urgent, slot, &self.columns)
     }

@@ -58,9 +58,6 @@ pub(super) struct Sampler {
     rows: Vec<RowRepair>,
     /// Requests that have not been sent yet.
     queue: VecDeque<(Validator, Position)>,
-    /// Requests for cells that are not owed. They wait for as long as rows do: when a band is late,
-    /// everybody's would use up the few that its custodians serve, before anybody needed one.
-    extras: Vec<(Validator, Position)>,
 }
 
 impl Sampler {
@@ -85,7 +82,6 @@ impl Sampler {
             has_begun_rows: false,
             rows: Vec::new(),
             queue: VecDeque::new(),
-            extras: Vec::new(),
         };
         sampler.ask_ahead(env, slot, HEALTHY_SHARE);
         sampler
@@ -113,18 +109,12 @@ impl Sampler {
             (self.retried_at, self.asked_before, self.answered_at) = (env.now(), self.asked, None);
             self.ask(env, slot, affordable.min(2 * self.asked));
         }
-        let extras_at = slot.info.start + self.asking.rows_from;
-        if env.now() >= extras_at {
-            self.queue.extend(self.extras.drain(..));
-        }
         if self.rows_at(slot).is_some_and(|at| at <= env.now()) {
             self.begin_rows(env, slot);
         }
         self.rows.iter_mut().for_each(|row| row.advance(env, slot, &mut self.sources));
         let rows = self.rows.iter().map(|row| Some(row.round_at()));
-        let extras_at = (!self.extras.is_empty()).then_some(extras_at);
-        let timers =
-            [self.widen_at, Some(self.next_round_at(out_at)), self.rows_at(slot), extras_at];
+        let timers = [self.widen_at, Some(self.next_round_at(out_at)), self.rows_at(slot)];
         slot.timers.set(Timer::Sample, Time::earliest(rows.chain(timers)));
     }
 
@@ -168,16 +158,10 @@ impl Sampler {
         for round in 0..count {
             for &position in &self.missing {
                 let column = LineId::Column(position.column);
-                let band = Band::of_line(&slot.context, column);
                 let custodians = self.sources.of(env, slot, column);
                 if round < custodians.len() {
                     let custodian = custodians[(self.asked + round) % custodians.len()];
-                    let is_owed = self.asked + round < custodians.len()
-                        && slot.quota(env, env.me().validator, (band, custodian)).samples > 0;
-                    match is_owed {
-                        true => self.queue.push_back((custodian, position)),
-                        false => self.extras.push((custodian, position)),
-                    }
+                    self.queue.push_back((custodian, position));
                 }
             }
         }
