@@ -10,7 +10,6 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use larkspur_grid::{Column, Line, LineId, Manifest, Position, Row};
-use larkspur_wire::seeding::HONEST_SHARE_MIN;
 use larkspur_wire::{Band, LANE_WIDTH, Message, Time};
 use rand::seq::SliceRandom;
 
@@ -76,7 +75,14 @@ impl RowRepair {
 
     /// Asks for what is lacking, if a round is due: first of peers that have served this node, and
     /// then of further custodians. A peer that has once been asked in vain is not relied on again.
-    pub fn advance(&mut self, env: &Env, slot: &SlotContext, sources: &mut SampleSources) {
+    /// A custodian of which nothing is known is taken to answer with a chance of `working`.
+    pub fn advance(
+        &mut self,
+        env: &Env,
+        slot: &SlotContext,
+        sources: &mut SampleSources,
+        working: f64,
+    ) {
         if env.now() < self.round_at {
             return;
         }
@@ -103,7 +109,7 @@ impl RowRepair {
             let custodians = sources.of(env, slot, column_line(first));
             let stranger = custodians.get(asked % custodians.len().max(1)).copied();
             let Some(peer) = server.or(stranger) else { continue };
-            let gain = failing[index] * if server.is_some() { 1.0 } else { HONEST_SHARE_MIN };
+            let gain = failing[index] * if server.is_some() { 1.0 } else { working };
             (failing[index], lanes_wanted) = (failing[index] - gain, lanes_wanted - gain);
             self.lanes[index].1 += 1;
             let position = Position { row: self.row, column: Column(first) };

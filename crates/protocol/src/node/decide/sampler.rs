@@ -2,8 +2,8 @@
 //!
 //! Requests go to the custodians of each sample's column, who hold them. So the only question is
 //! how many to ask. Too few, and none is honest; too many, and the answers fill our downlink. So a
-//! node first asks as many as a healthy network calls for. If a sample is still missing when a
-//! healthy slot would be over, it widens that round to what the worst adversary calls for. Whatever
+//! node first asks as many as a healthy network calls for. If its own band is still incomplete when
+//! a healthy one would not be, it widens that round to what the worst adversary calls for. Whatever
 //! is missing once custodians have begun to have their columns is asked of ever more of them, and
 //! the last few samples are rebuilt from their rows.
 //!
@@ -97,8 +97,10 @@ impl Sampler {
         if self.missing.is_empty() {
             return slot.timers.stop([Timer::Sample]);
         }
+        let is_healthy = completed_at.is_some_and(|at| at <= slot.info.start + WIDEN_AT.end);
+        let working = if is_healthy { HEALTHY_SHARE } else { HONEST_SHARE_MIN };
         if self.widen_at.take_if(|at| *at <= env.now()).is_some() {
-            self.ask_ahead(env, slot, HONEST_SHARE_MIN);
+            self.ask_ahead(env, slot, working);
         }
         // The data is *out* once custodians have begun to have their columns.
         let latest = slot.info.start + OUT_AT_LATEST;
@@ -112,7 +114,7 @@ impl Sampler {
         if self.rows_at(slot).is_some_and(|at| at <= env.now()) {
             self.begin_rows(env, slot);
         }
-        self.rows.iter_mut().for_each(|row| row.advance(env, slot, &mut self.sources));
+        self.rows.iter_mut().for_each(|row| row.advance(env, slot, &mut self.sources, working));
         let rows = self.rows.iter().map(|row| Some(row.round_at()));
         let timers = [self.widen_at, Some(self.next_round_at(out_at)), self.rows_at(slot)];
         slot.timers.set(Timer::Sample, Time::earliest(rows.chain(timers)));
@@ -121,13 +123,12 @@ impl Sampler {
     /// When the next round of requests is due.
     ///
     /// Ten thousand nodes that asked again by the clock would turn any congestion into a collapse.
-    /// So a large round waits until the answers to the last have come and have stopped, but for no
-    /// more than twice the usual time, since colluders can drip them. A small one does not wait.
+    /// So a round waits until the answers to the last have come and have stopped, but for no
+    /// more than twice the usual time, since colluders can drip them.
     fn next_round_at(&self, out_at: Time) -> Time {
-        let Asking { patience, few, .. } = self.asking;
+        let patience = self.asking.patience;
         let from = self.retried_at.max(out_at);
         match self.answered_at.map(|at| at.max(from)).zip(self.progress_at) {
-            _ if self.missing.len() <= few => from + patience,
             Some((first, last)) => {
                 (last + ANSWERS_PAUSE).clamp(first + patience, first + 2 * patience)
             }
