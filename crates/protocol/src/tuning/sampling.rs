@@ -13,7 +13,7 @@ pub const VERDICT_MARGIN_MAX: Duration = ms(1000);
 pub const OUT_AT_LATEST: Duration = ms(2400);
 /// The share of the custodians on which a node counts, for as long as the network seems healthy.
 pub const HEALTHY_SHARE: f64 = 0.9;
-/// When a node whose band is incomplete stops counting on a healthy network. Each draws its own
+/// When a node that still lacks samples stops counting on a healthy network. Each draws its own
 /// moment, so that ten thousand nodes do not make their requests in the same one.
 pub const WIDEN_AT: Range<Duration> = ms(1000)..ms(1700);
 
@@ -24,6 +24,8 @@ pub struct Asking {
     pub miss_chance: f64,
     /// The time between further rounds, once the data is out.
     pub patience: Duration,
+    /// The missing samples up to which a round does not wait for the answers to pause.
+    pub few: usize,
     /// The time in a slot before which no sample is rebuilt from its row, because a late band may
     /// still come.
     pub rows_from: Duration,
@@ -31,12 +33,14 @@ pub struct Asking {
 
 /// How a committee member asks for samples: it spends bytes to save a round trip.
 pub const ASKING_COMMITTEE: Asking =
-    Asking { miss_chance: 0.001, patience: ms(100), rows_from: ms(0) };
+    Asking { miss_chance: 0.001, patience: ms(100), few: 12, rows_from: ms(0) };
 /// How a node outside the committee asks for samples: it spends round trips to save bytes.
 pub const ASKING_OTHERS: Asking =
-    Asking { miss_chance: 0.35, patience: ms(200), rows_from: ms(2750) };
+    Asking { miss_chance: 0.35, patience: ms(200), few: 3, rows_from: ms(2750) };
 /// The most requests in a further round, so that the answers fit the downlink's queue.
 pub const RETRY_REQUESTS: usize = 300;
+/// The most custodians that a further round asks for one sample.
+pub const RETRY_CUSTODIANS: usize = 20;
 /// The gap after which the answers to a round are taken to have stopped.
 pub const ANSWERS_PAUSE: Duration = ms(60);
 /// The most downlink time that the answers to the first round, which come all at once, may take.

@@ -22,7 +22,8 @@ const _: () = assert!(ROUNDS < larkspur_wire::ROUNDS_ACCEPTED);
 /// The time between rounds, which is also what a round takes on an uplink of 25 Mbit/s.
 pub const ROUND_GAP: Duration = ms(55);
 /// The time after the first round of an early strand or page. By then its relay's copy has reached
-/// nearly every mate, so in a healthy network the later rounds cause no duplicates.
+/// nearly every mate, so in a healthy network the later rounds cause no duplicates. Each further
+/// gap is half as long, down to [`ROUND_GAP`].
 pub const FIRST_ROUND_GAP: Duration = ms(240);
 /// How long after it has enough chunks a node still relays new ones, for mates that lost some.
 pub const RELAY_LINGER: Duration = ms(40);

@@ -2,8 +2,8 @@
 //!
 //! Requests go to the custodians of each sample's column, who hold them. So the only question is
 //! how many to ask. Too few, and none is honest; too many, and the answers fill our downlink. So a
-//! node first asks as many as a healthy network calls for. If its own band is still incomplete when
-//! a healthy one would not be, it widens that round to what the worst adversary calls for. Whatever
+//! node first asks as many as a healthy network calls for. If a sample is still missing when
+//! a healthy slot would be over, it widens that round to what the worst adversary calls for. Whatever
 //! is missing once custodians have begun to have their columns is asked of ever more of them, and
 //! the last few samples are rebuilt from their rows.
 //!
@@ -33,7 +33,7 @@ use crate::node::context::{Addressed, SlotContext};
 use crate::node::timers::Timer;
 use crate::tuning::sampling::{
     ANSWERS_PAUSE, ASK_BURST_MAX, ASKING_COMMITTEE, ASKING_OTHERS, Asking, HEALTHY_SHARE,
-    OUT_AT_LATEST, RETRY_REQUESTS, ROW_PATIENCE, ROWS_MAX, WIDEN_AT,
+    OUT_AT_LATEST, RETRY_CUSTODIANS, RETRY_REQUESTS, ROW_PATIENCE, ROWS_MAX, WIDEN_AT,
 };
 
 /// This node's samples of one slot: which are missing, and whom it has asked for them.
@@ -97,23 +97,25 @@ impl Sampler {
         if self.missing.is_empty() {
             return slot.timers.stop([Timer::Sample]);
         }
-        let is_healthy = completed_at.is_some_and(|at| at <= slot.info.start + WIDEN_AT.end);
-        let working = if is_healthy { HEALTHY_SHARE } else { HONEST_SHARE_MIN };
         if self.widen_at.take_if(|at| *at <= env.now()).is_some() {
-            self.ask_ahead(env, slot, working);
+            self.ask_ahead(env, slot, HONEST_SHARE_MIN);
         }
         // The data is *out* once custodians have begun to have their columns.
         let latest = slot.info.start + OUT_AT_LATEST;
         let out_at = completed_at.map_or(latest, |at| at.min(latest));
         if self.next_round_at(out_at) <= env.now() {
             // The fewer samples are missing, the more custodians each can be asked of.
-            let affordable = (RETRY_REQUESTS / self.missing.len()).max(1);
+            let affordable = (RETRY_REQUESTS / self.missing.len()).clamp(1, RETRY_CUSTODIANS);
             (self.retried_at, self.asked_before, self.answered_at) = (env.now(), self.asked, None);
             self.ask(env, slot, affordable.min(2 * self.asked));
         }
         if self.rows_at(slot).is_some_and(|at| at <= env.now()) {
             self.begin_rows(env, slot);
         }
+        // Rows are answered at once, so asking too many fills the downlink. If this node's own band
+        // was complete in a healthy slot's time, most custodians work.
+        let is_healthy = out_at <= slot.info.start + WIDEN_AT.end;
+        let working = if is_healthy { HEALTHY_SHARE } else { HONEST_SHARE_MIN };
         self.rows.iter_mut().for_each(|row| row.advance(env, slot, &mut self.sources, working));
         let rows = self.rows.iter().map(|row| Some(row.round_at()));
         let timers = [self.widen_at, Some(self.next_round_at(out_at)), self.rows_at(slot)];
@@ -123,16 +125,20 @@ impl Sampler {
     /// When the next round of requests is due.
     ///
     /// Ten thousand nodes that asked again by the clock would turn any congestion into a collapse.
-    /// So a round waits until the answers to the last have come and have stopped, but for no
-    /// more than twice the usual time, since colluders can drip them.
+    /// So a large round waits until the answers to the last have come and have stopped, but for no
+    /// more than twice the usual time, since colluders can drip them. A small one does not wait,
+    /// but the gaps between them double while nothing comes.
     fn next_round_at(&self, out_at: Time) -> Time {
-        let patience = self.asking.patience;
-        let from = self.retried_at.max(out_at);
+        let asked_at = self.retried_at;
+        let Asking { patience, few, .. } = self.asking;
+        let from = asked_at.max(out_at);
+        let stalled = asked_at.since(self.progress_at.unwrap_or_default().max(out_at));
         match self.answered_at.map(|at| at.max(from)).zip(self.progress_at) {
+            _ if self.missing.len() <= few => from + patience.max(stalled),
             Some((first, last)) => {
                 (last + ANSWERS_PAUSE).clamp(first + patience, first + 2 * patience)
             }
-            None => from + 4 * patience,
+            None => from + (4 * patience).max(stalled),
         }
     }
 

@@ -163,8 +163,8 @@ impl Distributor {
             }
             let task = Task { sent: 0, ..entry.remove() };
             if round + 1 < task.rounds {
-                let gap = if task.is_early && round == 0 { FIRST_ROUND_GAP } else { ROUND_GAP };
-                let due = task.round_began + gap;
+                let slow = task.is_early.then(|| FIRST_ROUND_GAP / (1 << round));
+                let due = task.round_began + slow.unwrap_or_default().max(ROUND_GAP);
                 self.waiting.insert((due, (round + 1, age)), task);
                 self.release(now, timers);
             }
