@@ -9,6 +9,8 @@ fails,** because the colluders behind it fill it with the samples that they ask 
 Figures are simulated at full scale, one slot each. In `crowded-calm` and `crowded-liar`, 43 nodes share an interface that carries
 45,000 packets a second, and nobody has told them.
 
+*Some of these rules have since [been removed](deletions.md).*
+
 ## The problem
 
 That interface carries about 4,000 packets for each node before the deadline. A hostile slot needs 2,700, so it fits, but only if

@@ -7,6 +7,8 @@ needs leaves at once, and the rest after a pause.
 All figures are simulated at full scale, one slot each. *Columns* is the time at which steady honest nodes had their columns on disk, in ms:
 median / 99th percentile / last.
 
+*Direct seeding has since [been removed](deletions.md).*
+
 ## The problem
 
 Three hops are the price of a scarce builder. With a small blob or a fast link, the builder can be its own distributor. It then needs no rounds

@@ -6,6 +6,8 @@ that gets much this way asks three times as often. It replaced mending that wait
 *The greetings, and with them the special cases for a node that missed them, have since gone
 ([who sets the effort](who-sets-the-effort.md)).*
 
+*Some of these rules have since [been removed](deletions.md).*
+
 ## The problem
 
 In `attack-favour`, colluders relay to all their mates but the committee. An honest relay in a later round has then

@@ -8,6 +8,8 @@ quotas, and more only if it has had to rebuild one of its own samples from a row
 
 Figures are simulated at full scale, one slot of the scenario's own seed, unless they say otherwise.
 
+*Some of these rules have since [been removed](deletions.md).*
+
 ## The problem
 
 A custodian served any asker about 60 cells: four times its expected samples, and twelve rows. In `hostile-worst`, 240 colluding members

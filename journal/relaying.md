@@ -6,6 +6,8 @@ last to those that have brought nothing. Nobody is refused.
 *The limit on incitement and the echo rule have since gone, and a relay now serves its oldest chunk first
 ([who sets the effort](who-sets-the-effort.md)).*
 
+*Some of these rules have since [been removed](deletions.md).*
+
 ## The problem
 
 The committee waits for the weakest band, which finished 240 ms after a typical one. We had put that down to the extra

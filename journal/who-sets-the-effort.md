@@ -7,6 +7,8 @@ can have a piece relayed, and only by the custodians that an honest one would as
 All figures are simulated at full scale, one slot each, unless they say otherwise. *Columns* is the time at which steady
 honest nodes had their columns on disk, in ms: median / 99th percentile / last.
 
+*Some of these rules have since [been removed](deletions.md).*
+
 ## The problem
 
 At 4c003f4 three attacks beat the seeding, and none of them needed much.
