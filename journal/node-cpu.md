@@ -93,3 +93,22 @@ These are medians of the committee's p99 over seeds 101 to 115, *simulated* at g
   speak unasked, on a timetable that is the same at any size. No seed passes before 2,375 ms, even with its samples in by 1,705.
 - **220 ms are later columns.** The builder sends the same bytes, and relays send half as many. That fits [rounds that no peer can shorten](who-sets-the-effort.md), which are
   spread out to avoid duplicates. We did not bisect it. Mending it alone would gain nothing here, since the verdict waits for the timetable.
+
+## Devnets, version against version
+
+Two slots each, with seeds 101, 102 and 103, no audit and no gateway. The versions of each pair took turns. All runs passed their checks, with all honest nodes on time. `worst` is each
+version's own. The hypervisor kept 12 to 52 CPU-seconds from each round of the first three pairs, and 2 at most from the last.
+
+| Devnet | Version | Committee p99, ms | All honest nodes' p99 | CPU a slot, ms |
+|---|---|---|---|---|
+| `calm --grid 64` | f4c723d | 1,860, 2,007, 1,632 | 1,985, 2,092, 1,762 | 46, 48, 43 |
+| | dc1fd5fb | 1,347, 1,288, 1,604 | 2,530, 2,530, 2,509 | 40, 40, 41 |
+| `hostile-liar --grid 32` | f4c723d | 2,467, 2,492, 2,467 | 3,094, 3,110, 3,106 | 67, 64, 65 |
+| | dc1fd5fb | 2,760, 2,514, 2,740 | 3,534, 3,538, 3,542 | 83, 77, 76 |
+| `hostile-worst --grid 32` | f4c723d | 2,427, 2,479, 2,472 | 3,102, 3,106, 3,134 | 92, 91, 99 |
+| | dc1fd5fb | 2,682, 2,495, 2,782 | 3,574, 3,543, 3,534 | 137, 139, 137 |
+| `calm --grid 64` | 4051d1d, the baseline | 2,227, 2,130, 2,169 | 2,698, 2,502, 2,553 | 65, 70, 71 |
+| | 7978e8d4 | 1,323, 1,283, 1,303 | 2,493, 2,533, 2,497 | 37, 39, 39 |
+
+**The hostile runs are slower than at f4c723d,** by 20 to 310 ms for the committee and 430 for the others. The simulator moves the same way at grid 32, with the samples in as early as
+before, so we put it down to the later roll call. We did not run them at grid 64.
