@@ -85,14 +85,19 @@ columns and the samples too, and kept some rules that no scenario needs today, b
 | `hostile-worst` | 2,993 | 2,945 | 99.94% | 99.83% | 8,418 | 8,570 |
 | `hostile-boycott` | 2,805 | 2,776 | 99.86% | **99.34%** | 7,018 | 7,082 |
 | `crowded-calm` | 1,568 | **1,865** | 2,075 | **2,780** | 1,567 | 2,328 |
+| `crowded-liar`, which fails its check on both sides | 3,307 | 2,989 | 45% | 63% | 6,449 | 6,593 |
+| The same at grid 256 | 2,963 | **a miss: 98.4% on time** | 92% | **65%** | 4,066 | 4,881 |
+| The same at grid 256, seed 7 | 2,798 | 2,533 | 91% | 100% | 4,259 | 3,274 |
+| `deny-most-small` | 2,381 | **2,793** | 4.1% | 4.1% | 5,548 | 5,367 |
 | `deny-most-small-worst` | 2,810 | **3,040** | 3.8% | 3.8% | 6,938 | 6,843 |
 
 `calm`'s "before" is from the runs with one switch that changed nothing. The bold figures are the price. If a small blob or a crowded host needs
 its margin back, the measured supply and the seeds' slack are what bought it. Slow first gaps for all pages and twice as many strands took `crowded-calm` to 1,787,
-but `deny-most-small-worst` to 3,278.
+but `deny-most-small-worst` to 3,278. `crowded-liar` is on the edge of a collapse, and its three pairs of runs do not agree on which way it moved.
 
-One commit earlier, 42 scenarios and four variants in blob and link ran at full scale, and passed but for `crowded-liar`, which failed before too. It had 67% of its nodes on
-time, for 45%, and a p99 of 2,955 for 3,307. `hostile-slow` and `few-1000` did not fit the 16 GB of the machines, and have no result.
+One commit earlier, 42 scenarios and four variants in blob and link ran at full scale, and passed but for `crowded-liar`, which failed before too.
+`hostile-slow` and `few-1000` did not fit the 16 GB of the machines, and have no result. On the final code, `hostile-slow` and
+`moving-liars` pass at grid 128, and `faults` and `churn-liar` at grid 64.
 
 ## What went wrong
 
