@@ -106,7 +106,8 @@ impl ProvenStrand {
         Piece::new(hop, self.slot, used_rows, (self.index, lane), &self.proof, &proven)
     }
 
-    /// Cuts the strand and its proof into seeds, parity last.
+    /// Cuts the strand and its proof into seeds, parity last. Their `slack_ms` is zero, for the
+    /// builder to fill in.
     pub fn seeds(&self) -> Vec<Seed> {
         let SeedShape { needed, count, shard_bytes } = SeedShape::of(&self.layout);
         let mut joined = Vec::with_capacity(StrandProof::BYTES + self.layout.strand_bytes());
@@ -118,6 +119,7 @@ impl ProvenStrand {
             used_rows: self.used_rows(),
             strand: self.index,
             index,
+            slack_ms: 0,
             shard: coded.slice_ref(shard),
         };
         coded.chunks(shard_bytes).zip(0..).map(seed).collect()

@@ -92,7 +92,7 @@ const anyMessage = union("kind", {
   ...ANSWERS,
   Hello: [0, struct({ cookie, echo: cookie, settled: flag, to: address, from: ownAddresses })],
   Greet: [2, struct({ slot })],
-  Seed: [5, struct({ slot, usedRows: u16, strand: u16, index: u8, shard: rest })],
+  Seed: [5, struct({ slot, usedRows: u16, strand: u16, slackMs: u16, index: u8, shard: rest })],
   Done: [6, struct({ slot })],
   Repair: [7, struct({ slot, lane: u8, wanted: u16, settledMs: u16, have: rest })],
   Ask: [8, struct({ slot, row: u16, column: u16, count: u8 })],

@@ -3,6 +3,7 @@
 //! Invariant: the header is signed once, and every page carries it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur_grid::{Context, Grid, Pages, page_count, pages_needed};
@@ -45,9 +46,9 @@ pub(super) struct PageFlow {
 }
 
 impl PageFlow {
-    /// Starts to send `pages`.
-    pub fn start(now: Time, context: &Context, pages: Vec<Page>) -> Self {
-        let timetable = Timetable::new(now, pages_needed(context.side));
+    /// Starts to send `pages`, beside strands that take at least `strands_time` to leave.
+    pub fn start(now: Time, context: &Context, pages: Vec<Page>, strands_time: Duration) -> Self {
+        let timetable = Timetable::new(now, pages_needed(context.side), strands_time / 3);
         Self { pages, timetable, sent: 0 }
     }
 

@@ -1,7 +1,7 @@
 //! Publishing one blob: its strands, its pages between them, and the notice that seeding is over.
 //!
-//! Invariant: a blob has one header, and seeding ends once: when every band is done, or at the
-//! deadline.
+//! Invariant: a blob has one header, and seeding ends once: when every band is done, or when it is
+//! too late for a strand to help.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -16,6 +16,7 @@ use super::strands::{Encoded, StrandFlow};
 use crate::endpoint::Env;
 use crate::machine::{Computed, EventKind};
 use crate::peers::Custodians;
+use crate::tuning::SEEDING_ENDS_BEFORE;
 
 /// The builder's state while it publishes one blob.
 pub(super) struct Publisher {
@@ -81,7 +82,8 @@ impl Publisher {
                 self.strands.keep_ahead(env, &mut self.recipients);
             }
             Err(Ok(done)) if done.publication.grid.manifest().context() == &self.context => {
-                self.pages = Some(PageFlow::start(env.now(), &self.context, done.pages));
+                let beside = self.strands.least_time();
+                self.pages = Some(PageFlow::start(env.now(), &self.context, done.pages, beside));
                 env.note(self.slot(), EventKind::Published(Box::new(done.publication)));
             }
             _ => {}
@@ -115,6 +117,9 @@ impl Publisher {
 
     /// The next datagram that is due. A page goes before a strand, and neither is interrupted.
     pub fn next_message(&mut self, env: &mut Env) -> Option<(Validator, Message)> {
+        if env.now() > self.info.deadline() - SEEDING_ENDS_BEFORE {
+            self.end(env);
+        }
         while self.sending.is_empty() && !self.has_ended {
             let (page_due, strand_due) =
                 (self.pages.as_ref().and_then(PageFlow::due), self.strands.due());

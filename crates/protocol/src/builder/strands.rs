@@ -3,14 +3,18 @@
 //! Worker cores stay a little ahead of the uplink, making batches of strands. The first strands
 //! are the blob itself and need no commitment, so the link is busy within milliseconds.
 //!
-//! Invariant: each strand is made once and leaves once, in the order of the indexes.
+//! Invariant: each strand is made once and leaves once, in the order of the indexes. Nodes measure
+//! the supply by that order.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur_grid::{Context, StrandEncoder, StrandLayout};
-use larkspur_wire::seeding::{self, ProvenStrand};
-use larkspur_wire::{BATCH_STRANDS, Message, Seed, Time, Validator};
+use larkspur_wire::seeding::{self, ProvenStrand, SeedShape};
+use larkspur_wire::{
+    BATCH_STRANDS, DATAGRAM_BYTES_MAX, HEADERS_BYTES, Message, Seed, Time, Validator,
+};
 use rayon::prelude::*;
 
 use super::recipients::Recipients;
@@ -34,6 +38,8 @@ pub(super) struct StrandFlow {
     context: Context,
     layout: StrandLayout,
     timetable: Timetable,
+    /// How long one strand takes to leave.
+    strand_time: Duration,
     /// The encoder, except while a job has it.
     encoder: Option<StrandEncoder>,
     batches_made: usize,
@@ -49,10 +55,14 @@ impl StrandFlow {
         (blob, layout): (Bytes, StrandLayout),
         recipients: &mut Recipients,
     ) -> Self {
+        let seeds_bits = 8 * SeedShape::of(&layout).count * (DATAGRAM_BYTES_MAX + HEADERS_BYTES);
+        let strand_time =
+            Duration::from_secs(seeds_bits as u64).div_f64(env.link().up_bits_per_s.max(1) as f64);
         let mut flow = Self {
             context,
             layout,
-            timetable: Timetable::new(env.now(), layout.needed()),
+            timetable: Timetable::new(env.now(), layout.needed(), Duration::ZERO),
+            strand_time,
             encoder: None,
             batches_made: 0,
             ready: VecDeque::new(),
@@ -71,7 +81,12 @@ impl StrandFlow {
     /// Whether enough strands are ready to keep the link busy while the grid is being committed.
     pub fn has_reserve(&self) -> bool {
         let made = self.sent + self.ready.len();
-        made > BATCH_STRANDS || made >= seeding::burst(self.layout.needed())
+        made > BATCH_STRANDS || made >= self.timetable.burst()
+    }
+
+    /// How long it takes to send the strands that a healthy network needs.
+    pub fn least_time(&self) -> Duration {
+        self.strand_time * self.layout.needed() as u32
     }
 
     /// How many strands have left.
@@ -90,11 +105,16 @@ impl StrandFlow {
         env: &mut Env,
         recipients: &mut Recipients,
     ) -> VecDeque<(Validator, Message)> {
+        let slack = self.timetable.slack(env.now(), self.sent, self.strand_time);
+        let slack_ms = slack.as_millis().try_into().unwrap_or(u16::MAX);
         let (distributor, seeds) = self.ready.pop_front().expect("a strand is due");
         self.sent += 1;
         debug_assert!(self.sent + self.ready.len() <= self.batches_made * BATCH_STRANDS);
         self.keep_ahead(env, recipients);
-        seeds.into_iter().map(|seed| (distributor, Message::Seed(seed))).collect()
+        seeds
+            .into_iter()
+            .map(|seed| (distributor, Message::Seed(Seed { slack_ms, ..seed })))
+            .collect()
     }
 
     /// Starts a job for more strands, if few are ready and none is running.

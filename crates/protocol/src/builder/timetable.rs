@@ -2,32 +2,56 @@
 //!
 //! A large blob on a slow link leaves as fast as the link goes. Otherwise the builder could send
 //! several times what a healthy network needs before the first node is complete, and relays would
-//! pass all of it on. So what a healthy network needs goes at once, and after a pause
-//! what the worst tolerated adversary makes necessary. Spare ones follow more slowly.
+//! pass all of it on. So what a healthy network needs goes at once, and the rest after a pause, at
+//! a pace that still has the worst case out within [`SEEDING_SPAN`]. Spare ones follow more slowly.
 //!
 //! Invariant: the timetable is fixed when it is made, and no item is due before an earlier one.
 
+use std::time::Duration;
+
 use larkspur_wire::{Time, seeding};
 
-use crate::tuning::{SEEDING_PAUSE, SPARE_TIME};
+use crate::tuning::{SEEDING_PAUSE, SEEDING_SPAN, SPARE_TIME};
 
 /// The departures of one sequence of coded items, any `needed` of which suffice.
 pub(super) struct Timetable {
     start: Time,
     needed: usize,
+    pause: Duration,
+    /// The time between the items that follow the pause.
+    step: Duration,
+    /// The index of the item that, on average, completes a network with as few honest nodes as the
+    /// promises allow.
+    last_needed: usize,
 }
 
 impl Timetable {
-    pub fn new(start: Time, needed: usize) -> Self {
-        Self { start, needed }
+    /// A timetable whose pause is longer by `extra_pause`, for items that nothing waits for so soon.
+    pub fn new(start: Time, needed: usize, extra_pause: Duration) -> Self {
+        let burst = seeding::burst(needed);
+        let step = (SEEDING_SPAN - SEEDING_PAUSE) / (seeding::worst_case(needed) - burst) as u32;
+        let last_needed = (needed as f64 / seeding::HONEST_SHARE_MIN) as usize;
+        Self { start, needed, pause: SEEDING_PAUSE + extra_pause, step, last_needed }
+    }
+
+    /// How many items go at once.
+    pub fn burst(&self) -> usize {
+        seeding::burst(self.needed)
     }
 
     /// The earliest time at which item `index` may leave.
     pub fn due(&self, index: usize) -> Time {
-        if index < seeding::burst(self.needed) {
-            return self.start;
-        }
+        let Some(later) = index.checked_sub(seeding::burst(self.needed)) else { return self.start };
         let spare = index.saturating_sub(seeding::worst_case(self.needed));
-        self.start + SEEDING_PAUSE + SPARE_TIME * spare as u32 / self.needed as u32
+        let paced = self.step * (later - spare) as u32;
+        self.start + self.pause + paced + SPARE_TIME * spare as u32 / self.needed as u32
+    }
+
+    /// How long item `index`, which leaves `now`, can take to arrive without delaying a hostile
+    /// slot. That is the time until the last item that such a slot needs will leave, if each takes
+    /// at least `item_time` on the link.
+    pub fn slack(&self, now: Time, index: usize, item_time: Duration) -> Duration {
+        let on_the_link = item_time * self.last_needed.saturating_sub(index) as u32;
+        on_the_link.max(self.due(self.last_needed).since(now))
     }
 }

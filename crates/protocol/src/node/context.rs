@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use larkspur_grid::Context;
-use larkspur_wire::{Band, Message, SlotInfo, Validator};
+use larkspur_wire::{Band, Message, SlotInfo, Time, Validator};
 
 use super::quota::Quota;
 use super::timers::Timers;
@@ -36,4 +36,16 @@ impl SlotContext {
         let band = (self.band, self.custodians.all(self.band).len());
         Quota::new(&env.network(), &self.info, band, asker, env.me().validator)
     }
+}
+
+/// What a node can tell of the whole network from its own band and its samples.
+///
+/// The adversary can steer it, so it only ever decides when to ask and how many at first. Whatever
+/// is then still missing is asked for again.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Estimate {
+    /// The share of the builder's strands that gets through, once enough time has passed to tell.
+    pub supply: Option<f64>,
+    /// When the data is *out*: when custodians began to have their columns, or are expected to.
+    pub out_at: Time,
 }

@@ -7,11 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_grid::Axis;
-use larkspur_verdict::{Findings, Premises};
+use larkspur_verdict::{Findings, Premises, ROUND_TRIP_MAX};
 use larkspur_wire::{Band, Message, Reason, SlotInfo, SyncedVerdict, Time, Validator, Verdict};
+use rand::RngExt;
 
 use super::ballot::Ballot;
-use super::context::{Addressed, SlotContext};
+use super::context::{Addressed, Estimate, SlotContext};
 use super::decide::{Decider, SampleServer};
 use super::readiness::Readiness;
 use super::roll_call::{RollCall, is_witness};
@@ -21,6 +22,7 @@ use super::timers::{Timer, Timers};
 use crate::archive::Archive;
 use crate::endpoint::Env;
 use crate::machine::{Custody, DiskError, DiskRequest, Dropped, EventKind};
+use crate::tuning::sampling::{OUT_AT_LATEST, SUPPLY_HEEDED};
 
 /// What is left of a slot that is over by this node's clock. Listeners whose clocks are behind still
 /// rely on its roll call.
@@ -42,6 +44,10 @@ pub(super) struct LiveSlot {
     decider: Option<Decider>,
     /// Whether the blob is known to be short enough for members to hold it before the deadline.
     is_holdable: bool,
+    /// When this node had all the pieces of its columns, or will act as if others had theirs.
+    out_at: Time,
+    /// From when the measured supply is acted on. Each node draws its own moment.
+    supply_heeded_at: Time,
     /// The proof that this node has against the builder, if any.
     refutation: Option<Reason>,
     ballot: Ballot,
@@ -76,6 +82,8 @@ impl LiveSlot {
             roll_call: RollCall::new(env, &slot, &settings),
             decider: Some(Decider::new(&slot, settings, margin)),
             is_holdable: false,
+            out_at: slot.info.start + OUT_AT_LATEST,
+            supply_heeded_at: slot.info.start + env.rng.random_range(SUPPLY_HEEDED),
             refutation: None,
             ballot: Ballot::Open,
             columns_syncing: None,
@@ -198,6 +206,9 @@ impl LiveSlot {
     /// Takes every step that has become possible.
     pub fn advance(&mut self, env: &mut Env, archive: &mut Archive) {
         self.slot.timers.stop([Timer::Advance]);
+        if let (Some(header), Some(decider)) = (self.spread.header(), &mut self.decider) {
+            decider.header_known(env, &self.slot, header);
+        }
         while let Some(milestone) = self.spread.next_milestone() {
             self.reach(env, archive, milestone);
         }
@@ -208,7 +219,8 @@ impl LiveSlot {
             }
         }
         if self.decider.is_some() {
-            let (slot, signs) = (&self.slot, (self.spread.completed_at(), self.findings(archive)));
+            let (estimate, findings) = (self.estimate(env.now()), self.findings(archive));
+            let (slot, signs) = (&self.slot, (&estimate, findings));
             let reason = self.decider.as_mut().and_then(|it| it.advance(env, slot, signs, archive));
             if self.decider.as_ref().is_some_and(Decider::has_begun_rows) {
                 self.sample_server.rows_needed();
@@ -234,6 +246,18 @@ impl LiveSlot {
             holds_blob: has_fetched || (columns_are_blob && self.roll_call.has_columns()),
             roll_call: self.roll_call.ground(),
         }
+    }
+
+    /// What this node can tell of the whole network at `now`.
+    fn estimate(&mut self, now: Time) -> Estimate {
+        let progress = self.spread.progress();
+        if progress.completed_at.is_some() {
+            self.out_at = self.out_at.min(now);
+        }
+        let expected_at = progress.remaining.map_or(self.out_at, |remaining| now + remaining);
+        let out_at = self.out_at.min(expected_at);
+        let is_heeded = now >= self.supply_heeded_at.min(out_at - ROUND_TRIP_MAX);
+        Estimate { supply: progress.supply.filter(|_| is_heeded), out_at }
     }
 
     /// Acts on a milestone of the spreading.
@@ -339,6 +363,7 @@ impl LiveSlot {
             .or_else(|| archive.next_download_request())
             .or_else(|| spread.next_message(env, slot, Priority::Forward))
             .or_else(|| roll_call.next_yes())
+            .or_else(|| spread.next_message(env, slot, Priority::Redundant))
             .or_else(|| archive.next_for_member(env, *is_holdable))
             .or_else(|| is_in_time.then(|| sample_server.next_owed(number)).flatten())
             .or_else(|| spread.next_message(env, slot, Priority::Spare))

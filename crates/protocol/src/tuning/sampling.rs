@@ -11,11 +11,9 @@ pub const VERDICT_MARGIN_MIN: Duration = ms(450);
 pub const VERDICT_MARGIN_MAX: Duration = ms(1000);
 /// When a node acts as if the data were out, even if its own band has seen little of it.
 pub const OUT_AT_LATEST: Duration = ms(2400);
-/// The share of the custodians on which a node counts, for as long as the network seems healthy.
-pub const HEALTHY_SHARE: f64 = 0.9;
-/// When a node that still lacks samples stops counting on a healthy network. Each draws its own
-/// moment, so that ten thousand nodes do not make their requests in the same one.
-pub const WIDEN_AT: Range<Duration> = ms(1000)..ms(1700);
+/// When in a slot a node begins to act on the supply, unless the data is nearly out before. Each
+/// draws its own moment, so that ten thousand nodes do not make their requests in the same one.
+pub const SUPPLY_HEEDED: Range<Duration> = ms(400)..ms(1500);
 
 /// How eagerly a node asks for its samples.
 #[derive(Clone, Copy, Debug)]
@@ -26,6 +24,8 @@ pub struct Asking {
     pub patience: Duration,
     /// The missing samples up to which a round does not wait for the answers to pause.
     pub few: usize,
+    /// How long after the latest sample the last few are waited for before they are rebuilt from their rows.
+    pub row_wait: Duration,
     /// The time in a slot before which no sample is rebuilt from its row, because a late band may
     /// still come.
     pub rows_from: Duration,
@@ -33,10 +33,10 @@ pub struct Asking {
 
 /// How a committee member asks for samples: it spends bytes to save a round trip.
 pub const ASKING_COMMITTEE: Asking =
-    Asking { miss_chance: 0.001, patience: ms(100), few: 12, rows_from: ms(0) };
+    Asking { miss_chance: 0.001, patience: ms(100), few: 12, rows_from: ms(0), row_wait: ms(300) };
 /// How a node outside the committee asks for samples: it spends round trips to save bytes.
 pub const ASKING_OTHERS: Asking =
-    Asking { miss_chance: 0.35, patience: ms(200), few: 3, rows_from: ms(2750) };
+    Asking { miss_chance: 0.35, patience: ms(200), few: 3, rows_from: ms(2750), row_wait: ms(400) };
 /// The most requests in a further round, so that the answers fit the downlink's queue.
 pub const RETRY_REQUESTS: usize = 300;
 /// The most custodians that a further round asks for one sample.
@@ -47,8 +47,7 @@ pub const ANSWERS_PAUSE: Duration = ms(60);
 pub const ASK_BURST_MAX: Duration = ms(55);
 /// The most samples that a node rebuilds from their rows. Each costs it 220 KB at the full size.
 pub const ROWS_MAX: usize = 12;
-/// How long after the latest sample a node turns to rows, and the time between its rounds of
-/// requests for a row's cells: a round trip to nearly everybody.
+/// The time between rounds of requests for a row's cells: a round trip to nearly everybody.
 pub const ROW_PATIENCE: Duration = ms(260);
 /// The cells that a custodian serves beyond all quotas, unless it has needed a row itself. It is
 /// many times what thin views and lost answers call for, and colluders can take all of it.

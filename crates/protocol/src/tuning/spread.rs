@@ -15,18 +15,31 @@ pub const GREETING_SPAN: Duration = ms(1400);
 pub const DISTRIBUTOR_SHARES_MAX: usize = 6;
 /// A distributor's rounds. They leave a band that is a fifth honest without 3% of the pieces.
 pub const ROUNDS: usize = 14;
+/// A distributor's rounds in a thin view, where a band that is a fifth honest may seem only a
+/// seventh so.
+pub const ROUNDS_THIN: usize = 20;
+/// The share of the validators' addresses below which a view is thin.
+pub const THIN_VIEW: f64 = 0.95;
 /// A distributor's rounds for a spare strand: one that the worst tolerated adversary should not
 /// make necessary.
 pub const ROUNDS_SPARE: usize = 5;
-const _: () = assert!(ROUNDS < larkspur_wire::ROUNDS_ACCEPTED);
-/// The time between rounds, which is also what a round takes on an uplink of 25 Mbit/s.
-pub const ROUND_GAP: Duration = ms(55);
-/// The time after the first round of an early strand or page. By then its relay's copy has reached
-/// nearly every mate, so in a healthy network the later rounds cause no duplicates. Each further
-/// gap is half as long, down to [`ROUND_GAP`].
-pub const FIRST_ROUND_GAP: Duration = ms(240);
+const _: () = assert!(ROUNDS <= ROUNDS_THIN && ROUNDS_THIN < larkspur_wire::ROUNDS_ACCEPTED);
+/// Rounds that go before the distributor's own relaying.
+pub const ROUNDS_URGENT: usize = 9;
+/// The least time between rounds, which is also what a round takes on an uplink of 25 Mbit/s.
+pub const ROUND_GAP_MIN: Duration = ms(55);
+/// The most time between rounds: by then the copy from the last has reached nearly every mate.
+pub const ROUND_GAP_MAX: Duration = ms(240);
+/// A payload's slack, divided by this, is the time from its first round to its second.
+pub const FIRST_GAPS_IN_SLACK: u32 = 4;
+/// The slack of the first pages, which keeps their second round from duplicating their first.
+pub const PAGE_SLACK: Duration = ms(900);
 /// How long after it has enough chunks a node still relays new ones, for mates that lost some.
 pub const RELAY_LINGER: Duration = ms(40);
+/// How long a strand is given to arrive before it counts against the supply.
+pub const SUPPLY_LAG: Duration = ms(300);
+/// The fewest strands from which the supply is judged.
+pub const SUPPLY_STRANDS_MIN: u16 = 12;
 
 // Repair.
 

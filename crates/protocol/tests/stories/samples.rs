@@ -1,12 +1,45 @@
 //! One member's samples, among scripted custodians.
 
-use larkspur_grid::Position;
+use larkspur_grid::{LineId, Position};
 use larkspur_protocol::EventKind;
-use larkspur_wire::Message;
+use larkspur_wire::{Cells, Hop, Message};
 
 use crate::support::{Fixtures, Population, TestNet, blob, ms};
 
 const NODES: usize = 320;
+
+/// How many samples verify if every answer comes before the manifest, and one custodian that was
+/// asked first sends so many `junk` answers.
+fn verified_after(junk: usize) -> usize {
+    let mut net = TestNet::new(Population::new(NODES));
+    let (voter, builder) = (net.population.committee(0)[0], net.population.builder);
+    net.start_node(voter, |_| true);
+    net.begin(0);
+    let fixtures = Fixtures::new(&net.population, 0, &blob(0));
+    net.say(NODES - 1, voter, Message::Header { slot: 0, header: Box::new(fixtures.header) });
+    net.run_for(ms(30));
+    let asks = net.sent.iter().filter_map(|it| match it.message()? {
+        Message::Ask { position, .. } => Some((net.population.at(it.to)?, position)),
+        _ => None,
+    });
+    let asks: Vec<_> = asks.collect();
+
+    let (colluder, position) = asks[0];
+    let (line, first) = (LineId::Column(position.column), position.row.0);
+    let cells = Cells { slot: 0, line, first, count: 1, proven: vec![0].into() };
+    (0..junk).for_each(|_| net.say(colluder, voter, Message::Cells(cells.clone())));
+    asks.iter().for_each(|&(who, position)| net.say(who, voter, fixtures.sample(position)));
+    fixtures.manifest().for_each(|page| net.say(builder, voter, page));
+    net.run_for(ms(5));
+    let events = net.hosts[voter].events.iter();
+    events.filter(|it| matches!(it.kind, EventKind::SampleVerified(..))).count()
+}
+
+#[test]
+fn one_peer_cannot_push_out_the_samples_that_came_before_the_manifest() {
+    let samples = Population::new(NODES).network.samples as usize;
+    assert_eq!([0, 300].map(verified_after), [samples; 2]);
+}
 
 /// One member that has the manifest, and whose custodians answer only when a story says so.
 struct Asker {
@@ -57,8 +90,13 @@ fn dripped_samples_do_not_keep_the_first_round_from_growing() {
     let asked = |drips| {
         let mut asker = Asker::new();
         asker.run(100, drips);
-        let before = asker.asked();
-        asker.run(1700, false);
+        let (before, band) = (asker.asked(), asker.net.population.column_band(asker.voter, 0));
+        // Few strands arrive, which shows that few custodians work.
+        for strand in [12, 16, 20] {
+            let piece = asker.fixtures.piece(band, strand, Hop::ToMate);
+            asker.net.say((asker.voter + 1) % NODES, asker.voter, piece);
+            asker.run(500, false);
+        }
         (before, asker.asked())
     };
     let (before, after) = asked(false);
@@ -69,11 +107,9 @@ fn dripped_samples_do_not_keep_the_first_round_from_growing() {
 #[test]
 fn dripped_samples_neither_hasten_the_second_round_nor_keep_putting_it_off() {
     let mut asker = Asker::new();
+    let first_round = asker.asked();
     asker.run(50, true);
     asker.run(2200, false);
-    let mut undisturbed = Asker::new();
-    undisturbed.run(2250, false);
-    let first_round = undisturbed.asked();
     assert_eq!(asker.asked(), first_round, "one early sample does not show that the data is out");
     asker.run(300, true);
     assert!(asker.asked() > first_round, "the data has been out for 250 ms");

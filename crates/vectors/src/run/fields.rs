@@ -27,7 +27,7 @@ pub fn of_message(message: &Message) -> Value {
         Message::Greet { .. } => json!({"kind": "Greet"}),
         Message::Seed(it) => json!({
             "kind": "Seed", "used_rows": it.used_rows, "strand": it.strand,
-            "index": it.index, "shard": hex(&it.shard),
+            "slack_ms": it.slack_ms, "index": it.index, "shard": hex(&it.shard),
         }),
         Message::Done { .. } => json!({"kind": "Done"}),
         Message::Repair { lane, wanted, settled_ms, have, .. } => json!({

@@ -27,7 +27,7 @@ impl Message {
         match self {
             Self::Hello(hello) => hello.encode(out),
             Self::Seed(seed) => {
-                put_u16s(out, &[seed.used_rows, seed.strand]);
+                put_u16s(out, &[seed.used_rows, seed.strand, seed.slack_ms]);
                 out.put_u8(seed.index);
                 out.put_slice(&seed.shard);
             }
@@ -83,6 +83,7 @@ impl Message {
                 slot: input.slot()?,
                 used_rows: input.u16()?,
                 strand: input.u16()?,
+                slack_ms: input.u16()?,
                 index: input.u8()?,
                 shard: rest(input),
             }),

@@ -82,6 +82,9 @@ pub struct Seed {
     pub strand: u16,
     /// Which shard this is. The later ones are parity.
     pub index: u8,
+    /// How much time the distributor may take over this strand without delaying the slot, even if
+    /// as many collude as the network assumes. It spreads its rounds over that time.
+    pub slack_ms: u16,
     /// The shard.
     pub shard: Bytes,
 }

@@ -1,4 +1,4 @@
-//! Reaching the verdict: everything between this node's manifest and its decision.
+//! Reaching the verdict: everything between this node's header and its decision.
 //!
 //! "Available" takes every sample, and then a ground: the roll call's, or the whole blob on disk.
 //! Whatever has not come by the time to give up means "unavailable".
@@ -27,11 +27,11 @@ use std::time::Duration;
 
 use larkspur_grid::{LineId, Manifest, Position};
 use larkspur_verdict::{Findings, Ground, Premises};
-use larkspur_wire::{Cells, Reason, Time, Validator};
+use larkspur_wire::{Cells, Header, Reason, Time, Validator};
 
 pub(super) use self::sample_server::SampleServer;
 use self::sampler::Sampler;
-use super::context::{Addressed, SlotContext};
+use super::context::{Addressed, Estimate, SlotContext};
 use super::settings::{Confirm, NodeSettings};
 use super::timers::Timer;
 use crate::archive::Archive;
@@ -43,25 +43,35 @@ use crate::tuning::blobs::{HOLD_FROM, HOLD_OVERHEAD};
 pub(super) struct Decider {
     settings: NodeSettings,
     give_up_at: Time,
-    /// The samples, once the manifest is known.
     sampler: Option<Sampler>,
+    /// The header and the manifest.
+    known: Option<Custody>,
     /// Whether a member has made up its mind about fetching the whole blob before the deadline.
     has_weighed_holding: bool,
 }
 
 impl Decider {
-    /// A decider that has no manifest yet. A member gives up `margin` before the deadline. Any other
+    /// A decider that has no header yet. A member gives up `margin` before the deadline. Any other
     /// node gives up a quarter of that before it, since nothing depends on its verdict being in
     /// time.
     pub fn new(slot: &SlotContext, settings: NodeSettings, margin: Duration) -> Self {
         let give_up_at = slot.info.deadline() - if slot.in_committee { margin } else { margin / 4 };
         slot.timers.set(Timer::GiveUp, give_up_at);
-        Self { settings, give_up_at, sampler: None, has_weighed_holding: false }
+        Self { settings, give_up_at, sampler: None, known: None, has_weighed_holding: false }
     }
 
-    /// Takes the manifest, upon which the samples are drawn, and any columns that have been rebuilt.
+    /// Draws the samples, unless that has been done.
+    pub fn header_known(&mut self, env: &mut Env, slot: &SlotContext, header: &Header) {
+        self.sampler.get_or_insert_with(|| Sampler::draw(env, slot, header.id(&slot.context)));
+    }
+
+    /// Takes the manifest, which comes after its header, and any columns that have been rebuilt.
     pub fn learn(&mut self, env: &mut Env, slot: &SlotContext, custody: &Custody) {
-        let sampler = self.sampler.get_or_insert_with(|| Sampler::draw(env, slot, custody));
+        let sampler = self.sampler.as_mut().expect("the header is known before its manifest");
+        if self.known.is_none() {
+            sampler.set_manifest(env, slot, custody.manifest.clone());
+            self.known = Some(Custody { lines: Vec::new(), ..custody.clone() });
+        }
         custody.lines.iter().for_each(|column| sampler.take_from(env, column));
     }
 
@@ -92,15 +102,16 @@ impl Decider {
         &mut self,
         env: &mut Env,
         slot: &SlotContext,
-        (band_completed_at, findings): (Option<Time>, Findings),
+        (estimate, findings): (&Estimate, Findings),
         archive: &mut Archive,
     ) -> Option<Reason> {
         // This comes first: a node that wakes from a pause must not find "available" in its queue.
         if env.now() >= self.give_up_at {
             return Some(self.what_is_lacking(findings));
         }
-        self.sampler.as_mut()?.advance(env, slot, band_completed_at);
-        let sampler = self.sampler.as_ref().filter(|it| it.is_complete())?;
+        let sampler = self.sampler.as_mut()?;
+        sampler.advance(env, slot, estimate);
+        let known = self.known.as_ref().filter(|_| sampler.is_complete())?;
         let unchecked = (!self.settings.needs_roll_call()).then_some(Ground::Silence);
         let (has_samples, roll_call) = (sampler.is_complete(), findings.roll_call.or(unchecked));
         if let Some(ground) = (Findings { has_samples, roll_call, ..findings }).ground() {
@@ -114,7 +125,7 @@ impl Decider {
             let hold_at = slot.info.start + HOLD_FROM;
             self.has_weighed_holding = env.now() >= hold_at;
             slot.timers.set(Timer::Hold, (!self.has_weighed_holding).then_some(hold_at));
-            if self.has_weighed_holding && self.can_hold_in_time(env, sampler.manifest()) {
+            if self.has_weighed_holding && self.can_hold_in_time(env, &known.manifest) {
                 archive.confirm(env, slot.info.slot);
                 archive.release_downlink(env, slot.info.slot);
             }
@@ -142,10 +153,12 @@ impl Decider {
     fn what_is_lacking(&self, findings: Findings) -> Reason {
         let has_ground = Findings { has_samples: true, ..findings }.ground().is_some();
         match &self.sampler {
-            None => Reason::NoHeader,
-            Some(sampler) if !sampler.is_complete() => Reason::SamplesMissing,
-            Some(_) if has_ground => Reason::Late,
-            Some(_) => Reason::RollCallFailed,
+            Some(sampler) if self.known.is_some() && !sampler.is_complete() => {
+                Reason::SamplesMissing
+            }
+            Some(_) if self.known.is_some() && has_ground => Reason::Late,
+            Some(_) if self.known.is_some() => Reason::RollCallFailed,
+            _ => Reason::NoHeader,
         }
     }
 

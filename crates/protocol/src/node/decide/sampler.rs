@@ -1,11 +1,10 @@
 //! This node's samples.
 //!
 //! Requests go to the custodians of each sample's column, who hold them. So the only question is
-//! how many to ask. Too few, and none is honest; too many, and the answers fill our downlink. So a
-//! node first asks as many as a healthy network calls for. If a sample is still missing when
-//! a healthy slot would be over, it widens that round to what the worst adversary calls for. Whatever
-//! is missing once custodians have begun to have their columns is asked of ever more of them, and
-//! the last few samples are rebuilt from their rows.
+//! how many to ask. Too few, and none is honest; too many, and the answers fill our downlink. The
+//! supply of pieces shows what share of the network is working, and the first round follows from
+//! that. Whatever is still missing once custodians have begun to have their columns is asked of ever
+//! more of them, and the last few samples are rebuilt from their rows.
 //!
 //! Invariants:
 //! - The samples are drawn once, in secret, after the builder has committed to the grid.
@@ -20,33 +19,37 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use larkspur_grid::{Line, LineId, Manifest, Position};
-use larkspur_wire::seeding::HONEST_SHARE_MIN;
-use larkspur_wire::{Band, Cells, Message, Time, Validator, Verdict};
-use rand::RngExt;
+use larkspur_wire::{Band, Cells, HeaderId, Message, Time, Validator, Verdict};
+use rustc_hash::FxHashSet;
 
 use super::draw;
 use super::row::RowRepair;
 use super::sources::SampleSources;
 use crate::endpoint::Env;
-use crate::machine::{Custody, Dropped, EventKind, Op};
-use crate::node::context::{Addressed, SlotContext};
+use crate::machine::{Dropped, EventKind, Op};
+use crate::node::context::{Addressed, Estimate, SlotContext};
 use crate::node::timers::Timer;
 use crate::tuning::sampling::{
-    ANSWERS_PAUSE, ASK_BURST_MAX, ASKING_COMMITTEE, ASKING_OTHERS, Asking, HEALTHY_SHARE,
-    OUT_AT_LATEST, RETRY_CUSTODIANS, RETRY_REQUESTS, ROW_PATIENCE, ROWS_MAX, WIDEN_AT,
+    ANSWERS_PAUSE, ASK_BURST_MAX, ASKING_COMMITTEE, ASKING_OTHERS, Asking, RETRY_CUSTODIANS,
+    RETRY_REQUESTS, ROWS_MAX,
 };
 
 /// This node's samples of one slot: which are missing, and whom it has asked for them.
 pub(super) struct Sampler {
     slot: u64,
     asking: Asking,
-    manifest: Arc<Manifest>,
+    manifest: Option<Arc<Manifest>>,
+    /// Answers that came before the manifest, and cannot be checked yet.
+    unchecked: Vec<(Validator, Cells)>,
+    /// The requests made before the manifest that have no answer in `unchecked`. Each request has
+    /// room for one answer, so no peer can take up another's.
+    awaited: FxHashSet<(Validator, Position)>,
     missing: Vec<Position>,
     sources: SampleSources,
     /// How many custodians each missing sample has been asked of.
     asked: usize,
-    /// When the first round is to be widened, until it has been.
-    widen_at: Option<Time>,
+    /// The supply that the first round was made for.
+    supply: Option<f64>,
     /// When the latest further round was made.
     retried_at: Time,
     /// How many custodians had been asked before that round, and when one of the rest first answered.
@@ -61,20 +64,21 @@ pub(super) struct Sampler {
 }
 
 impl Sampler {
-    /// Draws the samples of the grid whose header and manifest are `known`, and asks for them.
-    pub fn draw(env: &mut Env, slot: &SlotContext, known: &Custody) -> Self {
+    /// Draws the samples of the grid that `header` commits to.
+    pub fn draw(env: &mut Env, slot: &SlotContext, header: HeaderId) -> Self {
         let count = env.network().samples as usize;
         let missing = draw::samples(&mut env.rng, &slot.context, count);
-        let header = known.header.id(&slot.context);
         env.note(slot.info.slot, EventKind::SamplesDrawn(header, missing.clone()));
-        let mut sampler = Self {
+        Self {
             slot: slot.info.slot,
             asking: if slot.in_committee { ASKING_COMMITTEE } else { ASKING_OTHERS },
-            manifest: known.manifest.clone(),
+            manifest: None,
+            unchecked: Vec::new(),
+            awaited: FxHashSet::default(),
             missing,
             sources: SampleSources::default(),
             asked: 0,
-            widen_at: Some(slot.info.start + env.rng.random_range(WIDEN_AT)),
+            supply: None,
             retried_at: Time::default(),
             asked_before: 0,
             answered_at: None,
@@ -82,28 +86,28 @@ impl Sampler {
             has_begun_rows: false,
             rows: Vec::new(),
             queue: VecDeque::new(),
-        };
-        sampler.ask_ahead(env, slot, HEALTHY_SHARE);
-        sampler
+        }
     }
 
-    pub fn manifest(&self) -> &Manifest {
-        &self.manifest
+    /// Takes the manifest of the header that the samples were drawn for.
+    pub fn set_manifest(&mut self, env: &mut Env, slot: &SlotContext, manifest: Arc<Manifest>) {
+        (self.manifest, self.awaited) = (Some(manifest), FxHashSet::default());
+        for (from, cells) in std::mem::take(&mut self.unchecked) {
+            self.arrived(env, slot, from, cells).unwrap_or_else(|it| env.counters.count(it));
+        }
     }
 
-    /// Makes the requests that are due. `completed_at` is when this node's own band had enough
-    /// pieces, if it has.
-    pub fn advance(&mut self, env: &mut Env, slot: &SlotContext, completed_at: Option<Time>) {
+    /// Makes the requests that are due.
+    pub fn advance(&mut self, env: &mut Env, slot: &SlotContext, estimate: &Estimate) {
         if self.missing.is_empty() {
             return slot.timers.stop([Timer::Sample]);
         }
-        if self.widen_at.take_if(|at| *at <= env.now()).is_some() {
-            self.ask_ahead(env, slot, HONEST_SHARE_MIN);
+        // Requests are held, so the first round goes at once, and grows as the supply becomes known.
+        if self.asked == 0 || estimate.supply != self.supply {
+            self.supply = estimate.supply;
+            self.ask(env, slot, self.first_round(env).saturating_sub(self.asked));
         }
-        // The data is *out* once custodians have begun to have their columns.
-        let latest = slot.info.start + OUT_AT_LATEST;
-        let out_at = completed_at.map_or(latest, |at| at.min(latest));
-        if self.next_round_at(out_at) <= env.now() {
+        if self.next_round_at(estimate) <= env.now() {
             // The fewer samples are missing, the more custodians each can be asked of.
             let affordable = (RETRY_REQUESTS / self.missing.len()).clamp(1, RETRY_CUSTODIANS);
             (self.retried_at, self.asked_before, self.answered_at) = (env.now(), self.asked, None);
@@ -112,13 +116,10 @@ impl Sampler {
         if self.rows_at(slot).is_some_and(|at| at <= env.now()) {
             self.begin_rows(env, slot);
         }
-        // Rows are answered at once, so asking too many fills the downlink. If this node's own band
-        // was complete in a healthy slot's time, most custodians work.
-        let is_healthy = out_at <= slot.info.start + WIDEN_AT.end;
-        let working = if is_healthy { HEALTHY_SHARE } else { HONEST_SHARE_MIN };
+        let working = self.working_share();
         self.rows.iter_mut().for_each(|row| row.advance(env, slot, &mut self.sources, working));
         let rows = self.rows.iter().map(|row| Some(row.round_at()));
-        let timers = [self.widen_at, Some(self.next_round_at(out_at)), self.rows_at(slot)];
+        let timers = [Some(self.next_round_at(estimate)), self.rows_at(slot)];
         slot.timers.set(Timer::Sample, Time::earliest(rows.chain(timers)));
     }
 
@@ -128,11 +129,11 @@ impl Sampler {
     /// So a large round waits until the answers to the last have come and have stopped, but for no
     /// more than twice the usual time, since colluders can drip them. A small one does not wait,
     /// but the gaps between them double while nothing comes.
-    fn next_round_at(&self, out_at: Time) -> Time {
+    fn next_round_at(&self, estimate: &Estimate) -> Time {
         let asked_at = self.retried_at;
         let Asking { patience, few, .. } = self.asking;
-        let from = asked_at.max(out_at);
-        let stalled = asked_at.since(self.progress_at.unwrap_or_default().max(out_at));
+        let from = asked_at.max(estimate.out_at);
+        let stalled = asked_at.since(self.progress_at.unwrap_or_default().max(estimate.out_at));
         match self.answered_at.map(|at| at.max(from)).zip(self.progress_at) {
             _ if self.missing.len() <= few => from + patience.max(stalled),
             Some((first, last)) => {
@@ -145,19 +146,23 @@ impl Sampler {
     /// When to rebuild the missing samples from their rows, if they are few enough.
     fn rows_at(&self, slot: &SlotContext) -> Option<Time> {
         let may_begin = !self.has_begun_rows && self.missing.len() <= ROWS_MAX;
-        let stalled_at = self.progress_at.filter(|_| may_begin)? + ROW_PATIENCE;
+        let stalled_at = self.progress_at.filter(|_| may_begin)? + self.asking.row_wait;
         Some(stalled_at.max(slot.info.start + self.asking.rows_from))
     }
 
-    /// Asks ahead of the data, as if this share of the custodians were `working`: so many for each
-    /// sample that all fail only by the chance that we accept, if the downlink has room for the
-    /// answers.
-    fn ask_ahead(&mut self, env: &Env, slot: &SlotContext, working: f64) {
+    /// The chance that a custodian answers, to judge by the supply.
+    fn working_share(&self) -> f64 {
+        self.supply.unwrap_or(1.0).clamp(0.3, 0.9)
+    }
+
+    /// How many custodians to ask for each sample ahead of the data: enough that all of them fail
+    /// only by the chance that we accept, if the downlink has room for the answers.
+    fn first_round(&self, env: &Env) -> usize {
+        let working = self.working_share();
         let enough = self.asking.miss_chance.log(1.0 - working);
         let cell_bits = 8 * env.network().side.proven_cells_bytes(1);
         let room_bits = ASK_BURST_MAX.as_secs_f64() * env.link().down_bits_per_s as f64;
-        let fitting = room_bits / (working * (cell_bits * self.missing.len()) as f64);
-        self.ask(env, slot, (enough.min(fitting).ceil() as usize).saturating_sub(self.asked));
+        enough.min(room_bits / (working * (cell_bits * self.missing.len()) as f64)).ceil() as usize
     }
 
     /// Asks `count` further custodians for each missing sample.
@@ -169,6 +174,7 @@ impl Sampler {
                 if round < custodians.len() {
                     let custodian = custodians[(self.asked + round) % custodians.len()];
                     self.queue.push_back((custodian, position));
+                    self.awaited.extend(self.manifest.is_none().then_some((custodian, position)));
                 }
             }
         }
@@ -200,8 +206,13 @@ impl Sampler {
         if !self.missing.contains(&position) && !self.rows.iter().any(wants) {
             return Ok(());
         }
+        let Some(manifest) = self.manifest.clone() else {
+            let has_room = self.awaited.remove(&(from, position));
+            self.unchecked.extend(has_room.then_some((from, cells)));
+            return has_room.then_some(()).ok_or(Dropped::OverBudget);
+        };
         env.work.add(Op::CheckProof, 1);
-        let verified = self.manifest.verify(cells.line, cells.first, 1, &cells.proven);
+        let verified = manifest.verify(cells.line, cells.first, 1, &cells.proven);
         let cell = cells.proven.slice_ref(verified.or(Err(Dropped::Unverifiable))?.bytes());
         self.sources.served(slot, cells.line, from);
         if self.sources.place_of(slot, cells.line, from).is_none_or(|it| it >= self.asked_before) {
@@ -210,7 +221,7 @@ impl Sampler {
         self.accept(env, position, cell.clone());
 
         if let Some(index) = self.rows.iter().position(wants)
-            && let Some(row) = self.rows[index].insert(env, &self.manifest, (position.column, cell))
+            && let Some(row) = self.rows[index].insert(env, &manifest, (position.column, cell))
         {
             self.rows.remove(index);
             row.iter().for_each(|row| self.take_from(env, row));

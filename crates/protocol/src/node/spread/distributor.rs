@@ -5,10 +5,11 @@
 //! first honest one relays it. Where a third are honest that takes three rounds on average. Pages
 //! are distributed in the same way, with one copy for each band.
 //!
-//! Invariant: nothing that a peer does or says lowers a distributor's effort. Only the builder
-//! can end the rounds early.
+//! Invariant: nothing that a peer does or says lowers a distributor's effort. The builder sets the
+//! pace of the rounds, and only it can end them early.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur_grid::{Axis, page_count, pages_needed};
@@ -22,7 +23,10 @@ use crate::endpoint::Env;
 use crate::machine::{Dropped, EventKind, Op};
 use crate::node::context::{Addressed, SlotContext};
 use crate::node::timers::{Timer, Timers};
-use crate::tuning::{DISTRIBUTOR_SHARES_MAX, FIRST_ROUND_GAP, ROUND_GAP, ROUNDS, ROUNDS_SPARE};
+use crate::tuning::{
+    DISTRIBUTOR_SHARES_MAX, FIRST_GAPS_IN_SLACK, PAGE_SLACK, ROUND_GAP_MAX, ROUND_GAP_MIN, ROUNDS,
+    ROUNDS_SPARE, ROUNDS_THIN, THIN_VIEW,
+};
 
 /// What is being distributed.
 enum Payload {
@@ -34,8 +38,9 @@ enum Payload {
 /// One payload on its way through its rounds.
 struct Task {
     payload: Payload,
-    /// Whether the payload is among the first, which are all that a healthy network needs.
-    is_early: bool,
+    /// How long the payload may take to arrive without delaying the slot. The builder works that out
+    /// for a strand, and says it in each seed.
+    slack: Duration,
     rounds: usize,
     /// The lanes that travel in this slot.
     lanes: usize,
@@ -99,33 +104,45 @@ impl Distributor {
         Ok(Some(ProvenStrand::extend(seed.slot, layout, index, proof, &data)))
     }
 
-    /// Begins to distribute `strand`. A *spare* strand, one beyond those that the worst tolerated
-    /// adversary makes necessary, gets fewer rounds.
-    pub fn add_strand(&mut self, env: &mut Env, slot: &SlotContext, strand: ProvenStrand) {
-        let (index, needed) = (usize::from(strand.index), strand.layout.needed());
-        let rounds = if index < seeding::worst_case(needed) { ROUNDS } else { ROUNDS_SPARE };
-        let is_early = index < seeding::burst(needed);
-        self.begin(env, slot, Payload::Strand(Box::new(strand)), is_early, rounds);
+    /// Begins to distribute `strand`, whose pieces can take `slack` to arrive.
+    pub fn add_strand(
+        &mut self,
+        env: &mut Env,
+        slot: &SlotContext,
+        strand: ProvenStrand,
+        slack: Duration,
+    ) {
+        let is_spare = usize::from(strand.index) >= seeding::worst_case(strand.layout.needed());
+        self.begin(env, slot, Payload::Strand(Box::new(strand)), slack, is_spare);
     }
 
     /// Begins to distribute a page from the builder, which has verified.
     pub fn add_page(&mut self, env: &mut Env, slot: &SlotContext, page: &Page) {
         if self.pages_taken < quota(slot, page_count(slot.context.side)) {
             self.pages_taken += 1;
-            let is_early =
-                usize::from(page.index()) < seeding::burst(pages_needed(slot.context.side));
-            self.begin(env, slot, Payload::Page(page.with_hop(Hop::ToRelay)), is_early, ROUNDS);
+            // The first pages suffice if everybody is honest. The rest can take their time only if
+            // a large blob keeps the slot waiting anyway.
+            let side = slot.context.side;
+            let slack = match usize::from(page.index()) < seeding::burst(pages_needed(side)) {
+                true => PAGE_SLACK,
+                false => {
+                    let used_rows = side.used_rows(page.header().commitment.length as usize);
+                    PAGE_SLACK * used_rows.min(side.half()) as u32 / side.half() as u32
+                }
+            };
+            self.begin(env, slot, Payload::Page(page.with_hop(Hop::ToRelay)), slack, false);
         }
     }
 
-    /// Makes a task for `payload`.
+    /// Makes a task for `payload`. A spare strand is one beyond those that the worst tolerated
+    /// adversary makes necessary, and gets fewer rounds.
     fn begin(
         &mut self,
         env: &mut Env,
         slot: &SlotContext,
         payload: Payload,
-        is_early: bool,
-        rounds: usize,
+        slack: Duration,
+        is_spare: bool,
     ) {
         if self.custodians.is_empty() {
             for band in Band::all(&slot.context, Axis::Column) {
@@ -138,10 +155,12 @@ impl Distributor {
                 self.custodians.push(seats);
             }
         }
+        let known = self.custodians.iter().map(Vec::len).sum();
+        let rounds =
+            if is_spare { ROUNDS_SPARE } else { rounds(known, slot.info.validators.len()) };
         let offset = usize::from(env.rng.random::<u16>());
         let lanes = lanes_sent(&slot.context);
-        let task =
-            Task { payload, is_early, rounds, lanes, offset, round_began: env.now(), sent: 0 };
+        let task = Task { payload, slack, rounds, lanes, offset, round_began: env.now(), sent: 0 };
         self.ready.insert((0, self.tasks_begun), task);
         self.tasks_begun += 1;
     }
@@ -153,18 +172,17 @@ impl Distributor {
         self.waiting.clear();
     }
 
-    /// The next datagram that is due.
-    pub fn next_message(&mut self, now: Time, timers: &Timers) -> Option<Addressed> {
+    /// The next datagram that is due in one of a task's first `rounds` rounds.
+    pub fn next_message(&mut self, now: Time, timers: &Timers, rounds: usize) -> Option<Addressed> {
         loop {
-            let mut entry = self.ready.first_entry()?;
+            let mut entry = self.ready.first_entry().filter(|it| it.key().0 < rounds)?;
             let ((round, age), task) = (*entry.key(), entry.get_mut());
             if let Some(addressed) = task.next_in_round(now, round, &self.custodians) {
                 return Some(addressed);
             }
             let task = Task { sent: 0, ..entry.remove() };
             if round + 1 < task.rounds {
-                let slow = task.is_early.then(|| FIRST_ROUND_GAP / (1 << round));
-                let due = task.round_began + slow.unwrap_or_default().max(ROUND_GAP);
+                let due = task.round_began + task.gap_after(round);
                 self.waiting.insert((due, (round + 1, age)), task);
                 self.release(now, timers);
             }
@@ -214,6 +232,23 @@ impl Task {
         }
         None
     }
+
+    /// The time from the start of `round` to the start of the next.
+    ///
+    /// A custodian that is given a piece before the copy from an earlier round has reached it
+    /// relays a duplicate to the whole band. So the rounds are spread over all the time that there
+    /// is. The first gap is the longest, since in a healthy network only the first round matters.
+    fn gap_after(&self, round: usize) -> Duration {
+        let gaps = if round == 0 { FIRST_GAPS_IN_SLACK } else { self.rounds as u32 };
+        (self.slack / gaps).clamp(ROUND_GAP_MIN, ROUND_GAP_MAX)
+    }
+}
+
+/// The rounds of a distributor that has the addresses of `known` of all `validators`. Those that
+/// it lacks may all be honest, and then it takes more rounds to find a relay.
+fn rounds(known: usize, validators: usize) -> usize {
+    let is_thin = ((known + 1) as f64) < THIN_VIEW * validators as f64;
+    if is_thin { ROUNDS_THIN } else { ROUNDS }
 }
 
 /// How many of a slot's `count` strands or pages one node takes on. A builder must not be able to

@@ -1,7 +1,7 @@
 //! Spreading the data: everything between the builder's seeds and this node's rebuilt columns.
 //!
-//! The rest of the slot sees only [`Spread`] and the [`Milestone`]s that it reaches. Its parts,
-//! in the order in which a cell meets them:
+//! The rest of the slot sees only [`Spread`], the [`Milestone`]s that it reaches and its
+//! [`BandProgress`]. Its parts, in the order in which a cell meets them:
 //!
 //! | Module | What it does |
 //! |---|---|
@@ -46,7 +46,7 @@ use self::distributor::Distributor;
 pub(super) use self::jobs::{Finished, Outcome};
 use self::mates::Mates;
 use self::pages::PageVerifier;
-use self::pieces::PieceVerifier;
+use self::pieces::{PieceVerifier, SupplyMeter};
 use self::relay::Relay;
 use self::repair::{RepairClient, RepairServer};
 use self::shown::ShownHeaders;
@@ -55,6 +55,7 @@ use super::settings::ColumnCheck;
 use super::timers::Timer;
 use crate::endpoint::Env;
 use crate::machine::{Custody, Dropped, EventKind, Op};
+use crate::tuning::ROUNDS_URGENT;
 
 /// A step of the spreading that the rest of the slot acts on. Each is reached at most once,
 /// except `Equivocation`.
@@ -69,13 +70,26 @@ pub(super) enum Milestone {
     Equivocation,
 }
 
+/// How far this node's column band has got.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct BandProgress {
+    /// The share of the builder's strands that reaches the band, once there are enough to tell.
+    pub supply: Option<f64>,
+    /// An estimate of the time until the band has enough pieces, once there are enough to tell.
+    pub remaining: Option<Duration>,
+    /// When the band had enough pieces.
+    pub completed_at: Option<Time>,
+}
+
 /// The classes of what [`Spread`] sends, most urgent first. The slot puts its own between them.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Priority {
     /// Greetings and requests, which are few and small.
     Control,
-    /// The distributor's rounds, and relayed copies for the mates that have brought pieces.
+    /// The first copies of each piece, which the whole network waits for.
     Forward,
+    /// Further copies, in case the first went to colluders.
+    Redundant,
     /// Relayed copies for the mates that give nothing, and then repair.
     Spare,
 }
@@ -88,6 +102,7 @@ pub(super) struct Spread {
     pages: PageVerifier,
     shown: ShownHeaders,
     store: ChunkStore,
+    supply: SupplyMeter,
     relay: Relay,
     repair_client: RepairClient,
     repair_server: RepairServer,
@@ -109,6 +124,7 @@ impl Spread {
             pages: PageVerifier::default(),
             shown: ShownHeaders::default(),
             store: ChunkStore::new(slot.band),
+            supply: SupplyMeter::default(),
             relay: Relay::default(),
             repair_client: RepairClient::new(slot),
             repair_server: RepairServer::default(),
@@ -214,8 +230,9 @@ impl Spread {
             Priority::Control => (self.done.take())
                 .or_else(|| mates.next_message())
                 .or_else(|| self.repair_client.next_request()),
-            Priority::Forward => (distributor.next_message(env.now(), &slot.timers))
+            Priority::Forward => (distributor.next_message(env.now(), &slot.timers, ROUNDS_URGENT))
                 .or_else(|| relay.next_for_front(env, mates, store)),
+            Priority::Redundant => distributor.next_message(env.now(), &slot.timers, usize::MAX),
             Priority::Spare => relay.next_for_back().or_else(|| self.repair_server.next_answer()),
         }
     }
@@ -230,9 +247,13 @@ impl Spread {
         self.pages.header()
     }
 
-    /// When this node's band had enough pieces, if it has.
-    pub fn completed_at(&self) -> Option<Time> {
-        self.store.band_completed_at()
+    /// How far the band has got. Its lanes fare alike, so the first one's flow stands for all.
+    pub fn progress(&self) -> BandProgress {
+        BandProgress {
+            supply: self.supply.supply(),
+            remaining: pieces::time_remaining(&self.store.lanes()[0]),
+            completed_at: self.store.band_completed_at(),
+        }
     }
 
     /// Takes a seed from the builder, and begins to distribute its strand once that is whole.
@@ -244,6 +265,7 @@ impl Spread {
         seed: Seed,
     ) -> Result<(), Dropped> {
         slot.require_builder(from)?;
+        let slack = Duration::from_millis(seed.slack_ms.into());
         let Some(strand) = self.distributor.receive_seed(env, slot, seed)? else { return Ok(()) };
         // With only one band, the distributor is an honest custodian of all the strand's pieces. It
         // relays them itself, which saves a hop and every duplicate.
@@ -252,7 +274,7 @@ impl Spread {
             self.receive_piece(env, slot, env.me().validator, strand.piece(lane, hop))?;
         }
         if !slot.band.is_only {
-            self.distributor.add_strand(env, slot, strand);
+            self.distributor.add_strand(env, slot, strand, slack);
         }
         Ok(())
     }
@@ -279,6 +301,9 @@ impl Spread {
         let may_ask = [piece.proof().distributor, slot.info.builder.validator].contains(&from);
         if piece.hop() == Hop::ToRelay && may_ask {
             self.take_on(env, slot, from, chunk.id());
+        }
+        if !was_complete && piece.lane() == slot.band.lanes().start {
+            self.supply.observe(env.now(), piece.strand(), &self.store.lanes()[0]);
         }
         if !was_complete && self.store.band_completed_at().is_some() {
             env.note(slot.info.slot, EventKind::PiecesComplete);

@@ -1,4 +1,4 @@
-//! Checking the pieces of this node's column band.
+//! The pieces of this node's column band: checking them, and what their flow tells.
 //!
 //! A piece's check shows only that the builder made it, which keeps out corrupt peers. Whether the
 //! builder itself told the truth shows when the decoded columns meet the manifest.
@@ -6,13 +6,18 @@
 //! Invariant: all pieces that verify in one slot have the same layout, and those of one batch have
 //! the same root and signature.
 
+use std::collections::VecDeque;
+use std::time::Duration;
+
 use larkspur_grid::{ShortHash, StrandLayout};
-use larkspur_wire::{BATCH_STRANDS, Piece, Signature, StrandProof, seeding};
+use larkspur_wire::{BATCH_STRANDS, Piece, Signature, StrandProof, Time, seeding};
 use rustc_hash::FxHashMap;
 
+use super::chunks::LaneChunks;
 use crate::endpoint::Env;
 use crate::machine::Op;
 use crate::node::context::SlotContext;
+use crate::tuning::{SUPPLY_LAG, SUPPLY_STRANDS_MIN};
 
 /// Checks pieces against the builder's signatures, each of which it verifies only once.
 #[derive(Default)]
@@ -54,4 +59,53 @@ impl PieceVerifier {
     pub fn layout(&self) -> Option<StrandLayout> {
         self.layout
     }
+}
+
+/// Measures the *supply*: the share of the builder's strands that reaches one lane.
+///
+/// Colluders can raise it by working, so nothing in the spreading depends on it.
+#[derive(Default)]
+pub(super) struct SupplyMeter {
+    /// The highest strand seen, at recent moments.
+    frontier: VecDeque<(Time, u16)>,
+    supply: Option<f64>,
+}
+
+impl SupplyMeter {
+    /// Notes that the piece of `strand` has joined `lane`. Strands leave the builder in order, so
+    /// those below one that was seen a while ago have had their chance.
+    pub fn observe(&mut self, now: Time, strand: u16, lane: &LaneChunks) {
+        match self.frontier.back_mut() {
+            Some((at, highest)) if now.since(*at) < SUPPLY_LAG / 4 => {
+                *highest = strand.max(*highest)
+            }
+            last => {
+                let highest = last.map_or(strand, |(_, highest)| strand.max(*highest));
+                self.frontier.push_back((now, highest));
+            }
+        }
+        while let Some((_, settled)) =
+            self.frontier.pop_front_if(|(at, _)| now.since(*at) >= SUPPLY_LAG)
+        {
+            if settled >= SUPPLY_STRANDS_MIN {
+                let came = lane.chunks().iter().filter(|(_, it)| it.id().1 < settled).count();
+                self.supply = Some(came as f64 / f64::from(settled));
+            }
+        }
+    }
+
+    pub fn supply(&self) -> Option<f64> {
+        self.supply
+    }
+}
+
+/// How long the missing pieces of `lane` will take, at the rate at which the latest half came.
+pub(super) fn time_remaining(lane: &LaneChunks) -> Option<Duration> {
+    let (pieces, needed) = (lane.chunks(), lane.needed()?);
+    let have = pieces.len();
+    if have < needed.div_ceil(4).max(2) {
+        return (have >= needed).then_some(Duration::ZERO);
+    }
+    let span = pieces[have - 1].0.since(pieces[have / 2 - 1].0);
+    Some(span * needed.saturating_sub(have) as u32 / (have - have / 2) as u32)
 }
