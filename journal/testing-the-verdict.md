@@ -7,22 +7,26 @@ under a millisecond. All figures here are from that model of one listener, and n
 | What could be wrong | What looks for it | Cost |
 |---|---|---|
 | the arithmetic | `crates/verdict/tests/bounds.rs`: exact sums and random trials, at 11 sizes from 256 to 20,000 and 5 views | seconds |
-| a rule is missing, or does nothing | `crates/verdict/tests/rules`, held to account by `tests/verdict-mutants` | 13 minutes of one core |
-| the reasoning | `crates/verdict/tests/histories`, a million in `tests/verdict-histories` | 12 minutes of one core |
+| a rule is missing, or does nothing | `crates/verdict/tests/rules`, held to account by `tests/verdict-mutants` | 4 minutes of 8 jobs |
+| the reasoning | `crates/verdict/tests/histories`, a million in `tests/verdict-histories` | 23 minutes of one core, with a million aimed ones |
 
 ## The arithmetic held
 
 The sums share no code with the bounds. A count's threshold is the exact one, but for 3% in the chance. The fewest deniers are exact.
-The limit on a window's noes holds for every split of the deniers between "not yet" and a rival header, and Chernoff's bound gives
-away less than a quarter of it and 8 noes.
+The limit on a window's noes takes each denier to be subscribed to independently. The check draws the subscriptions without replacement,
+as the code does, and allows any choice of bands and of batches. The limit holds, and gives away less than a quarter and 8 noes.
 
 ## The histories
 
-A history draws a class, a size, a share of colluders, a view, a wrong clock or a late announcement at the listener and at its
-witnesses, a share of deniers with a rival header, flooded witnesses, and one of five ways for colluders to time their answers. Its
+A history draws a class, a size, a share of colluders, a view, a schedule of subscriptions and pings, and one of six ways for colluders
+to time their pongs, one of which picks the batches. The listener and its witnesses may have a wrong clock, a late announcement, or a chain
+that goes by the wrong clock. Each denier is a real `Witness`, which may be flooded for any time and get a rival header at any moment. The
 link has loss, jitter and up to four troubles: stalls, cuts, junk, queues and detours, in either direction or both. Many values are drawn at
-their extremes two times in three, and troubles tend to begin where polling does or where another ends. If the blob is published, over
-half of the same worlds pass on silence, so the withheld ones do not fail merely because their links are hopeless.
+their extremes two times in three, and troubles tend to begin with the subscriptions, at the end of a lease, at the rival's coming, or where
+another ends. If the blob is published, 52% of the same worlds pass on silence, so the withheld ones do not fail merely because their links
+are hopeless. The aimed histories crowd their troubles around one such moment, in a small network.
+
+The first two breaks are of the window that drew its noes with polls, which subscriptions have replaced. The last two are of subscriptions.
 
 ### The first break: a stall, far from everybody
 
@@ -54,9 +58,54 @@ stall that held up the next. Each of the two sums was then too high, for a diffe
 | **That sum, with each poll at the worse of the two dates** | 0 of 2,000,000 | the same tests pass |
 
 The fourth still passed a cut that was followed by both a stall and a detour, because it took the worse date for all polls together. The last
-takes it for each, and is the one in the crate. Every sum over a few likely delays is still short of letting each answer take any time up to
-400 ms. The second row allows for that, and starts again after each break. So assumption 4 in `limit.rs` now says that round trips change once at most,
-and the aimed histories are part of `tests/verdict-histories`.
+takes it for each, and was the one that we kept. Every sum over a few likely delays is still short of letting each answer take any time up to
+400 ms. The second row allows for that, and starts again after each break. An independent check then broke it with a rival header that
+comes in mid-slot. A subscribed witness speaks whatever it holds, so none of these sums is needed now.
+
+### The third break: a longer path after an outage
+
+With subscriptions, 22 of the first million passed. A cut or junk blanked most of a window, and a delay that grew by 70 to 110 ms emptied
+the rest. Colluders' pongs showed that rest to work. The limit took 65% of the working time to be heard, as if unseen loss shrank with
+it, and thousands of subscriptions give a limit even to 65 ms. The plain case is a route that changes after an outage: 500 ms of outage
+and 120 ms of detour fooled 100 members of 100.
+
+A delay that grows hides a fixed time, so the limit now subtracts 35% of the whole window from the working time. That is no new rule. A
+member at full size is allowed 309 noes in a window that wholly works, as before, and 135 instead of 193 in one that works for 70%.
+The drawn worlds that pass a published blob fell from 529 to 518 of 1,000.
+
+### The fourth break: a ping that outlives its batch
+
+The first million then held, and one of the second million aimed histories passed. Any ping within 20 ms of a batch showed that the batch
+had left. Short cuts of the uplink took the batches, and steady pings just after them came through. A queue that drops bursts would do
+the same. Three cuts of 5 ms fooled 100 members of 100 at 256 validators. Now only the pings in a batch's own burst vouch for it.
+After that none passed of 3,500,000 histories, nor of as many aimed ones.
+Nor did any of a million of each, once overdue witnesses spoke to everybody.
+
+### Twelve pings behind a batch are too few
+
+If 60% keep silent and 5% are down, one batch in 175 has none of 12 pings answered. At 256 validators there are three batches, and
+each is needed. Of 2,000 listeners, 15 to 25 failed a published blob with 12 pings, up to 3 with 16, and none with 20.
+
+### Outside the assumptions
+
+These are members with a full view, among 60% colluders who lose nothing, as if they repeated their pongs. Every denier
+has a rival header. Each cell has the worst step at which none of 100 was fooled, and then the next step.
+`histories/margins.rs` prints them.
+
+| What gets worse | Assumed | 256 validators | 10,000 validators |
+|---|---|---|---|
+| Loss each way | 19% | 40%; 6 at 45% | 30%; 66 at 35% |
+| Loss of words alone | 35% | 60%; 2 at 65% | 50%; 14 at 55% |
+| Loss of subscriptions alone | 35% | 70%; 1 at 75% | 50%; 6 at 55% |
+| A sudden detour of honest peers' words | 140 ms | 250 ms; 11 at 300 | 200 ms; all at 250 |
+| A detour of subscriptions, on round trips up to 150 ms | 250 ms | 600 ms; 69 at 700 | 600 ms; 12 at 700 |
+| A downlink queue that grows within 400 ms | 140 ms | none up to 800 ms | 350 ms; 1 at 400 |
+| Its clock and its chain are both behind | 3 s | 3.25 s; all at 3.5 | the same |
+| Both are ahead | 3 s | 9 s; all at 11 | the same |
+
+The pings do not measure loss: one pong vouches for a whole batch, and colluders alone can fill the working time. So heavy loss does
+not make a listener give up, but fools it. Without a rival header, witnesses whose columns are overdue speak to everybody. At 10,000
+validators no loss of subscriptions then fools a member, and loss each way only from 55% on.
 
 ### Planted bugs
 
@@ -64,32 +113,38 @@ Each is planted in the node around the crate, and a test requires that each is f
 
 | Bug | Passes |
 |---|---|
-| Members vouch on silence | 6,040 |
-| A witness's second "not yet" is discarded | 2,713 |
-| Holders of a rival header keep quiet | 1,929 |
-| The view is taken to be full | 1,328 |
-| Flooded witnesses keep quiet | 962 |
-| Unchecked headers are not awaited | 514 |
-| The listener goes by its clock alone | 326 |
-| A full downlink goes unnoticed | 268 |
-| Nonces can be guessed | 141 |
-| Witnesses go by their clocks alone | 17 |
-| **A "not yet" within 0.9 windows of the last is discarded,** much as in the old roll call | 10 |
+| A witness's second "not yet" is discarded | 9,751 |
+| A witness speaks once | 6,196 |
+| Members vouch on silence | 6,050 |
+| Holders of a rival header keep quiet | 2,918 |
+| Flooded witnesses keep quiet | 1,833 |
+| The view is taken to be full | 1,800 |
+| Witnesses leave at the deadline | 1,419 |
+| The listener takes leases never to end | 1,063 |
+| Getting a rival header ends a witness's leases | 970 |
+| A flood is forgotten after a window | 696 |
+| A full downlink goes unnoticed | 638 |
+| **A "not yet" within 0.9 windows of the last is discarded,** much as in the old roll call | 374 |
+| The listener goes by its clock alone | 269 |
+| Witnesses go by their clocks alone | 190 |
+| Nonces can be guessed | 75 |
+| A batch counts once it has left, and not a round trip later | 7 |
+| A batch is taken to have left when it was sent | 4 |
 
-The old discarding is the hardest to find. We expected a plain stall to show it, as it did in the old roll call, and on its own it did not, probably because no
-window passes for a round trip after a stall, and by then witnesses speak again. A queue that drains shows it in 98 of 100.
+No bug is planted for the union over choices of batches. It guards a far tail that no number of histories would sample, so the exact
+sums and a small test hold it.
 
 The histories leave out what lies outside the crate: a clock that steps, an address that changes, and the gauge that sees a full link.
 The stories in `crates/protocol/tests` have those.
 
 ## The mutants
 
-`cargo-mutants` makes about 450 mutants, of which 50 do not compile. None survives, and none has to be excused as equivalent. Only the
-small tests run against them, unoptimised, so that each rule needs a test of its own and each mutant takes under two seconds.
+`cargo-mutants` makes about 400 mutants, of which 47 do not compile. None survives, and none has to be excused as equivalent. Only the
+small tests run against them, unoptimised, so that each rule needs a test of its own.
 
-- Five survived at first. Three only made a bound or an estimate slightly more careful, one needed a budget that is spent exactly, and
+- Five survived at first, when the window had polls. Three only made a bound or an estimate slightly more careful, one needed a budget that is spent exactly, and
   one showed that the test of the worst round trip passed by another rule. None was a line that does nothing.
 - Six hung a test. Two made a count endless, and the tests now give up. Four broke invariants that nothing asserted: that no more
   validators are up than there are, and that a window fails if every denier spoke. Both are asserted now.
 - A tally folds everything into one number, which made for tests that could not say which rule they were about. `Window::exposure`
-  lets them see the milliseconds and the polls.
+  lets them see the milliseconds and the subscriptions.

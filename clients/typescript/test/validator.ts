@@ -134,21 +134,18 @@ export function checkMac(
 
 /** The roll call's timetable, in milliseconds (spec/roll-call.md). */
 export function timetable(validators: number, members: number) {
-  const forClass = (
-    window: number,
-    most: number,
-    speaksFrom: number,
-    pollsFrom: number,
-    time: number,
-    polls: number,
-  ) => {
+  const forClass = (most: number, lease: number, overdue: number) => {
     const witnesses = Math.min(validators, most);
-    const laps = Math.min(Math.ceil(time / window), Math.ceil(polls / witnesses));
-    return { window, lots: Math.floor((witnesses * 65536) / validators), speaksFrom, pollsFrom, laps };
+    return {
+      lots: Math.floor((witnesses * 65536) / validators),
+      lease,
+      overdue,
+      pings: Math.ceil(most / witnesses),
+    };
   };
   return {
-    members: { ...forClass(400, 5000, 2050, 1900, 4000, 10000), countsMembers: false },
-    others: { ...forClass(800, 1600, 2450, 2500, 1500, 3200), countsMembers: members >= 100 },
+    members: { ...forClass(5000, 3600, 2200), countsMembers: false },
+    others: { ...forClass(1200, 1600, 3000), countsMembers: members >= 100 },
   };
 }
 

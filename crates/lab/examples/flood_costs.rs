@@ -74,7 +74,7 @@ fn messages(piece: Piece, page: Page) -> Vec<(&'static str, Message)> {
         |wanted, settled_ms| Message::Repair { slot, lane, wanted, settled_ms, have: Bytes::new() };
     let fetch =
         Fetch { slot, line: LineId::Column(column), lines: 1, first: 0, count: 2, bare: false };
-    let poll = Poll { slot, question: Question::Witness, header: [0; 20], nonce: 0 };
+    let poll = Poll { slot, question: Question::Custodian, header: [0; 20], nonce: 0 };
     let header = Header { signature: Signature([1; 64]), ..page.header() };
     let forged = Page::new(Hop::ToMate, slot, page.index(), &header, page.proven());
     let anywhere = std::net::SocketAddr::from(([192, 0, 2, 1], 9300));
@@ -88,12 +88,13 @@ fn messages(piece: Piece, page: Page) -> Vec<(&'static str, Message)> {
         ("NotYet", Message::NotYet { slot }),
         ("Poll", Message::Poll(poll)),
         ("Yes", Message::Yes { slot, nonce: 0 }),
+        ("Subscribe", Message::Subscribe { slot, header: [0; 20], delay_ms: 0 }),
+        ("Ping", Message::Ping { slot, nonce: 0 }),
         ("FetchPages", Message::FetchPages { slot, first: 0, count: 1 }),
         ("Fetch", Message::Fetch(fetch)),
         ("Decline", Message::Decline { slot, reason: Declined::Busy }),
         ("the same piece", Message::Piece(piece)),
         ("the same page", Message::Page(page)),
-        ("forged header", Message::Header { slot, header: Box::new(header) }),
         ("forged page", Message::Page(forged)),
     ]
 }

@@ -37,7 +37,7 @@ const CHOICES: &[&[&str]] = &[
     &["drains = false", "drains = true\ndrain_ms = 500", "drains = true\ndrain_ms = 1400"],
     &["favours = false", "favours = true\nskip_share = 0.0", "favours = true\nskip_share = 0.4"],
     &["last_word = false", "last_word = true"],
-    &["forges_ms = [0, 0]", "forges_ms = [2000, 2380]", "forges_ms = [2300, 2680]"],
+    &["chatters_ms = [0, 0]", "chatters_ms = [2000, 2380]", "chatters_ms = [2300, 2680]"],
     &["feeds = 'never'", "feeds = 'nothing'", "feeds = 'half'", "feeds = 'late'"],
     &["hoards_ms = 0", "hoards_ms = 950"],
     &["baits = false", "baits = true"],

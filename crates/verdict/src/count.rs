@@ -98,6 +98,11 @@ impl Count {
         Some(peer)
     }
 
+    /// How many peers have had their turn, and how many of them have said "yes".
+    pub fn progress(&self) -> (usize, usize) {
+        (self.polled, self.polled - self.awaited.len())
+    }
+
     /// Takes a "yes" to the listener's header, and says whether it was awaited.
     pub fn said_yes(&mut self, peer: Peer) -> bool {
         let place = self.awaited.remove(&peer);

@@ -10,8 +10,8 @@
 //!
 //! Suppose that a header's blob cannot be rebuilt. Then more than half of the column bands have no
 //! honest holder. Their honest custodians are the *deniers*. They never say "yes" to that header,
-//! and they keep saying "not yet". A node that wants to know is a *listener*, and the peers that
-//! tell it "not yet" unasked are its *witnesses*.
+//! and they keep saying "not yet" to whoever subscribes. A node that wants to know is a *listener*,
+//! and the peers that it may subscribe to are its *witnesses*.
 //!
 //! | Ground | The listener has its samples, and | Module |
 //! |---|---|---|
@@ -24,8 +24,8 @@
 //! | Module | What it is |
 //! |---|---|
 //! | `premises` | what a listener assumes, and how many deniers that leaves it |
-//! | `odds` | the three tail bounds that everything is derived from |
-//! | `timetable` | who is whose witness, and when they speak |
+//! | `odds` | the two tail bounds that everything is derived from |
+//! | `timetable` | who is whose witness, and for how long |
 //! | `witness` | what a node must say |
 //! | `count` | the yeses that a listener has had, and whether they are enough |
 //! | `window`, `limit` | the noes that it has heard and how well it could hear, and how many that allows |
@@ -49,13 +49,15 @@ mod witness;
 
 pub use count::Count;
 pub use ground::{Ground, Silence};
-pub use limit::{Exposure, Limit};
-pub use listener::{Findings, HeadersShown, Listener};
+pub use limit::{BATCH, Exposure, Limit};
+pub use listener::{Findings, Listener};
 pub use premises::{DOWN_MAX, ERROR_MAX, Premises};
 pub use reach::{Reach, reach};
-pub use timetable::{Class, DEADLINE, Lot, NOTICE, Question, ROUND_TRIP_MAX, Start, Timetable};
+pub use timetable::{
+    Class, DEADLINE, Lot, NOTICE, Question, ROUND_TRIP_MAX, Start, Timetable, WINDOW,
+};
 pub use window::{Tally, Window};
-pub use witness::{Standing, Witness, Word};
+pub use witness::{Standing, Witness};
 
 /// A validator's number on the chain.
 pub type Peer = u32;

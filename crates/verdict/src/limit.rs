@@ -3,91 +3,84 @@
 //! Besides the [premises](crate::Premises), silence assumes:
 //!
 //! 1. At most [`DOWN_MAX`](crate::DOWN_MAX) of the validators are down. The honest ones that the
-//!    listener knows have its address throughout the slot.
-//! 2. At every honest node, the clock is right or the chain announces the slot on time, and the clock
-//!    does not step unnoticed.
-//! 3. While the link is seen to work, each "not yet" that is due unasked in a window arrives in it
-//!    with a chance of [`HEARD_MIN`]. Loss, and a delay that grows, both count against that.
-//! 4. A poll that is seen to leave draws its answer within [`ROUND_TRIP_MAX`](crate::ROUND_TRIP_MAX)
-//!    of leaving with a chance of [`DRAWN_MIN`], or else that witness sees that its downlink is full. Apart from
-//!    stalls of the listener's uplink, round trips change once at most in a window and just before it.
-//! 5. The adversary does not choose which of those datagrams are lost, and does not see them.
+//!    listener knows have its address throughout the slot, and are [on duty](crate::Start).
+//! 2. The round trip to an honest witness is at most [`ROUND_TRIP_MAX`](crate::ROUND_TRIP_MAX), from
+//!    when a subscription has left.
+//! 3. Of all the words that are due in a window, the share that is missed while the link is seen to
+//!    work is at most [`MISSED_MAX`]. A lost subscription, a lost word and a delay that grows all count
+//!    against that. A listener cannot notice any of them.
+//! 4. The adversary does not choose which datagrams are lost, and does not see those of honest peers.
 //!
 //! Invariant: a window that the link was seen to work for less of never has a higher limit.
 
-use std::time::Duration;
-
 use crate::odds;
 use crate::premises::{Premises, ln_budget};
-use crate::timetable::{DEADLINE, Timetable};
+use crate::timetable::{DEADLINE, WINDOW};
 
-/// The least chance that a "not yet" which is due while the link is seen to work is heard.
-const HEARD_MIN: f64 = 0.65;
-/// The least chance that a poll which is seen to leave draws an honest witness's answer.
-const DRAWN_MIN: f64 = 0.9;
+/// The greatest chance that a subscribed denier's word is missed although the link is seen to work. It
+/// is a share of the whole window, because a delay that grows can empty any short stretch of it.
+const MISSED_MAX: f64 = 0.35;
 /// The steps in which a window is measured. A window is tried at each step.
 pub(crate) const TICKS: usize = 40;
+/// How many subscriptions are sent together, and are seen to leave together.
+pub const BATCH: usize = 100;
 
 /// How well a listener could hear in one window.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Exposure {
     /// The share of the window for which the link was seen to work.
     pub working: f64,
-    /// The polls that can have drawn their answers while it did.
-    pub drawing: f64,
-    /// Whether the witnesses were surely speaking unasked for all of it. If not, a denier is only
-    /// heard if it is polled.
-    pub is_spoken: bool,
+    /// The witnesses whose subscriptions were in force for all of it.
+    pub subscribed: u32,
+    /// How many subscriptions had been sent. Colluders may have had a say in which of them count.
+    pub sent: u32,
 }
 
 /// The limit on a window's noes, for one listener in one slot.
 #[derive(Clone, Copy, Debug)]
 pub struct Limit {
     premises: Premises,
-    timetable: Timetable,
     deniers: u32,
+    /// The budget of each of the two bounds in each window that a slot has time for.
+    ln_budget: f64,
 }
 
 impl Limit {
-    /// The limit of a listener with these `premises`, whose witnesses keep this `timetable`.
-    pub fn new(premises: &Premises, timetable: Timetable) -> Self {
+    /// The limit of a listener with these `premises`.
+    pub fn new(premises: &Premises) -> Self {
         premises.assert_valid();
-        Self { premises: *premises, timetable, deniers: premises.deniers() }
-    }
-
-    /// The budget of each of the two bounds in each window that a slot has time for.
-    fn ln_budget(&self) -> f64 {
-        ln_budget(2.0 * DEADLINE.div_duration_f64(self.timetable.window) * TICKS as f64)
-    }
-
-    /// The chance that one poll draws the answer of one given denier.
-    fn drawn_by_one(&self) -> f64 {
-        DRAWN_MIN / f64::from(self.premises.known.max(1))
+        let windows = DEADLINE.div_duration_f64(WINDOW) * TICKS as f64;
+        Self {
+            premises: *premises,
+            deniers: premises.deniers(),
+            ln_budget: ln_budget(2.0 * windows),
+        }
     }
 
     /// The most noes that pass, or `None` if even no "no" at all would prove nothing.
-    pub fn allowed(&self, Exposure { working, drawing, is_spoken }: Exposure) -> Option<u32> {
-        assert!((0.0..=1.0).contains(&working) && drawing >= 0.0);
-        let spoken = self.timetable.share() * working * HEARD_MIN;
-        // A flooded witness gets no poll, and speaks unasked in its place.
-        let drawn = f64::min(drawing * self.drawn_by_one(), spoken);
-        let heard = if is_spoken { spoken } else { drawn };
+    pub fn allowed(&self, Exposure { working, subscribed, sent }: Exposure) -> Option<u32> {
+        assert!(
+            (0.0..=1.0).contains(&working) && subscribed <= sent && sent <= self.premises.known
+        );
+        if working <= MISSED_MAX || subscribed == 0 {
+            return None;
+        }
+        let heard = (working - MISSED_MAX) * f64::from(subscribed) / f64::from(self.premises.known);
+        // Colluders see how many of a batch came to them, and could answer the pings of only those
+        // batches that have few honest witnesses. So each choice of batches is a further try.
+        let [chosen, batches] = [subscribed, sent].map(|it| it.div_ceil(BATCH as u32));
+        let ln_budget = self.ln_budget - odds::ln_choose(batches, chosen) - f64::from(batches).ln();
         // The first bound takes the fewest deniers that any choice of bands leaves. The second takes
         // each choice apart, and is the better one where there are few bands.
         let (share, ln_choices) = (self.premises.unheld_share(), self.premises.ln_choices());
-        let (honest, ln_budget) = (self.premises.honest(), self.ln_budget());
-        odds::most_noes(self.deniers, heard, drawn, ln_budget).max(odds::most_noes(
-            honest,
-            share * heard,
-            share * drawn,
-            ln_budget - ln_choices,
-        ))
+        let by_deniers = odds::fewest(self.deniers, heard, ln_budget);
+        let by_choice = odds::fewest(self.premises.honest(), share * heard, ln_budget - ln_choices);
+        by_deniers.max(by_choice).checked_sub(1)
     }
 
-    /// The time between two polls of so many `witnesses`, for a listener that wants a window to have
-    /// `surplus` times the polls without which none can pass. A thinner view takes more polls.
-    pub fn poll_gap(&self, witnesses: u32, surplus: f64) -> Duration {
-        let polls = surplus * -self.ln_budget() / (f64::from(self.deniers) * self.drawn_by_one());
-        self.timetable.window.div_f64(polls).max(self.timetable.lap_min() / witnesses.max(1))
+    /// The subscriptions without which no window can pass. A thinner view takes more.
+    pub fn subscriptions_min(&self) -> f64 {
+        -self.ln_budget * f64::from(self.premises.known)
+            / (f64::from(self.deniers) * (1.0 - MISSED_MAX))
     }
 }

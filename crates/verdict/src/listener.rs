@@ -2,7 +2,6 @@
 //!
 //! Invariants:
 //! - There is no ground while a sample is missing, or once the header has been refuted.
-//! - A window passes only once every header that was shown before its end has been checked.
 //! - A member vouches to other nodes only on a ground that assumes nothing about its link.
 
 use crate::Moment;
@@ -10,28 +9,16 @@ use crate::count::Count;
 use crate::ground::{Ground, Silence};
 use crate::window::{Tally, Window};
 
-/// How far a node has got with the headers that its witnesses have shown, in the order in which they
-/// came. Any that has not been checked may prove that the builder signed two.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct HeadersShown {
-    /// How many have needed a signature check.
-    pub queued: usize,
-    /// How many of those, from the first on, have had it.
-    pub checked: usize,
-}
-
 /// What one node has heard in one roll call, and the best ground that it has passed on.
 #[derive(Clone, Debug)]
 pub struct Listener {
     silence: Silence,
     /// The count, until it has passed.
     count: Option<Count>,
-    /// The window, from when the timetable opens it until anything has passed.
+    /// The window, from when it is opened until anything has passed.
     window: Option<Window>,
     /// The latest tally, and the end of its window.
     tally: Option<(Tally, Moment)>,
-    /// How many headers had been shown when a window first passed. Later ones cannot delay it.
-    shown_by_then: Option<usize>,
     ground: Option<Ground>,
 }
 
@@ -39,12 +26,12 @@ impl Listener {
     /// A listener that takes this `count`, and has no window yet.
     pub fn new(count: Count, silence: Silence) -> Self {
         let count = Some(count);
-        Self { silence, count, window: None, tally: None, shown_by_then: None, ground: None }
+        Self { silence, count, window: None, tally: None, ground: None }
     }
 
     /// Whether a window could still be of use.
     pub fn wants_window(&self) -> bool {
-        self.silence == Silence::Trust && self.ground.is_none() && self.shown_by_then.is_none()
+        self.silence == Silence::Trust && self.ground.is_none()
     }
 
     /// Begins to listen for silence. A listener has one window at most, because each is a further try.
@@ -68,24 +55,17 @@ impl Listener {
         self.window.as_mut()
     }
 
-    /// Whether a window has passed, and only the check of some headers is still to come.
-    pub fn awaits_headers(&self) -> bool {
-        self.shown_by_then.is_some() && self.ground.is_none()
-    }
-
     /// Judges what has been heard. A count goes on after silence has passed, as the better ground.
-    pub fn judge(&mut self, shown: HeadersShown) {
-        assert!(shown.checked <= shown.queued);
+    pub fn judge(&mut self) {
         if let Some(window) = &self.window
-            && window.ends_at() != self.tally.map(|(_, ends_at)| ends_at)
+            && let ends_at = window.span().map(|span| span.end)
+            && ends_at != self.tally.map(|(_, ends_at)| ends_at)
         {
-            self.tally = window.tally().zip(window.ends_at());
-            self.shown_by_then = self.tally().is_some_and(Tally::passes).then_some(shown.queued);
+            self.tally = window.tally().zip(ends_at);
+            self.ground = self.tally().is_some_and(Tally::passes).then_some(Ground::Silence);
         }
         if self.count.take_if(|count| count.passes()).is_some() {
             self.ground = Some(Ground::Counted);
-        } else if self.shown_by_then.is_some_and(|queued| queued <= shown.checked) {
-            self.ground.get_or_insert(Ground::Silence);
         }
         if !self.wants_window() {
             self.window = None;

@@ -45,27 +45,6 @@ pub fn fewest(trials: u32, chance: f64, ln_budget: f64) -> u32 {
     trials
 }
 
-/// The most noes that are too few to have come from so many `deniers`, or `None` if even no "no" at
-/// all would prove nothing.
-///
-/// The builder chooses for each denier whether it lacks its columns, and is then `heard` with that
-/// chance, or holds those of a rival header, which is then `shown` with that chance. By Chernoff's
-/// bound, for any `weight` up to 1, the chance of at most `t` noes and no rival is at most
-/// `max(1 - heard * (1 - weight), 1 - shown)^deniers / weight^t`. The best weight makes the two kinds
-/// of denier equal, unless the noes alone call for a higher one.
-pub fn most_noes(deniers: u32, heard: f64, shown: f64, ln_budget: f64) -> Option<u32> {
-    assert!(0.0 <= shown && shown <= heard && heard < 1.0 && ln_budget < 0.0);
-    const WEIGHTS: u32 = 50;
-    let allowed = |weight: f64| {
-        let each = -(-f64::min(heard * (1.0 - weight), shown)).ln_1p();
-        let room = f64::from(deniers) * each + ln_budget;
-        (room >= 0.0).then(|| (room / -weight.ln()) as u32)
-    };
-    let most = (0..WEIGHTS).filter_map(|step| allowed(f64::from(step) / f64::from(WEIGHTS))).max();
-    assert!(most < Some(deniers), "a window in which every denier spoke must fail");
-    most
-}
-
 /// The sum of the least `how_many` of `numbers`, which it reorders.
 pub fn sum_of_least(numbers: &mut [u32], how_many: usize) -> u32 {
     let (less, last, _) = numbers.select_nth_unstable(how_many - 1);

@@ -47,8 +47,7 @@ fn can_count(premises: &Premises, class: Class) -> bool {
 
 fn can_listen(premises: &Premises, class: Class) -> bool {
     let timetable = Timetable::new(class, premises.validators);
-    let witnesses = f64::from(premises.known) * timetable.share();
-    let polls = witnesses * timetable.window.div_duration_f64(timetable.lap_min());
-    let exposure = Exposure { working: WORKING, drawing: WORKING * polls, is_spoken: true };
-    Limit::new(premises, timetable).allowed(exposure).is_some()
+    let sent = (f64::from(premises.known) * timetable.share()) as u32;
+    let exposure = Exposure { working: WORKING, subscribed: sent, sent };
+    Limit::new(premises).allowed(exposure).is_some()
 }

@@ -1,8 +1,9 @@
-//! Who is whose witness, and when witnesses speak.
+//! Who is whose witness, and the times that a witness and its listeners must agree on.
 //!
-//! A listener's safety rests on its witnesses keeping this timetable, so its numbers are part of the
-//! protocol, and every node works them out in integers. Nothing that a node hears changes it.
+//! A listener's safety rests on its witnesses keeping to these, so they are part of the protocol,
+//! and every node works them out in integers. Nothing that a node hears changes them.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::{Moment, Peer};
@@ -13,10 +14,10 @@ pub const DEADLINE: Duration = ms(4000);
 pub const NOTICE: Duration = ms(8000);
 /// The slowest round trip to an honest peer: the far side of the world, and some queueing.
 pub const ROUND_TRIP_MAX: Duration = ms(400);
-/// The longest that a datagram takes from an honest peer.
-const ONE_WAY_MAX: Duration = ms(250);
-/// How late a chain may announce a slot to a witness. One that is told later counts as down.
-const LAG_MAX: Duration = ms(5000);
+/// The time in which a witness speaks once to each subscriber, and for which a listener listens.
+pub const WINDOW: Duration = ms(400);
+/// How far before a slot's start and after its deadline a listener whose clock is wrong may listen.
+const SKEW_MAX: Duration = ms(3000);
 /// The smallest committee that other nodes count. In a smaller one, colluders could have nearly
 /// every seat by chance, so they count custodians as members do.
 const COMMITTEE_COUNTED_MIN: u32 = 100;
@@ -34,15 +35,13 @@ pub enum Class {
     Other,
 }
 
-/// The capacity in which a poll asks its recipient for a "yes".
+/// The capacity in which a count's poll asks its recipient for a "yes".
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Question {
-    /// For a count: "are your columns on disk?"
+    /// "Are your columns on disk?"
     Custodian,
-    /// For a count: "do you hold the blob, or have you counted custodians?"
+    /// "Do you hold the blob, or have you counted custodians?"
     Member,
-    /// For a window: "are your columns on disk, and under which header?"
-    Witness,
 }
 
 impl Class {
@@ -69,19 +68,17 @@ impl Lot {
     }
 }
 
-/// The timetable of one class of listeners. Its times are from the slot's start.
+/// What one class of listeners is owed by its witnesses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Timetable {
-    /// The time in which a witness speaks once to each of its listeners, and for which they listen.
-    pub window: Duration,
+    /// For how long a witness speaks to a subscriber. It bounds what a colluder can make it send.
+    pub lease: Duration,
+    /// From when in a slot a witness that lacks its columns says so to all its listeners, for a lease.
+    pub overdue: Duration,
     /// A validator is a listener's witness if their lot is below this.
     pub lots: u32,
-    /// When witnesses that lack their columns begin to say so unasked.
-    pub speaks_from: Duration,
-    /// When listeners begin to poll their witnesses, at the latest.
-    pub polls_from: Duration,
-    /// How many times in a slot a listener may poll one witness.
-    pub laps: u32,
+    /// How many pings a witness answers for one listener in a slot.
+    pub pings: u32,
 }
 
 impl Timetable {
@@ -90,21 +87,16 @@ impl Timetable {
 
     /// The timetable of `class` in a slot with so many `validators`.
     pub fn new(class: Class, validators: u32) -> Self {
-        // `polls` bounds a listener's polls of its witnesses, and so what colluders can ask for.
-        let (window, witnesses, speaks_from, polls_from, polls): (_, u32, _, _, u32) = match class {
-            Class::Member => (ms(400), 5000, ms(2050), ms(1900), 10_000),
-            Class::Other => (ms(800), 1600, ms(2450), ms(2500), 3200),
+        let (most, lease, overdue): (u32, _, _) = match class {
+            Class::Member => (5000, ms(3600), ms(2200)),
+            Class::Other => (1200, ms(1600), ms(3000)),
         };
-        let witnesses = validators.min(witnesses);
-        // A member may begin to poll as soon as the slot does.
-        let time = if class == Class::Member { DEADLINE } else { DEADLINE - polls_from };
-        let windows = time.as_millis().div_ceil(window.as_millis()) as u32;
+        let witnesses = validators.min(most);
         Self {
-            window,
+            lease,
+            overdue,
             lots: witnesses * Self::LOTS / validators,
-            speaks_from,
-            polls_from,
-            laps: windows.min(polls.div_ceil(witnesses)),
+            pings: most.div_ceil(witnesses),
         }
     }
 
@@ -117,20 +109,13 @@ impl Timetable {
     pub(crate) fn share(&self) -> f64 {
         f64::from(self.lots) / f64::from(Self::LOTS)
     }
-
-    /// The shortest time in which a listener may poll all of its witnesses once: a window, so that
-    /// each is polled at most once in one, and so long that its laps last until the deadline.
-    pub fn lap_min(&self) -> Duration {
-        self.window.max((DEADLINE - self.polls_from) / self.laps)
-    }
 }
 
 /// When a slot starts, by each of a node's two references: its clock, and the moment at which its
 /// chain announced the slot.
 ///
-/// A listener must not take it for consent that its witnesses have not begun, or have finished. So a
-/// witness speaks while either reference says so, and a listener counts on that only while both do.
-/// One of the two may then be wrong at every node.
+/// A listener must not take it for consent that its witnesses have not heard of the slot, or have
+/// left it. So a witness is on duty for some seconds longer at each end than anybody listens.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Start {
     by_clock: Moment,
@@ -148,24 +133,19 @@ impl Start {
         self.by_clock.min(self.announced_at + NOTICE)
     }
 
-    /// The later of the two references.
-    pub fn latest(&self) -> Moment {
-        self.by_clock.max(self.announced_at + NOTICE)
-    }
-
     /// The earliest time at which the slot's randomness can have become known.
     pub fn randomness_out(&self) -> Moment {
         self.earliest().saturating_sub(NOTICE)
     }
 
-    /// The time in which every witness that is up knows of the slot, and has not left it. A chain
-    /// cannot announce a slot early, so the beginning holds whatever the clock says.
-    pub(crate) fn of_answers(&self) -> std::ops::Range<Moment> {
-        self.earliest().max(self.announced_at + LAG_MAX)..self.earliest() + DEADLINE
+    /// The time in which a listener may subscribe and listen. A chain cannot announce a slot early,
+    /// so the witnesses are on duty at its beginning, whatever this node's clock says.
+    pub fn of_listening(&self) -> Range<Moment> {
+        self.earliest().max(self.announced_at + NOTICE - SKEW_MAX)..self.earliest() + DEADLINE
     }
 
-    /// From when the unasked words of every witness can have arrived.
-    pub(crate) fn of_unasked(&self, timetable: &Timetable) -> Moment {
-        self.latest() + timetable.speaks_from + ONE_WAY_MAX
+    /// Until when a witness is on duty. It is so from the slot's announcement on.
+    pub fn duty_ends(&self) -> Moment {
+        self.by_clock.max(self.announced_at + NOTICE) + DEADLINE + SKEW_MAX
     }
 }

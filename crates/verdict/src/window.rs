@@ -1,9 +1,9 @@
 //! The ground `silence`: in one whole window, fewer witnesses said "not yet" than deniers would.
 //!
-//! A denier that lacks its columns says "not yet" to each of its listeners once in a window, at a
-//! secret moment, and in answer to a poll. One that holds another header shows it when polled. So a
-//! listener polls its witnesses steadily, and their answers also show when its link works. This
-//! module measures how much of a window that was, and `limit` says how many noes that allows.
+//! A listener subscribes to its witnesses, and each denier among them then speaks to it once in every
+//! window, at a secret moment. The listener also pings them. The answers show that its subscriptions
+//! have left, and when its link works. This module measures both, and `limit` says how many noes
+//! that allows.
 //!
 //! Invariants:
 //! - No "not yet" is ever discarded, and a witness counts once however often it speaks.
@@ -17,37 +17,44 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 use rustc_hash::FxHashMap;
 
-use crate::limit::{Exposure, Limit, TICKS};
+use crate::limit::{BATCH, Exposure, Limit, TICKS};
 use crate::premises::Premises;
-use crate::timetable::{ROUND_TRIP_MAX, Start, Timetable};
+use crate::timetable::{ROUND_TRIP_MAX, Start, Timetable, WINDOW};
 use crate::{Moment, Peer, odds};
 
-/// One answer shows that the link worked for the time of so many polls, because about a third of the
-/// witnesses are honest. A link that loses most datagrams both ways then earns less time.
-const POLLS_PER_ANSWER: u32 = 3;
 /// The most ticks before its own for which an answer vouches. A shorter break counts as loss.
 const TICKS_VOUCHED: u32 = 2;
+
+/// The step in which a window is measured.
+const TICK: Duration = WINDOW.checked_div(TICKS as u32).unwrap();
 
 /// What happened in one step of time.
 #[derive(Clone, Copy, Debug, Default)]
 struct Tick {
-    /// The polls that were sent.
-    polls: u32,
-    /// The tick in which the first of those was answered, which shows that they had left by then.
-    left_by: Option<usize>,
-    /// The answers that arrived within a round trip of their polls.
+    /// The answers that arrived within a round trip of their pings.
     answers: u32,
     /// Whether the downlink may have been dropping datagrams.
     was_full: bool,
+}
+
+/// Subscriptions that were sent together.
+#[derive(Clone, Copy, Debug)]
+struct Batch {
+    witnesses: u32,
+    sent_at: Moment,
+    /// How long each witness was told to wait before the lease begins.
+    delay: Duration,
+    /// When a ping that followed them was first answered, which shows that they had left by then.
+    left_by: Option<Moment>,
 }
 
 /// How the noes of one window compare with what a withheld blob would cause.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Tally {
     /// The witnesses that said "not yet", in the half of the bands and one more that have the most.
-    /// Deniers fill so many bands. False deniers lie in all, so nearly half of those do not count.
+    /// Deniers fill so many bands. False deniers lie in all, so some of those do not count.
     pub noes: u32,
-    /// The most noes that pass, or `None` if the link was seen to work for too little of the window.
+    /// The most noes that pass, or `None` if the listener could hear too little in the window.
     pub allowed: Option<u32>,
 }
 
@@ -58,25 +65,24 @@ impl Tally {
     }
 }
 
-/// One listener's polls of its witnesses, and what it has heard from them.
+/// One listener's subscriptions and pings, and what it has heard from its witnesses.
 #[derive(Clone, Debug)]
 pub struct Window {
     premises: Premises,
     limit: Limit,
-    /// The witnesses, in the secret order in which they are polled.
-    order: Vec<Peer>,
-    polled: usize,
-    /// How many polls the witnesses will answer.
-    polls_max: usize,
-    poll_gap: Duration,
-    /// When each poll that has not been answered was sent, by its witness and its nonce.
-    awaited: FxHashMap<(Peer, u32), Moment>,
-    /// When the first tick begins, and how long each is.
+    lease: Duration,
+    /// The witnesses to subscribe to, in a secret order, and the batches of them that have been sent.
+    to_subscribe: Vec<Peer>,
+    batches: Vec<Batch>,
+    /// The witnesses to ping, the next last, and the time for which one answer vouches.
+    to_ping: Vec<Peer>,
+    per_answer: Duration,
+    /// Each ping that has not been answered, by its witness and its nonce: when it was sent, and the
+    /// batch that it followed closely, if any.
+    awaited: FxHashMap<(Peer, u32), (Moment, Option<usize>)>,
+    /// When the first tick begins.
     origin: Moment,
-    tick: Duration,
     ticks: Vec<Tick>,
-    /// From when the witnesses' unasked words can have arrived.
-    unasked_from: Moment,
     /// The latest tick with an answer in it. The ticks before it are complete.
     latest: usize,
     /// Each witness that has said "not yet": its band, and when it last did.
@@ -85,69 +91,89 @@ pub struct Window {
 
 impl Window {
     /// Begins to listen to `witnesses`, which are those of the known validators that have a low lot.
-    /// It polls `surplus` times as often as it must. More polls allow more noes.
+    ///
+    /// It subscribes to `surplus` times as many as it must, since more allow more noes. `ping_gap` is
+    /// the time that the caller means to leave between two pings while it listens.
     pub fn new(
         rng: &mut impl Rng,
         premises: &Premises,
         (timetable, start): (Timetable, Start),
         mut witnesses: Vec<Peer>,
-        surplus: f64,
+        (surplus, ping_gap): (f64, Duration),
     ) -> Self {
-        assert!(witnesses.len() as u32 <= premises.known && surplus >= 1.0);
+        assert!(witnesses.len() as u32 <= premises.known);
+        let (limit, time) = (Limit::new(premises), start.of_listening());
         witnesses.shuffle(rng);
-        let (limit, time) = (Limit::new(premises, timetable), start.of_answers());
-        let tick = timetable.window / TICKS as u32;
-        let ticks = time.end.saturating_sub(time.start).div_duration_f64(tick) as usize;
+        let to_ping = witnesses.repeat(timetable.pings as usize);
+        witnesses.shuffle(rng);
+        witnesses.truncate((surplus * limit.subscriptions_min()) as usize);
+        let ticks = time.end.saturating_sub(time.start).div_duration_f64(TICK) as usize;
+        // Only the honest witnesses need answer. A link that loses most datagrams earns less time.
+        let pings_per_answer = premises.known.div_ceil(premises.honest().max(1));
         Self {
             premises: *premises,
             limit,
-            poll_gap: limit.poll_gap(witnesses.len() as u32, surplus),
-            polls_max: witnesses.len() * timetable.laps as usize,
-            order: witnesses,
-            polled: 0,
+            lease: timetable.lease,
+            to_subscribe: witnesses,
+            batches: Vec::new(),
+            to_ping,
+            per_answer: ping_gap * pings_per_answer,
             awaited: FxHashMap::default(),
             origin: time.start,
-            tick,
             ticks: vec![Tick::default(); ticks],
-            unasked_from: start.of_unasked(&timetable),
             latest: 0,
             noes: FxHashMap::default(),
         }
     }
 
-    /// The time that should lie between two polls. Keeping to it is a matter of speed, and not of
-    /// safety: the limit goes by the polls that were sent.
-    pub fn poll_gap(&self) -> Duration {
-        self.poll_gap
+    /// How many batches of subscriptions have been sent, and how many there are in all.
+    pub fn batches(&self) -> (usize, usize) {
+        (self.batches.len(), self.to_subscribe.len().div_ceil(BATCH))
     }
 
-    /// The witness to poll next, which then counts as polled `now` with this unguessable `nonce`. It
+    /// The next batch of witnesses to subscribe to `now`, for leases that begin after `delay`. It is
+    /// empty if none is left. The caller must send all of it, and then [some pings](Self::next_to_ping_behind_batch).
+    pub fn next_batch(&mut self, now: Moment, delay: Duration) -> &[Peer] {
+        let batch = self.to_subscribe.chunks(BATCH).nth(self.batches.len()).unwrap_or_default();
+        let sent = Batch { witnesses: batch.len() as u32, sent_at: now, delay, left_by: None };
+        self.batches.extend((!batch.is_empty()).then_some(sent));
+        batch
+    }
+
+    /// The witness to ping next, which then counts as pinged `now` with this unguessable `nonce`. It
     /// is `None` once the witnesses would answer no more.
-    pub fn next_to_poll(&mut self, now: Moment, nonce: u32) -> Option<Peer> {
-        if self.polled == self.polls_max {
-            cov_mark::hit!(window_has_spent_its_polls);
+    pub fn next_to_ping(&mut self, now: Moment, nonce: u32) -> Option<Peer> {
+        self.ping(now, nonce, None)
+    }
+
+    /// The same for a ping that is sent in one burst with the latest batch, and so shares its fate.
+    /// No other ping shows that a batch has left, for it may have outlived a cut that took the batch.
+    pub fn next_to_ping_behind_batch(&mut self, now: Moment, nonce: u32) -> Option<Peer> {
+        let is_close = |batch: &Batch| now <= batch.sent_at + TICK * TICKS_VOUCHED;
+        let batch = self.batches.last().is_some_and(is_close).then(|| self.batches.len() - 1);
+        self.ping(now, nonce, batch)
+    }
+
+    fn ping(&mut self, now: Moment, nonce: u32, batch: Option<usize>) -> Option<Peer> {
+        let Some(witness) = self.to_ping.pop() else {
+            cov_mark::hit!(window_has_spent_its_pings);
             return None;
-        }
-        let witness = self.order[self.polled % self.order.len()];
-        self.polled += 1;
-        self.awaited.insert((witness, nonce), now);
-        if let Some(tick) = self.tick_of(now) {
-            self.ticks[tick].polls += 1;
-        }
+        };
+        self.awaited.insert((witness, nonce), (now, batch));
         Some(witness)
     }
 
-    /// Takes a "yes" that arrived `at`, and says whether it answers a poll.
-    pub fn said_yes(&mut self, witness: Peer, nonce: u32, at: Moment) -> bool {
-        let Some(polled_at) = self.awaited.remove(&(witness, nonce)) else {
-            cov_mark::hit!(yes_answers_no_poll);
+    /// Takes a pong that arrived `at`, and says whether it answers a ping.
+    pub fn ponged(&mut self, witness: Peer, nonce: u32, at: Moment) -> bool {
+        let Some((pinged_at, batch)) = self.awaited.remove(&(witness, nonce)) else {
+            cov_mark::hit!(pong_answers_no_ping);
             return false;
         };
-        if let Some(tick) = self.tick_of(polled_at) {
-            self.ticks[tick].left_by = self.ticks[tick].left_by.or(self.tick_of(at));
+        if let Some(batch) = batch {
+            self.batches[batch].left_by.get_or_insert(at);
         }
         // Colluders must not save up their answers, and spend them when the link is bad.
-        if let Some(tick) = self.tick_of(at).filter(|_| at <= polled_at + ROUND_TRIP_MAX) {
+        if let Some(tick) = self.tick_of(at).filter(|_| at <= pinged_at + ROUND_TRIP_MAX) {
             self.ticks[tick].answers += 1;
             self.latest = self.latest.max(tick);
         }
@@ -168,87 +194,47 @@ impl Window {
         self.ticks.iter_mut().take(last + 1).skip(first).for_each(|tick| tick.was_full = true);
     }
 
-    /// When the latest window ends, or `None` if none is whole yet. A tally is worth taking again only
-    /// once this has changed.
-    pub fn ends_at(&self) -> Option<Moment> {
-        (self.latest >= TICKS).then(|| self.start_of(self.latest))
+    /// The latest window, or `None` if none is whole yet. A tally is worth taking again only once
+    /// this has changed.
+    pub fn span(&self) -> Option<Range<Moment>> {
+        Some(self.start_of(self.latest.checked_sub(TICKS)?)..self.start_of(self.latest))
     }
 
     /// How well the listener could hear in the latest window, if one is whole.
     pub fn exposure(&self) -> Option<Exposure> {
-        let window = self.latest.checked_sub(TICKS)?..self.latest;
+        let window = self.span()?;
+        // A lease begins `delay` after its subscription arrives. So its words are due from a round trip
+        // after that left, however far away the witness is, and end no sooner than if it were next door.
+        let by = window.start.saturating_sub(ROUND_TRIP_MAX);
+        let since = window.end.saturating_sub(self.lease);
+        let due = self.batches.iter().filter(|batch| {
+            batch.sent_at >= self.origin && (since..=by).contains(&(batch.sent_at + batch.delay))
+        });
+        let left =
+            due.clone().filter(|batch| batch.left_by.is_some_and(|at| at + batch.delay <= by));
         Some(Exposure {
-            working: self.working(window.clone()).iter().sum::<f64>() / TICKS as f64,
-            is_spoken: self.start_of(window.start) >= self.unasked_from,
-            drawing: self.drawing_within(window.clone()).min(self.drawing(window)),
+            working: self.working(),
+            subscribed: left.map(|batch| batch.witnesses).sum(),
+            sent: due.map(|batch| batch.witnesses).sum(),
         })
     }
 
     /// Judges the latest window, if one is whole.
     pub fn tally(&self) -> Option<Tally> {
-        let (exposure, begins_at) = (self.exposure()?, self.start_of(self.latest - TICKS));
-        // Noes that only answer polls dry up for a round trip if the uplink stalls or a path grows,
-        // while colluders go on with answers that they have held back. So those count for longer.
-        let longer = if exposure.is_spoken { Duration::ZERO } else { ROUND_TRIP_MAX };
-        let noes = self.noes_since(begins_at.saturating_sub(longer));
-        Some(Tally { noes, allowed: self.limit.allowed(exposure) })
+        let noes = self.noes_since(self.span()?.start);
+        Some(Tally { noes, allowed: self.limit.allowed(self.exposure()?) })
     }
 
-    /// For each tick of `window`, the share of it for which the link was seen to work.
-    fn working(&self, window: Range<usize>) -> Vec<f64> {
-        let (mut shares, mut vouched) = (vec![0.0; window.len()], Duration::ZERO);
-        for (share, tick) in shares.iter_mut().zip(&self.ticks[window]).rev() {
-            vouched += self.poll_gap * POLLS_PER_ANSWER * tick.answers;
-            let used = vouched.min(self.tick);
-            *share = if tick.was_full { 0.0 } else { used.div_duration_f64(self.tick) };
-            vouched = (vouched - used).min(self.tick * TICKS_VOUCHED);
+    /// The share of the latest window for which the link was seen to work.
+    fn working(&self) -> f64 {
+        let (mut working, mut vouched) = (Duration::ZERO, Duration::ZERO);
+        for tick in self.ticks[self.latest - TICKS..self.latest].iter().rev() {
+            vouched += self.per_answer * tick.answers;
+            let used = vouched.min(TICK);
+            working += if tick.was_full { Duration::ZERO } else { used };
+            vouched = (vouched - used).min(TICK * TICKS_VOUCHED);
         }
-        shares
-    }
-
-    /// How many polls would have had their answers while the link worked, in `window` or in the round
-    /// trip before it.
-    ///
-    /// Only polls that were seen to leave count. Each left when it was sent, or else a stalled uplink
-    /// held it until just before a colluder next door answered, so it counts for the worse of the two.
-    /// Honest witnesses may be at any distance, and their paths may grow at any moment to the slowest
-    /// round trip. This is for the worst such case, which on a sound link leaves a window's worth.
-    fn drawing(&self, window: Range<usize>) -> f64 {
-        let slowest = ROUND_TRIP_MAX.div_duration_f64(self.tick).ceil() as usize;
-        let span = window.start.saturating_sub(slowest)..window.end;
-        let working = [vec![0.0; span.start], self.working(span.clone())].concat();
-        let drawing = |round_trip: usize| {
-            // The sum so far if the round trip has not grown, and the least sum if it may have.
-            let (mut steady, mut least) = (0.0, 0.0);
-            for sent in span.start.saturating_sub(slowest)..span.end {
-                let Tick { polls, left_by: Some(left_by), .. } = self.ticks[sent] else { continue };
-                let heard = |after: usize| {
-                    let working = |left: usize| working.get(left + after).copied().unwrap_or(0.0);
-                    f64::from(polls) * working(sent).min(working(left_by))
-                };
-                steady += heard(round_trip);
-                least = f64::min(steady, least + heard(slowest));
-            }
-            least
-        };
-        (0..=slowest).map(drawing).fold(f64::INFINITY, f64::min)
-    }
-
-    /// How many polls were seen to leave, and would have had their answers while the link worked in
-    /// `window` itself, at the worst steady round trip. Earlier answers do not do alone, because the
-    /// builder can hand the deniers a rival header just before the window.
-    fn drawing_within(&self, window: Range<usize>) -> f64 {
-        let working = self.working(window.clone());
-        let left = |tick: Option<usize>| match tick.map(|tick| self.ticks[tick]) {
-            Some(Tick { polls, left_by: Some(_), .. }) => f64::from(polls),
-            _ => 0.0,
-        };
-        let drawing = |round_trip: usize| -> f64 {
-            let ticks = window.clone().zip(&working);
-            ticks.map(|(tick, share)| share * left(tick.checked_sub(round_trip))).sum()
-        };
-        let slowest = ROUND_TRIP_MAX.div_duration_f64(self.tick).ceil() as usize;
-        (0..=slowest).map(drawing).fold(f64::INFINITY, f64::min)
+        working.div_duration_f64(WINDOW)
     }
 
     fn noes_since(&self, from: Moment) -> u32 {
@@ -261,7 +247,7 @@ impl Window {
     }
 
     fn ticks_before(&self, at: Moment) -> usize {
-        (at.saturating_sub(self.origin).as_nanos() / self.tick.as_nanos()) as usize
+        (at.saturating_sub(self.origin).as_nanos() / TICK.as_nanos()) as usize
     }
 
     /// The tick that `at` lies in, if it is in the time for listening.
@@ -270,6 +256,6 @@ impl Window {
     }
 
     fn start_of(&self, tick: usize) -> Moment {
-        self.origin + self.tick * tick as u32
+        self.origin + TICK * tick as u32
     }
 }

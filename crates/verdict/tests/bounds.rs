@@ -4,7 +4,7 @@
 //! are of the right thing. Each bound must also be nearly tight, since slack costs time.
 
 use larkspur_verdict::{
-    Class, Count, DEADLINE, ERROR_MAX, Exposure, Limit, Premises, Timetable, odds,
+    BATCH, Count, DEADLINE, ERROR_MAX, Exposure, Limit, Premises, WINDOW, odds,
 };
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -35,8 +35,12 @@ fn all_premises() -> Vec<Premises> {
 
 /// The fewest bands that a builder must withhold, and the number of ways to choose them.
 fn unheld(premises: &Premises) -> (u32, f64) {
-    let (bands, unheld) = (u32::from(premises.bands), u32::from(premises.bands) / 2 + 1);
-    (unheld, (0..unheld).map(|it| f64::from(bands - it) / f64::from(it + 1)).product())
+    let unheld = u32::from(premises.bands) / 2 + 1;
+    (unheld, ways(premises.bands.into(), unheld))
+}
+
+fn ways(all: u32, chosen: u32) -> f64 {
+    (0..chosen).map(|it| f64::from(all - it) / f64::from(it + 1)).product()
 }
 
 /// The chances of 0 to `most` successes, from the `ratio` of each chance to the one before it.
@@ -72,21 +76,25 @@ fn at_least(chances: &[f64], successes: u32) -> f64 {
     chances.iter().skip(successes as usize).sum()
 }
 
-/// For 0 to `deniers` deniers, the chance of at most `allowed` noes and no rival header, if the
-/// builder gives a rival to the number of them that serves it best.
-fn chances_to_pass(deniers: u32, heard: f64, shown: f64, allowed: u32) -> Vec<f64> {
+/// For 0 to `deniers` deniers, of whom each is `heard` with some chance, the chance of at most
+/// `allowed` noes.
+fn chances_to_pass(deniers: u32, heard: f64, allowed: u32) -> Vec<f64> {
     let mut noes: Vec<_> = (0..=allowed).map(|it| f64::from(it == 0)).collect();
     let mut passes = vec![1.0];
-    for fewer in 0..deniers as usize {
+    for _ in 0..deniers {
         let mut from_below = 0.0;
         for chance in &mut noes {
             (*chance, from_below) = (*chance * (1.0 - heard) + from_below, *chance * heard);
             // Numbers this small are slow, and add up to nothing that matters here.
             *chance *= f64::from(*chance > 1e-200);
         }
-        passes.push(f64::max(noes.iter().sum(), passes[fewer] * (1.0 - shown)));
+        passes.push(noes.iter().sum());
     }
     passes
+}
+
+fn mean(chances: &[f64], values: &[f64]) -> f64 {
+    chances.iter().zip(values).map(|(chance, value)| chance * value).sum()
 }
 
 #[test]
@@ -143,22 +151,6 @@ fn the_fewest_successes_are_exactly_where_the_lower_tail_outgrows_its_budget() {
 }
 
 #[test]
-fn the_most_noes_hold_for_every_mix_of_deniers_and_are_nearly_the_most() {
-    for deniers in [0, 10, 40, 150, 600, 1500] {
-        for (heard, shown) in [(0.65, 0.65), (0.65, 0.2), (0.26, 0.07), (0.1, 0.1), (0.3, 0.0)] {
-            for budget in [1e-3, 1e-13] {
-                let allowed = odds::most_noes(deniers, heard, shown, f64::ln(budget));
-                let passes = |noes| chances_to_pass(deniers, heard, shown, noes)[deniers as usize];
-                let case = (deniers, heard, shown, budget, allowed);
-                assert!(allowed.is_none_or(|noes| passes(noes) <= budget), "{case:?}");
-                let too_many = allowed.map_or(0, |noes| noes + noes / 4 + 8);
-                assert!(passes(too_many) > budget, "{case:?}");
-            }
-        }
-    }
-}
-
-#[test]
 fn no_choice_of_bands_is_likely_to_have_fewer_deniers_than_a_listener_counts_on() {
     for premises in all_premises() {
         let (unheld, choices) = unheld(&premises);
@@ -169,30 +161,44 @@ fn no_choice_of_bands_is_likely_to_have_fewer_deniers_than_a_listener_counts_on(
     }
 }
 
+/// The chance that one window has at most `allowed` noes, for any choice of bands and of so many of
+/// the batches. The subscriptions are a uniform subset of the known validators, without replacement.
+fn chance_of_a_window(premises: &Premises, exposure: Exposure, allowed: u32) -> f64 {
+    let (Exposure { working, subscribed, sent }, known) = (exposure, premises.known);
+    let passes = chances_to_pass(premises.honest(), working - 0.35, allowed);
+    let with_fewest = mean(&hypergeometric(subscribed, premises.deniers(), known), &passes);
+
+    let (unheld, choices) = unheld(premises);
+    let denies = f64::from(unheld) / f64::from(premises.bands);
+    let passes = chances_to_pass(premises.honest(), denies * (working - 0.35), allowed);
+    let with_each = mean(&hypergeometric(subscribed, premises.honest(), known), &passes);
+
+    let [chosen, batches] = [subscribed, sent].map(|it| it.div_ceil(BATCH as u32));
+    with_fewest.min(choices * with_each) * ways(batches, chosen)
+}
+
 #[test]
-fn no_window_passes_a_withheld_blob_too_often() {
-    let exposures = [(1.0, 0.5, true), (0.85, 0.08, true), (0.5, 0.1, true), (0.9, 0.3, false)];
+fn no_window_passes_a_withheld_blob_too_often_and_few_more_noes_could_be_allowed() {
+    // A window is tried 40 times in its length, and by two bounds.
+    let budget = QUARTER / 2.0 / 40.0 / DEADLINE.div_duration_f64(WINDOW);
     all_premises().into_par_iter().for_each(|premises| {
-        let (unheld, choices) = unheld(&premises);
-        let in_unheld = binomial(premises.honest(), f64::from(unheld) / f64::from(premises.bands));
-        for class in [Class::Member, Class::Other] {
-            let timetable = Timetable::new(class, premises.validators);
-            let limit = Limit::new(&premises, timetable);
-            let share = f64::from(timetable.lots) / f64::from(Timetable::LOTS);
-            // A window is tried 40 times in its length, and by two bounds.
-            let budget = QUARTER / 2.0 / 40.0 / DEADLINE.div_duration_f64(timetable.window);
-            for (working, polled, is_spoken) in exposures {
-                let drawing = polled * f64::from(premises.known);
-                let exposure = Exposure { working, drawing, is_spoken };
-                let Some(allowed) = limit.allowed(exposure) else { continue };
-                let shown = f64::min(0.9 * polled, 0.65 * working * share);
-                let heard = if is_spoken { 0.65 * working * share } else { shown };
-                let passes = chances_to_pass(premises.honest(), heard, shown, allowed);
-                let with_fewest = passes[premises.deniers() as usize];
-                let with_each: f64 = in_unheld.iter().zip(&passes).map(|(a, b)| a * b).sum();
-                let error = with_fewest.min(choices * with_each);
-                assert!(error <= budget, "{premises:?}, {class:?}, {exposure:?}: {error:e}");
-            }
+        let limit = Limit::new(&premises);
+        for (sent, working) in [(5000, 1.0), (5000, 0.5), (1250, 0.85), (650, 1.0)] {
+            let sent = premises.known.min(sent);
+            let batches = sent.div_ceil(BATCH as u32);
+            // Colluders may leave out any number of the batches, the short last one among them.
+            let sizes = (0..batches).flat_map(|it| [it * BATCH as u32, sent - it * BATCH as u32]);
+            let errors = sizes.map(|subscribed| {
+                let exposure = Exposure { working, subscribed, sent };
+                let allowed = limit.allowed(exposure);
+                let chance = |noes| chance_of_a_window(&premises, exposure, noes);
+                let too_many = allowed.map_or(0, |noes| noes + noes / 4) + 8;
+                assert!(chance(too_many) > budget, "{premises:?}, {exposure:?}");
+                allowed.map_or(0.0, chance)
+            });
+            // Each number of batches is a further try.
+            let worst = errors.fold(0.0, f64::max);
+            assert!(worst * f64::from(batches) <= budget, "{premises:?}, {sent}: {worst:e}");
         }
     });
 }
@@ -277,11 +283,11 @@ fn in_trials_the_emptiest_bands_have_more_deniers_and_more_noes_than_the_limit()
         });
         assert!(is_far_below(premises.deniers().into(), &deniers.map(f64::from)), "{premises:?}");
 
-        let timetable = Timetable::new(Class::Member, premises.validators);
-        let heard = 0.65 * f64::from(timetable.lots) / f64::from(Timetable::LOTS);
+        let sent = premises.known.min(5000);
+        let heard = 0.65 * f64::from(sent) / f64::from(premises.known);
         let noes = deniers.map(|it| (0..it).filter(|_| rng.random_bool(heard)).count() as f64);
-        let sound = Exposure { working: 1.0, drawing: premises.known.into(), is_spoken: true };
-        let allowed = Limit::new(&premises, timetable).allowed(sound);
+        let sound = Exposure { working: 1.0, subscribed: sent, sent };
+        let allowed = Limit::new(&premises).allowed(sound);
         assert!(allowed.is_none_or(|it| is_far_below(it.into(), &noes)), "{premises:?}");
     });
 }

@@ -1,7 +1,7 @@
 //! The limit and the grounds at the edges: networks of every size, views that hold next to nobody,
 //! and any share of colluders.
 
-use larkspur_verdict::{Class, Exposure, Limit, Premises, Reach, Timetable, reach};
+use larkspur_verdict::{Class, Exposure, Limit, Premises, Reach, reach};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -19,18 +19,14 @@ fn premises(validators: u32, colluding: f64, honest_known: f64) -> Premises {
     }
 }
 
-/// The exposure that allows the most noes: the link always worked, and polls drew every witness.
+/// The exposure that allows the most noes: the link always worked, and every known peer is a witness.
 fn perfect(premises: &Premises) -> Exposure {
-    Exposure { working: 1.0, drawing: premises.validators.into(), is_spoken: true }
-}
-
-fn allowed(premises: &Premises, class: Class, exposure: Exposure) -> Option<u32> {
-    Limit::new(premises, Timetable::new(class, premises.validators)).allowed(exposure)
+    Exposure { working: 1.0, subscribed: premises.known, sent: premises.known }
 }
 
 fn assert_nothing_passes(premises: &Premises) {
+    assert_eq!(Limit::new(premises).allowed(perfect(premises)), None, "{premises:?}");
     for class in CLASSES {
-        assert_eq!(allowed(premises, class, perfect(premises)), None, "{premises:?}, {class:?}");
         let nothing = Reach { held: false, counted: false, silence: false };
         assert_eq!(reach(premises, class), nothing, "{premises:?}, {class:?}");
     }
@@ -39,19 +35,17 @@ fn assert_nothing_passes(premises: &Premises) {
 #[test]
 fn no_network_or_view_however_odd_lets_a_no_from_every_denier_pass() {
     let (mut rng, mut limits) = (ChaCha8Rng::seed_from_u64(3), 0);
-    for _ in 0..2000 {
+    for _ in 0..4000 {
         let validators = (256.0 * 100_f64.powf(rng.random())) as u32;
         let premises = premises(validators, rng.random(), rng.random());
-        let drawing = rng.random::<f64>() * f64::from(premises.known);
-        let odd = Exposure { working: rng.random(), drawing, is_spoken: rng.random() };
-        for class in CLASSES {
-            // It may say anything, but must not panic.
-            _ = reach(&premises, class);
-            for exposure in [perfect(&premises), odd] {
-                let Some(allowed) = allowed(&premises, class, exposure) else { continue };
-                assert!(allowed < premises.deniers(), "{premises:?}, {class:?}, {exposure:?}");
-                limits += 1;
-            }
+        let sent = rng.random_range(0..=premises.known);
+        let odd = Exposure { working: rng.random(), subscribed: rng.random_range(0..=sent), sent };
+        // It may say anything, but must not panic.
+        _ = CLASSES.map(|class| reach(&premises, class));
+        for exposure in [perfect(&premises), odd] {
+            let Some(allowed) = Limit::new(&premises).allowed(exposure) else { continue };
+            assert!(allowed < premises.deniers(), "{premises:?}, {exposure:?}");
+            limits += 1;
         }
     }
     assert!(limits > 2000, "only {limits} cases had a limit");
@@ -80,14 +74,13 @@ fn nothing_passes_in_a_view_that_may_hold_only_colluders() {
 }
 
 #[test]
-fn silence_can_pass_in_time_at_every_size_with_a_full_view() {
+fn silence_can_pass_at_every_size_with_a_full_view() {
     for validators in (256..3000).step_by(17).chain((3000..=40_000).step_by(997)) {
-        for (class, window_max_ms) in [(Class::Member, 800), (Class::Other, 1200)] {
+        for class in CLASSES {
             assert!(
                 reach(&premises(validators, 0.6, 1.0), class).silence,
                 "{validators}, {class:?}"
             );
-            assert!(Timetable::new(class, validators).window.as_millis() < window_max_ms);
         }
     }
 }

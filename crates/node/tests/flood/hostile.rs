@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use larkspur_grid::{Axis, LineId};
 use larkspur_wire::{
-    Cookie, DATAGRAM_BYTES_MAX, Datagram, Fetch, Hello, Message, Poll, Question, VERSION, Validator,
+    Cookie, DATAGRAM_BYTES_MAX, Datagram, Fetch, Hello, Message, VERSION, Validator,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -100,10 +100,8 @@ impl Hostile {
             2 => Message::Done { slot: about },
             3 => Message::FetchPages { slot: about, first: 0, count: u16::MAX },
             4 => Message::Ask { slot: about, position: self.line().position(0), count: 1 },
-            5 => {
-                let (header, nonce) = self.rng.random();
-                Message::Poll(Poll { slot: about, question: Question::Witness, header, nonce })
-            }
+            5 if self.rng.random() => Message::Ping { slot: about, nonce: self.rng.random() },
+            5 => Message::Subscribe { slot: about, header: self.rng.random(), delay_ms: 0 },
             _ => self.fetch(about),
         };
         self.population.datagram(TRAITOR, VICTIM, slot, &message).into()

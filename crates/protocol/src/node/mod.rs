@@ -37,13 +37,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_verdict::Start;
-use larkspur_wire::{Message, SlotInfo, Time};
+use larkspur_wire::{Message, Purpose, SlotInfo, Time};
 
 use self::readiness::Readiness;
 use self::restart_guard::RestartGuard;
 pub use self::settings::{Confirm, NodeSettings, holdable_bytes};
 use self::slot::{Lingering, LiveSlot};
-use self::spread::Finished;
+use self::spread::Rebuilt;
 use self::timers::Timer;
 use crate::archive::Archive;
 use crate::endpoint::{Env, Party, Role};
@@ -162,14 +162,11 @@ impl Role for Node {
             (Party::Peer(peer), Some(live), message) => {
                 live.receive(env, &mut self.archive, peer, message)
             }
-            (Party::Peer(peer), None, Message::Poll(poll)) => {
-                let lingering = self
-                    .lingering
-                    .iter_mut()
-                    .map(|it| &mut it.roll_call)
-                    .find(|it| it.number() == poll.slot);
-                let outcome =
-                    lingering.map_or(Err(Dropped::Misdirected), |it| it.polled(env, peer, poll));
+            (Party::Peer(peer), None, message) if message.purpose() == Purpose::RollCall => {
+                let mut roll_calls = self.lingering.iter_mut().map(|it| &mut it.roll_call);
+                let lingering = roll_calls.find(|it| Some(it.number()) == message.slot());
+                let outcome = lingering
+                    .map_or(Err(Dropped::Misdirected), |it| it.receive(env, peer, message));
                 return outcome.unwrap_or_else(|cause| env.counters.count(cause));
             }
             (_, _, message) => Some(message),
@@ -200,10 +197,10 @@ impl Role for Node {
                 }
             }
             Input::Computed(result) => {
-                if let Ok(Finished { slot, outcome }) = result.take()
+                if let Ok(Rebuilt { slot, columns }) = result.take()
                     && let Some(live) = self.live.iter_mut().find(|live| live.number() == slot)
                 {
-                    live.job_done(env, &mut self.archive, outcome);
+                    live.columns_rebuilt(env, &mut self.archive, columns);
                 }
             }
             _ => {}

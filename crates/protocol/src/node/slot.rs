@@ -15,13 +15,13 @@ use super::ballot::Ballot;
 use super::context::{Addressed, Estimate, SlotContext};
 use super::decide::{Decider, SampleServer};
 use super::readiness::Readiness;
-use super::roll_call::{RollCall, is_witness};
+use super::roll_call::RollCall;
 use super::settings::NodeSettings;
-use super::spread::{Milestone, Outcome, Priority, Spread};
+use super::spread::{Milestone, Priority, Spread};
 use super::timers::{Timer, Timers};
 use crate::archive::Archive;
 use crate::endpoint::Env;
-use crate::machine::{Custody, DiskError, DiskRequest, Dropped, EventKind};
+use crate::machine::{Custody, DiskError, DiskRequest, EventKind};
 use crate::tuning::sampling::{OUT_AT_LATEST, SUPPLY_HEEDED};
 
 /// What is left of a slot that is over by this node's clock. Listeners whose clocks are behind still
@@ -155,15 +155,13 @@ impl LiveSlot {
                 Some(decider) if decider.wants(&cells) => decider.receive(env, slot, from, cells),
                 _ => return Some(Message::Cells(cells)),
             },
-            Message::Poll(poll) => roll_call.polled(env, from, poll),
-            Message::Yes { nonce, .. } => roll_call.said_yes(env, from, nonce),
-            Message::NotYet { .. } => roll_call.said_not_yet(env, slot, from),
-            // A header costs a signature check, and only those that witnesses show can affect the
-            // verdict.
-            Message::Header { header, .. } => match is_witness(env, &slot.info, from) {
-                true => spread.receive_header(slot, from, *header),
-                false => Err(Dropped::Misdirected),
-            },
+            Message::Poll(_)
+            | Message::Yes { .. }
+            | Message::Subscribe { .. }
+            | Message::NotYet { .. }
+            | Message::Holds { .. }
+            | Message::Ping { .. }
+            | Message::Pong { .. } => roll_call.receive(env, from, message),
             Message::Hello(_)
             | Message::Fetch(_)
             | Message::FetchPages { .. }
@@ -178,9 +176,14 @@ impl LiveSlot {
         None
     }
 
-    /// Takes in the result of one of this slot's jobs.
-    pub fn job_done(&mut self, env: &mut Env, archive: &mut Archive, outcome: Outcome) {
-        self.spread.job_done(env, &self.slot, outcome);
+    /// Takes in the columns that the workers have rebuilt.
+    pub fn columns_rebuilt(
+        &mut self,
+        env: &mut Env,
+        archive: &mut Archive,
+        columns: Option<Custody>,
+    ) {
+        self.spread.columns_rebuilt(env, &self.slot, columns);
         self.advance(env, archive);
     }
 
@@ -213,7 +216,7 @@ impl LiveSlot {
             self.reach(env, archive, milestone);
         }
         if let Some(&header) = self.spread.header() {
-            self.roll_call.listen(env, &self.slot, &header, self.spread.headers_shown());
+            self.roll_call.listen(env, &self.slot, &header);
             if self.roll_call.has_yet_to_vouch() && self.findings(archive).vouches() {
                 self.roll_call.vouch(&self.slot, header);
             }
@@ -357,7 +360,7 @@ impl LiveSlot {
         let (number, is_in_time) = (self.number(), env.now() < self.slot.info.deadline());
         let Self { slot, spread, sample_server, roll_call, decider, is_holdable, .. } = self;
         (spread.next_message(env, slot, Priority::Control))
-            .or_else(|| roll_call.next_poll(env, &slot.timers))
+            .or_else(|| roll_call.next_question(env, &slot.timers))
             .or_else(|| sample_server.next_urgent(number))
             .or_else(|| decider.as_mut()?.next_request())
             .or_else(|| archive.next_download_request())

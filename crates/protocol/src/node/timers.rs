@@ -17,20 +17,16 @@ pub(super) enum Timer {
     Repair,
     /// The distributor's next round.
     Distribute,
-    /// Headers that peers have shown wait to be handed to the workers.
-    CheckHeaders,
-    /// The timetable has a witness begin to speak, to the members or to the other nodes.
-    SpeakToMembers,
-    SpeakToOthers,
     /// The witness's turn to speak to its next listener, among the members or the other nodes.
     NextMember,
     NextOther,
-    /// The listener's next poll, for its count or for its window.
-    PollCount,
-    PollWindow,
-    /// The listener begins to poll its witnesses.
+    /// The listener's next poll, its next batch of subscriptions, and its next ping.
+    Poll,
+    Subscribe,
+    Ping,
+    /// The listener begins to subscribe.
     OpenWindow,
-    /// The listener judges the yeses that have come.
+    /// The listener judges the answers that have come.
     Judge,
     /// The sampler's next requests, for samples or for their rows.
     Sample,
@@ -48,13 +44,12 @@ pub(super) enum Timer {
 
 impl Timer {
     /// The timers that stop with the listening.
-    pub const LISTENER: [Self; 4] =
-        [Self::PollCount, Self::PollWindow, Self::OpenWindow, Self::Judge];
+    pub const LISTENER: [Self; 5] =
+        [Self::Poll, Self::Subscribe, Self::Ping, Self::OpenWindow, Self::Judge];
     /// The timers that stop with the verdict.
     pub const DECIDER: [Self; 3] = [Self::Sample, Self::Hold, Self::GiveUp];
     /// The timers that outlive the slot, for as long as other nodes may be listening.
-    pub const WITNESS: [Self; 4] =
-        [Self::SpeakToMembers, Self::SpeakToOthers, Self::NextMember, Self::NextOther];
+    pub const WITNESS: [Self; 2] = [Self::NextMember, Self::NextOther];
 }
 
 /// When each [`Timer`] expires, if it is running. All parts of a slot share one table, so it can be

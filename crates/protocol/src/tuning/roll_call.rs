@@ -1,5 +1,5 @@
-//! How eagerly a node polls in the roll call. No verdict's safety rests on these numbers: those that
-//! it does rest on are in [`larkspur_verdict`].
+//! When and how eagerly a node asks in the roll call. No verdict's safety rests on these numbers: those
+//! that it does rest on are in [`larkspur_verdict`].
 
 use std::time::Duration;
 
@@ -7,26 +7,60 @@ use larkspur_verdict::Class;
 
 use super::ms;
 
-/// Polls and "not yet"s leave in batches this far apart, and answers are judged as often.
-pub const BATCH: Duration = ms(10);
-/// How far a node may fall behind with its polls or its "not yet"s, and still send all of them.
+/// Polls, pings and "not yet"s leave in bursts this far apart, and answers are judged as often.
+pub const STEP: Duration = ms(10);
+/// How far a node may fall behind with them, and still send them all.
 pub const CATCH_UP_MAX: Duration = ms(100);
+/// The pings that follow a batch of subscriptions, so that an honest witness answers one of them.
+pub const PINGS_AFTER_BATCH: u32 = 16;
+/// The batches of subscriptions that are enough if nobody denies falsely.
+pub const BATCHES_FIRST: usize = 12;
+/// When a member sends the rest. Sooner, their "not yet"s would compete with the last pieces, and they
+/// would raise its limit before overdue witnesses speak. Later, they would not count in time.
+pub const BULK_FROM: Duration = ms(2100);
+/// The members that another node polls at first, which are enough in a healthy slot. It polls two more
+/// for each "yes", and so no more if the committee cannot vouch.
+pub const MEMBERS_POLLED_FIRST: usize = 80;
 
-/// How one class of listeners polls.
-#[derive(Clone, Copy, Debug)]
-pub struct Polling {
-    /// The polls for its count in a second.
-    pub count_per_s: u32,
-    /// Its polls of its witnesses, as a multiple of those without which no window could pass. More
-    /// let it pass despite more noes.
+/// What one class of listeners sends, and when. Times are from the slot's start.
+#[derive(Clone, Debug)]
+pub struct Schedule {
+    /// The time between two polls of its count.
+    pub poll_gap: Duration,
+    /// When it begins to subscribe.
+    pub subscribes_from: Duration,
+    /// The time over which it spreads its batches, apart from any wait for [`BULK_FROM`].
+    pub subscribing: Duration,
+    /// The earliest that its leases begin. Until the data is out, every witness then says "not yet".
+    pub leases_from: Duration,
+    /// Its subscriptions, as a multiple of those without which no window could pass. More let it pass
+    /// despite more noes.
     pub surplus: f64,
+    /// The time between two pings.
+    pub ping_gap: Duration,
 }
 
 /// A member spends datagrams to be early and to outlast false deniers. The other nodes are many, and
-/// their polls are most of a roll call's datagrams.
-pub const fn polling(class: Class) -> Polling {
+/// most of a roll call's datagrams are theirs. So they subscribe while hosts still have room for that,
+/// for leases that begin after the rush for samples.
+pub fn schedule(class: Class) -> Schedule {
+    let per_s = |count: u64| Duration::from_secs(1) / count as u32;
     match class {
-        Class::Member => Polling { count_per_s: 1400, surplus: 4.2 },
-        Class::Other => Polling { count_per_s: 110, surplus: 2.8 },
+        Class::Member => Schedule {
+            poll_gap: per_s(1300),
+            subscribes_from: ms(1750),
+            subscribing: ms(600),
+            leases_from: Duration::ZERO,
+            surplus: 16.0,
+            ping_gap: per_s(1300),
+        },
+        Class::Other => Schedule {
+            poll_gap: per_s(110),
+            subscribes_from: ms(200),
+            subscribing: ms(1650),
+            leases_from: ms(2650),
+            surplus: 1.5,
+            ping_gap: per_s(550),
+        },
     }
 }

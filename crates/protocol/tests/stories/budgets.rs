@@ -4,6 +4,7 @@ use bytes::Bytes;
 use larkspur_grid::{Column, Position, Row};
 use larkspur_protocol::tuning::REPAIR_CHUNKS;
 use larkspur_protocol::{Dropped, EventKind, Input};
+use larkspur_verdict::{Class, Timetable};
 use larkspur_wire::{Band, Datagram, Hop, Message, Poll, Question};
 
 use crate::support::{DISTRIBUTOR, Fixtures, Population, TestNet, Who, blob, ms};
@@ -68,14 +69,25 @@ fn a_request_for_a_cell_outside_the_band_or_the_grid_is_dropped() {
 }
 
 #[test]
-fn a_peer_is_answered_for_only_as_many_polls_as_an_honest_one_makes() {
-    let (mut net, _) = custodian();
-    let bystander =
-        net.population.nodes().rfind(|who| !net.population.committee(0).contains(who)).unwrap();
-    let poll =
-        Message::Poll(Poll { slot: 0, question: Question::Witness, header: [0; 20], nonce: 1 });
-    let answers = pester(&mut net, bystander, poll, |it| matches!(it, Message::Header { .. }));
-    assert!((1..=5).contains(&answers), "{answers} answers");
+fn a_peer_is_answered_for_only_as_many_questions_of_the_roll_call_as_an_honest_one_asks() {
+    let answers = |question, is_answer| {
+        let (mut net, _) = custodian();
+        let committee = net.population.committee(0);
+        let bystander = net.population.nodes().rfind(|who| !committee.contains(who)).unwrap();
+        let answers = pester(&mut net, bystander, question, is_answer);
+        net.run_for(ms(2500));
+        answers + net.mail(bystander).into_iter().filter(is_answer).count()
+    };
+    let header = lone_node().1.id.tag();
+    let poll = Poll { slot: 0, question: Question::Custodian, header, nonce: 1 };
+    assert_eq!(answers(Message::Poll(poll), |it| matches!(it, Message::Yes { .. })), 1);
+    let subscription = Message::Subscribe { slot: 0, header: [0; 20], delay_ms: 0 };
+    assert_eq!(answers(subscription, |it| matches!(it, Message::Holds { .. })), 4);
+    let pings = Timetable::new(Class::Other, NODES as u32).pings as usize;
+    assert_eq!(
+        answers(Message::Ping { slot: 0, nonce: 1 }, |it| matches!(it, Message::Pong { .. })),
+        pings
+    );
 }
 
 #[test]

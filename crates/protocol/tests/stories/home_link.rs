@@ -6,7 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use larkspur_grid::{Axis, LineId};
 use larkspur_protocol::{Endpoint, Input, Machine, Node, NodeSettings, Output};
-use larkspur_wire::{Band, Datagram, Message, NOTICE, Poll, Question, Time, Verdict};
+use larkspur_verdict::{Class, Timetable, WINDOW};
+use larkspur_wire::{Band, Datagram, Message, NOTICE, Time, Verdict};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -30,6 +31,12 @@ struct World {
     one_way_ms: (u64, u64),
     /// When the builder gives the member its header and columns.
     header_at: Duration,
+    /// When the deniers get the columns of a rival header.
+    rival_at: Duration,
+    /// From when until when the member's uplink holds every datagram. It loses none.
+    stall: Option<(Duration, Duration)>,
+    /// From when until when junk comes to the port that the node reads.
+    junk: Option<(Duration, Duration)>,
 }
 
 const SOUND: World = World {
@@ -39,6 +46,9 @@ const SOUND: World = World {
     skew: ms(0),
     one_way_ms: (20, 150),
     header_at: ms(0),
+    rival_at: ms(60_000),
+    stall: None,
+    junk: None,
 };
 
 fn colludes(who: Who) -> bool {
@@ -73,21 +83,6 @@ fn verdict(population: &Population, world: World, seed: usize) -> Verdict {
     for (message, turn) in fixtures.manifest().chain(fixtures.columns(band(voter))).zip(0..) {
         send(&mut coming, start + world.header_at + ms(1) * turn, NODES, Some(message));
     }
-    // The node itself discards the words of those who are not its witnesses, and none is sent here.
-    let is_witness = |who: Who| {
-        larkspur_protocol::roll_call::is_witness(
-            node.env(),
-            &info,
-            population.contacts[who].validator,
-        )
-    };
-    for who in (0..NODES).filter(|&who| is_up(who) && lacks(who) && is_witness(who)) {
-        let phase = Duration::from_micros(rng.random_range(0..400_000));
-        for lap in 0..6 {
-            let at = start + ms(2050) + world.skew + phase + ms(400) * lap + one_way[who];
-            send(&mut coming, at, who, Some(Message::NotYet { slot: 0 }));
-        }
-    }
     let takes =
         |len: usize| Duration::from_nanos((len as u64 + 28) * 8_000_000_000 / LINK.down_bits_per_s);
     let in_pulse = |at: Time| {
@@ -104,6 +99,14 @@ fn verdict(population: &Population, world: World, seed: usize) -> Verdict {
         at = at + takes(1200) / PULSE_RATE;
     }
 
+    if let Some((from, until)) = world.junk {
+        let times = std::iter::successors(Some(start + from), |&at| Some(at + takes(1200) / 50));
+        times
+            .take_while(|&at| at < start + until)
+            .for_each(|at| send(&mut coming, at, NODES, None));
+    }
+
+    let lease = Timetable::new(Class::Member, NODES as u32).lease;
     let (mut disk, mut busy_until, mut through) = (Disk::default(), start, BTreeMap::new());
     let mut now = start;
     while disk.verdicts.is_empty() {
@@ -142,6 +145,15 @@ fn verdict(population: &Population, world: World, seed: usize) -> Verdict {
             let who = usize::from(to.port() - 1000);
             let Ok(Datagram::FromPeer(datagram)) = Datagram::decode(bytes) else { continue };
             open.insert(who);
+            let sent_at = now;
+            let now = match world.stall {
+                Some((from, until)) if now >= start + from => {
+                    now.max(start + until + now.since(start + from) / 20)
+                }
+                _ => now,
+            };
+            // A witness knows of the slot from eight seconds before it starts by its own chain.
+            let is_reached = is_up(who) && now + one_way[who] >= start + world.skew - NOTICE;
             match datagram.message {
                 Message::Ask { position, count, .. } if colludes(who) => {
                     for column in (position.column.0..).take(count.into()) {
@@ -149,23 +161,43 @@ fn verdict(population: &Population, world: World, seed: usize) -> Verdict {
                         send(&mut coming, now + ms(10), who, Some(sample));
                     }
                 }
-                Message::Poll(Poll { slot, nonce, question: Question::Witness, .. })
-                    if colludes(who) =>
-                {
+                Message::Ping { slot, nonce } if colludes(who) => {
+                    // Half of the colluders hold their answers back for as long as they count.
+                    let holds_back = world.stall.is_some() && who % 10 < 5;
+                    let now = if holds_back { now.max(sent_at + ms(380)) } else { now };
                     // Colluders repeat an answer that has to get through one of their pulses.
                     let copies = if in_pulse(now + ms(10)) { 30 } else { 1 };
                     for _ in 0..copies {
                         let at = now + ms(10) + Duration::from_micros(rng.random_range(0..500));
-                        send(&mut coming, at, who, Some(Message::Yes { slot, nonce }));
+                        send(&mut coming, at, who, Some(Message::Pong { slot, nonce }));
                     }
                 }
-                Message::Poll(Poll { slot, nonce, question, .. }) if is_up(who) => {
-                    let answer = match lacks(who) {
-                        true if question == Question::Witness => Message::NotYet { slot },
-                        true => continue,
-                        false => Message::Yes { slot, nonce },
-                    };
-                    send(&mut coming, now + 2 * one_way[who], who, Some(answer));
+                Message::Ping { slot, nonce } if is_reached => {
+                    send(
+                        &mut coming,
+                        now + 2 * one_way[who],
+                        who,
+                        Some(Message::Pong { slot, nonce }),
+                    );
+                }
+                Message::Poll(poll) if is_reached && !lacks(who) => {
+                    let yes = Message::Yes { slot: poll.slot, nonce: poll.nonce };
+                    send(&mut coming, now + 2 * one_way[who], who, Some(yes));
+                }
+                Message::Subscribe { slot, delay_ms, .. } if is_reached && lacks(who) => {
+                    let first = now
+                        + one_way[who]
+                        + ms(delay_ms.into())
+                        + rng.random_range(Duration::ZERO..WINDOW);
+                    for at in
+                        (0..lease.div_duration_f64(WINDOW) as u32).map(|it| first + WINDOW * it)
+                    {
+                        let word = match at < start + world.rival_at {
+                            true => Message::NotYet { slot },
+                            false => Message::Holds { slot, header: [1; 20] },
+                        };
+                        send(&mut coming, at + one_way[who], who, Some(word));
+                    }
                 }
                 _ => {}
             }
@@ -217,10 +249,10 @@ fn a_flood_in_pulses_fools_a_member_behind_a_short_queue_and_not_behind_a_usual_
 }
 
 #[test]
-fn clocks_that_are_200_ms_apart_fool_nobody_and_500_ms_do() {
+fn clocks_that_are_seconds_apart_fool_nobody() {
     let population = population();
     let skewed = |skew| World { skew: ms(skew), one_way_ms: (100, 200), ..SOUND };
-    assert_eq!([200, 500].map(|skew| fooled(&population, skewed(skew))), [0, 10]);
+    assert_eq!([200, 500, 3000].map(|skew| fooled(&population, skewed(skew))), [0; 3]);
 }
 
 #[test]
@@ -229,4 +261,14 @@ fn a_firewall_that_admits_only_answers_fools_nobody() {
     let behind = |(share, at)| World { firewall: Some(share), header_at: ms(at), ..SOUND };
     let worlds = [(0.0, 0), (0.0, 2000), (0.0, 2300), (0.1, 2300), (0.3, 2300)];
     assert_eq!(worlds.map(|it| fooled(&population, behind(it))), [0; 5]);
+}
+
+#[test]
+fn a_rival_header_in_mid_slot_fools_nobody_despite_a_stalled_uplink_and_a_short_flood() {
+    let population = population();
+    for at in [600, 2600].map(ms) {
+        let (stall, junk) = (Some((at - ms(50), at + ms(350))), Some((at + ms(30), at + ms(105))));
+        let world = World { one_way_ms: (40, 80), rival_at: at, stall, junk, ..SOUND };
+        assert_eq!(fooled(&population, world), 0);
+    }
 }

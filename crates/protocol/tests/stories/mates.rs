@@ -163,7 +163,8 @@ fn a_burst_of_pages_earns_no_place_in_the_line_and_keeps_no_piece_from_any_mate(
     stage.bring(worker, 0, Hop::ToMate);
     (0..64).for_each(|at| stage.net.say(colluder, NODE, stage.fixtures.page(at, Hop::ToRelay)));
     stage.bring(NODES, 1, Hop::ToRelay);
-    stage.net.run_for(ms(1000));
+    // The pages alone would take this uplink 13 s.
+    stage.net.run_for(ms(1200));
 
     let line = stage.relayed_to(1);
     assert_eq!((line[0], as_set(&line)), (worker, as_set(&stage.mates)));

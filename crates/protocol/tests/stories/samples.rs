@@ -16,7 +16,7 @@ fn verified_after(junk: usize) -> usize {
     net.start_node(voter, |_| true);
     net.begin(0);
     let fixtures = Fixtures::new(&net.population, 0, &blob(0));
-    net.say(NODES - 1, voter, Message::Header { slot: 0, header: Box::new(fixtures.header) });
+    fixtures.manifest().take(1).for_each(|page| net.say(builder, voter, page));
     net.run_for(ms(30));
     let asks = net.sent.iter().filter_map(|it| match it.message()? {
         Message::Ask { position, .. } => Some((net.population.at(it.to)?, position)),

@@ -11,7 +11,7 @@ use crate::file::Plan;
 use crate::input::hex;
 
 /// One message of each kind, and the envelope other than 0 that may carry it.
-const MESSAGES: [(&str, &str, &str); 18] = [
+const MESSAGES: [(&str, &str, &str); 21] = [
     ("Hello", "00 0102030405060708 bb*8 01 00 0a000001 0201 00 00*4 0301 01 00*15 01 0401", ""),
     ("Greet", "02 09000000", ""),
     ("Seed", "05 09000000 0001 0300 0500 04 eeff", ""),
@@ -24,10 +24,13 @@ const MESSAGES: [(&str, &str, &str); 18] = [
     ("NotYet", "0c 09000000", ""),
     ("FetchPages", "0d 09000000 0100 0200 00*80", REQUEST),
     ("Fetch", "0e 09000000 0b00 0600 0200 03 00 00*160", REQUEST),
-    ("Header", "0f 09000000 dd*148", ""),
     ("Decline", "10 09000000 01", ANSWER),
     ("Offer", "14 09000000 dd*20", ""),
     ("Accept", "15 09000000 01", ""),
+    ("Subscribe", "16 09000000 dd*20 0201", ""),
+    ("Holds", "17 09000000 dd*20", ""),
+    ("Ping", "18 09000000 06000000", ""),
+    ("Pong", "19 09000000 06000000", ""),
     ("Piece", "40 02 09000000 0001 0300 05 02010000 cc*64 dd*80 ee", ""),
     ("Page", "41 03 09000000 0300 dd*148 eeff", ANSWER),
 ];

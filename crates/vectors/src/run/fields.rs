@@ -54,9 +54,12 @@ pub fn of_message(message: &Message) -> Value {
             "kind": "Fetch", "line": line_json(it.line), "first": it.first, "count": it.count,
             "lines": it.lines, "bare": it.bare,
         }),
-        Message::Header { header, .. } => {
-            json!({"kind": "Header", "header": hex(header.to_bytes())})
+        Message::Subscribe { header, delay_ms, .. } => {
+            json!({"kind": "Subscribe", "header_tag": hex(header), "delay_ms": delay_ms})
         }
+        Message::Holds { header, .. } => json!({"kind": "Holds", "header_tag": hex(header)}),
+        Message::Ping { nonce, .. } => json!({"kind": "Ping", "nonce": nonce}),
+        Message::Pong { nonce, .. } => json!({"kind": "Pong", "nonce": nonce}),
         Message::Decline { reason, .. } => {
             json!({"kind": "Decline", "reason": if *reason == Declined::Busy { "busy" } else { "absent" }})
         }

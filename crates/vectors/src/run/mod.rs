@@ -271,11 +271,10 @@ pub fn timetable(input: &Value) -> Outcome {
     let lot = Lot::draw(&secret, &randomness, plain(&input["witness"]), plain(&input["listener"]));
     let of = |class| {
         let it = Timetable::new(class, validators);
-        let [window, speaks_from, polls_from] =
-            [it.window, it.speaks_from, it.polls_from].map(|it| it.as_millis());
         json!({
-            "window": window, "lots": it.lots, "speaks_from": speaks_from, "polls_from": polls_from,
-            "laps": it.laps, "counts_members": class.counts(members) == Question::Member,
+            "lots": it.lots, "lease": it.lease.as_millis(), "overdue": it.overdue.as_millis(),
+            "pings": it.pings,
+            "counts_members": class.counts(members) == Question::Member,
         })
     };
     Ok(json!({"lot": lot.0, "members": of(Class::Member), "others": of(Class::Other)}))

@@ -1,24 +1,20 @@
-//! Histories in which a withheld blob once passed, each at the sizes around the one that did.
+//! Histories in which a withheld blob once passed, and their like for subscriptions.
 
-use larkspur_verdict::{Class, Count, Premises, Timetable};
+use larkspur_verdict::{Class, Count, Premises};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::bugs::Bug;
 use crate::link::{Link, Trouble};
-use crate::world::{Builder, Tactic, World};
-use crate::{millis, passes_in_100};
+use crate::passes_in_100;
+use crate::world::{Builder, Schedule, Tactic, World};
 
 const VALIDATORS: u32 = 2048;
 
-fn timetable() -> Timetable {
-    Timetable::new(Class::Member, VALIDATORS)
-}
-
-/// A member on this `link`, who polls from the slot's start on. So for a long time it hears only
-/// the noes that answer its polls.
+/// A member on this `link`, who subscribes from the slot's start on, and so listens for longest.
 fn early_member(link: Link) -> World {
-    World { link, polls_from: 0.0, ..World::plain(Class::Member, VALIDATORS) }
+    let schedule = Schedule { subscribes_from: 0.0, ..Schedule::usual(Class::Member) };
+    World { link, schedule, ..World::plain(Class::Member, VALIDATORS) }
 }
 
 fn assert_never_passes(world: World) {
@@ -30,7 +26,7 @@ fn assert_never_passes(world: World) {
 
 #[test]
 fn both_directions_stall_and_lose_nothing() {
-    let from = millis(timetable().speaks_from + timetable().window) + 300.0;
+    let from = 2750.0;
     for long in [300.0, 400.0, 600.0] {
         let stall = vec![Trouble::Stall(from..from + long)];
         let link = Link { up: stall.clone(), down: stall, ..Link::SOUND };
@@ -41,41 +37,42 @@ fn both_directions_stall_and_lose_nothing() {
 /// Each witness's next "not yet" comes early, as if it were a liar that repeats itself.
 #[test]
 fn a_queue_that_drains_fools_only_a_listener_that_discards_noes() {
-    let until = millis(timetable().speaks_from + 2 * timetable().window);
-    let down = vec![Trouble::Queue { growing: 0.0..100.0, delay: 120.0, until }];
+    let down = vec![Trouble::Queue { growing: 0.0..100.0, delay: 120.0, until: 1400.0 }];
     let world = early_member(Link { down, round_trips: 80.0..100.0, ..Link::SOUND });
     assert!(passes_in_100(&world, Some(Bug::ANoThatComesTooSoonIsDiscarded)) > 50);
     assert_never_passes(world);
 }
 
-/// The noes dry up, while colluders go on with answers that they have held back.
+/// The subscriptions are held up, while colluders go on with answers that they have held back.
 #[test]
 fn the_uplink_stalls() {
     for long in [300.0, 450.0, 600.0, 800.0] {
-        let up = vec![Trouble::Stall(450.0..450.0 + long)];
-        assert_never_passes(early_member(Link { up, round_trips: 10.0..150.0, ..Link::SOUND }));
+        for from in [50.0, 450.0] {
+            let up = vec![Trouble::Stall(from..from + long)];
+            assert_never_passes(early_member(Link { up, round_trips: 10.0..150.0, ..Link::SOUND }));
+        }
     }
 }
 
 #[test]
 fn the_uplinks_queue_grows() {
     for (within, delay) in [(10.0, 380.0), (100.0, 380.0), (100.0, 600.0)] {
-        let up = vec![Trouble::Queue { growing: 450.0..450.0 + within, delay, until: 4000.0 }];
+        let up = vec![Trouble::Queue { growing: 50.0..50.0 + within, delay, until: 4000.0 }];
         assert_never_passes(early_member(Link { up, round_trips: 10.0..150.0, ..Link::SOUND }));
     }
 }
 
 #[test]
-fn polls_take_a_detour() {
+fn subscriptions_take_a_detour() {
     for delay in [200.0, 300.0, 350.0] {
-        let (up, round_trips) = (vec![Trouble::Detour { from: 450.0, delay }], 10.0..400.0 - delay);
+        let (up, round_trips) = (vec![Trouble::Detour { from: 50.0, delay }], 10.0..400.0 - delay);
         assert_never_passes(early_member(Link { up, round_trips, ..Link::SOUND }));
     }
 }
 
-/// Colluders next door answer the stalled polls long before any honest witness can.
+/// Colluders next door answer the stalled pings long before any honest witness can.
 #[test]
-fn the_uplink_of_a_remote_listener_stalls_as_it_begins_to_poll() {
+fn the_uplink_of_a_remote_listener_stalls_as_it_begins_to_subscribe() {
     for long in [250.0, 400.0, 1200.0] {
         let up = vec![Trouble::Stall(0.0..long)];
         let link = Link { up, round_trips: 250.0..350.0, ..Link::SOUND };
@@ -102,7 +99,65 @@ fn junk_takes_the_first_answers_and_a_detour_holds_up_the_next() {
 fn junk_takes_the_first_answers_and_a_stall_holds_up_the_next() {
     let (up, down) = (vec![Trouble::Stall(140.0..365.0)], vec![Trouble::Full(115.0..405.0)]);
     let link = Link { up, down, round_trips: 160.0..170.0, ..Link::SOUND };
-    assert_never_passes(World { tactic: Tactic::Prompt, surplus: 4.2, ..early_member(link) });
+    assert_never_passes(World { tactic: Tactic::Prompt, ..early_member(link) });
+}
+
+/// Each denier gets a rival header's columns while junk hides that, and the uplink is in trouble.
+#[test]
+fn a_handover_under_junk_while_the_uplink_stalls_or_detours() {
+    const AT: f64 = 2800.0;
+    let stalls = [200.0, 300.0, 400.0].map(|long| Trouble::Stall(AT - 20.0..AT - 20.0 + long));
+    let detours = [150.0, 200.0, 250.0].map(|delay| Trouble::Detour { from: AT, delay });
+    for trouble in [stalls, detours].concat() {
+        let (up, down) = (vec![trouble], vec![Trouble::Full(AT..AT + 150.0)]);
+        let link = Link { up, down, round_trips: 20.0..150.0, ..Link::SOUND };
+        let plain = World::plain(Class::Member, 10_000);
+        assert_never_passes(World { link, handover: AT..AT + 50.0, ..plain });
+    }
+}
+
+/// Colluders show that the link works for the short time in which a longer path holds up every word.
+#[test]
+fn the_paths_are_longer_after_an_outage() {
+    for outage in [Trouble::Cut(2900.0..3400.0), Trouble::Full(2900.0..3400.0)] {
+        let down = vec![Trouble::Detour { from: 3390.0, delay: 120.0 }, outage];
+        let link = Link { down, round_trips: 20.0..150.0, ..Link::SOUND };
+        let plain = World::plain(Class::Member, 10_000);
+        assert_never_passes(World { link, tactic: Tactic::Prompt, ..plain });
+    }
+}
+
+/// A batch is lost whole, and the pings behind it are not.
+#[test]
+fn a_cut_of_the_uplink_ends_just_after_a_batch() {
+    for (class, validators) in [(Class::Member, 256), (Class::Other, 256), (Class::Other, 10_000)] {
+        let plain = World::plain(class, validators);
+        for batch in 0..4 {
+            let Schedule { subscribes_from, batch_gap, .. } = plain.schedule;
+            let up = vec![Trouble::Cut(0.0..subscribes_from + batch_gap * f64::from(batch) + 3.02)];
+            let link = Link { up, loss: 0.05, ..Link::SOUND };
+            assert_never_passes(World { link, ..plain.clone() });
+        }
+    }
+}
+
+/// The uplink drops every burst, and lets the steady pings between them through.
+#[test]
+fn short_cuts_of_the_uplink_take_every_batch() {
+    let plain = World::plain(Class::Member, 256);
+    let schedule = Schedule { pings_after: 0.0, ..plain.schedule };
+    let batches = (0..3).map(|it| schedule.subscribes_from + schedule.batch_gap * f64::from(it));
+    let up = batches.map(|at| Trouble::Cut(at..at + 5.0)).collect();
+    assert_never_passes(World { schedule, link: Link { up, ..Link::SOUND }, ..plain });
+}
+
+/// No honest witness gets a subscription or a ping, so colluders alone say which batches count.
+#[test]
+fn every_witness_is_flooded_while_colluders_pick_the_batches() {
+    for least in [0.0, 0.6, 0.65] {
+        let (flood, tactic) = ((1.0, 0.0..700.0), Tactic::Picky(least));
+        assert_never_passes(World { flood, tactic, ..early_member(Link::SOUND) });
+    }
 }
 
 /// The chain announces the slot late to one member. Meanwhile the colluders, who know the bands,

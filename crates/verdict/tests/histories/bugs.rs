@@ -12,7 +12,14 @@ pub enum Bug {
     ANoThatComesTooSoonIsDiscarded,
     ARepeatedNoIsDiscarded,
     AFullDownlinkGoesUnnoticed,
-    UncheckedHeadersAreNotAwaited,
+    LeasesAreTakenNeverToEnd,
+    ABatchLeftWhenItWasSent,
+    /// It does not wait a round trip for the first words.
+    ABatchCountsOnceItHasLeft,
+    AWitnessSpeaksOnce,
+    GettingARivalEndsTheLeases,
+    AFloodIsForgottenAfterAWindow,
+    WitnessesLeaveAtTheDeadline,
     TheListenerGoesByItsClockAlone,
     TheViewIsTakenToBeFull,
     NoncesCanBeGuessed,
@@ -22,11 +29,17 @@ pub enum Bug {
     MembersVouchOnSilence,
 }
 
-const BUGS: [Bug; 11] = [
+const BUGS: [Bug; 17] = [
     Bug::ANoThatComesTooSoonIsDiscarded,
     Bug::ARepeatedNoIsDiscarded,
     Bug::AFullDownlinkGoesUnnoticed,
-    Bug::UncheckedHeadersAreNotAwaited,
+    Bug::LeasesAreTakenNeverToEnd,
+    Bug::ABatchLeftWhenItWasSent,
+    Bug::ABatchCountsOnceItHasLeft,
+    Bug::AWitnessSpeaksOnce,
+    Bug::GettingARivalEndsTheLeases,
+    Bug::AFloodIsForgottenAfterAWindow,
+    Bug::WitnessesLeaveAtTheDeadline,
     Bug::TheListenerGoesByItsClockAlone,
     Bug::TheViewIsTakenToBeFull,
     Bug::NoncesCanBeGuessed,

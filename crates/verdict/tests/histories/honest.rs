@@ -8,7 +8,8 @@ use rayon::prelude::*;
 use crate::link::{Link, Trouble};
 use crate::node::play;
 use crate::passes_in_100;
-use crate::world::{Builder, Tactic, Timing, World};
+use crate::timing::Timing;
+use crate::world::{Builder, Tactic, World};
 
 const CLASSES: [Class; 2] = [Class::Member, Class::Other];
 

@@ -2,18 +2,16 @@
 
 use std::ops::Range;
 
-use larkspur_verdict::ROUND_TRIP_MAX;
+use larkspur_verdict::{ROUND_TRIP_MAX, WINDOW};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
 use crate::millis;
 
-/// The longest that a datagram may take from an honest peer.
-const ONE_WAY_MAX: f64 = 250.0;
-/// The most loss each way, so that nine polls in ten draw their answers.
+/// The most loss each way.
 const LOSS_MAX: f64 = 0.05;
-/// The share of a window's unasked words that may go missing unseen, besides those that are lost.
-const UNSEEN_MAX: f64 = 0.3;
+/// The share of a window's words that may go missing unseen besides, so that 65% are left.
+const UNSEEN_MAX: f64 = 0.28;
 /// The share of a window that the two ends of a break can hide: four ticks of forty.
 const BREAK_HIDES: f64 = 0.1;
 /// How many times faster a queue drains than it would have filled in a stall.
@@ -82,8 +80,9 @@ pub struct Link {
     pub jitter: f64,
     /// The chance that an honest datagram is lost.
     pub loss: f64,
-    /// A further chance that a word which was not asked for is lost.
-    pub unasked_loss: f64,
+    /// Further chances that a subscription is lost, and a word. Pings and pongs are spared these.
+    pub subscription_loss: f64,
+    pub word_loss: f64,
     /// The troubles of each direction, in the order in which a datagram meets them.
     pub up: Vec<Trouble>,
     pub down: Vec<Trouble>,
@@ -95,14 +94,15 @@ impl Link {
         round_trips: 10.0..300.0,
         jitter: 0.0,
         loss: 0.0,
-        unasked_loss: 0.0,
+        subscription_loss: 0.0,
+        word_loss: 0.0,
         up: Vec::new(),
         down: Vec::new(),
     };
 
     /// Draws a link that keeps the assumptions of silence, and often only just. Its troubles tend to
     /// begin near one of the `moments`, or where another ends.
-    pub fn draw(rng: &mut ChaCha8Rng, window: f64, moments: &[f64]) -> Self {
+    pub fn draw(rng: &mut ChaCha8Rng, moments: &[f64]) -> Self {
         let jitter = some_of(rng, 40.0);
         let far = rng.random_range(30.0..millis(ROUND_TRIP_MAX) - 2.0 * jitter);
         // A node at the end of the world has no honest peer nearby.
@@ -117,46 +117,46 @@ impl Link {
                 0 => rng.random_range(moments[0]..moments[0] + 3000.0),
                 _ => moments[rng.random_range(0..moments.len())] + rng.random_range(-50.0..50.0),
             };
-            let longest = if rng.random() { 1.2 * window } else { 1600.0 };
+            let longest = if rng.random() { 1.2 * millis(WINDOW) } else { 1600.0 };
             let span = from..from + rng.random_range(10.0..longest);
             moments.push(span.end);
-            link.add_trouble(rng, span, window, &mut spare);
+            link.add_trouble(rng, span, &mut spare);
         }
         link.finish(rng, spare)
     }
 
     /// Draws a link on which all honest peers are about equally far, and troubles follow each other
     /// closely `from` some time on.
-    pub fn draw_crowded(rng: &mut ChaCha8Rng, window: f64, from: f64) -> Self {
+    pub fn draw_crowded(rng: &mut ChaCha8Rng, from: f64) -> Self {
         let far = rng.random_range(30.0..millis(ROUND_TRIP_MAX));
         let mut link = Self { round_trips: 0.9 * far..far, loss: LOSS_MAX, ..Self::SOUND };
         let mut spare = Spare { round_trip: millis(ROUND_TRIP_MAX) - far, unseen: UNSEEN_MAX };
         let mut ends = [from; 2];
         for _ in 0..rng.random_range(2..=5) {
             let from = ends[rng.random_range(0..2)] + rng.random_range(-50.0..50.0);
-            let span = from..from + rng.random_range(10.0..1.2 * window);
+            let span = from..from + rng.random_range(10.0..1.2 * millis(WINDOW));
             ends = [ends[1], span.end];
-            link.add_trouble(rng, span, window, &mut spare);
+            link.add_trouble(rng, span, &mut spare);
         }
         link.finish(rng, spare)
     }
 
-    /// Puts the paths beyond the link, and loses up to as many unasked words as there is room for.
+    /// Puts the paths beyond the link, and loses up to as many words as there is room for.
     fn finish(mut self, rng: &mut ChaCha8Rng, spare: Spare) -> Self {
         self.up.sort_by_key(|it| matches!(it, Trouble::Detour { .. }));
         self.down.sort_by_key(|it| !matches!(it, Trouble::Detour { .. }));
-        Self { unasked_loss: some_of(rng, spare.unseen), ..self }
+        let unseen = some_of(rng, spare.unseen);
+        let subscription_loss = some_of(rng, unseen);
+        Self {
+            subscription_loss,
+            word_loss: 1.0 - (1.0 - unseen) / (1.0 - subscription_loss),
+            ..self
+        }
     }
 
     /// Adds a trouble of some kind, if the assumptions have room for it. Stalls, the queues of the
     /// uplink, cuts and junk may be of any length.
-    fn add_trouble(
-        &mut self,
-        rng: &mut ChaCha8Rng,
-        span: Range<f64>,
-        window: f64,
-        spare: &mut Spare,
-    ) {
+    fn add_trouble(&mut self, rng: &mut ChaCha8Rng, span: Range<f64>, spare: &mut Spare) {
         let (from, long) = (span.start, span.end - span.start);
         let queue = |rng: &mut ChaCha8Rng, delay| {
             let growing = from..from + rng.random_range(10.0..300.0);
@@ -175,12 +175,9 @@ impl Link {
             }
             5 => self.down.push(Trouble::Full(span)),
             6 if is_up => self.up.push(queue(rng, long)),
-            6 => self.down.push(queue(rng, spare.take_inbound(long, window))),
+            6 => self.down.push(queue(rng, spare.take_inbound(long))),
             _ if is_up => self.up.push(Trouble::Detour { from, delay: spare.take(long) }),
-            _ => {
-                let long = long.min(ONE_WAY_MAX - self.round_trips.end / 2.0 - self.jitter);
-                self.down.push(Trouble::Detour { from, delay: spare.take_inbound(long, window) });
-            }
+            _ => self.down.push(Trouble::Detour { from, delay: spare.take_inbound(long) }),
         }
     }
 
@@ -215,7 +212,7 @@ fn through(troubles: &[Trouble], end: End, at: f64) -> Option<f64> {
 struct Spare {
     /// How much longer the longest round trip may become.
     round_trip: f64,
-    /// The share of a window's unasked words that may still go missing unseen.
+    /// The share of a window's words that may still go missing unseen.
     unseen: f64,
 }
 
@@ -227,8 +224,9 @@ impl Spare {
         delay
     }
 
-    /// The same for a delay on the way in, whose growth also thins the words of one `window`.
-    fn take_inbound(&mut self, delay: f64, window: f64) -> f64 {
+    /// The same for a delay on the way in, whose growth also thins the words of one window.
+    fn take_inbound(&mut self, delay: f64) -> f64 {
+        let window = millis(WINDOW);
         let delay = self.take(delay.min(self.unseen * window));
         self.unseen = (self.unseen - delay / window).max(0.0);
         delay

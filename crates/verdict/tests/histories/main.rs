@@ -5,10 +5,11 @@
 //!
 //! | Module | What it is |
 //! |---|---|
-//! | `world`, `link` | the circumstances of a history, and how they are drawn |
+//! | `world`, `link`, `timing` | the circumstances of a history, and how they are drawn |
 //! | `peers`, `node` | the listener's peers, and the node around it |
 //! | `bugs` | planted bugs, which must be found |
 //! | `breaks` | the histories that once passed |
+//! | `margins` | how far outside its assumptions silence still holds |
 //! | `honest` | histories of a published blob, which must pass |
 //!
 //! `SEEDS=FROM..TO` chooses the histories. `tests/verdict-histories` plays a million.
@@ -17,8 +18,10 @@ mod breaks;
 mod bugs;
 mod honest;
 mod link;
+mod margins;
 mod node;
 mod peers;
+mod timing;
 mod world;
 
 use std::ops::Range;

@@ -1,8 +1,10 @@
 //! A node around the real [`Listener`], which plays one history from its header to the deadline.
 
+use std::time::Duration;
+
 use larkspur_verdict::{
-    Count, DEADLINE, Findings, Ground, HeadersShown, Listener, Moment, Premises, Question, Silence,
-    Timetable, Window, Word,
+    Count, DEADLINE, Ground, Listener, Moment, Peer, Premises, Question, ROUND_TRIP_MAX, Silence,
+    Timetable, WINDOW, Window,
 };
 use rand::seq::index::sample;
 use rand_chacha::ChaCha8Rng;
@@ -10,11 +12,16 @@ use rand_chacha::ChaCha8Rng;
 use crate::bugs::Bug;
 use crate::link::Trouble;
 use crate::millis;
-use crate::peers::{Arrival, Peers};
-use crate::world::{Timing, World};
+use crate::peers::{Arrival, Header, Message, Peers};
+use crate::timing::Timing;
+use crate::world::World;
 
-/// The node sends its polls and reads its socket this many milliseconds apart.
-const BATCH: f64 = 10.0;
+/// The node reads its socket this many milliseconds apart.
+const STEP: f64 = 10.0;
+/// The milliseconds that its uplink takes over one datagram.
+const SENDING: f64 = 0.03;
+/// For how many milliseconds after a batch colluders take a ping to be about that batch.
+const CLOSE: f64 = 20.0;
 
 /// Plays one history, and says on which ground the listener passed and when, if it did.
 pub fn play(rng: &mut ChaCha8Rng, world: &World, bug: Option<Bug>) -> Option<(Ground, f64)> {
@@ -29,7 +36,7 @@ pub fn play(rng: &mut ChaCha8Rng, world: &World, bug: Option<Bug>) -> Option<(Gr
     };
     let listener = Listener::new(count, Silence::Trust);
     let last_noes = vec![f64::NEG_INFINITY; validators as usize];
-    let mut node = Node { world, bug, peers, listener, last_noes, rival_at: None };
+    let mut node = Node { world, bug, peers, listener, last_noes, pings: Vec::new() };
     node.listen(rng).or_else(|| node.count(question))
 }
 
@@ -40,15 +47,18 @@ struct Node<'a> {
     listener: Listener,
     /// When each validator's last "not yet" was taken. Only a bug looks at this.
     last_noes: Vec<f64>,
-    /// When it was first shown a rival header.
-    rival_at: Option<f64>,
+    /// For each nonce, when its ping was sent and whether that was with a batch.
+    pings: Vec<(f64, bool)>,
 }
 
 impl Node<'_> {
-    /// Polls the witnesses, and judges what comes back until the deadline.
+    /// Subscribes to the witnesses, and judges what comes back until the deadline.
     fn listen(&mut self, rng: &mut ChaCha8Rng) -> Option<(Ground, f64)> {
         let (world, timing) = (self.world, self.world.listener);
-        let timetable = Timetable::new(world.class, world.validators);
+        let mut timetable = Timetable::new(world.class, world.validators);
+        if self.bug == Some(Bug::LeasesAreTakenNeverToEnd) {
+            timetable.lease = DEADLINE;
+        }
         let start = match self.bug {
             Some(Bug::TheListenerGoesByItsClockAlone) => Timing::start_by_clock_alone(),
             _ => timing.start(),
@@ -58,46 +68,84 @@ impl Node<'_> {
             premises.known = premises.validators - 1;
         }
         let witnesses = self.peers.witnesses.clone();
-        let window = Window::new(rng, &premises, (timetable, start), witnesses, world.surplus);
-        let poll_gap = millis(window.poll_gap());
+        let pace = (world.schedule.surplus, Duration::from_secs_f64(world.schedule.ping_gap / 1e3));
+        let mut window = Window::new(rng, &premises, (timetable, start), witnesses, pace);
+
+        let time = start.of_listening();
+        let opens_at = timing.when(time.start).max(world.schedule.subscribes_from);
+        let mut inbox = Inbox::new(opens_at, timing.when(time.end));
+        self.send(rng, &mut window, &mut inbox);
+        for &witness in &self.peers.witnesses {
+            self.peers.speak(rng, witness, |arrival| inbox.push(arrival));
+        }
         self.listener.open(window);
 
-        let opens_at = world.polls_from;
-        let mut inbox = Inbox::new(opens_at, timing.when(start.earliest() + DEADLINE));
-        for &witness in &self.peers.witnesses {
-            self.peers.unasked(rng, witness, |arrival| inbox.push(arrival));
-        }
-        let mut polls = 0;
-        for batch in 0..inbox.batches.len() {
-            let now = opens_at + BATCH * batch as f64;
-            while opens_at + poll_gap * f64::from(polls) <= now
-                && let Some(window) = self.listener.window()
-                && let Some(witness) = window.next_to_poll(timing.clock(now), polls)
-            {
-                self.peers
-                    .poll(rng, (witness, polls), now)
-                    .into_iter()
-                    .for_each(|it| inbox.push(it));
-                polls += 1;
-            }
+        for step in 0..inbox.steps.len() {
+            let now = opens_at + STEP * step as f64;
             self.gauge(now);
-            for arrival in inbox.take(batch) {
-                if self.read(arrival, millis(timetable.window))
+            for arrival in inbox.take(step) {
+                if self.read(arrival)
                     && world.is_eager
-                    && self.listener.window().is_some_and(|it| it.ends_at() != inbox.judged)
+                    && let Some(passed) = self.judge(arrival.at)
                 {
-                    inbox.judged = self.listener.window().and_then(|it| it.ends_at());
-                    if let Some(passed) = self.judge(arrival.at) {
-                        return Some(passed);
-                    }
+                    return Some(passed);
                 }
             }
-            let passed = self.judge(now + BATCH);
-            if passed.is_some() || self.is_refuted(now) {
-                return passed;
+            if let Some(passed) = self.judge(now + STEP) {
+                return Some(passed);
             }
         }
         None
+    }
+
+    /// Sends all the subscriptions and pings. They do not depend on what the node hears, so they can
+    /// be played before any answer is read.
+    fn send(&mut self, rng: &mut ChaCha8Rng, window: &mut Window, inbox: &mut Inbox) {
+        let schedule = self.world.schedule;
+        let (mut batch_due, mut ping_due) = (inbox.opens_at, inbox.opens_at + schedule.pings_after);
+        // When the uplink is free, and when the latest batch was sent and who got it.
+        let (mut now, mut latest) = (inbox.opens_at, (f64::NEG_INFINITY, 0.0));
+        while batch_due.min(ping_due) < inbox.closes_at {
+            now = now.max(batch_due.min(ping_due));
+            let is_batch = batch_due <= ping_due;
+            if is_batch {
+                let batch = window.next_batch(self.date(now, true), Duration::ZERO).to_vec();
+                if batch.is_empty() {
+                    batch_due = f64::INFINITY;
+                    continue;
+                }
+                let colluders = batch.iter().filter(|&&it| self.peers.colludes(it)).count();
+                latest = (now, colluders as f64 / batch.len() as f64);
+                for witness in batch {
+                    now += SENDING;
+                    self.peers.subscribe(rng, witness, now);
+                }
+                batch_due += schedule.batch_gap;
+            } else {
+                ping_due += schedule.ping_gap;
+            }
+            for _ in 0..if is_batch { schedule.pings_after_batch } else { 1 } {
+                now += SENDING;
+                let nonce = self.pings.len() as u32;
+                let next =
+                    if is_batch { Window::next_to_ping_behind_batch } else { Window::next_to_ping };
+                let Some(witness) = next(window, self.date(now, is_batch), nonce) else {
+                    break;
+                };
+                self.pings.push((now, is_batch));
+                let colluding = (now <= latest.0 + CLOSE).then_some(latest.1);
+                self.peers
+                    .ping(rng, (witness, nonce), now, colluding)
+                    .into_iter()
+                    .for_each(|it| inbox.push(it));
+            }
+        }
+    }
+
+    /// The time that the window is told for something that happens `at` a true time.
+    fn date(&self, at: f64, is_of_batch: bool) -> Moment {
+        let is_backdated = is_of_batch && self.bug == Some(Bug::ABatchCountsOnceItHasLeft);
+        self.world.listener.clock(if is_backdated { at - millis(ROUND_TRIP_MAX) } else { at })
     }
 
     /// Takes the count all at once. It knows no time, and never fails once it has passed, so this is
@@ -112,83 +160,78 @@ impl Node<'_> {
         count.passes().then_some((Ground::Counted, millis(DEADLINE)))
     }
 
-    /// Tells the window if the downlink is full in the batch that begins `now`.
+    /// Tells the window if the downlink is full in the step that begins `now`.
     fn gauge(&mut self, now: f64) {
         let is_full = self.world.link.down.iter().any(|trouble| {
-            matches!(trouble, Trouble::Full(span) if span.start < now + BATCH && now < span.end)
+            matches!(trouble, Trouble::Full(span) if span.start < now + STEP && now < span.end)
         });
         if is_full
             && self.bug != Some(Bug::AFullDownlinkGoesUnnoticed)
             && let Some(window) = self.listener.window()
         {
             let timing = self.world.listener;
-            window.link_was_full(timing.clock(now)..timing.clock(now + BATCH));
+            window.link_was_full(timing.clock(now)..timing.clock(now + STEP));
         }
     }
 
-    /// Takes one word, and says whether it was an awaited "yes".
-    fn read(&mut self, Arrival { at, from, word, nonce }: Arrival, lap: f64) -> bool {
-        let moment = self.world.listener.clock(at);
-        match (word, self.listener.window()) {
-            (Word::Shows(_), _) => _ = self.rival_at.get_or_insert(at),
-            (Word::Yes, Some(window)) => return window.said_yes(from, nonce, moment),
-            (Word::NotYet, Some(window)) => {
-                let last = &mut self.last_noes[from as usize];
-                let is_discarded = match self.bug {
-                    Some(Bug::ANoThatComesTooSoonIsDiscarded) => at < *last + 0.9 * lap,
-                    Some(Bug::ARepeatedNoIsDiscarded) => last.is_finite(),
-                    _ => false,
-                };
-                if !is_discarded {
-                    *last = at;
-                    window.said_not_yet(from, self.peers.band(from), moment);
-                }
-            }
-            (_, None) => {}
+    /// Takes one datagram, and says whether it was an awaited pong.
+    fn read(&mut self, Arrival { at, from, message }: Arrival) -> bool {
+        match message {
+            Message::Pong(nonce) => return self.ponged(from, nonce, at),
+            Message::Word(standing) if standing.denies(Header::Ours) => self.denied(from, at),
+            Message::Word(_) => {}
         }
         false
     }
 
-    fn is_refuted(&self, now: f64) -> bool {
-        self.rival_at.is_some_and(|at| at + self.world.check_takes <= now)
+    fn ponged(&mut self, from: Peer, nonce: u32, at: f64) -> bool {
+        let (pinged_at, is_of_batch) = self.pings[nonce as usize];
+        let is_backdated = is_of_batch && self.bug == Some(Bug::ABatchLeftWhenItWasSent);
+        let at = self.date(if is_backdated { pinged_at } else { at }, is_of_batch);
+        self.listener.window().is_some_and(|window| window.ponged(from, nonce, at))
+    }
+
+    fn denied(&mut self, from: Peer, at: f64) {
+        let last = &mut self.last_noes[from as usize];
+        let is_discarded = match self.bug {
+            Some(Bug::ANoThatComesTooSoonIsDiscarded) => at < *last + 0.9 * millis(WINDOW),
+            Some(Bug::ARepeatedNoIsDiscarded) => last.is_finite(),
+            _ => false,
+        };
+        if let Some(window) = self.listener.window().filter(|_| !is_discarded) {
+            *last = at;
+            window.said_not_yet(from, self.peers.band(from), self.world.listener.clock(at));
+        }
     }
 
     fn judge(&mut self, now: f64) -> Option<(Ground, f64)> {
-        let is_refuted = self.is_refuted(now);
-        let shown = match self.bug {
-            Some(Bug::UncheckedHeadersAreNotAwaited) => HeadersShown::default(),
-            _ => HeadersShown { queued: self.rival_at.iter().len(), checked: is_refuted.into() },
-        };
-        self.listener.judge(shown);
-        let roll_call = self.listener.ground();
-        let findings = Findings { has_samples: true, is_refuted, holds_blob: false, roll_call };
-        Some((findings.ground()?, now))
+        self.listener.judge();
+        Some((self.listener.ground()?, now))
     }
 }
 
-/// The words that will arrive while the window is open, by the batch in which they are read.
+/// The datagrams that will arrive while the window is open, by the step in which they are read.
 struct Inbox {
     opens_at: f64,
-    batches: Vec<Vec<Arrival>>,
-    /// The end of the last window that was judged in the midst of a batch.
-    judged: Option<Moment>,
+    closes_at: f64,
+    steps: Vec<Vec<Arrival>>,
 }
 
 impl Inbox {
     fn new(opens_at: f64, closes_at: f64) -> Self {
-        let batches = vec![Vec::new(); ((closes_at - opens_at) / BATCH) as usize];
-        Self { opens_at, batches, judged: None }
+        let steps = vec![Vec::new(); ((closes_at - opens_at) / STEP) as usize];
+        Self { opens_at, closes_at, steps }
     }
 
     fn push(&mut self, arrival: Arrival) {
-        let batch = (arrival.at - self.opens_at) / BATCH;
-        if let Some(batch) = self.batches.get_mut(batch as usize).filter(|_| batch >= 0.0) {
-            batch.push(arrival);
+        let step = (arrival.at - self.opens_at) / STEP;
+        if let Some(step) = self.steps.get_mut(step as usize).filter(|_| step >= 0.0) {
+            step.push(arrival);
         }
     }
 
-    fn take(&mut self, batch: usize) -> Vec<Arrival> {
-        let mut arrivals = std::mem::take(&mut self.batches[batch]);
+    fn take(&mut self, step: usize) -> Vec<Arrival> {
+        let mut arrivals = std::mem::take(&mut self.steps[step]);
         arrivals.sort_unstable_by(|a, b| a.at.total_cmp(&b.at));
         arrivals
     }

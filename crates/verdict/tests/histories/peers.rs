@@ -1,10 +1,10 @@
 //! The listener's peers: who they are, and what they say and when.
 
-use std::time::Duration;
+use std::ops::Range;
 
 use larkspur_verdict::{
     DEADLINE, DOWN_MAX, Findings, Ground, Lot, Peer, Premises, Question, ROUND_TRIP_MAX, Standing,
-    Timetable, Witness, Word,
+    Start, Timetable, WINDOW, Witness,
 };
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
@@ -12,10 +12,11 @@ use rand_chacha::ChaCha8Rng;
 use crate::bugs::Bug;
 use crate::link::End;
 use crate::millis;
-use crate::world::{Builder, Tactic, Timing, World};
+use crate::timing::Timing;
+use crate::world::{Builder, Tactic, World};
 
-/// How long after the deadline a witness stays in a slot.
-const GRACE_PERIOD: Duration = Duration::from_millis(400);
+/// The number under which every witness knows the listener.
+const LISTENER: Peer = Peer::MAX;
 
 /// The headers of a slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,13 +27,21 @@ pub enum Header {
     Rival,
 }
 
-/// A word on its way to the listener.
+/// A datagram on its way to the listener.
 #[derive(Clone, Copy, Debug)]
 pub struct Arrival {
     pub at: f64,
     pub from: Peer,
-    pub word: Word<Header>,
-    pub nonce: u32,
+    pub message: Message,
+}
+
+/// What a witness sends.
+#[derive(Clone, Copy, Debug)]
+pub enum Message {
+    /// The answer to the ping that had this nonce.
+    Pong(u32),
+    /// Its standing.
+    Word(Standing<Header>),
 }
 
 #[derive(Clone, Copy)]
@@ -41,7 +50,11 @@ struct Validator {
     band: u16,
     is_known: bool,
     is_flooded: bool,
+    /// What it has from `holds_from` on. Until then it lacks its columns.
     standing: Standing<Header>,
+    holds_from: f64,
+    /// When the listener's subscription reached it.
+    subscribed_at: Option<f64>,
 }
 
 /// All the validators of a slot. The colluders have the lowest numbers, and the listener the last.
@@ -49,8 +62,8 @@ pub struct Peers<'a> {
     world: &'a World,
     bug: Option<Bug>,
     all: Vec<Validator>,
-    /// The duties of each of the two timings. They tally polls by pair, so one serves many nodes.
-    duties: [Witness; 2],
+    /// It admits the pings of all the witnesses, for it tallies them by pair.
+    doorman: Witness<Header>,
     pub premises: Premises,
     pub witnesses: Vec<Peer>,
 }
@@ -58,13 +71,15 @@ pub struct Peers<'a> {
 impl<'a> Peers<'a> {
     /// Draws the bands, the view, the paths and the lots, and lets the builder choose.
     pub fn draw(rng: &mut ChaCha8Rng, world: &'a World, bug: Option<Bug>) -> Self {
-        let Premises { validators, colluders, committee, bands, .. } = world.premises(0);
+        let Premises { validators, colluders, bands, .. } = world.premises(0);
         let first_up = colluders + (DOWN_MAX * f64::from(validators)) as u32;
         let draw = |peer| Validator {
             end: if peer < colluders { End::Colluder } else { world.link.draw_path(rng) },
             band: rng.random_range(0..bands),
             is_known: peer < colluders || (peer + 1 < validators && rng.random_bool(world.view)),
-            is_flooded: false,
+            is_flooded: rng.random_bool(world.flood.0),
+            holds_from: f64::NEG_INFINITY,
+            subscribed_at: None,
             standing: if peer < first_up { Standing::Down } else { Standing::Holds(Header::Ours) },
         };
         let mut all: Vec<_> = (0..validators).map(draw).collect();
@@ -74,12 +89,8 @@ impl<'a> Peers<'a> {
         let known = (0..validators).filter(|&peer| all[peer as usize].is_known);
         let premises = world.premises(known.clone().count() as u32);
         let witnesses = known.filter(|_| timetable.pairs(Lot(rng.random()))).collect();
-        let duties = world.witnesses.map(|timing| {
-            let is_buggy = bug == Some(Bug::WitnessesGoByTheirClocksAlone);
-            let start = if is_buggy { Timing::start_by_clock_alone() } else { timing.start() };
-            Witness::new(world.class, validators, committee, start)
-        });
-        Self { world, bug, all, duties, premises, witnesses }
+        let doorman = Witness::new(timetable, Timing::RIGHT.start());
+        Self { world, bug, all, doorman, premises, witnesses }
     }
 
     /// The column band of `peer`.
@@ -94,57 +105,102 @@ impl<'a> Peers<'a> {
         bands
     }
 
-    /// All that `peer` says unasked and that arrives, if it is one of the listener's witnesses.
-    pub fn unasked(&self, rng: &mut ChaCha8Rng, peer: Peer, mut arrive: impl FnMut(Arrival)) {
-        let (validator, link) = (self.all[peer as usize], &self.world.link);
-        if !matches!(validator.standing, Standing::Lacks | Standing::Holds(Header::Rival)) {
-            return;
-        }
-        let (timing, duties) = (self.timing(peer), &self.duties[peer as usize % 2]);
-        let window = millis(duties.timetable().window);
-        let mut at = timing.announced_at().max(self.world.polls_from - 2000.0);
-        at += rng.random_range(0.0..window);
-        while is_in_slot(timing, at) {
-            let now = timing.clock(at);
-            let sees_flood = self.bug != Some(Bug::FloodedWitnessesKeepQuiet);
-            let full_at = (self.is_flooded(peer, at) && sees_flood).then_some(now);
-            if let Some(word) = duties.unasked(validator.standing, now, full_at)
-                && !rng.random_bool(link.unasked_loss)
-                && let Some(at) = link.inbound(rng, validator.end, at)
-            {
-                arrive(Arrival { at, from: peer, word, nonce: 0 });
-            }
-            at += window;
+    /// Whether `peer` colludes.
+    pub fn colludes(&self, peer: Peer) -> bool {
+        peer < self.world.colluders
+    }
+
+    /// Carries a subscription that is `sent` at some time to the witness `peer`.
+    pub fn subscribe(&mut self, rng: &mut ChaCha8Rng, peer: Peer, sent: f64) {
+        if !rng.random_bool(self.world.link.subscription_loss) {
+            self.all[peer as usize].subscribed_at = self.reaches(rng, peer, sent);
         }
     }
 
-    /// The answer of the witness `peer` to a poll that is `sent` at some time, if one arrives.
-    pub fn poll(
+    /// The pong of the witness `peer` for a ping that is `sent` at some time, if one arrives.
+    /// `colluding` is the colluders' share of the latest batch, if that was sent just before.
+    pub fn ping(
         &mut self,
         rng: &mut ChaCha8Rng,
         (peer, nonce): (Peer, u32),
         sent: f64,
+        colluding: Option<f64>,
     ) -> Option<Arrival> {
-        let (Validator { end, standing, .. }, link) = (self.all[peer as usize], &self.world.link);
-        let (word, at) = match end {
-            End::Colluder if self.bug == Some(Bug::NoncesCanBeGuessed) => (Word::Yes, sent),
+        let (end, link) = (self.all[peer as usize].end, &self.world.link);
+        let at = match end {
+            End::Colluder if self.bug == Some(Bug::NoncesCanBeGuessed) => sent,
             End::Colluder => {
                 let came = link.outbound(rng, end, sent)?;
-                (Word::Yes, self.collude(rng, sent, came)?)
+                self.collude(rng, (sent, came), colluding)?
             }
             End::Honest(_) => {
-                let at = link.outbound(rng, end, sent)?;
-                let gets_it = is_in_slot(self.timing(peer), at) && !self.is_flooded(peer, at);
-                let duties = &mut self.duties[peer as usize % 2];
-                if !gets_it || !duties.admits(peer, Question::Witness, || true) {
-                    return None;
-                }
-                let is_buggy = self.bug == Some(Bug::HoldersOfARivalKeepQuiet);
-                let word = standing.answer(Question::Witness, |it| it == Header::Ours);
-                (word.filter(|word| !(is_buggy && matches!(word, Word::Shows(_))))?, at)
+                self.reaches(rng, peer, sent).filter(|_| self.doorman.admits_ping(peer))?
             }
         };
-        Some(Arrival { at: link.inbound(rng, end, at)?, from: peer, word, nonce })
+        Some(Arrival { at: link.inbound(rng, end, at)?, from: peer, message: Message::Pong(nonce) })
+    }
+
+    /// When a datagram that is `sent` at some time is taken by `peer`, if that is honest and gets it.
+    fn reaches(&self, rng: &mut ChaCha8Rng, peer: Peer, sent: f64) -> Option<f64> {
+        let Validator { end, standing, is_flooded, .. } = self.all[peer as usize];
+        if standing == Standing::Down {
+            return None;
+        }
+        let at = self.world.link.outbound(rng, end, sent)?;
+        let is_dropped = is_flooded && self.world.flood.1.contains(&at);
+        (self.time_in_slot(peer).contains(&at) && !is_dropped).then_some(at)
+    }
+
+    /// Plays the witness `peer` through the slot, once the listener has sent all that it will, and
+    /// gives each word that arrives.
+    pub fn speak(&self, rng: &mut ChaCha8Rng, peer: Peer, mut arrive: impl FnMut(Arrival)) {
+        let (validator, link) = (self.all[peer as usize], &self.world.link);
+        if !validator.standing.denies(Header::Ours) {
+            return;
+        }
+        let (timing, in_slot) = (self.timing(peer), self.time_in_slot(peer));
+        let mut witness = Witness::new(*self.doorman.timetable(), self.start(peer));
+        let mut subscription = validator.subscribed_at;
+        let mut at = in_slot.start + rng.random_range(0.0..millis(WINDOW));
+        while at < in_slot.end {
+            if let Some(came) = subscription.take_if(|came| *came <= at) {
+                witness.subscribe(LISTENER, Header::Ours, timing.clock(came));
+            }
+            if (at - millis(WINDOW)..at).contains(&validator.holds_from.max(in_slot.start)) {
+                witness.stand(validator.standing);
+            }
+            let flood = &self.world.flood.1;
+            if validator.is_flooded && flood.start <= at && flood.end >= in_slot.start {
+                witness.link_was_full(timing.clock(at.min(flood.end)));
+            }
+            let now = timing.clock(at);
+            if let Some(word) =
+                witness.word(LISTENER, now).filter(|_| witness.speaks_next(now) == Some(now))
+                && !self.bug_silences(validator, word, at)
+                && !rng.random_bool(link.word_loss)
+                && let Some(at) = link.inbound(rng, validator.end, at)
+            {
+                arrive(Arrival { at, from: peer, message: Message::Word(word) });
+            }
+            at += millis(WINDOW);
+        }
+    }
+
+    /// Whether a planted bug keeps a witness from saying `word` `at` some time.
+    fn bug_silences(&self, validator: Validator, word: Standing<Header>, at: f64) -> bool {
+        let came_before = |time| validator.subscribed_at.is_some_and(|came| came <= time);
+        match self.bug {
+            Some(Bug::FloodedWitnessesKeepQuiet) => !came_before(at),
+            Some(Bug::AFloodIsForgottenAfterAWindow) => {
+                !came_before(at) && at > self.world.flood.1.end + millis(WINDOW)
+            }
+            Some(Bug::HoldersOfARivalKeepQuiet) => word != Standing::Lacks,
+            Some(Bug::GettingARivalEndsTheLeases) => {
+                word != Standing::Lacks && came_before(validator.holds_from)
+            }
+            Some(Bug::AWitnessSpeaksOnce) => came_before(at - millis(WINDOW)),
+            _ => false,
+        }
     }
 
     /// Whether `peer` says "yes" for a count. A loss could only make the count fail, so there is none.
@@ -155,7 +211,7 @@ impl<'a> Peers<'a> {
             (_, Question::Member) if standing != Standing::Down => self.as_member(),
             _ => standing,
         };
-        is_known && standing.answer(question, |it| it == Header::Ours) == Some(Word::Yes)
+        is_known && standing.vouches_for(Header::Ours)
     }
 
     /// The standing of an honest member. If the blob is withheld, junk at a closed port has fooled
@@ -169,15 +225,21 @@ impl<'a> Peers<'a> {
         if vouches { Standing::Holds(Header::Ours) } else { Standing::Lacks }
     }
 
-    /// When a colluder answers a poll that was `sent` at one time, and `came` at another.
-    fn collude(&self, rng: &mut ChaCha8Rng, sent: f64, came: f64) -> Option<f64> {
+    /// When a colluder answers a ping that was `sent` at one time, and `came` at another.
+    fn collude(
+        &self,
+        rng: &mut ChaCha8Rng,
+        (sent, came): (f64, f64),
+        colluding: Option<f64>,
+    ) -> Option<f64> {
         let (link, last) = (&self.world.link, sent + millis(ROUND_TRIP_MAX) - 2.0);
         let mut spans = link.up.iter().chain(&link.down).map(|trouble| trouble.span());
         let part = f64::from(rng.random::<f32>());
         let between = |from: f64, until: f64| from + part * (until - from);
         let at = match self.world.tactic {
             Tactic::Silent => return None,
-            Tactic::Prompt => came,
+            Tactic::Picky(least) if colluding.is_some_and(|it| it < least) => return None,
+            Tactic::Prompt | Tactic::Picky(_) => came,
             Tactic::Split(prompt) if part < prompt => came,
             Tactic::Split(_) => last,
             Tactic::Spread => between(came, last),
@@ -193,15 +255,22 @@ impl<'a> Peers<'a> {
         self.world.witnesses[peer as usize % 2]
     }
 
-    fn is_flooded(&self, peer: Peer, at: f64) -> bool {
-        self.all[peer as usize].is_flooded && at >= self.world.flood.1
+    fn start(&self, peer: Peer) -> Start {
+        match self.bug {
+            Some(Bug::WitnessesGoByTheirClocksAlone) => Timing::start_by_clock_alone(),
+            _ => self.timing(peer).start(),
+        }
     }
-}
 
-/// Whether a witness has been told of the slot `at` some time, and has not left it.
-fn is_in_slot(timing: Timing, at: f64) -> bool {
-    at >= timing.announced_at()
-        && timing.clock(at) < timing.start().latest() + DEADLINE + GRACE_PERIOD
+    /// The time from when a witness is told of the slot until it leaves it.
+    fn time_in_slot(&self, peer: Peer) -> Range<f64> {
+        let (timing, start) = (self.timing(peer), self.start(peer));
+        let leaves_at = match self.bug {
+            Some(Bug::WitnessesLeaveAtTheDeadline) => start.earliest() + DEADLINE,
+            _ => start.duty_ends(),
+        };
+        timing.announced_at()..timing.when(leaves_at)
+    }
 }
 
 /// Takes the columns from those of the `honest` validators whom the builder leaves out.
@@ -221,6 +290,6 @@ fn withhold(rng: &mut ChaCha8Rng, world: &World, bands: u16, honest: &mut [Valid
     for denier in honest.iter_mut().filter(|it| is_withheld[usize::from(it.band)]) {
         let has_rival = rng.random_bool(rival_share);
         denier.standing = if has_rival { Standing::Holds(Header::Rival) } else { Standing::Lacks };
-        denier.is_flooded = rng.random_bool(world.flood.0);
+        denier.holds_from = rng.random_range(world.handover.start..=world.handover.end);
     }
 }

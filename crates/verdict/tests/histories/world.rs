@@ -1,77 +1,19 @@
 //! The circumstances of one listener's slot. Times are true milliseconds from the slot's start.
 
-use std::time::Duration;
+use std::ops::Range;
 
-use larkspur_verdict::{Class, Moment, NOTICE, Premises, Start, Timetable};
+use larkspur_verdict::{Class, Premises, ROUND_TRIP_MAX, Timetable, WINDOW};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
-use crate::link::{Link, some_of};
+use crate::link::{Link, Trouble, some_of};
 use crate::millis;
+use crate::timing::Timing;
 
 /// The sizes of network and their weights. A history costs more in a larger one.
 const SIZES: [(u32, u32); 8] =
     [(256, 16), (400, 16), (512, 16), (1000, 16), (2048, 16), (5000, 8), (10_000, 11), (20_000, 1)];
-/// How late a chain may announce the slot to a witness.
-const LAG_MAX: f64 = 5000.0;
-/// What a right clock reads when the slot starts.
-const START: f64 = 100_000.0;
-
-/// How one node's sense of time is wrong. The assumptions allow either fault, but not both.
-#[derive(Clone, Copy, Debug)]
-pub enum Timing {
-    /// Its clock is right, and its chain announces the slot this much too late.
-    Lags(f64),
-    /// Its chain is on time, and its clock is this far ahead.
-    Ahead(f64),
-}
-
-impl Timing {
-    /// A node that has neither fault.
-    pub const RIGHT: Self = Self::Lags(0.0);
-
-    fn draw(rng: &mut ChaCha8Rng, lag_max: f64) -> Self {
-        match rng.random_range(0..6) {
-            0 => Self::Lags(some_of(rng, lag_max)),
-            1 => Self::Ahead(rng.random_range(-1500.0..1500.0)),
-            2 => Self::Ahead(rng.random_range(-7000.0..7000.0)),
-            _ => Self::RIGHT,
-        }
-    }
-
-    fn lag_and_lead(self) -> (f64, f64) {
-        match self {
-            Self::Lags(lag) => (lag, 0.0),
-            Self::Ahead(lead) => (0.0, lead),
-        }
-    }
-
-    /// What its clock reads `at` a true time.
-    pub fn clock(self, at: f64) -> Moment {
-        Duration::from_micros(((START + at + self.lag_and_lead().1) * 1e3) as u64)
-    }
-
-    /// The true time at which its clock reads `moment`.
-    pub fn when(self, moment: Moment) -> f64 {
-        millis(moment) - START - self.lag_and_lead().1
-    }
-
-    /// When it learns of the slot.
-    pub fn announced_at(self) -> f64 {
-        self.lag_and_lead().0 - millis(NOTICE)
-    }
-
-    /// The slot's start as it sees it.
-    pub fn start(self) -> Start {
-        Start::new(Self::RIGHT.clock(0.0), self.clock(self.announced_at()))
-    }
-
-    /// The start for a node that wrongly takes no notice of when it was told.
-    pub fn start_by_clock_alone() -> Start {
-        Self::RIGHT.start()
-    }
-}
 
 /// What the builder does with the listener's header.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -83,7 +25,7 @@ pub enum Builder {
     Withholds { rival_share: f64 },
 }
 
-/// When colluders say "yes" to a poll.
+/// When colluders answer a ping. Unless they are silent, they also say "yes" to every poll.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Tactic {
     /// Never.
@@ -98,6 +40,54 @@ pub enum Tactic {
     Timed,
     /// They save up all their answers for the next trouble, however late that makes them.
     Hoard,
+    /// At once, but after a batch only if at least this share of it went to them.
+    Picky(f64),
+}
+
+/// When the listener subscribes and pings. Safety must not depend on any of it.
+#[derive(Clone, Copy, Debug)]
+pub struct Schedule {
+    pub subscribes_from: f64,
+    pub batch_gap: f64,
+    pub pings_after_batch: u32,
+    /// Its subscriptions, as a multiple of those without which no window could pass.
+    pub surplus: f64,
+    /// How long after its first batch it begins to ping steadily, and the time between those pings.
+    pub pings_after: f64,
+    pub ping_gap: f64,
+}
+
+impl Schedule {
+    /// About the schedule of a real node of this `class`.
+    pub fn usual(class: Class) -> Self {
+        let (subscribes_from, batch_gap, surplus, ping_gap) = match class {
+            Class::Member => (1800.0, 12.0, 16.0, 1.0 / 1.2),
+            Class::Other => (2750.0, 10.0, 2.0, 2.5),
+        };
+        let pings_after = millis(ROUND_TRIP_MAX);
+        Self { subscribes_from, batch_gap, pings_after_batch: 20, surplus, pings_after, ping_gap }
+    }
+
+    /// Draws a schedule for a listener by whose clock the slot starts at `start`.
+    fn draw(rng: &mut ChaCha8Rng, class: Class, start: f64) -> Self {
+        let usual = Self::usual(class);
+        let subscribes_from = match rng.random_range(0..4) {
+            0 => rng.random_range(0.0..3000.0),
+            1 => start + some_of(rng, usual.subscribes_from),
+            _ => start + usual.subscribes_from,
+        };
+        if rng.random() {
+            return Self { subscribes_from, ..usual };
+        }
+        Self {
+            subscribes_from,
+            batch_gap: rng.random_range(5.0..60.0),
+            pings_after_batch: rng.random_range(1..=usual.pings_after_batch),
+            surplus: rng.random_range(1.0..16.0),
+            pings_after: some_of(rng, usual.pings_after),
+            ..usual
+        }
+    }
 }
 
 /// Everything about one history, but for the draws that are made as it is played.
@@ -108,21 +98,19 @@ pub struct World {
     pub colluders: u32,
     /// The share of the honest validators that the listener knows. It knows every colluder.
     pub view: f64,
-    /// How many times as often as it must the listener polls its witnesses.
-    pub surplus: f64,
-    /// Whether it judges after every "yes", or only after each batch of arrivals.
+    pub schedule: Schedule,
+    /// Whether it judges after every pong, or only after each batch of arrivals.
     pub is_eager: bool,
-    /// How long a header that it is shown waits for its signature check.
-    pub check_takes: f64,
     pub builder: Builder,
     pub tactic: Tactic,
-    /// When it has its header and begins to poll. Safety must not depend on that.
-    pub polls_from: f64,
+    /// The time in which the deniers that get a rival header have its columns on disk.
+    pub handover: Range<f64>,
     pub listener: Timing,
     /// The timing of the honest validators with even numbers, and with odd ones.
     pub witnesses: [Timing; 2],
-    /// The share of the deniers whose downlinks are flooded, so that they get no polls, and from when.
-    pub flood: (f64, f64),
+    /// The share of the honest validators whose downlinks are flooded, so that they get nothing, and
+    /// when.
+    pub flood: (f64, Range<f64>),
     pub link: Link,
 }
 
@@ -134,15 +122,14 @@ impl World {
             validators,
             colluders: validators * 6 / 10,
             view: 1.0,
-            surplus: 3.0,
+            schedule: Schedule::usual(class),
             is_eager: true,
-            check_takes: 0.0,
             builder: Builder::Withholds { rival_share: 0.0 },
             tactic: Tactic::Split(0.4),
-            polls_from: millis(Timetable::new(class, validators).polls_from),
+            handover: -9000.0..-9000.0,
             listener: Timing::RIGHT,
             witnesses: [Timing::RIGHT; 2],
-            flood: (0.0, 0.0),
+            flood: (0.0, 0.0..0.0),
             link: Link::SOUND,
         }
     }
@@ -151,50 +138,63 @@ impl World {
     pub fn draw(rng: &mut ChaCha8Rng) -> Self {
         let class = if rng.random() { Class::Member } else { Class::Other };
         let validators = SIZES.choose_weighted(rng, |it| it.1).unwrap().0;
-        let timetable = Timetable::new(class, validators);
-        let listener = Timing::draw(rng, 9000.0);
-        let start = listener.when(listener.start().earliest());
-        let polls_from = match rng.random_range(0..4) {
-            0 => rng.random_range(0.0..3000.0),
-            1 => start + rng.random_range(0.0..millis(timetable.polls_from)),
-            _ => start + millis(timetable.polls_from),
-        };
-        let (polls_from, window) =
-            (polls_from.max(listener.announced_at()), millis(timetable.window));
-        let moments = [polls_from, polls_from + window, millis(timetable.speaks_from)];
-        let witnesses = Timing::draw(rng, LAG_MAX);
-        let split = Tactic::Split(rng.random());
-        let tactics = [Tactic::Prompt, split, Tactic::Spread, Tactic::Timed, Tactic::Hoard];
+        let listener = Timing::of_listener(rng);
+        let schedule = Schedule::draw(rng, class, listener.when(listener.start().earliest()));
+        let from =
+            listener.when(listener.start().of_listening().start).max(schedule.subscribes_from);
+        let (window, lease) = (millis(WINDOW), millis(Timetable::new(class, validators).lease));
+        let handover = draw_span(rng, from - 1000.0..from + 2500.0, 600.0);
+        let moments = [from, from + window, from + 2.0 * window, from + lease, handover.start];
+        let witnesses = Timing::of_witness(rng, listener);
+        let (split, picky) =
+            (Tactic::Split(rng.random()), Tactic::Picky(rng.random_range(0.3..0.7)));
+        let tactics = [Tactic::Prompt, split, Tactic::Spread, Tactic::Timed, Tactic::Hoard, picky];
         Self {
             class,
             validators,
             colluders: validators * [60, 60, 50, 34].choose(rng).unwrap() / 100,
             view: *[1.0, 1.0, 1.0, 0.9, 0.7, 0.5, 0.2, 0.03].choose(rng).unwrap(),
-            surplus: rng.random_range(1.0..4.0),
+            schedule,
             is_eager: rng.random(),
-            check_takes: some_of(rng, 600.0),
-            builder: Builder::Withholds { rival_share: some_of(rng, 1.0).powi(3) },
+            builder: Builder::Withholds { rival_share: some_of(rng, 1.0) },
             tactic: *tactics.choose(rng).unwrap(),
-            polls_from,
+            handover,
             listener,
             witnesses: [
                 witnesses,
-                if rng.random() { witnesses } else { Timing::draw(rng, LAG_MAX) },
+                if rng.random() { witnesses } else { Timing::of_witness(rng, listener) },
             ],
-            flood: (some_of(rng, 1.0).powi(2), polls_from + rng.random_range(-1000.0..1500.0)),
-            link: Link::draw(rng, window, &moments),
+            flood: (some_of(rng, 1.0).powi(2), draw_span(rng, from - 600.0..from + 600.0, 3000.0)),
+            link: Link::draw(rng, &moments),
         }
     }
 
-    /// Draws a world from the corner in which silence is weakest. Every denier has a rival header, so
-    /// only polls can find it out, and troubles crowd the first of those.
+    /// Draws a world from the corners in which silence is weakest. The network is small, and troubles
+    /// crowd the subscriptions, the end of their leases, or the moment at which every denier gets a
+    /// rival header.
     pub fn draw_aimed(rng: &mut ChaCha8Rng) -> Self {
-        let Self { class, tactic, is_eager, .. } = Self::draw(rng);
-        let plain = Self::plain(class, 512);
-        let window = millis(Timetable::new(class, plain.validators).window);
-        let link = Link::draw_crowded(rng, window, plain.polls_from);
-        let builder = Builder::Withholds { rival_share: 1.0 };
-        Self { surplus: 4.2, is_eager, builder, tactic, link, ..plain }
+        let drawn = Self::draw(rng);
+        let plain = Self::plain(drawn.class, *[256, 512, 1000].choose(rng).unwrap());
+        let from = drawn.schedule.subscribes_from.clamp(0.0, 2750.0);
+        let lease = millis(Timetable::new(plain.class, plain.validators).lease);
+        let at = from + [0.0, 0.0, lease, rng.random_range(0.0..lease)].choose(rng).unwrap();
+        let mut link = Link::draw_crowded(rng, at);
+        let handover = draw_span(rng, at - 100.0..at + 400.0, 60.0);
+        if rng.random_bool(0.25) {
+            // The builder floods the listener while the first words about the rival arrive.
+            let Range { start: near, end: far } = link.round_trips;
+            link.down.push(Trouble::Full(handover.start + near / 2.0..handover.end + far / 2.0));
+        }
+        Self {
+            schedule: Schedule { subscribes_from: from, ..drawn.schedule },
+            is_eager: drawn.is_eager,
+            builder: Builder::Withholds { rival_share: 1.0 },
+            tactic: drawn.tactic,
+            handover,
+            flood: (drawn.flood.0, draw_span(rng, from - 100.0..from + 300.0, 600.0)),
+            link,
+            ..plain
+        }
     }
 
     /// The premises of a listener that knows so many peers.
@@ -207,4 +207,10 @@ impl World {
             bands: 1 << (self.validators / 64).min(128).ilog2(),
         }
     }
+}
+
+/// Draws a time that begins within `begins`, and lasts up to `longest`.
+fn draw_span(rng: &mut ChaCha8Rng, begins: Range<f64>, longest: f64) -> Range<f64> {
+    let from = rng.random_range(begins);
+    from..from + rng.random_range(0.0..longest)
 }

@@ -1,10 +1,9 @@
 //! The ground that follows from a count, a window and a node's other findings.
 
-use larkspur_verdict::{Count, Findings, Ground, HeadersShown, Listener, Silence, Window};
+use larkspur_verdict::{Count, Findings, Ground, Listener, Silence, Window};
 
-use crate::{PREMISES, TIMETABLE, announced_late, at, poll_all, rng};
+use crate::{PREMISES, TIMETABLE, announced_late, at, ms, poll_all, rng};
 
-const NONE_SHOWN: HeadersShown = HeadersShown { queued: 0, checked: 0 };
 const COUNTED: Findings = Findings {
     has_samples: true,
     is_refuted: false,
@@ -19,15 +18,17 @@ fn listener(silence: Silence) -> Listener {
 }
 
 fn window() -> Window {
-    Window::new(&mut rng(1), &PREMISES, (TIMETABLE, announced_late(0)), (0..400).collect(), 100.0)
+    let times = (TIMETABLE, announced_late(0));
+    Window::new(&mut rng(1), &PREMISES, times, (0..1000).collect(), (100.0, ms(1)))
 }
 
-/// Has every witness answer at once, in each of these `millis`.
-fn hear_yeses(listener: &mut Listener, millis: std::ops::Range<i64>) {
+/// Subscribes and pings, and has a witness answer at once, in each of these `millis`.
+fn hear_pongs(listener: &mut Listener, millis: std::ops::Range<i64>) {
     let window = listener.window().expect("the window is open");
     for now in millis {
-        let witness = window.next_to_poll(at(now), 0).unwrap();
-        window.said_yes(witness, 0, at(now));
+        window.next_batch(at(now), std::time::Duration::ZERO);
+        let witness = window.next_to_ping_behind_batch(at(now), 0).unwrap();
+        window.ponged(witness, 0, at(now));
     }
 }
 
@@ -35,7 +36,7 @@ fn hear_yeses(listener: &mut Listener, millis: std::ops::Range<i64>) {
 fn in_silence() -> Listener {
     let mut listener = listener(Silence::Trust);
     listener.open(window());
-    hear_yeses(&mut listener, 2000..3000);
+    hear_pongs(&mut listener, 2000..3000);
     listener
 }
 
@@ -50,52 +51,42 @@ fn count_yeses(listener: &mut Listener) {
 fn a_window_with_too_many_noes_passes_once_they_have_expired() {
     let mut listener = in_silence();
     (0..400).for_each(|witness| listener.window().unwrap().said_not_yet(witness, 0, at(2900)));
-    listener.judge(NONE_SHOWN);
+    listener.judge();
     assert_eq!((listener.ground(), listener.tally().unwrap().noes), (None, 400));
-    assert!(listener.wants_window() && !listener.awaits_headers());
-    hear_yeses(&mut listener, 3000..3400);
-    listener.judge(NONE_SHOWN);
+    assert!(listener.wants_window());
+    hear_pongs(&mut listener, 3000..3400);
+    listener.judge();
     assert_eq!(listener.ground(), Some(Ground::Silence));
-    assert!(listener.window().is_none() && !listener.awaits_headers());
+    assert!(listener.window().is_none());
 }
 
 #[test]
 fn each_window_is_judged_once() {
     let mut listener = in_silence();
     (0..400).for_each(|witness| listener.window().unwrap().said_not_yet(witness, 0, at(2900)));
-    listener.judge(NONE_SHOWN);
+    listener.judge();
     listener.window().unwrap().said_not_yet(400, 0, at(2900));
-    listener.judge(NONE_SHOWN);
+    listener.judge();
     assert_eq!(listener.tally().unwrap().noes, 400);
-}
-
-#[test]
-fn a_window_passes_only_once_the_headers_shown_before_its_end_are_checked() {
-    let mut listener = in_silence();
-    listener.judge(HeadersShown { queued: 2, checked: 1 });
-    assert!(listener.ground().is_none() && listener.awaits_headers() && !listener.wants_window());
-    // Headers that colluders show later cannot hold it up.
-    listener.judge(HeadersShown { queued: 50, checked: 2 });
-    assert_eq!(listener.ground(), Some(Ground::Silence));
 }
 
 #[test]
 fn a_count_goes_on_after_silence_as_the_better_ground() {
     let mut listener = in_silence();
-    listener.judge(NONE_SHOWN);
+    listener.judge();
     count_yeses(&mut listener);
     for _ in 0..2 {
-        listener.judge(NONE_SHOWN);
+        listener.judge();
         assert_eq!(listener.ground(), Some(Ground::Counted));
     }
 }
 
 #[test]
-fn a_count_needs_no_window_and_ends_the_polling() {
+fn a_count_needs_no_window_and_ends_the_listening() {
     let mut listener = listener(Silence::Trust);
     listener.open(window());
     count_yeses(&mut listener);
-    listener.judge(HeadersShown { queued: 1, checked: 0 });
+    listener.judge();
     assert_eq!(listener.ground(), Some(Ground::Counted));
     assert!(listener.count().is_none() && listener.window().is_none());
 }
@@ -105,7 +96,7 @@ fn a_node_that_ignores_silence_takes_nothing_from_it() {
     assert!(!listener(Silence::Ignore).wants_window());
     let mut listener = in_silence();
     listener.ignore_silence();
-    listener.judge(NONE_SHOWN);
+    listener.judge();
     assert!(listener.ground().is_none() && !listener.wants_window());
 }
 

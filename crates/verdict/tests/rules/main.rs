@@ -21,14 +21,10 @@ use rand_chacha::ChaCha8Rng;
 const PREMISES: Premises =
     Premises { validators: 10_000, colluders: 6000, committee: 400, known: 9999, bands: 128 };
 
-/// A window of 40 ticks of 10 ms. Unasked words can have arrived from 2,000 ms on.
-const TIMETABLE: Timetable = Timetable {
-    window: ms(400),
-    lots: Timetable::LOTS / 2,
-    speaks_from: ms(1750),
-    polls_from: ms(0),
-    laps: 10,
-};
+/// A subscription that is sent at the slot's start is in force until 3,000 ms. Columns are overdue
+/// only after that.
+const TIMETABLE: Timetable =
+    Timetable { lease: ms(3000), overdue: ms(5000), lots: Timetable::LOTS / 2, pings: 10 };
 
 const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)

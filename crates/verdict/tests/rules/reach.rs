@@ -44,7 +44,7 @@ fn a_real_count_passes_in_about_the_view_that_is_said_to_reach_it() {
 }
 
 #[test]
-fn silence_is_in_reach_if_a_window_of_the_fastest_polling_could_pass() {
+fn silence_is_in_reach_if_a_window_with_every_witness_could_pass() {
     let small = Premises { validators: 1000, colluders: 600, bands: 8, ..PREMISES };
     for (premises, class) in
         [PREMISES, small].map(|it| [(it, Class::Member), (it, Class::Other)]).concat()
@@ -53,10 +53,9 @@ fn silence_is_in_reach_if_a_window_of_the_fastest_polling_could_pass() {
         let passes = |known: u32| {
             let witnesses =
                 u64::from(known) * u64::from(timetable.lots) / u64::from(Timetable::LOTS);
-            let limit = Limit::new(&Premises { known, ..premises }, timetable);
-            let polls = timetable.window.div_duration_f64(limit.poll_gap(witnesses as u32, 1e3));
-            let exposure = Exposure { working: 0.85, drawing: 0.85 * polls, is_spoken: true };
-            limit.allowed(exposure).is_some()
+            let sent = witnesses as u32;
+            let exposure = Exposure { working: 0.85, subscribed: sent, sent };
+            Limit::new(&Premises { known, ..premises }).allowed(exposure).is_some()
         };
         let known = narrowest(premises, class, |it| it.silence);
         assert!(passes(known + 3) && !passes(known - 3), "{premises:?}, {class:?}");

@@ -1,6 +1,6 @@
 //! Who is whose witness, and when a slot starts.
 
-use larkspur_verdict::{Class, DEADLINE, Lot, Question, Timetable};
+use larkspur_verdict::{Class, Lot, Question, ROUND_TRIP_MAX, Timetable, WINDOW};
 
 use crate::{TIMETABLE, announced_late, at, ms};
 
@@ -8,28 +8,35 @@ use crate::{TIMETABLE, announced_late, at, ms};
 #[test]
 fn the_timetable_is_pinned() {
     let row = |class, validators| {
-        let Timetable { window, lots, speaks_from, polls_from, laps } =
-            Timetable::new(class, validators);
-        ([window, speaks_from, polls_from].map(|it| it.as_millis()), lots, laps)
+        let Timetable { lease, overdue, lots, pings } = Timetable::new(class, validators);
+        (lease.as_millis(), overdue.as_millis(), lots, pings)
     };
-    assert_eq!(row(Class::Member, 10_000), ([400, 2050, 1900], 32_768, 2));
-    assert_eq!(row(Class::Member, 256), ([400, 2050, 1900], 65_536, 10));
-    assert_eq!(row(Class::Other, 10_000), ([800, 2450, 2500], 10_485, 2));
-    assert_eq!(row(Class::Other, 256), ([800, 2450, 2500], 65_536, 2));
+    assert_eq!([WINDOW, ROUND_TRIP_MAX], [ms(400); 2]);
+    assert_eq!(row(Class::Member, 10_000), (3600, 2200, 32_768, 1));
+    assert_eq!(row(Class::Member, 256), (3600, 2200, 65_536, 20));
+    assert_eq!(row(Class::Other, 10_000), (1600, 3000, 7864, 1));
+    assert_eq!(row(Class::Other, 256), (1600, 3000, 65_536, 5));
 }
 
 #[test]
-fn a_window_is_at_least_a_round_trip_and_fits_before_the_deadline() {
+fn a_lease_outlasts_a_round_trip_and_a_window() {
     for class in [Class::Member, Class::Other] {
-        let Timetable { window, speaks_from, polls_from, .. } = Timetable::new(class, 10_000);
-        assert!(window >= ms(400) && speaks_from.max(polls_from) + window < DEADLINE);
+        assert!(Timetable::new(class, 10_000).lease > ROUND_TRIP_MAX + WINDOW);
     }
 }
 
 #[test]
-fn a_lap_takes_a_window_at_least_and_the_laps_last_until_the_deadline() {
-    let lap_min = |laps| Timetable { polls_from: ms(1000), laps, ..TIMETABLE }.lap_min();
-    assert_eq!([2, 100].map(lap_min), [ms(1500), ms(400)]);
+fn a_listener_listens_by_the_earlier_reference_and_never_long_before_its_chain_allows() {
+    for (late, from, until) in [(0, 0, 4000), (700, 0, 4000), (-700, -700, 3300), (3500, 500, 4000)]
+    {
+        assert_eq!(announced_late(late).of_listening(), at(from)..at(until), "{late}");
+    }
+}
+
+#[test]
+fn a_witness_is_on_duty_until_three_seconds_after_the_deadline_by_both_references() {
+    let ends = [0, 700, -700].map(|late| announced_late(late).duty_ends());
+    assert_eq!(ends, [7000, 7700, 7000].map(at));
 }
 
 #[test]

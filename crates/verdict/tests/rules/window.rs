@@ -2,35 +2,46 @@
 
 use std::ops::Range;
 
-use larkspur_verdict::{Exposure, Limit, Peer, Start, Tally, Timetable, Window};
+use larkspur_verdict::{Exposure, Limit, Moment, Peer, Premises, Start, Tally, Timetable, Window};
 
 use crate::{PREMISES, TIMETABLE, announced_late, at, ms, rng};
 
-/// So many witnesses are polled once in a window if a poll goes out in every millisecond.
-const WITNESSES: u32 = 400;
+/// So many witnesses make ten batches.
+const WITNESSES: u32 = 1000;
+/// The milliseconds between two batches.
+const BATCH_GAP: i64 = 30;
 
 fn open(timetable: Timetable, start: Start) -> Window {
-    Window::new(&mut rng(1), &PREMISES, (timetable, start), (0..WITNESSES).collect(), 100.0)
+    let witnesses = (0..WITNESSES).collect();
+    Window::new(&mut rng(1), &PREMISES, (timetable, start), witnesses, (100.0, ms(1)))
 }
 
-/// Polls in each of these `millis`, and takes the yeses that have arrived by their end. `answer`
-/// says when the answer to a poll arrives, from when it was sent.
-fn poll(mut window: Window, millis: Range<i64>, answer: impl Fn(i64) -> Option<i64>) -> Window {
-    let mut yeses = Vec::new();
+/// Subscribes from the first of these `millis` on, pings in each, and takes the pongs that have
+/// arrived by their end. `answer` says when a pong arrives, from when its ping was sent.
+fn ping(mut window: Window, millis: Range<i64>, answer: impl Fn(i64) -> Option<i64>) -> Window {
+    let mut pongs = Vec::new();
     for (sent, nonce) in (millis.start..=millis.end).zip(0..) {
-        let witness = window.next_to_poll(at(sent), nonce).expect("there are laps to spare");
-        yeses.extend(answer(sent).filter(|&it| it <= millis.end).map(|it| (it, witness, nonce)));
+        if (sent - millis.start) % BATCH_GAP == 0 {
+            window.next_batch(at(sent), std::time::Duration::ZERO);
+        }
+        let witness =
+            window.next_to_ping_behind_batch(at(sent), nonce).expect("there are spare pings");
+        pongs.extend(answer(sent).filter(|&it| it <= millis.end).map(|it| (it, witness, nonce)));
     }
-    yeses.sort_unstable();
-    for (arrives, witness, nonce) in yeses {
-        assert!(window.said_yes(witness, nonce, at(arrives)));
+    pongs.sort_unstable();
+    for (arrives, witness, nonce) in pongs {
+        assert!(window.ponged(witness, nonce, at(arrives)));
     }
     window
 }
 
-/// A listener that has polled from the slot's start `until` some millisecond.
+/// A listener that has subscribed and pinged from the slot's start `until` some millisecond.
 fn listen(until: i64, answer: impl Fn(i64) -> Option<i64>) -> Window {
-    poll(open(TIMETABLE, announced_late(0)), 0..until, answer)
+    ping(open(TIMETABLE, announced_late(0)), 0..until, answer)
+}
+
+fn ends_at(window: &Window) -> Option<Moment> {
+    window.span().map(|span| span.end)
 }
 
 /// The milliseconds of the latest window for which the link was seen to work.
@@ -38,8 +49,10 @@ fn working(window: &Window) -> i64 {
     (window.exposure().unwrap().working * 400.0).round() as i64
 }
 
-fn drawing(window: &Window) -> i64 {
-    window.exposure().unwrap().drawing.round() as i64
+/// The subscriptions that count in the latest window, and those that could have.
+fn subscribed(window: &Window) -> (u32, u32) {
+    let Exposure { subscribed, sent, .. } = window.exposure().unwrap();
+    (subscribed, sent)
 }
 
 /// The noes of the latest window, once witnesses of band 0 have said "not yet" at these times.
@@ -51,9 +64,9 @@ fn noes(mut window: Window, words: &[(Peer, i64)]) -> u32 {
 #[test]
 fn a_window_passes_with_no_more_noes_than_its_limit() {
     let mut window = listen(3000, Some);
-    let exposure = Exposure { working: 1.0, drawing: 400.0, is_spoken: true };
+    let exposure = Exposure { working: 1.0, subscribed: WITNESSES, sent: WITNESSES };
     assert_eq!(window.exposure(), Some(exposure));
-    let allowed = Limit::new(&PREMISES, TIMETABLE).allowed(exposure);
+    let allowed = Limit::new(&PREMISES).allowed(exposure);
     for noes in 0..=allowed.unwrap() + 1 {
         assert_eq!(window.tally(), Some(Tally { noes, allowed }));
         assert_eq!(window.tally().unwrap().passes(), Some(noes) <= allowed);
@@ -65,17 +78,17 @@ fn a_window_passes_with_no_more_noes_than_its_limit() {
 #[test]
 fn only_a_whole_window_is_judged() {
     let (short, whole) = (listen(399, Some), listen(400, Some));
-    assert_eq!((short.ends_at(), short.tally()), (None, None));
-    assert_eq!((whole.ends_at(), whole.tally().is_some()), (Some(at(400)), true));
+    assert_eq!((short.span(), short.tally()), (None, None));
+    assert_eq!((whole.span(), whole.tally().is_some()), (Some(at(0)..at(400)), true));
 }
 
 #[test]
 fn a_window_ends_at_the_latest_answer_that_has_been_read() {
     let mut window = listen(2000, |sent| (sent < 1005).then_some(sent));
-    assert_eq!(window.ends_at(), Some(at(1000)));
-    let witness = window.next_to_poll(at(900), 7).unwrap();
-    assert!(window.said_yes(witness, 7, at(900)));
-    assert_eq!(window.ends_at(), Some(at(1000)));
+    assert_eq!(ends_at(&window), Some(at(1000)));
+    let witness = window.next_to_ping(at(900), 7).unwrap();
+    assert!(window.ponged(witness, 7, at(900)));
+    assert_eq!(ends_at(&window), Some(at(1000)));
 }
 
 #[test]
@@ -98,11 +111,6 @@ fn a_not_yet_from_before_the_window_has_expired() {
 }
 
 #[test]
-fn noes_that_only_answer_polls_count_for_a_round_trip_longer() {
-    assert_eq!(noes(listen(2000, Some), &[(1, 1199), (2, 1200), (3, 1599)]), 2);
-}
-
-#[test]
 fn only_the_louder_half_of_the_bands_and_one_more_count() {
     let mut window = listen(3000, Some);
     for witness in 0..128 + 10 {
@@ -112,42 +120,30 @@ fn only_the_louder_half_of_the_bands_and_one_more_count() {
 }
 
 #[test]
-fn unasked_words_are_expected_only_once_both_references_say_so() {
-    for (late, spoken_from) in [(0, 2000), (-700, 2000), (700, 2700)] {
-        let is_spoken = |until| {
-            let window = poll(open(TIMETABLE, announced_late(late)), 0..until, Some);
-            window.exposure().unwrap().is_spoken
-        };
-        assert!(!is_spoken(spoken_from + 399) && is_spoken(spoken_from + 400), "{late}");
-    }
-}
-
-#[test]
 fn no_window_begins_before_every_witness_knows_of_the_slot() {
     // Its clock may be 4 s ahead, and its witnesses may be told 5 s late.
-    let ends_at = |until| poll(open(TIMETABLE, announced_late(4000)), 0..until, Some).ends_at();
-    assert_eq!((ends_at(1399), ends_at(1400)), (None, Some(at(1400))));
-    let window = poll(open(TIMETABLE, announced_late(4000)), 0..1400, Some);
-    assert_eq!(drawing(&window), 0, "the polls before then drew nothing");
+    let listen = |until| ping(open(TIMETABLE, announced_late(4000)), 0..until, Some);
+    assert_eq!([1399, 1400].map(|it| ends_at(&listen(it))), [None, Some(at(1400))]);
+    assert_eq!(subscribed(&listen(2500)), (0, 0), "earlier subscriptions may have reached nobody");
 }
 
 #[test]
 fn no_window_ends_after_the_deadline_by_either_reference() {
     for (late, deadline) in [(0, 4000), (700, 4000), (-700, 3300)] {
-        let window = poll(open(TIMETABLE, announced_late(late)), 2000..5000, Some);
-        assert_eq!(window.ends_at(), Some(at(deadline - 10)), "{late}");
+        let window = ping(open(TIMETABLE, announced_late(late)), 2000..5000, Some);
+        assert_eq!(ends_at(&window), Some(at(deadline - 10)), "{late}");
     }
 }
 
 #[test]
-fn a_yes_must_answer_a_poll_and_does_so_once() {
-    cov_mark::check!(yes_answers_no_poll);
+fn a_pong_must_answer_a_ping_and_does_so_once() {
+    cov_mark::check!(pong_answers_no_ping);
     let mut window = open(TIMETABLE, announced_late(0));
-    let witness = window.next_to_poll(at(1000), 7).unwrap();
-    assert!(!window.said_yes(witness, 8, at(1000)) && !window.said_yes(witness + 1, 7, at(1000)));
-    assert_eq!(window.ends_at(), None);
-    assert!(window.said_yes(witness, 7, at(1000)) && !window.said_yes(witness, 7, at(1100)));
-    assert_eq!(window.ends_at(), Some(at(1000)));
+    let witness = window.next_to_ping(at(1000), 7).unwrap();
+    assert!(!window.ponged(witness, 8, at(1000)) && !window.ponged(witness + 1, 7, at(1000)));
+    assert_eq!(ends_at(&window), None);
+    assert!(window.ponged(witness, 7, at(1000)) && !window.ponged(witness, 7, at(1100)));
+    assert_eq!(ends_at(&window), Some(at(1000)));
 }
 
 #[test]
@@ -157,8 +153,14 @@ fn an_answer_that_was_saved_up_does_not_show_that_the_link_works() {
 }
 
 #[test]
-fn an_answer_shows_that_the_link_worked_for_the_time_of_three_polls() {
-    assert_eq!(working(&listen(3000, |sent| (sent % 10 == 0).then_some(sent))), 40 * 3);
+fn an_answer_vouches_for_as_many_pings_as_it_takes_to_find_an_honest_witness() {
+    for (known, pings) in [(9999, 3), (8000, 5)] {
+        let (premises, times) = (Premises { known, ..PREMISES }, (TIMETABLE, announced_late(0)));
+        let window =
+            Window::new(&mut rng(1), &premises, times, (0..WITNESSES).collect(), (100.0, ms(1)));
+        let window = ping(window, 0..3000, |sent| (sent % 10 == 0).then_some(sent));
+        assert_eq!((working(&window), window.batches().0), (40 * pings, 10));
+    }
 }
 
 #[test]
@@ -176,7 +178,7 @@ fn answers_show_nothing_while_the_downlink_is_full() {
     window.link_was_full(at(2709)..at(2740));
     assert_eq!(working(&window), 400 - 50);
     window.link_was_full(at(-1000)..at(9000));
-    assert_eq!((working(&window), drawing(&window)), (0, 0));
+    assert_eq!(working(&window), 0);
 }
 
 #[test]
@@ -184,63 +186,75 @@ fn a_break_lowers_the_limit_and_does_not_start_the_window_again() {
     let sound = listen(3000, Some);
     let mut broken = sound.clone();
     broken.link_was_full(at(2800)..at(2839));
-    assert_eq!((working(&broken), drawing(&broken)), (360, 360));
+    assert_eq!(working(&broken), 360);
     let [sound, broken] = [sound, broken].map(|it| it.tally().unwrap());
     assert!(broken.passes() && broken.allowed < sound.allowed);
 }
 
 #[test]
-fn polls_that_were_not_seen_to_leave_draw_nothing() {
-    // The uplink is cut, and colluders cover that with answers to earlier polls.
-    let answer = |sent| match sent {
-        2500..2700 if sent % 2 == 1 => Some(sent + 200),
-        2700..2900 => None,
+fn a_batch_counts_only_once_a_ping_that_closely_followed_it_is_answered() {
+    // The uplink is cut from the second batch on, until 20 or 21 ms after the fourth.
+    let cut = |until| listen(3000, |sent| (!(30..until).contains(&sent)).then_some(sent));
+    assert_eq!([110, 111].map(|it| subscribed(&cut(it))), [(800, 1000), (700, 1000)]);
+}
+
+#[test]
+fn a_steady_ping_does_not_show_that_a_batch_left() {
+    let mut window = open(TIMETABLE, announced_late(0));
+    window.next_batch(at(0), std::time::Duration::ZERO);
+    for (nonce, millis) in [(1, 0), (2, 1000)] {
+        let witness = window.next_to_ping(at(millis), nonce).unwrap();
+        assert!(window.ponged(witness, nonce, at(millis)));
+    }
+    assert_eq!(subscribed(&window), (0, 100));
+}
+
+#[test]
+fn a_ping_from_before_a_batch_does_not_show_that_it_left() {
+    let window = listen(3000, |sent| match sent {
+        0..30 => Some(sent + 300),
+        30..400 => None,
         _ => Some(sent),
+    });
+    assert_eq!(subscribed(&window), (100, 1000));
+}
+
+#[test]
+fn a_batch_counts_only_a_round_trip_after_it_was_seen_to_leave() {
+    let prompt = [790, 800, 820, 830].map(|until| subscribed(&listen(until, Some)).0);
+    assert_eq!(prompt, [0, 100, 100, 200]);
+    let stalled = |until| subscribed(&listen(until, |sent| Some(sent.max(1000))));
+    assert_eq!([1790, 1800].map(stalled), [(0, 1000), (1000, 1000)]);
+}
+
+#[test]
+fn a_batch_counts_only_until_a_lease_after_it_was_sent_however_late_it_left() {
+    let counted = |until| subscribed(&listen(until, |sent| Some(sent.max(1000))));
+    assert_eq!([3000, 3010, 3270, 3280].map(counted), [1000, 900, 100, 0].map(|it| (it, it)));
+}
+
+#[test]
+fn witnesses_are_subscribed_to_once_in_a_secret_order_and_no_more_than_the_surplus() {
+    let subscriptions = |surplus| {
+        let (times, witnesses) = ((TIMETABLE, announced_late(0)), (0..WITNESSES).collect());
+        let mut window = Window::new(&mut rng(1), &PREMISES, times, witnesses, (surplus, ms(1)));
+        Vec::from_iter(
+            (0..20).flat_map(|_| window.next_batch(at(0), std::time::Duration::ZERO).to_vec()),
+        )
     };
-    let window = listen(3000, answer);
-    assert_eq!((working(&window), drawing(&window)), (400, 200));
+    let (all, needed) = (subscriptions(100.0), Limit::new(&PREMISES).subscriptions_min());
+    assert!(all.len() == WITNESSES as usize && (0..WITNESSES).all(|it| all.contains(&it)));
+    assert!(!all.is_sorted() && subscriptions(1.5) == all[..(1.5 * needed) as usize]);
 }
 
 #[test]
-fn polls_count_for_the_worst_round_trip() {
-    // The link works in every other 100 ms, so answers that take 100 ms are nearly all lost.
-    let window = listen(3000, |sent| (sent / 100 % 2 == 0).then_some(sent));
-    assert_eq!((working(&window), drawing(&window)), (220, 20));
-    // The farthest witnesses cannot have answered the first 400 ms of polls.
-    let window = poll(open(TIMETABLE, announced_late(0)), 1000..1500, Some);
-    assert_eq!(drawing(&window), 100);
-}
-
-#[test]
-fn stalled_polls_count_only_a_round_trip_after_they_were_seen_to_leave() {
-    let stalled = |until| {
-        let window = open(TIMETABLE, announced_late(0));
-        drawing(&poll(window, 1000..until, |sent| Some(sent.max(1400))))
-    };
-    assert_eq!([1700, 1800, 1900].map(stalled), [0, 0, 120]);
-}
-
-#[test]
-fn after_a_break_the_paths_may_be_a_round_trip_longer() {
-    let after_junk = |until| {
-        let mut window = listen(until, Some);
-        window.link_was_full(at(500)..at(1399));
-        drawing(&window)
-    };
-    assert_eq!([1700, 1800, 1900].map(after_junk), [0, 0, 100]);
-}
-
-#[test]
-fn witnesses_are_polled_in_a_secret_order_and_no_more_often_than_they_answer() {
-    cov_mark::check!(window_has_spent_its_polls);
-    let mut window = open(Timetable { laps: 2, ..TIMETABLE }, announced_late(0));
-    let polled: Vec<_> = (0..1000).map_while(|nonce| window.next_to_poll(at(0), nonce)).collect();
-    let (first, second) = polled.split_at(WITNESSES as usize);
-    assert!(first == second && !first.is_sorted());
+fn witnesses_are_pinged_in_another_secret_order_and_no_more_often_than_they_answer() {
+    cov_mark::check!(window_has_spent_its_pings);
+    let mut window = open(Timetable { pings: 2, ..TIMETABLE }, announced_late(0));
+    let pinged: Vec<_> = (0..5000).map_while(|nonce| window.next_to_ping(at(0), nonce)).collect();
+    let (first, second) = pinged.split_at(WITNESSES as usize);
+    assert!(first == second && !first.is_sorted() && !first.iter().rev().is_sorted());
     assert!((0..WITNESSES).all(|witness| first.contains(&witness)));
-}
-
-#[test]
-fn a_window_polls_at_the_pace_of_its_limit() {
-    assert_eq!(open(TIMETABLE, announced_late(0)).poll_gap(), ms(1));
+    let batch = window.next_batch(at(0), std::time::Duration::ZERO);
+    assert!(!first.starts_with(batch) && !first.iter().rev().take(batch.len()).eq(batch));
 }

@@ -1,90 +1,142 @@
-//! What a node must say, and which polls it must answer.
+//! What a node must say, to whom, and for how long.
 
-use larkspur_verdict::{Class, Question, Standing, Timetable, Witness, Word};
+use larkspur_verdict::Standing::{self, Down, Holds, Lacks};
+use larkspur_verdict::{Peer, Witness};
 
-use crate::{announced_late, at, ms};
+use crate::{TIMETABLE, announced_late, at};
 
-const QUESTIONS: [Question; 3] = [Question::Witness, Question::Custodian, Question::Member];
+const SUBSCRIBER: Peer = 1;
+const STRANGER: Peer = 2;
 
-fn witness(class: Class, late: i64) -> Witness {
-    Witness::new(class, 10_000, 400, announced_late(late))
+type Word = Option<Standing<&'static str>>;
+
+fn witness(standing: Standing<&'static str>) -> Witness<&'static str> {
+    let mut witness = Witness::new(TIMETABLE, announced_late(0));
+    witness.stand(standing);
+    witness
 }
 
-/// The answers to each of [`QUESTIONS`] about the header "ours".
-fn answers(standing: Standing<&'static str>) -> [Option<Word<&'static str>>; 3] {
-    let borrowed = |question| standing.as_ref().answer(question, |it| *it == "ours").is_some();
-    let answers = QUESTIONS.map(|question| standing.answer(question, |it| it == "ours"));
-    assert_eq!(QUESTIONS.map(borrowed), answers.map(|it| it.is_some()));
-    answers
+/// A witness that has had a subscription to the header "ours" at 500 ms.
+fn subscribed(standing: Standing<&'static str>) -> Witness<&'static str> {
+    let mut witness = witness(standing);
+    assert!(witness.subscribe(SUBSCRIBER, "ours", at(500)));
+    witness
+}
+
+fn may_speak(witness: &Witness<&'static str>, millis: i64) -> bool {
+    witness.speaks_next(at(millis)) == Some(at(millis))
+}
+
+/// What `listener` hears in its turn, from a caller that takes turns only while there may be words.
+fn word(witness: &Witness<&'static str>, listener: Peer, millis: i64) -> Word {
+    let word = witness.word(listener, at(millis));
+    assert!(word.is_none() || may_speak(witness, millis));
+    word
 }
 
 #[test]
 fn a_node_says_yes_only_to_the_header_that_it_holds() {
-    assert_eq!(answers(Standing::Holds("ours")), [Some(Word::Yes); 3]);
-    assert!(!answers(Standing::Holds("rival")).contains(&Some(Word::Yes)));
+    let vouches = [Holds("ours"), Holds("rival"), Lacks, Down].map(|it| it.vouches_for("ours"));
+    assert_eq!(vouches, [true, false, false, false]);
 }
 
 #[test]
-fn a_witness_that_lacks_its_columns_answers_not_yet() {
-    assert_eq!(answers(Standing::Lacks), [Some(Word::NotYet), None, None]);
+fn a_witness_that_lacks_its_columns_says_so_to_its_subscribers() {
+    let mut witness = Witness::new(TIMETABLE, announced_late(0));
+    assert!(!may_speak(&witness, 500) && *witness.timetable() == TIMETABLE);
+    witness.subscribe(SUBSCRIBER, "ours", at(500));
+    assert_eq!([SUBSCRIBER, STRANGER].map(|it| word(&witness, it, 500)), [Some(Lacks), None]);
 }
 
 #[test]
-fn a_witness_that_holds_another_header_shows_it() {
-    assert_eq!(answers(Standing::Holds("rival")), [Some(Word::Shows("rival")), None, None]);
+fn a_witness_that_holds_another_header_says_so_whenever_it_got_it() {
+    let mut late = subscribed(Lacks);
+    late.stand(Holds("rival"));
+    for witness in [subscribed(Holds("rival")), late] {
+        assert_eq!(word(&witness, SUBSCRIBER, 3499), Some(Holds("rival")));
+    }
 }
 
 #[test]
-fn a_node_whose_disk_has_failed_says_nothing() {
-    assert_eq!(answers(Standing::Down), [None; 3]);
-    let unasked = witness(Class::Member, 0).unasked::<()>(Standing::Down, at(3900), Some(at(3900)));
-    assert_eq!(unasked, None);
-}
-
-#[test]
-fn a_witness_that_lacks_its_columns_speaks_unasked_once_either_reference_says_so() {
-    for class in [Class::Member, Class::Other] {
-        for (late, start) in [(0, 0), (700, 0), (-700, -700)] {
-            let witness = witness(class, late);
-            let from = at(start) + Timetable::new(class, 10_000).speaks_from;
-            assert_eq!(witness.unasked::<()>(Standing::Lacks, from - ms(1), None), None);
-            assert_eq!(witness.unasked::<()>(Standing::Lacks, from, None), Some(Word::NotYet));
-            assert_eq!(witness.unasked(Standing::Holds(()), from, None), None);
+fn a_witness_that_holds_the_subscribers_header_or_whose_disk_has_failed_says_nothing() {
+    for standing in [Holds("ours"), Down] {
+        let mut late = subscribed(Lacks);
+        late.stand(standing);
+        for witness in [subscribed(standing), late] {
+            assert!(word(&witness, SUBSCRIBER, 600).is_none() && !may_speak(&witness, 600));
         }
     }
 }
 
 #[test]
-fn a_flooded_witness_speaks_unasked_for_a_window() {
-    cov_mark::check!(flooded_holder_shows_its_header);
-    let (witness, full_at) = (witness(Class::Member, 0), at(-2000));
-    let until = full_at + witness.timetable().window;
-    for (standing, word) in [(Standing::Lacks, Word::NotYet), (Standing::Holds(7), Word::Shows(7))]
-    {
-        assert_eq!(witness.unasked(standing, until - ms(1), Some(full_at)), Some(word));
-        assert_eq!(witness.unasked(standing, until, Some(full_at)), None);
-    }
-}
-
-#[test]
-fn a_witness_answers_so_many_polls_of_each_listener_however_fast_they_come() {
-    let mut witness = witness(Class::Member, 0);
-    let laps = witness.timetable().laps as usize;
-    for listener in [1, 2] {
-        let admitted = (0..100).filter(|_| witness.admits(listener, Question::Witness, || true));
-        assert_eq!(admitted.count(), laps);
-    }
-    assert!(!witness.admits(3, Question::Witness, || false));
-}
-
-#[test]
-fn a_node_answers_one_poll_of_each_count_and_only_what_that_class_counts() {
-    for (class, counts) in [(Class::Member, Question::Custodian), (Class::Other, Question::Member)]
-    {
-        let mut witness = witness(class, 0);
-        for question in QUESTIONS {
-            assert_eq!(witness.admits(1, question, || false), question == counts);
-            assert!(!witness.admits(1, question, || false));
+fn each_subscriber_has_a_whole_lease_and_no_more() {
+    let mut witness = subscribed(Lacks);
+    witness.subscribe(3, "ours", at(900));
+    witness.subscribe(4, "ours", at(0));
+    for standing in [None, Some(Holds("rival"))] {
+        standing.into_iter().for_each(|it| witness.stand(it));
+        for (listener, until) in [(SUBSCRIBER, 3500), (3, 3900), (4, 3000)] {
+            assert!(word(&witness, listener, until - 1).is_some());
+            assert!(word(&witness, listener, until).is_none());
         }
+        assert!(!may_speak(&witness, 3900));
+    }
+}
+
+#[test]
+fn only_a_listeners_first_subscription_counts() {
+    cov_mark::check!(subscription_is_repeated);
+    let mut witness = subscribed(Holds("rival"));
+    assert!(!witness.subscribe(SUBSCRIBER, "rival", at(2000)));
+    assert_eq!([3499, 3500].map(|it| word(&witness, SUBSCRIBER, it).is_some()), [true, false]);
+}
+
+#[test]
+fn a_flooded_witness_speaks_to_all_its_listeners_for_four_seconds() {
+    for (standing, said) in [(Lacks, true), (Holds("any"), true), (Down, false)] {
+        let mut witness = witness(standing);
+        witness.link_was_full(at(700));
+        witness.link_was_full(at(200));
+        assert_eq!(word(&witness, STRANGER, 4699), said.then_some(standing));
+        assert!(word(&witness, STRANGER, 4700).is_none() && !may_speak(&witness, 4700));
+    }
+}
+
+#[test]
+fn a_flood_adds_nothing_for_a_listener_whose_subscription_came() {
+    let mut witness = subscribed(Holds("ours"));
+    witness.link_was_full(at(700));
+    assert_eq!(word(&witness, SUBSCRIBER, 800), None);
+}
+
+#[test]
+fn a_flood_counts_before_the_slot_too() {
+    let mut witness = witness(Lacks);
+    witness.link_was_full(at(-7000));
+    assert_eq!(word(&witness, STRANGER, -6000), Some(Lacks));
+}
+
+#[test]
+fn a_witness_whose_columns_are_overdue_says_so_to_all_its_listeners_for_a_lease() {
+    for (late, from) in [(0, 5000), (700, 5000), (-700, 4300)] {
+        let witness = Witness::new(TIMETABLE, announced_late(late));
+        let words = [-1, 0, 2999, 3000].map(|it| word(&witness, STRANGER, from + it));
+        assert_eq!(words, [None, Some(Lacks), Some(Lacks), None], "{late}");
+    }
+    assert!([Holds("any"), Down].iter().all(|&it| !may_speak(&witness(it), 5000)));
+}
+
+#[test]
+#[should_panic(expected = "vouches_for")]
+fn a_witness_never_gives_up_the_header_that_it_holds() {
+    witness(Holds("ours")).stand(Holds("rival"));
+}
+
+#[test]
+fn a_witness_answers_so_many_pings_of_each_listener_however_fast_they_come() {
+    let mut witness = witness(Lacks);
+    for listener in [SUBSCRIBER, STRANGER] {
+        let admitted = (0..100).filter(|_| witness.admits_ping(listener));
+        assert_eq!(admitted.count(), TIMETABLE.pings as usize);
     }
 }

@@ -8,11 +8,10 @@ use crate::cursor::{Cursor, Malformed};
 use crate::datagram::chunk::{Page, Piece};
 use crate::datagram::hello::Hello;
 use crate::datagram::message::{Cells, Declined, Fetch, Kind, Message, Poll, Seed};
-use crate::header::Header;
 use crate::limits::DATAGRAM_PRICE_BYTES;
 
 /// The questions of a poll, in the order of their codes.
-const QUESTIONS: [Question; 3] = [Question::Custodian, Question::Member, Question::Witness];
+const QUESTIONS: [Question; 2] = [Question::Custodian, Question::Member];
 
 impl Message {
     /// Appends the encoding to `out`.
@@ -50,15 +49,20 @@ impl Message {
                 out.put_slice(&poll.header);
                 out.put_u32_le(poll.nonce);
             }
-            Self::Yes { nonce, .. } => out.put_u32_le(*nonce),
-            Self::Header { header, .. } => out.put_slice(&header.to_bytes()),
+            Self::Yes { nonce, .. } | Self::Ping { nonce, .. } | Self::Pong { nonce, .. } => {
+                out.put_u32_le(*nonce)
+            }
             Self::FetchPages { first, count, .. } => put_u16s(out, &[*first, *count]),
             Self::Fetch(fetch) => {
                 put_u16s(out, &[pack_line(fetch.line), fetch.first, fetch.count]);
                 out.put_slice(&[fetch.lines, fetch.bare.into()]);
             }
             Self::Decline { reason, .. } => out.put_u8(*reason as u8),
-            Self::Offer { header, .. } => out.put_slice(header),
+            Self::Subscribe { header, delay_ms, .. } => {
+                out.put_slice(header);
+                out.put_u16_le(*delay_ms);
+            }
+            Self::Holds { header, .. } | Self::Offer { header, .. } => out.put_slice(header),
             Self::Accept { lacks_manifest, .. } => out.put_u8((*lacks_manifest).into()),
             Self::Greet { .. }
             | Self::Done { .. }
@@ -115,10 +119,14 @@ impl Message {
             }),
             Kind::Yes => Self::Yes { slot: input.slot()?, nonce: input.u32()? },
             Kind::NotYet => Self::NotYet { slot: input.slot()? },
-            Kind::Header => Self::Header {
+            Kind::Subscribe => Self::Subscribe {
                 slot: input.slot()?,
-                header: Box::new(Header::from_bytes(&input.array()?)),
+                header: input.array()?,
+                delay_ms: input.u16()?,
             },
+            Kind::Holds => Self::Holds { slot: input.slot()?, header: input.array()? },
+            Kind::Ping => Self::Ping { slot: input.slot()?, nonce: input.u32()? },
+            Kind::Pong => Self::Pong { slot: input.slot()?, nonce: input.u32()? },
             Kind::FetchPages => {
                 Self::FetchPages { slot: input.slot()?, first: input.u16()?, count: input.u16()? }
             }

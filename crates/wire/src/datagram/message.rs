@@ -10,7 +10,7 @@ use larkspur_verdict::Question;
 
 use crate::datagram::chunk::{Hop, PAGE, PIECE, Page, Piece};
 use crate::datagram::hello::Hello;
-use crate::header::{Header, HeaderTag};
+use crate::header::HeaderTag;
 use crate::limits::{MANIFEST_LANE, REQUEST_DATAGRAMS_MAX};
 use crate::purpose::Purpose;
 
@@ -42,14 +42,20 @@ pub enum Message {
     Ask { slot: u64, position: Position, count: u8 } = 8,
     /// One or two cells, with their proof.
     Cells(Cells) = 9,
-    /// "I do not hold my columns."
-    NotYet { slot: u64 } = 12,
     /// "Tell me when you can vouch for this header."
     Poll(Poll) = 10,
     /// "I can": the answer to the poll with this nonce.
     Yes { slot: u64, nonce: u32 } = 11,
-    /// "This is the header that I hold." If it is not the recipient's, the builder has equivocated.
-    Header { slot: u64, header: Box<Header> } = 15,
+    /// "After `delay_ms`, keep telling me if you do not hold your columns under this header."
+    Subscribe { slot: u64, header: HeaderTag, delay_ms: u16 } = 22,
+    /// "I do not hold my columns."
+    NotYet { slot: u64 } = 12,
+    /// "I hold my columns under this header." To a listener that has another, it means "not yet".
+    Holds { slot: u64, header: HeaderTag } = 23,
+    /// "Answer this at once, whatever you hold."
+    Ping { slot: u64, nonce: u32 } = 24,
+    /// The answer to the ping with this nonce.
+    Pong { slot: u64, nonce: u32 } = 25,
     /// "Send me `count` pages of the manifest, from page `first` on."
     FetchPages { slot: u64, first: u16, count: u16 } = 13,
     /// "Send me these cells if you hold them."
@@ -123,7 +129,7 @@ pub struct Fetch {
     pub bare: bool,
 }
 
-/// A roll call's question.
+/// A count's question.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Poll {
     /// The slot.
@@ -183,7 +189,10 @@ impl Message {
             | Self::Poll(Poll { slot, .. })
             | Self::Yes { slot, .. }
             | Self::NotYet { slot }
-            | Self::Header { slot, .. }
+            | Self::Subscribe { slot, .. }
+            | Self::Holds { slot, .. }
+            | Self::Ping { slot, .. }
+            | Self::Pong { slot, .. }
             | Self::FetchPages { slot, .. }
             | Self::Decline { slot, .. }
             | Self::Offer { slot, .. }
@@ -208,9 +217,10 @@ impl Message {
             Self::Repair { lane: MANIFEST_LANE, .. } => Purpose::Manifest,
             Self::Repair { .. } => Purpose::Repair,
             Self::Ask { .. } | Self::Cells(Cells { count: 1, .. }) => Purpose::Sample,
-            Self::NotYet { .. } | Self::Poll(_) | Self::Yes { .. } | Self::Header { .. } => {
+            Self::Poll(_) | Self::Yes { .. } | Self::Ping { .. } | Self::Pong { .. } => {
                 Purpose::RollCall
             }
+            Self::Subscribe { .. } | Self::NotYet { .. } | Self::Holds { .. } => Purpose::RollCall,
             Self::Fetch(_) | Self::Cells(_) | Self::Decline { .. } => Purpose::Custody,
             Self::Offer { .. } | Self::Accept { .. } => Purpose::Custody,
         }

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_grid::{Axis, Context};
+use larkspur_protocol::tuning::roll_call::schedule;
 use larkspur_protocol::{Custody, DiskReply, Env, Input, Party, roll_call};
-use larkspur_verdict::{Class, Timetable};
-use larkspur_wire::{Band, Header, Hop, Message, Signature, SlotInfo, Time, Validator};
+use larkspur_verdict::{Class, ROUND_TRIP_MAX};
+use larkspur_wire::{Band, Hop, Message, SlotInfo, Time, Validator};
 
 use crate::adversary::targets::weakest_bands;
 use crate::participants::Participants;
@@ -53,8 +54,6 @@ pub(super) struct Memory {
     pub pooled: Arc<PooledColumns>,
     pub group: Group,
     pub rng: SeededRng,
-    /// A well-formed signature, for forgeries.
-    signature: Option<Signature>,
     /// The strategy's own messages, by the time from which they may leave and then in order.
     waiting: BTreeMap<(Time, u64), (Party, Message)>,
     queued: u64,
@@ -65,15 +64,7 @@ impl Memory {
         let (population, pooled) =
             (participants.population().clone(), participants.pooled_columns());
         let rng = population.rng("malice", number.into());
-        Self {
-            population,
-            pooled,
-            group,
-            rng,
-            signature: None,
-            waiting: BTreeMap::new(),
-            queued: 0,
-        }
+        Self { population, pooled, group, rng, waiting: BTreeMap::new(), queued: 0 }
     }
 
     pub fn next_due(&self) -> Option<Time> {
@@ -180,14 +171,6 @@ impl Attacker<'_> {
         peers.iter().copied().filter(is_listener).collect()
     }
 
-    /// A rival header that takes a whole signature check to refuse.
-    pub fn forged_header(&mut self) -> Message {
-        let signature =
-            *self.memory.signature.get_or_insert_with(|| self.env.keys().sign(&[0; 32]));
-        let header = Header { signature, ..Header::from_bytes(&[1; Header::BYTES]) };
-        Message::Header { slot: self.slot(), header: Box::new(header) }
-    }
-
     /// Sends `message` ahead of anything that the honest node has to say.
     pub fn send(&mut self, to: Party, message: Message) {
         self.send_at(self.env.now(), to, message);
@@ -218,12 +201,14 @@ pub(super) fn is_unasked_data(message: &Message) -> bool {
 
 /// Whether `message` asks for data, or asks whether the node holds it.
 pub(super) fn is_question(message: &Message) -> bool {
-    is_request_for_data(message) || matches!(message, Message::Poll(_))
+    is_request_for_data(message)
+        || matches!(message, Message::Poll(_) | Message::Subscribe { .. } | Message::Ping { .. })
 }
 
-/// Whether `message` tells a roll call what the node holds, or that it does not.
+/// Whether `message` is an answer in a roll call.
 pub(super) fn is_claim(message: &Message) -> bool {
-    matches!(message, Message::NotYet { .. } | Message::Yes { .. } | Message::Header { .. })
+    use Message::{Holds, NotYet, Pong, Yes};
+    matches!(message, NotYet { .. } | Yes { .. } | Holds { .. } | Pong { .. })
 }
 
 /// Whether `message` helps its recipient without having been asked for.
@@ -242,6 +227,10 @@ pub(super) fn is_relayed(message: &Message) -> bool {
 
 /// How long after a slot's start a listener may first count a "not yet". A member does as soon as it
 /// has its own columns.
-pub(super) fn listens_from(class: Class, timetable: &Timetable) -> Duration {
-    if class == Class::Member { Duration::ZERO } else { timetable.polls_from }
+pub(super) fn listens_from(class: Class) -> Duration {
+    if class == Class::Member {
+        Duration::ZERO
+    } else {
+        schedule(class).leases_from + ROUND_TRIP_MAX
+    }
 }

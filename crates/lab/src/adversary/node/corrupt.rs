@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use larkspur_grid::{Axis, CELL_BYTES, LineId, page_count};
 use larkspur_protocol::{Custody, Party};
-use larkspur_wire::{Cells, Fetch, Hop, Message, Page, Piece};
+use larkspur_wire::{Cells, Fetch, Hop, Message, Page, Piece, Poll};
 
 use super::Strategy;
 use super::attacker::{Attacker, is_unasked_data};
@@ -45,7 +45,8 @@ impl Strategy for Corrupt {
             }
             Message::Repair { wanted, .. } => self.pieces(attacker, wanted.min(ANSWERS_MAX)),
             Message::FetchPages { count, .. } => self.pages(attacker, count.min(ANSWERS_MAX)),
-            Message::Poll(_) => vec![attacker.forged_header()],
+            Message::Poll(Poll { slot, nonce, .. }) => vec![Message::Yes { slot, nonce: !nonce }],
+            Message::Ping { slot, nonce } => vec![Message::Pong { slot, nonce: !nonce }],
             message => {
                 self.remember(&message);
                 return Some(message);
@@ -64,7 +65,7 @@ impl Strategy for Corrupt {
             Message::Page(real) if is_unasked_data(&message) => {
                 Some(fake_page(rng, real, real.index()))
             }
-            Message::Done { .. } | Message::NotYet { .. } => None,
+            Message::Done { .. } | Message::NotYet { .. } | Message::Holds { .. } => None,
             _ => Some(message),
         }
     }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use larkspur_protocol::Party;
-use larkspur_verdict::{Class, Timetable};
+use larkspur_verdict::{Class, WINDOW};
 use larkspur_wire::{Message, Time, Validator};
 
 use super::Strategy;
@@ -32,10 +32,9 @@ impl Round {
     /// The round of its honest listeners in one class, unless there are none.
     fn new(attacker: &mut Attacker, class: Class) -> Option<Self> {
         let info = &attacker.current.info;
-        let timetable = Timetable::new(class, info.validators.len() as u32);
-        let (due, until) = (info.start + listens_from(class, &timetable), info.deadline());
+        let (due, until) = (info.start + listens_from(class), info.deadline());
         let listeners = attacker.listeners(class);
-        let gap = timetable.window.mul_f64(REPEATS_AFTER).checked_div(listeners.len() as u32)?;
+        let gap = WINDOW.mul_f64(REPEATS_AFTER).checked_div(listeners.len() as u32)?;
         let listeners = attacker.memory.rng.choose(listeners, usize::MAX).into_iter().cycle();
         Some(Self { listeners, gap, due, until })
     }

@@ -8,7 +8,7 @@ use larkspur_protocol::Party;
 use larkspur_wire::{Declined, Fetch, Message, Poll};
 
 use super::Strategy;
-use super::attacker::{Attacker, is_claim, is_request_for_data, is_unasked_data};
+use super::attacker::{Attacker, is_claim, is_question, is_request_for_data, is_unasked_data};
 use crate::scenario::Claims;
 
 /// The earliest time at which to say "done". The builder would not count one that came before it
@@ -49,7 +49,11 @@ impl Strategy for Liar {
                 attacker.send(from, Message::Yes { slot, nonce });
                 None
             }
-            (Message::Poll(_), Claims::Never) => None,
+            (Message::Ping { slot, nonce }, Claims::Early) => {
+                attacker.send(from, Message::Pong { slot, nonce });
+                None
+            }
+            (message, Claims::Never) if is_question(&message) => None,
             (message, _) => (!is_request_for_data(&message)).then_some(message),
         }
     }
@@ -64,7 +68,7 @@ impl Strategy for Liar {
 }
 
 /// The `turncoat` strategy, which repeats "not yet" for as long as that is true, and never says
-/// "yes".
+/// "yes" or answers a ping.
 pub(super) struct Turncoat;
 
 impl Strategy for Turncoat {
@@ -74,7 +78,8 @@ impl Strategy for Turncoat {
 
     fn say(&mut self, _: &mut Attacker, _: Party, message: Message) -> Option<Message> {
         match message {
-            Message::Yes { .. } | Message::Header { .. } | Message::Done { .. } => None,
+            Message::Yes { .. } | Message::Pong { .. } | Message::Holds { .. } => None,
+            Message::Done { .. } => None,
             message => (!is_unasked_data(&message)).then_some(message),
         }
     }

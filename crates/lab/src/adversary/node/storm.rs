@@ -1,5 +1,5 @@
-//! Storms of well-formed requests at the honest custodians of the bands in focus, and of forged
-//! headers at the committee.
+//! Storms of well-formed requests at the honest custodians of the bands in focus, and of
+//! useless messages at the committee.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -9,12 +9,16 @@ use larkspur_protocol::quota::Quota;
 use larkspur_wire::{ASSIGNED_SERVERS, Band, LANE_WIDTH, Message, Time, Validator};
 
 use super::attacker::{Attacker, SlotState};
-use super::flood::{ask, poll};
+use super::flood::{ask, subscribe};
 
 /// Requests for a lane's cells with which an asker uses up what one custodian will serve it.
 const LANES_EACH: usize = 14;
 /// How long before the slot's start samples are asked for, so that they are first in line.
 const SAMPLES_MS: [u64; 2] = [6000, 200];
+
+/// The body of a useless message. One from each of 6,000 colluders within 380 ms takes over half of a
+/// member's downlink.
+const CHATTER: &[u8] = &[0; 143];
 
 /// The kinds of message in a storm.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,9 +27,9 @@ enum Request {
     OwedSample,
     Sample,
     Lane,
-    Poll,
-    /// A forged header, which its recipient has to check.
-    Forgery,
+    Subscription,
+    /// A request for repair that only takes up the recipient's downlink.
+    Chatter,
 }
 
 /// One colluder's requests in one slot. There can be tens of thousands, so each is made only when
@@ -44,7 +48,7 @@ impl Storm {
         let is_member = info.in_committee(attacker.env.me().validator);
         let early = SAMPLES_MS.map(|ms| info.start - Duration::from_millis(ms));
         let late = group.storm_ms.map(|ms| info.start + Duration::from_millis(ms));
-        let forging = group.forges_ms.map(|ms| info.start + Duration::from_millis(ms));
+        let chatting = group.chatters_ms.map(|ms| info.start + Duration::from_millis(ms));
         let mut wanted = Vec::new();
         for (peer, quota) in quotas(attacker, focus) {
             let owed = if group.spends_quota && !is_member { quota.samples } else { 0 };
@@ -57,12 +61,12 @@ impl Storm {
                 (Request::OwedSample, peer, owed, early),
                 (Request::Sample, peer, crowds.into(), early),
                 (Request::Lane, peer, if spends_lanes { LANES_EACH } else { 0 }, early),
-                (Request::Poll, peer, group.storm.into(), late),
+                (Request::Subscription, peer, group.storm.into(), late),
             ]);
         }
-        let forgeries = usize::from(forging[0] < forging[1]);
+        let chatter = usize::from(chatting[0] < chatting[1]);
         let members = info.committee.iter().filter(|&&member| attacker.is_honest(member));
-        wanted.extend(members.map(|&member| (Request::Forgery, member, forgeries, forging)));
+        wanted.extend(members.map(|&member| (Request::Chatter, member, chatter, chatting)));
 
         let mut plan = Vec::new();
         for (request, peer, count, [from, until]) in wanted {
@@ -73,7 +77,7 @@ impl Storm {
         }
         plan.sort_unstable();
         // An honest node may be sent all the samples that it is owed, so those excuse nothing.
-        let is_harmless = |request| matches!(request, Request::Forgery | Request::OwedSample);
+        let is_harmless = |request| matches!(request, Request::Chatter | Request::OwedSample);
         let draws_answers = !plan.iter().all(|&(.., request)| is_harmless(request));
         Self { plan: plan.into(), draws_answers }
     }
@@ -90,8 +94,14 @@ impl Storm {
         let message = match request {
             Request::OwedSample | Request::Sample => ask(attacker, peer, 1)?,
             Request::Lane => ask(attacker, peer, LANE_WIDTH as u8)?,
-            Request::Poll => poll(attacker),
-            Request::Forgery => attacker.forged_header(),
+            Request::Subscription => subscribe(attacker),
+            Request::Chatter => Message::Repair {
+                slot: attacker.slot(),
+                lane: 0,
+                wanted: 0,
+                settled_ms: 0,
+                have: CHATTER.into(),
+            },
         };
         Some((Party::Peer(peer), message))
     }

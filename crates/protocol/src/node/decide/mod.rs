@@ -52,10 +52,11 @@ pub(super) struct Decider {
 
 impl Decider {
     /// A decider that has no header yet. A member gives up `margin` before the deadline. Any other
-    /// node gives up a quarter of that before it, since nothing depends on its verdict being in
+    /// node gives up a tenth of that before it, since nothing depends on its verdict being in
     /// time.
     pub fn new(slot: &SlotContext, settings: NodeSettings, margin: Duration) -> Self {
-        let give_up_at = slot.info.deadline() - if slot.in_committee { margin } else { margin / 4 };
+        let give_up_at =
+            slot.info.deadline() - if slot.in_committee { margin } else { margin / 10 };
         slot.timers.set(Timer::GiveUp, give_up_at);
         Self { settings, give_up_at, sampler: None, known: None, has_weighed_holding: false }
     }

@@ -1,16 +1,17 @@
-//! Sending a [`Listener`]'s polls, and telling it what comes back.
+//! Sending a [`Listener`]'s polls, subscriptions and pings, and telling it what comes back.
 //!
-//! It keeps one timetable, whatever it hears. It polls for its count from the header on, and polls
-//! its witnesses from a fixed time, or a member from when it has its own columns if that is sooner.
-//! Each stops once it has served its purpose.
+//! It keeps one [schedule](Schedule), whatever it hears. It polls for its count from the header on.
+//! It subscribes from a fixed time, or a member from when it has its own columns if that is sooner,
+//! and pings steadily from a round trip after its leases begin. Each stops once it has served its purpose.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use larkspur_grid::Axis;
+use larkspur_grid::{Axis, Context};
 use larkspur_verdict::{
-    Count, HeadersShown, Listener, Premises, Question, Silence, Start, Timetable, Window,
+    Count, Listener, Premises, Question, ROUND_TRIP_MAX, Silence, Start, Timetable, Window,
 };
-use larkspur_wire::{Band, Ground, HeaderTag, Heard, Message, Poll, Time, Validator};
+use larkspur_wire::{Band, Ground, HeaderTag, Heard, Message, Poll, SlotInfo, Time, Validator};
 use rand::RngExt;
 
 use super::pace::Pace;
@@ -20,25 +21,34 @@ use crate::machine::{Dropped, Op};
 use crate::node::context::{Addressed, SlotContext};
 use crate::node::timers::{Timer, Timers};
 use crate::tuning::DROWNED_LAG;
-use crate::tuning::roll_call::{BATCH, Polling, polling};
+use crate::tuning::roll_call::{
+    BATCHES_FIRST, BULK_FROM, MEMBERS_POLLED_FIRST, PINGS_AFTER_BATCH, STEP, Schedule, schedule,
+};
 
 /// This node's listening in one roll call, from its header on.
 pub(super) struct Listening {
-    slot: u64,
-    header: HeaderTag,
+    context: Context,
+    pub header: HeaderTag,
     listener: Listener,
     premises: Premises,
-    polling: Polling,
+    schedule: Schedule,
     timetable: (Timetable, Start),
     /// What the count asks, the nonce of all its polls, and their pace.
     count: (Question, u32, Pace),
-    /// The peers among which it will find its witnesses, and when, until the window opens.
-    unopened: Option<(Vec<Validator>, Time)>,
-    window_pace: Option<Pace>,
+    /// The peers among which it will find its witnesses, until the window opens.
+    known: Option<Vec<Validator>>,
+    /// When it opens the window at the latest.
+    subscribes_at: Time,
+    /// When its leases are to begin.
+    leases_at: Time,
+    batch_pace: Option<Pace>,
+    ping_pace: Option<Pace>,
+    /// What is left to send of the latest batch: its subscriptions, and then so many pings.
+    batch: (VecDeque<Addressed>, u32),
     /// The arrival up to which the window has been told of a full downlink.
     gauged_at: Time,
     judged_at: Time,
-    /// Whether a "yes" has come since it last judged. Nothing else that it hears can make it pass.
+    /// Whether an answer has come since it last judged. Nothing else can make it pass.
     has_news: bool,
     heard: Heard,
 }
@@ -64,19 +74,24 @@ impl Listening {
             let bands = bands.map(|band| numbers(slot.custodians.all(band))).collect();
             Count::of_custodians(&mut env.rng, &premises, bands)
         };
-        let (timetable, polling) = (Timetable::new(class, premises.validators), polling(class));
-        let count_pace =
-            Pace::new(Timer::PollCount, Duration::from_secs(1) / polling.count_per_s, env.now());
+        let schedule = schedule(class);
+        let subscribes_at =
+            start.of_listening().start.max(start.earliest() + schedule.subscribes_from);
+        let count_pace = Pace::new(Timer::Poll, schedule.poll_gap, env.now());
         Self {
-            slot: info.slot,
+            context: slot.context,
             header,
             listener: Listener::new(count, silence),
             premises,
-            polling,
-            timetable: (timetable, start),
+            timetable: (Timetable::new(class, premises.validators), start),
             count: (question, env.rng.random(), count_pace),
-            unopened: Some((known, (start.earliest() + timetable.polls_from).into())),
-            window_pace: None,
+            known: Some(known),
+            subscribes_at: subscribes_at.into(),
+            schedule,
+            leases_at: Time::ZERO,
+            batch_pace: None,
+            ping_pace: None,
+            batch: Default::default(),
             gauged_at: env.downlink().arrived_at(),
             judged_at: Time::default(),
             has_news: false,
@@ -84,33 +99,45 @@ impl Listening {
         }
     }
 
-    /// Opens the window now, if it is not open. Polls draw a "yes" only once the data is out.
-    pub fn open_early(&mut self) {
-        self.unopened.iter_mut().for_each(|(_, at)| *at = Time::ZERO);
-    }
-
-    /// Opens the window if it is time, and judges what has been heard.
-    pub fn advance(&mut self, env: &mut Env, slot: &SlotContext, shown: HeadersShown) {
+    /// Opens the window if it is time, or if the data `seems_out`, and judges what has been heard.
+    pub fn advance(&mut self, env: &mut Env, slot: &SlotContext, seems_out: bool) {
         let now = env.now();
-        if let Some((known, _)) = self.unopened.take_if(|(_, at)| *at <= now)
+        let may_listen = now >= self.timetable.1.of_listening().start.into();
+        if let Some(known) =
+            self.known.take_if(|_| now >= self.subscribes_at || (seems_out && may_listen))
             && self.listener.wants_window()
         {
-            env.work.add(Op::DrawLot, known.len());
-            let witnesses = known.into_iter().filter(|&peer| is_witness(env, &slot.info, peer));
-            let witnesses = witnesses.map(|peer| peer.0).collect();
-            let (timetable, surplus) = (self.timetable, self.polling.surplus);
-            let window = Window::new(&mut env.rng, &self.premises, timetable, witnesses, surplus);
-            self.window_pace = Some(Pace::new(Timer::PollWindow, window.poll_gap(), now));
-            self.listener.open(window);
+            self.open(env, &slot.info, known);
         }
         self.gauge(env);
-        let is_due = self.has_news && !(self.judged_at..self.judged_at + BATCH).contains(&now);
-        if is_due || self.listener.awaits_headers() {
+        if self.has_news && !(self.judged_at..self.judged_at + STEP).contains(&now) {
             (self.has_news, self.judged_at) = (false, now);
-            self.listener.judge(shown);
+            self.listener.judge();
         }
-        slot.timers.set(Timer::OpenWindow, self.unopened.as_ref().map(|&(_, at)| at));
-        slot.timers.set(Timer::Judge, self.has_news.then(|| self.judged_at + BATCH));
+        slot.timers.set(Timer::OpenWindow, Some(self.subscribes_at).filter(|&at| at > now));
+        slot.timers.set(Timer::Judge, self.has_news.then(|| self.judged_at + STEP));
+    }
+
+    /// Finds its witnesses among the `known` peers, and begins to subscribe.
+    fn open(&mut self, env: &mut Env, info: &SlotInfo, known: Vec<Validator>) {
+        env.work.add(Op::DrawLot, known.len());
+        let witnesses = known.into_iter().filter(|&peer| is_witness(env, info, peer));
+        let witnesses = witnesses.map(|peer| peer.0).collect();
+        let Schedule { surplus, ping_gap, subscribing, leases_from, .. } = self.schedule;
+        let (premises, timetable) = (&self.premises, self.timetable);
+        let window = Window::new(&mut env.rng, premises, timetable, witnesses, (surplus, ping_gap));
+        let (now, gap) = (env.now(), subscribing / window.batches().1.max(1) as u32);
+        // Ten thousand nodes must not send their batches at the same moments.
+        let first_at = now + env.rng.random_range(Duration::ZERO..gap);
+        self.leases_at = now.max(self.at(leases_from));
+        self.batch_pace = Some(Pace::new(Timer::Subscribe, gap, first_at));
+        self.ping_pace = Some(Pace::new(Timer::Ping, ping_gap, self.leases_at + ROUND_TRIP_MAX));
+        self.listener.open(window);
+    }
+
+    /// The moment that lies this long into the slot.
+    fn at(&self, time: Duration) -> Time {
+        (self.timetable.1.earliest() + time).into()
     }
 
     /// Tells the window if the downlink has been full since the arrival before the latest.
@@ -122,52 +149,86 @@ impl Listening {
         }
     }
 
-    /// The next poll that is due.
-    pub fn next_poll(&mut self, env: &mut Env, timers: &Timers) -> Option<Addressed> {
-        let (peer, question, nonce) =
-            self.next_of_window(env, timers).or_else(|| self.next_of_count(env, timers))?;
-        self.heard.polled += 1;
-        let poll = Poll { slot: self.slot, question, header: self.header, nonce };
-        Some((Validator(peer), Message::Poll(poll)))
+    /// The next subscription, ping or poll that is due.
+    pub fn next_message(&mut self, env: &mut Env, timers: &Timers) -> Option<Addressed> {
+        let message = self.next_of_window(env, timers).or_else(|| self.next_poll(env, timers))?;
+        self.heard.polled += u32::from(!matches!(message.1, Message::Subscribe { .. }));
+        Some(message)
     }
 
-    fn next_of_window(&mut self, env: &mut Env, timers: &Timers) -> Option<(u32, Question, u32)> {
-        let window = self.listener.window()?;
-        let nonce =
-            self.window_pace.as_mut()?.take_turn(env.now(), timers).then(|| env.rng.random())?;
-        Some((window.next_to_poll(env.now().into(), nonce)?, Question::Witness, nonce))
+    fn next_of_window(&mut self, env: &mut Env, timers: &Timers) -> Option<Addressed> {
+        let bulk_at = self.at(BULK_FROM);
+        let (window, now) = (self.listener.window()?, env.now());
+        let (slot, header, (subscriptions, pings)) =
+            (self.context.slot, self.header, &mut self.batch);
+        if *pings == 0
+            && let Some(pace) = &mut self.batch_pace
+            && pace.take_turn(now, timers)
+        {
+            let delay_ms = self.leases_at.since(now).as_millis() as u16;
+            let batch = window.next_batch(now.into(), Duration::from_millis(delay_ms.into()));
+            let message = Message::Subscribe { slot, header, delay_ms };
+            subscriptions.extend(batch.iter().map(|&peer| (Validator(peer), message.clone())));
+            *pings = if batch.is_empty() { 0 } else { PINGS_AFTER_BATCH };
+            match window.batches() {
+                (sent, all) if sent == all => self.batch_pace = None,
+                (BATCHES_FIRST, _) => pace.pause_until(bulk_at),
+                _ => {}
+            }
+        }
+        if let Some(subscription) = subscriptions.pop_front() {
+            return Some(subscription);
+        }
+        let next_to_ping = if *pings > 0 {
+            *pings -= 1;
+            Window::next_to_ping_behind_batch
+        } else {
+            self.ping_pace.as_mut()?.take_turn(now, timers).then_some(Window::next_to_ping)?
+        };
+        let nonce = env.rng.random();
+        Some((Validator(next_to_ping(window, now.into(), nonce)?), Message::Ping { slot, nonce }))
     }
 
-    fn next_of_count(&mut self, env: &Env, timers: &Timers) -> Option<(u32, Question, u32)> {
+    fn next_poll(&mut self, env: &Env, timers: &Timers) -> Option<Addressed> {
         let (count, (question, nonce, pace)) = (self.listener.count()?, &mut self.count);
+        let (polled, yeses) = count.progress();
+        if *question == Question::Member && polled >= MEMBERS_POLLED_FIRST + 2 * yeses {
+            return None;
+        }
         let mut turns = std::iter::from_fn(|| count.next_to_poll());
         let is_known = |&peer: &u32| env.view().is_validated(Validator(peer));
         let peer = pace.take_turn(env.now(), timers).then(|| turns.find(is_known))??;
-        Some((peer, *question, *nonce))
+        let (slot, header) = (self.context.slot, self.header);
+        let poll = Poll { slot, question: *question, header, nonce: *nonce };
+        Some((Validator(peer), Message::Poll(poll)))
     }
 
     /// Takes a "yes".
-    pub fn said_yes(&mut self, env: &Env, peer: Validator, nonce: u32) -> Result<(), Dropped> {
+    pub fn said_yes(&mut self, peer: Validator, nonce: u32) -> Result<(), Dropped> {
+        let is_ours = nonce == self.count.1;
+        let is_awaited = self.listener.count().map(|count| is_ours && count.said_yes(peer.0));
+        self.answered(is_awaited)
+    }
+
+    /// Takes a pong.
+    pub fn ponged(&mut self, env: &Env, peer: Validator, nonce: u32) -> Result<(), Dropped> {
         let at = env.downlink().arrived_at().into();
-        let is_awaited = match nonce == self.count.1 {
-            true => self.listener.count().map(|count| count.said_yes(peer.0)),
-            false => self.listener.window().map(|window| window.said_yes(peer.0, nonce, at)),
-        };
+        let is_awaited = self.listener.window().map(|window| window.ponged(peer.0, nonce, at));
+        self.answered(is_awaited)
+    }
+
+    /// Notes whether an answer was awaited, if what it answers is still going on.
+    fn answered(&mut self, is_awaited: Option<bool>) -> Result<(), Dropped> {
         self.heard.answered += u32::from(is_awaited == Some(true));
         self.has_news |= is_awaited == Some(true);
         if is_awaited == Some(false) { Err(Dropped::Misdirected) } else { Ok(()) }
     }
 
-    /// Takes a "not yet", which counts if it is from one of this node's witnesses.
-    pub fn said_not_yet(
-        &mut self,
-        env: &Env,
-        slot: &SlotContext,
-        peer: Validator,
-    ) -> Result<(), Dropped> {
+    /// Takes a denial of its header, which counts if it is from one of this node's witnesses.
+    pub fn denied(&mut self, env: &Env, info: &SlotInfo, peer: Validator) -> Result<(), Dropped> {
         let Some(window) = self.listener.window() else { return Ok(()) };
-        let key = slot.info.validators.key(peer).filter(|_| is_witness(env, &slot.info, peer));
-        let band = Band::assigned(&slot.context, key.ok_or(Dropped::Misdirected)?, Axis::Column);
+        let key = info.validators.key(peer).filter(|_| is_witness(env, info, peer));
+        let band = Band::assigned(&self.context, key.ok_or(Dropped::Misdirected)?, Axis::Column);
         window.said_not_yet(peer.0, band.index, env.downlink().arrived_at().into());
         Ok(())
     }

@@ -5,29 +5,30 @@
 //!
 //! | Module | What it does |
 //! |---|---|
-//! | `listening` | sends this node's polls, and passes on what comes back |
-//! | `speaking` | says "not yet" unasked, and answers other nodes' polls |
-//! | `pace` | spaces both evenly |
+//! | `listening` | sends this node's polls, subscriptions and pings, and passes on what comes back |
+//! | `speaking` | says "not yet" to its subscribers |
+//! | `vouching` | says "yes" to other nodes' polls |
+//! | `pace` | spaces them evenly |
 //!
 //! Invariants:
-//! - What the rules have a node say unasked goes before all else on its uplink.
+//! - What a witness must say goes before all else on its uplink.
 //! - Nothing is carried from one slot to the next.
 
 mod listening;
 mod pace;
 mod speaking;
+mod vouching;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
-use larkspur_verdict::{
-    Class, HeadersShown, Lot, Premises, Question, Silence, Standing, Start, Timetable,
-};
-use larkspur_wire::{
-    DEADLINE, GRACE_PERIOD, Ground, Header, Heard, Poll, SlotInfo, Time, Validator,
-};
+use larkspur_verdict::{Class, Lot, Premises, Question, Silence, Standing, Start, Timetable};
+use larkspur_wire::{Ground, Header, HeaderTag, Heard, Message, SlotInfo, Time, Validator};
 
 use self::listening::Listening;
-use self::speaking::{Answers, Speaker, Vouched};
+use self::speaking::Speaker;
+use self::vouching::Polls;
 use super::context::{Addressed, SlotContext};
 use super::settings::NodeSettings;
 use super::timers::{Timer, Timers};
@@ -35,7 +36,7 @@ use crate::endpoint::Env;
 use crate::machine::{Dropped, EventKind};
 
 /// Whether `peer` is one of this node's witnesses in a slot.
-pub fn is_witness(env: &Env, info: &SlotInfo, peer: Validator) -> bool {
+fn is_witness(env: &Env, info: &SlotInfo, peer: Validator) -> bool {
     let me = env.me().validator;
     let timetable = Timetable::new(class_of(info, me), info.validators.len() as u32);
     lot(env, info, peer, me).is_some_and(|lot| timetable.pairs(lot))
@@ -71,12 +72,11 @@ pub(super) struct RollCall {
     /// One for the members and one for the other listeners, if the slot has a roll call.
     speakers: Option<[Speaker; 2]>,
     /// Whether its columns are on disk, and whether it can vouch for the blob as a member.
-    as_custodian: Standing<Vouched>,
-    as_member: Standing<Vouched>,
-    /// The polls that a window or a member waits for.
-    urgent: Answers,
-    /// The polls by which other nodes count this one, as a custodian and as a member.
-    counts: [Answers; 2],
+    as_custodian: Standing<HeaderTag>,
+    as_member: Standing<HeaderTag>,
+    /// The polls of members, and those of the other nodes.
+    polls: [Polls; 2],
+    pongs: VecDeque<Addressed>,
 }
 
 impl RollCall {
@@ -84,7 +84,7 @@ impl RollCall {
     pub fn new(env: &Env, slot: &SlotContext, settings: &NodeSettings) -> Self {
         let (info, is_needed) = (&slot.info, Premises::has_roll_call(slot.context.bands));
         let start = Start::new(info.start.into(), env.now().into());
-        let speaker = |class| Speaker::new(class, info, start, &slot.timers);
+        let speaker = |class| Speaker::new(class, info, start);
         Self {
             info: info.clone(),
             start,
@@ -97,8 +97,8 @@ impl RollCall {
             speakers: is_needed.then(|| [Class::Member, Class::Other].map(speaker)),
             as_custodian: Standing::Lacks,
             as_member: if slot.in_committee { Standing::Lacks } else { Standing::Down },
-            urgent: Answers::default(),
-            counts: Default::default(),
+            polls: Default::default(),
+            pongs: VecDeque::new(),
         }
     }
 
@@ -107,45 +107,46 @@ impl RollCall {
         self.info.slot
     }
 
-    /// Takes another node's poll.
-    pub fn polled(&mut self, env: &Env, from: Validator, poll: Poll) -> Result<(), Dropped> {
-        let speakers = self.speakers.as_mut().filter(|_| self.info.validators.contains(from));
-        let class = class_of(&self.info, from);
+    /// Takes a message of the roll call.
+    pub fn receive(&mut self, env: &Env, from: Validator, message: Message) -> Result<(), Dropped> {
+        let Some(listening) = &mut self.listening else { return self.asked(env, from, message) };
+        match message {
+            Message::Yes { nonce, .. } => listening.said_yes(from, nonce),
+            Message::Pong { nonce, .. } => listening.ponged(env, from, nonce),
+            Message::Holds { header, .. } if header == listening.header => Ok(()),
+            Message::Holds { .. } | Message::NotYet { .. } => {
+                listening.denied(env, &self.info, from)
+            }
+            message => self.asked(env, from, message),
+        }
+    }
+
+    /// Takes a message from a node that is listening. Answers that come too late are ignored.
+    fn asked(&mut self, env: &Env, from: Validator, message: Message) -> Result<(), Dropped> {
+        let (info, class) = (&self.info, class_of(&self.info, from));
+        let speakers = self.speakers.as_mut().filter(|_| info.validators.contains(from));
         let speaker = &mut speakers.ok_or(Dropped::Misdirected)?[class as usize];
-        if !speaker.admits(env, &self.info, from, &poll) {
-            return Err(Dropped::OverBudget);
-        }
-        match (class, poll.question) {
-            (Class::Member, _) | (_, Question::Witness) => self.urgent.push(from, poll),
-            (_, Question::Custodian) => self.counts[0].push(from, poll),
-            (_, Question::Member) => self.counts[1].push(from, poll),
-        }
-        Ok(())
-    }
-
-    /// Takes a "yes". Answers come whether or not this node is still listening.
-    pub fn said_yes(&mut self, env: &Env, from: Validator, nonce: u32) -> Result<(), Dropped> {
-        self.listening.as_mut().map_or(Ok(()), |it| it.said_yes(env, from, nonce))
-    }
-
-    /// Takes a "not yet".
-    pub fn said_not_yet(
-        &mut self,
-        env: &Env,
-        slot: &SlotContext,
-        from: Validator,
-    ) -> Result<(), Dropped> {
-        self.listening.as_mut().map_or(Ok(()), |it| it.said_not_yet(env, slot, from))
+        let is_admitted = match message {
+            Message::Poll(poll) if poll.question == class.counts(info.committee.len() as u32) => {
+                return self.polls[class as usize].keep(from, poll);
+            }
+            Message::Subscribe { header, delay_ms, .. } if speaker.is_listener(env, info, from) => {
+                let begins = env.now() + Duration::from_millis(delay_ms.into());
+                speaker.witness.subscribe(from.0, header, begins.into())
+            }
+            Message::Ping { slot, nonce } if speaker.is_listener(env, info, from) => {
+                let is_admitted = speaker.witness.admits_ping(from.0);
+                self.pongs.extend(is_admitted.then_some((from, Message::Pong { slot, nonce })));
+                is_admitted
+            }
+            Message::Poll(_) | Message::Subscribe { .. } | Message::Ping { .. } => false,
+            _ => true,
+        };
+        is_admitted.then_some(()).ok_or(Dropped::OverBudget)
     }
 
     /// Takes the listener's next steps. `header` is the one that this node stays with.
-    pub fn listen(
-        &mut self,
-        env: &mut Env,
-        slot: &SlotContext,
-        header: &Header,
-        shown: HeadersShown,
-    ) {
+    pub fn listen(&mut self, env: &mut Env, slot: &SlotContext, header: &Header) {
         if let Some(known) = self.known.take() {
             let (tag, terms) = (header.id(&slot.context).tag(), (self.start, self.silence));
             self.listening = Some(Box::new(Listening::new(env, slot, known, tag, terms)));
@@ -160,11 +161,9 @@ impl RollCall {
             cov_mark::hit!(silence_is_given_up);
             listening.ignore_silence();
         }
-        if slot.in_committee && matches!(self.as_custodian, Standing::Holds(_)) {
-            listening.open_early();
-        }
         let had_passed = listening.ground().is_some();
-        listening.advance(env, slot, shown);
+        let has_columns = matches!(self.as_custodian, Standing::Holds(_));
+        listening.advance(env, slot, slot.in_committee && has_columns);
         if !had_passed && listening.ground().is_some() {
             env.note(self.info.slot, EventKind::RollCallPassed(listening.heard()));
         }
@@ -188,9 +187,12 @@ impl RollCall {
 
     /// Notes that this node's columns have passed under `header`, and are on disk.
     pub fn columns_synced(&mut self, slot: &SlotContext, header: Header) {
-        let vouched = Standing::Holds((header.id(&slot.context).tag(), header));
-        assert!(!self.has_columns() || self.as_custodian == vouched, "a \"yes\" is for good");
-        self.as_custodian = vouched;
+        self.stand(Standing::Holds(header.id(&slot.context).tag()));
+    }
+
+    fn stand(&mut self, standing: Standing<HeaderTag>) {
+        self.as_custodian = standing;
+        self.speakers.iter_mut().flatten().for_each(|speaker| speaker.witness.stand(standing));
     }
 
     /// Whether this node's columns are on disk.
@@ -201,7 +203,7 @@ impl RollCall {
     /// Notes that this node's disk has refused its columns.
     pub fn disk_failed(&mut self) {
         if !self.has_columns() {
-            self.as_custodian = Standing::Down;
+            self.stand(Standing::Down);
         }
     }
 
@@ -213,34 +215,34 @@ impl RollCall {
     /// Has a member say "yes" about `header` to the other nodes from now on.
     pub fn vouch(&mut self, slot: &SlotContext, header: Header) {
         assert!(self.has_yet_to_vouch());
-        self.as_member = Standing::Holds((header.id(&slot.context).tag(), header));
+        self.as_member = Standing::Holds(header.id(&slot.context).tag());
     }
 
     /// When every honest listener has surely stopped listening.
     pub fn ends_at(&self) -> Time {
-        Time::from(self.start.latest()) + DEADLINE + GRACE_PERIOD
+        self.start.duty_ends().into()
     }
 
     /// The next message that others' safety rests on, or that the committee waits for. The timetable
     /// bounds these, so they can go before everything else.
     pub fn next_urgent(&mut self, env: &mut Env, timers: &Timers) -> Option<Addressed> {
-        let (info, standing) = (&self.info, self.as_custodian.as_ref());
-        let unasked = self
-            .speakers
-            .iter_mut()
-            .flatten()
-            .find_map(|it| it.next_unasked(env, info, timers, standing));
-        unasked.or_else(|| self.urgent.next(standing))
+        let mut speakers = self.speakers.iter_mut().flatten();
+        (speakers.find_map(|speaker| speaker.next_word(env, &self.info, timers)))
+            .or_else(|| self.pongs.pop_front())
+            .or_else(|| self.polls[Class::Member as usize].next_yes(self.as_custodian))
     }
 
-    pub fn next_poll(&mut self, env: &mut Env, timers: &Timers) -> Option<Addressed> {
-        self.listening.as_mut()?.next_poll(env, timers)
+    /// The next message of this node as a listener.
+    pub fn next_question(&mut self, env: &mut Env, timers: &Timers) -> Option<Addressed> {
+        self.listening.as_mut()?.next_message(env, timers)
     }
 
     /// A "yes" for the count of a node outside the committee.
     pub fn next_yes(&mut self) -> Option<Addressed> {
-        let [as_custodian, as_member] = &mut self.counts;
-        (as_custodian.next(self.as_custodian.as_ref()))
-            .or_else(|| as_member.next(self.as_member.as_ref()))
+        let standing = match Class::Other.counts(self.info.committee.len() as u32) {
+            Question::Custodian => self.as_custodian,
+            Question::Member => self.as_member,
+        };
+        self.polls[Class::Other as usize].next_yes(standing)
     }
 }

@@ -5,27 +5,35 @@ use std::time::Duration;
 use larkspur_wire::Time;
 
 use crate::node::timers::{Timer, Timers};
-use crate::tuning::roll_call::{BATCH, CATCH_UP_MAX};
+use crate::tuning::roll_call::{CATCH_UP_MAX, STEP};
 
 /// Gives one turn in every `gap`, and makes up for those that were missed.
 pub(super) struct Pace {
     gap: Duration,
     due: Time,
+    /// When it was last asked for a turn.
+    asked_at: Time,
     timer: Timer,
 }
 
 impl Pace {
     /// A pace whose first turn is due at `from`, and which waits on `timer`.
     pub fn new(timer: Timer, gap: Duration, from: Time) -> Self {
-        Self { gap, due: from, timer }
+        Self { gap, due: from, asked_at: Time::ZERO, timer }
+    }
+
+    /// Gives no more turns before `at`.
+    pub fn pause_until(&mut self, at: Time) {
+        self.due = self.due.max(at);
     }
 
     /// Takes a turn if one is due. Otherwise it sets its timer.
     pub fn take_turn(&mut self, now: Time, timers: &Timers) -> bool {
         // A clock that has stepped back must not silence this node.
-        self.due = self.due.clamp(now - CATCH_UP_MAX, now + self.gap);
+        self.due = (self.due - self.asked_at.since(now)).max(now - CATCH_UP_MAX);
+        self.asked_at = now;
         if self.due > now {
-            timers.set(self.timer, timers.get(self.timer).unwrap_or(self.due.max(now + BATCH)));
+            timers.set(self.timer, timers.get(self.timer).unwrap_or(self.due.max(now + STEP)));
             return false;
         }
         self.due = self.due + self.gap;

@@ -10,8 +10,6 @@
 //! | `order` | says which custodian a distributor tries in which round |
 //! | `pieces`, `pages` | check what arrives, and decode the manifest |
 //! | `rebuild` | decodes the columns, and checks them against the manifest |
-//! | `shown` | checks the headers that peers show in the roll call |
-//! | `jobs` | the results of those two, which run on the worker cores |
 //! | `chunks` | keeps the pieces and pages, which are both *chunks* |
 //! | `relay` | passes a chunk from a distributor on to the mates |
 //! | `repair` | pulls missing chunks from mates, and serves them |
@@ -24,7 +22,6 @@
 
 mod chunks;
 mod distributor;
-mod jobs;
 mod mates;
 mod order;
 mod pages;
@@ -32,24 +29,21 @@ mod pieces;
 mod rebuild;
 mod relay;
 mod repair;
-mod shown;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use larkspur_grid::pages_needed;
-use larkspur_verdict::HeadersShown;
 use larkspur_wire::{Header, Hop, Message, Page, Piece, ROUNDS_ACCEPTED, Seed, Time, Validator};
 
 use self::chunks::{Chunk, ChunkId, ChunkStore};
 use self::distributor::Distributor;
-pub(super) use self::jobs::{Finished, Outcome};
 use self::mates::Mates;
 use self::pages::PageVerifier;
 use self::pieces::{PieceVerifier, SupplyMeter};
+pub(super) use self::rebuild::Rebuilt;
 use self::relay::Relay;
 use self::repair::{RepairClient, RepairServer};
-use self::shown::ShownHeaders;
 use super::context::{Addressed, SlotContext};
 use super::settings::ColumnCheck;
 use super::timers::Timer;
@@ -100,7 +94,6 @@ pub(super) struct Spread {
     distributor: Distributor,
     pieces: PieceVerifier,
     pages: PageVerifier,
-    shown: ShownHeaders,
     store: ChunkStore,
     supply: SupplyMeter,
     relay: Relay,
@@ -122,7 +115,6 @@ impl Spread {
             distributor: Distributor::default(),
             pieces: PieceVerifier::default(),
             pages: PageVerifier::default(),
-            shown: ShownHeaders::default(),
             store: ChunkStore::new(slot.band),
             supply: SupplyMeter::default(),
             relay: Relay::default(),
@@ -143,21 +135,6 @@ impl Spread {
         Ok(())
     }
 
-    /// Takes a header that a witness shows in the roll call.
-    pub fn receive_header(
-        &mut self,
-        slot: &SlotContext,
-        from: Validator,
-        header: Header,
-    ) -> Result<(), Dropped> {
-        match self.pages.without_check(&header) {
-            // If it needs no check, it is either this node's own header, or comes after the
-            // builder's equivocation is already known.
-            Some(outcome) => outcome.map(drop),
-            None => self.shown.queue(slot, from, header),
-        }
-    }
-
     /// Takes a mate's request for the chunks that it lacks.
     pub fn receive_repair(
         &mut self,
@@ -174,37 +151,17 @@ impl Spread {
     }
 
     /// Takes in the result of a job.
-    pub fn job_done(&mut self, env: &mut Env, slot: &SlotContext, outcome: Outcome) {
-        match outcome {
-            Outcome::Columns(Some(custody)) => {
+    pub fn columns_rebuilt(&mut self, env: &mut Env, slot: &SlotContext, columns: Option<Custody>) {
+        match columns {
+            Some(custody) => {
                 env.note(slot.info.slot, EventKind::ColumnsRebuilt(slot.band.index));
                 self.milestones.push_back(Milestone::ColumnsRebuilt(custody));
             }
-            Outcome::Columns(None) => {
+            None => {
                 env.note(slot.info.slot, EventKind::ColumnsRefused);
                 self.milestones.push_back(Milestone::BadEncoding);
             }
-            Outcome::Headers { first, checked } => {
-                self.shown.finish(first);
-                self.headers_checked(env, slot, checked);
-            }
         }
-    }
-
-    fn headers_checked(&mut self, env: &mut Env, slot: &SlotContext, checked: Vec<(Header, bool)>) {
-        for (header, is_signed) in checked {
-            let signed = is_signed.then_some(header).ok_or(Dropped::Unverifiable);
-            match signed.and_then(|header| self.pages.accept_signed(env, slot, header)) {
-                Ok(true) => {}
-                Ok(false) => self.milestones.push_back(Milestone::Equivocation),
-                Err(cause) => env.counters.count(cause),
-            }
-        }
-    }
-
-    /// How far the checking of shown headers has got.
-    pub fn headers_shown(&self) -> HeadersShown {
-        self.shown.progress()
     }
 
     /// Acts on a timer that has expired, if it is one of the spreading's.
@@ -213,7 +170,6 @@ impl Spread {
             Timer::Greet => self.mates.greet(env, slot),
             Timer::Repair => self.repair_client.look(env, slot, &self.store, &self.mates),
             Timer::Distribute => self.distributor.release(env.now(), &slot.timers),
-            Timer::CheckHeaders => self.shown.check(env, slot),
             _ => {}
         }
     }
@@ -407,7 +363,7 @@ impl Spread {
             return env.compute(job);
         }
         Op::ALL.into_iter().for_each(|op| env.work.add(op, job.work.get(op) as usize));
-        let Finished { outcome, .. } = job.run().take().expect("it is a job of the live slot");
-        self.job_done(env, slot, outcome);
+        let Rebuilt { columns, .. } = job.run().take().expect("it is a job of the live slot");
+        self.columns_rebuilt(env, slot, columns);
     }
 }

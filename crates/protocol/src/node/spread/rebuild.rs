@@ -10,10 +10,15 @@ use std::sync::Arc;
 use larkspur_grid::{StrandLayout, parity_columns};
 
 use super::chunks::{Chunk, LaneChunks};
-use super::jobs::{Finished, Outcome};
 use crate::machine::{Custody, Job, Op, Work};
 use crate::node::context::SlotContext;
 use crate::node::settings::ColumnCheck;
+
+/// What the job has found: this node's columns, or `None` if they contradict the manifest.
+pub(in crate::node) struct Rebuilt {
+    pub slot: u64,
+    pub columns: Option<Custody>,
+}
 
 /// The job that rebuilds the band from its complete `lanes`. `known` has the manifest.
 pub(super) fn job(
@@ -41,10 +46,7 @@ pub(super) fn job(
         let lines = band.lines().zip(&halves);
         let lines = lines.map(|(id, half)| check_column(&known.manifest, id, half).map(Arc::new));
         let lines = lines.collect::<Result<_, _>>().ok();
-        Finished {
-            slot: known.slot(),
-            outcome: Outcome::Columns(lines.map(|lines| Custody { lines, ..known })),
-        }
+        Rebuilt { slot: known.slot(), columns: lines.map(|lines| Custody { lines, ..known }) }
     })
 }
 

@@ -1,9 +1,8 @@
 //! With an honest builder a member says "available", whatever some of its peers do or leave undone.
 
-use larkspur_protocol::Op;
-use larkspur_wire::{Ground, Header, Message, Reason};
+use larkspur_wire::{Ground, Message, Reason};
 
-use super::stage::{NODES, Peer, STEP, Stage, announce_late, silent_majority};
+use super::stage::{NODES, Peer, Stage, announce_late, silent_majority};
 use crate::support::ms;
 
 #[test]
@@ -27,23 +26,14 @@ fn a_truthful_no_that_is_never_taken_back_falls_out_of_the_window() {
 }
 
 #[test]
-fn forged_headers_cost_the_packet_path_nothing_and_a_stream_of_them_does_not_stall_the_roll_call() {
+fn witnesses_that_name_the_same_header_do_not_stall_the_roll_call() {
     let mut stage = Stage::new();
-    stage.net.hosts[stage.voter].job_delay = ms(50);
-    let take_checks = |stage: &mut Stage| {
-        stage.net.hosts[stage.voter].machine.as_mut().unwrap().take_work().get(Op::Verify)
-    };
-    stage.play(STEP, silent_majority);
-    take_checks(&mut stage);
-    // Some check is running at every moment until the deadline.
-    let header =
-        Header { signature: stage.fixtures.header.signature, ..Header::from_bytes(&[1; _]) };
-    for (who, turn) in (0..NODES).filter(|who| who % 5 < 3 && *who != stage.voter).zip(2..) {
-        let forgery = Message::Header { slot: 0, header: Box::new(header) };
-        stage.flying.push((stage.start + ms(25) * turn, who, forgery));
+    let word = Message::Holds { slot: 0, header: stage.fixtures.id.tag() };
+    for who in (0..NODES).filter(|&who| who != stage.voter) {
+        let turns = (0..20).map(|turn| stage.start + ms(200) * turn + ms(who as u64 / 2));
+        stage.flying.extend(turns.map(|at| (at, who, word.clone())));
     }
     assert_eq!(stage.play_out(silent_majority).reason, Reason::Available(Ground::Silence));
-    assert_eq!(take_checks(&mut stage), 0);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use larkspur_protocol::{Endpoint, Input, Node, NodeSettings};
 use larkspur_wire::{Message, NOTICE, Reason, SlotInfo};
 
 use super::stage::{NODES, Peer, Stage, announce_late, only_colluders, withholding};
-use crate::support::{Fixtures, TestNet, answer_to, blob, ms};
+use crate::support::{TestNet, answer_to, ms};
 
 #[test]
 fn a_victim_whose_samples_are_all_served_hears_the_honest_noes() {
@@ -15,23 +15,16 @@ fn a_victim_whose_samples_are_all_served_hears_the_honest_noes() {
 }
 
 #[test]
-fn a_victim_whose_deniers_hold_another_blob_is_shown_its_header() {
-    let with_rival = |who| if who == 4 { Peer::HoldsRival } else { only_colluders(who) };
-    assert_eq!(Stage::new().play_out(with_rival).reason, Reason::Equivocation);
-}
-
-#[test]
-fn the_roll_call_waits_for_a_rival_header_that_slow_workers_are_still_checking() {
-    let unhindered = {
-        let mut stage = Stage::new();
-        stage.play_out(only_colluders);
-        stage.net.now.since(stage.start)
+fn a_victim_is_not_fooled_whenever_its_deniers_get_another_blob() {
+    let with_rival = |who| match withholding(who) {
+        Peer::Lacks(delay) => Peer::HoldsRival(delay),
+        other => other,
     };
-    let mut stage = Stage::new();
-    stage.net.hosts[stage.voter].job_delay = unhindered + ms(500);
-    let header = Box::new(Fixtures::new(&stage.net.population, 0, &blob(1)).header);
-    stage.flying.push((stage.start + ms(100), 4, Message::Header { slot: 0, header }));
-    assert_eq!(stage.play_out(only_colluders).reason, Reason::Equivocation);
+    for before in [0, 500, 800, 1100, 2000].map(ms) {
+        let mut stage = Stage::new();
+        stage.play(before, withholding);
+        assert_eq!(stage.play_out(with_rival).reason, Reason::RollCallFailed, "after {before:?}");
+    }
 }
 
 #[test]
@@ -114,10 +107,10 @@ fn a_victim_whose_clock_has_stepped_takes_nothing_from_silence() {
 }
 
 #[test]
-fn a_victim_whose_clock_is_ahead_hears_the_deniers_before_they_speak_unasked() {
-    // To the voter this is a late announcement. Its witnesses begin three seconds later than it thinks.
+fn a_victim_whose_clock_is_ahead_hears_the_deniers_all_the_same() {
+    // To the voter this is a late announcement. The slot starts three seconds later than it thinks.
     let mut stage = Stage::with(|_| true, |net, _| announce_late(net, ms(3000)));
-    stage.speaks_after = ms(3000);
+    stage.start = stage.start + ms(3000);
     assert_eq!(stage.play_out(withholding).reason, Reason::RollCallFailed);
 }
 

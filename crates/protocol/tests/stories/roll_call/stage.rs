@@ -1,27 +1,30 @@
 //! One voter among scripted peers, who give it the data and then behave as the story needs.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur_grid::{LineId, Position};
 use larkspur_protocol::Input;
-use larkspur_verdict::{Class, Timetable};
-use larkspur_wire::{Band, Message, NOTICE, Poll, Question, Time, Verdict};
+use larkspur_verdict::{Class, Timetable, WINDOW};
+use larkspur_wire::{Band, Message, NOTICE, Poll, Time, Verdict};
 
 use crate::support::{Fixtures, Population, TestNet, Who, blob, ms};
 
 pub const NODES: usize = 320;
 pub const STEP: Duration = ms(10);
+/// How long after the start of a slot its witnesses are on duty.
+const DUTY: Duration = ms(7000);
 
 /// What a scripted peer does, with the time that its messages take to arrive.
 #[derive(Clone, Copy)]
 pub enum Peer {
-    /// Answers polls with "yes".
+    /// Answers polls with "yes", and answers pings.
     Holds(Duration),
-    /// Says "not yet" once in a window, and when it is polled as a witness.
+    /// Says "not yet" once in a window while it has a subscription, and answers pings.
     Lacks(Duration),
-    /// Answers polls with another header.
-    HoldsRival,
+    /// The same, but it names another header.
+    HoldsRival(Duration),
     Silent,
 }
 
@@ -38,10 +41,12 @@ pub struct Stage {
     pub backlog: Duration,
     /// The true start of the slot, by which the scripted peers go.
     pub start: Time,
-    /// How much later than by that the peers begin to speak unasked.
-    pub speaks_after: Duration,
+    /// When the voter's lease with each peer begins.
+    pub subscribed: BTreeMap<Who, Time>,
     /// Until when the voter's link holds all that comes.
     pub stalled_until: Time,
+    /// Until when it drops all that comes.
+    pub cut_until: Time,
     /// The times between datagrams of 64 B of junk on the voter's link, which repeat.
     pub junk_gaps: Vec<Duration>,
     /// Whether the voter has said "yes" to anybody.
@@ -79,8 +84,9 @@ impl Stage {
             flying,
             backlog: ms(0),
             start,
-            speaks_after: ms(0),
+            subscribed: BTreeMap::new(),
             stalled_until: start,
+            cut_until: Time::ZERO,
             junk_gaps: Vec::new(),
             has_said_yes: false,
             epoch: |_| 0,
@@ -116,30 +122,38 @@ impl Stage {
             (Message::Poll(Poll { slot, nonce, .. }), Peer::Holds(delay)) => {
                 self.flying.push((now + delay, who, Message::Yes { slot, nonce }));
             }
-            (Message::Poll(Poll { slot, question: Question::Witness, .. }), Peer::Lacks(delay)) => {
-                self.flying.push((now + delay, who, Message::NotYet { slot }));
+            (
+                Message::Ping { slot, nonce },
+                Peer::Holds(delay) | Peer::Lacks(delay) | Peer::HoldsRival(delay),
+            ) => {
+                self.flying.push((now + delay, who, Message::Pong { slot, nonce }));
             }
-            (Message::Poll(Poll { slot, question: Question::Witness, .. }), Peer::HoldsRival) => {
-                let header = Box::new(Fixtures::new(&self.net.population, 0, &blob(1)).header);
-                self.flying.push((now + ms(300), who, Message::Header { slot, header }));
+            (Message::Subscribe { delay_ms, .. }, _) => {
+                self.subscribed.insert(who, now + ms(delay_ms.into()));
             }
             (Message::Yes { .. }, _) => self.has_said_yes = true,
             _ => {}
         }
     }
 
-    /// Has those that lack their columns say so, each at its own moment of the window.
+    /// Has those that deny the voter's header say so, each at its own moment of the window.
     fn speak(&mut self, peer: impl Fn(Who) -> Peer) {
-        let (now, Timetable { speaks_from, window, .. }) = (self.net.now, timetable());
-        if !(self.start + self.speaks_after + speaks_from..self.start + ms(4400)).contains(&now) {
-            return;
-        }
-        let steps = (window.as_millis() / STEP.as_millis()) as usize;
-        let step = (now.since(self.start).as_millis() / STEP.as_millis()) as usize;
-        for who in (0..NODES).filter(|who| who / 5 % steps == step % steps && *who != self.voter) {
-            if let Peer::Lacks(delay) = peer(who) {
-                self.flying.push((now + delay, who, Message::NotYet { slot: 0 }));
-            }
+        let (now, steps) = (self.net.now, (WINDOW.as_millis() / STEP.as_millis()) as usize);
+        let step = (now.since(Time::ZERO).as_millis() / STEP.as_millis()) as usize;
+        for (&who, &since) in
+            self.subscribed.iter().filter(|(who, _)| *who / 5 % steps == step % steps)
+        {
+            let (delay, word) = match peer(who) {
+                _ if !(since..since + timetable().lease).contains(&now)
+                    || now >= self.start + DUTY =>
+                {
+                    continue;
+                }
+                Peer::Lacks(delay) => (delay, Message::NotYet { slot: 0 }),
+                Peer::HoldsRival(delay) => (delay, Message::Holds { slot: 0, header: [1; 20] }),
+                Peer::Holds(_) | Peer::Silent => continue,
+            };
+            self.flying.push((now + delay, who, word));
         }
     }
 
@@ -156,6 +170,7 @@ impl Stage {
 
     fn land(&mut self) {
         let (population, now, waited) = (self.net.population.clone(), self.net.now, self.backlog);
+        self.flying.retain(|&(at, ..)| at >= self.cut_until);
         for (_, who, message) in
             self.flying.extract_if(.., |it| it.0.max(self.stalled_until) + waited <= now)
         {

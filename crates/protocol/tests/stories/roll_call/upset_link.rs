@@ -29,12 +29,24 @@ fn a_victim_that_is_paused_at_any_moment_is_not_fooled() {
 }
 
 #[test]
+fn a_victim_that_is_cut_off_at_any_moment_is_not_fooled() {
+    for (from, length) in [0, 300, 600, 900, 1500].into_iter().flat_map(|it| [(it, 250), (it, 900)])
+    {
+        let mut stage = Stage::new();
+        stage.play(ms(from), withholding);
+        stage.cut_until = stage.net.now + ms(length);
+        assert_eq!(stage.play_out(withholding).reason, Reason::RollCallFailed, "{from} {length}");
+    }
+}
+
+#[test]
 fn a_victim_that_is_cut_off_is_not_fooled_by_answers_that_were_saved_up() {
     let mut stage = Stage::new();
     stage.play(ms(900), withholding);
-    // The noes are lost in the cut. Colluders time their answers for when it is over.
+    // No honest word comes for 1.2 s. Colluders time their answers for the last 600 ms of that.
     stage.flying.clear();
-    stage.play(ms(900), |who| if who % 5 < 3 { Peer::Holds(ms(900)) } else { Peer::Silent });
+    stage.play(ms(900), |who| if who % 5 < 3 { Peer::Holds(ms(600)) } else { Peer::Silent });
+    stage.play(ms(200), |who| if who % 5 < 3 { Peer::Silent } else { withholding(who) });
     assert_eq!(stage.play_out(withholding).reason, Reason::RollCallFailed);
 }
 

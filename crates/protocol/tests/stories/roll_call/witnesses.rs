@@ -1,10 +1,11 @@
-//! What a node tells others in their roll calls, when polled and unasked.
+//! What a node tells others in their roll calls, when it is polled, subscribed to or flooded.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use larkspur_protocol::Input;
-use larkspur_wire::{Message, Poll, Question, SLOT};
+use larkspur_verdict::WINDOW;
+use larkspur_wire::{DEADLINE, Message, Poll, Question, SLOT};
 
 use super::stage::{NODES, Peer, STEP, Stage, silent_majority, timetable};
 use crate::support::{Fixtures, Population, TestNet, Who, blob, ms};
@@ -19,19 +20,59 @@ fn custodian(behind: Duration) -> (TestNet, Who, Who) {
     (net, custodian, member)
 }
 
+/// Has the other members of `slot` subscribe to `custodian`, and returns them.
+fn subscribe(net: &mut TestNet, custodian: Who, slot: u64) -> BTreeSet<Who> {
+    let members = net.population.committee(slot).into_iter().filter(|&it| it != custodian);
+    let subscribe = |&it: &Who| {
+        net.say(it, custodian, Message::Subscribe { slot, header: [1; 20], delay_ms: 0 })
+    };
+    members.inspect(subscribe).collect()
+}
+
+/// Those who are told `word` in the next window.
+fn told(net: &mut TestNet, word: &Message) -> BTreeSet<Who> {
+    net.sent.clear();
+    net.run_for(WINDOW + 2 * STEP);
+    let words = net.sent.iter().filter(|it| it.message().as_ref() == Some(word));
+    words.filter_map(|sent| net.population.at(sent.to)).collect()
+}
+
 #[test]
 fn a_custodian_that_hears_nothing_tells_every_member_so_in_every_window_whatever_its_clock_says() {
     for behind in [0, 3000].map(ms) {
         let (mut net, ..) = custodian(behind);
-        net.run_for(timetable().speaks_from);
-        while net.now + timetable().window < net.population.chain.slot(0).deadline() {
-            net.sent.clear();
-            net.run_for(timetable().window + 2 * STEP);
-            let noes =
-                net.sent.iter().filter(|it| it.message() == Some(Message::NotYet { slot: 0 }));
-            let told: BTreeSet<_> = noes.filter_map(|sent| net.population.at(sent.to)).collect();
+        net.run_for(timetable().overdue);
+        while net.now + WINDOW < net.population.chain.slot(0).deadline() {
+            let told = told(&mut net, &Message::NotYet { slot: 0 });
             assert!(net.population.committee(0)[1..].iter().all(|member| told.contains(member)));
         }
+    }
+}
+
+#[test]
+fn a_subscriber_is_told_nothing_before_its_delay_and_then_in_every_window() {
+    let (mut net, custodian, member) = custodian(ms(0));
+    net.say(member, custodian, Message::Subscribe { slot: 0, header: [1; 20], delay_ms: 420 });
+    let told = [(); 3].map(|()| told(&mut net, &Message::NotYet { slot: 0 }).len());
+    assert_eq!(told, [0, 1, 1]);
+}
+
+#[test]
+fn a_holder_tells_the_subscribers_of_another_header_so_for_a_lease_whatever_its_clock_says() {
+    for (behind, after) in [(0, 0), (0, 3300), (3000, 0), (3000, 3300)] {
+        let (mut net, custodian, _) = custodian(ms(behind));
+        let fixtures = Fixtures::new(&net.population, 0, &blob(0));
+        let data =
+            fixtures.manifest().chain(fixtures.columns(net.population.column_band(custodian, 0)));
+        data.for_each(|it| net.say(NODES, custodian, it));
+        let word = Message::Holds { slot: 0, header: fixtures.id.tag() };
+        net.run_for(ms(after));
+        let (members, until) = (subscribe(&mut net, custodian, 0), net.now + timetable().lease);
+        while net.now + WINDOW < until {
+            assert_eq!(told(&mut net, &word), members);
+        }
+        net.run_until(until);
+        assert!(told(&mut net, &word).is_empty());
     }
 }
 
@@ -42,9 +83,9 @@ fn a_custodian_whose_clock_is_a_slot_behind_is_not_silenced_by_requests_about_th
         (Fixtures::new(&net.population, 0, &blob(0)), net.population.column_band(custodian, 0));
     fixtures.manifest().chain(fixtures.columns(band)).for_each(|it| net.say(NODES, custodian, it));
     net.begin(1);
-    net.run_for(timetable().speaks_from);
+    let members = subscribe(&mut net, custodian, 1);
     net.sent.clear();
-    let (position, end) = (band.lines().next().unwrap().position(0), net.now + timetable().window);
+    let (position, end) = (band.lines().next().unwrap().position(0), net.now + WINDOW);
     let mut askers = (0..NODES).filter(|&who| who != custodian).cycle();
     while net.now < end + 2 * STEP {
         for who in askers.by_ref().take(20) {
@@ -52,13 +93,13 @@ fn a_custodian_whose_clock_is_a_slot_behind_is_not_silenced_by_requests_about_th
         }
         net.run_for(STEP);
     }
-    for member in net.population.committee(1).into_iter().filter(|&it| it != custodian) {
+    for member in members {
         assert!(net.mail(member).contains(&Message::NotYet { slot: 1 }));
     }
 }
 
 #[test]
-fn a_custodian_says_yes_only_after_its_sync_and_shows_its_header_to_whoever_has_another() {
+fn a_custodian_says_yes_only_after_its_sync_and_names_its_header_to_whoever_has_another() {
     let (mut net, custodian, member) = custodian(ms(0));
     let [ours, theirs] = [0, 1].map(|flavour| Fixtures::new(&net.population, 0, &blob(flavour)));
     net.hosts[custodian].disk.delay = ms(400);
@@ -66,41 +107,45 @@ fn a_custodian_says_yes_only_after_its_sync_and_shows_its_header_to_whoever_has_
     ours.manifest().chain(ours.columns(band)).for_each(|it| net.say(NODES, custodian, it));
     let misled = net.population.committee(0)[2];
     for (who, fixtures) in [(member, &ours), (misled, &theirs)] {
-        let (question, header) = (Question::Witness, fixtures.id.tag());
+        let (question, header) = (Question::Custodian, fixtures.id.tag());
+        net.say(who, custodian, Message::Subscribe { slot: 0, header, delay_ms: 0 });
         net.say(who, custodian, Message::Poll(Poll { slot: 0, question, header, nonce: 7 }));
     }
     let mut answers = |wait| {
         net.run_for(wait);
-        let is_answer = |it: &Message| matches!(it, Message::Yes { .. } | Message::Header { .. });
+        let is_answer = |it: &Message| matches!(it, Message::Yes { .. } | Message::Holds { .. });
         [member, misled].map(|who| net.mail(who).into_iter().find(is_answer))
     };
     assert_eq!(answers(ms(399)), [None, None]);
-    let shown = Message::Header { slot: 0, header: Box::new(ours.header) };
-    assert_eq!(answers(ms(50)), [Some(Message::Yes { slot: 0, nonce: 7 }), Some(shown)]);
+    let named = Message::Holds { slot: 0, header: ours.id.tag() };
+    assert_eq!(answers(ms(50))[0], Some(Message::Yes { slot: 0, nonce: 7 }));
+    assert_eq!(told(&mut net, &named), [misled].into());
 }
 
 #[test]
-fn a_holder_is_quiet_until_it_is_flooded_and_then_shows_its_header_unasked() {
-    cov_mark::check!(flooded_holder_shows_its_header);
-    let (mut net, custodian, member) = custodian(ms(0));
-    let (fixtures, band) =
-        (Fixtures::new(&net.population, 0, &blob(0)), net.population.column_band(custodian, 0));
-    fixtures.manifest().chain(fixtures.columns(band)).for_each(|it| net.say(NODES, custodian, it));
-    let heard = |net: &mut TestNet, span| {
-        net.run_for(span);
-        let is_unasked =
-            |it: &Message| matches!(it, Message::NotYet { .. } | Message::Header { .. });
-        net.mail(member).into_iter().find(is_unasked)
-    };
-    assert_eq!(heard(&mut net, ms(1000)), None);
-    let shown = Some(Message::Header { slot: 0, header: Box::new(fixtures.header) });
-    for overrun in 0..3 {
+fn a_custodian_is_quiet_until_it_is_flooded_and_then_speaks_to_everybody_for_four_seconds() {
+    for has_columns in [false, true] {
+        let (mut net, custodian, member) = custodian(ms(0));
+        let (fixtures, band) =
+            (Fixtures::new(&net.population, 0, &blob(0)), net.population.column_band(custodian, 0));
+        let data = fixtures.manifest().chain(fixtures.columns(band));
+        data.filter(|_| has_columns).for_each(|it| net.say(NODES, custodian, it));
+        let word = match has_columns {
+            true => Message::Holds { slot: 0, header: fixtures.id.tag() },
+            false => Message::NotYet { slot: 0 },
+        };
+        assert!(told(&mut net, &word).is_empty());
         net.give(custodian, Input::Overrun);
-        assert_eq!(heard(&mut net, ms(600)), shown, "after overrun {overrun}");
+        assert_eq!(told(&mut net, &word).len(), NODES - 1);
+        let until = net.now - WINDOW - 2 * STEP + DEADLINE;
+        while net.now + WINDOW < until {
+            assert!(told(&mut net, &word).contains(&member));
+        }
+        // Nobody counts on a subscription that it has missed any more. It is still on duty.
+        net.run_until(until);
+        assert_eq!(told(&mut net, &word).is_empty(), has_columns, "one that lacks them is overdue");
+        assert!(net.now < net.population.chain.slot(0).deadline() + ms(3000));
     }
-    // Once a window has gone by with a clear link, polls reach it again. The slot is not over yet.
-    assert_eq!(heard(&mut net, ms(1000)), None);
-    assert!(net.now < net.population.chain.slot(0).deadline());
 }
 
 #[test]
