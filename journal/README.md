@@ -64,6 +64,7 @@ since changed, which [Plain names](names.md) translates.
 - [A proof of publication needs whole columns](proofs.md)
 - [A specification, and what writing it down showed](specification.md)
 - [A second implementation, from the specification alone](second-implementation.md)
+- [Reading the specification as a validator's author](reading-the-specification.md)
 - [A real chain: the example on Malachite](a-real-chain.md)
 - [Faults on the operator's path](operator-faults.md)
 - [Discovery](discovery.md)
