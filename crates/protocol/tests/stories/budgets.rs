@@ -91,6 +91,30 @@ fn a_peer_is_answered_for_only_as_many_questions_of_the_roll_call_as_an_honest_o
 }
 
 #[test]
+fn a_poll_is_kept_only_once_and_only_if_it_asks_what_the_pollers_class_counts() {
+    // Other nodes count members only where the committee is large enough.
+    let mut net = TestNet::new(Population::new(320));
+    net.start_node(NODE, |_| true);
+    net.begin(0);
+    let committee = net.population.committee(0);
+    for (is_member, counted, other) in [
+        (true, Question::Custodian, Question::Member),
+        (false, Question::Member, Question::Custodian),
+    ] {
+        let is_in_class = |who: &Who| committee.contains(who) == is_member;
+        let poller = net.population.nodes().rfind(is_in_class).unwrap();
+        let is_kept = |question| {
+            let poll = Poll { slot: 0, question, header: [0; 20], nonce: 1 };
+            let before = net.dropped(NODE, Dropped::OverBudget);
+            net.say(poller, NODE, Message::Poll(poll));
+            net.run_for(ms(1));
+            net.dropped(NODE, Dropped::OverBudget) == before
+        };
+        assert_eq!([other, counted, counted].map(is_kept), [false, true, false]);
+    }
+}
+
+#[test]
 fn a_mate_gets_only_so_many_pieces_and_anybody_else_gets_none() {
     let (mut net, _) = custodian();
     let mates = net.population.mates(NODE, 0);

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use larkspur_grid::{Axis, Column, Grid, LineId, Position, Row, Side, extend};
-use larkspur_protocol::tuning::blobs::HANDOVER_SPAN;
 use larkspur_protocol::{Custody, DiskReply, Input};
 use larkspur_wire::{Cookie, Datagram, Fetch, Message, SLOT};
 
@@ -144,12 +143,11 @@ fn assert_handed_on_within(seconds: u64, attack: Attack) {
     assert!(10 * outcome.answered >= 9 * outcome.asked, "{outcome:?}");
 }
 
-const SPAN_S: u64 = HANDOVER_SPAN.as_secs();
-
 /// The member has the full blob at 11.4 s, and may die a minute later.
 #[test]
 fn a_holder_that_is_left_alone_hands_on_within_a_minute() {
     assert_handed_on_within(71, Attack { bytes: FULL, ..Attack::default() });
+    assert_handed_on_within(71, Attack { bytes: SMALL, ..Attack::default() });
 }
 
 #[test]
@@ -160,16 +158,22 @@ fn a_holder_that_is_flooded_three_times_for_a_few_seconds_hands_on() {
 
 #[test]
 fn a_holder_that_loses_one_datagram_in_twelve_hands_on() {
-    assert_handed_on_within(SPAN_S, Attack { bytes: FULL, loss: 0.08, ..Attack::default() });
+    assert_handed_on_within(120, Attack { bytes: FULL, loss: 0.08, ..Attack::default() });
 }
 
 #[test]
 fn a_holder_hands_on_a_blob_of_which_half_of_the_columns_pass() {
-    assert_handed_on_within(SPAN_S, Attack { bytes: FULL, spoils: true, ..Attack::default() });
+    assert_handed_on_within(240, Attack { bytes: FULL, spoils: true, ..Attack::default() });
 }
 
 #[test]
 fn a_holder_that_was_denied_in_three_other_slots_hands_on() {
     let also_confirms = vec![SOLE - 6, SOLE - 3, SOLE - 1];
-    assert_handed_on_within(SPAN_S, Attack { bytes: FULL, also_confirms, ..Attack::default() });
+    assert_handed_on_within(120, Attack { bytes: FULL, also_confirms, ..Attack::default() });
+}
+
+#[test]
+fn a_holder_that_was_denied_in_one_other_slot_hands_on() {
+    let also_confirms = vec![SOLE - 1];
+    assert_handed_on_within(90, Attack { bytes: FULL, also_confirms, ..Attack::default() });
 }
