@@ -6,9 +6,10 @@ use std::sync::Arc;
 
 use larkspur_grid::{Axis, LineId};
 use larkspur_wire::{
-    Cookie, DATAGRAM_BYTES_MAX, Datagram, Fetch, Hello, Message, VERSION, Validator,
+    Cookie, DATAGRAM_BYTES_MAX, Datagram, Fetch, Hello, Message, Poll, Question, VERSION, Validator,
 };
 use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
 use crate::support::{Population, Sent};
@@ -97,7 +98,13 @@ impl Hostile {
                 Hello { cookie: Cookie(self.rng.random()), ..Hello::new(from, to) }.into()
             }
             1 => Message::Greet { slot: about },
-            2 => Message::Done { slot: about },
+            2 if self.rng.random() => Message::Done { slot: about },
+            2 => {
+                let (header, nonce) = self.rng.random();
+                let question =
+                    *[Question::Custodian, Question::Member].choose(&mut self.rng).unwrap();
+                Message::Poll(Poll { slot: about, question, header, nonce })
+            }
             3 => Message::FetchPages { slot: about, first: 0, count: u16::MAX },
             4 => Message::Ask { slot: about, position: self.line().position(0), count: 1 },
             5 if self.rng.random() => Message::Ping { slot: about, nonce: self.rng.random() },
