@@ -137,6 +137,13 @@ fn everybody_is_on_time_afterwards(slot: u64, text: &str) {
 #[test]
 fn the_deadline_holds_at_full_scale_against_liars() {
     let scenario = public("hostile-liar", Overrides { slots: Some(1), ..Overrides::default() });
+    let outcome = simulate_until(scenario, 0, |_| false).passed();
+    assert!(outcome.cases(Check::Audit) > 3500);
+}
+
+#[test]
+fn rows_cost_under_half_a_megabyte_at_full_scale_against_liars() {
+    let scenario = public("hostile-liar", Overrides { slots: Some(1), ..Overrides::default() });
     // Members that confirm would fetch far more than the rows, whose cost is bounded here.
     let settings = NodeSettings { confirm: Confirm::Never, ..NodeSettings::default() };
     let options = Options { threads: 0, settings, ..Options::default() };
