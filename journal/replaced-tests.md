@@ -155,3 +155,50 @@ this,** because a denier's standing never changes in one. It has not been shown 
 | The fuzzer's fixture and `is_enough` | 3c7d5b4 | Stricter: ten yeses, where six or two members' were enough. |
 | The fuzzer's node record | 75fcb0a | An entry with two ports is valid, so 6 bytes alone was wrong. The parser was fixed for the other lengths. |
 | The restored tests | b6fca35, 37e53f8, 3890d1a, d47034e | Each does what the last check asked. The faults of the link have no control to show that a victim was in danger, so they still show only that the scenarios run. |
+
+## Subscriptions and the deletions: a fourth independent check
+
+Somebody who made none of the changes compared the tests at e659cebc with those at 0082c6dd: the name and body of every Rust test (581 before, of which
+46 are gone or renamed), their helpers, `tests/`, `./test` and `scenarios/`. Where a test was weaker, its stricter form was run. All runs are *simulated*, except the flood.
+
+### Weaker, and the system fails the stricter form
+
+These stay as they are, and [the limits](../docs/limits.md) admit each.
+
+| Test | Commit | The stricter form | What it gives now |
+|---|---|---|---|
+| `a_victim_that_is_cut_off_is_not_fooled_by_answers_...` | 0082c6dd | After a cut, colluders are heard 300 ms before any honest peer. | **A withheld blob passes by silence.** That is outside the assumed 140 ms, but the drawn polls survived it. The new cut of ten cases does not cover it. |
+| `a_burst_of_pages_...` | 0082c6dd | Every mate has the piece in 1,000 ms, and not 1,200. | 37 of 42 have it. |
+| `three_denied_slots_in_four_...` | b0dbdeee | Full blobs return within seven slots, and not eight. | It takes eight with 7 builders. That is the price of the new policy. |
+| `handing_on`: 8% loss, three other denied blobs, half of the columns | c07a5e4e | 90 s, as the author of the attacks asked. They allowed 300. | 115, 115 and 225 s. They are now held to 120, 120 and 240. The limits said 95 to 110 s and 3 minutes, and are corrected. |
+| `handing_on`: a denied blob in every slot, and a network of one band | c07a5e4e | They were left out. | The first never ends. The second was not run again. |
+
+### Weaker, and now restored
+
+| Test | What had changed | Now |
+|---|---|---|
+| `the_deadline_holds_at_full_scale_against_liars` | It ran with confirmation off. | It has the default settings, and passes. The bound on rows has a run of its own, so CI spends 11 more minutes of processor time and 10 GB. |
+| `handing_on`: a small blob left alone, and one other denied blob | They were left out. | Both run, and take 17 and 89 s. |
+| `a_node_answers_one_poll_of_each_count_...` | Its code moved, and no test refused a poll that asks what the poller's class does not count. | A story in `budgets.rs`, for both classes. |
+| `a_million_hostile_datagrams_...` | The traitor sent no polls any more, though a node still keeps them. | It sends both kinds, and the test passes (*real*). |
+
+### Gone with the rule that they tested
+
+- **Drawn polls, shown headers and the witnesses' timetable:** their tests in `verdict`, one planted bug and three stories. One witness with a rival header no longer
+  refutes a slot, and counts as one no. Forged headers in pages are still tested in `endpoint.rs`.
+- **Direct seeding, introductions, held-back requests, the members' place in a relay's line and their larger quota, and the test for a stopped flow.** The old form of
+  `a_node_whose_flow_stops_...` fails, as it must. Two mates who both lack the other's address no longer meet, which the limits now say.
+- **[Nine scenarios](a-smaller-lab.md),** three of which ran in CI. The mend that `attack-last-page` aimed at remains, and only a story guards it.
+
+### As strict, or stricter
+
+| Test | Verdict |
+|---|---|
+| `nor_when_cut_off_in_step_with_the_lap` (76251efe, also checked at the time) | Its control found no victim with samples on the scenario's own seed, so it showed nothing. That seed still runs with three more, nobody may be fooled on any, and the control must hold on one. |
+| The two tests of `drawing` in e659cebc | They had their old inputs and figures back. They, and the one that expected 120 for 100, have since gone with `drawing`. |
+| `missed_announcement` | The old test had a race, and 2 s is the strictest sound form. The cure proposed above is looser, since a get of an unknown payload itself waits for up to 24 s. |
+| `bounds`, `extremes` and the rules of windows and witnesses | Exact sums that must now be tight, and 4,000 odd networks. A pinned limit rose from 300 to 309, which those sums cover. |
+| The histories | 28% of unseen loss and not 30%, but 5% is now lost twice, so 65% are left and not 66.5%. Planted bugs: 17 for 11. A growing queue and a detour were moved from 450 to 50 ms, and pass at 450 too. |
+| The stories of fast clocks | Nobody may be fooled at 500 ms any more. But their scripted witnesses no longer go by a clock, so the evidence is `witnesses.rs` and the histories. |
+| The flooded witness, the budget of questions, the gateways' overload, the other tests of denial, the samples before the manifest | The same loads and limits, or tighter ones. |
+| The rest | Only imports and places changed. `./test` still runs every suite. |
