@@ -88,6 +88,14 @@ fn a_yes_counts_once_and_only_after_its_poll() {
 }
 
 #[test]
+fn a_count_knows_how_many_it_has_polled_and_how_many_have_said_yes() {
+    let mut count = of_members();
+    let polled = [(); 5].map(|()| count.next_to_poll().unwrap());
+    assert!(polled[..2].iter().all(|&peer| count.said_yes(peer)));
+    assert_eq!(count.progress(), (5, 2));
+}
+
+#[test]
 fn a_count_passes_on_any_beginning_of_its_order() {
     let mut count = of_members();
     let order = poll_all(&mut count);

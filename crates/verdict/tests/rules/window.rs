@@ -18,11 +18,21 @@ fn open(timetable: Timetable, start: Start) -> Window {
 
 /// Subscribes from the first of these `millis` on, pings in each, and takes the pongs that have
 /// arrived by their end. `answer` says when a pong arrives, from when its ping was sent.
-fn ping(mut window: Window, millis: Range<i64>, answer: impl Fn(i64) -> Option<i64>) -> Window {
+fn ping(window: Window, millis: Range<i64>, answer: impl Fn(i64) -> Option<i64>) -> Window {
+    ping_with_delays(window, millis, |_| 0, answer)
+}
+
+/// The same, where `delay` says what a batch asks for, from when it is sent.
+fn ping_with_delays(
+    mut window: Window,
+    millis: Range<i64>,
+    delay: impl Fn(i64) -> i64,
+    answer: impl Fn(i64) -> Option<i64>,
+) -> Window {
     let mut pongs = Vec::new();
     for (sent, nonce) in (millis.start..=millis.end).zip(0..) {
         if (sent - millis.start) % BATCH_GAP == 0 {
-            window.next_batch(at(sent), std::time::Duration::ZERO);
+            window.next_batch(at(sent), ms(delay(sent) as u64));
         }
         let witness =
             window.next_to_ping_behind_batch(at(sent), nonce).expect("there are spare pings");
@@ -38,6 +48,12 @@ fn ping(mut window: Window, millis: Range<i64>, answer: impl Fn(i64) -> Option<i
 /// A listener that has subscribed and pinged from the slot's start `until` some millisecond.
 fn listen(until: i64, answer: impl Fn(i64) -> Option<i64>) -> Window {
     ping(open(TIMETABLE, announced_late(0)), 0..until, answer)
+}
+
+/// The same as [`listen`], for leases of one second that are all to begin at 2,000 ms.
+fn listen_later(until: i64, answer: impl Fn(i64) -> Option<i64>) -> Window {
+    let window = open(Timetable { lease: ms(1000), ..TIMETABLE }, announced_late(0));
+    ping_with_delays(window, 0..until, |sent| (2000 - sent).max(0), answer)
 }
 
 fn ends_at(window: &Window) -> Option<Moment> {
@@ -201,7 +217,7 @@ fn a_batch_counts_only_once_a_ping_that_closely_followed_it_is_answered() {
 #[test]
 fn a_steady_ping_does_not_show_that_a_batch_left() {
     let mut window = open(TIMETABLE, announced_late(0));
-    window.next_batch(at(0), std::time::Duration::ZERO);
+    window.next_batch(at(0), ms(0));
     for (nonce, millis) in [(1, 0), (2, 1000)] {
         let witness = window.next_to_ping(at(millis), nonce).unwrap();
         assert!(window.ponged(witness, nonce, at(millis)));
@@ -234,13 +250,44 @@ fn a_batch_counts_only_until_a_lease_after_it_was_sent_however_late_it_left() {
 }
 
 #[test]
+fn a_delayed_batch_counts_from_a_round_trip_after_its_lease_begins_until_that_ends() {
+    let counted =
+        [1000, 2790, 2800, 3000, 3010].map(|until| subscribed(&listen_later(until, Some)));
+    assert_eq!(counted, [0, 0, 1000, 1000, 0].map(|it| (it, it)));
+}
+
+#[test]
+fn a_delay_runs_from_when_its_batch_was_seen_to_leave() {
+    // The first four batches are held up by 100, 70, 40 and 10 ms, long before their leases.
+    let counted = |until| subscribed(&listen_later(until, |sent| Some(sent.max(100))));
+    let expected = [600, 700, 900, 1000].map(|it| (it, 1000));
+    assert_eq!([2800, 2810, 2890, 2900].map(counted), expected);
+    assert_eq!(
+        counted(3010),
+        (0, 0),
+        "they may have arrived at once, and only the pongs been slow"
+    );
+}
+
+#[test]
+fn a_delay_does_not_make_up_for_subscribing_before_every_witness_knows_of_the_slot() {
+    // It may subscribe from 1,000 ms, which only the last five batches wait for.
+    let window = ping_with_delays(open(TIMETABLE, announced_late(4000)), 850..3000, |_| 500, Some);
+    assert_eq!(subscribed(&window), (500, 500));
+}
+
+#[test]
+fn a_window_knows_how_many_of_its_batches_have_been_sent() {
+    let batches = [0, 30, 1000].map(|until| listen(until, Some).batches());
+    assert_eq!(batches, [(1, 10), (2, 10), (10, 10)]);
+}
+
+#[test]
 fn witnesses_are_subscribed_to_once_in_a_secret_order_and_no_more_than_the_surplus() {
     let subscriptions = |surplus| {
         let (times, witnesses) = ((TIMETABLE, announced_late(0)), (0..WITNESSES).collect());
         let mut window = Window::new(&mut rng(1), &PREMISES, times, witnesses, (surplus, ms(1)));
-        Vec::from_iter(
-            (0..20).flat_map(|_| window.next_batch(at(0), std::time::Duration::ZERO).to_vec()),
-        )
+        Vec::from_iter((0..20).flat_map(|_| window.next_batch(at(0), ms(0)).to_vec()))
     };
     let (all, needed) = (subscriptions(100.0), Limit::new(&PREMISES).subscriptions_min());
     assert!(all.len() == WITNESSES as usize && (0..WITNESSES).all(|it| all.contains(&it)));
@@ -255,6 +302,6 @@ fn witnesses_are_pinged_in_another_secret_order_and_no_more_often_than_they_answ
     let (first, second) = pinged.split_at(WITNESSES as usize);
     assert!(first == second && !first.is_sorted() && !first.iter().rev().is_sorted());
     assert!((0..WITNESSES).all(|witness| first.contains(&witness)));
-    let batch = window.next_batch(at(0), std::time::Duration::ZERO);
+    let batch = window.next_batch(at(0), ms(0));
     assert!(!first.starts_with(batch) && !first.iter().rev().take(batch.len()).eq(batch));
 }

@@ -16,7 +16,7 @@ fn witness(standing: Standing<&'static str>) -> Witness<&'static str> {
     witness
 }
 
-/// A witness that has had a subscription to the header "ours" at 500 ms.
+/// A witness that has a subscription to the header "ours", for a lease from 500 ms.
 fn subscribed(standing: Standing<&'static str>) -> Witness<&'static str> {
     let mut witness = witness(standing);
     assert!(witness.subscribe(SUBSCRIBER, "ours", at(500)));
@@ -81,6 +81,30 @@ fn each_subscriber_has_a_whole_lease_and_no_more() {
         }
         assert!(!may_speak(&witness, 3900));
     }
+}
+
+#[test]
+fn a_lease_that_begins_later_is_owed_from_then_and_is_whole() {
+    let witness = subscribed(Holds("rival"));
+    let words = [499, 500, 3499, 3500].map(|it| word(&witness, SUBSCRIBER, it).is_some());
+    assert_eq!(words, [false, true, true, false]);
+}
+
+#[test]
+fn a_witness_is_next_to_speak_when_its_first_lease_begins_or_its_columns_are_overdue() {
+    let next = |witness: &Witness<_>, millis| witness.speaks_next(at(millis));
+    let mut witness = subscribed(Lacks);
+    assert_eq!(
+        [0, 600, 3500].map(|it| next(&witness, it)),
+        [500, 600, 5000].map(|it| Some(at(it)))
+    );
+    assert_eq!(next(&witness, 8000), None);
+    witness.subscribe(3, "ours", at(300));
+    assert_eq!(next(&witness, 0), Some(at(300)));
+    witness.stand(Holds("rival"));
+    assert_eq!([0, 3500].map(|it| next(&witness, it)), [Some(at(300)), None]);
+    witness.link_was_full(at(-100));
+    assert_eq!(next(&witness, 0), Some(at(0)), "a flood does not wait for a lease");
 }
 
 #[test]
