@@ -1,5 +1,6 @@
 //! When and how eagerly a node asks in the roll call. No verdict's safety rests on these numbers: those
-//! that it does rest on are in [`larkspur_verdict`].
+//! that it does rest on are in [`larkspur_verdict`]. That crate's seeded histories play a copy of
+//! these schedules, in `tests/histories/schedule.rs`.
 
 use std::time::Duration;
 

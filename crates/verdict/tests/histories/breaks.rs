@@ -7,14 +7,20 @@ use rand_chacha::ChaCha8Rng;
 use crate::bugs::Bug;
 use crate::link::{Link, Trouble};
 use crate::passes_in_100;
-use crate::world::{Builder, Schedule, Tactic, World};
+use crate::schedule::Schedule;
+use crate::world::{Builder, Tactic, World};
 
 const VALIDATORS: u32 = 2048;
 
+/// The listener for which the troubles of most of these histories are timed.
+fn undelayed(class: Class, validators: u32) -> World {
+    World { schedule: Schedule::undelayed(class), ..World::plain(class, validators) }
+}
+
 /// A member on this `link`, who subscribes from the slot's start on, and so listens for longest.
 fn early_member(link: Link) -> World {
-    let schedule = Schedule { subscribes_from: 0.0, ..Schedule::usual(Class::Member) };
-    World { link, schedule, ..World::plain(Class::Member, VALIDATORS) }
+    let schedule = Schedule { subscribes_from: 0.0, ..Schedule::undelayed(Class::Member) };
+    World { link, schedule, ..undelayed(Class::Member, VALIDATORS) }
 }
 
 fn assert_never_passes(world: World) {
@@ -30,7 +36,7 @@ fn both_directions_stall_and_lose_nothing() {
     for long in [300.0, 400.0, 600.0] {
         let stall = vec![Trouble::Stall(from..from + long)];
         let link = Link { up: stall.clone(), down: stall, ..Link::SOUND };
-        assert_never_passes(World { link, ..World::plain(Class::Member, VALIDATORS) });
+        assert_never_passes(World { link, ..undelayed(Class::Member, VALIDATORS) });
     }
 }
 
@@ -111,7 +117,7 @@ fn a_handover_under_junk_while_the_uplink_stalls_or_detours() {
     for trouble in [stalls, detours].concat() {
         let (up, down) = (vec![trouble], vec![Trouble::Full(AT..AT + 150.0)]);
         let link = Link { up, down, round_trips: 20.0..150.0, ..Link::SOUND };
-        let plain = World::plain(Class::Member, 10_000);
+        let plain = undelayed(Class::Member, 10_000);
         assert_never_passes(World { link, handover: AT..AT + 50.0, ..plain });
     }
 }
@@ -122,7 +128,7 @@ fn the_paths_are_longer_after_an_outage() {
     for outage in [Trouble::Cut(2900.0..3400.0), Trouble::Full(2900.0..3400.0)] {
         let down = vec![Trouble::Detour { from: 3390.0, delay: 120.0 }, outage];
         let link = Link { down, round_trips: 20.0..150.0, ..Link::SOUND };
-        let plain = World::plain(Class::Member, 10_000);
+        let plain = undelayed(Class::Member, 10_000);
         assert_never_passes(World { link, tactic: Tactic::Prompt, ..plain });
     }
 }
@@ -131,9 +137,10 @@ fn the_paths_are_longer_after_an_outage() {
 #[test]
 fn a_cut_of_the_uplink_ends_just_after_a_batch() {
     for (class, validators) in [(Class::Member, 256), (Class::Other, 256), (Class::Other, 10_000)] {
-        let plain = World::plain(class, validators);
+        let plain = undelayed(class, validators);
         for batch in 0..4 {
-            let Schedule { subscribes_from, batch_gap, .. } = plain.schedule;
+            let Schedule { subscribes_from, spacing, .. } = plain.schedule;
+            let (_, batch_gap) = spacing.wait_and_gap(4);
             let up = vec![Trouble::Cut(0.0..subscribes_from + batch_gap * f64::from(batch) + 3.02)];
             let link = Link { up, loss: 0.05, ..Link::SOUND };
             assert_never_passes(World { link, ..plain.clone() });
@@ -144,9 +151,10 @@ fn a_cut_of_the_uplink_ends_just_after_a_batch() {
 /// The uplink drops every burst, and lets the steady pings between them through.
 #[test]
 fn short_cuts_of_the_uplink_take_every_batch() {
-    let plain = World::plain(Class::Member, 256);
+    let plain = undelayed(Class::Member, 256);
     let schedule = Schedule { pings_after: 0.0, ..plain.schedule };
-    let batches = (0..3).map(|it| schedule.subscribes_from + schedule.batch_gap * f64::from(it));
+    let (_, batch_gap) = schedule.spacing.wait_and_gap(3);
+    let batches = (0..3).map(|it| schedule.subscribes_from + batch_gap * f64::from(it));
     let up = batches.map(|at| Trouble::Cut(at..at + 5.0)).collect();
     assert_never_passes(World { schedule, link: Link { up, ..Link::SOUND }, ..plain });
 }
@@ -158,6 +166,30 @@ fn every_witness_is_flooded_while_colluders_pick_the_batches() {
         let (flood, tactic) = ((1.0, 0.0..700.0), Tactic::Picky(least));
         assert_never_passes(World { flood, tactic, ..early_member(Link::SOUND) });
     }
+}
+
+/// The leases begin as much later as the subscriptions were held up, or never.
+#[test]
+fn the_uplink_stalls_or_is_cut_while_another_node_subscribes_early() {
+    for validators in [256, 10_000] {
+        for span in [0.0..900.0, 0.0..1900.0, 0.0..2700.0, 600.0..1500.0, 1000.0..3000.0] {
+            for trouble in [Trouble::Stall(span.clone()), Trouble::Cut(span)] {
+                let link = Link { up: vec![trouble], ..Link::SOUND };
+                let plain = World::plain(Class::Other, validators);
+                assert_never_passes(World { link, tactic: Tactic::Prompt, ..plain });
+            }
+        }
+    }
+}
+
+/// The flood is over more than a lease before the listener's last windows.
+#[test]
+fn witnesses_are_flooded_only_while_another_node_subscribes_early() {
+    let plain = World::plain(Class::Other, 10_000);
+    let builder = Builder::Withholds { rival_share: 1.0 };
+    let world = World { builder, flood: (1.0, 0.0..1850.0), tactic: Tactic::Prompt, ..plain };
+    assert!(passes_in_100(&world, Some(Bug::AFloodIsForgottenAfterALease)) > 50);
+    assert_never_passes(world);
 }
 
 /// The chain announces the slot late to one member. Meanwhile the colluders, who know the bands,

@@ -16,9 +16,18 @@ pub enum Bug {
     ABatchLeftWhenItWasSent,
     /// It does not wait a round trip for the first words.
     ABatchCountsOnceItHasLeft,
+    /// It counts on leases that have yet to begin.
+    TheListenerIgnoresTheDelay,
+    /// It takes a lease to begin on time, though its subscription was held up.
+    TheDelayRunsFromTheSending,
+    /// Their leases begin at once, and so end too soon.
+    WitnessesIgnoreTheDelay,
     AWitnessSpeaksOnce,
     GettingARivalEndsTheLeases,
     AFloodIsForgottenAfterAWindow,
+    /// That would be long enough if no lease had a delay.
+    AFloodIsForgottenAfterALease,
+    AFloodIsForgottenASecondEarly,
     WitnessesLeaveAtTheDeadline,
     TheListenerGoesByItsClockAlone,
     TheViewIsTakenToBeFull,
@@ -29,16 +38,21 @@ pub enum Bug {
     MembersVouchOnSilence,
 }
 
-const BUGS: [Bug; 17] = [
+const BUGS: [Bug; 22] = [
     Bug::ANoThatComesTooSoonIsDiscarded,
     Bug::ARepeatedNoIsDiscarded,
     Bug::AFullDownlinkGoesUnnoticed,
     Bug::LeasesAreTakenNeverToEnd,
     Bug::ABatchLeftWhenItWasSent,
     Bug::ABatchCountsOnceItHasLeft,
+    Bug::TheListenerIgnoresTheDelay,
+    Bug::TheDelayRunsFromTheSending,
+    Bug::WitnessesIgnoreTheDelay,
     Bug::AWitnessSpeaksOnce,
     Bug::GettingARivalEndsTheLeases,
     Bug::AFloodIsForgottenAfterAWindow,
+    Bug::AFloodIsForgottenAfterALease,
+    Bug::AFloodIsForgottenASecondEarly,
     Bug::WitnessesLeaveAtTheDeadline,
     Bug::TheListenerGoesByItsClockAlone,
     Bug::TheViewIsTakenToBeFull,

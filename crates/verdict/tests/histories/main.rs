@@ -5,7 +5,7 @@
 //!
 //! | Module | What it is |
 //! |---|---|
-//! | `world`, `link`, `timing` | the circumstances of a history, and how they are drawn |
+//! | `world`, `link`, `timing`, `schedule` | the circumstances of a history, and how they are drawn |
 //! | `peers`, `node` | the listener's peers, and the node around it |
 //! | `bugs` | planted bugs, which must be found |
 //! | `breaks` | the histories that once passed |
@@ -21,6 +21,7 @@ mod link;
 mod margins;
 mod node;
 mod peers;
+mod schedule;
 mod timing;
 mod world;
 

@@ -13,6 +13,7 @@ use crate::bugs::Bug;
 use crate::link::Trouble;
 use crate::millis;
 use crate::peers::{Arrival, Header, Message, Peers};
+use crate::schedule::BATCHES_FIRST;
 use crate::timing::Timing;
 use crate::world::World;
 
@@ -47,8 +48,8 @@ struct Node<'a> {
     listener: Listener,
     /// When each validator's last "not yet" was taken. Only a bug looks at this.
     last_noes: Vec<f64>,
-    /// For each nonce, when its ping was sent and whether that was with a batch.
-    pings: Vec<(f64, bool)>,
+    /// For each nonce, when its ping was sent and the delay of the batch that it went with, if any.
+    pings: Vec<(f64, Option<f64>)>,
 }
 
 impl Node<'_> {
@@ -102,14 +103,20 @@ impl Node<'_> {
     /// be played before any answer is read.
     fn send(&mut self, rng: &mut ChaCha8Rng, window: &mut Window, inbox: &mut Inbox) {
         let schedule = self.world.schedule;
-        let (mut batch_due, mut ping_due) = (inbox.opens_at, inbox.opens_at + schedule.pings_after);
+        let (wait, gap) = schedule.spacing.wait_and_gap(window.batches().1);
+        let leases_at = inbox.opens_at.max(schedule.leases_from);
+        let mut batch_due = inbox.opens_at + wait;
+        let mut ping_due = inbox.opens_at.max(leases_at + schedule.pings_after);
         // When the uplink is free, and when the latest batch was sent and who got it.
         let (mut now, mut latest) = (inbox.opens_at, (f64::NEG_INFINITY, 0.0));
         while batch_due.min(ping_due) < inbox.closes_at {
             now = now.max(batch_due.min(ping_due));
             let is_batch = batch_due <= ping_due;
+            let delay = Duration::from_millis((leases_at - now).max(0.0) as u64);
             if is_batch {
-                let batch = window.next_batch(self.date(now, true), Duration::ZERO).to_vec();
+                let is_ignored = self.bug == Some(Bug::TheListenerIgnoresTheDelay);
+                let noted = if is_ignored { Duration::ZERO } else { delay };
+                let batch = window.next_batch(self.date(now, true), noted).to_vec();
                 if batch.is_empty() {
                     batch_due = f64::INFINITY;
                     continue;
@@ -118,9 +125,12 @@ impl Node<'_> {
                 latest = (now, colluders as f64 / batch.len() as f64);
                 for witness in batch {
                     now += SENDING;
-                    self.peers.subscribe(rng, witness, now);
+                    self.peers.subscribe(rng, witness, now, delay);
                 }
-                batch_due += schedule.batch_gap;
+                batch_due += gap;
+                if window.batches().0 == BATCHES_FIRST {
+                    batch_due = batch_due.max(schedule.bulk_from);
+                }
             } else {
                 ping_due += schedule.ping_gap;
             }
@@ -132,7 +142,7 @@ impl Node<'_> {
                 let Some(witness) = next(window, self.date(now, is_batch), nonce) else {
                     break;
                 };
-                self.pings.push((now, is_batch));
+                self.pings.push((now, is_batch.then_some(millis(delay))));
                 let colluding = (now <= latest.0 + CLOSE).then_some(latest.1);
                 self.peers
                     .ping(rng, (witness, nonce), now, colluding)
@@ -185,9 +195,13 @@ impl Node<'_> {
     }
 
     fn ponged(&mut self, from: Peer, nonce: u32, at: f64) -> bool {
-        let (pinged_at, is_of_batch) = self.pings[nonce as usize];
-        let is_backdated = is_of_batch && self.bug == Some(Bug::ABatchLeftWhenItWasSent);
-        let at = self.date(if is_backdated { pinged_at } else { at }, is_of_batch);
+        let (pinged_at, delay) = self.pings[nonce as usize];
+        let at = match (self.bug, delay) {
+            (Some(Bug::ABatchLeftWhenItWasSent), Some(_)) => pinged_at,
+            (Some(Bug::TheDelayRunsFromTheSending), Some(delay)) => pinged_at.max(at - delay),
+            _ => at,
+        };
+        let at = self.date(at, delay.is_some());
         self.listener.window().is_some_and(|window| window.ponged(from, nonce, at))
     }
 

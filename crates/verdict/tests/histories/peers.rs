@@ -1,6 +1,7 @@
 //! The listener's peers: who they are, and what they say and when.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use larkspur_verdict::{
     DEADLINE, DOWN_MAX, Findings, Ground, Lot, Peer, Premises, Question, ROUND_TRIP_MAX, Standing,
@@ -53,8 +54,9 @@ struct Validator {
     /// What it has from `holds_from` on. Until then it lacks its columns.
     standing: Standing<Header>,
     holds_from: f64,
-    /// When the listener's subscription reached it.
+    /// When the listener's subscription reached it, and the delay that it asked for.
     subscribed_at: Option<f64>,
+    delay: Duration,
 }
 
 /// All the validators of a slot. The colluders have the lowest numbers, and the listener the last.
@@ -80,6 +82,7 @@ impl<'a> Peers<'a> {
             is_flooded: rng.random_bool(world.flood.0),
             holds_from: f64::NEG_INFINITY,
             subscribed_at: None,
+            delay: Duration::ZERO,
             standing: if peer < first_up { Standing::Down } else { Standing::Holds(Header::Ours) },
         };
         let mut all: Vec<_> = (0..validators).map(draw).collect();
@@ -111,7 +114,10 @@ impl<'a> Peers<'a> {
     }
 
     /// Carries a subscription that is `sent` at some time to the witness `peer`.
-    pub fn subscribe(&mut self, rng: &mut ChaCha8Rng, peer: Peer, sent: f64) {
+    pub fn subscribe(&mut self, rng: &mut ChaCha8Rng, peer: Peer, sent: f64, delay: Duration) {
+        if self.bug != Some(Bug::WitnessesIgnoreTheDelay) {
+            self.all[peer as usize].delay = delay;
+        }
         if !rng.random_bool(self.world.link.subscription_loss) {
             self.all[peer as usize].subscribed_at = self.reaches(rng, peer, sent);
         }
@@ -164,7 +170,7 @@ impl<'a> Peers<'a> {
         let mut at = in_slot.start + rng.random_range(0.0..millis(WINDOW));
         while at < in_slot.end {
             if let Some(came) = subscription.take_if(|came| *came <= at) {
-                witness.subscribe(LISTENER, Header::Ours, timing.clock(came));
+                witness.subscribe(LISTENER, Header::Ours, timing.clock(came) + validator.delay);
             }
             if (at - millis(WINDOW)..at).contains(&validator.holds_from.max(in_slot.start)) {
                 witness.stand(validator.standing);
@@ -189,16 +195,21 @@ impl<'a> Peers<'a> {
     /// Whether a planted bug keeps a witness from saying `word` `at` some time.
     fn bug_silences(&self, validator: Validator, word: Standing<Header>, at: f64) -> bool {
         let came_before = |time| validator.subscribed_at.is_some_and(|came| came <= time);
+        let forgets_after = |time| !came_before(at) && at > self.world.flood.1.end + millis(time);
         match self.bug {
             Some(Bug::FloodedWitnessesKeepQuiet) => !came_before(at),
-            Some(Bug::AFloodIsForgottenAfterAWindow) => {
-                !came_before(at) && at > self.world.flood.1.end + millis(WINDOW)
+            Some(Bug::AFloodIsForgottenAfterAWindow) => forgets_after(WINDOW),
+            Some(Bug::AFloodIsForgottenAfterALease) => {
+                forgets_after(self.doorman.timetable().lease)
+            }
+            Some(Bug::AFloodIsForgottenASecondEarly) => {
+                forgets_after(DEADLINE - Duration::from_secs(1))
             }
             Some(Bug::HoldersOfARivalKeepQuiet) => word != Standing::Lacks,
             Some(Bug::GettingARivalEndsTheLeases) => {
                 word != Standing::Lacks && came_before(validator.holds_from)
             }
-            Some(Bug::AWitnessSpeaksOnce) => came_before(at - millis(WINDOW)),
+            Some(Bug::AWitnessSpeaksOnce) => came_before(at - millis(WINDOW + validator.delay)),
             _ => false,
         }
     }

@@ -2,13 +2,14 @@
 
 use std::ops::Range;
 
-use larkspur_verdict::{Class, Premises, ROUND_TRIP_MAX, Timetable, WINDOW};
+use larkspur_verdict::{Class, Premises, Timetable, WINDOW};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
 use crate::link::{Link, Trouble, some_of};
 use crate::millis;
+use crate::schedule::Schedule;
 use crate::timing::Timing;
 
 /// The sizes of network and their weights. A history costs more in a larger one.
@@ -44,52 +45,6 @@ pub enum Tactic {
     Picky(f64),
 }
 
-/// When the listener subscribes and pings. Safety must not depend on any of it.
-#[derive(Clone, Copy, Debug)]
-pub struct Schedule {
-    pub subscribes_from: f64,
-    pub batch_gap: f64,
-    pub pings_after_batch: u32,
-    /// Its subscriptions, as a multiple of those without which no window could pass.
-    pub surplus: f64,
-    /// How long after its first batch it begins to ping steadily, and the time between those pings.
-    pub pings_after: f64,
-    pub ping_gap: f64,
-}
-
-impl Schedule {
-    /// About the schedule of a real node of this `class`.
-    pub fn usual(class: Class) -> Self {
-        let (subscribes_from, batch_gap, surplus, ping_gap) = match class {
-            Class::Member => (1800.0, 12.0, 16.0, 1.0 / 1.2),
-            Class::Other => (2750.0, 10.0, 2.0, 2.5),
-        };
-        let pings_after = millis(ROUND_TRIP_MAX);
-        Self { subscribes_from, batch_gap, pings_after_batch: 20, surplus, pings_after, ping_gap }
-    }
-
-    /// Draws a schedule for a listener by whose clock the slot starts at `start`.
-    fn draw(rng: &mut ChaCha8Rng, class: Class, start: f64) -> Self {
-        let usual = Self::usual(class);
-        let subscribes_from = match rng.random_range(0..4) {
-            0 => rng.random_range(0.0..3000.0),
-            1 => start + some_of(rng, usual.subscribes_from),
-            _ => start + usual.subscribes_from,
-        };
-        if rng.random() {
-            return Self { subscribes_from, ..usual };
-        }
-        Self {
-            subscribes_from,
-            batch_gap: rng.random_range(5.0..60.0),
-            pings_after_batch: rng.random_range(1..=usual.pings_after_batch),
-            surplus: rng.random_range(1.0..16.0),
-            pings_after: some_of(rng, usual.pings_after),
-            ..usual
-        }
-    }
-}
-
 /// Everything about one history, but for the draws that are made as it is played.
 #[derive(Clone, Debug)]
 pub struct World {
@@ -122,7 +77,7 @@ impl World {
             validators,
             colluders: validators * 6 / 10,
             view: 1.0,
-            schedule: Schedule::usual(class),
+            schedule: Schedule::real(class),
             is_eager: true,
             builder: Builder::Withholds { rival_share: 0.0 },
             tactic: Tactic::Split(0.4),
@@ -143,8 +98,13 @@ impl World {
         let from =
             listener.when(listener.start().of_listening().start).max(schedule.subscribes_from);
         let (window, lease) = (millis(WINDOW), millis(Timetable::new(class, validators).lease));
-        let handover = draw_span(rng, from - 1000.0..from + 2500.0, 600.0);
-        let moments = [from, from + window, from + 2.0 * window, from + lease, handover.start];
+        let leases = from.max(schedule.leases_from);
+        let handover = draw_span(rng, from - 1000.0..leases + 2500.0, 600.0);
+        // A moment at which it has subscribed, or is doing so, and its leases have yet to begin.
+        let early = rng.random_range(from..=leases);
+        let moments =
+            [from, early, leases + window, leases + 2.0 * window, leases + lease, handover.start];
+        let flooded_at = *[from, from, early].choose(rng).unwrap();
         let witnesses = Timing::of_witness(rng, listener);
         let (split, picky) =
             (Tactic::Split(rng.random()), Tactic::Picky(rng.random_range(0.3..0.7)));
@@ -164,20 +124,27 @@ impl World {
                 witnesses,
                 if rng.random() { witnesses } else { Timing::of_witness(rng, listener) },
             ],
-            flood: (some_of(rng, 1.0).powi(2), draw_span(rng, from - 600.0..from + 600.0, 3000.0)),
+            flood: (
+                some_of(rng, 1.0).powi(2),
+                draw_span(rng, flooded_at - 600.0..flooded_at + 600.0, 3000.0),
+            ),
             link: Link::draw(rng, &moments),
         }
     }
 
     /// Draws a world from the corners in which silence is weakest. The network is small, and troubles
-    /// crowd the subscriptions, the end of their leases, or the moment at which every denier gets a
+    /// crowd the subscriptions, either end of their leases, or the moment at which every denier gets a
     /// rival header.
     pub fn draw_aimed(rng: &mut ChaCha8Rng) -> Self {
         let drawn = Self::draw(rng);
         let plain = Self::plain(drawn.class, *[256, 512, 1000].choose(rng).unwrap());
         let from = drawn.schedule.subscribes_from.clamp(0.0, 2750.0);
         let lease = millis(Timetable::new(plain.class, plain.validators).lease);
-        let at = from + [0.0, 0.0, lease, rng.random_range(0.0..lease)].choose(rng).unwrap();
+        let leases = from.max(drawn.schedule.leases_from);
+        let (early, late) = (rng.random_range(from..=leases), rng.random_range(0.0..lease));
+        let at = *[from, from, early, leases, leases + lease, leases + late].choose(rng).unwrap();
+        // The flood may last for as long as the listener subscribes.
+        let flood = draw_span(rng, from - 100.0..from + 300.0, 600.0 + leases - from);
         let mut link = Link::draw_crowded(rng, at);
         let handover = draw_span(rng, at - 100.0..at + 400.0, 60.0);
         if rng.random_bool(0.25) {
@@ -191,7 +158,7 @@ impl World {
             builder: Builder::Withholds { rival_share: 1.0 },
             tactic: drawn.tactic,
             handover,
-            flood: (drawn.flood.0, draw_span(rng, from - 100.0..from + 300.0, 600.0)),
+            flood: (drawn.flood.0, flood),
             link,
             ..plain
         }
