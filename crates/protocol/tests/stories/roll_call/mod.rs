@@ -3,6 +3,7 @@
 mod deadline;
 mod honest_slots;
 mod misled;
+mod outsiders;
 mod samples;
 mod stage;
 mod upset_link;

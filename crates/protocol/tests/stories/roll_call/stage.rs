@@ -43,6 +43,8 @@ pub struct Stage {
     pub start: Time,
     /// When the voter's lease with each peer begins.
     pub subscribed: BTreeMap<Who, Time>,
+    /// How long each of those lasts.
+    pub lease: Duration,
     /// Until when the voter's link holds all that comes.
     pub stalled_until: Time,
     /// Until when it drops all that comes.
@@ -64,11 +66,20 @@ impl Stage {
         Self::with(|_| true, |net, _| net.begin(0))
     }
 
-    /// A voter that `knows` some peers, and gets its manifest and columns once the slot has `begun`.
+    /// A member that `knows` some peers, and gets its manifest and columns once the slot has `begun`.
     pub fn with(knows: fn(Who) -> bool, begun: impl FnOnce(&mut TestNet, Who)) -> Self {
+        Self::of(Class::Member, knows, begun)
+    }
+
+    /// The same for a listener of either `class`.
+    pub fn of(class: Class, knows: fn(Who) -> bool, begun: impl FnOnce(&mut TestNet, Who)) -> Self {
         let mut net = TestNet::new(Population::new(NODES));
-        let (voter, fixtures) =
-            (net.population.committee(0)[0], Fixtures::new(&net.population, 0, &blob(0)));
+        let committee = net.population.committee(0);
+        let voter = match class {
+            Class::Member => committee[0],
+            Class::Other => (0..NODES).find(|who| !committee.contains(who)).unwrap(),
+        };
+        let fixtures = Fixtures::new(&net.population, 0, &blob(0));
         net.start_node(voter, knows);
         begun(&mut net, voter);
         let (band, start) =
@@ -85,6 +96,7 @@ impl Stage {
             backlog: ms(0),
             start,
             subscribed: BTreeMap::new(),
+            lease: Timetable::new(class, NODES as u32).lease,
             stalled_until: start,
             cut_until: Time::ZERO,
             junk_gaps: Vec::new(),
@@ -144,9 +156,7 @@ impl Stage {
             self.subscribed.iter().filter(|(who, _)| *who / 5 % steps == step % steps)
         {
             let (delay, word) = match peer(who) {
-                _ if !(since..since + timetable().lease).contains(&now)
-                    || now >= self.start + DUTY =>
-                {
+                _ if !(since..since + self.lease).contains(&now) || now >= self.start + DUTY => {
                     continue;
                 }
                 Peer::Lacks(delay) => (delay, Message::NotYet { slot: 0 }),
