@@ -36,7 +36,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_verdict::Start;
+use larkspur_verdict::{Silence, Start};
 use larkspur_wire::{Message, Purpose, SlotInfo, Time};
 
 use self::readiness::Readiness;
@@ -109,6 +109,10 @@ impl Node {
     fn announced(&mut self, env: &mut Env, info: Arc<SlotInfo>) {
         let Some(guard) = &mut self.guard else { return };
         let may_decide = guard.admit(env.now(), &info);
+        let mut settings = self.settings;
+        if guard.may_have_subscribed(&info) {
+            settings.silence = Silence::Ignore;
+        }
         let knew_by = self.settings.randomness_out(Start::new(info.start.into(), env.now().into()));
         let readiness =
             Readiness::new(env, self.settings, (info.slot, &info.validators), knew_by, may_decide);
@@ -132,7 +136,7 @@ impl Node {
         if self.settings.confirm == Confirm::Always {
             self.archive.confirm(env, info.slot);
         }
-        let slot = LiveSlot::new(env, info, readiness, self.settings, self.margin);
+        let slot = LiveSlot::new(env, info, readiness, settings, self.margin);
         self.live.push_back(if may_decide { slot } else { slot.without_verdict() });
         debug_assert!(self.live.len() <= SLOTS_LIVE_MAX);
     }

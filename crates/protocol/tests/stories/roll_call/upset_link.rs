@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use larkspur_protocol::Input;
-use larkspur_wire::{Ground, Reason};
+use larkspur_protocol::{Endpoint, Input, Node, NodeSettings};
+use larkspur_verdict::Class;
+use larkspur_wire::{Ground, Reason, SLOT};
 
-use super::stage::{Peer, STEP, Stage, only_colluders, silent_majority, withholding};
+use super::stage::{NODES, Peer, STEP, Stage, only_colluders, silent_majority, withholding};
 use crate::support::{LINK, ms};
 
 #[test]
@@ -25,6 +26,36 @@ fn a_victim_that_is_paused_at_any_moment_is_not_fooled() {
         stage.play(before, withholding);
         stage.net.hosts[stage.voter].paused_until = stage.net.now + ms(600);
         assert_eq!(stage.play_out(withholding).reason, Reason::RollCallFailed);
+    }
+}
+
+/// Its witnesses would ignore a second subscription, and it would count on leases that have ended.
+#[test]
+fn a_listener_that_is_restarted_in_mid_slot_opens_no_window() {
+    for (class, before) in [(Class::Member, 500), (Class::Other, 500), (Class::Other, 2500)] {
+        // With a slow clock the slot seems not to have begun. A lagging client does not list it.
+        for (behind, is_listed) in [(0, true), (0, false), (3000, true), (3000, false)] {
+            let mut stage = Stage::of(class, |_| true, |net, _| net.begin(0));
+            stage.play(ms(before), only_colluders);
+            assert!(!std::mem::take(&mut stage.subscribed).is_empty());
+
+            let (net, voter) = (&mut stage.net, stage.voter);
+            let (slot, setup) =
+                (net.population.chain.slot(0), net.population.setup(voter, |_| true));
+            let settings = NodeSettings { holdable_bytes: Some(0), ..<_>::default() };
+            net.stop(voter);
+            net.hosts[voter].clock_lag = ms(behind);
+            net.hosts[voter].machine = Some(Box::new(Endpoint::new(setup, Node::new(settings))));
+            net.give(voter, Input::Validators(net.population.chain.sets[0].clone()));
+            net.give(voter, Input::Joined(Vec::from_iter(is_listed.then(|| slot.clone()))));
+            net.give(voter, Input::Slot(slot));
+            let columns = stage.fixtures.columns(net.population.column_band(voter, 0));
+            stage.fixtures.manifest().chain(columns).for_each(|it| net.say(NODES, voter, it));
+
+            stage.play(SLOT, only_colluders);
+            assert!(stage.subscribed.is_empty(), "{class:?} {before} {behind} {is_listed}");
+            assert!(!stage.net.verdict(voter, 0).is_some_and(|it| it.is_available()));
+        }
     }
 }
 
