@@ -8,7 +8,7 @@ under a millisecond. All figures here are from that model of one listener, and n
 |---|---|---|
 | the arithmetic | `crates/verdict/tests/bounds.rs`: exact sums and random trials, at 11 sizes from 256 to 20,000 and 5 views | seconds |
 | a rule is missing, or does nothing | `crates/verdict/tests/rules`, held to account by `tests/verdict-mutants` | 4 minutes of 8 jobs |
-| the reasoning | `crates/verdict/tests/histories`, a million in `tests/verdict-histories` | 23 minutes of one core, with a million aimed ones |
+| the reasoning | `crates/verdict/tests/histories`, a million in `tests/verdict-histories` | 24 minutes of one core, with a million aimed ones |
 
 ## The arithmetic held
 
@@ -23,8 +23,12 @@ to time their pongs, one of which picks the batches. The listener and its witnes
 that goes by the wrong clock. Each denier is a real `Witness`, which may be flooded for any time and get a rival header at any moment. The
 link has loss, jitter and up to four troubles: stalls, cuts, junk, queues and detours, in either direction or both. Many values are drawn at
 their extremes two times in three, and troubles tend to begin with the subscriptions, at the end of a lease, at the rival's coming, or where
-another ends. If the blob is published, 52% of the same worlds pass on silence, so the withheld ones do not fail merely because their links
+another ends. If the blob is published, 51% of the same worlds pass on silence, so the withheld ones do not fail merely because their links
 are hopeless. The aimed histories crowd their troubles around one such moment, in a small network.
+
+Two schedules in three follow a real node's: its delays, its first 12 batches and the wait for the rest, and 16 pings behind each. The
+third sends everything at once, with no delay. Half of either kind then get a pace of their own, with leases that begin at any time up to 3.2 s,
+and pings that may begin long before them. Troubles and floods also fall in the time between subscribing and the leases.
 
 The first two breaks are of the window that drew its noes with polls, which subscriptions have replaced. The last two are of subscriptions.
 
@@ -81,10 +85,21 @@ the same. Three cuts of 5 ms fooled 100 members of 100 at 256 validators. Now on
 After that none passed of 3,500,000 histories, nor of as many aimed ones.
 Nor did any of a million of each, once overdue witnesses spoke to everybody.
 
+### Delayed leases held, and a restart did not
+
+Leases gained a delay, so that other nodes can subscribe up to 2.45 s ahead. None of a million histories passed with it, nor of a million aimed
+ones. Two things carry that, and each has planted bugs. The delay is added to when a batch was seen to leave, since a stall puts off the
+lease by as much. And a flooded witness speaks for 4 s: with only a lease, a flood during early subscribing is forgotten before the last windows.
+
+A story then showed that a restarted listener could subscribe a second time. Its witnesses would ignore that, and it would count on leases
+that had ended. It took a chain's client that does not list the slot, a clock 3 s behind, and a view from a `peers_file`, which counts as
+settled at once. We had relied on a restarted node having no settled peers. Now a run ignores silence in a slot that starts less than 6 s after
+it joined: 3 s for an earlier run that began early, and 3 s for its own clock. A node that hears a timely announcement joined 8 s ahead, and loses nothing.
+
 ### Twelve pings behind a batch are too few
 
 If 60% keep silent and 5% are down, one batch in 175 has none of 12 pings answered. At 256 validators there are three batches, and
-each is needed. Of 2,000 listeners, 15 to 25 failed a published blob with 12 pings, up to 3 with 16, and none with 20.
+each is needed. Of 2,000 listeners, 15 to 25 failed a published blob with 12 pings, up to 3 with 16, and none with 20. A node sends 16.
 
 ### Outside the assumptions
 
@@ -94,14 +109,14 @@ has a rival header. Each cell has the worst step at which none of 100 was fooled
 
 | What gets worse | Assumed | 256 validators | 10,000 validators |
 |---|---|---|---|
-| Loss each way | 19% | 40%; 6 at 45% | 30%; 66 at 35% |
-| Loss of words alone | 35% | 60%; 2 at 65% | 50%; 14 at 55% |
-| Loss of subscriptions alone | 35% | 70%; 1 at 75% | 50%; 6 at 55% |
-| A sudden detour of honest peers' words | 140 ms | 250 ms; 11 at 300 | 200 ms; all at 250 |
-| A detour of subscriptions, on round trips up to 150 ms | 250 ms | 600 ms; 69 at 700 | 600 ms; 12 at 700 |
-| A downlink queue that grows within 400 ms | 140 ms | none up to 800 ms | 350 ms; 1 at 400 |
+| Loss each way | 19% | 40%; 4 at 45% | 30%; 65 at 35% |
+| Loss of words alone | 35% | 60%; 1 at 65% | 50%; 14 at 55% |
+| Loss of subscriptions alone | 35% | 70%; 1 at 75% | 50%; 3 at 55% |
+| A sudden detour of honest peers' words | 140 ms | 250 ms; 12 at 300 | 200 ms; 98 at 250 |
+| A detour of subscriptions, on round trips up to 150 ms | 250 ms | 700 ms; 2 at 800 | 600 ms; 20 at 700 |
+| A downlink queue that grows within 400 ms | 140 ms | none up to 800 ms | 400 ms; 14 at 500 |
 | Its clock and its chain are both behind | 3 s | 3.25 s; all at 3.5 | the same |
-| Both are ahead | 3 s | 9 s; all at 11 | the same |
+| Both are ahead | 3 s | none up to 11 s | the same |
 
 The pings do not measure loss: one pong vouches for a whole batch, and colluders alone can fill the working time. So heavy loss does
 not make a listener give up, but fools it. Without a rival header, witnesses whose columns are overdue speak to everybody. At 10,000
@@ -113,28 +128,33 @@ Each is planted in the node around the crate, and a test requires that each is f
 
 | Bug | Passes |
 |---|---|
-| A witness's second "not yet" is discarded | 9,751 |
-| A witness speaks once | 6,196 |
-| Members vouch on silence | 6,050 |
-| Holders of a rival header keep quiet | 2,918 |
-| Flooded witnesses keep quiet | 1,833 |
-| The view is taken to be full | 1,800 |
-| Witnesses leave at the deadline | 1,419 |
-| The listener takes leases never to end | 1,063 |
-| Getting a rival header ends a witness's leases | 970 |
-| A flood is forgotten after a window | 696 |
-| A full downlink goes unnoticed | 638 |
-| **A "not yet" within 0.9 windows of the last is discarded,** much as in the old roll call | 374 |
-| The listener goes by its clock alone | 269 |
-| Witnesses go by their clocks alone | 190 |
-| Nonces can be guessed | 75 |
-| A batch counts once it has left, and not a round trip later | 7 |
-| A batch is taken to have left when it was sent | 4 |
+| A witness's second "not yet" is discarded | 9,413 |
+| Members vouch on silence | 6,004 |
+| A witness speaks once | 5,588 |
+| Holders of a rival header keep quiet | 2,923 |
+| Flooded witnesses keep quiet | 1,689 |
+| The view is taken to be full | 1,546 |
+| Witnesses leave at the deadline | 1,384 |
+| Witnesses ignore the delay, so their leases end too soon | 985 |
+| Getting a rival header ends a witness's leases | 924 |
+| A flood is forgotten after a window | 788 |
+| The listener takes leases never to end | 682 |
+| The listener ignores the delay | 633 |
+| A full downlink goes unnoticed | 492 |
+| The listener goes by its clock alone | 277 |
+| **A "not yet" within 0.9 windows of the last is discarded,** much as in the old roll call | 264 |
+| Witnesses go by their clocks alone | 174 |
+| Nonces can be guessed | 84 |
+| A flood is forgotten after a lease | 77 |
+| A batch is taken to have left when it was sent | 15 |
+| A batch counts once it has left, and not a round trip later | 13 |
+| A delay is taken to run from when its batch was sent | 10 |
+| A flood is forgotten after 3 s | 5 |
 
 No bug is planted for the union over choices of batches. It guards a far tail that no number of histories would sample, so the exact
 sums and a small test hold it.
 
-The histories leave out what lies outside the crate: a clock that steps, an address that changes, and the gauge that sees a full link.
+The histories leave out what lies outside the crate: a restart, a clock that steps, an address that changes, and the gauge that sees a full link.
 The stories in `crates/protocol/tests` have those.
 
 ## The mutants
