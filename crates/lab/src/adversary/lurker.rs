@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_protocol::tuning::PARKED_MAX;
+use larkspur_protocol::tuning::endpoint::PARKED_MAX;
 use larkspur_protocol::{
     Counters, Endpoint, Env, Input, Machine, Output, Party, Role, Setup, Work,
 };

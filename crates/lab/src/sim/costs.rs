@@ -6,7 +6,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use larkspur_protocol::tuning::PACER_LEAD;
+use larkspur_protocol::tuning::endpoint::PACER_LEAD;
 use larkspur_protocol::{Op, Work};
 
 /// One system call, through to the loopback device.

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use larkspur_protocol::tuning::PACER_LEAD;
+use larkspur_protocol::tuning::endpoint::PACER_LEAD;
 
 /// The kernel buffers to ask for: 300 ms of a node's downlink. It grants twice `net.core.rmem_max`
 /// at most, and twice this if it can, for it counts its own bookkeeping too.

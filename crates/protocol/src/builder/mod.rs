@@ -27,7 +27,7 @@ use self::publisher::Publisher;
 use crate::endpoint::{Env, Party, Role};
 use crate::machine::{Dropped, Input};
 use crate::peers::Custodians;
-use crate::tuning::SLOTS_LIVE_MAX;
+use crate::tuning::slot::SLOTS_LIVE_MAX;
 
 /// The role that publishes blobs, in the slots that the chain gives it.
 #[derive(Default)]

@@ -13,7 +13,7 @@ use super::recipients::Recipients;
 use super::timetable::Timetable;
 use crate::endpoint::Env;
 use crate::machine::{Job, Op, Publication, Work};
-use crate::tuning::PAGE_PASSES;
+use crate::tuning::builder::PAGE_PASSES;
 
 /// The result of the job that commits to a grid.
 pub(super) struct Committed {

@@ -16,7 +16,7 @@ use super::strands::{Encoded, StrandFlow};
 use crate::endpoint::Env;
 use crate::machine::{Computed, EventKind};
 use crate::peers::Custodians;
-use crate::tuning::SEEDING_ENDS_BEFORE;
+use crate::tuning::builder::SEEDING_ENDS_BEFORE;
 
 /// The builder's state while it publishes one blob.
 pub(super) struct Publisher {

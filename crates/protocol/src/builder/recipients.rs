@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 
 use crate::endpoint::Env;
 use crate::peers::Custodians;
-use crate::tuning::DONE_SHARE;
+use crate::tuning::builder::DONE_SHARE;
 
 /// Whom the builder sends to next in one slot, and who has said "done".
 pub(super) struct Recipients {

@@ -21,7 +21,7 @@ use super::recipients::Recipients;
 use super::timetable::Timetable;
 use crate::endpoint::Env;
 use crate::machine::{Job, Op, Work};
-use crate::tuning::BATCHES_AHEAD;
+use crate::tuning::builder::BATCHES_AHEAD;
 
 /// One strand as it leaves: its distributor, and its seeds.
 type Prepared = (Validator, Vec<Seed>);

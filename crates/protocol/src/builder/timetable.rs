@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use larkspur_wire::{Time, seeding};
 
-use crate::tuning::{SEEDING_PAUSE, SEEDING_SPAN, SPARE_TIME};
+use crate::tuning::builder::{SEEDING_PAUSE, SEEDING_SPAN, SPARE_TIME};
 
 /// The departures of one sequence of coded items, any `needed` of which suffice.
 pub(super) struct Timetable {

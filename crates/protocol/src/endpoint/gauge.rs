@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use larkspur_wire::{HEADERS_BYTES, Time};
 
-use crate::tuning::{DROWNED_BACKLOG, DROWNED_SHARE, FRAMING_BYTES_MAX, PACER_LEAD, PACER_SHARE};
+use crate::tuning::endpoint::{
+    DROWNED_BACKLOG, DROWNED_SHARE, FRAMING_BYTES_MAX, PACER_LEAD, PACER_SHARE,
+};
 
 /// How far off the gap between two arrivals can be, since clocks count whole microseconds.
 const GAP_ROUNDING: Duration = Duration::from_micros(2);

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use larkspur_wire::{Addresses, RETENTION, Share, Time, Validator, ValidatorSet};
 use rustc_hash::FxHashMap;
 
-use crate::tuning::{HINTED_ROUND_GAP_SLOTS, TELLING_GAP_SLOTS_MAX};
+use crate::tuning::endpoint::{HINTED_ROUND_GAP_SLOTS, TELLING_GAP_SLOTS_MAX};
 
 /// Where a machine can be reached, and who knows it.
 #[derive(Debug)]

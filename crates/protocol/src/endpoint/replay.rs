@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use larkspur_wire::Validator;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::tuning::REPLAY_TAGS_MAX;
+use crate::tuning::endpoint::REPLAY_TAGS_MAX;
 
 /// The tags that have been seen, by the slot that their MAC key was derived for.
 #[derive(Debug, Default)]

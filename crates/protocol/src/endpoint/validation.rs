@@ -10,7 +10,7 @@ use larkspur_wire::{Addresses, Contact, Cookie, Message, Validator};
 use rustc_hash::FxHashMap;
 
 use crate::machine::Dropped;
-use crate::tuning::PARKED_MAX;
+use crate::tuning::endpoint::PARKED_MAX;
 
 /// The hellos that are due to one validator.
 #[derive(Clone, Copy, Debug)]

@@ -48,8 +48,8 @@ use self::timers::Timer;
 use crate::archive::Archive;
 use crate::endpoint::{Env, Party, Role};
 use crate::machine::{DiskReply, Dropped, Input};
-use crate::tuning::SLOTS_LIVE_MAX;
 use crate::tuning::sampling::{VERDICT_MARGIN_MAX, VERDICT_MARGIN_MIN};
+use crate::tuning::slot::SLOTS_LIVE_MAX;
 
 /// The role of an ordinary node.
 pub struct Node {

@@ -22,7 +22,7 @@ use strum::VariantNames;
 
 use super::settings::NodeSettings;
 use crate::endpoint::Env;
-use crate::tuning::VIEW_HONEST_SHARE_MIN;
+use crate::tuning::slot::VIEW_HONEST_SHARE_MIN;
 
 /// Why a node cannot decide a slot.
 #[derive(

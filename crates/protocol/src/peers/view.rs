@@ -16,7 +16,7 @@ use larkspur_wire::{Band, Contact, Validator, ValidatorSet};
 use rand::{Rng, RngExt};
 use rustc_hash::FxHashMap;
 
-use crate::tuning::ROSTERS_KEPT;
+use crate::tuning::endpoint::ROSTERS_KEPT;
 
 /// A fixed list of contacts whose addresses are trusted.
 #[derive(Debug, Default)]

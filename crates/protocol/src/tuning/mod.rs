@@ -6,22 +6,17 @@
 
 pub mod archive;
 pub mod blobs;
-mod builder;
-mod endpoint;
+pub mod builder;
+pub mod endpoint;
 pub mod fetch;
 pub mod reader;
 pub mod roll_call;
 pub mod sampling;
 pub mod serve;
-mod slot;
-mod spread;
+pub mod slot;
+pub mod spread;
 
 use std::time::Duration;
-
-pub use self::builder::*;
-pub use self::endpoint::*;
-pub use self::slot::*;
-pub use self::spread::*;
 
 pub(crate) const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use larkspur_grid::{Column, Position, Row};
-use larkspur_protocol::tuning::REPAIR_CHUNKS;
+use larkspur_protocol::tuning::spread::REPAIR_CHUNKS;
 use larkspur_protocol::{Dropped, EventKind, Input};
 use larkspur_verdict::{Class, Timetable};
 use larkspur_wire::{Band, Datagram, Hop, Message, Poll, Question};

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use larkspur_grid::{Axis, LineId};
-use larkspur_protocol::tuning::REPLAY_TAGS_MAX;
+use larkspur_protocol::tuning::endpoint::REPLAY_TAGS_MAX;
 use larkspur_protocol::{
     Dropped, Endpoint, Env, Input, Machine, Node, NodeSettings, Op, Party, Role,
 };

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use larkspur_protocol::tuning::{PROBE_GAP, PROBE_GAP_STARVED, PROBE_MATES, PROBE_SETTLED, ROUNDS};
+use larkspur_protocol::tuning::spread::{
+    PROBE_GAP, PROBE_GAP_STARVED, PROBE_MATES, PROBE_SETTLED, ROUNDS,
+};
 use larkspur_protocol::{Endpoint, LinkRates, Node, NodeSettings, Setup};
 use larkspur_wire::{Band, Hop, MANIFEST_LANE, Message};
 

@@ -20,7 +20,7 @@ use crate::endpoint::Env;
 use crate::machine::{Dropped, Op};
 use crate::node::context::{Addressed, SlotContext};
 use crate::node::timers::{Timer, Timers};
-use crate::tuning::DROWNED_LAG;
+use crate::tuning::endpoint::DROWNED_LAG;
 use crate::tuning::roll_call::{
     BATCHES_FIRST, BULK_FROM, MEMBERS_POLLED_FIRST, PINGS_AFTER_BATCH, STEP, Schedule, schedule,
 };

@@ -23,7 +23,7 @@ use crate::endpoint::Env;
 use crate::machine::{Dropped, EventKind, Op};
 use crate::node::context::{Addressed, SlotContext};
 use crate::node::timers::{Timer, Timers};
-use crate::tuning::{
+use crate::tuning::spread::{
     DISTRIBUTOR_SHARES_MAX, FIRST_GAPS_IN_SLACK, PAGE_SLACK, ROUND_GAP_MAX, ROUND_GAP_MIN, ROUNDS,
     ROUNDS_SPARE, ROUNDS_THIN, THIN_VIEW,
 };

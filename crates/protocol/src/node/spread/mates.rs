@@ -15,7 +15,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use crate::endpoint::Env;
 use crate::node::context::{Addressed, SlotContext};
 use crate::node::timers::Timer;
-use crate::tuning::{DELIVERER_WEIGHT, GREETING_SPAN};
+use crate::tuning::spread::{DELIVERER_WEIGHT, GREETING_SPAN};
 
 /// What a node knows of one mate in this slot.
 struct Mate {

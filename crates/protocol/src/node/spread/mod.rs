@@ -49,7 +49,7 @@ use super::settings::ColumnCheck;
 use super::timers::Timer;
 use crate::endpoint::Env;
 use crate::machine::{Custody, Dropped, EventKind, Op};
-use crate::tuning::ROUNDS_URGENT;
+use crate::tuning::spread::ROUNDS_URGENT;
 
 /// A step of the spreading that the rest of the slot acts on. Each is reached at most once,
 /// except `Equivocation`.

@@ -17,7 +17,7 @@ use super::chunks::LaneChunks;
 use crate::endpoint::Env;
 use crate::machine::Op;
 use crate::node::context::SlotContext;
-use crate::tuning::{SUPPLY_LAG, SUPPLY_STRANDS_MIN};
+use crate::tuning::spread::{SUPPLY_LAG, SUPPLY_STRANDS_MIN};
 
 /// Checks pieces against the builder's signatures, each of which it verifies only once.
 #[derive(Default)]

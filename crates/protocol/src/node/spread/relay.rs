@@ -25,7 +25,7 @@ use super::chunks::{Chunk, ChunkId, ChunkStore, LaneChunks};
 use super::mates::{Mates, RelayOrder};
 use crate::endpoint::Env;
 use crate::node::context::Addressed;
-use crate::tuning::RELAY_LINGER;
+use crate::tuning::spread::RELAY_LINGER;
 
 /// A message, and the mates that are still to get it, next last.
 type Fanout = (Message, Vec<Validator>);

@@ -22,7 +22,7 @@ use crate::endpoint::Env;
 use crate::machine::Dropped;
 use crate::node::context::{Addressed, SlotContext};
 use crate::node::timers::Timer;
-use crate::tuning::{
+use crate::tuning::spread::{
     PROBE_GAP, PROBE_GAP_STARVED, PROBE_MATES, PROBE_SETTLED, REPAIR_CHUNKS, STARVED_SHARE,
     STARVED_WINDOW,
 };
