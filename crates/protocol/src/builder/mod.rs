@@ -11,11 +11,11 @@
 //! Sending coded parts straight to validators, who pass them on under one signed Merkle root,
 //! follows PANDAS (Pigaglio and others, 2025), Solana's Turbine and Monad's RaptorCast.
 
+mod departures;
 mod pages;
 mod publisher;
 mod recipients;
 mod strands;
-mod timetable;
 
 use std::collections::VecDeque;
 use std::sync::Arc;

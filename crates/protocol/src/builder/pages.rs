@@ -9,8 +9,8 @@ use bytes::Bytes;
 use larkspur_grid::{Context, Grid, Pages, page_count, pages_needed};
 use larkspur_wire::{Header, Hop, Message, Page, Time, Validator};
 
+use super::departures::Departures;
 use super::recipients::Recipients;
-use super::timetable::Timetable;
 use crate::endpoint::Env;
 use crate::machine::{Job, Op, Publication, Work};
 use crate::tuning::builder::PAGE_PASSES;
@@ -41,20 +41,20 @@ pub(super) fn commit(env: &mut Env, context: Context, blob: Bytes, grid: Option<
 /// The pages of one manifest, and how far the builder has got with sending them.
 pub(super) struct PageFlow {
     pages: Vec<Page>,
-    timetable: Timetable,
+    departures: Departures,
     sent: usize,
 }
 
 impl PageFlow {
     /// Starts to send `pages`, beside strands that take at least `strands_time` to leave.
     pub fn start(now: Time, context: &Context, pages: Vec<Page>, strands_time: Duration) -> Self {
-        let timetable = Timetable::new(now, pages_needed(context.side), strands_time / 3);
-        Self { pages, timetable, sent: 0 }
+        let departures = Departures::new(now, pages_needed(context.side), strands_time / 3);
+        Self { pages, departures, sent: 0 }
     }
 
     /// When the next page may leave, if there is one.
     pub fn due(&self) -> Option<Time> {
-        (self.sent < PAGE_PASSES * self.pages.len()).then(|| self.timetable.due(self.sent))
+        (self.sent < PAGE_PASSES * self.pages.len()).then(|| self.departures.due(self.sent))
     }
 
     /// The next page, for the next distributor.

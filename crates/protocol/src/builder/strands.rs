@@ -17,8 +17,8 @@ use larkspur_wire::{
 };
 use rayon::prelude::*;
 
+use super::departures::Departures;
 use super::recipients::Recipients;
-use super::timetable::Timetable;
 use crate::endpoint::Env;
 use crate::machine::{Job, Op, Work};
 use crate::tuning::builder::BATCHES_AHEAD;
@@ -37,7 +37,7 @@ pub(super) struct Encoded {
 pub(super) struct StrandFlow {
     context: Context,
     layout: StrandLayout,
-    timetable: Timetable,
+    departures: Departures,
     /// How long one strand takes to leave.
     strand_time: Duration,
     /// The encoder, except while a job has it.
@@ -61,7 +61,7 @@ impl StrandFlow {
         let mut flow = Self {
             context,
             layout,
-            timetable: Timetable::new(env.now(), layout.needed(), Duration::ZERO),
+            departures: Departures::new(env.now(), layout.needed(), Duration::ZERO),
             strand_time,
             encoder: None,
             batches_made: 0,
@@ -81,7 +81,7 @@ impl StrandFlow {
     /// Whether enough strands are ready to keep the link busy while the grid is being committed.
     pub fn has_reserve(&self) -> bool {
         let made = self.sent + self.ready.len();
-        made > BATCH_STRANDS || made >= self.timetable.burst()
+        made > BATCH_STRANDS || made >= self.departures.burst()
     }
 
     /// How long it takes to send the strands that a healthy network needs.
@@ -96,7 +96,7 @@ impl StrandFlow {
 
     /// When the next strand may leave, if one is ready.
     pub fn due(&self) -> Option<Time> {
-        self.ready.front().map(|_| self.timetable.due(self.sent))
+        self.ready.front().map(|_| self.departures.due(self.sent))
     }
 
     /// The datagrams of the next strand, which must be due.
@@ -105,7 +105,7 @@ impl StrandFlow {
         env: &mut Env,
         recipients: &mut Recipients,
     ) -> VecDeque<(Validator, Message)> {
-        let slack = self.timetable.slack(env.now(), self.sent, self.strand_time);
+        let slack = self.departures.slack(env.now(), self.sent, self.strand_time);
         let slack_ms = slack.as_millis().try_into().unwrap_or(u16::MAX);
         let (distributor, seeds) = self.ready.pop_front().expect("a strand is due");
         self.sent += 1;

@@ -149,7 +149,7 @@ impl LiveSlot {
                 spread.receive_repair(env, slot, from, (lane, wanted, settled_ms), &have)
             }
             Message::Ask { position, count, .. } => {
-                sample_server.hold(env, slot, from, (position, count))
+                sample_server.receive_ask(env, slot, from, (position, count))
             }
             Message::Cells(cells) => match decider {
                 Some(decider) if decider.wants(&cells) => decider.receive(env, slot, from, cells),
@@ -213,7 +213,7 @@ impl LiveSlot {
             decider.header_known(env, &self.slot, header);
         }
         while let Some(milestone) = self.spread.next_milestone() {
-            self.reach(env, archive, milestone);
+            self.on_milestone(env, archive, milestone);
         }
         if let Some(&header) = self.spread.header() {
             self.roll_call.listen(env, &self.slot, &header);
@@ -264,7 +264,7 @@ impl LiveSlot {
     }
 
     /// Acts on a milestone of the spreading.
-    fn reach(&mut self, env: &mut Env, archive: &mut Archive, milestone: Milestone) {
+    fn on_milestone(&mut self, env: &mut Env, archive: &mut Archive, milestone: Milestone) {
         let custody = match milestone {
             Milestone::BadEncoding => return self.refute(env, archive, Reason::BadEncoding),
             Milestone::Equivocation => return self.refute(env, archive, Reason::Equivocation),

@@ -90,7 +90,7 @@ impl Decider {
         from: Validator,
         cells: Cells,
     ) -> Result<(), Dropped> {
-        self.sampler.as_mut().ok_or(Dropped::Misdirected)?.arrived(env, slot, from, cells)
+        self.sampler.as_mut().ok_or(Dropped::Misdirected)?.receive_cell(env, slot, from, cells)
     }
 
     /// Whether this node has had to turn to rows, which shows that some band is dead or late.

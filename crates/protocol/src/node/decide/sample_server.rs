@@ -61,8 +61,9 @@ impl SampleServer {
         self.has_needed_rows = true;
     }
 
-    /// Takes a request for `count` cells of a row, from `first` on.
-    pub fn hold(
+    /// Takes a request for `count` cells of a row, from `first` on, and queues it to be answered
+    /// once this node has its columns.
+    pub fn receive_ask(
         &mut self,
         env: &Env,
         slot: &SlotContext,

@@ -93,7 +93,7 @@ impl Sampler {
     pub fn set_manifest(&mut self, env: &mut Env, slot: &SlotContext, manifest: Arc<Manifest>) {
         (self.manifest, self.awaited) = (Some(manifest), FxHashSet::default());
         for (from, cells) in std::mem::take(&mut self.unchecked) {
-            self.arrived(env, slot, from, cells).unwrap_or_else(|it| env.counters.count(it));
+            self.receive_cell(env, slot, from, cells).unwrap_or_else(|it| env.counters.count(it));
         }
     }
 
@@ -193,7 +193,7 @@ impl Sampler {
     }
 
     /// Takes a single cell with its path in a column.
-    pub fn arrived(
+    pub fn receive_cell(
         &mut self,
         env: &mut Env,
         slot: &SlotContext,

@@ -109,7 +109,9 @@ impl RollCall {
 
     /// Takes a message of the roll call.
     pub fn receive(&mut self, env: &Env, from: Validator, message: Message) -> Result<(), Dropped> {
-        let Some(listening) = &mut self.listening else { return self.asked(env, from, message) };
+        let Some(listening) = &mut self.listening else {
+            return self.receive_question(env, from, message);
+        };
         match message {
             Message::Yes { nonce, .. } => listening.said_yes(from, nonce),
             Message::Pong { nonce, .. } => listening.ponged(env, from, nonce),
@@ -117,12 +119,17 @@ impl RollCall {
             Message::Holds { .. } | Message::NotYet { .. } => {
                 listening.denied(env, &self.info, from)
             }
-            message => self.asked(env, from, message),
+            message => self.receive_question(env, from, message),
         }
     }
 
     /// Takes a message from a node that is listening. Answers that come too late are ignored.
-    fn asked(&mut self, env: &Env, from: Validator, message: Message) -> Result<(), Dropped> {
+    fn receive_question(
+        &mut self,
+        env: &Env,
+        from: Validator,
+        message: Message,
+    ) -> Result<(), Dropped> {
         let (info, class) = (&self.info, class_of(&self.info, from));
         let speakers = self.speakers.as_mut().filter(|_| info.validators.contains(from));
         let speaker = &mut speakers.ok_or(Dropped::Misdirected)?[class as usize];

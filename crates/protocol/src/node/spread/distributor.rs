@@ -86,7 +86,7 @@ impl Distributor {
             return Err(Dropped::Malformed);
         }
         let is_known = self.arriving.contains_key(&index);
-        if !is_known && self.arriving.len() >= quota(slot, layout.strand_count()) {
+        if !is_known && self.arriving.len() >= tasks_max(slot, layout.strand_count()) {
             return Err(Dropped::OverBudget);
         }
         let arriving = self.arriving.entry(index).or_insert(Some(Vec::new()));
@@ -118,7 +118,7 @@ impl Distributor {
 
     /// Begins to distribute a page from the builder, which has verified.
     pub fn add_page(&mut self, env: &mut Env, slot: &SlotContext, page: &Page) {
-        if self.pages_taken < quota(slot, page_count(slot.context.side)) {
+        if self.pages_taken < tasks_max(slot, page_count(slot.context.side)) {
             self.pages_taken += 1;
             // The first pages suffice if everybody is honest. The rest can take their time only if
             // a large blob keeps the slot waiting anyway.
@@ -253,6 +253,6 @@ fn rounds(known: usize, validators: usize) -> usize {
 
 /// How many of a slot's `count` strands or pages one node takes on. A builder must not be able to
 /// spend a node's uplink on many times its share.
-fn quota(slot: &SlotContext, count: usize) -> usize {
+fn tasks_max(slot: &SlotContext, count: usize) -> usize {
     DISTRIBUTOR_SHARES_MAX * count.div_ceil(slot.info.validators.len())
 }

@@ -5,7 +5,7 @@
 //! pass all of it on. So what a healthy network needs goes at once, and the rest after a pause, at
 //! a pace that still has the worst case out within [`SEEDING_SPAN`]. Spare ones follow more slowly.
 //!
-//! Invariant: the timetable is fixed when it is made, and no item is due before an earlier one.
+//! Invariant: the times are fixed from the start, and no item is due before an earlier one.
 
 use std::time::Duration;
 
@@ -13,8 +13,8 @@ use larkspur_wire::{Time, seeding};
 
 use crate::tuning::builder::{SEEDING_PAUSE, SEEDING_SPAN, SPARE_TIME};
 
-/// The departures of one sequence of coded items, any `needed` of which suffice.
-pub(super) struct Timetable {
+/// When each of a sequence of coded items may leave. Any `needed` of them suffice.
+pub(super) struct Departures {
     start: Time,
     needed: usize,
     pause: Duration,
@@ -25,8 +25,8 @@ pub(super) struct Timetable {
     last_needed: usize,
 }
 
-impl Timetable {
-    /// A timetable whose pause is longer by `extra_pause`, for items that nothing waits for so soon.
+impl Departures {
+    /// Departures whose pause is longer by `extra_pause`, for items that nothing waits for so soon.
     pub fn new(start: Time, needed: usize, extra_pause: Duration) -> Self {
         let burst = seeding::burst(needed);
         let step = (SEEDING_SPAN - SEEDING_PAUSE) / (seeding::worst_case(needed) - burst) as u32;
