@@ -35,7 +35,8 @@ pub enum Purpose {
     Repair,
     /// Samples, and the asking.
     Sample,
-    /// Noes, polls and their answers.
+    /// Polls, subscriptions, pings, and the answers to them. A node still takes these for a while
+    /// after their slot has ended.
     RollCall,
     /// Lines fetched by other validators, and the asking.
     Custody,

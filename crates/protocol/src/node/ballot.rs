@@ -17,11 +17,11 @@ use crate::machine::{DiskError, DiskRequest};
 pub(super) enum Ballot {
     /// No verdict has been reached.
     Open,
-    /// It has been reached, and the next poll hands it to the disk.
+    /// It has been reached, and the next tick hands it to the disk, once the slot has started.
     Reached(Verdict),
     /// The disk has had it since this time.
     Syncing(Time),
-    /// It is on disk, and the next poll signs it.
+    /// It is on disk, and the next tick signs it.
     Synced(SyncedVerdict),
     /// It has been voted, or never will be.
     Closed,

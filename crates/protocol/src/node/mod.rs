@@ -160,6 +160,8 @@ impl Node {
 }
 
 impl Role for Node {
+    /// Routes a message by the slot that it names: to that slot if it is live, to its roll call if
+    /// that lingers, and otherwise to the archive, which drops the kinds that it does not know.
     fn receive(&mut self, env: &mut Env, from: Party, message: Message) {
         let live = self.live.iter_mut().find(|live| Some(live.number()) == message.slot());
         let unused = match (from, live, message) {

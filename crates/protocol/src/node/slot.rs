@@ -44,7 +44,8 @@ pub(super) struct LiveSlot {
     decider: Option<Decider>,
     /// Whether the blob is known to be short enough for members to hold it before the deadline.
     is_holdable: bool,
-    /// When this node had all the pieces of its columns, or will act as if others had theirs.
+    /// When the data is taken to be out: when this node had all the pieces of its columns, or a
+    /// fixed time in the slot if that is sooner.
     out_at: Time,
     /// From when the measured supply is acted on. Each node draws its own moment.
     supply_heeded_at: Time,
@@ -130,7 +131,8 @@ impl LiveSlot {
     /// Hands a message to the part of the slot that takes its kind. If it is not for the live slot,
     /// it is given back for the archive.
     ///
-    /// The match names every kind, so that a new one does not compile until it has an owner.
+    /// The match names every kind, so that a new one does not compile until it is listed. But only a
+    /// peer's message that names this slot comes here: `Node::receive` routes all others.
     pub fn receive(
         &mut self,
         env: &mut Env,
@@ -354,8 +356,9 @@ impl LiveSlot {
 
     /// The most urgent of this slot's other messages. This is the order of priority on the uplink.
     ///
-    /// Polls go before the answers to samples. Otherwise colluding members could ask for so many
-    /// samples that this node's polls fell behind, and a window with too few polls does not pass.
+    /// The roll call's questions go before the answers to samples. Otherwise colluding members could
+    /// ask for so many samples that this node's subscriptions and pings fell behind, and a window
+    /// with too few of those does not pass.
     pub fn next_message(&mut self, env: &mut Env, archive: &mut Archive) -> Option<Addressed> {
         let (number, is_in_time) = (self.number(), env.now() < self.slot.info.deadline());
         let Self { slot, spread, sample_server, roll_call, decider, is_holdable, .. } = self;

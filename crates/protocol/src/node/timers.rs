@@ -17,12 +17,15 @@ pub(super) enum Timer {
     Repair,
     /// The distributor's next round.
     Distribute,
-    /// The witness's turn to speak to its next listener, among the members or the other nodes.
+    /// The witness's turn to speak to its next listener in the committee.
     NextMember,
+    /// Its turn to speak to its next listener outside the committee.
     NextOther,
-    /// The listener's next poll, its next batch of subscriptions, and its next ping.
+    /// The listener's next poll.
     Poll,
+    /// Its next batch of subscriptions.
     Subscribe,
+    /// Its next ping.
     Ping,
     /// The listener begins to subscribe.
     OpenWindow,

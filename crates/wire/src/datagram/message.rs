@@ -129,12 +129,12 @@ pub struct Fetch {
     pub bare: bool,
 }
 
-/// A count's question.
+/// A request for a "yes", from a node that is counting those who can vouch for a header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Poll {
     /// The slot.
     pub slot: u64,
-    /// Whether the recipient is asked as a custodian, as a committee member or as a witness.
+    /// Whether the recipient is asked as a custodian or as a committee member.
     pub question: Question,
     /// The header that the asker knows.
     pub header: HeaderTag,
@@ -240,7 +240,8 @@ impl Message {
         asked.min(REQUEST_DATAGRAMS_MAX.into()) as u16
     }
 
-    /// Whether it carries part of a blob or of its manifest.
+    /// Whether it carries part of a blob or of its manifest. The endpoint does not check such
+    /// messages for replays.
     pub fn is_data(&self) -> bool {
         matches!(self, Self::Seed(_) | Self::Piece(_) | Self::Page(_) | Self::Cells(_))
     }

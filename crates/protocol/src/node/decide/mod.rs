@@ -98,7 +98,8 @@ impl Decider {
         self.sampler.as_ref().is_some_and(Sampler::has_begun_rows)
     }
 
-    /// Takes the next steps, and gives the ground for a verdict once there is one.
+    /// Takes the next steps, and gives the verdict's reason once there is one: a ground for
+    /// "available", or at the time to give up, what was lacking.
     pub fn advance(
         &mut self,
         env: &mut Env,
@@ -113,6 +114,7 @@ impl Decider {
         let sampler = self.sampler.as_mut()?;
         sampler.advance(env, slot, estimate);
         let known = self.known.as_ref().filter(|_| sampler.is_complete())?;
+        // Only the lab can switch the roll call off, to show what it prevents.
         let unchecked = (!self.settings.needs_roll_call()).then_some(Ground::Silence);
         let (has_samples, roll_call) = (sampler.is_complete(), findings.roll_call.or(unchecked));
         if let Some(ground) = (Findings { has_samples, roll_call, ..findings }).ground() {

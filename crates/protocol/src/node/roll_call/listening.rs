@@ -1,8 +1,12 @@
 //! Sending a [`Listener`]'s polls, subscriptions and pings, and telling it what comes back.
 //!
-//! It keeps one [schedule](Schedule), whatever it hears. It polls for its count from the header on.
-//! It subscribes from a fixed time, or a member from when it has its own columns if that is sooner,
-//! and pings steadily from a round trip after its leases begin. Each stops once it has served its purpose.
+//! A node seeks two grounds at once, on a [schedule](Schedule) that no answer changes:
+//!
+//! - For a count, it polls for yeses from when it has the header until the count passes.
+//! - For silence, it subscribes to its witnesses in batches, from a fixed time in the slot. A member
+//!   begins sooner if it has its own columns. A subscription starts a *lease*, during which the
+//!   witness says "not yet" if it lacks its columns. The node also pings its witnesses, because
+//!   their pongs show that it would have heard them. This ends once either ground has passed.
 
 use std::collections::VecDeque;
 use std::time::Duration;
