@@ -57,7 +57,7 @@ refresh. We hoped for less code and did not get it: the parts lost 18 lines, and
 list of what a slot waits for. A timer must now be stopped when its part ends, where a dropped part used to take its timer
 with it. Forgetting that costs one idle wake-up, whereas forgetting to ask a `wake_at` cost a missed deadline.
 
-Only four timers have a handler of their own. The others run `LiveSlot::advance`, which takes every step that has become
+Only three of the sixteen timers have a handler of their own: `Greet`, `Repair` and `Distribute`. `Ballot` moves only the ballot. The others run `LiveSlot::advance`, which takes every step that has become
 possible, so a part still compares the clock with its own deadline. For giving up that is what we want: a node that wakes
 from a pause must notice before it reads its queue.
 
@@ -70,6 +70,24 @@ A kind's byte is its variant's discriminant, and the decoder matches on an enum 
 `LiveSlot::receive` names every kind. Adding a variant now stops the build at four matches in `wire`, then at that one, and
 then in the vectors. A macro that generates both directions of the codec from one table would save perhaps 80 lines. We did
 not write it: the decoder reads strangers' bytes, and should be plain to read.
+
+## A trial by a newcomer
+
+An independent check began at the README, followed one cell to a verdict, and then added a pair of messages: "which slot did you
+last decide?" and its answer. With its story that took about 45 lines in nine files, and two more files were generated. The messages were then thrown
+away. After a change to `wire`, the tests took 60 to 95 s to build on ten cores, and `./test quick` another 138 s on three (real, on a busy
+machine). Two suites take about 100 s of that.
+
+| What slowed it down | Mend |
+|---|---|
+| The compiler points at `LiveSlot::receive`, which gets only messages that name a live slot. The question names none, and the answer mostly an old one. Both would fall through to the archive, and be dropped at run time. | `CONTRIBUTING.md` and the tour now begin at `Node::receive`, and name the two matches that have a catch-all. |
+| The first `./test quick` failed on two generated files: the vectors, and the page that bundles the TypeScript client. | Both commands are among the steps. |
+| Comments spoke of polling witnesses, who had since come to take subscriptions. "Lease", "lot" and "slack" were not among the words. | Rewritten, and added. |
+| "Hold", "reach", "quota" and "timetable" each meant two things on the cell's path. | `receive_ask`, `on_milestone`, `tasks_max` and `Departures`. |
+| `tuning` re-exported four of its files by glob. | Every import names its subject. |
+
+So the claim above holds only for messages of a live slot. We left the archive's catch-all: a second list of all kinds would stop the
+build there too, but it could not tell that a kind belongs to neither half of a node. A story finds that at once.
 
 ## The size
 
