@@ -185,7 +185,7 @@ mod tests {
         let network = Network { colluders_max: Share::at_least(0.8).unwrap(), ..NETWORK };
         assert_eq!(check_custodian(&network, 1024, DATA_CENTRE), Ok(()));
         let advice = check_custodian(&network, 256, DATA_CENTRE).unwrap_err().advice;
-        assert!(advice.contains("lower `colluders_max` to 0.72"), "{advice}");
+        assert!(advice.contains("lower `colluders_max` to 0.68"), "{advice}");
     }
 
     #[test]
