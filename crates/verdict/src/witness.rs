@@ -5,7 +5,7 @@
 //! the builder has given the witness nothing, or the columns of a second header.
 //!
 //! A flood can keep every subscription from a witness, but cannot stop it from speaking. So one that
-//! has been flooded speaks to all its listeners. So does one whose columns are overdue. No limit counts
+//! has been flooded speaks to all its listeners, whatever leases they have. So does one whose columns are overdue. No limit counts
 //! on that, but it keeps a listener on a very lossy link safe, unless the builder signs two headers.
 //!
 //! Invariant: a witness that does not hold a subscriber's blob never leaves it in silence.
@@ -130,10 +130,10 @@ impl<Header: Copy + PartialEq> Witness<Header> {
 
     /// What it must tell `listener`, whose turn comes once in every window, if that is `now`.
     pub fn word(&self, listener: Peer, now: Moment) -> Option<Standing<Header>> {
-        let is_owed = match self.subscriptions.get(&listener) {
-            Some((header, lease)) => self.standing.denies(*header) && lease.contains(&now),
-            None => self.speaks_to_all(now),
-        };
+        let subscription = self.subscriptions.get(&listener);
+        let is_leased = subscription
+            .is_some_and(|(header, lease)| self.standing.denies(*header) && lease.contains(&now));
+        let is_owed = is_leased || self.speaks_to_all(now);
         is_owed.then_some(self.standing)
     }
 }

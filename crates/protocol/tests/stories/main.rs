@@ -3,6 +3,7 @@
 //! Every test goes through [`larkspur_protocol::Machine`] and the wire, as a driver would.
 
 mod addresses;
+mod before_the_lease;
 mod budgets;
 mod builder;
 mod chain;

@@ -127,10 +127,11 @@ fn a_flooded_witness_speaks_to_all_its_listeners_for_four_seconds() {
 }
 
 #[test]
-fn a_flood_adds_nothing_for_a_listener_whose_subscription_came() {
-    let mut witness = subscribed(Holds("ours"));
+fn a_subscription_does_not_silence_a_flooded_witness() {
+    let mut witness = witness(Lacks);
     witness.link_was_full(at(700));
-    assert_eq!(word(&witness, SUBSCRIBER, 800), None);
+    witness.subscribe(SUBSCRIBER, "ours", at(3000));
+    assert_eq!(word(&witness, SUBSCRIBER, 800), Some(Lacks));
 }
 
 #[test]
