@@ -131,6 +131,11 @@ impl Window {
         (self.batches.len(), self.to_subscribe.len().div_ceil(BATCH))
     }
 
+    /// Whether the latest batch has yet to be seen to leave.
+    pub fn awaits_batch(&self) -> bool {
+        self.batches.last().is_some_and(|batch| batch.left_by.is_none())
+    }
+
     /// The next batch of witnesses to subscribe to `now`, for leases that begin after `delay`. It is
     /// empty if none is left. The caller must send all of it, and then [some pings](Self::next_to_ping_behind_batch).
     pub fn next_batch(&mut self, now: Moment, delay: Duration) -> &[Peer] {

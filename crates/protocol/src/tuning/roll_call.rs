@@ -14,11 +14,12 @@ pub const STEP: Duration = ms(10);
 pub const CATCH_UP_MAX: Duration = ms(100);
 /// The pings that follow a batch of subscriptions, so that an honest witness answers one of them.
 pub const PINGS_AFTER_BATCH: u32 = 16;
-/// The batches of subscriptions that are enough if nobody denies falsely.
-pub const BATCHES_FIRST: usize = 12;
-/// When a member sends the rest. Sooner, their "not yet"s would compete with the last pieces, and they
-/// would raise its limit before overdue witnesses speak. Later, they would not count in time.
-pub const BULK_FROM: Duration = ms(2100);
+/// The least time between two batches of subscriptions. All of a member's must have left by 2.6 s, or
+/// they would not count before it gives up.
+pub const BATCH_GAP: Duration = ms(12);
+/// The batches that a member sends ahead of its schedule, once it has its own columns. They are enough
+/// if nobody denies falsely. More would raise its limit before overdue witnesses speak.
+pub const BATCHES_EARLY: usize = 12;
 /// The members that another node polls at first, which are enough in a healthy slot. It polls two more
 /// for each "yes", and so no more if the committee cannot vouch.
 pub const MEMBERS_POLLED_FIRST: usize = 80;
@@ -30,8 +31,6 @@ pub struct Schedule {
     pub poll_gap: Duration,
     /// When it begins to subscribe.
     pub subscribes_from: Duration,
-    /// The time over which it spreads its batches, apart from any wait for [`BULK_FROM`].
-    pub subscribing: Duration,
     /// The earliest that its leases begin. Until the data is out, every witness then says "not yet".
     pub leases_from: Duration,
     /// Its subscriptions, as a multiple of those without which no window could pass. More let it pass
@@ -50,18 +49,24 @@ pub fn schedule(class: Class) -> Schedule {
         Class::Member => Schedule {
             poll_gap: per_s(1300),
             subscribes_from: ms(1750),
-            subscribing: ms(600),
             leases_from: Duration::ZERO,
             surplus: 16.0,
-            ping_gap: per_s(1300),
+            ping_gap: per_s(1500),
         },
         Class::Other => Schedule {
-            poll_gap: per_s(110),
+            poll_gap: per_s(220),
             subscribes_from: ms(200),
-            subscribing: ms(1650),
             leases_from: ms(2650),
             surplus: 1.5,
             ping_gap: per_s(550),
         },
+    }
+}
+
+impl Schedule {
+    /// The same for a node outside a small committee. It polls custodians, all through the slot, and
+    /// a window takes nearly all validators. So it leaves the early seconds to the data.
+    pub fn counting_custodians(self) -> Self {
+        Self { poll_gap: 2 * self.poll_gap, subscribes_from: self.leases_from, ..self }
     }
 }

@@ -55,13 +55,13 @@ impl Schedule {
     /// The schedule of a real node of this `class`, from the protocol crate's `tuning::roll_call`.
     pub fn real(class: Class) -> Self {
         let (subscribes_from, over, leases_from, surplus, pings_per_s) = match class {
-            Class::Member => (1750.0, 600.0, 0.0, 16.0, 1300.0),
+            Class::Member => (1750.0, 600.0, 0.0, 16.0, 1500.0),
             Class::Other => (200.0, 1650.0, 2650.0, 1.5, 550.0),
         };
         Self {
             subscribes_from,
             spacing: Spacing::Spread { over, share: 0.5 },
-            bulk_from: 2100.0,
+            bulk_from: 1750.0,
             leases_from,
             pings_after_batch: 16,
             surplus,

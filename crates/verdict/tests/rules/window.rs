@@ -215,6 +215,17 @@ fn a_batch_counts_only_once_a_ping_that_closely_followed_it_is_answered() {
 }
 
 #[test]
+fn a_batch_is_awaited_until_a_ping_behind_it_is_answered() {
+    let mut window = open(TIMETABLE, announced_late(0));
+    assert!(!window.awaits_batch());
+    window.next_batch(at(0), ms(0));
+    let witness = window.next_to_ping_behind_batch(at(0), 1).unwrap();
+    assert!(window.awaits_batch());
+    window.ponged(witness, 1, at(50));
+    assert!(!window.awaits_batch());
+}
+
+#[test]
 fn a_steady_ping_does_not_show_that_a_batch_left() {
     let mut window = open(TIMETABLE, announced_late(0));
     window.next_batch(at(0), ms(0));

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use larkspur_grid::{Axis, Context};
 use larkspur_verdict::{
-    Count, Listener, Premises, Question, ROUND_TRIP_MAX, Silence, Start, Timetable, Window,
+    Class, Count, Listener, Premises, Question, ROUND_TRIP_MAX, Silence, Start, Timetable, Window,
 };
 use larkspur_wire::{Band, Ground, HeaderTag, Heard, Message, Poll, SlotInfo, Time, Validator};
 use rand::RngExt;
@@ -26,7 +26,7 @@ use crate::node::context::{Addressed, SlotContext};
 use crate::node::timers::{Timer, Timers};
 use crate::tuning::endpoint::DROWNED_LAG;
 use crate::tuning::roll_call::{
-    BATCHES_FIRST, BULK_FROM, MEMBERS_POLLED_FIRST, PINGS_AFTER_BATCH, STEP, Schedule, schedule,
+    BATCH_GAP, BATCHES_EARLY, MEMBERS_POLLED_FIRST, PINGS_AFTER_BATCH, STEP, Schedule, schedule,
 };
 
 /// This node's listening in one roll call, from its header on.
@@ -45,7 +45,8 @@ pub(super) struct Listening {
     subscribes_at: Time,
     /// When its leases are to begin.
     leases_at: Time,
-    batch_pace: Option<Pace>,
+    /// When its next batch of subscriptions is due.
+    batch_at: Time,
     ping_pace: Option<Pace>,
     /// What is left to send of the latest batch: its subscriptions, and then so many pings.
     batch: (VecDeque<Addressed>, u32),
@@ -78,7 +79,10 @@ impl Listening {
             let bands = bands.map(|band| numbers(slot.custodians.all(band))).collect();
             Count::of_custodians(&mut env.rng, &premises, bands)
         };
-        let schedule = schedule(class);
+        let schedule = match (class, question) {
+            (Class::Other, Question::Custodian) => schedule(class).counting_custodians(),
+            _ => schedule(class),
+        };
         let subscribes_at =
             start.of_listening().start.max(start.earliest() + schedule.subscribes_from);
         let count_pace = Pace::new(Timer::Poll, schedule.poll_gap, env.now());
@@ -93,7 +97,7 @@ impl Listening {
             subscribes_at: subscribes_at.into(),
             schedule,
             leases_at: Time::ZERO,
-            batch_pace: None,
+            batch_at: Time::ZERO,
             ping_pace: None,
             batch: Default::default(),
             gauged_at: env.downlink().arrived_at(),
@@ -127,21 +131,15 @@ impl Listening {
         env.work.add(Op::DrawLot, known.len());
         let witnesses = known.into_iter().filter(|&peer| is_witness(env, info, peer));
         let witnesses = witnesses.map(|peer| peer.0).collect();
-        let Schedule { surplus, ping_gap, subscribing, leases_from, .. } = self.schedule;
+        let Schedule { surplus, ping_gap, leases_from, .. } = self.schedule;
         let (premises, timetable) = (&self.premises, self.timetable);
         let window = Window::new(&mut env.rng, premises, timetable, witnesses, (surplus, ping_gap));
-        let (now, gap) = (env.now(), subscribing / window.batches().1.max(1) as u32);
+        self.leases_at = env.now().max((timetable.1.earliest() + leases_from).into());
         // Ten thousand nodes must not send their batches at the same moments.
-        let first_at = now + env.rng.random_range(Duration::ZERO..gap);
-        self.leases_at = now.max(self.at(leases_from));
-        self.batch_pace = Some(Pace::new(Timer::Subscribe, gap, first_at));
+        let gap = batch_gap(&window, self.leases_at.since(env.now()));
+        self.batch_at = env.now() + env.rng.random_range(Duration::ZERO..gap);
         self.ping_pace = Some(Pace::new(Timer::Ping, ping_gap, self.leases_at + ROUND_TRIP_MAX));
         self.listener.open(window);
-    }
-
-    /// The moment that lies this long into the slot.
-    fn at(&self, time: Duration) -> Time {
-        (self.timetable.1.earliest() + time).into()
     }
 
     /// Tells the window if the downlink has been full since the arrival before the latest.
@@ -160,26 +158,35 @@ impl Listening {
         Some(message)
     }
 
-    fn next_of_window(&mut self, env: &mut Env, timers: &Timers) -> Option<Addressed> {
-        let bulk_at = self.at(BULK_FROM);
-        let (window, now) = (self.listener.window()?, env.now());
-        let (slot, header, (subscriptions, pings)) =
-            (self.context.slot, self.header, &mut self.batch);
-        if *pings == 0
-            && let Some(pace) = &mut self.batch_pace
-            && pace.take_turn(now, timers)
-        {
-            let delay_ms = self.leases_at.since(now).as_millis() as u16;
-            let batch = window.next_batch(now.into(), Duration::from_millis(delay_ms.into()));
-            let message = Message::Subscribe { slot, header, delay_ms };
-            subscriptions.extend(batch.iter().map(|&peer| (Validator(peer), message.clone())));
-            *pings = if batch.is_empty() { 0 } else { PINGS_AFTER_BATCH };
-            match window.batches() {
-                (sent, all) if sent == all => self.batch_pace = None,
-                (BATCHES_FIRST, _) => pace.pause_until(bulk_at),
-                _ => {}
-            }
+    /// Begins the next batch of subscriptions, if it is due.
+    ///
+    /// Until the leases begin there is no hurry, so a batch also waits for the one before to have left.
+    /// Where hosts are crowded, subscriptions then give way to the data.
+    fn begin_batch(&mut self, now: Time, timers: &Timers) {
+        let Some(window) = self.listener.window() else { return };
+        let (sent, all) = window.batches();
+        let held_until = [
+            (sent >= BATCHES_EARLY).then_some(self.subscribes_at),
+            window.awaits_batch().then_some(self.leases_at),
+        ];
+        let due_at = held_until.into_iter().flatten().fold(self.batch_at, Time::max);
+        if sent == all || now < due_at {
+            return timers.set(Timer::Subscribe, (sent < all).then_some(due_at));
         }
+        let delay_ms = self.leases_at.since(now).as_millis() as u16;
+        let (slot, header) = (self.context.slot, self.header);
+        let subscribe = |&peer| (Validator(peer), Message::Subscribe { slot, header, delay_ms });
+        let batch = window.next_batch(now.into(), Duration::from_millis(delay_ms.into()));
+        self.batch = (batch.iter().map(subscribe).collect(), PINGS_AFTER_BATCH);
+        self.batch_at = now + batch_gap(window, self.leases_at.since(now));
+    }
+
+    fn next_of_window(&mut self, env: &mut Env, timers: &Timers) -> Option<Addressed> {
+        let (slot, now) = (self.context.slot, env.now());
+        if self.batch.1 == 0 {
+            self.begin_batch(now, timers);
+        }
+        let (window, (subscriptions, pings)) = (self.listener.window()?, &mut self.batch);
         if let Some(subscription) = subscriptions.pop_front() {
             return Some(subscription);
         }
@@ -253,4 +260,11 @@ impl Listening {
         let noes_allowed = tally.and_then(|it| it.allowed).unwrap_or(0);
         Heard { noes: tally.map_or(0, |it| it.noes), noes_allowed, ..self.heard }
     }
+}
+
+/// The time from one batch to the next. Those that are left are spread over most of the time
+/// `until_leases`, so that the last goes before the rush for samples.
+fn batch_gap(window: &Window, until_leases: Duration) -> Duration {
+    let (sent, all) = window.batches();
+    BATCH_GAP.max(until_leases / (all - sent + 3) as u32)
 }

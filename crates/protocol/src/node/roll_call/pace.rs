@@ -22,11 +22,6 @@ impl Pace {
         Self { gap, due: from, asked_at: Time::ZERO, timer }
     }
 
-    /// Gives no more turns before `at`.
-    pub fn pause_until(&mut self, at: Time) {
-        self.due = self.due.max(at);
-    }
-
     /// Takes a turn if one is due. Otherwise it sets its timer.
     pub fn take_turn(&mut self, now: Time, timers: &Timers) -> bool {
         // A clock that has stepped back must not silence this node.
