@@ -119,6 +119,10 @@ impl Fetcher {
         };
         transfer.add(now, &mut self.sources, unit, bytes);
         self.progressed_at = now;
+        self.stride.1 -= 1;
+        if self.stride.1 == 0 {
+            self.begin_stride(now);
+        }
         // A scattered goal needs only a few units of each source, so an answer is no reason to ask
         // that source for more.
         if !goal.is_scattered() {

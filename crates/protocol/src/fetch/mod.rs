@@ -36,7 +36,9 @@ pub(crate) use self::goal::{Goal, Holders};
 use self::source::Sources;
 use self::transfer::Transfer;
 use crate::machine::Work;
-use crate::tuning::fetch::{BACKOFF_GAP, PLAN_GAP, PLAN_GAP_MAX, STAKE_FOR_LINES, Stake};
+use crate::tuning::fetch::{
+    BACKOFF_GAP, PLAN_GAP, PLAN_GAP_MAX, STAKE_FOR_LINES, STRIDE_LINK_TIME, STRIDES, Stake,
+};
 
 /// The slot that a fetch is about, and the builder's key and header that answers must match.
 #[derive(Clone, Copy, Debug)]
@@ -67,6 +69,9 @@ pub(crate) struct Fetcher {
     planned_at: Time,
     plan_at: Option<Time>,
     progressed_at: Time,
+    /// When the present stride began, and how many more units end it.
+    stride: (Time, usize),
+    stride_units_max: usize,
     requests: VecDeque<(Validator, Message)>,
 }
 
@@ -89,6 +94,10 @@ impl Fetcher {
             planned_at: Time::default(),
             plan_at: None,
             progressed_at: Time::default(),
+            stride: Default::default(),
+            stride_units_max: (down_bits_per_s as f64 / 8.0 * STRIDE_LINK_TIME.as_secs_f64())
+                as usize
+                / subject.context.side.proven_cells_bytes(2),
             requests: VecDeque::new(),
         }
     }
@@ -204,6 +213,17 @@ impl Fetcher {
         self.progressed_at
     }
 
+    /// When a goal was last added, or a *stride* last ended: a good part of what is wanted, or of
+    /// what the downlink carries. Unlike [`Self::progressed_at`], a trickle cannot keep this fresh.
+    pub fn strode_at(&self) -> Time {
+        self.stride.0
+    }
+
+    fn begin_stride(&mut self, now: Time) {
+        let needed: usize = self.transfers.values().map(Transfer::needed).sum();
+        self.stride = (now, (needed / STRIDES).min(self.stride_units_max).max(1));
+    }
+
     /// Offers a peer to ask, after those offered before. False if it was known already.
     pub fn add_source(
         &mut self,
@@ -291,6 +311,7 @@ impl Fetcher {
             .entry(goal)
             .or_insert_with(|| Transfer::new(goal, context, manifest, self.offset));
         self.progressed_at = now;
+        self.begin_stride(now);
         self.conclude(now, goal, work);
         self.plan_soon();
     }

@@ -100,6 +100,11 @@ impl Transfer {
         self.units[zeros].fill(Unit::Zero);
     }
 
+    /// The units that it takes in all.
+    pub fn needed(&self) -> usize {
+        self.needed
+    }
+
     pub fn is_complete(&self) -> bool {
         self.lacking == 0
     }

@@ -36,7 +36,7 @@ pub use self::terms::{Progress, Read, ReadError, ReaderSetup, Retrieved};
 use crate::endpoint::Pacer;
 use crate::fetch::{Fetcher, Goal, Holders, Subject};
 use crate::machine::{Counters, Dropped, Input, Machine, Output, Work};
-use crate::tuning::reader::{HEADER_PATIENCE, PROBE_AGAIN, STALL};
+use crate::tuning::reader::{HEADER_PATIENCE, PROBE_AGAIN, STALL, TRICKLE};
 
 /// One read. It needs only [`Input::Datagram`], and gives only [`Output::Send`].
 pub struct Reader {
@@ -216,7 +216,8 @@ impl Reader {
     }
 
     fn stalls_at(&self) -> Time {
-        self.fetcher.progressed_at().max(self.widened_at) + STALL
+        let after = |at: Time, span| at.max(self.widened_at) + span;
+        after(self.fetcher.progressed_at(), STALL).min(after(self.fetcher.strode_at(), TRICKLE))
     }
 
     fn gives_up_at(&self) -> Time {

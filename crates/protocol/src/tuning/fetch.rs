@@ -58,3 +58,7 @@ pub const BUSY_FOR: Duration = ms(6000);
 pub const PLAN_GAP: Duration = ms(2);
 /// The most time between rounds of planning. Only so often does a band call for more peers.
 pub const PLAN_GAP_MAX: Duration = ms(250);
+/// The strides that a fetch's open goals are divided into, unless they would be too long.
+pub const STRIDES: usize = 4;
+/// The longest stride, as time on the downlink. It is an eighth of a reader's `TRICKLE`.
+pub const STRIDE_LINK_TIME: Duration = ms(750);

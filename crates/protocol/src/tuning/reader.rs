@@ -11,6 +11,8 @@ pub const PROBES: usize = 48;
 pub const PROBE_AGAIN: Duration = ms(700);
 /// How long a read may bring nothing before it tries a wider way.
 pub const STALL: Duration = ms(1200);
+/// How long a read may bring less than a stride before it tries a wider way.
+pub const TRICKLE: Duration = ms(6000);
 /// Validators that are polled on whether a slot has a blob. Where 60% collude, a sample has four
 /// fifths of colluders once in a million times.
 pub const ABSENCE_POLL_SIZE: usize = 128;
