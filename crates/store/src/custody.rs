@@ -127,7 +127,7 @@ impl CustodyStore {
 
     fn save(&mut self, custody: &Custody) -> Result<(), DiskError> {
         let outcome = [Axis::Column, Axis::Row].into_iter().try_for_each(|axis| {
-            let bytes = band_file::encode(&self.with_stored_lines(custody, axis), axis);
+            let bytes = band_file::encode(&self.with_stored_lines(custody, axis)?, axis);
             bytes.map_or(Ok(()), |bytes| self.write_band(custody.slot(), axis, &bytes))
         });
         self.health.note(Part::Custody, outcome)
@@ -148,19 +148,24 @@ impl CustodyStore {
     /// `custody` with the lines of its band that are on disk already. A save replaces the file, so
     /// saving part of a band would otherwise lose the rest. The signatures may differ, since a
     /// builder can sign one commitment twice.
-    fn with_stored_lines(&self, custody: &Custody, axis: Axis) -> Custody {
-        let mut all = custody.clone();
+    fn with_stored_lines(&self, custody: &Custody, axis: Axis) -> Result<Custody, DiskError> {
+        let (mut all, context) = (custody.clone(), custody.manifest.context());
         let count = custody.lines.iter().filter(|line| line.id().axis() == axis).count();
-        if (1..Band::width(custody.manifest.context(), axis).into()).contains(&count)
-            && let Ok(stored) = Self::load(&*self.folder, *custody.manifest.context(), axis)
-            && stored.header_id() == custody.header_id()
-        {
-            cov_mark::hit!(part_of_a_band_is_saved);
-            all.lines.extend(stored.lines);
-            all.lines.sort_by_key(|line| line.id());
-            all.lines.dedup_by_key(|line| line.id());
+        if !(1..Band::width(context, axis).into()).contains(&count) {
+            return Ok(all);
         }
-        all
+        match Self::load(&*self.folder, *context, axis) {
+            Ok(stored) if stored.header_id() == custody.header_id() => {
+                cov_mark::hit!(part_of_a_band_is_saved);
+                all.lines.extend(stored.lines);
+                all.lines.sort_by_key(|line| line.id());
+                all.lines.dedup_by_key(|line| line.id());
+                Ok(all)
+            }
+            Ok(_) | Err(DiskError::Missing | DiskError::Damaged) => Ok(all),
+            // The file may be sound, and must not be replaced.
+            Err(error) => Err(error),
+        }
     }
 
     fn write_band(&mut self, slot: u64, axis: Axis, bytes: &[u8]) -> Result<(), DiskError> {

@@ -39,6 +39,7 @@ struct State {
     pending: Vec<Change>,
     /// A fault, and how many more steps succeed before it sets in.
     fault: Option<(Fault, usize)>,
+    fails_next_read: bool,
     lock: Weak<()>,
     syncs: usize,
 }
@@ -80,6 +81,11 @@ impl FakeFolder {
     /// [`Self::lose_power`], that is a crash in the middle of a request.
     pub fn fail_after(&self, steps: usize) {
         locked(&self.0).fault = Some((Fault::Failing, steps));
+    }
+
+    /// Fails the next read, and no later one.
+    pub fn fail_next_read(&self) {
+        locked(&self.0).fails_next_read = true;
     }
 
     /// How many syncs there have been since the last call, for a driver that charges for them.
@@ -216,6 +222,9 @@ impl Folder for FakeFolder {
     }
 
     fn read(&self, name: &str, bytes_max: usize) -> io::Result<Vec<u8>> {
+        if std::mem::take(&mut locked(&self.0).fails_next_read) {
+            return Err(ErrorKind::Other.into());
+        }
         let inode = locked(&self.0).find(name)?;
         let mut bytes = locked(&inode).bytes();
         bytes.truncate(bytes_max);

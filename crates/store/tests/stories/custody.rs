@@ -87,6 +87,17 @@ fn lines_that_come_under_a_second_signature_are_added_to_those_of_the_first() {
 }
 
 #[test]
+fn part_of_a_band_does_not_replace_lines_that_could_not_be_read() {
+    let (folder, band) = (FakeFolder::default(), columns(1));
+    let (mut store, mut first, mut second) = (open(&folder), band.clone(), band.clone());
+    second.lines = first.lines.split_off(1);
+    save(&mut store, &first).unwrap();
+    folder.fail_next_read();
+    assert!(save(&mut store, &second).is_err());
+    assert_eq!(load(&folder, &band), Ok(ids(&first)));
+}
+
+#[test]
 fn damage_anywhere_is_never_loaded_as_good() {
     cov_mark::check!(band_is_damaged);
     let (folder, band) = (FakeFolder::default(), columns(1));
