@@ -10,14 +10,17 @@ use bytes::Bytes;
 use larkspur_grid::{Hash, LineId};
 use larkspur_protocol::{Endpoint, Input, Machine, Node, NodeSettings, Output};
 use larkspur_wire::{
-    Datagram, Keys, Message, NOTICE, PublicKey, SecretKey, Signature, Time, Verdict,
+    Datagram, Keys, Message, NOTICE, PublicKey, SecretKey, Signature, SlotInfo, Time, Validator,
+    Verdict,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::support::{Disk, Fixtures, LINK, Population, Who, blob, ms};
+use crate::support::{Disk, Fixtures, LINK, Population, Who, answer_to, blob, ms};
 
 const NODES: usize = 10_000;
+/// The default of `randomness_lead_s`, and the truth about this chain.
+const LEAD: Duration = Duration::from_secs(4);
 const JUNK: [u8; 1400] = [0; 1400];
 
 /// Real signatures, and shared secrets that are cheap to make.
@@ -49,6 +52,21 @@ struct World {
     step: Option<(Duration, i64)>,
     /// Junk at the port that they read keeps this much in the deniers' queues from 0 s until 2 s.
     standing_queue: Duration,
+    /// How far the listener's clock and its chain are both behind.
+    listener_lag: Duration,
+    /// How far the deniers' clocks and their chains are both behind.
+    denier_lag: Duration,
+    /// How far the deniers' clocks have been ahead since they joined. Their chains are right.
+    deniers_ahead: Duration,
+    /// Until when the deniers' processes are paused, from the slot's start. Their sockets keep all.
+    paused_until: Duration,
+    /// Whether there are 401 validators on one continent, so that only the listener is no member.
+    is_lone_outsider: bool,
+    /// When the listener's downlink is cut, for colluders too, in milliseconds.
+    cut: (u64, u64),
+    /// Whether the listener knows only colluders until the randomness is out. They then introduce
+    /// it to the honest custodians of the bands that the builder will seed.
+    is_introduced: bool,
 }
 
 struct Denier {
@@ -63,27 +81,68 @@ fn colludes(who: Who) -> bool {
     who % 5 < 3 || who == NODES
 }
 
+/// Has discovery name `peers` to a node, four in a millisecond, and has them answer its hellos.
+fn introduce(
+    population: &Population,
+    (me, node): (Who, &mut Endpoint<Node>),
+    peers: impl Iterator<Item = Who>,
+    mut now: Time,
+) {
+    for who in peers {
+        now = now + Duration::from_micros(250);
+        node.handle(now, Input::Peer(population.contacts[who]));
+        while let Some(output) = node.poll(now) {
+            if let Output::Send { to, bytes, .. } = output
+                && let Ok(Datagram::FromPeer(datagram)) = Datagram::decode(bytes)
+                && let Message::Hello(hello) = datagram.message
+                && !hello.is_settled
+            {
+                let who = usize::from(to.port() - 1000);
+                let bytes = population.datagram(who, me, 0, &answer_to(&hello).into());
+                node.handle(now, Input::Datagram { from: to, bytes, waited: ms(0) });
+            }
+        }
+    }
+}
+
 fn verdict(population: &Population, world: World, seed: usize) -> Verdict {
     let mut rng = ChaCha8Rng::seed_from_u64(seed as u64);
     let info = population.chain.slot(0);
     let (context, start, committee) = (population.context(0), info.start, population.committee(0));
     let is_fit = |it: &Who| !colludes(*it) && committee.contains(it) == world.is_member;
-    let voter = population.nodes().filter(is_fit).nth(seed).unwrap();
-    static FIXTURES: OnceLock<Fixtures> = OnceLock::new();
-    let fixtures = FIXTURES.get_or_init(|| Fixtures::new(population, 0, &blob(0)));
+    let (voter, info) = if world.is_lone_outsider {
+        let committee = (0..400).map(Validator).collect();
+        (400, Arc::new(SlotInfo { committee, ..(*info).clone() }))
+    } else {
+        (population.nodes().filter(is_fit).nth(seed).unwrap(), info)
+    };
+    static FIXTURES: [OnceLock<Fixtures>; 2] = [const { OnceLock::new() }; 2];
+    let fixtures = &FIXTURES[usize::from(world.is_lone_outsider)];
+    let fixtures = fixtures.get_or_init(|| Fixtures::new(population, 0, &blob(0)));
     let is_up = |who: Who| !colludes(who) && !(who / 5).is_multiple_of(8);
     let lacks = |who: Who| population.column_band(who, 0).index <= context.bands / 2;
-    let boot = |who: Who, knows: &dyn Fn(Who) -> bool| {
-        let settings = NodeSettings { holdable_bytes: Some(0), ..<_>::default() };
+    let boot = |who: Who, knows: &dyn Fn(Who) -> bool, ahead: Duration| {
+        let start = start + ahead;
+        let settings =
+            NodeSettings { randomness_lead: LEAD, holdable_bytes: Some(0), ..<_>::default() };
         let mut node = Endpoint::new(population.setup(who, knows), Node::new(settings));
-        node.handle(start - NOTICE - ms(1000), Input::Validators(info.validators.clone()));
-        node.handle(start - NOTICE - ms(1000), Input::Joined(Vec::new()));
+        node.handle(start - NOTICE - ms(30_000), Input::Validators(info.validators.clone()));
+        node.handle(start - NOTICE - ms(30_000), Input::Joined(Vec::new()));
+        if world.is_introduced && who == voter {
+            let holders = population.nodes().filter(|&it| it != voter && is_up(it) && !lacks(it));
+            let from = start - NOTICE - LEAD - world.listener_lag + ms(200);
+            introduce(population, (voter, &mut node), holders, from);
+        }
         node.handle(start - NOTICE, Input::Slot(info.clone()));
         node
     };
-    let knows = |who: Who| !world.has_thin_view || (who / 40) % 4 != 0;
-    let mut node = boot(voter, &knows);
-    let one_way: Vec<_> = (0..NODES).map(|_| ms(rng.random_range(20..=150))).collect();
+    let knows = |who: Who| match world.is_introduced {
+        true => colludes(who),
+        false => !world.has_thin_view || (who / 40) % 4 != 0,
+    };
+    let mut node = boot(voter, &knows, ms(0));
+    let farthest = if world.is_lone_outsider { 50 } else { 150 };
+    let one_way: Vec<_> = (0..NODES).map(|_| ms(rng.random_range(20..=farthest))).collect();
     let junk_takes = Duration::from_nanos(1428 * 8_000_000_000 / LINK.down_bits_per_s);
     let junk_ends = start + ms(2000) + world.standing_queue;
 
@@ -92,10 +151,13 @@ fn verdict(population: &Population, world: World, seed: usize) -> Verdict {
     let sealed = |who, message: Message| (who, population.datagram(who, voter, 0, &message));
     let given = fixtures.manifest().chain(fixtures.columns(population.column_band(voter, 0)));
     for (message, turn) in given.zip(0..) {
-        coming.insert((start + world.header_at + ms(1) * turn, order()), sealed(NODES, message));
+        coming.insert(
+            (start + world.header_at + ms(1) * turn, order()),
+            sealed(population.builder, message),
+        );
     }
     let denier = |who| {
-        let node = boot(who, &|it| it == voter);
+        let node = boot(who, &|it| it == voter, world.deniers_ahead);
         (who, Denier { node, inbox: BTreeMap::new(), junk_at: start, has_stepped: false })
     };
     let denies = |&who: &Who| who != voter && knows(who) && is_up(who) && lacks(who);
@@ -106,11 +168,16 @@ fn verdict(population: &Population, world: World, seed: usize) -> Verdict {
         while let Some(first) = coming.first_entry().filter(|it| it.key().0 <= now) {
             let ((at, _), (who, bytes)) = first.remove_entry();
             let (from, waited) = (population.address(who), now.since(at));
-            node.handle(now, Input::Datagram { from, bytes, waited });
+            if !(start + ms(world.cut.0)..start + ms(world.cut.1)).contains(&at) {
+                node.handle(now, Input::Datagram { from, bytes, waited });
+            }
         }
-        for (&who, it) in &mut deniers {
-            let step = world.step.filter(|&(at, _)| now >= start + at);
-            let clock = Time(now.0.strict_add_signed(step.map_or(0, |(_, by)| by * 1000)));
+        // The loop runs by the listener's clock.
+        let true_now = now + world.listener_lag;
+        for (&who, it) in deniers.iter_mut().filter(|_| true_now >= start + world.paused_until) {
+            let step = world.step.filter(|&(at, _)| true_now >= start + at);
+            let clock = true_now + world.deniers_ahead - world.denier_lag;
+            let clock = Time(clock.0.strict_add_signed(step.map_or(0, |(_, by)| by * 1000)));
             if step.is_some() && !std::mem::replace(&mut it.has_stepped, true) {
                 it.node.handle(clock, Input::ClockStepped);
             }
@@ -121,8 +188,9 @@ fn verdict(population: &Population, world: World, seed: usize) -> Verdict {
                 it.junk_at = it.junk_at + junk_takes;
             }
             while let Some(first) = it.inbox.first_entry().filter(|it| it.key().0 <= now) {
-                let (from, bytes) = (population.address(voter), first.remove());
-                it.node.handle(clock, Input::Datagram { from, bytes, waited: ms(0) });
+                let ((at, _), bytes) = first.remove_entry();
+                let (from, waited) = (population.address(voter), now.since(at));
+                it.node.handle(clock, Input::Datagram { from, bytes, waited });
             }
             while let Some(output) = it.node.poll(clock) {
                 if let Output::Send { to, bytes, .. } = output
@@ -176,9 +244,10 @@ fn verdict(population: &Population, world: World, seed: usize) -> Verdict {
 
 fn fooled(world: World) -> usize {
     const SEEDS: usize = 3;
-    static POPULATION: OnceLock<Population> = OnceLock::new();
-    let population = POPULATION.get_or_init(|| {
-        let addresses = (0..=NODES).map(|who| ([10, 0, 0, 1], 1000 + who as u16).into());
+    static POPULATIONS: [OnceLock<Population>; 2] = [const { OnceLock::new() }; 2];
+    let (nodes, side) = if world.is_lone_outsider { (401, 64) } else { (NODES, 512) };
+    let population = POPULATIONS[usize::from(world.is_lone_outsider)].get_or_init(|| {
+        let addresses = (0..=nodes).map(|who| ([10, 0, 0, 1], 1000 + who as u16).into());
         let mut population = Population::with(addresses.collect(), |seed| {
             let key = SecretKey::from_seed(&seed);
             let public = key.public();
@@ -186,7 +255,8 @@ fn fooled(world: World) -> usize {
         });
         population.network.committee = 400;
         population.network.samples = 75;
-        population.network.side = larkspur_grid::Side::new(512).unwrap();
+        population.network.side = larkspur_grid::Side::new(side).unwrap();
+        population.network.band_custodians = larkspur_wire::BAND_CUSTODIANS;
         population.chain.network = population.network;
         population
     });
@@ -228,4 +298,48 @@ fn flooded_witnesses_with_long_queues_still_deny() {
 #[test]
 fn flooded_witnesses_with_long_queues_still_deny_in_a_full_view() {
     assert_eq!(fooled(World { standing_queue: ms(1000), ..World::default() }), 0);
+}
+
+/// Their chains are right throughout. In the last two worlds, every clock is right within 2 s too.
+#[test]
+fn witnesses_whose_clocks_step_past_the_end_of_their_duty_still_deny() {
+    let member = World { is_member: true, header_at: ms(1000), ..World::default() };
+    let worlds = [
+        World { step: Some((ms(500), 10_000)), ..member },
+        World { step: Some((ms(500), 10_000)), ..World::default() },
+        World { step: Some((ms(500), 2000)), listener_lag: ms(2000), ..member },
+        World { step: Some((ms(500), 2000)), listener_lag: ms(2000), ..World::default() },
+    ];
+    assert_eq!(worlds.map(fooled), [0; 4]);
+}
+
+#[test]
+fn a_listener_that_is_two_seconds_behind_is_not_fooled() {
+    let late = |is_member| World { is_member, listener_lag: ms(2000), ..World::default() };
+    assert_eq!([false, true].map(late).map(fooled), [0; 2]);
+}
+
+#[test]
+fn witnesses_whose_clocks_were_ahead_when_they_joined_still_deny() {
+    let ahead = |by| World { is_member: true, deniers_ahead: ms(by), ..World::default() };
+    assert_eq!([30_000, 60_000].map(ahead).map(fooled), [0; 2]);
+}
+
+#[test]
+fn witnesses_that_read_their_subscriptions_late_still_deny() {
+    let paused = |until| World { paused_until: ms(until), denier_lag: ms(1000), ..<_>::default() };
+    assert_eq!([0, 2000, 2500].map(paused).map(fooled), [0; 3]);
+}
+
+#[test]
+fn a_short_cut_does_not_fool_a_listener_that_is_alone_in_its_class() {
+    let cut = |cut| World { is_lone_outsider: true, cut, ..World::default() };
+    assert_eq!([(0, 0), (3080, 3165), (3480, 3565)].map(cut).map(fooled), [0; 3]);
+}
+
+#[test]
+fn a_listener_that_is_behind_does_not_count_on_peers_that_it_met_after_the_randomness() {
+    let member = World { is_member: true, is_introduced: true, ..World::default() };
+    let behind = |lag| World { listener_lag: ms(lag), ..member };
+    assert_eq!([0, 500, 2000].map(behind).map(fooled), [0; 3]);
 }
