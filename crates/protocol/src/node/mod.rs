@@ -223,7 +223,11 @@ impl Role for Node {
             self.retire(env.now(), over);
         }
         // The other timers of a lingering slot only wake the node, which then sends what is due.
-        self.lingering.retain(|it| it.timers.expire(env.now()).all(|timer| timer != Timer::End));
+        // A clock that has stepped cannot tell when a duty ends, so later slots push that one out.
+        self.lingering.retain(|it| {
+            it.timers.expire(env.now()).all(|timer| timer != Timer::End)
+                || it.roll_call.is_upset(env)
+        });
         if self.archive.wake_at().is_some_and(|at| at <= env.now()) {
             self.archive.tick(env);
         }

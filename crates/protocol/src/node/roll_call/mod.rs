@@ -158,13 +158,14 @@ impl RollCall {
             let (tag, terms) = (header.id(&slot.context).tag(), (self.start, self.silence));
             self.listening = Some(Box::new(Listening::new(env, slot, known, tag, terms)));
         }
+        let is_upset = self.is_upset(env);
         let Some(listening) = &mut self.listening else { return };
         // Silence proves nothing if the witnesses' words might not be reaching this node. That is
         // so if it has moved or its clock has stepped; if it does not know its own address, and so
         // could move without noticing; or if it has been told of a slot two numbers on, and so
         // refuses the MACs of witnesses that have not.
         let is_ahead = env.registry().latest_slot() > Some(self.info.slot + 1);
-        if self.upsets != env.upsets() || !env.own_address().given().are_sure() || is_ahead {
+        if is_upset || !env.own_address().given().are_sure() || is_ahead {
             cov_mark::hit!(silence_is_given_up);
             listening.ignore_silence();
         }
@@ -223,6 +224,11 @@ impl RollCall {
     pub fn vouch(&mut self, slot: &SlotContext, header: Header) {
         assert!(self.has_yet_to_vouch());
         self.as_member = Standing::Holds(header.id(&slot.context).tag());
+    }
+
+    /// Whether this node has moved, or its clock has stepped, since the slot was announced.
+    pub fn is_upset(&self, env: &Env) -> bool {
+        self.upsets != env.upsets()
     }
 
     /// When every honest listener has surely stopped listening.
