@@ -21,7 +21,8 @@ pub(super) struct Speaker {
     /// The timer of its turns.
     turns: Timer,
     /// Its listeners in a secret order, the next first. A node that never speaks never draws them.
-    round: Option<(VecDeque<Validator>, Pace)>,
+    /// If they are few, empty turns lie between them, so that each has a secret moment all the same.
+    round: Option<(VecDeque<Option<Validator>>, Pace)>,
 }
 
 impl Speaker {
@@ -53,17 +54,17 @@ impl Speaker {
         }
         if self.round.is_none() {
             let listeners = self.draw_listeners(env, info);
-            let gap = WINDOW / listeners.len().max(1) as u32;
+            let gap = WINDOW / listeners.len() as u32;
             self.round = Some((listeners, Pace::new(self.turns, gap, now)));
         }
-        let (listeners, pace) =
-            self.round.as_mut().filter(|(listeners, _)| !listeners.is_empty())?;
+        let (listeners, pace) = self.round.as_mut()?;
         // The timer may still be set for a later lease.
         timers.set(self.turns, timers.get(self.turns).filter(|&at| at <= now + STEP));
         while pace.take_turn(now, timers) {
             let listener = listeners[0];
             listeners.rotate_left(1);
-            if let Some(word) = self.witness.word(listener.0, now.into())
+            if let Some(listener) = listener
+                && let Some(word) = self.witness.word(listener.0, now.into())
                 && env.view().is_validated(listener)
             {
                 return Some((listener, message(info.slot, word)));
@@ -72,14 +73,15 @@ impl Speaker {
         None
     }
 
-    fn draw_listeners(&self, env: &mut Env, info: &SlotInfo) -> VecDeque<Validator> {
+    fn draw_listeners(&self, env: &mut Env, info: &SlotInfo) -> VecDeque<Option<Validator>> {
         let mut listeners = info.validators.numbers().to_vec();
         listeners.retain(|&peer| peer != env.me().validator && class_of(info, peer) == self.class);
         env.work.add(Op::DrawLot, listeners.len());
         listeners.retain(|&peer| self.is_listener(env, info, peer));
-        listeners.shrink_to_fit();
-        listeners.shuffle(&mut env.rng);
-        listeners.into()
+        let mut turns: Vec<_> = listeners.into_iter().map(Some).collect();
+        turns.resize(turns.len().max(WINDOW.div_duration_f64(STEP) as usize), None);
+        turns.shuffle(&mut env.rng);
+        turns.into()
     }
 }
 
