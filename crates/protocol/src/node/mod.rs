@@ -108,6 +108,7 @@ impl Node {
 
     fn announced(&mut self, env: &mut Env, info: Arc<SlotInfo>) {
         let Some(guard) = &mut self.guard else { return };
+        let is_news = info.slot >= guard.next_slot();
         let may_decide = guard.admit(env.now(), &info);
         let mut settings = self.settings;
         if guard.may_have_subscribed(&info) {
@@ -121,8 +122,8 @@ impl Node {
         }
         // A slot is announced 8 s ahead, so most restarts fall between an announcement and its
         // slot. The node must not decide that slot, but it still takes part as a custodian, so that
-        // its band does not lose one.
-        if !may_decide && (env.now() >= info.start || self.live_slot(info.slot).is_some()) {
+        // its band does not lose one. It is a witness of every new slot, whatever its clock says.
+        if !is_news && (env.now() >= info.start || self.live_slot(info.slot).is_some()) {
             return;
         }
         if !readiness.is_validator || !info.validators.is_version_known() {
