@@ -138,7 +138,7 @@ impl RollCall {
                 return self.polls[class as usize].keep(from, poll);
             }
             Message::Subscribe { header, delay_ms, .. } if speaker.is_listener(env, info, from) => {
-                let begins = env.now() + Duration::from_millis(delay_ms.into());
+                let begins = env.downlink().arrived_at() + Duration::from_millis(delay_ms.into());
                 speaker.witness.subscribe(from.0, header, begins.into())
             }
             Message::Ping { slot, nonce } if speaker.is_listener(env, info, from) => {
