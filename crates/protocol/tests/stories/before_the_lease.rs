@@ -138,7 +138,7 @@ fn verdict(population: &Population, world: World, seed: usize) -> Verdict {
     };
     let knows = |who: Who| match world.is_introduced {
         true => colludes(who),
-        false => !world.has_thin_view || (who / 40) % 4 != 0,
+        false => !world.has_thin_view || !(who / 40).is_multiple_of(4),
     };
     let mut node = boot(voter, &knows, ms(0));
     let farthest = if world.is_lone_outsider { 50 } else { 150 };
