@@ -58,7 +58,9 @@ impl ScriptedPeers {
                         said.push((who, Message::Yes { slot, nonce }));
                     }
                     Message::Poll(Poll { slot, .. }) => said.push((who, Message::NotYet { slot })),
-                    Message::Ping { slot, nonce } => said.push((who, Message::Pong { slot, nonce })),
+                    Message::Ping { slot, nonce } => {
+                        said.push((who, Message::Pong { slot, nonce }))
+                    }
                     Message::Hello(hello) if hello.is_settled => {}
                     Message::Hello(hello) => said.push((who, answer_to(&hello).into())),
                     other => said.extend(
