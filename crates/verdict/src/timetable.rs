@@ -133,9 +133,10 @@ impl Start {
         self.by_clock.min(self.announced_at + NOTICE)
     }
 
-    /// The earliest time at which the slot's randomness can have become known.
+    /// The earliest time at which the slot's randomness can have become known. Both references
+    /// may be late.
     pub fn randomness_out(&self) -> Moment {
-        self.earliest().saturating_sub(NOTICE)
+        self.earliest().saturating_sub(NOTICE + SKEW_MAX)
     }
 
     /// The time in which a listener may subscribe and listen. A chain cannot announce a slot early,

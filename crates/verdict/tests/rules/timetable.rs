@@ -65,6 +65,6 @@ fn other_nodes_count_members_unless_the_committee_is_small() {
 
 #[test]
 fn a_view_dates_from_before_the_randomness_was_out_by_either_reference() {
-    assert_eq!(announced_late(700).randomness_out(), at(-8000));
-    assert_eq!(announced_late(-700).randomness_out(), at(-8700));
+    assert_eq!(announced_late(700).randomness_out(), at(-11_000));
+    assert_eq!(announced_late(-700).randomness_out(), at(-11_700));
 }
