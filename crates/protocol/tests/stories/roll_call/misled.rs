@@ -7,6 +7,9 @@ use larkspur_wire::{Message, NOTICE, Reason, SlotInfo};
 use super::stage::{NODES, Peer, Stage, announce_late, only_colluders, withholding};
 use crate::support::{TestNet, answer_to, ms};
 
+/// A victim dates its view so much earlier, in case its clock and its chain are late.
+const SKEW: std::time::Duration = std::time::Duration::from_secs(3);
+
 #[test]
 fn a_victim_whose_samples_are_all_served_hears_the_honest_noes() {
     let verdict = Stage::new().play_out(withholding);
@@ -69,6 +72,7 @@ fn meeting_the_honest(
 fn a_victim_does_not_count_on_witnesses_that_it_met_after_the_bands_were_known() {
     let late = |net: &mut TestNet| announce_late(net, ms(3000));
     let named = |net: &mut TestNet| {
+        net.now = net.now - SKEW;
         let set = net.population.chain.sets[0].clone();
         net.population
             .clone()
@@ -140,6 +144,7 @@ fn a_victim_that_is_told_of_a_later_slot_too_soon_takes_nothing_from_silence() {
 fn a_victim_does_not_count_on_witnesses_that_it_met_after_an_earlier_randomness() {
     let passes = |randomness_lead| {
         let restart = |net: &mut TestNet| {
+            net.now = net.now - SKEW;
             let (voter, set) =
                 (net.population.committee(0)[0], net.population.chain.sets[0].clone());
             let setup = net.population.setup(voter, |who| who % 5 < 3);
