@@ -37,7 +37,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_verdict::{Silence, Start};
-use larkspur_wire::{Message, Purpose, SlotInfo, Time};
+use larkspur_wire::{Message, NOTICE, Purpose, SlotInfo, Time};
 
 use self::readiness::Readiness;
 use self::restart_guard::RestartGuard;
@@ -93,7 +93,7 @@ impl Node {
             env,
             self.settings,
             (slot, validators),
-            now - self.settings.randomness_lead,
+            self.settings.randomness_out(Start::new((now + NOTICE).into(), now.into())),
             true,
         ))
     }
