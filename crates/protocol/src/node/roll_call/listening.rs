@@ -13,7 +13,8 @@ use std::time::Duration;
 
 use larkspur_grid::{Axis, Context};
 use larkspur_verdict::{
-    Class, Count, Listener, Premises, Question, ROUND_TRIP_MAX, Silence, Start, Timetable, Window,
+    Class, Count, Exposure, Limit, Listener, Premises, Question, ROUND_TRIP_MAX, Silence, Start,
+    Timetable, Window,
 };
 use larkspur_wire::{Band, Ground, HeaderTag, Heard, Message, Poll, SlotInfo, Time, Validator};
 use rand::RngExt;
@@ -130,7 +131,13 @@ impl Listening {
     fn open(&mut self, env: &mut Env, info: &SlotInfo, known: Vec<Validator>) {
         env.work.add(Op::DrawLot, known.len());
         let witnesses = known.into_iter().filter(|&peer| is_witness(env, info, peer));
-        let witnesses = witnesses.map(|peer| peer.0).collect();
+        let witnesses: Vec<_> = witnesses.map(|peer| peer.0).collect();
+        // With too few witnesses no window could pass, and its pings would go on until the deadline.
+        let all = witnesses.len() as u32;
+        let at_best = Exposure { working: 1.0, subscribed: all, sent: all };
+        if Limit::new(&self.premises).allowed(at_best).is_none() {
+            return;
+        }
         let Schedule { surplus, ping_gap, leases_from, .. } = self.schedule;
         let (premises, timetable) = (&self.premises, self.timetable);
         let window = Window::new(&mut env.rng, premises, timetable, witnesses, (surplus, ping_gap));
