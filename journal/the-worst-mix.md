@@ -70,3 +70,9 @@ is no slower for the committee (2,652 ms), but leaves only 91% of all honest nod
 be: bribes quieted the honest relays and so starved other colluders, and members that asked for 175 MB of cells drowned themselves.
 Both then said "not yet", truthfully and by their own doing. Bribes now reach colluders too, and a node that asks in bulk never denies.
 Turncoats in `worst` rebuild their columns 16 to 36 ms after honest nodes do, from the median to the p99.
+
+## Against subscriptions
+
+We tried 17 mixes at full scale, each with one change from the turncoat, and then nine that combined the best (*simulated*, one slot each, the committee's p99 in ms). The turncoat took 2,842. Moving its junk or
+its drips changed nothing. Baits in place of drips took 2,935, favours 2,949, and herding 2,907. Wrong answers in place of none took 3,111, and **3,323 with herding,** which is now `worst`.
+We have not yet found where its time goes. The search was by hand, since a small grid hides what fills a member's downlink.
