@@ -111,3 +111,9 @@ One commit earlier, 42 scenarios and four variants in blob and link ran at full 
   of `hostile-worst` by the quotas. The deletions add 2% against liars, and 10% in `calm`.
 - Any change to the builder's timing gives the strands to other distributors, which moves a hostile slot's columns by up to 140 either way.
   Only the switches that leave the builder alone can be compared more closely than that.
+
+## What came back
+
+The seeds' slack, the measured supply and asking before the manifest are back, with the rules that were deleted in the same commits. Without them, columns came 240 ms later in
+`crowded-liar`, and requests for samples moved from the idle start of the slot to its busiest part. With [subscriptions](subscriptions.md), 82% of its committee was then on time, in place of all.
+So those rows of *What went*, and the table of all of it together, describe b069479c and no later commit.

@@ -1,5 +1,7 @@
 # When the windows open
 
+*[Subscriptions](subscriptions.md) have since replaced this.*
+
 **Decision.** Witnesses speak to members from 2.05 s, and to other nodes from 2.45 s. That is later than the bound needs, and it sets the
 committee's time in every slot that silence settles: a window of 400 ms that opens 250 ms after they begin. It is the price of keeping the
 committee on time where hosts are crowded.

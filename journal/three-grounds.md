@@ -1,5 +1,7 @@
 # A verdict on three grounds
 
+*The grounds stand. How `silence` hears its witnesses has since [changed](subscriptions.md).*
+
 **Decision.** Every "available" names what it rests on: the blob `held`, yeses `counted`, or `silence`. The last two are one crate,
 `verdict`, which has no timers and sends nothing. This replaced [the second roll call](pushed-noes.md). Holding has
 [its own entry](holding.md), as do [the timetable](the-timetable.md), [two headers](two-headers.md) and [the tests](testing-the-verdict.md).

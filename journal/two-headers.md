@@ -1,5 +1,7 @@
 # Two headers: polls draw the rival, and gossip does not carry it
 
+*[Subscriptions](subscriptions.md) have since replaced this.*
+
 ## The problem
 
 Silence rests on deniers saying "not yet". A builder can hush them by signing a second header and giving them that blob, while its victim
