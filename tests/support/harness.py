@@ -30,6 +30,9 @@ def _clean_up():
         child.wait()
     if _passed:
         shutil.rmtree(folder, ignore_errors=True)
+        # The chain's threads never end, and the interpreter can crash if it shuts down under them.
+        sys.stdout.flush()
+        os._exit(0)
     else:
         print(f"the logs are in {folder}")
 
