@@ -206,7 +206,12 @@ impl Transfer {
             false => self.choose_along(now, sources, with_spare)?,
         };
         debug_assert!(units.clone().all(|unit| self.units[usize::from(unit)] == Unit::Wanted));
-        self.units[units.start.into()..units.end.into()].fill(Unit::Owed);
+        // A busy peer that has let a request lapse will probably do so again, so others may be asked
+        // for the same units meanwhile. The last few would otherwise take most of a read's time.
+        let has_lapsed = self.history.get(&source) == Some(&false);
+        if !(has_lapsed && sources.get(source).is_busy(now)) {
+            self.units[units.start.into()..units.end.into()].fill(Unit::Owed);
+        }
         self.cursor = units.end % self.units.len() as u16;
         let (owed, stake, asked) = (units.len() as u16, sources.stake, sources.get(source));
         let lapses_at = asked.asked(now, owed, stake);
