@@ -27,7 +27,8 @@ when each poll could have had its answer. That sum had been broken four times. I
 | The same, each batch waiting for the last | 2,751 | 2,925, 91% | **40%** |
 | **Members' late, and the others' early** | 2,842 | 3,085 to 3,169, 92 to 96% | 99.7% |
 
-That `worst` was a turncoat. The search has since found a stronger one: see [the worst mix](the-worst-mix.md).
+The first row used measured round trips, and the third a third less junk in `worst`. Seeds differ between rows, and the last row's 2,842 is from before
+the final schedule. The losers with subscriptions were working copies, and have no commit. That `worst` was a turncoat. The search has since found a stronger one: see [the worst mix](the-worst-mix.md).
 
 Subscriptions won on safety and on rules before any of these figures. Whatever a denier holds, it has one duty, so the limit is one binomial tail. Shown headers and their signature checks went,
 with the mixed Chernoff bound, both sums, and the assumption that clocks agree within 500 ms. A subscription's `delay_ms`, its lease, pings and batches came.
