@@ -69,10 +69,6 @@ fn judge_aloud(run: &Run, scope: &Scope, out: Option<&Path>) -> Outcome {
         println!("warning: {warning}");
     }
     print!("{}", judgement.findings);
-    let expect = &run.setup.expect;
-    if !expect.only_victims.is_empty() || !expect.only_by_silence.is_empty() {
-        println!("victims fooled: {}", judgement.summary.victims_fooled);
-    }
     println!("{}", judgement.summary);
     if judgement.passed() { Ok(()) } else { Err(Failure::ChecksFailed) }
 }

@@ -93,7 +93,7 @@ fn tiles(summary: &Summary) -> String {
         tile(
             "False “available”",
             count(summary.false_available),
-            format!("{} victims fooled", count(summary.victims_fooled)),
+            "honest nodes that were fooled".into(),
         ),
     ]
     .concat()
