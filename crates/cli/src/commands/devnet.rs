@@ -32,15 +32,23 @@ pub struct Arguments {
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
     /// Leaves bandwidth, delay and loss to the real network
+    // It lets a run measure a real network. It gains no time: the committee's p99 was 1,450 ms
+    // against 1,458 (real, scaled down). It is off because loopback has no limits at all. Turn it
+    // on where the network imposes the scenario's links. See journal/devnet.md.
     #[arg(long)]
     no_shaping: bool,
     /// Sends floods at the builder from its own host, whose interface may be too slow for them
+    // The builder then gets all 430,000 datagrams a second of `flooded-builder`, where a virtual
+    // machine's interface took in 45,000 to 80,000 (real). It is off because the flood then uses
+    // the builder's processors. Turn it on for such hosts. See journal/cheap-to-drop.md.
     #[arg(long)]
     local_flood: bool,
     /// Where to serve puts, gets, /health and /metrics [default: 127.0.0.1:3100, if it is free]
     #[arg(long, value_name = "IP:PORT")]
     gateway: Option<SocketAddr>,
     /// Runs no gateway
+    // It saves a process and a port, which was not measured and has no journal entry. It is off
+    // because puts, gets and newcomers need the gateway. Turn it on for a run that only measures.
     #[arg(long, conflicts_with = "gateway")]
     no_gateway: bool,
     /// File with one line, `NAME[:PORT] [WEIGHT]`, for each host of a run on several

@@ -31,9 +31,13 @@ pub struct Arguments {
     #[arg(long, value_name = "PORT")]
     http_port: Option<u16>,
     /// Make the new node a gateway too
+    // It sets `gateway.enabled`, whose comment says what that gains and when to turn it on.
     #[arg(long)]
     gateway: bool,
     /// Do not enrol: configure a gateway that is not a validator
+    // A rollup then gets a gateway without a validator's duties. That gain was not measured. It is
+    // off because most who join want to validate. Turn it on to serve a rollup only. See
+    // journal/archive.md.
     #[arg(long, conflicts_with = "gateway")]
     gateway_only: bool,
 }

@@ -15,6 +15,9 @@ pub struct Arguments {
     /// The payload, or - for standard input
     file: PathBuf,
     /// Name it by its Keccak-256, and not by its place in a blob
+    // The caller then knows the commitment before the put. That gain was not measured. It is off
+    // because such a payload must be searched for, and may have only 130,672 bytes by default. Turn
+    // it on for a rollup that uses Keccak commitments. See journal/finding-a-keccak-commitment.md.
     #[arg(long)]
     keccak: bool,
     #[command(flatten)]

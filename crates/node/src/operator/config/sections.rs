@@ -22,6 +22,12 @@ pub enum Silence {
     #[default]
     Trust,
     /// Say "available" only if the blob is held or counted.
+    ///
+    /// No fault of its link can then fool the node: in `closed-port` it took the fooled members
+    /// from about a hundred to none (simulated, on an earlier roll call). It is off because the
+    /// node then says "unavailable" of a full blob whenever about a fifth of the validators keep
+    /// quiet. Turn it on where a wrong "available" costs more than a lost vote. See
+    /// `journal/three-grounds.md`.
     Ignore,
 }
 
@@ -39,11 +45,21 @@ impl From<Silence> for larkspur_protocol::Silence {
 #[serde(rename_all = "kebab-case")]
 pub enum Confirm {
     /// Only when asked.
+    ///
+    /// A member then saves the download of a full blob after each pass by silence, which did not
+    /// speed up the next slot: its p99 was 2,717 ms against 2,719 (simulated). It is off because a
+    /// member that was fooled would never find out. Turn it on only where that traffic cannot be
+    /// afforded. See `journal/holding.md`.
     Never,
     /// As a member that passed by silence, or was denied.
     #[default]
     AsNeeded,
     /// In every slot.
+    ///
+    /// The node then knows of every blob that it is there, whatever its verdict rested on. That
+    /// gain was not measured. It is off because each full blob costs a download of 32 MiB, about 8
+    /// s of a 50 Mbit/s link (simulated), and an hour on disk. Turn it on for an exchange or a
+    /// bridge. See `journal/holding.md`.
     Always,
 }
 
@@ -166,6 +182,10 @@ impl Default for Http {
 #[serde(default, deny_unknown_fields)]
 pub struct Gateway {
     /// Whether a node serves puts and gets too.
+    ///
+    /// Rollups then need no process besides this one. That gain was not measured. It is off because
+    /// a gateway needs an archive that only grows, and bandwidth beyond `link`. Turn it on if a
+    /// rollup is to use this node. See `journal/archive.md`.
     pub enabled: bool,
     /// The URLs of nodes that tell a gateway which is not a validator where the custodians are.
     pub nodes: Vec<String>,
@@ -176,6 +196,10 @@ pub struct Gateway {
     /// The longest payload that is taken under a Keccak commitment.
     pub keccak_bytes_max: usize,
     /// Whether to serve anybody, with no API key, though `http.listen` is not on loopback.
+    ///
+    /// Clients then need no secret. That gain was not measured. It is off because anybody who
+    /// reaches the port could fill the blobs and the archive. Turn it on only behind something else
+    /// that decides who may call. See `journal/overload.md`.
     pub open: bool,
     /// The holders of API keys. If there are any, nobody else is served.
     pub clients: Vec<Client>,
@@ -214,6 +238,10 @@ pub struct Builder {
     /// The public keys of the gateways that may offer payloads. If there are any, no other may.
     pub gateways: Vec<Hex<32>>,
     /// Whether to take anybody's offers, though `link.listen` is not on loopback.
+    ///
+    /// New gateways then need not be listed. That gain was not measured. It is off because keys are
+    /// free, so a stranger could take any share of the blobs. Turn it on only for a test network,
+    /// or behind a firewall. See `journal/overload.md`.
     pub open: bool,
 }
 
@@ -224,6 +252,10 @@ pub struct Log {
     /// The lowest level that is logged.
     pub level: LogLevel,
     /// Whether each line is a JSON object.
+    ///
+    /// A program can then read the fields without parsing sentences. That gain was not measured,
+    /// and no journal entry weighs it. It is off because people read plain lines more easily. Turn
+    /// it on if the log goes to a collector.
     pub json: bool,
 }
 
