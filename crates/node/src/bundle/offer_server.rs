@@ -35,6 +35,7 @@ use crate::listener::Party;
 use crate::listener::http::{self, Caller, Problem};
 use crate::listener::tls::SelfSigned;
 use crate::listener::uploads::{Uploads, drain};
+use crate::tasks;
 
 /// The gateways from which a builder takes offers.
 #[derive(Clone, Debug)]
@@ -74,9 +75,8 @@ impl OfferServer {
         let serving =
             http::serve(listener, Some(tls), routes.with_state(server.clone()), pending());
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        std::thread::Builder::new()
-            .name("offers".into())
-            .spawn(move || runtime.block_on(serving))?;
+        let serve = move || runtime.block_on(serving).expect("the port for offers can be served");
+        tasks::spawn_thread("offers", serve)?;
         Ok(server)
     }
 

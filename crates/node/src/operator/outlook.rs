@@ -11,6 +11,7 @@ use larkspur_protocol::{Endpoint, Node};
 
 use crate::runtime::Handle;
 use crate::state::{NodeState, Outlook};
+use crate::tasks;
 
 /// How often the machine is asked. It bounds how far `/health` lags behind the test.
 const ASK_EVERY: Duration = Duration::from_millis(200);
@@ -28,7 +29,7 @@ pub(super) fn track(machine: Handle<Endpoint<Node>>, state: NodeState) -> io::Re
             thread::sleep(ASK_EVERY);
         }
     };
-    thread::Builder::new().name("outlook".into()).spawn(track).map(drop)
+    tasks::spawn_thread("outlook", track)
 }
 
 fn test(readiness: &Readiness) -> Outlook {

@@ -5,14 +5,15 @@
 //! machine needs a secret before that thread has come to it, it computes it itself. So all the
 //! packets in the world cannot cause more agreements than there are validators.
 
+use std::io;
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Weak};
-use std::{io, thread};
 
 use larkspur_protocol::Input;
 use larkspur_wire::{Keys, SlotInfo, Time, ValidatorSet};
 
 use super::observer::Observer;
+use crate::tasks;
 
 /// The niceness of a thread that should get only the time that nobody else wants.
 const LOWEST_PRIORITY: i32 = 19;
@@ -31,7 +32,7 @@ impl KeyAgreement {
     /// Starts the thread, which ends once this is dropped and its work is done.
     pub fn start(keys: Arc<dyn Keys>) -> io::Result<Self> {
         let (tasks, queue) = mpsc::channel::<Task>();
-        thread::Builder::new().name("keys".into()).spawn(move || {
+        tasks::spawn_thread("keys", move || {
             // On Linux a priority belongs to one thread. The secrets are as good if it is refused.
             let thread = Some(rustix::thread::gettid());
             _ = rustix::process::setpriority_process(thread, LOWEST_PRIORITY);

@@ -3,14 +3,15 @@
 //! The event loop gets only what the builder's [`Screen`] admits. A flood that outruns this thread
 //! loses the builder some "done"s, and so can only keep it seeding.
 
+use std::io;
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::{io, thread};
 
 use larkspur_protocol::{Input, Screen};
 
 use super::handle::{InputSender, Waker};
 use super::socket::{Received, Socket};
+use crate::tasks;
 
 /// The event loop's end of the thread, which stops reading once this is dropped.
 #[derive(Debug)]
@@ -27,7 +28,7 @@ impl Screener {
     ) -> io::Result<Self> {
         let (running, waker) = (Arc::new(()), Waker::new()?);
         let wanted = Arc::downgrade(&running);
-        thread::Builder::new().name("screener".into()).spawn(move || -> io::Result<()> {
+        let mut read = move || -> io::Result<()> {
             while wanted.strong_count() > 0 {
                 match socket.receive()? {
                     Some(Received { from, bytes, .. }) if screen.admits(&bytes) => {
@@ -38,7 +39,9 @@ impl Screener {
                 }
             }
             Ok(())
-        })?;
+        };
+        // The event loop, too, ends the process if it cannot read the socket.
+        tasks::spawn_thread("screener", move || read().expect("the socket can be read"))?;
         Ok(Self { _running: running })
     }
 }

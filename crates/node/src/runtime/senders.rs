@@ -8,12 +8,13 @@
 //! the loop waits, so the builder is only as slow as they are.
 
 use std::net::SocketAddr;
-use std::{io, mem, thread};
+use std::{io, mem};
 
 use crossbeam_channel::{Sender, bounded};
 use larkspur_wire::Unsealed;
 
 use super::socket::Socket;
+use crate::tasks;
 
 /// The rate that one thread is counted on for, even if no two datagrams have the same recipient.
 const THREAD_BITS_PER_S: u64 = 1_250_000_000;
@@ -43,7 +44,7 @@ impl Senders {
         let (batches, queue) = bounded::<Batch>(BATCHES_MAX);
         for _ in 0..count {
             let (queue, mut outbox) = (queue.clone(), socket.patient_outbox());
-            thread::Builder::new().name("sender".into()).spawn(move || {
+            tasks::spawn_thread("sender", move || {
                 for batch in queue {
                     batch.into_iter().for_each(|(to, datagram)| outbox.send(to, datagram.seal()));
                     outbox.flush();

@@ -1,7 +1,6 @@
 use std::collections::VecDeque;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::mpsc;
-use std::thread;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -65,7 +64,8 @@ fn start(
     before(&mut echo, udp.address().unwrap());
     let runtime = Runtime::new().unwrap();
     let handle = runtime.handle();
-    thread::spawn(move || runtime.run(&mut echo, &mut udp, &mut ()).unwrap());
+    let run = move || runtime.run(&mut echo, &mut udp, &mut ()).unwrap();
+    crate::tasks::spawn_thread("echo", run).unwrap();
     (handle, news)
 }
 

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::sync::mpsc::{self, Receiver, SyncSender, TrySendError};
-use std::thread;
 use std::time::{Duration, Instant};
 
 use larkspur_protocol::{DiskError, DiskReply, DiskRequest, Input, Job};
@@ -10,6 +9,7 @@ use larkspur_store::Store;
 
 use super::handle::Handle;
 use super::heap;
+use crate::tasks;
 
 /// Requests that may wait for one disk thread. A working disk never has half as many.
 const DISK_QUEUE_MAX: usize = 32;
@@ -90,7 +90,7 @@ impl DiskThread {
     fn spawn<M: ?Sized + 'static>(name: &str, disk: Disk, to: Handle<M>) -> io::Result<Self> {
         let ((requests, asked), (running, ended)) =
             (mpsc::sync_channel(DISK_QUEUE_MAX), mpsc::channel());
-        thread::Builder::new().name(name.into()).spawn(move || {
+        tasks::spawn_thread(name, move || {
             for reply in asked.into_iter().inspect(heap::trim_now_and_then).filter_map(disk) {
                 _ = to.input(Input::Disk(reply));
             }

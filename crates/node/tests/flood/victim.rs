@@ -4,6 +4,8 @@
 //! from one address, which the node never sees. A tick is acknowledged once the node has acted on
 //! everything before it.
 
+#![allow(clippy::disallowed_methods, reason = "its thread is a test's, and no process's")]
+
 use std::io::{self, Read};
 use std::net::{SocketAddr, UdpSocket};
 use std::process::{Child, Command, Stdio};

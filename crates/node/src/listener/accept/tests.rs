@@ -54,7 +54,9 @@ async fn costly_strangers_are_slowed_down_and_do_not_hold_up_another_address() {
             context.waker().wake_by_ref();
             std::task::Poll::<()>::Pending
         });
-        tokio::spawn(async move { turns.run_until(party(0), pin!(costly), || None::<()>).await });
+        crate::tasks::errand(async move {
+            turns.run_until(party(0), pin!(costly), || None::<()>).await
+        });
     }
     // Virtual time moves only while every task rests, so this ends only if they are made to.
     sleep(Duration::from_millis(100)).await;
@@ -81,7 +83,7 @@ async fn echo(mut stream: TcpStream, connection: Connection) -> io::Result<()> {
 async fn idle_strangers_close_each_other_and_neither_an_old_client_nor_a_new_one() {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
-    tokio::spawn(serve(listener, pending::<()>(), echo));
+    crate::tasks::errand(serve(listener, pending::<()>(), echo));
     let answers = async |stream: &mut TcpStream| {
         stream.write_u8(7).await.is_ok() && stream.read_u8().await.is_ok()
     };
