@@ -103,7 +103,7 @@ def decides_once(e):
             yield event["slot"] > last and event["at"] > event["slot"] * SLOT_S - 0.1, (event, last)
 
 
-@promise("3d", "only members vote, and their votes verify as documented")
+@promise("3d", 'only members vote, never for "unavailable", and their votes verify as documented')
 def votes_verify(e):
     def unhex(text):
         return bytes.fromhex(text.removeprefix("0x"))
@@ -114,8 +114,8 @@ def votes_verify(e):
             bytes([len(domain)]),
             domain,
             unhex(e.plan["network"]["chain"]),
-            struct.pack("<Q?", vote["slot"], vote["available"]),
-            unhex(vote["header"]) if vote["available"] else bytes(32),
+            struct.pack("<QB", vote["slot"], 1),
+            unhex(vote["header"] or ""),
         ]
         key = Ed25519PublicKey.from_public_bytes(unhex(e.members[vote["member"]]["key"]))
         try:
@@ -123,7 +123,7 @@ def votes_verify(e):
         except InvalidSignature:
             yield False, vote
         else:
-            yield vote["validator"] in e.slots[vote["slot"]]["committee"], vote
+            yield vote["available"] and vote["validator"] in e.slots[vote["slot"]]["committee"], vote
 
 
 def healthy_slots(e):

@@ -17,4 +17,4 @@ mod tests;
 
 pub use client::ChainClient;
 pub use finaliser::Finaliser;
-pub use server::{ChainServer, ChainSetup, Deciding, Votes};
+pub use server::{ChainServer, ChainSetup, Deciding};

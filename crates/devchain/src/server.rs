@@ -57,15 +57,6 @@ pub enum Deciding {
     Elsewhere(ChainClient),
 }
 
-/// One slot's votes so far.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Votes {
-    /// Members that have voted.
-    pub cast: usize,
-    /// Members that have voted "available".
-    pub available: usize,
-}
-
 /// A running chain service. Dropping it ends the service.
 pub struct ChainServer {
     service: Arc<Service>,
@@ -116,10 +107,9 @@ impl ChainServer {
         self.address
     }
 
-    /// The votes that this service has been handed for `slot`, if that is in the last hour.
-    pub fn votes(&self, slot: u64) -> Votes {
-        let count = |tally: &VoteTally| Votes { cast: tally.cast(), available: tally.available() };
-        self.service.tallies().get(&slot).map(count).unwrap_or_default()
+    /// How many votes this service has been handed for `slot`, if that is in the last hour.
+    pub fn votes(&self, slot: u64) -> usize {
+        self.service.tallies().get(&slot).map_or(0, VoteTally::available)
     }
 }
 

@@ -35,9 +35,8 @@ fn deciding_here(log: &NamedTempFile) -> Deciding {
 }
 
 impl Fixture {
-    fn vote(&self, slot: u64, header: Option<HeaderId>) -> std::io::Result<()> {
-        let reason =
-            if header.is_some() { Reason::Available(Ground::Counted) } else { Reason::NoHeader };
+    fn vote(&self, slot: u64, header: HeaderId) -> std::io::Result<()> {
+        let (header, reason) = (Some(header), Reason::Available(Ground::Counted));
         let verdict =
             Verdict { slot, header, reason, missing: Vec::new(), heard: Heard::default() };
         let (voter, synced) =
@@ -120,22 +119,22 @@ fn a_newcomer_is_a_validator_from_the_next_slot_to_be_announced_but_has_no_seat(
 #[test]
 fn a_vote_counts_once_and_only_if_its_slot_is_out() {
     let chain = fixture();
-    chain.vote(2, None).unwrap();
-    chain.vote(2, None).unwrap();
-    assert_eq!(chain.server.votes(2), Votes { cast: 1, available: 0 });
-    assert!(chain.vote(3, None).is_err());
+    chain.vote(2, HeaderId([1; 32])).unwrap();
+    chain.vote(2, HeaderId([1; 32])).unwrap();
+    assert_eq!(chain.server.votes(2), 1);
+    assert!(chain.vote(3, HeaderId([1; 32])).is_err());
 }
 
 #[test]
 fn only_a_timely_quorum_is_accepted_and_every_host_and_every_restart_says_the_same() {
-    let (log, header) = (NamedTempFile::new().unwrap(), Some(HeaderId([1; 32])));
+    let (log, header) = (NamedTempFile::new().unwrap(), HeaderId([1; 32]));
     let first = fixture_with(deciding_here(&log));
     let second = fixture_with(Deciding::Elsewhere(first.client));
     second.vote(1, header).unwrap();
     second.vote(2, header).unwrap();
     log.as_file().seek(SeekFrom::End(0)).and_then(|_| log.as_file().write_all(b"torn")).unwrap();
     for service in [first, second, fixture_with(deciding_here(&log))].iter() {
-        assert_eq!(service.decided(), [None, None, header]);
+        assert_eq!(service.decided(), [None, None, Some(header)]);
     }
 }
 

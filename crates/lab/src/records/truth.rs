@@ -40,8 +40,7 @@ impl From<larkspur_wire::Ground> for Ground {
 
 impl From<&Vote> for Verdict {
     fn from(vote: &Vote) -> Self {
-        let answer = vote.available.map_or(Answer::Unavailable, |_| Answer::Available);
-        Self { answer, commitment: vote.available.map(Digest::from) }
+        Self { answer: Answer::Available, commitment: vote.available.map(Digest::from) }
     }
 }
 

@@ -1,18 +1,19 @@
-//! Whether a node is fit to decide a slot. The same test holds back the node's vote, and is shown
+//! Whether a node is fit to decide a slot. The same test qualifies the node's verdict, and is shown
 //! to its operator as the node's health.
 //!
-//! A node that fails it *abstains*: it casts no "unavailable", which would blame the builder for
-//! the node's own state. It still does what it can for others.
+//! A node that fails it *abstains*: it does not blame the builder for the node's own state. It still
+//! does what it can for others.
 //!
 //! | [`Abstention`] | What the node records |
 //! |---|---|
 //! | `UnknownVersion` | Nothing. It takes no part in the slot at all. |
 //! | `Restarted` | Nothing, since an earlier run may have recorded a verdict. |
-//! | `ThinView` | A verdict by the deadline, as always. If it has to give up, the reason is [`Reason::ThinView`], which is not voted. |
+//! | `ThinView` | A verdict by the deadline, as always. If it has to give up, the reason is [`Reason::ThinView`]. |
 //!
 //! A thin view does not excuse a node from its verdict, because peers can cause one and keep it up.
 //!
-//! Invariant: the test never leads to "available". It can only keep a vote back.
+//! Invariant: the test never leads to "available". It can only keep a verdict back, or change
+//! the reason of an "unavailable".
 
 use std::fmt;
 

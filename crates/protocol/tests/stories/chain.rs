@@ -8,8 +8,9 @@ use larkspur_wire::{
 
 use crate::support::{Population, Who, ms};
 
-fn vote(population: &Population, who: Who, slot: u64, reason: Reason) -> Vote {
-    let (header, heard) = (Some(HeaderId([5; 32])), Heard::default());
+fn vote(population: &Population, who: Who, slot: u64, header: u8) -> Vote {
+    let (header, heard) = (Some(HeaderId([header; 32])), Heard::default());
+    let reason = Reason::Available(Ground::Counted);
     let synced =
         SyncedVerdict::after_sync(Verdict { slot, header, reason, missing: vec![], heard });
     Vote::sign(
@@ -47,12 +48,12 @@ fn each_slot_draws_its_own_committee_with_nobody_twice() {
 #[test]
 fn a_vote_counts_once_and_its_first_word_stands() {
     let (population, mut tally, members) = tally();
-    let mut add = |who, reason| tally.add(&*population.keys[0], &vote(&population, who, 0, reason));
-    assert_eq!(add(members[0], Reason::Available(Ground::Counted)), Ok(()));
-    assert_eq!(add(members[0], Reason::Available(Ground::Counted)), Ok(()));
-    assert_eq!(add(members[1], Reason::SamplesMissing), Ok(()));
-    assert_eq!(add(members[1], Reason::Available(Ground::Counted)), Err(VoteError::Contradicts));
-    assert_eq!((tally.cast(), tally.available()), (2, 1));
+    let mut add = |who, header| tally.add(&*population.keys[0], &vote(&population, who, 0, header));
+    assert_eq!(add(members[0], 5), Ok(()));
+    assert_eq!(add(members[0], 5), Ok(()));
+    assert_eq!(add(members[1], 6), Ok(()));
+    assert_eq!(add(members[1], 5), Err(VoteError::Contradicts));
+    assert_eq!(tally.available(), 2);
 }
 
 #[test]
@@ -60,7 +61,7 @@ fn votes_from_outside_the_committee_or_the_slot_do_not_count() {
     let (population, mut tally, members) = tally();
     let outsider = population.nodes().find(|who| !members.contains(who)).unwrap();
     for (who, slot) in [(outsider, 0), (members[0], 1)] {
-        let vote = vote(&population, who, slot, Reason::Available(Ground::Counted));
+        let vote = vote(&population, who, slot, 5);
         assert_eq!(tally.add(&*population.keys[0], &vote), Err(VoteError::NotInCommittee));
     }
 }
@@ -68,15 +69,16 @@ fn votes_from_outside_the_committee_or_the_slot_do_not_count() {
 #[test]
 fn a_vote_cannot_be_turned_round_moved_or_cast_for_another() {
     let (population, mut tally, members) = tally();
-    let no = vote(&population, members[0], 0, Reason::NoHeader);
+    let yes = vote(&population, members[0], 0, 5);
     let other = population.contacts[members[1]].validator;
     let forgeries = [
-        Vote { available: Some(HeaderId([0; 32])), ..no },
-        Vote { slot: 0, ..vote(&population, members[0], 1, Reason::NoHeader) },
-        Vote { voter: other, ..no },
+        Vote { available: None, ..yes },
+        Vote { available: Some(HeaderId([0; 32])), ..yes },
+        Vote { slot: 0, ..vote(&population, members[0], 1, 5) },
+        Vote { voter: other, ..yes },
     ];
     for forgery in forgeries {
         assert_eq!(tally.add(&*population.keys[0], &forgery), Err(VoteError::Forged));
     }
-    assert_eq!(tally.cast(), 0);
+    assert_eq!(tally.available(), 0);
 }

@@ -28,7 +28,7 @@ fn a_member_whose_view_is_too_thin_records_why_in_time_and_casts_no_vote() {
         (net.verdict(voter, 0).expect("it has a verdict").reason, net.hosts[voter].votes.len())
     };
     assert_eq!(outcome(NODES / 2), (Reason::ThinView, 0));
-    assert_eq!(outcome(NODES), (Reason::NoHeader, 1));
+    assert_eq!(outcome(NODES), (Reason::NoHeader, 0));
 }
 
 #[test]
@@ -43,7 +43,8 @@ fn a_member_that_finds_its_peers_only_after_the_announcement_does_not_vote_again
     net.run_until(net.population.chain.start_of(0));
     net.give(net.population.builder, Input::Blob { slot: 0, bytes: blob(0) });
     net.finish();
-    assert!(net.verdict(voter, 0).is_some());
+    let verdict = net.verdict(voter, 0).expect("it has a verdict");
+    assert!(verdict.is_available() || verdict.reason == Reason::ThinView);
     assert!(net.hosts[voter].votes.iter().all(|vote| vote.available.is_some()));
 
     net.publish(1, blob(1));

@@ -1,7 +1,7 @@
 //! A member votes, restarts, and is let down by its disk, its chain's client or its clock.
 
 use larkspur_protocol::{Endpoint, Input, Node, NodeSettings};
-use larkspur_wire::{Hop, SLOT};
+use larkspur_wire::{Hop, Reason, SLOT};
 
 use crate::support::{Fixtures, TestNet, Who, blob, ms};
 
@@ -33,8 +33,9 @@ fn restart(net: &mut TestNet, who: Who, faults: &[Fault]) {
     net.give(who, Input::Slot(slot));
 }
 
-/// Whether a member that has voted "available" votes otherwise after a restart with these faults.
-fn votes_both_ways(faults: &[Fault]) -> bool {
+/// Whether a member that has voted "available" records another verdict after a restart with these
+/// faults. It never signs another vote.
+fn changes_its_verdict(faults: &[Fault]) -> bool {
     let mut net = TestNet::running(NODES);
     let voter = net.population.committee(0)[0];
     net.publish(0, blob(0));
@@ -43,17 +44,19 @@ fn votes_both_ways(faults: &[Fault]) -> bool {
     restart(&mut net, voter, faults);
     net.loses = Box::new(|_| true);
     net.run_for(2 * SLOT);
-    net.hosts[voter].votes.iter().any(|vote| vote.available.is_none())
+    let votes = &net.hosts[voter].votes;
+    assert!(votes.iter().all(|vote| *vote == votes[0]), "{faults:?}");
+    net.verdict(voter, 0).is_some_and(|verdict| !verdict.is_available())
 }
 
 #[test]
-fn it_takes_the_disk_the_client_and_the_clock_together_to_make_a_member_vote_both_ways() {
+fn no_two_faults_change_a_verdict_and_not_all_three_change_a_vote() {
     let all = [Fault::EmptyDisk, Fault::LaggingClient, Fault::SlowClock];
     for sound in all {
         let faults: Vec<_> = all.into_iter().filter(|&fault| fault != sound).collect();
-        assert!(!votes_both_ways(&faults), "{faults:?}");
+        assert!(!changes_its_verdict(&faults), "{faults:?}");
     }
-    assert!(votes_both_ways(&all));
+    changes_its_verdict(&all);
 }
 
 #[test]
@@ -71,7 +74,7 @@ fn a_builder_that_comes_early_gets_no_verdict_before_the_slot_starts() {
     net.run_until(start - ms(1));
     assert_eq!(net.verdict(voter, 0), None);
     net.run_until(start + ms(100));
-    assert_eq!(net.hosts[voter].votes.len(), 1);
+    assert_eq!(net.verdict(voter, 0).map(|it| it.reason), Some(Reason::Equivocation));
 }
 
 #[test]

@@ -92,12 +92,12 @@ fn vote_despite_differing_views_dead_nodes_and_loss(population: Population) {
 }
 
 #[test]
-fn with_no_builder_the_committee_votes_unavailable_in_time() {
+fn with_no_builder_the_committee_records_unavailable_in_time_and_signs_nothing() {
     let (mut net, voter) = with_voter();
     net.begin(0);
     net.finish();
     assert_eq!(reason(&net, voter, 0), Some(Reason::NoHeader));
-    assert!(matches!(net.hosts[voter].votes[..], [vote] if vote.available.is_none()));
+    assert!(net.hosts.iter().all(|host| host.votes.is_empty()));
 }
 
 #[test]
@@ -242,10 +242,10 @@ fn a_node_with_a_full_disk_does_not_vote_nor_claim_its_columns_nor_hold_anybody_
 fn a_verdict_whose_sync_ends_after_the_deadline_is_not_voted() {
     cov_mark::check!(vote_is_too_late_to_sign);
     let (mut net, voter) = with_voter();
-    net.begin(0);
-    net.hosts[voter].disk.delay = VERDICT_MARGIN_MIN + ms(50);
-    net.run_for(DEADLINE + ms(1000));
-    assert_eq!(reason(&net, voter, 0), Some(Reason::NoHeader));
+    net.publish(0, blob(0));
+    net.hosts[voter].disk.delay = DEADLINE;
+    net.run_for(2 * DEADLINE);
+    assert_eq!(reason(&net, voter, 0), Some(Reason::Available(Ground::Counted)));
     assert!(net.hosts[voter].votes.is_empty());
 }
 
@@ -313,7 +313,6 @@ fn a_node_that_keeps_the_whole_blob_gives_up_in_time_while_it_decodes() {
 
     let is_available = net.verdict(voter, 0).map(|verdict| verdict.is_available());
     assert_eq!(is_available, Some(false), "it decoded on the packet path, where no timer runs");
-    assert_eq!(net.hosts[voter].votes.len(), 1);
 }
 
 #[test]

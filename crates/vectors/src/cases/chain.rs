@@ -81,7 +81,7 @@ pub fn vote() -> Plan {
         let signature = vote_signature(validator, slot, id);
         json!({"slot": slot, "validator": validator, "header_id": id.map(hex), "signature": signature})
     };
-    let (yes, no) = (cast(5, slot, id), cast(5, slot, None));
+    let yes = cast(5, slot, id);
     let mut plan = Plan::new(json!({
         "chain": hex(CONTEXT.chain),
         "slot": slot,
@@ -91,15 +91,13 @@ pub fn vote() -> Plan {
     }));
     let votes = |votes: &[&Value]| json!({"/votes": votes});
     plan.valid("available", json!({}));
-    plan.valid("unavailable", votes(&[&no]));
-    plan.valid("a repeat counts once", votes(&[&yes, &cast(1, slot, None), &yes]));
+    plan.valid("a repeat counts once", votes(&[&yes, &cast(1, slot, id), &yes]));
     plan.invalid("not_in_committee", "a validator with no seat", votes(&[&cast(2, slot, id)]));
     plan.invalid("not_in_committee", "another slot", votes(&[&cast(5, slot + 1, id)]));
     plan.invalid("vote_signature", "another member's name", json!({"/votes/0/validator": 1}));
-    plan.invalid("vote_signature", "turned into a no", json!({"/votes/0/header_id": null}));
-    let zeros = json!({"/votes/0/header_id": hex([0; 32]), "/votes/0/signature": no["signature"]});
-    plan.invalid("vote_signature", "a no, turned into a yes for the ID of zeros", zeros);
-    plan.invalid("vote_conflict", "yes and no", votes(&[&yes, &no]));
+    let no = vote_signature(5, slot, None);
+    let zeros = json!({"/votes/0/header_id": hex([0; 32]), "/votes/0/signature": no});
+    plan.invalid("vote_signature", "signed with a 0 in place of the 1", zeros);
     plan.invalid("vote_conflict", "two headers", votes(&[&yes, &cast(5, slot, Some([0xee; 32]))]));
     plan.sweeping(&["/chain", "/votes/0/header_id", "/votes/0/signature"])
 }

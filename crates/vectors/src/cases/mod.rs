@@ -70,6 +70,7 @@ fn validator_set() -> Value {
 }
 
 /// The signature of a vote, over a digest that is written from the specification.
+/// A vote's signature. With no header it is what earlier versions signed for "unavailable".
 fn vote_signature(voter: u32, slot: u64, header_id: Option<Hash>) -> Value {
     let (flag, id) = ([u8::from(header_id.is_some())], header_id.unwrap_or_default());
     let parts = [&b"\x10larkspur vote v1"[..], &CONTEXT.chain, &slot.to_le_bytes(), &flag, &id];

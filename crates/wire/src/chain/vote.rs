@@ -32,7 +32,7 @@ pub enum Reason {
     /// Everything came, but too late for "available" to be on disk by the deadline.
     Late,
     /// Something did not arrive, but the node knew too few peers to blame the builder for it. The
-    /// node abstains: such a verdict is recorded and not voted.
+    /// node abstains.
     ThinView,
 }
 
@@ -99,11 +99,6 @@ impl Verdict {
     /// What its "available" rests on, or `None` if it says "unavailable".
     pub fn ground(&self) -> Option<Ground> {
         if let Reason::Available(ground) = self.reason { Some(ground) } else { None }
-    }
-
-    /// Whether it says only that the node could not know. Such a verdict is never voted.
-    pub fn abstains(&self) -> bool {
-        self.reason == Reason::ThinView
     }
 
     /// The encoding on disk.
@@ -186,36 +181,44 @@ impl SyncedVerdict {
     }
 }
 
-/// A committee member's signed verdict.
+/// A committee member's signed "available".
+///
+/// "Unavailable" is never signed, since a missing vote means the same. So whatever becomes of a
+/// node's disk, and however many processes have its key, the key cannot vote both ways.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Vote {
     /// The slot.
     pub slot: u64,
     /// Who votes.
     pub voter: Validator,
-    /// The header whose blob is available, or `None` for "unavailable".
+    /// The header whose blob is available. A vote that names none is never valid.
     pub available: Option<HeaderId>,
     /// The voter's signature.
     pub signature: Signature,
 }
 
 impl Vote {
-    /// Signs a verdict that is safely on disk.
+    /// Signs an "available" that is safely on disk.
+    ///
+    /// # Panics
+    ///
+    /// If the verdict is "unavailable".
     pub fn sign(keys: &dyn Keys, chain: &Hash, voter: Validator, synced: &SyncedVerdict) -> Self {
         let verdict = synced.verdict();
-        let available = verdict.header.filter(|_| verdict.is_available());
-        let signature = keys.sign(&Self::digest(chain, verdict.slot, available));
-        Self { slot: verdict.slot, voter, available, signature }
+        let header = verdict.header.filter(|_| verdict.is_available());
+        let header = header.expect("only \"available\" is signed");
+        let signature = keys.sign(&Self::digest(chain, verdict.slot, header));
+        Self { slot: verdict.slot, voter, available: Some(header), signature }
     }
 
     /// Whether the voter is among `validators`, and signed this vote for `chain`.
     pub fn is_valid(&self, keys: &dyn Keys, chain: &Hash, validators: &ValidatorSet) -> bool {
-        let digest = Self::digest(chain, self.slot, self.available);
-        validators.key(self.voter).is_some_and(|key| keys.verify(key, &digest, &self.signature))
+        self.available.zip(validators.key(self.voter)).is_some_and(|(header, key)| {
+            keys.verify(key, &Self::digest(chain, self.slot, header), &self.signature)
+        })
     }
 
-    fn digest(chain: &Hash, slot: u64, available: Option<HeaderId>) -> Hash {
-        let (flag, header) = available.map_or((0, [0; 32]), |id| (1, id.0));
-        digest("larkspur vote v1", &[chain, &slot.to_le_bytes(), &[flag], &header])
+    fn digest(chain: &Hash, slot: u64, header: HeaderId) -> Hash {
+        digest("larkspur vote v1", &[chain, &slot.to_le_bytes(), &[1], &header.0])
     }
 }

@@ -20,7 +20,7 @@ pub enum VoteError {
     /// Its signature does not verify.
     #[error("the vote's signature is forged")]
     Forged,
-    /// The same validator has voted otherwise.
+    /// The same validator has voted for another header.
     #[error("the vote contradicts an earlier one")]
     Contradicts,
 }
@@ -41,7 +41,7 @@ impl VoteError {
 pub struct VoteTally {
     network: Network,
     info: Arc<SlotInfo>,
-    votes: BTreeMap<Validator, (Option<HeaderId>, Signature)>,
+    votes: BTreeMap<Validator, (HeaderId, Signature)>,
 }
 
 impl VoteTally {
@@ -55,22 +55,16 @@ impl VoteTally {
         if vote.slot != self.info.slot || !self.info.in_committee(vote.voter) {
             return Err(VoteError::NotInCommittee);
         }
-        if !vote.is_valid(keys, &self.network.chain, &self.info.validators) {
-            return Err(VoteError::Forged);
-        }
-        let (first, _) = *self.votes.entry(vote.voter).or_insert((vote.available, vote.signature));
+        let is_valid = vote.is_valid(keys, &self.network.chain, &self.info.validators);
+        let header = vote.available.filter(|_| is_valid).ok_or(VoteError::Forged)?;
+        let (first, _) = *self.votes.entry(vote.voter).or_insert((header, vote.signature));
         debug_assert!(self.votes.len() <= self.info.committee.len());
-        if first == vote.available { Ok(()) } else { Err(VoteError::Contradicts) }
-    }
-
-    /// How many members have voted.
-    pub fn cast(&self) -> usize {
-        self.votes.len()
+        if first == header { Ok(()) } else { Err(VoteError::Contradicts) }
     }
 
     /// How many members have voted "available".
     pub fn available(&self) -> usize {
-        self.votes.values().filter(|(header, _)| header.is_some()).count()
+        self.votes.len()
     }
 
     /// The slot that the votes are for.
@@ -82,9 +76,7 @@ impl VoteTally {
     pub fn certificate(&self, quorum: usize) -> Option<Certificate> {
         let mut by_header = BTreeMap::<_, Vec<_>>::new();
         for (&voter, &(header, signature)) in &self.votes {
-            if let Some(header) = header {
-                by_header.entry(header).or_default().push((voter, signature));
-            }
+            by_header.entry(header).or_default().push((voter, signature));
         }
         let (header, votes) = by_header.into_iter().max_by_key(|(_, votes)| votes.len())?;
         (votes.len() >= quorum).then_some(Certificate { header, votes })
