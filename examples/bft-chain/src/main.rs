@@ -86,6 +86,9 @@ async fn main() -> Result<()> {
     let engine =
         Engine::start(&chain.borrow(), me, signer.clone(), &it.data, it.listen, &it.peers).await?;
     let (found, findings) = mpsc::channel(16);
-    tokio::spawn(node.attend(chain, found));
-    Replica::new(history, engine, me, signer).run(findings, it.wanted_validators).await
+    let attending = tokio::spawn(node.attend(chain, found));
+    tokio::select! {
+        outcome = Replica::new(history, engine, me, signer).run(findings, it.wanted_validators) => outcome,
+        outcome = attending => outcome.wrap_err("the node is no longer attended"),
+    }
 }
