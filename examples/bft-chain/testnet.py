@@ -42,6 +42,7 @@ class Member:
         self.net, self.role, self.number, self.up_mbit = net, role, number, up_mbit
         self.folder, self.processes = net.folder / f"{role}{number}", []
         self.port, self.link, self.discovery, self.consensus = (net.new_port() for _ in range(4))
+        self.dialled_at = self.consensus
         self.node_url = f"http://127.0.0.1:{self.port}"
         self.folder.mkdir(parents=True)
         key = subprocess.check_output([net.larkspur, "keygen"], cwd=self.folder, text=True).strip()
@@ -64,7 +65,7 @@ gateway.enabled = {json.dumps(self.role == "node")}
         self._spawn("larkspur", self.net.larkspur, self.role, "--config", "node.toml")
 
     def start_chain(self):
-        peers = [f"127.0.0.1:{member.consensus}" for member in self.net.members]
+        peers = [f"127.0.0.1:{member.dialled_at}" for member in self.net.members]
         self._spawn(
             "chain", self.net.program, "--genesis", "../genesis.json", "--validator", self.number,
             "--key", "node.key", "--node", self.node_url, "--jwt-secret", "jwt.hex",

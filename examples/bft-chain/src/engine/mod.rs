@@ -4,6 +4,7 @@
 //! application for everything else in [`HostMsg`]s, which [`Engine::requests`] delivers.
 
 mod context;
+mod redial;
 
 use std::io;
 use std::net::SocketAddr;
@@ -27,6 +28,7 @@ use ractor::{Actor, ActorProcessingErr};
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
 pub use self::context::{Context, Gossip, Proposal, Signer};
+use self::redial::Redialler;
 use crate::chain::Chain;
 use crate::types::{Height, Number};
 
@@ -71,7 +73,8 @@ impl Engine {
         let (host, _) = Actor::spawn(None, Forwarder(forward), ()).await?;
         // Every message is signed by a validator's own key, so the transport's key may be any.
         let identity = Keypair::generate_ed25519();
-        let network = spawn::spawn_network_actor(&config, identity, registry, Borsh).await?;
+        let redialler = Redialler { config: config.clone(), identity };
+        let (network, _) = Actor::spawn(None, redialler, ()).await?;
         let log = spawn::spawn_wal_actor(&Context, Borsh, folder, registry).await?;
         let sync =
             spawn::spawn_sync_actor(Context, network.clone(), host.clone(), &syncing, registry);
