@@ -76,6 +76,17 @@ impl Decisions {
         recent.filter_map(|decision| decision.previous).filter(|slot| !self.0.contains_key(slot))
     }
 
+    /// The last slot whose hour is known to be over, so that its decision is no longer kept.
+    pub fn expired(&self) -> Option<u64> {
+        self.0
+            .values()
+            .next()
+            .filter(|oldest| !self.is_recent(oldest))?
+            .settles()
+            .start()
+            .checked_sub(1)
+    }
+
     fn is_recent(&self, decision: &Decision) -> bool {
         self.latest().is_some_and(|latest| latest.info.start.since(decision.info.start) < AGE_MAX)
     }

@@ -8,10 +8,12 @@
 //!   that the chain accepted. `offer` talks to the builders, and `admission` and `quota` say which
 //!   puts are taken on.
 //! - `retrieval` does that reading back, keeps the archive, and answers gets.
+//! - `notebook` has the little that a gateway keeps outside its archive.
 //! - A [`Commitment`] names a payload, and a [`Proof`] shows a third party that it was published.
 
 mod admission;
 mod commitment;
+pub(crate) mod notebook;
 pub(crate) mod offer;
 mod proof;
 mod put;
