@@ -3,6 +3,7 @@
 //! | File, under `gateway/` and the chain's identity | Each line |
 //! |---|---|
 //! | `receipts/SLOT` | a receipt that the archive has had for that slot |
+//! | `disputes/SLOT` | a record that the consensus client's decision on that slot has contradicted |
 //!
 //! No payload depends on these. A gateway that cannot write them warns, and goes on.
 
