@@ -101,7 +101,7 @@ fn a_newcomer_gets_the_network_and_its_peers_even_after_garbage() {
 }
 
 #[test]
-fn a_newcomer_is_a_validator_from_the_next_slot_to_be_announced_but_has_no_seat() {
+fn a_newcomer_is_a_validator_from_the_next_slot_to_be_announced_and_is_in_the_draw() {
     let Fixture { client, chain, clock, server: _server, _folder, .. } = fixture();
     let key = SecretKey::from_seed(&[3; 32]).public();
     let number = client.enrol(key).unwrap();
@@ -113,7 +113,8 @@ fn a_newcomer_is_a_validator_from_the_next_slot_to_be_announced_but_has_no_seat(
     let Ok(Input::Joined(slots)) = inputs.recv() else { panic!("the join comes first") };
     assert_eq!(slots[2], chain.slot(2));
     assert_eq!(slots[3].validators.key(number), Some(&key));
-    assert_eq!(slots[3].committee, chain.slot(3).committee);
+    let (set, seats) = (slots[3].validators.numbers(), chain.network.committee);
+    assert_eq!(slots[3].committee, larkspur_wire::draw_committee(slots[3].randomness, set, seats));
 }
 
 #[test]

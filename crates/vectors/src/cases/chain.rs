@@ -57,7 +57,7 @@ pub fn committee() -> Plan {
     let mut plan = Plan::new(base);
     plan.valid("numbers with gaps", json!({}));
     plan.valid("other randomness", json!({"/randomness": hex([0; 32])}));
-    plan.valid("more seats than validators who can take one", json!({"/committee": 400}));
+    plan.valid("more seats than validators", json!({"/committee": 400}));
     let many: Vec<_> = (0..300).collect();
     plan.valid("forty of three hundred", json!({"/validators": many, "/committee": 40}));
     plan

@@ -16,7 +16,7 @@ use crate::input::{hex, noise};
 const CONTEXT: Context =
     Context { chain: [0xc1; 32], slot: 0x0129, randomness: [0x7a; 32], side: Side::MIN, bands: 1 };
 
-/// The validators' numbers. They have gaps, and the last can have no seat in a committee.
+/// The validators' numbers. They have gaps, and the last does not fit a signed integer.
 const NUMBERS: [u32; 9] = [0, 1, 2, 5, 8, 13, 21, 70_000, 1 << 31];
 
 /// The builder's number, which is outside the set.
