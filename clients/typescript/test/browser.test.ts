@@ -93,6 +93,7 @@ const [vote, ...otherVotes] = genuine.votes;
 const FORGERIES: [name: string, proof: object, reason: string, held: number][] = [
   ["markup in a field", { ...genuine, slot: "<img src=x>" }, "malformed", 0],
   ["another chain", { ...genuine, chain: flipHex(genuine.chain) }, "other_chain", 1],
+  ["other randomness", { ...genuine, randomness: flipHex(genuine.randomness) }, "other_randomness", 1],
   [
     "a changed header",
     { ...genuine, header: { ...genuine.header, lines_root: flipHex(genuine.header.lines_root) } },
@@ -147,6 +148,12 @@ test("the user's validator set overrules the gateway's", async (t) => {
   });
   assert.match(await verify(page), /vote_signature/);
   await page.getByText("from your file mine.json").waitFor();
+});
+
+test("the user's accepted header overrules the gateway's", async (t) => {
+  const page = await open(t);
+  await page.getByLabel("accepted header").fill(genuine.chain);
+  assert.match(await verify(page), /other_header/);
 });
 
 test("a commitment that is malformed, or that was never published, is explained", async (t) => {
