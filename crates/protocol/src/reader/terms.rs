@@ -65,7 +65,8 @@ pub struct Progress {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReadError {
     /// Nobody had a header, and clearly more validators said so than can be colluding: the slot
-    /// had no blob, or it has expired.
+    /// had no blob, or it has expired. A read that names a header never ends so, since one holder is
+    /// enough for that blob to exist.
     #[error("this slot has no blob: {absent} of {asked} validators say that they hold none")]
     NoManifest {
         /// The validators that were polled.
