@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use larkspur_grid::CELL_BYTES;
 use larkspur_protocol::{Custody, DiskReply, DiskRequest, Op, Work};
 use larkspur_store::{FakeFolder, Fault, Pool, Store, VerdictLog};
 use larkspur_wire::Verdict;
@@ -73,9 +74,13 @@ impl Disk {
         let (_, request) = self.lanes[lane].requests.pop_front()?;
         let paid_syncs = usize::from(syncs_for_sure(&request));
         self.check_room(now);
+        let is_for_band = matches!(request, DiskRequest::LoadHeldBand(..));
+        let used = is_for_band.then(|| self.folder.used_bytes());
         let reply = self.store.as_mut()?.execute(request);
+        // The first band that is read of a blob has the store work out its other half, and write it.
+        let spread = used.map_or(0, |before| self.folder.used_bytes().saturating_sub(before));
         let syncs = self.syncs(self.folder.take_syncs().saturating_sub(paid_syncs));
-        let done = now + syncs + reply.as_ref().map_or(Duration::ZERO, loading);
+        let done = now + syncs + spreading(spread) + reply.as_ref().map_or(Duration::ZERO, loading);
         (self.lanes[lane].next_at, self.lanes[lane].free_at) = (None, done);
         self.begin(lane);
         Some((done, reply?))
@@ -158,11 +163,21 @@ fn copying(custody: &Custody) -> Duration {
     Duration::from_nanos((lines + custody.manifest.as_bytes().len()) as u64 * NS_PER_BYTE)
 }
 
+/// What it took to read a blob, and to work out and write so many more `bytes` of it.
+fn spreading(bytes: usize) -> Duration {
+    let mut work = Work::default();
+    work.add(Op::Decode, bytes);
+    work.add(Op::Encode, bytes);
+    work.add(Op::BuildLine, 4 * bytes / CELL_BYTES);
+    Duration::from_nanos(2 * bytes as u64 * NS_PER_BYTE) + costs::of(work)
+}
+
 /// What reading and checking the lines in `reply` took.
 fn loading(reply: &DiskReply) -> Duration {
     let mut work = Work::default();
     let custody = match reply {
-        DiskReply::CustodyLoaded { result: Ok(custody), .. } => custody,
+        DiskReply::CustodyLoaded { result: Ok(custody), .. }
+        | DiskReply::HeldBandLoaded { result: Ok(custody), .. } => custody,
         DiskReply::BlobLoaded { result: Ok(blob), .. } => {
             work.add(Op::Decode, blob.manifest.layout().length());
             work.add(Op::Encode, blob.manifest.layout().length());

@@ -27,6 +27,7 @@ impl Interner {
     pub(super) fn share(&self, reply: &mut DiskReply) {
         let (DiskReply::CustodySaved { custody, .. }
         | DiskReply::CustodyLoaded { result: Ok(custody), .. }
+        | DiskReply::HeldBandLoaded { result: Ok(custody), .. }
         | DiskReply::BlobLoaded { result: Ok(custody), .. }) = reply
         else {
             return;

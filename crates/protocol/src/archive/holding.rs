@@ -12,6 +12,11 @@ pub(super) struct Holding {
     pub band: Band,
     /// Whether the disk has yet to be asked what an earlier run left there.
     pub is_unchecked: bool,
+    /// Whether its file may have lines under another header than the slot's: it has shown some, or
+    /// has failed to be read ever since it was unchecked.
+    pub may_be_rival: bool,
+    /// Whether the latest read of its file failed, which says nothing of what is in it.
+    pub is_unreadable: bool,
     /// A bit for each line that is on disk, or on its way there.
     lines: FixedBitSet,
     /// How many saves the disk has yet to answer. Until it has, a load may be out of date.
@@ -21,7 +26,8 @@ pub(super) struct Holding {
 impl Holding {
     /// A band of which nothing is known to be on disk.
     pub fn new(band: Band, is_unchecked: bool) -> Self {
-        Self { band, is_unchecked, lines: FixedBitSet::with_capacity(band.width.into()), saves: 0 }
+        let lines = FixedBitSet::with_capacity(band.width.into());
+        Self { band, is_unchecked, may_be_rival: false, is_unreadable: false, lines, saves: 0 }
     }
 
     /// The place of `line` in the band, if it belongs here.
@@ -43,9 +49,14 @@ impl Holding {
         self.place(line).is_some_and(|place| self.lines[place])
     }
 
+    /// Whether the disk may have lines that are not counted.
+    pub fn is_unknown(&self) -> bool {
+        self.is_unchecked || self.is_unreadable
+    }
+
     /// Whether the disk may have any line at all.
     pub fn may_have_any(&self) -> bool {
-        self.is_unchecked || !self.lines.is_clear()
+        self.is_unknown() || !self.lines.is_clear()
     }
 
     /// The lines of the band that are not held.

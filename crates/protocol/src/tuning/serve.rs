@@ -22,5 +22,7 @@ pub const WAITING_MAX: usize = 64;
 pub const REQUEST_LIFE: Duration = ms(1000);
 /// The least time between two loads for askers, which keeps their checking to 3% of a core.
 pub const LOAD_GAP: Duration = ms(25);
+/// The longest that the disk rests after a load for askers. A request that waits outlives it.
+pub const DISK_REST_MAX: Duration = ms(500);
 /// The share of the uplink for saying "busy" and "absent": 7,000 a second on a usual link.
 pub const DECLINES_SHARE: f64 = 0.1;

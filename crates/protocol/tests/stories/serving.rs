@@ -80,8 +80,12 @@ fn a_request_gets_no_more_than_it_has_paid_for() {
 fn a_node_says_when_it_holds_nothing_of_a_slot() {
     let mut net = custodian();
     let (reader, request) =
-        stranger(&mut net, 1, Message::FetchPages { slot: 7, first: 0, count: 1 });
+        stranger(&mut net, 1, Message::FetchPages { slot: 1, first: 0, count: 1 });
+    net.deliver(reader, NODE, request.clone());
+    net.run_for(ms(1));
+    assert_eq!(answers(&mut net, reader), [], "it has not been told of that slot");
+    net.announce(1);
     net.deliver(reader, NODE, request);
     net.run_for(ms(1));
-    assert_eq!(answers(&mut net, reader), [Message::Decline { slot: 7, reason: Declined::Absent }]);
+    assert_eq!(answers(&mut net, reader), [Message::Decline { slot: 1, reason: Declined::Absent }]);
 }

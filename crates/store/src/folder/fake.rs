@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use rand::{RngExt, SeedableRng};
@@ -180,9 +181,24 @@ impl Contents {
     }
 
     fn bytes(&self) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(self.len());
-        self.head.iter().for_each(|chunk| bytes.extend(chunk.bytes()));
-        bytes.extend_from_slice(&self.tail);
+        self.part(0..self.len())
+    }
+
+    /// As much of `range` as there is. It touches only the chunks in that.
+    fn part(&self, range: Range<usize>) -> Vec<u8> {
+        let (mut bytes, mut at) = (Vec::with_capacity(range.len().min(self.len())), 0);
+        let mut within = |length: usize| {
+            let start = at;
+            at += length;
+            range.start.clamp(start, at) - start..range.end.clamp(start, at) - start
+        };
+        for chunk in &self.head {
+            let part = within(chunk.len());
+            if !part.is_empty() {
+                bytes.extend(&chunk.bytes()[part]);
+            }
+        }
+        bytes.extend(&self.tail[within(self.tail.len())]);
         bytes
     }
 
@@ -222,13 +238,15 @@ impl Folder for FakeFolder {
     }
 
     fn read(&self, name: &str, bytes_max: usize) -> io::Result<Vec<u8>> {
+        self.read_range(name, 0..bytes_max)
+    }
+
+    fn read_range(&self, name: &str, range: Range<usize>) -> io::Result<Vec<u8>> {
         if std::mem::take(&mut locked(&self.0).fails_next_read) {
             return Err(ErrorKind::Other.into());
         }
         let inode = locked(&self.0).find(name)?;
-        let mut bytes = locked(&inode).bytes();
-        bytes.truncate(bytes_max);
-        Ok(bytes)
+        Ok(locked(&inode).part(range))
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {

@@ -68,6 +68,10 @@ impl Folder for VolatileFolder {
         self.real.read(name, bytes_max)
     }
 
+    fn read_range(&self, name: &str, range: std::ops::Range<usize>) -> io::Result<Vec<u8>> {
+        self.real.read_range(name, range)
+    }
+
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
         self.full.find_room()?;
         let (real, full) = (self.real.create(name)?, self.full.clone());

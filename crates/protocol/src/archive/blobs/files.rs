@@ -1,0 +1,277 @@
+//! The whole blobs on the disk: listing them, reading them back, and fetching again what is lost.
+//!
+//! A blob is one of its slot's files, like the bands. It is listed once a slot and read back in its
+//! turn, so no single failure or late announcement hides it, and no damage stays unseen.
+//!
+//! Invariant: the blob that counts as held is under the slot's one header.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use larkspur_wire::{Band, HeaderId, Time};
+
+use crate::archive::Archive;
+use crate::archive::inventory::Entry;
+use crate::archive::serve::Shelf;
+use crate::endpoint::Env;
+use crate::machine::{Custody, DiskError, DiskRequest, EventKind};
+use crate::tuning::archive::{RETRY_MAX, SCRUB_PASS_SLOTS};
+use crate::tuning::blobs::FAILED_READS_MAX;
+
+/// What is known of the file of one slot's blob.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum BlobFile {
+    /// It is there, and has not yet shown its header.
+    Unread,
+    /// It has the blob of `header`, as far as is known.
+    Sound {
+        header: HeaderId,
+        /// The reads that have failed since it was last read whole.
+        failed_reads: u8,
+        /// Whether the disk has got ready to read its bands singly, which is quick from then on.
+        is_spread: bool,
+    },
+    /// It is gone or damaged, or the chain has accepted another header.
+    Lost,
+}
+
+/// The blobs that are on the disk, or should be.
+#[derive(Debug, Default)]
+pub(in crate::archive) struct BlobFiles {
+    files: BTreeMap<u64, BlobFile>,
+    /// Whether the disk has yet to list its blobs, in this run.
+    pub is_unlisted: bool,
+    /// Whether a listing has failed, so that the client may have been told that it has none.
+    has_failed_to_list: bool,
+    /// Whether a listing is with the disk.
+    is_listing: bool,
+    /// When the node last set out to fetch each blob again.
+    mended_at: BTreeMap<u64, Time>,
+    /// The slots whose turn it is to be read back, and the one whose turn came last.
+    to_scrub: VecDeque<u64>,
+    scrubbed: u64,
+}
+
+impl BlobFiles {
+    /// The header of the blob of `slot`, if the node can vouch that it is on the disk.
+    pub fn held(&self, slot: u64) -> Option<HeaderId> {
+        match *self.files.get(&slot)? {
+            BlobFile::Sound { header, failed_reads: ..FAILED_READS_MAX, .. } => Some(header),
+            _ => None,
+        }
+    }
+
+    /// The header of the blob of `slot`, if that is worth a read. It may be the only copy, so reads
+    /// that merely fail do not end that.
+    pub fn served(&self, slot: u64) -> Option<HeaderId> {
+        match *self.files.get(&slot)? {
+            BlobFile::Sound { header, .. } => Some(header),
+            _ => None,
+        }
+    }
+
+    /// The slots that have a file, from the oldest.
+    pub fn slots(&self) -> impl DoubleEndedIterator<Item = u64> {
+        self.files.keys().copied()
+    }
+
+    /// Whether one band of the blob of `slot` can be read without reading all of it.
+    pub fn is_spread(&self, slot: u64) -> bool {
+        matches!(self.files.get(&slot), Some(BlobFile::Sound { is_spread: true, .. }))
+    }
+
+    /// Whether the disk may have a blob of `entry` of which the node knows nothing.
+    pub fn may_hide(&self, entry: &Entry) -> bool {
+        match self.files.get(&entry.info.slot) {
+            Some(&file) => file == BlobFile::Unread,
+            None => self.is_unlisted && entry.is_inherited,
+        }
+    }
+
+    /// The next blob to read back.
+    pub fn next_to_scrub(&mut self) -> Option<u64> {
+        self.to_scrub.pop_front()
+    }
+
+    fn scrub_first(&mut self, slot: u64) {
+        self.to_scrub.retain(|&other| other != slot);
+        self.to_scrub.push_front(slot);
+    }
+
+    /// Gives a few blobs their turn to be read back, from the newest to the oldest.
+    fn take_turns(&mut self) {
+        if self.to_scrub.is_empty() {
+            let older = self.files.range(..self.scrubbed).rev();
+            let in_turn = older.chain(self.files.iter().rev()).map(|(&slot, _)| slot);
+            self.to_scrub.extend(in_turn.take(self.files.len().div_ceil(SCRUB_PASS_SLOTS)));
+            self.scrubbed = self.to_scrub.back().copied().unwrap_or(0);
+        }
+    }
+}
+
+impl Archive {
+    /// Asks the disk which blobs it has, unless it has yet to say.
+    pub(in crate::archive) fn list_blobs(&mut self, env: &mut Env) {
+        if !std::mem::replace(&mut self.blobs.files.is_listing, true) {
+            env.use_disk(DiskRequest::ListBlobs);
+        }
+    }
+
+    /// Takes a listing of the disk's blobs, which is in the order of their slots.
+    pub(in crate::archive) fn blobs_listed(
+        &mut self,
+        env: &mut Env,
+        listed: &Result<Vec<(u64, Option<HeaderId>)>, DiskError>,
+    ) {
+        self.blobs.files.is_listing = false;
+        self.blobs.files.has_failed_to_list |= listed.is_err();
+        self.blobs.files.take_turns();
+        let Ok(listed) = listed else { return };
+        let is_gone = |slot: &u64| listed.binary_search_by_key(slot, |it| it.0).is_err();
+        for slot in self.blobs.files.slots().filter(is_gone).collect::<Vec<_>>() {
+            self.blob_is_lost(env, slot);
+        }
+        for &(slot, header) in listed {
+            let files = &mut self.blobs.files;
+            match (files.files.get(&slot), header) {
+                (None, Some(header)) if files.is_unlisted && !files.has_failed_to_list => {
+                    self.blob_is_sound(env, slot, header);
+                }
+                (None | Some(BlobFile::Unread), Some(header)) => {
+                    self.blob_is_back(env, slot, header);
+                }
+                (None | Some(BlobFile::Sound { failed_reads: 0, .. }), None) => {
+                    files.files.entry(slot).or_insert(BlobFile::Unread);
+                    files.scrub_first(slot);
+                }
+                _ => {}
+            }
+        }
+        self.blobs.files.is_unlisted = false;
+        self.review_soon(env);
+    }
+
+    /// Notes that the blob of `header` is durably on disk, and says whether that has ended a
+    /// confirmation.
+    pub(super) fn blob_is_sound(&mut self, env: &mut Env, slot: u64, header: HeaderId) -> bool {
+        let file = BlobFile::Sound { header, failed_reads: 0, is_spread: false };
+        self.blobs.files.files.insert(slot, file);
+        self.keep_blob_to_header(env, slot);
+        self.held(slot).is_some()
+            && self.blobs.confirmer.end(env, slot, EventKind::Confirmed(header))
+    }
+
+    /// Notes a sound blob that the node had not counted as held, and tells its client.
+    fn blob_is_back(&mut self, env: &mut Env, slot: u64, header: HeaderId) {
+        if !self.blob_is_sound(env, slot, header) && self.held(slot).is_some() {
+            env.note(slot, EventKind::Confirmed(header));
+        }
+    }
+
+    /// Makes the blob of `slot` and the slot's header agree. The chain's word goes first, and then
+    /// the blob, which is worth more than a band.
+    pub(in crate::archive) fn keep_blob_to_header(&mut self, env: &mut Env, slot: u64) {
+        let entry = self.inventory.entries.get_mut(&slot);
+        let Some((entry, header)) = entry.zip(self.blobs.files.served(slot)) else { return };
+        if entry.accepted().is_some_and(|accepted| accepted != header) {
+            self.blobs.files.files.insert(slot, BlobFile::Lost);
+            self.fetch_blob_again(env, slot);
+        } else if entry.switch_to(header) {
+            self.drop_rivals(slot, header);
+        }
+    }
+
+    fn blob_is_lost(&mut self, env: &mut Env, slot: u64) {
+        let files = &mut self.blobs.files;
+        if !self.inventory.entries.contains_key(&slot) {
+            files.files.remove(&slot);
+            files.mended_at.remove(&slot);
+            return;
+        }
+        if files.files.insert(slot, BlobFile::Lost) != Some(BlobFile::Lost) {
+            files.mended_at.remove(&slot);
+            env.note(slot, EventKind::CustodyDamaged);
+        }
+        self.fetch_blob_again(env, slot);
+    }
+
+    /// Starts a confirmation, whose events tell the client too, unless one has been tried lately.
+    fn fetch_blob_again(&mut self, env: &mut Env, slot: u64) {
+        let (now, mended_at) = (env.now(), &mut self.blobs.files.mended_at);
+        if mended_at.get(&slot).is_none_or(|&at| !(at..at + RETRY_MAX).contains(&now))
+            && let Some(entry) = self.inventory.entries.get(&slot)
+        {
+            mended_at.insert(slot, now);
+            self.blobs.confirmer.add(env, &entry.info);
+        }
+    }
+
+    /// Takes the disk's answer to the load of a whole blob, and gives the blob if it is sound.
+    pub(super) fn blob_read<'a>(
+        &mut self,
+        env: &mut Env,
+        slot: u64,
+        read: &'a Result<Custody, DiskError>,
+    ) -> Option<&'a Custody> {
+        let blob = self.sound_part(env, slot, read)?;
+        let header = blob.header_id();
+        match self.blobs.files.files.get_mut(&slot) {
+            Some(BlobFile::Sound {
+                header: known,
+                failed_reads: failed @ ..FAILED_READS_MAX,
+                ..
+            }) if *known == header => {
+                *failed = 0;
+            }
+            _ => self.blob_is_back(env, slot, header),
+        }
+        (self.held(slot) == Some(header)).then_some(blob)
+    }
+
+    /// Takes the disk's answer to the load of one band of a blob.
+    pub(in crate::archive) fn held_band_loaded(
+        &mut self,
+        env: &mut Env,
+        (slot, band): (u64, Band),
+        read: &Result<Custody, DiskError>,
+    ) {
+        self.is_loading = false;
+        self.scheduler.loaded(env.now(), slot, Shelf::Held(band));
+        if let Some(columns) = self.sound_part(env, slot, read)
+            && let Some(BlobFile::Sound { header, is_spread, .. }) =
+                self.blobs.files.files.get_mut(&slot)
+            && *header == columns.header_id()
+        {
+            *is_spread = true;
+            self.cache.put(env.now(), Shelf::Held(band), columns.clone());
+        }
+    }
+
+    /// What has been `read` of the blob of `slot`, if the builder has signed it. A blob that is
+    /// damaged or gone, or that keeps failing to be read, is fetched again.
+    fn sound_part<'a>(
+        &mut self,
+        env: &mut Env,
+        slot: u64,
+        read: &'a Result<Custody, DiskError>,
+    ) -> Option<&'a Custody> {
+        self.review_soon(env);
+        let (entry, files) = (self.inventory.entries.get(&slot)?, &mut self.blobs.files);
+        match (read, files.files.get_mut(&slot)?) {
+            (Ok(part), _) if entry.is_signed(env, &part.header) => return Some(part),
+            (Err(DiskError::Failed(_)), BlobFile::Sound { failed_reads, .. }) => {
+                *failed_reads = failed_reads.saturating_add(1);
+                let failed_reads = *failed_reads;
+                if failed_reads <= FAILED_READS_MAX {
+                    files.scrub_first(slot);
+                    files.mended_at.remove(&slot);
+                }
+                if failed_reads >= FAILED_READS_MAX {
+                    self.fetch_blob_again(env, slot);
+                }
+            }
+            (Err(DiskError::Failed(_) | DiskError::Hung), _) => {}
+            _ => self.blob_is_lost(env, slot),
+        }
+        None
+    }
+}
