@@ -113,9 +113,13 @@ export function checkMac(
   const keys = [ed25519.getPublicKey(own.seed), senderKey].sort((a, b) => (hex(a) < hex(b) ? -1 : 1));
   const secret = hash("larkspur pairwise key v1", shared, ...keys);
 
-  const latestSlot = range(own.latestSlot - 1, own.latestSlot + 2).find(
-    (slot) => slot % 256 === datagram.latestSlotLow,
-  );
+  const { message } = datagram;
+  const rollCall = ["Poll", "Yes", "NotYet", "Subscribe", "Holds", "Ping", "Pong", "Astray"];
+  const slots =
+    "slot" in message && rollCall.includes(message.kind)
+      ? [Number(message.slot)]
+      : range(own.latestSlot - 1, own.latestSlot + 2);
+  const latestSlot = slots.find((slot) => slot % 256 === datagram.latestSlotLow);
   demand(latestSlot !== undefined, "wrong_tag");
   const key = keyed(
     secret,

@@ -2,13 +2,13 @@
 //!
 //! Besides the [premises](crate::Premises), silence assumes:
 //!
-//! 1. At most [`DOWN_MAX`](crate::DOWN_MAX) of the validators are down. The honest ones that the
-//!    listener knows have its address throughout the slot, and are [on duty](crate::Start).
+//! 1. At most [`DOWN_MAX`](crate::DOWN_MAX) of the validators are down. One that cannot hear
+//!    the listener's pings, or cannot answer them, counts as down.
 //! 2. The round trip to an honest witness is at most [`ROUND_TRIP_MAX`](crate::ROUND_TRIP_MAX), from
 //!    when a subscription has left.
 //! 3. Of all the words that are due in a window, the share that is missed while the link is seen to
 //!    work is at most [`MISSED_MAX`]. A lost subscription, a lost word and a delay that grows all count
-//!    against that. A listener cannot notice any of them.
+//!    against that. A listener notices loss only if it takes colluders' datagrams too.
 //! 4. The adversary does not choose which datagrams are lost, and does not see those of honest peers.
 //!
 //! Invariant: a window that the link was seen to work for less of never has a higher limit.
@@ -19,7 +19,7 @@ use crate::timetable::{DEADLINE, WINDOW};
 
 /// The greatest chance that a subscribed denier's word is missed although the link is seen to work. It
 /// is a share of the whole window, because a delay that grows can empty any short stretch of it.
-const MISSED_MAX: f64 = 0.35;
+pub(crate) const MISSED_MAX: f64 = 0.35;
 /// The steps in which a window is measured. A window is tried at each step.
 pub(crate) const TICKS: usize = 40;
 /// How many subscriptions are sent together, and are seen to leave together.

@@ -105,6 +105,7 @@ const anyMessage = union("kind", {
   Holds: [23, struct({ slot, headerTag: fixed(20) })],
   Ping: [24, struct({ slot, nonce: u32 })],
   Pong: [25, struct({ slot, nonce: u32 })],
+  Astray: [26, struct({ slot, nonce: u32 })],
   Piece: [
     64,
     struct({ hop, slot, usedRows: u16, strand: u16, lane: u8, strandProof: fixed(148), proven: rest }),

@@ -43,6 +43,11 @@ pub trait Machine: Send {
 
     /// What has been dropped so far, and why.
     fn counters(&self) -> &Counters;
+
+    /// The peers that a driver should save, and give to the next run as [`Input::Remembered`].
+    fn peers_to_keep(&self) -> Vec<Contact> {
+        Vec::new()
+    }
 }
 
 /// Something that happened to a machine.
@@ -73,6 +78,10 @@ pub enum Input {
         /// The slot.
         slot: u64,
     },
+    /// Before the join: the [peers that the last run kept](Machine::peers_to_keep), if that was within
+    /// the last hour. They count as validated, so colluders cannot hide from a node that restarts.
+    /// An older list will not do, because a peer that has moved since would be taken to consent.
+    Remembered(Vec<Contact>),
     /// A datagram has arrived.
     Datagram {
         /// Its claimed source.

@@ -98,7 +98,8 @@ pub struct Readiness {
     is_admitted: bool,
     version: u8,
     validators: u32,
-    /// How many of them are in the view and reach this node where it now is.
+    /// How many of them are in the view. If too few of those reach this node where it now is for
+    /// colluders to be the cause, it is only those that do.
     known: u32,
     network: Network,
     /// Whether the node trusts silence, and is sure enough of its own address to hear it.
@@ -117,13 +118,18 @@ impl Readiness {
     ) -> Self {
         let bands = env.network().premises(validators.len(), 0).bands;
         let knew_by = if Premises::has_roll_call(bands) { knew_by } else { Time(u64::MAX) };
+        let (met, settled) = (
+            env.met_peers(validators, knew_by).count(),
+            env.settled_peers(validators, knew_by).count(),
+        );
+        let is_reached = can_reach_custodians(&env.network(), settled as f64 / met.max(1) as f64);
         Self {
             slot,
             is_validator: validators.contains(env.me().validator),
             is_admitted,
             version: validators.version(),
             validators: validators.len() as u32,
-            known: env.settled_peers(validators, knew_by).count() as u32,
+            known: if is_reached { met } else { settled } as u32,
             network: env.network(),
             may_use_silence: settings.silence == Silence::Trust
                 && env.own_address().given().are_sure(),

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use larkspur_grid::{Column, Position, Row};
 use larkspur_protocol::tuning::spread::REPAIR_CHUNKS;
 use larkspur_protocol::{Dropped, EventKind, Input};
-use larkspur_verdict::{Class, Timetable};
+use larkspur_verdict::{Class, TRAIN_MAX, Timetable, WINDOW};
 use larkspur_wire::{Band, Datagram, Hop, Message, Poll, Question};
 
 use crate::support::{DISTRIBUTOR, Fixtures, Population, TestNet, Who, blob, ms};
@@ -82,8 +82,9 @@ fn a_peer_is_answered_for_only_as_many_questions_of_the_roll_call_as_an_honest_o
     let poll = Poll { slot: 0, question: Question::Custodian, header, nonce: 1 };
     assert_eq!(answers(Message::Poll(poll), |it| matches!(it, Message::Yes { .. })), 1);
     let subscription = Message::Subscribe { slot: 0, header: [0; 20], delay_ms: 0 };
-    assert_eq!(answers(subscription, |it| matches!(it, Message::Holds { .. })), 4);
-    let pings = Timetable::new(Class::Other, NODES as u32).pings as usize;
+    let words = answers(subscription, |it| matches!(it, Message::Holds { .. }));
+    assert_eq!(words as u128, ms(3500).as_millis().div_ceil(WINDOW.as_millis()), "one in a window");
+    let pings = (TRAIN_MAX * Timetable::new(Class::Other, NODES as u32).pings) as usize;
     assert_eq!(
         answers(Message::Ping { slot: 0, nonce: 1 }, |it| matches!(it, Message::Pong { .. })),
         pings

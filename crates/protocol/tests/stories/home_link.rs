@@ -241,11 +241,11 @@ fn a_sound_link_and_a_steady_flood_fool_nobody() {
 }
 
 #[test]
-fn a_flood_in_pulses_fools_a_member_behind_a_short_queue_and_not_behind_a_usual_one() {
+fn a_flood_in_pulses_fools_no_member_behind_a_short_queue_or_a_usual_one() {
     let population = population();
     let pulsed =
         |queue| World { queue: ms(queue), pulses: Some((ms(64 - queue), ms(74))), ..SOUND };
-    assert_eq!([10, 50].map(|queue| fooled(&population, pulsed(queue))), [10, 0]);
+    assert_eq!([10, 50].map(|queue| fooled(&population, pulsed(queue))), [0, 0]);
 }
 
 #[test]

@@ -11,7 +11,7 @@ use crate::file::Plan;
 use crate::input::hex;
 
 /// One message of each kind, and the envelope other than 0 that may carry it.
-const MESSAGES: [(&str, &str, &str); 21] = [
+const MESSAGES: [(&str, &str, &str); 22] = [
     ("Hello", "00 0102030405060708 bb*8 01 00 0a000001 0201 00 00*4 0301 01 00*15 01 0401", ""),
     ("Greet", "02 09000000", ""),
     ("Seed", "05 09000000 0001 0300 0500 04 eeff", ""),
@@ -31,6 +31,7 @@ const MESSAGES: [(&str, &str, &str); 21] = [
     ("Holds", "17 09000000 dd*20", ""),
     ("Ping", "18 09000000 06000000", ""),
     ("Pong", "19 09000000 06000000", ""),
+    ("Astray", "1a 09000000 06000000", ""),
     ("Piece", "40 02 09000000 0001 0300 05 02010000 cc*64 dd*80 ee", ""),
     ("Page", "41 03 09000000 0300 dd*148 eeff", ANSWER),
 ];
@@ -110,6 +111,8 @@ pub fn mac() -> Plan {
     plan.valid("the recipient is one ahead", latest(0x0201));
     plan.invalid("wrong_tag", "the recipient is two ahead", latest(0x0202));
     plan.invalid("wrong_tag", "the recipient is 256 ahead", latest(0x0300));
+    let denial = hex(channel.encode(0x0200, 7, &Message::NotYet { slot: 0x01f0 }));
+    plan.valid("the roll call goes by the slot that it names", json!({"/datagram": denial}));
     plan.invalid("wrong_tag", "another recipient", json!({"/recipient": 9}));
     plan.invalid("wrong_tag", "another chain", json!({"/chain": hex([0; 32])}));
     plan.invalid("unexpected", "a cookie", json!({"/datagram": spelt("01 02 00*8")}));

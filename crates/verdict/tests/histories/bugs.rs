@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 
 use crate::world::World;
-use crate::{history, seeds};
+use crate::{Draw, history, seeds};
 
 /// One way in which a node could use the crate wrongly.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -12,7 +12,12 @@ pub enum Bug {
     ANoThatComesTooSoonIsDiscarded,
     ARepeatedNoIsDiscarded,
     AFullDownlinkGoesUnnoticed,
-    LeasesAreTakenNeverToEnd,
+    /// It is not shown the second copy of a pong.
+    CopiesOfAPongAreFiltered,
+    /// A witness that cannot speak does not answer its pings.
+    NobodySaysAstray,
+    /// A witness stops speaking when the listener would stop counting on it, by a clock that never stops.
+    LeasesEndBeforeTheDuty,
     ABatchLeftWhenItWasSent,
     /// It does not wait a round trip for the first words.
     ABatchCountsOnceItHasLeft,
@@ -20,8 +25,6 @@ pub enum Bug {
     TheListenerIgnoresTheDelay,
     /// It takes a lease to begin on time, though its subscription was held up.
     TheDelayRunsFromTheSending,
-    /// Their leases begin at once, and so end too soon.
-    WitnessesIgnoreTheDelay,
     AWitnessSpeaksOnce,
     GettingARivalEndsTheLeases,
     AFloodIsForgottenAfterAWindow,
@@ -38,16 +41,27 @@ pub enum Bug {
     MembersVouchOnSilence,
 }
 
-const BUGS: [Bug; 22] = [
+impl Bug {
+    /// The worlds in which it can show.
+    fn draw(self) -> Draw {
+        match self {
+            Self::NobodySaysAstray | Self::LeasesEndBeforeTheDuty => World::draw_astray,
+            _ => World::draw,
+        }
+    }
+}
+
+const BUGS: [Bug; 23] = [
     Bug::ANoThatComesTooSoonIsDiscarded,
     Bug::ARepeatedNoIsDiscarded,
     Bug::AFullDownlinkGoesUnnoticed,
-    Bug::LeasesAreTakenNeverToEnd,
+    Bug::CopiesOfAPongAreFiltered,
+    Bug::NobodySaysAstray,
+    Bug::LeasesEndBeforeTheDuty,
     Bug::ABatchLeftWhenItWasSent,
     Bug::ABatchCountsOnceItHasLeft,
     Bug::TheListenerIgnoresTheDelay,
     Bug::TheDelayRunsFromTheSending,
-    Bug::WitnessesIgnoreTheDelay,
     Bug::AWitnessSpeaksOnce,
     Bug::GettingARivalEndsTheLeases,
     Bug::AFloodIsForgottenAfterAWindow,
@@ -66,7 +80,7 @@ const BUGS: [Bug; 22] = [
 #[test]
 fn every_planted_bug_lets_a_withheld_blob_pass() {
     for bug in BUGS {
-        let passes = |seed: u64| history(World::draw, seed, Some(bug)).1.is_some();
+        let passes = |seed: u64| history(bug.draw(), seed, Some(bug)).1.is_some();
         let mut thousands = (0..100).map(|it| it * 1000..(it + 1) * 1000);
         assert!(thousands.any(|seeds| seeds.into_par_iter().any(passes)), "{bug:?} was not found");
     }
@@ -78,7 +92,7 @@ fn how_often_each_planted_bug_shows() {
     for bug in BUGS {
         let passes = seeds()
             .into_par_iter()
-            .filter(|&seed| history(World::draw, seed, Some(bug)).1.is_some());
+            .filter(|&seed| history(bug.draw(), seed, Some(bug)).1.is_some());
         println!("{bug:?}: {} of {}", passes.count(), seeds().count());
     }
 }

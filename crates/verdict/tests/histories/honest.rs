@@ -58,6 +58,32 @@ fn a_member_passes_on_a_poor_link_or_with_poor_timing() {
     assert_passes(&World { view: 0.7, ..sound });
 }
 
+/// They are the 5% that may be down, but have restarted in the slot, and answer every ping with "astray".
+#[test]
+fn a_member_passes_although_one_validator_in_twenty_is_a_stray() {
+    assert_passes(&World { is_down_astray: true, ..published(Class::Member, 10_000) });
+}
+
+#[test]
+#[ignore = "it only prints figures"]
+fn when_a_published_blob_passes_by_silence() {
+    for (class, loss, view) in CLASSES.into_iter().flat_map(|it| {
+        [(it, 0.0, 1.0), (it, 0.01, 1.0), (it, 0.03, 1.0), (it, 0.01, 0.7), (it, 0.01, 0.4)]
+    }) {
+        let world = World { link: Link { loss, ..Link::SOUND }, view, ..published(class, 10_000) };
+        let passed_at = |seed| play(&mut ChaCha8Rng::seed_from_u64(seed), &world, None);
+        let mut times: Vec<_> =
+            (0..1000).into_par_iter().filter_map(passed_at).map(|(_, at)| at as u32).collect();
+        times.sort_unstable();
+        println!(
+            "{class:?}, loss {loss}, view {view}: {} of 1,000, median {:?} ms, p99 {:?}",
+            times.len(),
+            times.get(500),
+            times.get(990)
+        );
+    }
+}
+
 #[test]
 fn a_count_passes_when_the_link_allows_no_window() {
     for class in CLASSES {

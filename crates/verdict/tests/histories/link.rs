@@ -27,6 +27,12 @@ pub enum Trouble {
     /// Junk fills the downlink, and the listener sees that. Only colluders, who repeat themselves,
     /// get through.
     Full(Range<f64>),
+    /// Junk that the listener cannot see fills the downlink, which delivers only this `share` of anybody's
+    /// datagrams. Colluders send so many `copies` of each pong meanwhile.
+    Crowd { span: Range<f64>, share: f64, copies: u32 },
+    /// The listener gets another address `from` then on, and is not told. Only colluders, and answers
+    /// that go to where a ping came from, still reach it.
+    Move { from: f64 },
     /// A queue grows to `delay` in the time of `growing`, and drains from `until` on.
     Queue { growing: Range<f64>, delay: f64, until: f64 },
     /// The paths of honest peers take `delay` longer `from` then on. Colluders are spared.
@@ -38,6 +44,8 @@ impl Trouble {
     pub fn span(&self) -> Range<f64> {
         match self {
             Self::Stall(span) | Self::Cut(span) | Self::Full(span) => span.clone(),
+            Self::Crowd { span, .. } => span.clone(),
+            Self::Move { from } => *from..f64::INFINITY,
             Self::Queue { growing, delay, .. } => growing.start..growing.end + delay,
             Self::Detour { from, delay } => *from..from + delay,
         }
@@ -173,7 +181,14 @@ impl Link {
                 self.up.extend(is_up.then(|| Trouble::Cut(span.clone())));
                 self.down.extend(is_down.then_some(Trouble::Cut(span)));
             }
-            5 => self.down.push(Trouble::Full(span)),
+            5 if rng.random() || spare.unseen < UNSEEN_MAX => self.down.push(Trouble::Full(span)),
+            // The trains notice only the loss that the limit has no room for.
+            5 => {
+                spare.unseen = 0.0;
+                let share: f64 = rng.random_range(0.02..0.7);
+                let copies = (rng.random_range(0.5..3.0) / share).ceil() as u32;
+                self.down.push(Trouble::Crowd { span, share, copies });
+            }
             6 if is_up => self.up.push(queue(rng, long)),
             6 => self.down.push(queue(rng, spare.take_inbound(long))),
             _ if is_up => self.up.push(Trouble::Detour { from, delay: spare.take(long) }),
@@ -194,7 +209,22 @@ impl Link {
 
     /// When a datagram that `end` sends `at` some time reaches the listener, unless it is lost.
     pub fn inbound(&self, rng: &mut ChaCha8Rng, end: End, at: f64) -> Option<f64> {
-        through(&self.down, end, at + self.travel(rng, end)?)
+        let at = through(&self.down, end, at + self.travel(rng, end)?)?;
+        self.crowd(at).is_none_or(|(share, _)| rng.random_bool(share)).then_some(at)
+    }
+
+    /// The share that the downlink delivers `at` some time, and the copies that colluders send, if it is
+    /// crowded then.
+    pub fn crowd(&self, at: f64) -> Option<(f64, u32)> {
+        self.down.iter().find_map(|trouble| match trouble {
+            Trouble::Crowd { span, share, copies } if span.contains(&at) => Some((*share, *copies)),
+            _ => None,
+        })
+    }
+
+    /// Whether the listener has moved by this time.
+    pub fn has_moved(&self, at: f64) -> bool {
+        self.down.iter().any(|it| matches!(it, Trouble::Move { from } if *from <= at))
     }
 
     fn travel(&self, rng: &mut ChaCha8Rng, end: End) -> Option<f64> {

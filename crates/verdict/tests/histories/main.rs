@@ -79,6 +79,11 @@ fn a_withheld_blob_never_passes() {
 }
 
 #[test]
+fn a_withheld_blob_never_passes_where_witnesses_cannot_be_heard() {
+    assert_none_passes(World::draw_astray);
+}
+
+#[test]
 fn a_withheld_blob_never_passes_where_silence_is_weakest() {
     assert_none_passes(World::draw_aimed);
 }

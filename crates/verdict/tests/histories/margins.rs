@@ -43,6 +43,11 @@ fn at_what_growth_of_delay_a_member_is_fooled() {
     print_fooled("detour on the way out", &delays, |world, delay| {
         world.link = Link { up: vec![Trouble::Detour { from: 0.0, delay }], ..near.clone() };
     });
+    let trips = [100.0, 200.0, 250.0, 300.0, 350.0, 400.0];
+    print_fooled("a move in mid-window, by the least round trip", &trips, |world, trip| {
+        let down = vec![Trouble::Move { from: 3000.0 }];
+        world.link = Link { down, round_trips: trip..400.0, ..Link::SOUND };
+    });
     print_fooled("downlink queue that grows in 400 ms", &delays, |world, delay| {
         let down = vec![Trouble::Queue { growing: 3000.0..3400.0, delay, until: 4000.0 }];
         world.link = Link { down, ..near.clone() };

@@ -13,7 +13,7 @@ use crate::bugs::Bug;
 use crate::link::Trouble;
 use crate::millis;
 use crate::peers::{Arrival, Header, Message, Peers};
-use crate::schedule::BATCHES_FIRST;
+use crate::schedule::{BATCHES_FIRST, FIRST_PING_GAP};
 use crate::timing::Timing;
 use crate::world::World;
 
@@ -56,10 +56,7 @@ impl Node<'_> {
     /// Subscribes to the witnesses, and judges what comes back until the deadline.
     fn listen(&mut self, rng: &mut ChaCha8Rng) -> Option<(Ground, f64)> {
         let (world, timing) = (self.world, self.world.listener);
-        let mut timetable = Timetable::new(world.class, world.validators);
-        if self.bug == Some(Bug::LeasesAreTakenNeverToEnd) {
-            timetable.lease = DEADLINE;
-        }
+        let timetable = Timetable::new(world.class, world.validators);
         let start = match self.bug {
             Some(Bug::TheListenerGoesByItsClockAlone) => Timing::start_by_clock_alone(),
             _ => timing.start(),
@@ -106,12 +103,14 @@ impl Node<'_> {
         let (wait, gap) = schedule.spacing.wait_and_gap(window.batches().1);
         let leases_at = inbox.opens_at.max(schedule.leases_from);
         let mut batch_due = inbox.opens_at + wait;
-        let mut ping_due = inbox.opens_at.max(leases_at + schedule.pings_after);
+        let trains_at = inbox.opens_at.max(leases_at + schedule.pings_after);
+        let mut ping_due = leases_at.min(trains_at);
         // When the uplink is free, and when the latest batch was sent and who got it.
         let (mut now, mut latest) = (inbox.opens_at, (f64::NEG_INFINITY, 0.0));
         while batch_due.min(ping_due) < inbox.closes_at {
             now = now.max(batch_due.min(ping_due));
             let is_batch = batch_due <= ping_due;
+            let is_train = !is_batch && ping_due >= trains_at;
             let delay = Duration::from_millis((leases_at - now).max(0.0) as u64);
             if is_batch {
                 let is_ignored = self.bug == Some(Bug::TheListenerIgnoresTheDelay);
@@ -131,23 +130,26 @@ impl Node<'_> {
                 if window.batches().0 == BATCHES_FIRST {
                     batch_due = batch_due.max(schedule.bulk_from);
                 }
-            } else {
+            } else if is_train {
                 ping_due += schedule.ping_gap;
+            } else {
+                ping_due = trains_at.min(ping_due + FIRST_PING_GAP);
             }
             for _ in 0..if is_batch { schedule.pings_after_batch } else { 1 } {
                 now += SENDING;
-                let nonce = self.pings.len() as u32;
-                let next =
-                    if is_batch { Window::next_to_ping_behind_batch } else { Window::next_to_ping };
-                let Some(witness) = next(window, self.date(now, is_batch), nonce) else {
-                    break;
+                let first = self.pings.len() as u32;
+                let nonces =
+                    Vec::from_iter((first..).take(if is_train { window.train() } else { 1 }));
+                let dated = self.date(now, is_batch);
+                let witness = match (is_batch, is_train) {
+                    (true, _) => window.next_to_ping_behind_batch(dated, first),
+                    (_, true) => window.next_train(dated, &nonces),
+                    _ => window.next_to_ping(dated, first),
                 };
-                self.pings.push((now, is_batch.then_some(millis(delay))));
+                let Some(witness) = witness else { break };
+                self.pings.extend(nonces.iter().map(|_| (now, is_batch.then_some(millis(delay)))));
                 let colluding = (now <= latest.0 + CLOSE).then_some(latest.1);
-                self.peers
-                    .ping(rng, (witness, nonce), now, colluding)
-                    .into_iter()
-                    .for_each(|it| inbox.push(it));
+                self.peers.ping(rng, (witness, &nonces), now, colluding, |it| inbox.push(it));
             }
         }
     }
@@ -188,6 +190,10 @@ impl Node<'_> {
     fn read(&mut self, Arrival { at, from, message }: Arrival) -> bool {
         match message {
             Message::Pong(nonce) => return self.ponged(from, nonce, at),
+            Message::Astray(nonce) => {
+                let at = self.world.listener.clock(at);
+                assert!(self.listener.window().is_none_or(|it| it.strayed(from, nonce, at)));
+            }
             Message::Word(standing) if standing.denies(Header::Ours) => self.denied(from, at),
             Message::Word(_) => {}
         }

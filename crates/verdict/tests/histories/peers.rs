@@ -41,6 +41,8 @@ pub struct Arrival {
 pub enum Message {
     /// The answer to the ping that had this nonce.
     Pong(u32),
+    /// The answer to the ping that had this nonce, from a witness whose words may not arrive.
+    Astray(u32),
     /// Its standing.
     Word(Standing<Header>),
 }
@@ -115,46 +117,77 @@ impl<'a> Peers<'a> {
 
     /// Carries a subscription that is `sent` at some time to the witness `peer`.
     pub fn subscribe(&mut self, rng: &mut ChaCha8Rng, peer: Peer, sent: f64, delay: Duration) {
-        if self.bug != Some(Bug::WitnessesIgnoreTheDelay) {
-            self.all[peer as usize].delay = delay;
-        }
+        self.all[peer as usize].delay = delay;
         if !rng.random_bool(self.world.link.subscription_loss) {
-            self.all[peer as usize].subscribed_at = self.reaches(rng, peer, sent);
+            let came = self.reaches(rng, peer, sent);
+            self.all[peer as usize].subscribed_at =
+                came.filter(|it| self.time_in_slot(peer).contains(it));
         }
     }
 
-    /// The pong of the witness `peer` for a ping that is `sent` at some time, if one arrives.
-    /// `colluding` is the colluders' share of the latest batch, if that was sent just before.
+    /// Gives the answers of the witness `peer` that arrive, for pings that are `sent` together at some
+    /// time. `colluding` is the colluders' share of the latest batch, if that was sent just before.
     pub fn ping(
         &mut self,
         rng: &mut ChaCha8Rng,
-        (peer, nonce): (Peer, u32),
+        (peer, nonces): (Peer, &[u32]),
         sent: f64,
         colluding: Option<f64>,
-    ) -> Option<Arrival> {
+        mut arrive: impl FnMut(Arrival),
+    ) {
         let (end, link) = (self.all[peer as usize].end, &self.world.link);
-        let at = match end {
-            End::Colluder if self.bug == Some(Bug::NoncesCanBeGuessed) => sent,
-            End::Colluder => {
-                let came = link.outbound(rng, end, sent)?;
-                self.collude(rng, (sent, came), colluding)?
+        // Datagrams that follow each other on one path wait in the same queues, and are lost one by one.
+        let (mut answered, mut arrived) = (None, None);
+        for &nonce in nonces {
+            let came = match end {
+                End::Colluder if self.bug == Some(Bug::NoncesCanBeGuessed) => Some(sent),
+                End::Colluder => (link.outbound(rng, end, sent))
+                    .and_then(|came| self.collude(rng, (sent, came), colluding)),
+                End::Honest(_) => self.reaches(rng, peer, sent),
+            };
+            let Some(at) = came.map(|it| *answered.get_or_insert(it)) else { continue };
+            let (message, copies, at) = match end {
+                End::Colluder => (Message::Pong(nonce), link.crowd(at).map_or(1, |it| it.1), at),
+                End::Honest(_) => {
+                    let is_on_duty = self.time_in_slot(peer).contains(&at)
+                        && self.all[peer as usize].standing != Standing::Down;
+                    match is_on_duty && !link.has_moved(sent) {
+                        true => (
+                            Message::Pong(nonce),
+                            self.doorman.admits_ping(peer).into(),
+                            self.by_listener(at),
+                        ),
+                        false => (
+                            Message::Astray(nonce),
+                            (self.bug != Some(Bug::NobodySaysAstray)).into(),
+                            self.by_listener(at),
+                        ),
+                    }
+                }
+            };
+            let is_lost = |at| !link.has_moved(sent) && link.has_moved(at);
+            let arrivals = (0..copies).filter_map(|_| link.inbound(rng, end, at));
+            let most = if self.bug == Some(Bug::CopiesOfAPongAreFiltered) { 1 } else { usize::MAX };
+            for at in arrivals.filter(|&at| !is_lost(at)).take(most) {
+                arrive(Arrival { at: *arrived.get_or_insert(at), from: peer, message });
             }
-            End::Honest(_) => {
-                self.reaches(rng, peer, sent).filter(|_| self.doorman.admits_ping(peer))?
-            }
-        };
-        Some(Arrival { at: link.inbound(rng, end, at)?, from: peer, message: Message::Pong(nonce) })
+        }
     }
 
     /// When a datagram that is `sent` at some time is taken by `peer`, if that is honest and gets it.
     fn reaches(&self, rng: &mut ChaCha8Rng, peer: Peer, sent: f64) -> Option<f64> {
         let Validator { end, standing, is_flooded, .. } = self.all[peer as usize];
-        if standing == Standing::Down {
+        if standing == Standing::Down && !self.world.is_down_astray {
             return None;
         }
         let at = self.world.link.outbound(rng, end, sent)?;
-        let is_dropped = is_flooded && self.world.flood.1.contains(&at);
-        (self.time_in_slot(peer).contains(&at) && !is_dropped).then_some(at)
+        let at = at + if sent > self.world.schedule.leases_at() { self.world.stop } else { 0.0 };
+        (!is_flooded || !self.world.flood.1.contains(&at)).then_some(at)
+    }
+
+    /// The listener's time `at` a true one. What comes while it stands still waits for it.
+    fn by_listener(&self, at: f64) -> f64 {
+        at.min(self.world.schedule.leases_at()).max(at - self.world.stop)
     }
 
     /// Plays the witness `peer` through the slot, once the listener has sent all that it will, and
@@ -184,7 +217,8 @@ impl<'a> Peers<'a> {
                 witness.word(LISTENER, now).filter(|_| witness.speaks_next(now) == Some(now))
                 && !self.bug_silences(validator, word, at)
                 && !rng.random_bool(link.word_loss)
-                && let Some(at) = link.inbound(rng, validator.end, at)
+                && let Some(at) = link.inbound(rng, validator.end, self.by_listener(at))
+                && !link.has_moved(at)
             {
                 arrive(Arrival { at, from: peer, message: Message::Word(word) });
             }
@@ -208,6 +242,9 @@ impl<'a> Peers<'a> {
             Some(Bug::HoldersOfARivalKeepQuiet) => word != Standing::Lacks,
             Some(Bug::GettingARivalEndsTheLeases) => {
                 word != Standing::Lacks && came_before(validator.holds_from)
+            }
+            Some(Bug::LeasesEndBeforeTheDuty) => {
+                came_before(at - millis(self.doorman.timetable().lease + validator.delay))
             }
             Some(Bug::AWitnessSpeaksOnce) => came_before(at - millis(WINDOW + validator.delay)),
             _ => false,

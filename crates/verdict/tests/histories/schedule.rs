@@ -12,6 +12,9 @@ use crate::millis;
 /// The batches that a listener sends before it waits for [`Schedule::bulk_from`].
 pub const BATCHES_FIRST: usize = 12;
 
+/// The time between two of the single pings that it sends until its trains begin.
+pub const FIRST_PING_GAP: f64 = 5.0;
+
 /// How a listener spaces its batches.
 #[derive(Clone, Copy, Debug)]
 pub enum Spacing {
@@ -46,7 +49,7 @@ pub struct Schedule {
     pub pings_after_batch: u32,
     /// Its subscriptions, as a multiple of those without which no window could pass.
     pub surplus: f64,
-    /// How long after its leases begin it starts to ping steadily, and the time between those pings.
+    /// How long after its leases begin it starts to send trains of pings, and the time between those.
     pub pings_after: f64,
     pub ping_gap: f64,
 }
@@ -56,7 +59,7 @@ impl Schedule {
     pub fn real(class: Class) -> Self {
         let (subscribes_from, over, leases_from, surplus, pings_per_s) = match class {
             Class::Member => (1750.0, 600.0, 0.0, 16.0, 1500.0),
-            Class::Other => (200.0, 1650.0, 2650.0, 1.5, 550.0),
+            Class::Other => (200.0, 1650.0, 2650.0, 1.8, 400.0),
         };
         Self {
             subscribes_from,

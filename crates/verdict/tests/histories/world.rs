@@ -67,6 +67,11 @@ pub struct World {
     /// when.
     pub flood: (f64, Range<f64>),
     pub link: Link,
+    /// For how long the listener stands still with all its clocks, after it has subscribed and just
+    /// before its leases begin. Its link's troubles go by its own time, and the witnesses' by theirs.
+    pub stop: f64,
+    /// Whether the validators that are down answer pings, with "astray".
+    pub is_down_astray: bool,
 }
 
 impl World {
@@ -86,6 +91,8 @@ impl World {
             witnesses: [Timing::RIGHT; 2],
             flood: (0.0, 0.0..0.0),
             link: Link::SOUND,
+            stop: 0.0,
+            is_down_astray: false,
         }
     }
 
@@ -129,7 +136,30 @@ impl World {
                 draw_span(rng, flooded_at - 600.0..flooded_at + 600.0, 3000.0),
             ),
             link: Link::draw(rng, &moments),
+            stop: 0.0,
+            is_down_astray: false,
         }
+    }
+
+    /// Draws a world in which witnesses cannot reach the listener, or have left it behind: they hear of
+    /// the slot late or never, or it has moved, or its clocks have stood still.
+    pub fn draw_astray(rng: &mut ChaCha8Rng) -> Self {
+        let drawn = Self::draw(rng);
+        let schedule = Schedule::real(drawn.class);
+        let link = Link { round_trips: 10.0..rng.random_range(30.0..400.0), ..Link::SOUND };
+        let mut world =
+            Self { schedule, link, listener: Timing::RIGHT, flood: (0.0, 0.0..0.0), ..drawn };
+        world.witnesses = [Timing::RIGHT; 2];
+        match rng.random_range(0..3) {
+            0 => world.witnesses = [Timing::Lags(rng.random_range(5000.0..13_000.0)); 2],
+            // A later move is like a detour: for a round trip, nothing shows it. `margins` has that.
+            1 => world
+                .link
+                .down
+                .push(Trouble::Move { from: rng.random_range(0.0..=schedule.leases_at()) }),
+            _ => world.stop = rng.random_range(0.0..6000.0),
+        }
+        world
     }
 
     /// Draws a world from the corners in which silence is weakest. The network is small, and troubles

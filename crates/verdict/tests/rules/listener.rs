@@ -29,6 +29,8 @@ fn hear_pongs(listener: &mut Listener, millis: std::ops::Range<i64>) {
         window.next_batch(at(now), std::time::Duration::ZERO);
         let witness = window.next_to_ping_behind_batch(at(now), 0).unwrap();
         window.ponged(witness, 0, at(now));
+        let witness = window.next_train(at(now), &[1, 2]).unwrap();
+        [1, 2].into_iter().for_each(|nonce| _ = window.ponged(witness, nonce, at(now)));
     }
 }
 

@@ -6,6 +6,7 @@
 mod count;
 mod limit;
 mod listener;
+mod pings;
 mod reach;
 mod timetable;
 mod window;
@@ -24,7 +25,7 @@ const PREMISES: Premises =
 /// A subscription that is sent at the slot's start is in force until 3,000 ms. Columns are overdue
 /// only after that.
 const TIMETABLE: Timetable =
-    Timetable { lease: ms(3000), overdue: ms(5000), lots: Timetable::LOTS / 2, pings: 10 };
+    Timetable { lease: ms(3000), overdue: ms(5000), lots: Timetable::LOTS / 2, pings: 20 };
 
 const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)

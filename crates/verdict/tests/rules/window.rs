@@ -11,12 +11,12 @@ const WITNESSES: u32 = 1000;
 /// The milliseconds between two batches.
 const BATCH_GAP: i64 = 30;
 
-fn open(timetable: Timetable, start: Start) -> Window {
+pub fn open(timetable: Timetable, start: Start) -> Window {
     let witnesses = (0..WITNESSES).collect();
     Window::new(&mut rng(1), &PREMISES, (timetable, start), witnesses, (100.0, ms(1)))
 }
 
-/// Subscribes from the first of these `millis` on, pings in each, and takes the pongs that have
+/// Subscribes from the first of these `millis` on, sends a ping and a train in each, and takes the pongs that have
 /// arrived by their end. `answer` says when a pong arrives, from when its ping was sent.
 fn ping(window: Window, millis: Range<i64>, answer: impl Fn(i64) -> Option<i64>) -> Window {
     ping_with_delays(window, millis, |_| 0, answer)
@@ -30,13 +30,18 @@ fn ping_with_delays(
     answer: impl Fn(i64) -> Option<i64>,
 ) -> Window {
     let mut pongs = Vec::new();
-    for (sent, nonce) in (millis.start..=millis.end).zip(0..) {
+    for (sent, nonce) in (millis.start..=millis.end).zip((0..).step_by(10)) {
         if (sent - millis.start) % BATCH_GAP == 0 {
             window.next_batch(at(sent), ms(delay(sent) as u64));
         }
         let witness =
             window.next_to_ping_behind_batch(at(sent), nonce).expect("there are spare pings");
-        pongs.extend(answer(sent).filter(|&it| it <= millis.end).map(|it| (it, witness, nonce)));
+        let train = Vec::from_iter((nonce + 1..).take(window.train()));
+        let other = window.next_train(at(sent), &train).expect("there are spare pings");
+        if let Some(arrives) = answer(sent).filter(|&it| it <= millis.end) {
+            pongs.push((arrives, witness, nonce));
+            pongs.extend(train.into_iter().map(|nonce| (arrives, other, nonce)));
+        }
     }
     pongs.sort_unstable();
     for (arrives, witness, nonce) in pongs {
@@ -46,7 +51,7 @@ fn ping_with_delays(
 }
 
 /// A listener that has subscribed and pinged from the slot's start `until` some millisecond.
-fn listen(until: i64, answer: impl Fn(i64) -> Option<i64>) -> Window {
+pub fn listen(until: i64, answer: impl Fn(i64) -> Option<i64>) -> Window {
     ping(open(TIMETABLE, announced_late(0)), 0..until, answer)
 }
 
@@ -61,7 +66,7 @@ fn ends_at(window: &Window) -> Option<Moment> {
 }
 
 /// The milliseconds of the latest window for which the link was seen to work.
-fn working(window: &Window) -> i64 {
+pub fn working(window: &Window) -> i64 {
     (window.exposure().unwrap().working * 400.0).round() as i64
 }
 
@@ -181,11 +186,11 @@ fn an_answer_vouches_for_as_many_pings_as_it_takes_to_find_an_honest_witness() {
 
 #[test]
 fn answers_vouch_for_their_own_tick_and_at_most_two_before_it() {
-    let stalled = |sent| Some(if (2700..2900).contains(&sent) { 2900 } else { sent });
-    assert_eq!(working(&listen(3000, stalled)), 400 - 200 + 20);
+    let stalled = |sent| Some(if (2760..2900).contains(&sent) { 2900 } else { sent });
+    assert_eq!(working(&listen(3000, stalled)), 400 - 140 + 20);
     // Five answers are worth 15 ms.
-    let lone = |sent| (sent < 2700 || (2800..2805).contains(&sent) || sent == 3000).then_some(sent);
-    assert_eq!(working(&listen(3000, lone)), 100 + 15);
+    let lone = |sent| (sent < 2750 || (2880..2885).contains(&sent) || sent == 3000).then_some(sent);
+    assert_eq!(working(&listen(3000, lone)), 150 + 15);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! What a node must say, to whom, and for how long.
 
 use larkspur_verdict::Standing::{self, Down, Holds, Lacks};
-use larkspur_verdict::{Peer, Witness};
+use larkspur_verdict::{Peer, TRAIN_MAX, Witness};
 
 use crate::{TIMETABLE, announced_late, at};
 
@@ -69,25 +69,32 @@ fn a_witness_that_holds_the_subscribers_header_or_whose_disk_has_failed_says_not
 }
 
 #[test]
-fn each_subscriber_has_a_whole_lease_and_no_more() {
+fn each_subscriber_is_owed_words_from_when_its_lease_begins_until_the_duty_ends() {
     let mut witness = subscribed(Lacks);
     witness.subscribe(3, "ours", at(900));
     witness.subscribe(4, "ours", at(0));
-    for standing in [None, Some(Holds("rival"))] {
-        standing.into_iter().for_each(|it| witness.stand(it));
-        for (listener, until) in [(SUBSCRIBER, 3500), (3, 3900), (4, 3000)] {
-            assert!(word(&witness, listener, until - 1).is_some());
-            assert!(word(&witness, listener, until).is_none());
-        }
-        assert!(!may_speak(&witness, 3900));
+    witness.stand(Holds("rival"));
+    for (listener, from) in [(SUBSCRIBER, 500), (3, 900), (4, 0)] {
+        let words = [from - 1, from, 6999, 7000].map(|it| word(&witness, listener, it).is_some());
+        assert_eq!(words, [false, true, true, false]);
     }
+    assert!(!may_speak(&witness, 7000));
 }
 
 #[test]
-fn a_lease_that_begins_later_is_owed_from_then_and_is_whole() {
-    let witness = subscribed(Holds("rival"));
-    let words = [499, 500, 3499, 3500].map(|it| word(&witness, SUBSCRIBER, it).is_some());
-    assert_eq!(words, [false, true, true, false]);
+fn a_witness_is_on_duty_until_its_leases_end_and_then_only_while_it_speaks_to_all() {
+    let mut witness = subscribed(Lacks);
+    assert_eq!([-8000, 6999, 7000].map(|it| witness.is_on_duty(at(it))), [true, true, false]);
+    witness.link_was_full(at(10_000));
+    assert_eq!([13_999, 14_000].map(|it| witness.is_on_duty(at(it))), [true, false]);
+}
+
+#[test]
+fn a_witness_that_hears_of_the_slot_after_the_first_subscriptions_speaks_to_all() {
+    let told =
+        |late, millis| word(&Witness::new(TIMETABLE, announced_late(late)), STRANGER, millis);
+    assert_eq!([told(5000, 0), told(5001, 0)], [None, Some(Lacks)]);
+    assert_eq!([told(8000, 3999), told(8000, 4000)], [Some(Lacks), None]);
 }
 
 #[test]
@@ -95,24 +102,32 @@ fn a_witness_is_next_to_speak_when_its_first_lease_begins_or_its_columns_are_ove
     let next = |witness: &Witness<_>, millis| witness.speaks_next(at(millis));
     let mut witness = subscribed(Lacks);
     assert_eq!(
-        [0, 600, 3500].map(|it| next(&witness, it)),
-        [500, 600, 5000].map(|it| Some(at(it)))
+        [0, 600, 7000].map(|it| next(&witness, it)),
+        [500, 600, 7000].map(|it| Some(at(it)))
     );
     assert_eq!(next(&witness, 8000), None);
+    assert_eq!(next(&self::witness(Lacks), 0), Some(at(5000)));
     witness.subscribe(3, "ours", at(300));
     assert_eq!(next(&witness, 0), Some(at(300)));
     witness.stand(Holds("rival"));
-    assert_eq!([0, 3500].map(|it| next(&witness, it)), [Some(at(300)), None]);
+    assert_eq!([0, 7000].map(|it| next(&witness, it)), [Some(at(300)), None]);
     witness.link_was_full(at(-100));
     assert_eq!(next(&witness, 0), Some(at(0)), "a flood does not wait for a lease");
 }
 
 #[test]
-fn only_a_listeners_first_subscription_counts() {
-    cov_mark::check!(subscription_is_repeated);
-    let mut witness = subscribed(Holds("rival"));
-    assert!(!witness.subscribe(SUBSCRIBER, "rival", at(2000)));
-    assert_eq!([3499, 3500].map(|it| word(&witness, SUBSCRIBER, it).is_some()), [true, false]);
+fn a_second_subscription_can_only_add_to_what_a_listener_is_told() {
+    let twice = |standing, header, from| {
+        let mut witness = subscribed(standing);
+        assert!(!witness.subscribe(SUBSCRIBER, header, at(from)));
+        assert!(witness.has_subscriber(SUBSCRIBER) && !witness.has_subscriber(STRANGER));
+        [300, 500].map(|it| word(&witness, SUBSCRIBER, it).is_some())
+    };
+    assert_eq!(twice(Holds("rival"), "rival", 2000), [false, true]);
+    assert_eq!(twice(Holds("ours"), "rival", 2000), [false, true]);
+    assert_eq!(twice(Holds("rival"), "ours", 300), [true, true]);
+    assert_eq!(twice(Holds("ours"), "ours", 300), [false, false]);
+    assert_eq!(twice(Down, "rival", 300), [false, false]);
 }
 
 #[test]
@@ -162,6 +177,6 @@ fn a_witness_answers_so_many_pings_of_each_listener_however_fast_they_come() {
     let mut witness = witness(Lacks);
     for listener in [SUBSCRIBER, STRANGER] {
         let admitted = (0..100).filter(|_| witness.admits_ping(listener));
-        assert_eq!(admitted.count(), TIMETABLE.pings as usize);
+        assert_eq!(admitted.count(), (TRAIN_MAX * TIMETABLE.pings) as usize);
     }
 }

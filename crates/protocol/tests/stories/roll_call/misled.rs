@@ -128,16 +128,17 @@ fn a_victim_that_has_moved_takes_nothing_from_silence() {
 }
 
 #[test]
-fn a_victim_that_is_told_of_a_later_slot_too_soon_takes_nothing_from_silence() {
-    cov_mark::check!(silence_is_given_up);
-    // Slot numbers may skip. The honest peers' MACs are then too old for it, and colluders' are not.
+fn a_victim_that_is_told_of_a_later_slot_too_soon_still_hears_its_deniers() {
+    // Slot numbers may skip, and only colluders have been told of the next.
     let mut stage = Stage::new();
     stage.play(ms(1000), withholding);
     let (chain, voter) = (&stage.net.population.chain, stage.voter);
     let next = SlotInfo { start: chain.start_of(1), ..(*chain.slot(2)).clone() };
     stage.net.give(voter, Input::Slot(next.into()));
     stage.epoch = |who| if who % 5 < 3 { 2 } else { 0 };
-    assert_eq!(stage.play_out(withholding).reason, Reason::RollCallFailed);
+    let verdict = stage.play_out(withholding);
+    assert_eq!(verdict.reason, Reason::RollCallFailed);
+    assert!(verdict.heard.noes > verdict.heard.noes_allowed);
 }
 
 #[test]

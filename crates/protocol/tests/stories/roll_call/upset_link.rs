@@ -29,14 +29,14 @@ fn a_victim_that_is_paused_at_any_moment_is_not_fooled() {
     }
 }
 
-/// Its witnesses would ignore a second subscription, and it would count on leases that have ended.
+/// It may subscribe again, and its witnesses then go on speaking.
 #[test]
-fn a_listener_that_is_restarted_in_mid_slot_opens_no_window() {
+fn a_listener_that_is_restarted_in_mid_slot_is_not_fooled() {
     for (class, before) in [(Class::Member, 500), (Class::Other, 500), (Class::Other, 2500)] {
         // With a slow clock the slot seems not to have begun. A lagging client does not list it.
         for (behind, is_listed) in [(0, true), (0, false), (3000, true), (3000, false)] {
             let mut stage = Stage::of(class, |_| true, |net, _| net.begin(0));
-            stage.play(ms(before), only_colluders);
+            stage.play(ms(before), withholding);
             assert!(!std::mem::take(&mut stage.subscribed).is_empty());
 
             let (net, voter) = (&mut stage.net, stage.voter);
@@ -52,9 +52,9 @@ fn a_listener_that_is_restarted_in_mid_slot_opens_no_window() {
             let columns = stage.fixtures.columns(net.population.column_band(voter, 0));
             stage.fixtures.manifest().chain(columns).for_each(|it| net.say(NODES, voter, it));
 
-            stage.play(SLOT, only_colluders);
-            assert!(stage.subscribed.is_empty(), "{class:?} {before} {behind} {is_listed}");
-            assert!(!stage.net.verdict(voter, 0).is_some_and(|it| it.is_available()));
+            stage.play(SLOT, withholding);
+            let is_fooled = stage.net.verdict(voter, 0).is_some_and(|it| it.is_available());
+            assert!(!is_fooled, "{class:?} {before} {behind} {is_listed}");
         }
     }
 }
@@ -77,7 +77,6 @@ fn a_victim_that_is_cut_off_is_not_fooled_by_answers_that_were_saved_up() {
     // No honest word comes for 1.2 s. Colluders time their answers for the last 600 ms of that.
     stage.flying.clear();
     stage.play(ms(900), |who| if who % 5 < 3 { Peer::Holds(ms(600)) } else { Peer::Silent });
-    stage.play(ms(200), |who| if who % 5 < 3 { Peer::Silent } else { withholding(who) });
     assert_eq!(stage.play_out(withholding).reason, Reason::RollCallFailed);
 }
 

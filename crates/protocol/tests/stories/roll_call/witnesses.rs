@@ -58,7 +58,8 @@ fn a_subscriber_is_told_nothing_before_its_delay_and_then_in_every_window() {
 }
 
 #[test]
-fn a_holder_tells_the_subscribers_of_another_header_so_for_a_lease_whatever_its_clock_says() {
+fn a_holder_tells_the_subscribers_of_another_header_so_until_its_duty_ends_whatever_its_clock_says()
+{
     for (behind, after) in [(0, 0), (0, 3300), (3000, 0), (3000, 3300)] {
         let (mut net, custodian, _) = custodian(ms(behind));
         let fixtures = Fixtures::new(&net.population, 0, &blob(0));
@@ -67,8 +68,9 @@ fn a_holder_tells_the_subscribers_of_another_header_so_for_a_lease_whatever_its_
         data.for_each(|it| net.say(NODES, custodian, it));
         let word = Message::Holds { slot: 0, header: fixtures.id.tag() };
         net.run_for(ms(after));
-        let (members, until) = (subscribe(&mut net, custodian, 0), net.now + timetable().lease);
-        while net.now + WINDOW < until {
+        let members = subscribe(&mut net, custodian, 0);
+        let until = net.population.chain.slot(0).deadline() + ms(3000 + behind);
+        while net.now + WINDOW + 2 * STEP < until {
             assert_eq!(told(&mut net, &word), members);
         }
         net.run_until(until);

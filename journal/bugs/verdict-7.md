@@ -1,0 +1,13 @@
+# verdict-7: a listener whose clocks had stood still outlived its leases
+
+**Showed.** After all its clocks had stopped for 1.5 s, as in a snapshot of a virtual machine, each of three other nodes passed a withheld blob, and under two headers each of three members (stories).
+
+**Cause.** The listener timed a lease by its clock and the witness by its own, with no margin.
+
+**Fix.** A lease lasts until the witness's duty ends, 3 s after the deadline. From then on the witness answers pings with `Astray`.
+
+**Test.** The two stories `..._whose_clocks_stop_for_under_two_seconds_is_not_fooled`. The histories draw stops of up to 6 s, and find the planted bug `LeasesEndBeforeTheDuty`.
+
+**Cost.** Colluders can draw words for 15 s of a slot in place of 3.6 s, at the same rate. Deniers speak for longer.
+
+**Found by.** The review.
