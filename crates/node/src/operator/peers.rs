@@ -1,27 +1,33 @@
 //! The view, between one run of a node and the next.
 //!
-//! A node that discovers its peers keeps a list of them beside its verdicts. After a restart it
-//! proves those addresses again, which takes seconds and does not need its boot node to be up.
+//! A node that discovers its peers keeps two lists of them beside its verdicts, so that a restart does
+//! not need its boot node to be up. One has every address that it has ever proven, as hints to be
+//! proven again. Colluders can refuse that, so the other has the view itself, which a run that starts
+//! within the hour takes over as it is.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use larkspur_protocol::{AddressBook, Endpoint, Role};
+use larkspur_grid::Hash;
+use larkspur_protocol::{AddressBook, Endpoint, Machine, Role};
 use larkspur_store::RealFolder;
-use larkspur_wire::Contact;
+use larkspur_wire::{Contact, RETENTION, Time};
 use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::sleep;
 
 use super::config::Config;
 use super::files;
 use crate::error::InvalidSetting;
-use crate::runtime::Handle;
+use crate::runtime::{Handle, system_time};
 use crate::state::{NodeState, Standing};
 
 /// How often the node state's copy of the view is brought up to date, and how often the list is.
 const COPY_EVERY: Duration = Duration::from_millis(500);
 const SAVE_EVERY: Duration = Duration::from_secs(2);
+/// How often the saved view is dated anew, if it has not changed.
+const REDATE_EVERY: Duration = Duration::from_secs(300);
 
 /// The peers to start with: those that the operator vouches for.
 pub(super) fn first_addresses(config: &Config) -> Result<AddressBook, InvalidSetting> {
@@ -34,6 +40,40 @@ pub(super) fn first_addresses(config: &Config) -> Result<AddressBook, InvalidSet
 /// discovery makes up for that.
 pub(super) fn remembered(config: &Config) -> AddressBook {
     AddressBook::new(files::read_peers(&config.data_dir.join(files::PEERS)).unwrap_or_default())
+}
+
+/// The view that the last run saved, if that was on this `chain` and within an hour of `now`.
+pub(super) fn last_view(folder: &Path, chain: Hash, now: Time) -> Vec<Contact> {
+    let is_fresh = |at: Time| now.since(at).max(at.since(now)) <= RETENTION;
+    match files::read_view(folder) {
+        Ok((its_chain, at, peers)) if its_chain == chain && is_fresh(at) => peers,
+        _ => Vec::new(),
+    }
+}
+
+/// Keeps the view in `folder` up to date with the machine's.
+pub(super) async fn save_view<R: Role + 'static>(
+    folder: RealFolder,
+    machine: Handle<Endpoint<R>>,
+    state: NodeState,
+) {
+    let (mut saved, mut saved_at) = (Vec::new(), Instant::now());
+    let copy = |it: &mut Endpoint<R>, _| (it.env().network().chain, it.peers_to_keep());
+    // Until the join the machine has not taken the last run's view over.
+    state.wait_for(|snapshot| snapshot.outlook).await;
+    loop {
+        sleep(SAVE_EVERY).await;
+        state.wait_until_idle().await;
+        let Ok((chain, peers)) = block_in_place(|| machine.ask(copy)) else { return };
+        let peers = in_order(peers.iter());
+        if peers.is_empty() || (peers == saved && saved_at.elapsed() < REDATE_EVERY) {
+            continue;
+        }
+        match block_in_place(|| files::write_view(&folder, chain, system_time(), &peers)) {
+            Ok(()) => (saved, saved_at) = (peers, Instant::now()),
+            Err(error) => tracing::debug!(%error, "the view was not kept"),
+        }
+    }
 }
 
 /// Keeps the node state's peers up to date with the machine's view.
@@ -85,4 +125,24 @@ pub(super) async fn save(folder: RealFolder, remembered: Arc<AddressBook>, state
 fn in_order<'a>(contacts: impl Iterator<Item = &'a Contact>) -> Vec<Contact> {
     let by_number: BTreeMap<_, _> = contacts.map(|it| (it.validator, *it)).collect();
     by_number.into_values().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_wire::Validator;
+
+    use super::*;
+
+    #[test]
+    fn a_view_is_taken_over_only_on_its_own_chain_and_within_the_hour() {
+        let (folder, at) = (tempfile::tempdir().unwrap(), Time(1 << 50));
+        let peers = [Contact { validator: Validator(7), address: ([192, 0, 2, 7], 9300).into() }];
+        assert_eq!(last_view(folder.path(), [1; 32], at), []);
+        files::write_view(&RealFolder::open(folder.path()).unwrap(), [1; 32], at, &peers).unwrap();
+        assert_eq!(last_view(folder.path(), [1; 32], at + RETENTION), peers);
+        let stale = RETENTION + Duration::from_secs(1);
+        for (chain, now) in [([2; 32], at), ([1; 32], at + stale), ([1; 32], at - stale)] {
+            assert_eq!(last_view(folder.path(), chain, now), []);
+        }
+    }
 }
