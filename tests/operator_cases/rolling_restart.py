@@ -4,6 +4,7 @@ import json
 
 from fleet import Fleet
 from harness import call, check, passed, wait_for
+from upsets import next_announcement
 
 fleet = Fleet()
 fleet.wait_slots()
@@ -26,5 +27,13 @@ fleet.wait_slots(2)
 for slot in range(first_slot - 1, fleet.slots_run):
     missed = [node.name for node in fleet.nodes if node.ask(f"/chain/v1/verdicts/{slot}")[0] != 200]
     check(len(missed) <= 1, f"at most one node has no verdict on slot {slot} {missed}")
-check("restarted" in causes, "meanwhile /health said why each was not ready")
+
+# One that has lost its log may not decide the slot in which it comes back.
+next_announcement(fleet)
+node.kill(wipe=True)
+node.start()
+fleet.join([node])
+causes.clear()
+wait_for(f"ready: {node.name}", lambda: is_ready(node))
+check("restarted" in causes, "meanwhile /health said why it was not ready")
 passed()

@@ -93,12 +93,14 @@ def unchanged(e):
             yield len(versions) == 1, (key, versions)
 
 
-@promise("3c", "a node decides no slot that was announced before it joined, nor any before its start")
+@promise("3c", "a node decides no slot before its start, nor one that it was joined with but the last, on a kept disk")
 def decides_once(e):
     joins = e.grouped((it for it in e["told"] if it.get("is_first") and it["status"] == 204), "member")
     for event in e["verdict"] + e["vote"]:
         if event["how"] == "event":
             last = max((it["last"] for it in joins[event["member"],] if it["at"] < event["at"]), default=-1)
+            faults = e.faults(event["member"], (event["slot"] - 1) * SLOT_S, event["at"])
+            last -= not any(it.get("disk_lost") for it in faults)
             # The hosts' clocks may differ by what docs/operating.md allows.
             yield event["slot"] > last and event["at"] > event["slot"] * SLOT_S - 0.1, (event, last)
 

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use larkspur_grid::{Axis, Context, Grid, Side};
-use larkspur_protocol::{Custody, DiskRequest};
+use larkspur_protocol::{Custody, DiskRequest, DueVerdict};
 use larkspur_store::{RealFolder, Store};
-use larkspur_wire::{Band, Header, Heard, Reason, SecretKey, Verdict};
+use larkspur_wire::{Band, Header, Heard, Reason, SecretKey, Time, Verdict};
 
 const ROUNDS: u64 = 300;
 
@@ -24,7 +24,11 @@ fn main() -> Result<(), Box<dyn Error>> {
         store.execute(DiskRequest::ExpireCustody { before: 1, spared: 0 });
         store.execute(DiskRequest::PrepareCustody { slot: 0 });
         let requests = [
-            DiskRequest::RecordVerdict(verdict(slot)),
+            DiskRequest::RecordVerdict(DueVerdict {
+                verdict: verdict(slot),
+                deadline: Time::ZERO,
+                randomness: context.randomness,
+            }),
             DiskRequest::SaveCustody(columns.clone()),
             DiskRequest::SaveCustody(columns.clone()),
             DiskRequest::LoadCustody(context, Axis::Column),

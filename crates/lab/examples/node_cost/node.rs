@@ -7,7 +7,7 @@ use std::{fs, thread};
 
 use larkspur_lab::participants::Participants;
 use larkspur_lab::population::{NOTICE, Who};
-use larkspur_node::runtime::{KeyAgreement, Runtime, Udp, system_time};
+use larkspur_node::runtime::{Disks, KeyAgreement, Runtime, Udp, system_time};
 use larkspur_protocol::{Endpoint, Input, Node, NodeSettings};
 use larkspur_store::{RealFolder, Store, VerdictLog};
 use larkspur_wire::Time;
@@ -24,7 +24,7 @@ pub fn run(participants: Participants, number: u32, boot: Time) -> Result {
     KeyAgreement::start(setup.keys.clone())?.meet(participants.chain().validators(0));
     let mut udp = Udp::bind(address(Who::Node(number)))?.frugal()?;
     let store = Store::open(Arc::new(RealFolder::open(std::env::var(DISK)?)?))?;
-    let runtime = Runtime::with_disks(store.into())?;
+    let runtime = Runtime::with_disks(Disks::new(store, system_time))?;
     let (inputs, handle, chain) =
         (runtime.handle(), runtime.handle(), participants.chain().clone());
     thread::spawn(move || {

@@ -9,9 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_grid::CELL_BYTES;
-use larkspur_protocol::{Custody, DiskReply, DiskRequest, Op, Work};
+use larkspur_protocol::{Custody, DiskReply, DiskRequest, LogEnd, Op, Work};
 use larkspur_store::{FakeFolder, Fault, Pool, Store, VerdictLog};
-use larkspur_wire::Verdict;
+use larkspur_wire::{Time, Verdict};
 
 use super::costs;
 use crate::rng::SeededRng;
@@ -58,6 +58,11 @@ impl Disk {
         now + self.syncs(self.folder.take_syncs())
     }
 
+    /// Where the running node's verdict log ends.
+    pub(super) fn log_end(&self) -> Option<LogEnd> {
+        self.store.as_ref().map(|store| store.verdicts.end())
+    }
+
     pub(super) fn submit(&mut self, now: Duration, request: DiskRequest) {
         let lane = usize::from(!request.is_for_verdicts());
         self.lanes[lane].requests.push_back((now, request));
@@ -68,19 +73,31 @@ impl Disk {
         self.lanes[0].next_at.unwrap_or(NEVER).min(self.lanes[1].next_at.unwrap_or(NEVER))
     }
 
-    /// Carries out the request that is due at `now`. Gives any reply, and when it is ready.
-    pub(super) fn advance(&mut self, now: Duration) -> Option<(Duration, DiskReply)> {
+    /// Carries out the request that is due at `now`. Gives any reply, and when it is ready. The
+    /// node's own clock showed `origin` when lab time began.
+    pub(super) fn advance(&mut self, now: Duration, origin: Time) -> Option<(Duration, DiskReply)> {
         let lane = self.lanes.iter().position(|lane| lane.next_at == Some(now))?;
         let (_, request) = self.lanes[lane].requests.pop_front()?;
-        let paid_syncs = usize::from(syncs_for_sure(&request));
+        let (mut paid_syncs, mut synced) = (usize::from(syncs_for_sure(&request)), now);
         self.check_room(now);
         let is_for_band = matches!(request, DiskRequest::LoadHeldBand(..));
         let used = is_for_band.then(|| self.folder.used_bytes());
-        let reply = self.store.as_mut()?.execute(request);
+        let mut store = self.store.take()?;
+        let mut clock = || {
+            let syncs = self.folder.take_syncs();
+            synced += self.syncs(syncs.saturating_sub(paid_syncs));
+            paid_syncs = paid_syncs.saturating_sub(syncs);
+            origin + synced
+        };
+        let reply = match request.is_for_verdicts() {
+            true => store.verdicts.execute_by(request, &mut clock),
+            false => store.custody.execute(request),
+        };
+        clock();
+        self.store = Some(store);
         // The first band that is read of a blob has the store work out its other half, and write it.
         let spread = used.map_or(0, |before| self.folder.used_bytes().saturating_sub(before));
-        let syncs = self.syncs(self.folder.take_syncs().saturating_sub(paid_syncs));
-        let done = now + syncs + spreading(spread) + reply.as_ref().map_or(Duration::ZERO, loading);
+        let done = synced + spreading(spread) + reply.as_ref().map_or(Duration::ZERO, loading);
         (self.lanes[lane].next_at, self.lanes[lane].free_at) = (None, done);
         self.begin(lane);
         Some((done, reply?))

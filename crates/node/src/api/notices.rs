@@ -18,7 +18,7 @@ use crate::confirmation::Confirmation;
 use crate::json::{Decimal, Hex, reason_name};
 use crate::listener::http::Problem;
 use crate::runtime::system_time;
-use crate::state::{NodeState, Notice};
+use crate::state::{NodeState, Notice, Untellable};
 
 const TOPICS: [&str; 3] = ["verdict", "vote", "confirmation"];
 /// A new stream starts with the confirmations of this many of the latest slots. The next slot is
@@ -37,15 +37,16 @@ async fn verdict(
     slot: Result<Path<u64>, PathRejection>,
 ) -> Result<Json<Value>, Problem> {
     let Path(slot) = slot.map_err(Problem::bad_request)?;
-    let is_complete = state.read(|snapshot| snapshot.has_earlier_verdicts);
     let (verdict, vote) = state.read(|snapshot| {
-        (snapshot.verdicts.get(&slot).cloned(), snapshot.votes.get(&slot).copied())
+        let verdict = snapshot.verdict(slot, system_time()).map(Option::<&_>::cloned);
+        (verdict, snapshot.votes.get(&slot).copied())
     });
-    let no_record = || match is_complete {
-        true => Problem::new(StatusCode::NOT_FOUND, "no record, which is not \"unavailable\""),
-        false => Problem::new(StatusCode::SERVICE_UNAVAILABLE, "the verdict log cannot be used"),
-    };
-    let mut answer = verdict_json(&verdict.ok_or_else(no_record)?);
+    let verdict = verdict.map_err(|why| match why {
+        Untellable::InDoubt => Problem::new(StatusCode::SERVICE_UNAVAILABLE, why),
+        Untellable::OtherChain(_) => Problem::new(StatusCode::CONFLICT, why),
+    })?;
+    let no_record = Problem::new(StatusCode::NOT_FOUND, "no record, which is not \"unavailable\"");
+    let mut answer = verdict_json(&verdict.ok_or(no_record)?);
     answer["vote"] = vote.as_ref().map(vote_json).into();
     Ok(Json(answer))
 }
@@ -63,8 +64,9 @@ async fn events(
     });
     let so_far = state.read(|snapshot| {
         let open = snapshot.slots.values().rev().take_while(|info| system_time() < info.deadline());
-        let of_slot = |slot| {
-            let verdict = snapshot.verdicts.get(slot).cloned().map(Notice::Verdict);
+        let of_slot = |slot: &u64| {
+            let verdict = snapshot.verdict(*slot, system_time()).ok().flatten();
+            let verdict = verdict.cloned().map(Notice::Verdict);
             verdict.into_iter().chain(snapshot.votes.get(slot).copied().map(Notice::Vote))
         };
         let latest = snapshot.slots.keys().rev().take(CONFIRMATIONS_REPLAYED);

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use larkspur_protocol::{DiskError, DiskReply, DiskRequest, Input, Job};
 use larkspur_store::Store;
+use larkspur_wire::Time;
 
 use super::handle::Handle;
 use super::heap;
@@ -27,10 +28,14 @@ pub struct Disks {
     pub custody: Disk,
 }
 
-impl From<Store> for Disks {
-    fn from(Store { mut verdicts, mut custody, .. }: Store) -> Self {
+impl Disks {
+    /// The two parts of a store. `clock` is the one that the machine goes by.
+    pub fn new(
+        Store { mut verdicts, mut custody, .. }: Store,
+        clock: impl Fn() -> Time + Send + 'static,
+    ) -> Self {
         Self {
-            verdicts: Box::new(move |request| verdicts.execute(request)),
+            verdicts: Box::new(move |request| verdicts.execute_by(request, &clock)),
             custody: Box::new(move |request| custody.execute(request)),
         }
     }

@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `UnknownVersion` | Nothing. It takes no part in the slot at all. |
 //! | `Restarted` | Nothing, since an earlier run may have recorded a verdict. |
+//! | `LogAhead` | Nothing, since its log takes no verdict on a slot before its newest. |
 //! | `ThinView` | A verdict by the deadline, as always. If it has to give up, the reason is [`Reason::ThinView`]. |
 //!
 //! A thin view does not excuse a node from its verdict, because peers can cause one and keep it up.
@@ -37,6 +38,9 @@ pub enum Abstention {
     /// An earlier run of the node may have decided the slot.
     #[error("the slot was announced before this run of the node joined, or after a later slot")]
     Restarted,
+    /// The log has a verdict on this later slot, and only moves forwards.
+    #[error("the log has a verdict on slot {0}; if that was a mistake, see docs/operating.md")]
+    LogAhead(u64),
     /// The node knows too few peers to pass a roll call on any ground, so to it a healthy slot may
     /// look no different from a withheld blob.
     #[error("too few of the validators are in the view: {known} of {validators}")]
@@ -95,7 +99,7 @@ pub struct Readiness {
     /// Whether the node is one of the slot's validators. If not, it has nothing to decide.
     pub is_validator: bool,
     /// Whether the restart guard lets this run of the node decide the slot.
-    is_admitted: bool,
+    admission: Result<(), Abstention>,
     version: u8,
     validators: u32,
     /// How many of them are in the view. If too few of those reach this node where it now is for
@@ -114,7 +118,7 @@ impl Readiness {
         settings: NodeSettings,
         (slot, validators): (u64, &ValidatorSet),
         knew_by: Time,
-        is_admitted: bool,
+        admission: Result<(), Abstention>,
     ) -> Self {
         let bands = env.network().premises(validators.len(), 0).bands;
         let knew_by = if Premises::has_roll_call(bands) { knew_by } else { Time(u64::MAX) };
@@ -126,7 +130,7 @@ impl Readiness {
         Self {
             slot,
             is_validator: validators.contains(env.me().validator),
-            is_admitted,
+            admission,
             version: validators.version(),
             validators: validators.len() as u32,
             known: if is_reached { met } else { settled } as u32,
@@ -140,8 +144,8 @@ impl Readiness {
     pub fn abstention(&self) -> Option<Abstention> {
         if self.version != VERSION {
             Some(Abstention::UnknownVersion(self.version))
-        } else if self.is_validator && !self.is_admitted {
-            Some(Abstention::Restarted)
+        } else if self.is_validator && self.admission.is_err() {
+            self.admission.err()
         } else if self.grounds().iter().next().is_none() {
             let known = self.known + u32::from(self.is_validator);
             Some(Abstention::ThinView { known, validators: self.validators })

@@ -43,6 +43,8 @@ struct State {
     fails_next_read: bool,
     lock: Weak<()>,
     syncs: usize,
+    /// How many snapshots lie between it and a disk that began empty.
+    copies: u64,
 }
 
 type Inode = Arc<Mutex<Contents>>;
@@ -112,6 +114,7 @@ impl FakeFolder {
         let durable = state.durable.iter().map(|(name, inode)| (name.clone(), copy(inode)));
         let snapshot = Self::new(&state.pool);
         locked(&snapshot.0).durable = durable.collect();
+        locked(&snapshot.0).copies = state.copies + 1;
         snapshot.lose_power(seed);
         snapshot
     }
@@ -247,6 +250,18 @@ impl Folder for FakeFolder {
         }
         let inode = locked(&self.0).find(name)?;
         Ok(locked(&inode).part(range))
+    }
+
+    fn fingerprint(&self, name: &str) -> Option<[u8; 32]> {
+        let state = locked(&self.0);
+        let bytes = locked(&*state.find(name).ok()?).bytes();
+        Some(
+            blake3::Hasher::new()
+                .update(&state.copies.to_le_bytes())
+                .update(&bytes)
+                .finalize()
+                .into(),
+        )
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {

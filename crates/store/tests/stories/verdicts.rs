@@ -2,9 +2,9 @@
 
 use std::sync::{Arc, Barrier};
 
-use larkspur_protocol::{DiskError, DiskRequest};
+use larkspur_protocol::{DiskError, DiskReply, DiskRequest, DueVerdict, LogEnd};
 use larkspur_store::{FakeFolder, Fault, Folder, RealFolder, Store};
-use larkspur_wire::{Ground, HeaderId, Heard, Reason, Verdict};
+use larkspur_wire::{Ground, HeaderId, Heard, Reason, Time, Verdict};
 
 use crate::open;
 
@@ -19,6 +19,28 @@ fn no(slot: u64) -> Verdict {
 
 fn record(store: &mut Store, verdict: Verdict) -> Result<Verdict, DiskError> {
     store.verdicts.record(verdict).map(|synced| synced.verdict().clone())
+}
+
+fn late(slot: u64) -> Verdict {
+    Verdict { reason: Reason::Late, ..yes(slot) }
+}
+
+/// Records `verdict` by a clock on which each sync takes 1, and the slot ends at `deadline`.
+fn record_by(
+    (store, folder): (&mut Store, &FakeFolder),
+    verdict: Verdict,
+    deadline: u64,
+) -> Result<Verdict, DiskError> {
+    let (due, mut now) = (DueVerdict { verdict, deadline: Time(deadline), randomness: [3; 32] }, 0);
+    folder.take_syncs();
+    let clock = || {
+        now += folder.take_syncs() as u64;
+        Time(now)
+    };
+    match store.verdicts.execute_by(DiskRequest::RecordVerdict(due), clock) {
+        Some(DiskReply::VerdictRecorded { result, .. }) => Ok(result?.verdict().clone()),
+        other => panic!("{other:?}"),
+    }
 }
 
 fn all(store: &mut Store) -> Result<Vec<Verdict>, DiskError> {
@@ -172,4 +194,78 @@ fn the_format_on_disk_is_pinned() {
     record(&mut open(&folder), yes(1)).unwrap();
     let hash = blake3::hash(&folder.read("verdicts", usize::MAX).unwrap());
     assert_eq!(&hash.to_hex()[..16], "2bdd8589dd021b91");
+}
+
+#[test]
+fn an_available_whose_sync_ends_late_is_struck_out_before_it_is_told() {
+    cov_mark::check!(available_is_struck_out);
+    for seed in 0..8 {
+        let folder = FakeFolder::default();
+        let mut store = open(&folder);
+        assert_eq!(record_by((&mut store, &folder), yes(1), 1), Ok(yes(1)));
+        assert_eq!(record_by((&mut store, &folder), no(2), 0), Ok(no(2)));
+        assert_eq!(record_by((&mut store, &folder), yes(3), 0), Ok(late(3)));
+        folder.lose_power(seed);
+        assert_eq!(all(&mut open(&folder)), Ok(vec![yes(1), no(2), late(3)]));
+    }
+}
+
+#[test]
+fn whatever_is_told_of_a_late_or_failed_available_is_unavailable_and_lasts() {
+    for (steps, deadline, seed) in boundaries(9, 4).filter(|it| it.1 < 2) {
+        let folder = FakeFolder::default();
+        let mut store = open(&folder);
+        folder.fail_after(steps);
+        let told = record_by((&mut store, &folder), yes(1), deadline as u64);
+        let expected = if steps >= 2 && deadline == 1 { yes(1) } else { late(1) };
+        assert!(told == Ok(expected.clone()) || all(&mut store).is_err());
+
+        folder.set_fault(None);
+        assert_eq!(all(&mut store), Ok(vec![expected.clone()]));
+        folder.lose_power(seed);
+        assert_eq!(all(&mut open(&folder)), Ok(vec![expected]));
+    }
+}
+
+#[test]
+fn records_with_and_without_their_randomness_are_read_side_by_side() {
+    let folder = FakeFolder::default();
+    let mut store = open(&folder);
+    record(&mut store, yes(1)).unwrap();
+    record_by((&mut store, &folder), yes(2), 1).unwrap();
+    drop(store);
+    let mut store = open(&folder);
+    assert_eq!(all(&mut store), Ok(vec![yes(1), yes(2)]));
+    assert!(store.verdicts.randomness().eq([(2, [3; 32])]));
+}
+
+#[test]
+fn only_the_very_file_that_a_node_left_is_taken_for_the_original() {
+    use std::fs;
+    let directory = tempfile::tempdir().unwrap();
+    let path = |name: &str| directory.path().join(name);
+    let open = |name| Store::open(Arc::new(RealFolder::open(path(name)).unwrap())).unwrap();
+    let end = |name| open(name).verdicts.end();
+    let decide = |slot| {
+        let mut store = open("data");
+        store.execute(DiskRequest::PrepareVerdict);
+        record(&mut store, yes(slot)).unwrap();
+    };
+    let copy = |from, to| {
+        fs::create_dir_all(path(to)).unwrap();
+        for name in ["verdicts", "verdicts.seal"] {
+            fs::copy(path(from).join(name), path(to).join(name)).unwrap();
+        }
+    };
+    assert_eq!(end("data"), LogEnd { newest: None, is_original: false });
+    decide(1);
+    copy("data", "backup");
+    assert_eq!([end("data"), end("data")], [LogEnd { newest: Some(1), is_original: true }; 2]);
+    assert!(!end("backup").is_original);
+
+    decide(2);
+    copy("backup", "data");
+    assert_eq!([end("data"), end("data")], [LogEnd { newest: Some(1), is_original: false }; 2]);
+    decide(3);
+    assert!(end("data").is_original);
 }

@@ -72,6 +72,10 @@ impl Folder for VolatileFolder {
         self.real.read_range(name, range)
     }
 
+    fn fingerprint(&self, name: &str) -> Option<[u8; 32]> {
+        self.real.fingerprint(name)
+    }
+
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
         self.full.find_room()?;
         let (real, full) = (self.real.create(name)?, self.full.clone());

@@ -15,9 +15,10 @@ use std::time::Duration;
 
 use larkspur_devchain::ChainClient;
 use larkspur_node::bundle::{Gateways, OfferServer};
-use larkspur_node::runtime::{Disks, Handle, KeyAgreement, Runtime, Stopped};
+use larkspur_node::runtime::{Disks, Handle, KeyAgreement, Runtime, Stopped, system_time};
 use larkspur_protocol::{Input, Machine, NodeSettings};
 use larkspur_store::{RealFolder, Store};
+use larkspur_wire::Time;
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 
@@ -192,7 +193,9 @@ fn runtime(
     let real = RealFolder::open(&path).map_err(at(&path))?;
     let folder = VolatileFolder::new(real, full, population.is_honest(node));
     let store = Store::open(Arc::new(folder)).map_err(io::Error::other).map_err(at(&path))?;
-    Runtime::with_disks(Disks::from(store)).map_err(doing("starting a runtime"))
+    let (log, skew_us) = (store.verdicts.end(), population.clock_offset_us(who));
+    let clock = move || Time(system_time().0.saturating_add_signed(skew_us));
+    Runtime::with_log(Disks::new(store, clock), log).map_err(doing("starting a runtime"))
 }
 
 /// The size to which a builder keeps its blobs while they are denied. It limits only the payloads of

@@ -1,0 +1,83 @@
+//! A node comes back in slot 2. It decides that slot only if no earlier run can have.
+
+use std::time::Duration;
+
+use larkspur_protocol::readiness::Abstention;
+use larkspur_protocol::{DiskReply, Endpoint, Input, LogEnd, Machine, Node};
+use larkspur_wire::{NOTICE, SLOT};
+
+use crate::support::{Population, TestNet, ms};
+
+const NODE: usize = 0;
+
+/// Whether it has a verdict by the deadline, if it joins so long after the announcement, by its own
+/// clock, and the join lists so many slots.
+fn decides(log: LogEnd, after: Duration, listed: u64) -> bool {
+    let mut net = TestNet::new(Population::new(40));
+    let chain = net.population.chain.clone();
+    net.run_until(chain.start_of(2) - NOTICE + after);
+    let node = Endpoint::new(net.population.setup(NODE, |_| true), Node::new(<_>::default()));
+    net.hosts[NODE].machine = Some(Box::new(node));
+    net.give(NODE, Input::Disk(DiskReply::LogOpened(log)));
+    net.give(NODE, Input::Joined((0..listed).map(|slot| chain.slot(slot)).collect()));
+    net.give(NODE, Input::Slot(chain.slot(2)));
+    net.run_until(chain.slot(2).deadline());
+    let is_in_time = net.verdict(NODE, 2).is_some();
+    net.run_for(SLOT);
+    assert!(net.hosts[NODE].disk.decided.iter().eq(is_in_time.then_some(&2)));
+    is_in_time
+}
+
+fn original(newest: u64) -> LogEnd {
+    LogEnd { newest: Some(newest), is_original: true }
+}
+
+#[test]
+fn a_log_that_ends_with_the_slot_before_lets_it_decide_until_the_deadline() {
+    assert!([1000, 8200, 11_900].into_iter().all(|it| decides(original(1), ms(it), 3)));
+    assert!(!decides(original(1), ms(12_100), 3));
+}
+
+#[test]
+fn an_older_log_lets_it_decide_only_a_slot_that_has_yet_to_start() {
+    assert!(decides(original(0), ms(7900), 3));
+    assert!(!decides(original(0), ms(8200), 3));
+}
+
+#[test]
+fn it_decides_no_slot_that_its_log_has_even_with_a_lagging_client_and_a_slow_clock() {
+    assert!(!decides(original(2), ms(0), 3) && !decides(original(2), ms(0), 2));
+}
+
+#[test]
+fn a_copy_or_an_empty_log_lets_it_decide_no_slot_that_was_announced() {
+    for newest in [None, Some(0), Some(1)] {
+        let log = LogEnd { newest, is_original: false };
+        assert!(!decides(log, ms(1000), 3));
+        assert!(decides(log, ms(1000), 2));
+        // A clock that has stepped back by 6 s shows this, or later, to a run that follows a verdict.
+        assert!(!decides(log, ms(2000), 2));
+    }
+}
+
+/// To this run all looks as it does to a new validator's first, which owes a verdict.
+#[test]
+#[ignore = "known bug runtime-21: it decides the slot again"]
+fn a_lost_log_a_lagging_client_and_a_clock_that_is_a_slot_behind_bring_no_second_verdict() {
+    let just_after_a_verdict = NOTICE + ms(4000) - SLOT;
+    assert!(!decides(LogEnd::default(), just_after_a_verdict, 2), "it decides the slot again");
+}
+
+#[test]
+fn a_node_whose_log_is_ahead_of_the_chain_says_so() {
+    let population = Population::new(40);
+    let mut node = Endpoint::new(population.setup(NODE, |_| true), Node::new(<_>::default()));
+    let now = population.chain.start_of(0) - NOTICE;
+    node.handle(now, Input::Disk(DiskReply::LogOpened(original(1_000_000))));
+    node.handle(now, Input::Joined(Vec::new()));
+    node.handle(now, Input::Slot(population.chain.slot(0)));
+    for now in [now, now + SLOT] {
+        let readiness = node.role().readiness(node.env(), now).unwrap();
+        assert_eq!(readiness.abstention(), Some(Abstention::LogAhead(1_000_000)));
+    }
+}

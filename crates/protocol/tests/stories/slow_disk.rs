@@ -1,0 +1,62 @@
+//! No blob comes, and the disk is slow. The verdict is durable by the deadline all the same.
+
+use std::time::Duration;
+
+use larkspur_protocol::Input;
+use larkspur_protocol::tuning::sampling::VERDICT_MARGIN_MIN;
+use larkspur_wire::{DEADLINE, SLOT};
+
+use crate::support::{Population, TestNet, Who, ms};
+
+/// One node, which is in slot 0's committee or not.
+fn lone_node(is_member: bool) -> (TestNet, Who) {
+    let mut net = TestNet::new(Population::new(40));
+    let committee = net.population.committee(0);
+    let who = net.population.nodes().find(|who| committee.contains(who) == is_member).unwrap();
+    net.start_node(who, |_| true);
+    (net, who)
+}
+
+/// Whether the disk has the verdict when this `room` is left before the deadline.
+fn is_handed_in(net: &mut TestNet, who: Who, room: Duration) -> bool {
+    net.run_until(net.population.chain.start_of(0) + (DEADLINE - room));
+    net.verdict(who, 0).is_some()
+}
+
+#[test]
+fn a_member_allows_for_a_disk_that_has_slowed_down_since_the_announcement() {
+    for sync in [300, 600, 1100, 2500].map(ms) {
+        let (mut net, who) = lone_node(true);
+        net.announce(0);
+        net.run_for(ms(5000));
+        net.hosts[who].disk.delay = sync;
+        assert!(is_handed_in(&mut net, who, sync), "{sync:?}");
+    }
+}
+
+#[test]
+fn so_does_a_node_outside_the_committee_for_one_that_was_slow_at_the_announcement() {
+    let (mut net, who) = lone_node(false);
+    net.hosts[who].disk.delay = ms(300);
+    net.announce(0);
+    assert!(is_handed_in(&mut net, who, ms(300)));
+}
+
+#[test]
+fn one_slow_sync_does_not_make_a_member_give_up_early() {
+    let (mut net, who) = lone_node(true);
+    net.announce(0);
+    net.run_for(ms(5000));
+    net.hosts[who].disk.timed_syncs.push(ms(1500));
+    assert!(!is_handed_in(&mut net, who, VERDICT_MARGIN_MIN + ms(1)));
+    assert!(is_handed_in(&mut net, who, VERDICT_MARGIN_MIN));
+}
+
+#[test]
+fn slots_that_are_announced_after_their_deadline_do_not_queue_before_the_open_one() {
+    let (mut net, who) = lone_node(true);
+    net.run_until(net.population.chain.start_of(30) - ms(3000));
+    (0..=30).for_each(|slot| net.give(who, Input::Slot(net.population.chain.slot(slot))));
+    net.run_for(2 * SLOT);
+    assert!(net.hosts[who].disk.decided.iter().eq([&30]));
+}

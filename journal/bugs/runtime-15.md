@@ -1,0 +1,15 @@
+# runtime-15: `/health` was 200 while the log refused every verdict
+
+**Showed.** A client had once announced slot 1,000,000. After a restart the node was ready by its own word, and had no verdict (real
+processes).
+
+**Cause.** The log refused each verdict as too old, and the readiness test never heard of that.
+
+**Fix.** The guard knows the log's newest slot, and admits none up to it. The node answers 206 with the cause `log_ahead`, for which
+`docs/operating.md` has the remedy.
+
+**Test.** `superseded_log`, and `a_node_whose_log_is_ahead_of_the_chain_says_so`.
+
+**Cost.** None.
+
+**Found by.** The review.

@@ -1,0 +1,18 @@
+# runtime-7: a member that was back before the deadline recorded nothing
+
+**Showed.** Two members with kept disks were joined again at −5.0 s and +0.2 s. Both answered 404 at 6 s (real processes).
+
+**Cause.** The restart guard ruled out every slot that the join listed, whatever the log held.
+
+**Fix.** The open slot is decided if the log is the original, and either ends with the slot before, or the slot has yet to start. To go by
+the log's last slot alone lost: a copy from the same slot, or a damaged last record, would have hidden a verdict. So after each change the
+log notes its file's inode, length and time of change, and the boot's ID, in `verdicts.seal`. No copy has those. A log that fails this test,
+or has dropped bytes, is in doubt until it has recorded a verdict itself. The documents' rule that no listed slot is decided now has this
+exception.
+
+**Test.** `restarted_member`, the stories in `resuming.rs`, and `only_the_very_file_that_a_node_left_is_taken_for_the_original`.
+
+**Cost.** One unsynced write for each verdict. After a reboot, or with a copied or empty folder, a member still sits out the open slot,
+since a verdict on it may have been lost. A file system that is rolled back in place within the slot, with no reboot, is not noticed.
+
+**Found by.** The review.
