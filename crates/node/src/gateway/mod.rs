@@ -6,7 +6,7 @@
 //!
 //! - `put` offers a payload to one builder after another, until it has been read back out of a blob
 //!   that the chain accepted. `offer` talks to the builders, and `admission` and `quota` say which
-//!   puts are taken on.
+//!   puts are taken on. `trails` remembers those that are yet to be confirmed.
 //! - `retrieval` does that reading back, keeps the archive, and answers gets.
 //! - `notebook` has the little that a gateway keeps outside its archive.
 //! - A [`Commitment`] names a payload, and a [`Proof`] shows a third party that it was published.
@@ -19,6 +19,7 @@ mod proof;
 mod put;
 mod quota;
 pub(crate) mod retrieval;
+mod trails;
 
 pub(crate) use self::admission::{Client, PutRefusal};
 pub use self::commitment::{Commitment, NotACommitment, Place};
@@ -28,6 +29,9 @@ pub(crate) use self::put::Gateway;
 pub(crate) use self::quota::Quota;
 pub use self::retrieval::custodians::read_from_custodians;
 pub use self::retrieval::store::ArchiveConfig;
+
+/// The longest that a chain may take to decide a slot, for puts and gets to follow it.
+const FINALITY_MAX: std::time::Duration = std::time::Duration::from_mins(30);
 
 /// This machine's clock, which may be wrong and may step.
 pub(crate) type Clock = std::sync::Arc<dyn Fn() -> larkspur_wire::Time + Send + Sync>;

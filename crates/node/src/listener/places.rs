@@ -121,6 +121,11 @@ impl Place {
         }
     }
 
+    /// Whether this place has been taken away.
+    pub fn is_lost(&self) -> bool {
+        self.held.has_changed().is_err()
+    }
+
     /// Waits until this place has been taken away.
     pub async fn lost(&mut self) {
         _ = self.held.changed().await;

@@ -1,0 +1,64 @@
+//! Where unconfirmed puts stand, so that a repeat goes on from there.
+//!
+//! A chain may take longer to decide than any client waits. A repeat that began afresh would then
+//! publish the payload again, and be no nearer to its confirmation.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use larkspur_wire::Time;
+use tokio::time::Instant;
+
+use super::FINALITY_MAX;
+use crate::bundle::Digest;
+use crate::listener::Party;
+use crate::listener::places::{Place, Places};
+
+/// How many trails are kept. Beyond that, the party with most loses its oldest.
+const TRAILS_MAX: usize = 50_000;
+
+/// The slots that could have a payload, by the offers that have been made of it.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Trail {
+    /// The first that the ledger has not shown to lack it.
+    pub unseen: u64,
+    /// When the last offer lapses. No slot that starts later can have it.
+    pub lapses: Time,
+}
+
+/// The trails of one gateway, by digest.
+pub(super) struct Trails {
+    places: Arc<Places>,
+    trails: Mutex<HashMap<Digest, (Trail, Instant, Place)>>,
+}
+
+impl Trails {
+    pub fn new() -> Self {
+        let places =
+            Places::new("puts whose outcome is not known".into(), TRAILS_MAX, FINALITY_MAX);
+        Self { places, trails: Mutex::default() }
+    }
+
+    pub fn of(&self, digest: Digest) -> Option<Trail> {
+        self.trails()
+            .get(&digest)
+            .filter(|(_, noted, _)| noted.elapsed() < FINALITY_MAX)
+            .map(|it| it.0)
+    }
+
+    pub fn note(&self, party: Party, digest: Digest, trail: Trail) {
+        let mut trails = self.trails();
+        trails.insert(digest, (trail, Instant::now(), self.places.take(party, 1)));
+        if trails.len() > 2 * TRAILS_MAX {
+            trails.retain(|_, (_, _, place)| !place.is_lost());
+        }
+    }
+
+    pub fn forget(&self, digest: Digest) {
+        self.trails().remove(&digest);
+    }
+
+    fn trails(&self) -> MutexGuard<'_, HashMap<Digest, (Trail, Instant, Place)>> {
+        self.trails.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
