@@ -12,7 +12,7 @@ use rand::{RngExt, SeedableRng};
 use tokio::time::{sleep, timeout};
 
 use super::chain::{Chain, NETWORK};
-use super::disk::Disk;
+use super::disk::{Condition, Disk};
 use super::process::Process;
 use crate::bundle::{Digest, Payload};
 use crate::gateway::retrieval::archive::Archive;
@@ -203,10 +203,24 @@ async fn false_listings_after_a_payload_do_not_delay_even_the_first_get() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn false_listings_before_a_payload_are_each_read_once_so_a_repeated_get_finds_it() {
+async fn false_listings_before_a_payload_do_not_delay_a_get_once_they_have_been_audited() {
     let ((chain, process), payload) = (start(false), Payload::new("a batch".into()));
     list_falsely(&chain, payload.digest, 50).await;
     publish(&chain, 0, &payload).await;
+    let name = Commitment::Keccak(payload.digest);
+    assert_eq!(timeout(SLOT, process.gateway.finder.get(&name)).await, Ok(Ok(payload.bytes)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn false_listings_before_a_payload_are_each_read_once_so_a_repeated_get_finds_it() {
+    let (chain, disk, payload) =
+        (Chain::new(None), Disk::new(rng(), None), Payload::new("a batch".into()));
+    let process = Process::start(&chain, disk.clone(), false, rng());
+    list_falsely(&chain, payload.digest, 50).await;
+    publish(&chain, 0, &payload).await;
+    // The audits are lost, and cannot be made again.
+    disk.lock().objects.retain(|name, _| !name.contains("/audits/"));
+    disk.lock().condition = Condition::Full;
     let name = Commitment::Keccak(payload.digest);
     for outcome in [Err(GetRefusal::Unread), Err(GetRefusal::Unread), Ok(payload.bytes)] {
         assert_eq!(process.gateway.finder.get(&name).await, outcome);
@@ -214,7 +228,7 @@ async fn false_listings_before_a_payload_are_each_read_once_so_a_repeated_get_fi
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_false_listing_that_can_no_longer_be_read_is_refuted_only_by_an_archive_of_everything() {
+async fn a_false_listing_that_can_no_longer_be_read_is_refuted_by_any_archive() {
     for everything in [false, true] {
         let ((chain, process), digest) = (start(everything), Digest([7; 32]));
         publish(&chain, 0, &false_listing(digest)).await;
@@ -226,6 +240,6 @@ async fn a_false_listing_that_can_no_longer_be_read_is_refuted_only_by_an_archiv
         };
         let name = Commitment::Keccak(digest);
         let got = tokio::join!(process.gateway.finder.get(&name), run_chain).0;
-        assert_eq!(got, Err(if everything { GetRefusal::Unknown } else { GetRefusal::Unread }));
+        assert_eq!(got, Err(GetRefusal::Unknown));
     }
 }

@@ -1,0 +1,18 @@
+# gateway-19: a false listing gave 503 for good
+
+**Showed.** After the hour, a digest that a blob listed over other bytes got 503 under both commitments. A restart also forgot what had been
+refuted (simulated).
+
+**Cause.** A listing was checked only when somebody asked for it, and the outcome was kept in memory.
+
+**Fix.** A gateway reads all that each blob lists within its hour, and writes the false digests to `audits/SLOT` with the header that they
+belong to. A get looks there when the archive lacks the bytes. Blobs that were over an hour old at the upgrade have no audit, and cannot get
+one.
+
+**Test.** `a_false_listing_does_not_keep_a_withheld_batch_from_its_404_after_the_hour`,
+`a_false_listing_that_has_been_refuted_stays_so_after_a_restart`, and three stories in `histories/stories.rs`.
+
+**Cost.** Each gateway downloads up to 22 Mbit/s more (derived: 32 MiB in 12 s), and custodians serve that. One more object for each blob
+with payloads.
+
+**Found by.** The review.
