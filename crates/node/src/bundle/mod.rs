@@ -13,8 +13,8 @@ mod queue;
 pub(crate) use self::format::pack;
 pub use self::format::{Digest, Table, is_bundle, payload_bytes_max};
 pub(crate) use self::format::{Payload, charged_bytes};
-pub(crate) use self::offer_server::offer_url;
 pub use self::offer_server::{Gateways, OfferServer};
+pub(crate) use self::offer_server::{SLOT_START_HEADER, offer_url};
 pub(crate) use self::queue::OFFER_STANDS;
 #[cfg(test)]
 pub(crate) use self::queue::{Queue, Sender};

@@ -8,7 +8,8 @@
 //! payload that has to wait is uploaded only once. The answer is 202, or 404 for a renewal of
 //! something that is not here, 400 for a wrong digest, 401 for an unknown gateway, 413 if it is too
 //! large for the next blobs, or 503 if too much comes before it. `?urgent` puts the payload ahead of
-//! that gateway's busy clients.
+//! that gateway's busy clients. The header `Larkspur-Slot-Start` names the slot that the offer is for,
+//! by its start in microseconds. Only a blob of that slot, or of one that starts within 24 s, takes it.
 //!
 //! A 202 promises nothing. The queue is in memory, and gateways go by what they find in blobs.
 
@@ -21,11 +22,11 @@ use std::time::Instant;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::{Path, RawQuery, State};
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use axum::routing::put;
 use axum::{Extension, Router};
 use larkspur_grid::Side;
-use larkspur_wire::{Decision, Keys, PublicKey, SecretKey};
+use larkspur_wire::{Decision, Keys, PublicKey, SecretKey, Time};
 
 use super::denial::{Outcome, Outcomes};
 use super::format::{Digest, Payload, pack, payload_bytes_max};
@@ -36,6 +37,9 @@ use crate::listener::http::{self, Caller, Problem};
 use crate::listener::tls::SelfSigned;
 use crate::listener::uploads::{Uploads, drain};
 use crate::tasks;
+
+/// The header by which an offer names its slot.
+pub(crate) const SLOT_START_HEADER: &str = "larkspur-slot-start";
 
 /// The gateways from which a builder takes offers.
 #[derive(Clone, Debug)]
@@ -106,10 +110,13 @@ impl OfferServer {
         self.queue().blob_bytes_max()
     }
 
-    /// The next blob: a bundle of the payloads whose turn it is, laid over the start of `filler`.
-    /// With no payloads, a filler is left as it is.
-    pub fn next_blob(&self, mut filler: Vec<u8>) -> Vec<u8> {
-        let payloads = self.queue().take(Instant::now());
+    /// The blob of the slot that begins at `start`: a bundle of the payloads whose turn it is, laid
+    /// over the start of `filler`. With no payloads, a filler is left as it is.
+    pub fn next_blob(&self, start: Time, mut filler: Vec<u8>) -> Vec<u8> {
+        let mut queue = self.queue();
+        queue.begin_slot(start);
+        let payloads = queue.take(Instant::now());
+        drop(queue);
         if !payloads.is_empty() || filler.is_empty() {
             pack(&payloads, &mut filler);
         }
@@ -151,6 +158,7 @@ async fn offer(
     Extension(caller): Extension<Caller>,
     Path((client, Hex(digest))): Path<(u64, Hex<32>)>,
     RawQuery(query): RawQuery,
+    headers: HeaderMap,
     body: Body,
 ) -> Result<StatusCode, Problem> {
     let Some(gateway) = server.gateway(&caller) else {
@@ -159,23 +167,36 @@ async fn offer(
     };
     caller.connection.identify(gateway);
     let digest = Digest(digest);
+    let mut upload = None;
     if !body.is_end_stream() {
         let payload = Payload::hash(server.uploads.receive(gateway, body).await?).await;
         if payload.digest != digest {
             return Err(Problem::bad_request("the digest is not the Keccak-256 of the body"));
         }
-        let queued = server.queue().push(payload, Sender { gateway, client }, Instant::now());
+        upload = Some(payload);
+    }
+    let start =
+        headers.get(SLOT_START_HEADER).and_then(|it| it.to_str().ok()?.parse().ok().map(Time));
+    let mut queue = server.queue();
+    if start.is_some_and(|start| queue.has_met(digest, start)) {
+        return Ok(StatusCode::ACCEPTED);
+    }
+    if let Some(payload) = upload {
+        let queued = queue.push(payload, Sender { gateway, client }, Instant::now());
         queued.map_err(|refusal| match refusal {
             Refusal::Full => Problem::new(StatusCode::SERVICE_UNAVAILABLE, "the queue is full"),
             Refusal::TooLarge => {
                 Problem::new(StatusCode::PAYLOAD_TOO_LARGE, "blobs are kept small for now")
             }
         })?;
-    } else if !server.queue().renew(digest, Instant::now()) {
+    } else if !queue.renew(digest, Instant::now()) {
         return Err(Problem::new(StatusCode::NOT_FOUND, "no such payload is waiting"));
     }
+    if let Some(start) = start {
+        queue.name_slot(digest, start);
+    }
     if query.as_deref() == Some("urgent") {
-        server.queue().make_urgent(gateway, digest);
+        queue.make_urgent(gateway, digest);
     }
     Ok(StatusCode::ACCEPTED)
 }

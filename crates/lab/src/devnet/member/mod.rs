@@ -223,7 +223,7 @@ fn supply_blobs(
         clock.sleep_until(slot_start(slot) - NOTICE / 4);
         let filler = population.blob(slot);
         clock.sleep_until(slot_start(slot));
-        let bytes = offers.next_blob(filler).into();
+        let bytes = offers.next_blob(clock.boot() + slot_start(slot), filler).into();
         if handle.input(Input::Blob { slot, bytes }).is_err() {
             return;
         }
