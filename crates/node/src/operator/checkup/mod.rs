@@ -79,10 +79,12 @@ async fn seen_at(service: &Service, boot: &[Enr]) -> Option<IpAddr> {
 }
 
 /// Holds this machine's clock against the boot node's that is nearest to it.
-async fn check_clock(service: &Service, boot: &[Enr]) -> Finding {
+///
+/// `tell` is given each one's skew as it is learnt, with that boot node's place in `boot`.
+async fn check_clock(service: &Service, boot: &[Enr], tell: impl Fn(usize, &Skew)) -> Finding {
     let mut skews = Vec::new();
-    for peer in boot {
-        skews.extend(service.skew(peer).await);
+    for (number, peer) in boot.iter().enumerate() {
+        skews.extend(service.skew(peer).await.inspect(|skew| tell(number, skew)));
     }
     let least_ms = |skew: &Skew| skew.ahead_ms.abs() - skew.error_ms;
     let nearest = skews.into_iter().min_by(|a, b| least_ms(a).total_cmp(&least_ms(b)));
