@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `receipts/SLOT` | a receipt that the archive has had for that slot |
 //! | `disputes/SLOT` | a record that the consensus client's decision on that slot has contradicted |
+//! | `quotas/KEY` | a time, and the bytes that the quota of the key with that hash then lacked |
 //!
 //! No payload depends on these. A gateway that cannot write them warns, and goes on.
 
@@ -28,6 +29,7 @@ pub(crate) trait Files: Send + Sync {
     /// The text of a file, which is empty if there is none.
     fn read(&self, name: &str) -> io::Result<String>;
     fn append(&self, name: &str, text: &str) -> io::Result<()>;
+    fn replace(&self, name: &str, text: &str) -> io::Result<()>;
     fn remove(&self, name: &str) -> io::Result<()>;
     /// Whether a call can block its thread.
     fn may_block(&self) -> bool {
@@ -98,6 +100,14 @@ impl Files for Folder {
         self.sync_above(&path)
     }
 
+    fn replace(&self, name: &str, text: &str) -> io::Result<()> {
+        let (draft, path) = (format!("{name}.new"), self.0.join(name));
+        self.remove(&draft)?;
+        self.append(&draft, text)?;
+        fs::rename(self.0.join(draft), &path)?;
+        self.sync_above(&path)
+    }
+
     fn remove(&self, name: &str) -> io::Result<()> {
         let path = self.0.join(name);
         or_nothing(fs::remove_file(&path).and_then(|()| self.sync_above(&path)))
@@ -126,6 +136,11 @@ impl Files for Memory {
 
     fn append(&self, name: &str, text: &str) -> io::Result<()> {
         self.0.lock().unwrap().entry(name.into()).or_default().push_str(text);
+        Ok(())
+    }
+
+    fn replace(&self, name: &str, text: &str) -> io::Result<()> {
+        self.0.lock().unwrap().insert(name.into(), text.into());
         Ok(())
     }
 
