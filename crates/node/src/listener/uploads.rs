@@ -20,8 +20,8 @@ const LONGEST_BODIES_MAX: usize = 8;
 const STALL_GRACE: Duration = Duration::from_secs(2);
 /// How long a client may take to send a body.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(60);
-/// How long a body that is refused is still read, so that its sender gets to see the answer.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a body that is refused may stall, and still be read so that its sender sees the answer.
+const DRAIN_STALL_MAX: Duration = Duration::from_secs(5);
 
 /// The payloads that are on their way in through one port.
 #[derive(Debug)]
@@ -82,7 +82,32 @@ impl Uploads {
 /// Reads `body` to its end before `problem` is answered. Closing a connection with unread bytes
 /// resets it, and the answer would be lost with it.
 pub(crate) async fn drain(body: Body, problem: Problem) -> Problem {
-    let chunks = body.into_data_stream().take_while(|chunk| std::future::ready(chunk.is_ok()));
-    _ = timeout(DRAIN_TIMEOUT, chunks.count()).await;
+    let mut chunks = body.into_data_stream();
+    let read =
+        async { while let Ok(Some(Ok(_))) = timeout(DRAIN_STALL_MAX, chunks.next()).await {} };
+    _ = timeout(UPLOAD_TIMEOUT, read).await;
     problem
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+
+    use futures_util::stream;
+    use tokio::time::{Instant, sleep};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_refused_body_is_read_for_as_long_as_any_other_unless_it_stalls() {
+        for (pause_s, chunks, read_s) in [(1, 30, 30), (1, 100, 60), (10, 30, 5)] {
+            let chunks = stream::iter(0..chunks).then(move |_| async move {
+                sleep(Duration::from_secs(pause_s)).await;
+                Ok::<_, Infallible>("bytes")
+            });
+            let began = Instant::now();
+            drain(Body::from_stream(chunks), Problem::bad_request("")).await;
+            assert_eq!(began.elapsed().as_secs(), read_s);
+        }
+    }
 }
