@@ -8,6 +8,7 @@ synced nothing. The ledger also took a record that it could read for a durable o
 
 **Fix.** Each write to a folder syncs every folder above its object, also when the object was there already. Before the first put of a slot
 is confirmed, its record is written again.
+A folder whose sync has failed is tried again at each later write, since a mended object in it would not be written a second time.
 
 **Test.** The case `failed_folder_sync`.
 
