@@ -48,6 +48,8 @@ pub struct Truth {
     pub spoils_blobs: bool,
     /// How long a gateway's link takes for a full blob.
     pub full_read: Duration,
+    /// How long an offer takes on its way to the builder.
+    pub offer_delay: Duration,
     /// How many accepted blobs hold each payload.
     pub published: BTreeMap<Digest, usize>,
     queue: Queue,
@@ -68,6 +70,7 @@ impl Chain {
             are_custodians_down,
             spoils_blobs,
             full_read: Duration::ZERO,
+            offer_delay: Duration::from_millis(20),
             published,
             queue,
         };
@@ -109,7 +112,10 @@ impl Chain {
 
     /// What the builder has waiting, which it then forgets.
     pub fn take_offers(&self) -> Vec<Payload> {
-        self.truth().queue.take(Instant::now().into_std())
+        let mut truth = self.truth();
+        let start = truth.slots.last().map_or(Time(0), |info| info.start);
+        truth.queue.begin_slot(start);
+        truth.queue.take(Instant::now().into_std())
     }
 
     /// Decides the latest slot. It accepts a blob of `payloads`, or none.
@@ -163,14 +169,23 @@ impl Custodians for Chain {
 
 #[async_trait]
 impl Builders for Chain {
-    async fn offer(&self, _: &SlotInfo, client: u64, payload: &Payload, _: bool) -> Answer {
-        sleep(Duration::from_millis(20)).await;
+    async fn offer(&self, info: &SlotInfo, client: u64, payload: &Payload, _: bool) -> Answer {
+        let delay = self.truth().offer_delay;
+        sleep(delay).await;
         let mut offered = Instant::now();
         if self.bug == Some(Bug::OffersOutliveTheirWatch) {
             offered += Duration::from_secs(60);
         }
         let sender = Sender { gateway: Party::Key([0; 32]), client };
-        self.queue(payload, sender, false, offered)
+        if matches!(self.bug, Some(Bug::OffersOutliveTheirWatch | Bug::LateOffersAreNew)) {
+            return self.queue(payload, sender, false, offered);
+        }
+        if self.truth().queue.has_met(payload.digest, info.start) {
+            return Answer::Queued;
+        }
+        let answer = self.queue(payload, sender, false, offered);
+        self.truth().queue.name_slot(payload.digest, info.start);
+        answer
     }
 
     fn are_out_of_reach(&self) -> bool {

@@ -1,6 +1,6 @@
 //! A store in memory that fills up, hangs, goes away and rots.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -24,6 +24,8 @@ pub enum Condition {
     Hung,
     /// Some requests fail, before or after they have taken effect.
     Flaky,
+    /// Writes take effect, and then fail to sync. A power cut undoes them.
+    Unsynced,
 }
 
 pub struct Disk(Mutex<Contents>);
@@ -33,6 +35,12 @@ pub struct Snapshot(BTreeMap<String, Bytes>);
 pub struct Contents {
     pub objects: BTreeMap<String, Bytes>,
     pub condition: Condition,
+    /// Objects on a bad sector. Each read of one fails, until it has been written anew.
+    pub unreadable: BTreeSet<String>,
+    /// Objects that were made by a write which failed to sync, and have had no other.
+    pub volatile: BTreeSet<String>,
+    /// Objects that have ever been durable.
+    pub synced: BTreeSet<String>,
     bug: Option<Bug>,
     rng: StdRng,
 }
@@ -40,7 +48,16 @@ pub struct Contents {
 impl Disk {
     pub fn new(rng: StdRng, bug: Option<Bug>) -> Arc<Self> {
         let (objects, condition) = (BTreeMap::new(), Condition::Sound);
-        Arc::new(Self(Mutex::new(Contents { objects, condition, bug, rng })))
+        let (unreadable, volatile, synced) = Default::default();
+        Arc::new(Self(Mutex::new(Contents {
+            objects,
+            condition,
+            unreadable,
+            volatile,
+            synced,
+            bug,
+            rng,
+        })))
     }
 
     pub fn lock(&self) -> MutexGuard<'_, Contents> {
@@ -99,6 +116,9 @@ impl Store for Disk {
     async fn get(&self, name: &str) -> Result<Option<Bytes>, Failure> {
         self.reach().await?;
         let disk = self.lock();
+        if disk.unreadable.contains(name) && disk.objects.contains_key(name) {
+            return Err("Input/output error".into());
+        }
         Ok(disk.objects.get(name).filter(|_| !disk.hides(name)).cloned())
     }
 
@@ -108,9 +128,19 @@ impl Store for Disk {
         if disk.condition == Condition::Full {
             return Err("no space is left".into());
         }
-        let is_written = may_replace || !disk.objects.contains_key(name) || disk.hides(name);
+        let is_new = !disk.objects.contains_key(name);
+        let is_written = may_replace || is_new || disk.hides(name);
         if is_written {
             disk.objects.insert(name.into(), content);
+            disk.unreadable.remove(name);
+        }
+        if disk.condition == Condition::Unsynced {
+            disk.volatile.extend(is_new.then(|| name.into()));
+            return Err("the sync failed".into());
+        }
+        if is_written || disk.bug != Some(Bug::WhatIsThereIsNotSynced) {
+            disk.volatile.remove(name);
+            disk.synced.insert(name.into());
         }
         disk.answer().map(|()| is_written)
     }

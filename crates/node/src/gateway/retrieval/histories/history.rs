@@ -1,8 +1,10 @@
 //! One history: what is done to the gateways, and what is demanded of them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
+use bytes::Bytes;
 use larkspur_wire::{Certificate, Decision, HeaderId, RETENTION, SLOT};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -11,12 +13,13 @@ use tokio::time::sleep;
 
 use super::chain::{Chain, NETWORK};
 use super::disk::{Condition, Disk};
-use super::process::{Faults, Process, tell};
+use super::process::{Faults, Host, Process, tell};
 use super::{Broken, Bug, Outcome};
 use crate::bundle::{Digest, Payload};
+use crate::gateway::notebook::{Memory, Notebook};
 use crate::gateway::retrieval::archive::Archive;
 use crate::gateway::retrieval::finder::GetRefusal;
-use crate::gateway::{Client, Commitment, Gateway, Place};
+use crate::gateway::{Client, Commitment, Gateway, Place, PutRefusal};
 use crate::listener::Party;
 
 /// The archive of each gateway. Two share one.
@@ -28,10 +31,9 @@ struct Confirmed {
     payload: Payload,
     place: Place,
     gateway: usize,
-    /// Whether it may be published twice, because its gateway's clock may have been wrong.
-    may_repeat: bool,
-    /// Whether its gateway has been killed since, and whether its archive has been emptied since
-    /// the last calm. After both, nobody knows that the payload was owed.
+    /// Whether its gateway has lost its `data_dir` since, and whether its archive has been emptied or
+    /// gone back since the last calm.
+    /// After both, nobody knows that the payload was owed.
     is_forgotten: bool,
     is_wiped: bool,
     /// Whether the archive lost something of it when no copy could be had.
@@ -43,11 +45,18 @@ struct Log {
     confirmed: Vec<Confirmed>,
     /// The confirmed puts that other gateways have been asked for at once.
     chased: usize,
+    /// The slot on which the first gateway's client has lied before the ledger had the truth.
+    misled: Option<u64>,
     outcome: Outcome,
 }
 
 pub struct History {
     rng: StdRng,
+    /// Draws the faults of [`Self::strike_further`], in the histories that have them.
+    further: Option<StdRng>,
+    notebooks: [Notebook; 3],
+    /// An earlier state of each archive.
+    backups: [BTreeMap<String, Bytes>; 2],
     chain: Arc<Chain>,
     disks: [Arc<Disk>; 2],
     processes: [Option<Process>; 3],
@@ -64,7 +73,20 @@ impl History {
         let disks = [(); 2].map(|()| Disk::new(StdRng::from_rng(&mut rng), bug));
         let (processes, witnesses, log) = Default::default();
         let (keeps_everything, chain) = (rng.random(), Chain::new(bug));
-        Self { rng, chain, disks, processes, keeps_everything, witnesses, log }
+        let further = (!seed.is_multiple_of(4)).then(|| StdRng::seed_from_u64(!seed));
+        let (notebooks, backups) = ([(); 3].map(|()| new_notebook()), Default::default());
+        Self {
+            rng,
+            further,
+            notebooks,
+            backups,
+            chain,
+            disks,
+            processes,
+            keeps_everything,
+            witnesses,
+            log,
+        }
     }
 
     /// Twice over: a storm of faults, a calm in which to mend, the end of custody, and an audit.
@@ -100,9 +122,13 @@ impl History {
             }
             if half_second == decided_at {
                 self.chain.decide(blob.take());
+                if is_stormy && self.further.as_mut().is_some_and(|it| it.random_bool(0.03)) {
+                    self.mislead();
+                }
             }
             if is_stormy {
                 self.strike().await;
+                self.strike_further();
             }
             self.chase();
             sleep(SLOT / 24).await;
@@ -148,7 +174,64 @@ impl History {
         }
     }
 
+    /// Does one more thing, or nothing, to one gateway, its archive or the way to the builder.
+    fn strike_further(&mut self) {
+        let Some(rng) = &mut self.further else { return };
+        let (who, roll) = (rng.random_range(0..3), rng.random_range(0..200));
+        let disk = DISK_OF[who];
+        let mut names: Vec<_> = self.disks[disk].lock().objects.keys().cloned().collect();
+        names.retain(|name| !self.witnesses[disk].contains(name));
+        match roll {
+            0..2 => self.backups[disk] = self.disks[disk].lock().objects.clone(),
+            2..5 if self.witnesses[disk].is_empty() => {
+                // As a rule, an archive is restored while its gateways are down.
+                if rng.random_bool(0.7) {
+                    (0..3).filter(|it| DISK_OF[*it] == disk).for_each(|it| self.kill(it));
+                }
+                self.wipe(disk);
+                self.disks[disk].lock().objects = self.backups[disk].clone();
+                self.log().outcome.count("archives that went back");
+            }
+            5..8 => self.disks[disk].lock().condition = Condition::Unsynced,
+            8..11 => {
+                let mut contents = self.disks[disk].lock();
+                names.retain(|name| contents.volatile.remove(name));
+                contents.objects.retain(|name, _| !names.contains(name));
+                drop(contents);
+                self.excuse(disk, &names);
+            }
+            11..13 => {
+                names.retain(|_| rng.random_bool(0.3));
+                self.disks[disk].lock().unreadable.extend(names.iter().cloned());
+                self.excuse(disk, &names);
+            }
+            13..15 => self.processes[who].iter().for_each(|it| it.faults().lag_s = [0, 180]),
+            15..19 => {
+                let delay_ms = [20, 3000, 7000].choose(rng).unwrap();
+                self.chain.truth().offer_delay = Duration::from_millis(*delay_ms);
+            }
+            _ => {}
+        }
+    }
+
+    /// Tells the first gateway that the slot which has just been decided had no blob. That gateway
+    /// may then deny what was in it. The other on its archive may not, once it has heard the truth.
+    fn mislead(&mut self) {
+        let truth = self.chain.truth().decisions.last().unwrap().0.clone();
+        if truth.accepted.is_some() && self.log().misled.is_none() {
+            self.log().misled = Some(truth.info.slot);
+            let lie = Arc::new(Decision { accepted: None, ..Decision::clone(&truth) });
+            self.call(0, async move |gateway, log| {
+                if tell(&gateway, &lie).await {
+                    log.lock().unwrap().outcome.count("lies believed");
+                }
+            });
+        }
+    }
+
     fn restore_order(&mut self) {
+        self.chain.truth().offer_delay = Duration::from_millis(20);
+        self.disks.iter().for_each(|disk| disk.lock().volatile.clear());
         self.chain.truth().are_custodians_down = false;
         self.disks.iter().for_each(|disk| disk.lock().condition = Condition::Sound);
         for who in 0..3 {
@@ -174,8 +257,10 @@ impl History {
     fn start(&mut self, who: usize, is_stormy: bool) {
         let (disk, everything) =
             (self.disks[DISK_OF[who]].clone(), who == 2 && self.keeps_everything);
+        let is_told_the_time = self.further.as_mut().is_some_and(|it| it.random());
+        let host = Host { notebook: self.notebooks[who].clone(), is_told_the_time };
         let process =
-            Process::start(&self.chain, disk, everything, StdRng::from_rng(&mut self.rng));
+            Process::start_on(host, &self.chain, disk, everything, StdRng::from_rng(&mut self.rng));
         if is_stormy {
             *process.faults() = draw_faults(&mut self.rng);
         }
@@ -185,6 +270,13 @@ impl History {
 
     fn kill(&mut self, who: usize) {
         self.processes[who] = None;
+        let keeps_data_dir = self.further.as_mut().is_some_and(|it| it.random_bool(0.7));
+        if !keeps_data_dir || self.chain.bug == Some(Bug::NotesAreLost) {
+            self.notebooks[who] = new_notebook();
+        }
+        if keeps_data_dir {
+            return;
+        }
         for put in self.log().confirmed.iter_mut().filter(|put| put.gateway == who) {
             (put.is_forgotten, put.is_excused) = (true, put.is_excused || put.is_wiped);
         }
@@ -195,6 +287,11 @@ impl History {
         let mut names: Vec<_> = self.disks[disk].lock().objects.keys().cloned().collect();
         names.retain(|name| rng.random_bool(share) && !self.witnesses[disk].contains(name));
         names.iter().for_each(|name| self.disks[disk].lock().damage(name));
+        self.excuse(disk, &names);
+    }
+
+    /// Excuses the puts that need one of `names`, which are lost, if no copy can be had.
+    fn excuse(&self, disk: usize, names: &[String]) {
         let custody = &self.chain.truth().custody;
         for put in self.log().confirmed.iter_mut().filter(|put| DISK_OF[put.gateway] == disk) {
             let (slot, digest) = (put.place.slot, hex::encode(put.payload.digest.0));
@@ -217,7 +314,11 @@ impl History {
     async fn lie(&mut self, who: usize) {
         let (disk, decisions) = (DISK_OF[who], self.chain.truth().decisions.clone());
         let Some((witness, _)) = decisions.choose(&mut self.rng) else { return };
-        if self.as_it_lies(disk).record(witness.info.slot).await.is_err() {
+        let name = path(&format!("slots/{}", witness.info.slot));
+        if self.as_it_lies(disk).record(witness.info.slot).await.is_err()
+            || self.disks[disk].lock().unreadable.contains(&name)
+            || self.log().misled == Some(witness.info.slot)
+        {
             return;
         }
         let (latest, other) = (&decisions[decisions.len() - 1].0, HeaderId([1; 32]));
@@ -231,11 +332,7 @@ impl History {
             }
         };
         if decisions.iter().all(|(truth, _)| **truth != lie) {
-            self.witnesses[disk].insert(format!(
-                "{}/slots/{}",
-                hex::encode(NETWORK.chain),
-                witness.info.slot
-            ));
+            self.witnesses[disk].insert(name);
             self.call(who, async move |gateway, log| {
                 let is_taken = tell(&gateway, &Arc::new(lie)).await;
                 log.lock().unwrap().outcome.count(if is_taken {
@@ -250,18 +347,27 @@ impl History {
     fn put(&mut self, who: usize) {
         let length = self.rng.random_range(16..200);
         let payload = Payload::new((0..length).map(|_| self.rng.random::<u8>()).collect());
-        let may_repeat = self.processes[who].as_ref().is_some_and(|it| it.has_bad_clock);
+        let disk = self.disks[DISK_OF[who]].clone();
         self.call(who, async move |gateway, log| {
             let client = Client { party: Party::Key([0; 32]), name: String::new(), quota: None };
-            if let Ok(place) = gateway.put(&client, &payload).await {
+            let mut outcome = gateway.put(&client, &payload).await;
+            if outcome == Err(PutRefusal::Late) {
+                log.lock().unwrap().outcome.count("puts repeated");
+                outcome = gateway.put(&client, &payload).await;
+            }
+            if let Ok(place) = outcome {
                 let (is_forgotten, is_wiped, is_excused) = Default::default();
                 let (mut log, gateway) = (log.lock().unwrap(), who);
                 log.outcome.count("puts confirmed");
+                let needs = [format!("slots/{}", place.slot), format!("blobs/{}/0", place.slot)];
+                if let Some(name) = needs.iter().find(|it| !disk.lock().synced.contains(&path(it)))
+                {
+                    log.outcome.note(Broken::NotDurable, name);
+                }
                 log.confirmed.push(Confirmed {
                     payload,
                     place,
                     gateway,
-                    may_repeat,
                     is_forgotten,
                     is_wiped,
                     is_excused,
@@ -281,6 +387,10 @@ impl History {
 
     /// Asks for a payload under both its commitments.
     fn get(&mut self, who: usize, Confirmed { payload, place, .. }: Confirmed, is_owed: bool) {
+        let is_misled = DISK_OF[who] == 0 && self.log().misled == Some(place.slot);
+        let knows_better = |it: &Process| who == 1 && it.told.lock().unwrap().contains(&place.slot);
+        let may_deny = is_misled && !self.processes[who].as_ref().is_some_and(knows_better);
+        let is_owed = is_owed && !is_misled;
         for name in [Commitment::Keccak(payload.digest), Commitment::Generic(place, payload.digest)]
         {
             let expected = payload.bytes.clone();
@@ -290,7 +400,13 @@ impl History {
                 match answer {
                     Ok(bytes) if bytes == expected => outcome.count("gets served"),
                     Ok(_) => outcome.note(Broken::WrongBytes, name),
+                    Err(GetRefusal::Unknown) if may_deny => {
+                        outcome.count("404s on a client's false word")
+                    }
                     Err(GetRefusal::Unknown) => outcome.note(Broken::Wrong404, name),
+                    Err(GetRefusal::Disputed(_)) if !is_owed => {
+                        outcome.count("gets put off by a dispute")
+                    }
                     Err(why) if is_owed => outcome.note(Broken::Lost, format!("{name}: {why}")),
                     Err(_) => outcome.count("gets put off"),
                 }
@@ -317,7 +433,9 @@ impl History {
         self.run_slot(false).await;
         for put in confirmed {
             let (digest, slot) = (put.payload.digest, put.place.slot);
-            if self.chain.truth().published[&digest] > 1 && !put.may_repeat {
+            if self.chain.truth().published[&digest] > 1
+                && !(DISK_OF[put.gateway] == 0 && self.log().misled.is_some())
+            {
                 self.log().outcome.note(Broken::PublishedTwice, format!("first in slot {slot}"));
             }
             let archive = self.as_it_lies(DISK_OF[put.gateway]);
@@ -338,8 +456,10 @@ impl History {
     /// Every sound record in each archive must say what the chain decided.
     async fn check_ledgers(&self) {
         let decisions = self.chain.truth().decisions.clone();
-        for archive in [0, 1].map(|disk| self.as_it_lies(disk)) {
-            for (decision, _) in &decisions {
+        for disk in [0, 1] {
+            let (archive, misled) =
+                (self.as_it_lies(disk), self.log().misled.filter(|_| disk == 0));
+            for (decision, _) in decisions.iter().filter(|it| Some(it.0.info.slot) != misled) {
                 if archive.record(decision.info.slot).await.is_ok_and(|it| !it.is_of(decision)) {
                     self.log().outcome.note(Broken::FalseRecord, decision.info.slot);
                 }
@@ -373,6 +493,14 @@ impl History {
     fn log(&self) -> MutexGuard<'_, Log> {
         self.log.lock().unwrap()
     }
+}
+
+fn path(name: &str) -> String {
+    format!("{}/{name}", hex::encode(NETWORK.chain))
+}
+
+fn new_notebook() -> Notebook {
+    Notebook::new(Arc::new(Memory::default()))
 }
 
 fn draw_faults(rng: &mut StdRng) -> Faults {

@@ -1,5 +1,6 @@
 //! One life of a gateway, with its clock and its consensus client.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -15,10 +16,11 @@ use super::Bug;
 use super::chain::{Chain, NETWORK};
 use super::disk::Disk;
 use crate::gateway::Gateway;
+use crate::gateway::notebook::Notebook;
 use crate::gateway::retrieval::archive::Archive;
 use crate::gateway::retrieval::ledger::Ledger;
 use crate::runtime::Observer;
-use crate::state::NodeState;
+use crate::state::{self, NodeState};
 
 /// So few that most histories seal several volumes of the index.
 const VOLUME_SLOTS: u64 = 4;
@@ -39,14 +41,32 @@ pub struct Faults {
 pub struct Process {
     pub gateway: Arc<Gateway>,
     pub tasks: JoinSet<()>,
-    /// Whether its clock may ever be wrong. If so, its client makes one announcement on time. A
-    /// gateway that has neither cannot know the time, and promises nothing.
-    pub has_bad_clock: bool,
+    /// The slots whose true decision its client has given it, whether or not it took them.
+    pub told: Arc<Mutex<BTreeSet<u64>>>,
     faults: Arc<Mutex<Faults>>,
 }
 
+/// What a gateway has besides its archive.
+#[derive(Default)]
+pub struct Host {
+    pub notebook: Notebook,
+    /// Whether another host tells it the time. If not, and its clock may ever be wrong, its client
+    /// makes one announcement on time. With none of the three a gateway promises nothing.
+    pub is_told_the_time: bool,
+}
+
 impl Process {
-    pub fn start(chain: &Arc<Chain>, disk: Arc<Disk>, everything: bool, mut rng: StdRng) -> Self {
+    pub fn start(chain: &Arc<Chain>, disk: Arc<Disk>, everything: bool, rng: StdRng) -> Self {
+        Self::start_on(Host::default(), chain, disk, everything, rng)
+    }
+
+    pub fn start_on(
+        host: Host,
+        chain: &Arc<Chain>,
+        disk: Arc<Disk>,
+        everything: bool,
+        mut rng: StdRng,
+    ) -> Self {
         let (faults, has_bad_clock) = (Arc::new(Mutex::new(Faults::default())), rng.random());
         let (world, own) = (chain.clone(), faults.clone());
         let clock = Arc::new(move || {
@@ -55,13 +75,26 @@ impl Process {
         });
         let archive = Archive::new(disk, NETWORK);
         let ledger = Ledger::new(archive, NodeState::new(), chain.clone(), VOLUME_SLOTS);
+        let ledger = ledger.with_notebook(host.notebook);
+        if host.is_told_the_time && chain.bug != Some(Bug::NoTrueTime) {
+            ledger.state.hear_time(state::Host::Node(0), chain.now() - Duration::from_secs(1));
+        }
         let patience = Duration::from_secs(64);
         let gateway = Gateway::new(NETWORK, ledger, chain.clone(), clock, everything, patience);
         let (gateway, mut tasks) = (Arc::new(gateway), JoinSet::new());
         tasks.spawn(gateway.keeper.clone().run());
-        let must_be_punctual = has_bad_clock && chain.bug != Some(Bug::NoTrueTime);
-        tasks.spawn(client(chain.clone(), gateway.clone(), faults.clone(), must_be_punctual, rng));
-        Self { gateway, tasks, has_bad_clock, faults }
+        let must_be_punctual =
+            has_bad_clock && !host.is_told_the_time && chain.bug != Some(Bug::NoTrueTime);
+        let told = Arc::<Mutex<_>>::default();
+        tasks.spawn(client(
+            chain.clone(),
+            gateway.clone(),
+            faults.clone(),
+            told.clone(),
+            must_be_punctual,
+            rng,
+        ));
+        Self { gateway, tasks, told, faults }
     }
 
     pub fn faults(&self) -> MutexGuard<'_, Faults> {
@@ -78,10 +111,16 @@ async fn client(
     chain: Arc<Chain>,
     gateway: Arc<Gateway>,
     faults: Arc<Mutex<Faults>>,
+    told: Arc<Mutex<BTreeSet<u64>>>,
     mut must_be_punctual: bool,
     mut rng: StdRng,
 ) {
     let mut state = gateway.ledger.state.clone();
+    let tell = async |gateway: &Gateway, decision: &Arc<Decision>| {
+        let is_taken = tell(gateway, decision).await;
+        told.lock().unwrap().insert(decision.info.slot);
+        is_taken
+    };
     let is_recent = |start: Time| chain.now().since(start) < RETENTION;
     sleep(Duration::from_millis(rng.random_range(1..3000))).await;
     let slots = chain.truth().slots.clone();
