@@ -5,7 +5,6 @@ import http.client
 import os
 import ssl
 import subprocess
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 from fleet import Fleet
@@ -56,8 +55,9 @@ def put(name, size):
 
 
 def timed(action, *arguments):
-    began = time.monotonic()
-    return action(*arguments), time.monotonic() - began
+    """What `action` gives, and whether it ended before the chain's next decision."""
+    before = len(fleet.chain.decisions)
+    return action(*arguments), len(fleet.chain.decisions) == before
 
 
 # The consensus client reaches the chain interface through the same TLS.
@@ -88,16 +88,18 @@ check(status == 429 and 1500 < retry_after < 2000, f"a spent quota gets 429, for
 
 check(stranger.result()[0] == 503, "a gateway that the builder does not list gets nothing into a blob")
 check(any("not in its `gateways`" in line["message"] for line in unlisted.log()), "and its log says why")
-(status, _), took_s = timed(call, unlisted.port, "/put", b"batch")
-check(status == 503 and took_s < 6, "its next put is refused at once")
+fleet.wait_slots()
+(status, why), is_prompt = timed(call, unlisted.port, "/put", b"batch")
+check(status == 503 and b"no builder" in why and is_prompt, "its next put is refused at once")
 
+fleet.wait_slots()
 with ThreadPoolExecutor(65) as pool:
     flood = [pool.submit(timed, put, "rich", largest // 4 - 100) for _ in range(64)]
     wait_for("puts beyond the next blobs are refused", lambda: any(it.done() for it in flood))
     check(put("quiet", 1000)[0] == 200, "another key is served meanwhile")
 answers = [it.result() for it in flood]
 served = [answer for answer, _ in answers if answer[0] == 200]
-refused = [answer for answer, took_s in answers if answer[0] == 503 and answer[2] and took_s < 6]
+refused = [it for it, is_prompt in answers if it[0] == 503 and b"more is waiting" in it[1] and it[2] and is_prompt]
 check(len(served) >= 8, f"{len(served)} puts, more than one blob holds, have waited and been served")
 check(len(served) + len(refused) == 64, f"the other {len(refused)} got 503 at once, with Retry-After")
 passed()
