@@ -144,13 +144,13 @@ async def lies(folder, _):
         (stage.honest, "corrupt"),
         (stage.honest, "drip"),
         (watched, "garble", "beg"),
-        (watched[:4], "corrupt", "repeat", "flatter"),
+        (watched[:1], "corrupt", "repeat", "flatter"),
     ]:
         slot = await stage.slot(" and ".join(told), malicious=colluders, seated=watched[:3], builder=stage.builders[2])
         world.spawn(liars.order(slot, targets, *told))
         world.spawn(light.read(slot))
     for told in ["flatter"], ["repeat", "replay"], ["garble", "flatter", "repeat", "replay"]:
-        slot, targets = await stage.slot("between", builder=stage.builders[2]), watched[: 3 if told[1:] else 16]
+        slot, targets = await stage.slot("between", builder=stage.builders[2]), watched[: 1 if told[1:] else 16]
         world.spawn(liars.order(slot, targets, "record"))
         slot = await stage.withhold("withheld, and " + " and ".join(told), watched)
         world.spawn(liars.order(slot, targets, *told))

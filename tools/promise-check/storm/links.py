@@ -15,26 +15,30 @@ from world import LINK, addresses, shell
 UP_MBIT, DOWN_MBIT, QUEUE_S, SHORT_QUEUE_S, CLOSED_PORT = 25, 50, 0.05, 0.005, 9
 
 
-def shape(members, short_queued):
-    """Gives each an uplink where its datagrams leave loopback, and a downlink where they come back in."""
-    shell("ip link set lo mtu 1500; ip link add inward up txqueuelen 10000 type ifb")
-    lines = ["qdisc add dev lo ingress"]
-    lines += [
-        "filter add dev lo ingress protocol ip u32 match ip protocol 17 0xff action mirred egress redirect dev inward"
-    ]
-    for device, field, at, mbit in ("lo", "src", 12, UP_MBIT), ("inward", "dst", 16, DOWN_MBIT):
+def shape(members, victims):
+    """Gives each an uplink and a downlink. They must be among the first 31, so that others' datagrams cost nothing."""
+    lines, first = ["qdisc add dev lo clsact"], members[0].ip.rpartition(".")[0] + ".0/27"
+    for way, field, at, mbit in ("egress", "src", 12, UP_MBIT), ("ingress", "dst", 16, DOWN_MBIT):
+        device, udp = f"by-{field}", "protocol ip u32 match ip protocol 17 0xff"
+        shell(f"ip link set lo mtu 1500; ip link add {device} up txqueuelen 10000 type ifb")
         add = f"filter add dev {device} parent 1: prio 1"
-        lines += [f"qdisc add dev {device} root handle 1: htb direct_qlen 100000"]
-        lines += [f"{add} handle 2: protocol ip u32 divisor 256"]
-        lines += [f"{add} protocol ip u32 match ip protocol 17 0xff hashkey mask 0xff at {at} link 2:"]
+        lines += [
+            f"filter add dev lo {way} {udp} match ip {field} {first} action mirred egress redirect dev {device}",
+            f"qdisc add dev {device} root handle 1: htb",
+            f"{add} handle 2: protocol ip u32 divisor 256",
+            f"{add} {udp} hashkey mask 0xff at {at} link 2:",
+        ]
         for index, member in enumerate(members, 2):
-            queue_s = SHORT_QUEUE_S if member in short_queued and field == "dst" else QUEUE_S
+            # Small datagrams slip into a full queue that counts bytes, so the victims' queues count packets.
+            queue = f"bfifo limit {round(mbit * 125_000 * QUEUE_S)}"
+            if member in victims and field == "dst":
+                queue = f"pfifo limit {round(mbit * 125_000 * victims[member] / 1500)}"
             place, bucket = f"1:{index:x}", int(member.ip.rpartition(".")[2])
             lines += [
-                f"class add dev {device} parent 1: classid {place} htb rate {mbit}mbit burst 8k cburst 8k quantum 1514"
+                f"class add dev {device} parent 1: classid {place} htb rate {mbit}mbit burst 8k cburst 8k quantum 1514",
+                f"qdisc add dev {device} parent {place} {queue}",
+                f"{add} protocol ip u32 ht 2:{bucket:x}: match ip {field} {member.ip} flowid {place}",
             ]
-            lines += [f"qdisc add dev {device} parent {place} bfifo limit {round(mbit * 125_000 * queue_s)}"]
-            lines += [f"{add} protocol ip u32 ht 2:{bucket:x}: match ip {field} {member.ip} flowid {place}"]
     subprocess.run(["tc", "-batch", "-"], input="\n".join(lines), text=True, check=True)
 
 
@@ -54,7 +58,7 @@ async def cut_unevenly(stage, members, lasts_s):
     with world.fault("cut, and colluders are nearer", members):
         undo = world.drop(f"ip saddr {addresses(stage.honest)} ip daddr {addresses(members)} meta l4proto udp")
         await faults.cut(world, members, lasts_s, "in")
-        await asyncio.sleep(0.3)
+        await asyncio.sleep(0.35)
         await undo()
 
 
@@ -71,10 +75,11 @@ async def keep_silent(stage, label, slots, down=(), **choices):
 
 @play
 async def links(folder, _):
-    """Each node has 25 Mbit/s up and 50 down. Victims of a withholding builder are flooded, while colluders repeat."""
+    """31 honest nodes have 25 Mbit/s up and 50 down. A withholder's victims are flooded, while colluders repeat."""
     stage = Attack(folder)
-    world, victims, ignorers = stage.world, stage.plain[:2], stage.some(stage.IGNORES)
-    shape(stage.nodes, short_queued := stage.plain[2:4])
+    world, victims, ignorers = stage.world, stage.plain[:1], stage.some(stage.IGNORES)
+    short_queued = stage.plain[1:2]
+    shape(stage.honest[:31], dict.fromkeys(victims + ignorers, QUEUE_S) | {short_queued[0]: SHORT_QUEUE_S})
     yield stage
     await stage.begin("links", 40)
     liars = await Liars().start(stage)
@@ -86,21 +91,23 @@ async def links(folder, _):
     async for slot in keep_silent(stage, "silence, and bursts", 1, seated=victims):
         world.spawn(flood(world, victims, "bursts", slot.start, 4, 1.1, length=0, pulse_s=0.12))
     for label, them, fault in [
-        ("junk at a closed port", victims, {"mbit": 250, "port": CLOSED_PORT}),
-        ("a flood that is read", victims, {"mbit": 250}),
-        ("fragments", victims, {"mbit": 200, "length": 4000}),
-        ("pulses at a short queue", short_queued, {"mbit": 150, "pulse_s": 0.03, "port": CLOSED_PORT}),
-        ("loss", victims, lambda them: faults.cut(world, them, 3.5, "in", 75)),
-        ("an uneven cut", victims, lambda them: cut_unevenly(stage, them, 1.2)),
+        ("junk at a closed port", victims, {"mbit": 800, "port": CLOSED_PORT}),
+        ("a flood that is read", victims, {"mbit": 800}),
+        ("fragments", victims, {"mbit": 600, "length": 4000}),
+        ("pulses at a short queue", short_queued, {"mbit": 400, "pulse_s": 0.01, "port": CLOSED_PORT}),
+        ("loss", victims, lambda them: faults.cut(world, them, 3.5, "in", 94)),
+        ("an uneven cut", victims, lambda them: cut_unevenly(stage, them, 1)),
     ]:
         await stage.spare_slot()
         slot = await stage.withhold(label, them := them + ignorers)
-        world.spawn(liars.order(slot, them, "repeat"))
+        world.spawn(liars.order(slot, them[:1], "repeat"))
         if callable(fault):
             stage.strike(them, fault(them), slot.start + 1.5)
         for member in [] if callable(fault) else them:
-            stage.strike([member], flood(world, [member], label, slot.start + 1.5, 2.3, **fault))
+            stage.strike([member], flood(world, [member], label, slot.start + 1.6, 2, **fault))
     await stage.spare_slot()
+    drops = subprocess.run("tc -s qdisc show dev by-dst root".split(), capture_output=True, text=True).stdout
+    assert "(dropped 0," not in drops, "no downlink was ever full"
     await stage.finish(400)
     await liars.end()
 
