@@ -11,6 +11,7 @@ mod capacity;
 mod chain_feed;
 mod checkup;
 pub mod config;
+mod data_dir;
 mod duties;
 pub mod files;
 mod frontend;
