@@ -23,6 +23,7 @@ mod member;
 mod outlook;
 mod peers;
 mod resume;
+mod taken;
 mod versions;
 
 pub use self::archive::begin_ledger;
