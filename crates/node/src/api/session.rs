@@ -103,6 +103,22 @@ impl Session {
         Ok(info)
     }
 
+    /// Runs `decide`, and if that succeeds takes the slot of `info` as announced. A decision stands in
+    /// for its announcement, and binds the chain just as that does.
+    pub fn decide(
+        &self,
+        info: &Arc<SlotInfo>,
+        decide: impl FnOnce() -> Result<bool, Problem>,
+    ) -> Result<(), Problem> {
+        let mut told = self.told.lock().unwrap_or_else(PoisonError::into_inner);
+        let before = told.clone().ok_or_else(|| must_join("the node has not joined"))?;
+        let (after, new) = before.with(vec![info.clone()]).map_err(refuse)?;
+        decide()?;
+        *told = Some(after);
+        let delivered = new.into_iter().map(Input::Slot).try_for_each(&*self.api.send_input);
+        delivered.map_err(|stopped| Problem::new(StatusCode::SERVICE_UNAVAILABLE, stopped))
+    }
+
     /// Whether the chain has named the validators of `slot`, and the node still remembers them.
     pub fn has_set_of(&self, slot: u64) -> bool {
         let told = self.told.lock().unwrap_or_else(PoisonError::into_inner);
