@@ -20,7 +20,7 @@ wait_for("a hung disk shows in /health", lambda: {node.health() for node in node
 check(stopped.metric("disk_failing") == 1, "and in the metrics")
 
 stopped.process.terminate()
-wait_for("SIGTERM still ends the node", lambda: stopped.process.poll() is not None, 30)
+wait_for("SIGTERM still ends the node within 10 s", lambda: stopped.process.poll() is not None, 10)
 
 fleet.wait_slots(2)
 writer = os.open(pipes[1], os.O_WRONLY)

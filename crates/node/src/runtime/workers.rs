@@ -15,7 +15,8 @@ use crate::tasks;
 /// Requests that may wait for one disk thread. A working disk never has half as many.
 const DISK_QUEUE_MAX: usize = 32;
 /// How long the disks get to finish at a shutdown. To give up on them is as safe as a power cut.
-const DISK_FINISH_MAX: Duration = Duration::from_secs(10);
+/// The whole shutdown must fit in 10 s, with a second each for the HTTP port and the log.
+const DISK_FINISH_MAX: Duration = Duration::from_secs(4);
 
 /// Carries out a request, however long it takes, and gives the reply if it has one.
 pub type Disk = Box<dyn FnMut(DiskRequest) -> Option<DiskReply> + Send>;
