@@ -12,6 +12,6 @@ that verdict and all later ones get 409.
 
 **Test.** `another_chain`, and `verdicts_of_a_chain_that_has_begun_anew_under_its_id_are_not_told`.
 
-**Cost.** 32 bytes in each record. Records of earlier versions name no randomness, and are told as they are.
+**Cost.** 8 bytes in each record. Records of earlier versions name no randomness, and are told as they are.
 
 **Found by.** The review.

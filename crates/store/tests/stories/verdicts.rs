@@ -3,7 +3,7 @@
 use std::sync::{Arc, Barrier};
 
 use larkspur_protocol::{DiskError, DiskReply, DiskRequest, DueVerdict, LogEnd};
-use larkspur_store::{FakeFolder, Fault, Folder, RealFolder, Store};
+use larkspur_store::{FakeFolder, Fault, Folder, RandomnessMark, RealFolder, Store};
 use larkspur_wire::{Ground, HeaderId, Heard, Reason, Time, Verdict};
 
 use crate::open;
@@ -236,7 +236,7 @@ fn records_with_and_without_their_randomness_are_read_side_by_side() {
     drop(store);
     let mut store = open(&folder);
     assert_eq!(all(&mut store), Ok(vec![yes(1), yes(2)]));
-    assert!(store.verdicts.randomness().eq([(2, [3; 32])]));
+    assert!(store.verdicts.randomness().eq([(2, RandomnessMark::of(&[3; 32]))]));
 }
 
 #[test]
