@@ -9,6 +9,9 @@ blobs in 3 slots (real processes). No input is known that causes such a panic.
 `larkspur-node`. Connections and other short errands keep their panics to themselves. `panic = "abort"` lost, because a stranger who found a
 panic in a handler could then end the node.
 
+The first form of this had a fault of its own. A shutdown of the tasks' threads cancelled blocking work, a task panicked on that, and a process
+that was ending with status 2 ended with 101 (seen once, real processes). Those threads now end with the process.
+
 **Test.** `panicked_task`.
 
 **Cost.** None.

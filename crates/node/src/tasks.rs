@@ -13,10 +13,21 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::pin;
 use std::{io, process, thread};
 
+use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinHandle;
 
 /// The status with which a panic of the main thread ends a process.
 const PANICKED: i32 = 101;
+
+/// The threads that run a process's tasks: so many `workers`, or else one for each core.
+///
+/// They are never shut down, and end with the process. A shutdown cancels blocking work, which a task
+/// that waits for it would take for a panic.
+pub(crate) fn runtime(workers: Option<usize>) -> io::Result<&'static Runtime> {
+    let mut builder = Builder::new_multi_thread();
+    workers.into_iter().for_each(|count| _ = builder.worker_threads(count));
+    Ok(Box::leak(builder.enable_all().build()?.into()))
+}
 
 /// Starts a task that the process needs. If it panics, the process ends.
 pub(crate) fn spawn<T: Send + 'static>(
