@@ -159,9 +159,10 @@ class Chain:
                 for slot in slots:
                     self.announce(member, slot)
                     announced += 1
-                if decided < (count := len(self.decisions)):
+                if decided < (count := len(self.decisions)) and announced == len(self.slots):
                     self.tell_decisions(member, self.slots[count - 1]["slot"])
-                    decided = count
+                    # If a new slot has cut that short, it goes on after the announcement.
+                    decided = count if announced == len(self.slots) else decided
             except (Refused, *UNREACHABLE) as error:
                 if isinstance(error, Refused) and error.code == 412:
                     with contextlib.suppress(Refused, *UNREACHABLE):
@@ -172,8 +173,12 @@ class Chain:
         member.call("/chain/v1/slots", slot)
 
     def tell_decisions(self, member, slot):
-        """Sends the decision on `slot`, and then every earlier one that the member asks for."""
-        while slot is not None:
+        """Sends the decision on `slot`, and then every earlier one that the member asks for, until a new slot is out.
+
+        An hour's decisions can take a gateway minutes, and an announcement must never wait for them.
+        """
+        announced = len(self.slots)
+        while slot is not None and announced == len(self.slots):
             slot = member.call("/chain/v1/decisions", self.decisions[slot])["missing"]
 
     def collect(self, member):
