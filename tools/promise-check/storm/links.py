@@ -80,6 +80,9 @@ async def links(folder, _):
     world, victims, ignorers = stage.world, stage.plain[:1], stage.some(stage.IGNORES)
     short_queued = stage.plain[1:2]
     shape(stage.honest[:31], dict.fromkeys(victims + ignorers, QUEUE_S) | {short_queued[0]: SHORT_QUEUE_S})
+    # The attacks need a machine that is not busy.
+    for member in stage.honest[31:]:
+        member.settings["silence"] = "ignore"
     yield stage
     await stage.begin("links", 40)
     liars = await Liars().start(stage)
