@@ -61,6 +61,7 @@ pub(crate) struct Metrics {
     received_bytes: IntCounter,
     overruns: IntCounter,
     dropped: [IntCounter; Dropped::ALL.len()],
+    unsent: IntCounter,
     calls: IntCounterVec,
     call_seconds: HistogramVec,
 }
@@ -144,6 +145,7 @@ impl Metrics {
             received_bytes: new.counter("received_bytes_total", "Received, with headers."),
             overruns: new.counter("socket_overruns_total", "Times that the socket overflowed."),
             dropped: Dropped::ALL.map(|it| dropped.with_label_values(&[it.name()])),
+            unsent: dropped.with_label_values(&["send_refused"]),
             registry: new.0,
         }
     }
@@ -270,6 +272,8 @@ impl Observer for Meter {
         for (cause, counter) in Dropped::ALL.into_iter().zip(&self.0.dropped) {
             counter.inc_by(counters.get(cause) - counter.get());
         }
+        let refused = self.1.read(|snapshot| snapshot.refusals.count());
+        self.0.unsent.inc_by(refused - self.0.unsent.get());
     }
 }
 
