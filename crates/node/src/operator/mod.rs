@@ -23,6 +23,7 @@ mod member;
 mod outlook;
 mod peers;
 mod resume;
+mod signals;
 mod taken;
 mod versions;
 
