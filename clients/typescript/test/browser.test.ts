@@ -72,7 +72,7 @@ test("slots appear as they pass, with their times and how full they were", async
 test("a genuine payload is verified, and the page says what it trusted", async (t) => {
   const page = await open(t);
   assert.match(await verify(page), /✓ Verified/);
-  assert.equal(await part(page, "✓ Held").count(), 10);
+  assert.equal(await part(page, "✓ Held").count(), 11);
   await page.getByText(/validators, from this gateway/).waitFor();
   const [download] = await Promise.all([
     page.waitForEvent("download"),
@@ -115,7 +115,7 @@ const FORGERIES: [name: string, proof: object, reason: string, held: number][] =
     "wrong_fingerprint",
     7,
   ],
-  ["the true proof of another payload", await fetchJson(`proof/${OTHER_COMMITMENT}`), "other_commitment", 8],
+  ["the true proof of another payload", await fetchJson(`proof/${OTHER_COMMITMENT}`), "other_commitment", 9],
 ];
 
 for (const [name, proof, reason, held] of FORGERIES) {

@@ -6,7 +6,7 @@ import { createSocket } from "node:dgram";
 import { once } from "node:events";
 import { test, type TestContext } from "node:test";
 import { ed25519 } from "@noble/curves/ed25519.js";
-import { type Bytes, concat, equal, range } from "../src/core/bytes.js";
+import { ascii, type Bytes, concat, equal, range, u32 } from "../src/core/bytes.js";
 import { encode } from "../src/core/code.js";
 import { keccak } from "../src/core/crypto.js";
 import { type Datagram, decodeDatagram, encodeDatagram, type Request } from "../src/core/datagram.js";
@@ -22,6 +22,9 @@ const SLOT = 5;
 const grid = new Grid(randomBytes(32), BigInt(SLOT), randomBytes(32), 16);
 const builder = ed25519.keygen();
 const blob = new Uint8Array(randomBytes(10_000));
+// Its table lists two payloads of 9 bytes, of which the second is not there.
+const [listed, absent] = [blob.subarray(84, 93), new Uint8Array(9)];
+blob.set(concat(ascii("LARKSPR\x01"), u32(2), keccak(listed), u32(9), keccak(absent), u32(9)));
 const columns = columnsOf(grid, blob);
 
 /** Given a request with the right cookie, a custodian's answers. */
@@ -144,12 +147,14 @@ test("bytes that do not match the commitment's digest are refused", async (t) =>
     form: "generic",
     slot: grid.slot,
     headerId: honest.id,
-    offset: 7,
+    offset: 84,
     length: 9,
-    digest: keccak(blob.subarray(7, 16)),
+    digest: keccak(listed),
   } as const;
-  assert.deepEqual(await reader.payload(commitment), blob.subarray(7, 16));
-  await assert.rejects(reader.payload({ ...commitment, offset: 8 }), { reason: "other_commitment" });
+  assert.deepEqual(await reader.payload(commitment), listed);
+  const part = { length: 8, digest: keccak(listed.subarray(0, 8)) };
+  for (const change of [{ offset: 85 }, { offset: 93, digest: keccak(absent) }, part])
+    await assert.rejects(reader.payload({ ...commitment, ...change }), { reason: "other_commitment" });
 });
 
 test("endless cookies draw one repeat", async (t) => {

@@ -35,3 +35,14 @@ export function parseTable(start: Bytes, blobLength: number): Map<string, Extent
   }
   return table;
 }
+
+/** Whether the table is all within `start`, and lists this digest at this place. */
+export function lists(
+  start: Bytes,
+  blobLength: number,
+  { digest, offset, length }: Extent & { digest: Bytes },
+): boolean {
+  if (tableBytes(start, blobLength) > start.length) return false;
+  const listed = parseTable(start, blobLength).get(hex(digest));
+  return listed?.offset === offset && listed.length === length;
+}
