@@ -192,6 +192,7 @@ impl Config {
         let samples_max = net.side.get().pow(2) as u32 / 2;
         let rules = [
             (self.on_denial.is_none(), "on_denial", ON_DENIAL_ADVICE),
+            (self.custody_s <= 3600, "custody_s", "must be at most 3600: no older slot is served"),
             (self.randomness_lead_s <= 1800, "randomness_lead_s", "must be at most 1800"),
             (is_rate(link.up_mbit), "link.up_mbit", rate),
             (is_rate(link.down_mbit), "link.down_mbit", rate),

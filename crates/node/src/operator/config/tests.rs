@@ -19,6 +19,7 @@ fn every_mistake_is_refused_with_its_key() {
         ("grid = 512", "grid = 500", "network.grid"),
         ("\nsilence = ", "\non_denial = \"download\"\nsilence = ", "`on_denial`: has been removed"),
         ("silence = \"trust\"", "silence = \"golden\"", "silence"),
+        ("custody_s = 3600", "custody_s = 7200", "custody_s"),
         ("validator = 7", "validator = -7", "validator"),
         ("\nkey_file = ", "\n# ", "key_file"),
         ("# dev = ", "dev = ", "chain"),
