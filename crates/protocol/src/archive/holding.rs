@@ -15,8 +15,8 @@ pub(super) struct Holding {
     /// Whether its file may have lines under another header than the slot's: it has shown some, or
     /// has failed to be read ever since it was unchecked.
     pub may_be_rival: bool,
-    /// Whether the latest read of its file failed, which says nothing of what is in it.
-    pub is_unreadable: bool,
+    /// Whether the latest read or write of its file failed, which says nothing of what is in it.
+    pub is_unsure: bool,
     /// A bit for each line that is on disk, or on its way there.
     lines: FixedBitSet,
     /// How many saves the disk has yet to answer. Until it has, a load may be out of date.
@@ -27,7 +27,7 @@ impl Holding {
     /// A band of which nothing is known to be on disk.
     pub fn new(band: Band, is_unchecked: bool) -> Self {
         let lines = FixedBitSet::with_capacity(band.width.into());
-        Self { band, is_unchecked, may_be_rival: false, is_unreadable: false, lines, saves: 0 }
+        Self { band, is_unchecked, may_be_rival: false, is_unsure: false, lines, saves: 0 }
     }
 
     /// The place of `line` in the band, if it belongs here.
@@ -51,7 +51,7 @@ impl Holding {
 
     /// Whether the disk may have lines that are not counted.
     pub fn is_unknown(&self) -> bool {
-        self.is_unchecked || self.is_unreadable
+        self.is_unchecked || self.is_unsure
     }
 
     /// Whether the disk may have any line at all.

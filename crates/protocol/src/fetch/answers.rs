@@ -152,6 +152,7 @@ impl Fetcher {
             lacking.map(|id| (id, goal.rebuild(manifest, id, transfer.units(), work))).collect();
         self.cancel(|other| other == goal);
         for (id, line) in rebuilt {
+            self.is_forged |= line.is_err() && !matches!(goal, Goal::Bare(_));
             match (line, goal) {
                 (Ok(line), _) => self.supply(Arc::new(line)),
                 (Err(_), Goal::Bare(_)) => self.insist_on_proofs(now, id, work),

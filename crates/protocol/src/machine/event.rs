@@ -64,9 +64,9 @@ pub enum EventKind {
 
 /// The slots whose lines a node should have on its disk by now, and does not.
 ///
-/// It counts what a restart, a lost disk or damage has taken, and the columns of accepted blobs
-/// that the node missed. What a builder withholds is not counted, so no builder can make a node
-/// look unready.
+/// It counts what a restart, a lost disk or damage has taken, and the lines of accepted blobs
+/// that the node missed. It does not count what a builder withholds, nor a row of a grid that is
+/// shown to be forged.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Backlog {
     /// Slots that the node has yet to check on its disk, or to fetch again.

@@ -98,6 +98,20 @@ fn part_of_a_band_does_not_replace_lines_that_could_not_be_read() {
 }
 
 #[test]
+fn a_band_that_can_never_be_read_is_replaced_part_by_part_in_the_end() {
+    let (folder, band) = (FakeFolder::default(), columns(1));
+    let (mut store, mut first, mut second) = (open(&folder), band.clone(), band.clone());
+    second.lines = first.lines.split_off(1);
+    save(&mut store, &band).unwrap();
+    for is_replaced in [false, false, true] {
+        folder.fail_next_read();
+        assert_eq!(save(&mut store, &first).is_ok(), is_replaced);
+    }
+    save(&mut store, &second).unwrap();
+    assert_eq!(load(&folder, &band), Ok(ids(&band)));
+}
+
+#[test]
 fn damage_anywhere_is_never_loaded_as_good() {
     cov_mark::check!(band_is_damaged);
     let (folder, band) = (FakeFolder::default(), columns(1));

@@ -5,7 +5,7 @@ use std::time::Duration;
 use larkspur_grid::Axis;
 use larkspur_protocol::{Backlog, Input};
 use larkspur_store::{CustodyStore, FakeFolder};
-use larkspur_wire::HeaderId;
+use larkspur_wire::{Datagram, HeaderId};
 
 use crate::net::{NODES, TestNet};
 
@@ -41,6 +41,25 @@ fn a_node_that_is_cut_off_gives_up_on_nothing() {
     assert_eq!(net.hosts[0].backlog, Backlog { pending: 3, lost: 0 });
     net.tamper = Box::new(|_, _, bytes| Some(bytes));
     net.run_until(330);
+    assert_eq!(net.hosts[0].backlog, RESTORED);
+}
+
+/// A flood drops every answer about slot 0. Live slots pass.
+#[test]
+fn a_node_whose_repair_is_starved_calls_no_slot_lost() {
+    let mut net = TestNet::new(30);
+    net.run_until(30);
+    let accepted = net.hosts[1].votes[0].available;
+    wipe(&mut net, 0);
+    net.give(0, Input::Decided { slot: 0, accepted });
+    net.tamper = Box::new(|_, to, bytes| match Datagram::decode(bytes.clone()) {
+        Ok(Datagram::FromPeer(it)) if to == 0 && it.message.slot() == Some(0) => None,
+        _ => Some(bytes),
+    });
+    net.run_until(200);
+    assert_eq!(net.hosts[0].backlog, Backlog { pending: 1, lost: 0 });
+    net.tamper = Box::new(|_, _, bytes| Some(bytes));
+    net.run_until(230);
     assert_eq!(net.hosts[0].backlog, RESTORED);
 }
 
