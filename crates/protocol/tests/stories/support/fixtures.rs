@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use larkspur_grid::{
-    Grid, Line, LineId, Pages, Position, StrandEncoder, StrandLayout, page_count, pages_needed,
+    Grid, LineId, Pages, Position, StrandEncoder, StrandLayout, page_count, pages_needed,
 };
 use larkspur_wire::seeding::{self, ProvenStrand};
 use larkspur_wire::{BATCH_STRANDS, Band, Cells, Header, HeaderId, Hop, Message, Page, Validator};

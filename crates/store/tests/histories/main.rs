@@ -1,0 +1,47 @@
+//! One node on the real store, in seeded histories of faults, rival headers and late decisions.
+//!
+//! Throughout, no answer is wrong and nothing of an accepted blob leaves the disk. Once the faults
+//! have ended, the node gets back all that its peers have, and hands on all that they lack.
+//! `SEEDS=a..b` chooses the histories, and `TRACE=1` tells them.
+
+mod judge;
+mod peers;
+#[allow(dead_code, reason = "the protocol's stories use more of it")]
+#[path = "../../../protocol/tests/stories/support"]
+mod support {
+    mod fixtures;
+    mod population;
+    pub use fixtures::{Fixtures, blob};
+    pub use population::{Population, Who};
+}
+mod world;
+
+use rayon::prelude::*;
+
+use self::world::{Cast, Plant, World};
+
+#[test]
+fn no_blob_is_lost_and_no_answer_is_wrong_in_seeded_histories() {
+    let seeds = std::env::var("SEEDS").unwrap_or("0..300".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    let (cast, seeds) = (Cast::new(), first.parse::<u64>().unwrap()..end.parse().unwrap());
+    let play = |seed| World::new(&cast, seed, None).run().err().map(|it| format!("{seed}: {it}"));
+    let broken: Vec<_> = seeds.into_par_iter().filter_map(play).collect();
+    assert!(broken.is_empty(), "{} broke:\n{}", broken.len(), broken.join("\n"));
+}
+
+#[test]
+fn histories_catch_planted_bugs() {
+    let cast = Cast::new();
+    for (plant, complaint) in [
+        (Plant::FailedSavesCount, "is ready without"),
+        (Plant::DamageIsIgnored, "calls a lost blob confirmed"),
+        (Plant::BlobsAreListedOnce, "has not handed on"),
+        (Plant::FailedReadsAreMissingFiles, "has lost"),
+        (Plant::DecisionsAreIgnored, "serves a rival"),
+    ] {
+        let play = |seed| World::new(&cast, seed, Some(plant)).run();
+        let is_caught = |seed| play(seed).is_err_and(|it| it.contains(complaint));
+        assert!((0..3000).into_par_iter().any(is_caught), "{plant:?} is not caught");
+    }
+}
