@@ -93,7 +93,7 @@ async def lie_and_cut(stage, member, slot):
     with world.fault("failing syncs that seem to succeed", [member]):
         member.set_disk(0, LYING)
         await world.until(slot.start + 4)
-        await cut_power(world, [member.host], disk="old")
+        await cut_power(world, [member.host], disk="lying")
         member.set_disk(SYNC_S)
     forgotten = await world.noted("no record", world.now() + 20, member=member.name, slot=slot.number)
     assert forgotten, "this disk keeps what was not synced"
