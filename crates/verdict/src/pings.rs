@@ -67,8 +67,8 @@ pub(crate) struct Pings {
     /// The time between two trains, and the time for which one answer vouches.
     gap: Duration,
     per_answer: Duration,
-    /// The share of the deniers that one stray is taken to stand for.
-    per_stray: f64,
+    /// The share of the witnesses that may be all the deniers.
+    denying: f64,
     sent: Vec<Sent>,
     /// Each ping, by its witness and its nonce: its place in `sent`, and whether it has had a pong.
     places: FxHashMap<(Peer, u32), (usize, bool)>,
@@ -95,7 +95,7 @@ impl Pings {
             train: libm::log(feigned / FEIGNED_MAX).ceil().max(2.0) as usize,
             gap,
             per_answer: gap * trains_per_answer,
-            per_stray: STRAY_WEIGHT * gap.div_duration_f64(WINDOW) / denying,
+            denying,
             sent: Vec::new(),
             places: FxHashMap::default(),
             strays: FxHashMap::default(),
@@ -176,11 +176,27 @@ impl Pings {
         let answered = (self.gap * answers).div_duration_f64(WINDOW);
         let delivered = libm::pow(answered, 1.0 / self.train as f64);
 
-        // Every stray may be a denier.
-        let since = self.start_of(first);
-        let strays = self.strays.values().filter(|&&(peer, at)| at >= since && !has_spoken(peer));
         let working = working.div_duration_f64(WINDOW).min(delivered + MISSED_MAX);
-        (working - strays.count() as f64 * self.per_stray).max(0.0)
+        // Every stray may be a denier.
+        let unheard = STRAY_WEIGHT * self.straying(self.start_of(first), has_spoken) / self.denying;
+        (working - unheard).max(0.0)
+    }
+
+    /// The share of the witnesses that are strays, for a window that begins `since` then.
+    fn straying(&self, since: Moment, has_spoken: impl Fn(Peer) -> bool) -> f64 {
+        let strays = self.strays.iter().filter(|&(_, &(peer, _))| !has_spoken(peer));
+        let heard = strays.clone().filter(|&(_, &(_, at))| at >= since).count() as u32;
+        // Strays are heard only while pings are sent. If those stop, colluders can still fill a window
+        // with late pongs, so every ping that could be answered in it must be judged with it.
+        let is_recent = |sent: &Sent| sent.at + ROUND_TRIP_MAX >= since;
+        let pinged = strays.filter(|&(&place, _)| is_recent(&self.sent[place])).count();
+        let sent = self.sent.iter().filter(|sent| is_recent(sent)).count();
+        (self.gap * heard).div_duration_f64(WINDOW).max(pinged as f64 / sent.max(1) as f64)
+    }
+
+    /// Whether it is too long since the latest pong for the link to be trusted when the next comes.
+    pub fn is_cut(&self, now: Moment) -> bool {
+        self.ticks_before(now) > self.latest + CUT_TICKS
     }
 
     /// The first tick by which every path has had a round trip to come back from the latest cut.

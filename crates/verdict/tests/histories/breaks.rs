@@ -8,6 +8,7 @@ use crate::bugs::Bug;
 use crate::link::{Link, Trouble};
 use crate::passes_in_100;
 use crate::schedule::Schedule;
+use crate::timing::Timing;
 use crate::world::{Builder, Tactic, World};
 
 const VALIDATORS: u32 = 2048;
@@ -190,6 +191,24 @@ fn witnesses_are_flooded_only_while_another_node_subscribes_early() {
     let world = World { builder, flood: (1.0, 0.0..1850.0), tactic: Tactic::Prompt, ..plain };
     assert!(passes_in_100(&world, Some(Bug::AFloodIsForgottenAfterALease)) > 50);
     assert_never_passes(world);
+}
+
+/// No honest witness has heard of the slot. Colluders answer at the last moment, and so go on for a whole
+/// window after the pings have been cut off or spent.
+#[test]
+fn slow_pongs_outlast_the_strays() {
+    let untold = |world| World {
+        witnesses: [Timing::Lags(13_000.0); 2],
+        tactic: Tactic::Split(0.0),
+        ..world
+    };
+    let link =
+        Link { up: vec![Trouble::Cut(2750.0..3250.0)], round_trips: 10.0..30.0, ..Link::SOUND };
+    assert_never_passes(untold(World { link: link.clone(), ..World::plain(Class::Member, 256) }));
+    let plain = World::plain(Class::Member, 10_000);
+    let schedule = Schedule { subscribes_from: 0.0, bulk_from: 0.0, ..plain.schedule };
+    let link = Link { up: Vec::new(), ..link };
+    assert_never_passes(untold(World { schedule, link, view: 0.5, ..plain }));
 }
 
 /// The chain announces the slot late to one member. Meanwhile the colluders, who know the bands,

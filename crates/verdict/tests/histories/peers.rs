@@ -149,7 +149,10 @@ impl<'a> Peers<'a> {
             let (message, copies, at) = match end {
                 End::Colluder => (Message::Pong(nonce), link.crowd(at).map_or(1, |it| it.1), at),
                 End::Honest(_) => {
+                    let witness =
+                        Witness::<Header>::new(*self.doorman.timetable(), self.start(peer));
                     let is_on_duty = self.time_in_slot(peer).contains(&at)
+                        && witness.is_on_duty(self.timing(peer).clock(at))
                         && self.all[peer as usize].standing != Standing::Down;
                     match is_on_duty && !link.has_moved(sent) {
                         true => (

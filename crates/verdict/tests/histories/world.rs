@@ -150,6 +150,10 @@ impl World {
         let mut world =
             Self { schedule, link, listener: Timing::RIGHT, flood: (0.0, 0.0..0.0), ..drawn };
         world.witnesses = [Timing::RIGHT; 2];
+        // Strays are heard only while pings leave.
+        let gap = draw_span(rng, schedule.leases_at()..4000.0, 800.0);
+        world.link.up.extend(rng.random_bool(0.5).then_some(Trouble::Cut(gap)));
+        world.tactic = if rng.random() { world.tactic } else { Tactic::Split(0.0) };
         match rng.random_range(0..3) {
             0 => world.witnesses = [Timing::Lags(rng.random_range(5000.0..13_000.0)); 2],
             // A later move is like a detour: for a round trip, nothing shows it. `margins` has that.

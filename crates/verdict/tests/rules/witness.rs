@@ -82,11 +82,11 @@ fn each_subscriber_is_owed_words_from_when_its_lease_begins_until_the_duty_ends(
 }
 
 #[test]
-fn a_witness_is_on_duty_until_its_leases_end_and_then_only_while_it_speaks_to_all() {
+fn a_witness_answers_as_on_duty_only_while_it_will_speak_for_a_round_trip_and_a_window_more() {
     let mut witness = subscribed(Lacks);
-    assert_eq!([-8000, 6999, 7000].map(|it| witness.is_on_duty(at(it))), [true, true, false]);
+    assert_eq!([-8000, 6199, 6200].map(|it| witness.is_on_duty(at(it))), [true, true, false]);
     witness.link_was_full(at(10_000));
-    assert_eq!([13_999, 14_000].map(|it| witness.is_on_duty(at(it))), [true, false]);
+    assert_eq!([13_199, 13_200].map(|it| witness.is_on_duty(at(it))), [true, false]);
 }
 
 #[test]
