@@ -58,7 +58,7 @@ impl Schedule {
     /// The schedule of a real node of this `class`, from the protocol crate's `tuning::roll_call`.
     pub fn real(class: Class) -> Self {
         let (subscribes_from, over, leases_from, surplus, pings_per_s) = match class {
-            Class::Member => (1750.0, 600.0, 0.0, 16.0, 1500.0),
+            Class::Member => (1750.0, 600.0, 0.0, 16.0, 1200.0),
             Class::Other => (200.0, 1650.0, 2650.0, 1.8, 400.0),
         };
         Self {

@@ -22,8 +22,7 @@ use rand_chacha::ChaCha8Rng;
 const PREMISES: Premises =
     Premises { validators: 10_000, colluders: 6000, committee: 400, known: 9999, bands: 128 };
 
-/// A subscription that is sent at the slot's start is in force until 3,000 ms. Columns are overdue
-/// only after that.
+/// Columns are overdue only after the deadline, for 3,000 ms.
 const TIMETABLE: Timetable =
     Timetable { lease: ms(3000), overdue: ms(5000), lots: Timetable::LOTS / 2, pings: 20 };
 

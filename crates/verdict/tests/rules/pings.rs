@@ -104,9 +104,21 @@ fn every_stray_is_taken_for_a_denier_that_cannot_be_heard() {
 
 #[test]
 fn a_stray_counts_from_the_beginning_of_the_window_on_and_must_answer_a_ping() {
-    assert_eq!([2599, 2600, 3100].map(|it| working(&with_strays(1, it).0)), [400, 391, 391]);
+    assert_eq!([2599, 2600, 3100].map(|it| working(&with_strays(1, it).0)), [398, 391, 391]);
     let (mut window, strays) = with_strays(1, 2000);
     assert!(!window.strayed(strays[0], 9, at(2900)) && working(&window) == 400);
+}
+
+#[test]
+fn a_stray_counts_against_every_window_that_a_late_pong_to_its_ping_could_fill() {
+    // They are 100 of the 1,702 pings and trains since 2,200 ms.
+    assert_eq!([2199, 2200].map(|it| working(&with_strays(100, it).0)), [400, 183]);
+}
+
+#[test]
+fn a_link_is_cut_once_fifteen_whole_ticks_have_had_no_pong() {
+    let window = listen(2000, Some);
+    assert_eq!([2159, 2160].map(|it| window.is_cut(at(it))), [false, true]);
 }
 
 #[test]

@@ -19,13 +19,6 @@ fn the_timetable_is_pinned() {
 }
 
 #[test]
-fn a_lease_outlasts_a_round_trip_and_a_window() {
-    for class in [Class::Member, Class::Other] {
-        assert!(Timetable::new(class, 10_000).lease > ROUND_TRIP_MAX + WINDOW);
-    }
-}
-
-#[test]
 fn a_listener_listens_by_the_earlier_reference_and_never_long_before_its_chain_allows() {
     for (late, from, until) in [(0, 0, 4000), (700, 0, 4000), (-700, -700, 3300), (3500, 500, 4000)]
     {

@@ -55,9 +55,9 @@ pub fn listen(until: i64, answer: impl Fn(i64) -> Option<i64>) -> Window {
     ping(open(TIMETABLE, announced_late(0)), 0..until, answer)
 }
 
-/// The same as [`listen`], for leases of one second that are all to begin at 2,000 ms.
+/// The same as [`listen`], for leases that are all to begin at 2,000 ms.
 fn listen_later(until: i64, answer: impl Fn(i64) -> Option<i64>) -> Window {
-    let window = open(Timetable { lease: ms(1000), ..TIMETABLE }, announced_late(0));
+    let window = open(TIMETABLE, announced_late(0));
     ping_with_delays(window, 0..until, |sent| (2000 - sent).max(0), answer)
 }
 
@@ -129,6 +129,15 @@ fn a_witness_counts_once_however_often_it_speaks() {
 #[test]
 fn a_not_yet_from_before_the_window_has_expired() {
     assert_eq!(noes(listen(3000, Some), &[(1, 2599), (2, 2600)]), 1);
+}
+
+#[test]
+fn a_window_knows_how_many_witnesses_have_ever_said_not_yet() {
+    let mut window = listen(3000, Some);
+    [(1, 100), (2, 2900), (1, 2900)]
+        .into_iter()
+        .for_each(|(it, millis)| window.said_not_yet(it, 0, at(millis)));
+    assert_eq!(window.deniers_heard(), 2);
 }
 
 #[test]
@@ -225,9 +234,9 @@ fn a_batch_is_awaited_until_a_ping_behind_it_is_answered() {
     assert!(!window.awaits_batch());
     window.next_batch(at(0), ms(0));
     let witness = window.next_to_ping_behind_batch(at(0), 1).unwrap();
-    assert!(window.awaits_batch());
+    assert!(window.awaits_batch() && window.batches_left() == 0);
     window.ponged(witness, 1, at(50));
-    assert!(!window.awaits_batch());
+    assert!(!window.awaits_batch() && window.batches_left() == 1);
 }
 
 #[test]
@@ -260,16 +269,9 @@ fn a_batch_counts_only_a_round_trip_after_it_was_seen_to_leave() {
 }
 
 #[test]
-fn a_batch_counts_only_until_a_lease_after_it_was_sent_however_late_it_left() {
-    let counted = |until| subscribed(&listen(until, |sent| Some(sent.max(1000))));
-    assert_eq!([3000, 3010, 3270, 3280].map(counted), [1000, 900, 100, 0].map(|it| (it, it)));
-}
-
-#[test]
-fn a_delayed_batch_counts_from_a_round_trip_after_its_lease_begins_until_that_ends() {
-    let counted =
-        [1000, 2790, 2800, 3000, 3010].map(|until| subscribed(&listen_later(until, Some)));
-    assert_eq!(counted, [0, 0, 1000, 1000, 0].map(|it| (it, it)));
+fn a_delayed_batch_counts_from_a_round_trip_after_its_lease_begins_until_the_deadline() {
+    let counted = [1000, 2790, 2800, 3990].map(|until| subscribed(&listen_later(until, Some)));
+    assert_eq!(counted, [0, 0, 1000, 1000].map(|it| (it, it)));
 }
 
 #[test]
@@ -278,11 +280,6 @@ fn a_delay_runs_from_when_its_batch_was_seen_to_leave() {
     let counted = |until| subscribed(&listen_later(until, |sent| Some(sent.max(100))));
     let expected = [600, 700, 900, 1000].map(|it| (it, 1000));
     assert_eq!([2800, 2810, 2890, 2900].map(counted), expected);
-    assert_eq!(
-        counted(3010),
-        (0, 0),
-        "they may have arrived at once, and only the pongs been slow"
-    );
 }
 
 #[test]

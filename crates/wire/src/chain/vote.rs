@@ -34,11 +34,14 @@ pub enum Reason {
     /// Something did not arrive, but the node knew too few peers to blame the builder for it. The
     /// node abstains.
     ThinView,
+    /// The node, which is outside the committee, could not tell. It had its samples, but many peers
+    /// denied the blob, truthfully or not, and it could not fetch all of it in time.
+    Denied,
 }
 
 impl Reason {
     /// Every reason, in the order of their codes.
-    pub const ALL: [Reason; 10] = [
+    pub const ALL: [Reason; 11] = [
         Self::Available(Ground::Silence),
         Self::Available(Ground::Held),
         Self::NoHeader,
@@ -49,6 +52,7 @@ impl Reason {
         Self::Late,
         Self::Available(Ground::Counted),
         Self::ThinView,
+        Self::Denied,
     ];
 
     fn code(self) -> u8 {
@@ -158,6 +162,12 @@ impl fmt::Display for Verdict {
                 write!(f, "unavailable: {} samples did not arrive", self.missing.len())
             }
             Reason::RollCallFailed => write!(f, "unavailable: {heard}"),
+            Reason::Denied => {
+                write!(
+                    f,
+                    "could not tell: many peers denied the blob, and it was not fetched in time"
+                )
+            }
             Reason::Late => write!(f, "unavailable: everything came, but too late"),
             Reason::ThinView => write!(f, "abstained: too few of the validators were in the view"),
         }

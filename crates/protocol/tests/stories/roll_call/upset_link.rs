@@ -10,8 +10,9 @@ use super::stage::{NODES, Peer, STEP, Stage, only_colluders, silent_majority, wi
 use crate::support::{LINK, ms};
 
 #[test]
-fn a_victim_is_fooled_if_no_honest_node_can_reach_it() {
-    assert_eq!(Stage::new().play_out(only_colluders).reason, Reason::Available(Ground::Silence));
+#[ignore = "known bug verdict-11: left: Available(Silence)"]
+fn a_victim_is_not_fooled_if_no_honest_node_can_reach_it() {
+    assert_eq!(Stage::new().play_out(only_colluders).reason, Reason::RollCallFailed);
 }
 
 #[test]

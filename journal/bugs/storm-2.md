@@ -1,0 +1,15 @@
+# storm-2: under false denial, nodes outside the committee denied even a small blob
+
+**Showed.** 60% denied a blob of 9 kB. All honest members held it and the chain accepted it, while all 64 other honest validators said `roll_call_failed` (real processes). So did 207 of 219 honest nodes in `deny-most-small` (simulated, scaled down). admitted-7 is the same bug.
+
+**Cause.** Only members fetched a blob before the deadline. The others had only the roll call, which denial stops.
+
+**Fix.** From 2 s, a node outside the committee fetches the blob if its count is failing or it is being denied, and if the honest uplinks could send it to everybody in time. Otherwise, if it is denied, its reason is `denied`, which says that it could not tell. A first attempt fetched only on a denial, and 50 nodes still missed in one slot and all in another: colluders deny as late as they can.
+
+**Open.** That covers blobs of up to about 650 kB at 25 Mbit/s (derived; it was not run at full scale). Members can hold 4 MiB, but 10,000 copies of that are 42 GB, and 3,500 honest uplinks send 22 GB in 2 s. A grid of 32 hides this, because its blobs shrink faster than its links. Builders that fell back to 650 kB would close the gap, at a sixth of the throughput under denial.
+
+**Test.** `other_nodes_hold_a_short_blob_that_the_malicious_deny`, and the marked `other_nodes_hold_any_blob_that_members_can`.
+
+**Cost.** A new reason in the verdict log and the interfaces, which an older version cannot read. Where most validators keep silent, every node fetches a short blob, keeps it for the hour and offers it on.
+
+**Found by.** The promise check.

@@ -1,0 +1,11 @@
+# verdict-11: a member that hears colluders and no honest peer passes a withheld blob
+
+**Showed.** Only colluders' datagrams reached a member, and three of three passed a withheld blob by silence (stories). So did members on real processes whose noes were dropped, or whose honest peers all restarted.
+
+**Cause.** It sees exactly what it would see of an honest slot.
+
+**Open.** No fix is possible that keeps promise 4 for a full blob, if a downlink has under 67 Mbit/s and no data is sent before the slot. By 4 s a member can then receive too little to rebuild the blob. In one world the builder is honest and 60% send nothing, so the member must say "available". In another, the builder and those 35% who did speak collude, and act the same towards it, while nothing of the honest rest reaches it. It must say the same in both. An independent check attacked this argument, and it stood. It covers only a member that no honest word reaches. `silence = "ignore"` avoids it, and a fooled member does not confirm.
+
+**Test.** `a_member_that_hears_no_honest_peer_is_not_fooled`, which is marked.
+
+**Found by.** The review, and the promise check.
