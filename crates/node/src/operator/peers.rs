@@ -3,22 +3,21 @@
 //! A node that discovers its peers keeps two lists of them beside its verdicts, so that a restart does
 //! not need its boot node to be up. One has every address that it has ever proven, as hints to be
 //! proven again. Colluders can refuse that, so the other has the view itself, which a run that starts
-//! within the hour takes over as it is.
+//! soon after, at the same address, takes over as it is.
 
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use larkspur_grid::Hash;
 use larkspur_protocol::{AddressBook, Endpoint, Machine, Role};
 use larkspur_store::RealFolder;
-use larkspur_wire::{Contact, RETENTION, Time};
+use larkspur_wire::{Contact, Time};
 use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::sleep;
 
 use super::config::Config;
-use super::files;
+use super::files::{self, Place};
 use crate::error::InvalidSetting;
 use crate::runtime::{Handle, system_time};
 use crate::state::{NodeState, Standing};
@@ -27,7 +26,10 @@ use crate::state::{NodeState, Standing};
 const COPY_EVERY: Duration = Duration::from_millis(500);
 const SAVE_EVERY: Duration = Duration::from_secs(2);
 /// How often the saved view is dated anew, if it has not changed.
-const REDATE_EVERY: Duration = Duration::from_secs(300);
+const REDATE_EVERY: Duration = Duration::from_secs(60);
+/// The oldest view that is taken over. A peer that has moved since does not answer at all, which looks
+/// like consent, so there must not have been time for many to move.
+const VIEW_AGE_MAX: Duration = Duration::from_secs(600);
 
 /// The peers to start with: those that the operator vouches for.
 pub(super) fn first_addresses(config: &Config) -> Result<AddressBook, InvalidSetting> {
@@ -42,11 +44,12 @@ pub(super) fn remembered(config: &Config) -> AddressBook {
     AddressBook::new(files::read_peers(&config.data_dir.join(files::PEERS)).unwrap_or_default())
 }
 
-/// The view that the last run saved, if that was on this `chain` and within an hour of `now`.
-pub(super) fn last_view(folder: &Path, chain: Hash, now: Time) -> Vec<Contact> {
-    let is_fresh = |at: Time| now.since(at).max(at.since(now)) <= RETENTION;
+/// The view that the last run saved, if that was shortly before `now` and in this `place`. At another
+/// address, peers that have moved meanwhile could not tell it so.
+pub(super) fn last_view(folder: &Path, place: Place, now: Time) -> Vec<Contact> {
+    let is_fresh = |at: Time| now.since(at).max(at.since(now)) <= VIEW_AGE_MAX;
     match files::read_view(folder) {
-        Ok((its_chain, at, peers)) if its_chain == chain && is_fresh(at) => peers,
+        Ok((its_place, at, peers)) if its_place == place && is_fresh(at) => peers,
         _ => Vec::new(),
     }
 }
@@ -58,18 +61,18 @@ pub(super) async fn save_view<R: Role + 'static>(
     state: NodeState,
 ) {
     let (mut saved, mut saved_at) = (Vec::new(), Instant::now());
-    let copy = |it: &mut Endpoint<R>, _| (it.env().network().chain, it.peers_to_keep());
+    let copy = |it: &mut Endpoint<R>, _| (Place::of(it.env()), it.peers_to_keep());
     // Until the join the machine has not taken the last run's view over.
     state.wait_for(|snapshot| snapshot.outlook).await;
     loop {
         sleep(SAVE_EVERY).await;
         state.wait_until_idle().await;
-        let Ok((chain, peers)) = block_in_place(|| machine.ask(copy)) else { return };
+        let Ok((place, peers)) = block_in_place(|| machine.ask(copy)) else { return };
         let peers = in_order(peers.iter());
         if peers.is_empty() || (peers == saved && saved_at.elapsed() < REDATE_EVERY) {
             continue;
         }
-        match block_in_place(|| files::write_view(&folder, chain, system_time(), &peers)) {
+        match block_in_place(|| files::write_view(&folder, place, system_time(), &peers)) {
             Ok(()) => (saved, saved_at) = (peers, Instant::now()),
             Err(error) => tracing::debug!(%error, "the view was not kept"),
         }
@@ -134,15 +137,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_view_is_taken_over_only_on_its_own_chain_and_within_the_hour() {
+    fn a_view_is_taken_over_only_soon_after_on_its_own_chain_and_at_the_same_address() {
         let (folder, at) = (tempfile::tempdir().unwrap(), Time(1 << 50));
         let peers = [Contact { validator: Validator(7), address: ([192, 0, 2, 7], 9300).into() }];
-        assert_eq!(last_view(folder.path(), [1; 32], at), []);
-        files::write_view(&RealFolder::open(folder.path()).unwrap(), [1; 32], at, &peers).unwrap();
-        assert_eq!(last_view(folder.path(), [1; 32], at + RETENTION), peers);
-        let stale = RETENTION + Duration::from_secs(1);
-        for (chain, now) in [([2; 32], at), ([1; 32], at + stale), ([1; 32], at - stale)] {
-            assert_eq!(last_view(folder.path(), chain, now), []);
+        let here = Place { chain: [1; 32], address: Some(([192, 0, 2, 1], 9300).into()) };
+        assert_eq!(last_view(folder.path(), here, at), []);
+        files::write_view(&RealFolder::open(folder.path()).unwrap(), here, at, &peers).unwrap();
+        assert_eq!(last_view(folder.path(), here, at + VIEW_AGE_MAX), peers);
+        let stale = VIEW_AGE_MAX + Duration::from_secs(1);
+        let moved = Place { address: Some(([192, 0, 2, 2], 9300).into()), ..here };
+        let other_chain = Place { chain: [2; 32], ..here };
+        for (place, now) in [(moved, at), (other_chain, at), (here, at + stale), (here, at - stale)]
+        {
+            assert_eq!(last_view(folder.path(), place, now), []);
         }
     }
 }

@@ -78,8 +78,8 @@ pub enum Input {
         /// The slot.
         slot: u64,
     },
-    /// Before the join: the [peers that the last run kept](Machine::peers_to_keep), if that was within
-    /// the last hour. They count as validated, so colluders cannot hide from a node that restarts.
+    /// Before the join: the [peers that the last run kept](Machine::peers_to_keep), if that was minutes
+    /// ago and at the same address. They count as validated, so colluders cannot hide from a node that restarts.
     /// An older list will not do, because a peer that has moved since would be taken to consent.
     Remembered(Vec<Contact>),
     /// A datagram has arrived.
