@@ -70,7 +70,9 @@ impl Session {
         }
         let before = told.clone().unwrap_or_else(|| Announcements::new(self.api.me));
         let before = before.with_sets(&sets).map_err(refuse)?;
-        let slots = slots.into_iter().map(|text| self.complete(text, &before.registry));
+        // A client that joins again may well list more than the hour.
+        let slots = slots.into_iter().filter(|text| !before.registry.has_forgotten(text.slot()));
+        let slots = slots.map(|text| self.complete(text, &before.registry));
         let slots = slots.collect::<Result<_, _>>()?;
         let (after, new) = before.with(slots).map_err(refuse)?;
         // A set goes first, since it cannot be added once a slot that it covers has been.

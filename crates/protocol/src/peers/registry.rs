@@ -73,6 +73,11 @@ impl Registry {
         self.sets.range(..=slot).next_back().map(|(_, set)| set)
     }
 
+    /// Whether `slot` is more than an hour old, and its set is no longer known.
+    pub fn has_forgotten(&self, slot: u64) -> bool {
+        self.set_of(slot).is_none() && slot < self.oldest_kept()
+    }
+
     /// The set of `slot`, or else the first that the chain has named for a later one.
     pub fn set_from(&self, slot: u64) -> Option<&Arc<ValidatorSet>> {
         self.set_of(slot).or(self.sets.values().next())
