@@ -57,7 +57,11 @@ class Node:
         connection.request("GET" if body is None else "POST", path, json.dumps(body) if body else None, headers)
         answer = connection.getresponse()
         if answer.status >= 400:
-            raise Refused(answer.status, json.load(answer)["message"])
+            # A proxy's errors need not be JSON.
+            message = answer.read().decode(errors="replace")
+            with contextlib.suppress(ValueError, KeyError, TypeError):
+                message = json.loads(message)["message"]
+            raise Refused(answer.status, message)
         return answer
 
     def call(self, path, body=None):
