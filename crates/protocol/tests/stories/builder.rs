@@ -117,3 +117,42 @@ fn a_validator_can_build_from_another_address_and_its_node_keeps_its_own() {
     };
     assert_eq!(to_builder.into_iter().find(|it| !is_for_a_builder(it)), None);
 }
+
+/// Whether a node that is back at another port after slot 0 gets seeds in slots 1 and 2.
+fn is_seeded_after_a_move(builder_number: Who, remembers: bool) -> [bool; 2] {
+    const MOVER: Who = 1;
+    let mut population = Population::new(NODES);
+    let address = population.address(BUILDER);
+    let SlotBuilder { validator, key, .. } = population.chain.builders[0];
+    let (validator, key) = match builder_number {
+        BUILDER => (validator, key),
+        node => (population.contacts[node].validator, population.keys[node].public()),
+    };
+    population.chain.builders = vec![SlotBuilder { validator, key, address }];
+    let mut net = TestNet::new(population);
+    let setup = net.population.setup(builder_number, |_| true);
+    net.start(BUILDER, Endpoint::new(Setup { addresses: address.into(), ..setup }, Builder::new()));
+    net.begin(0);
+    net.run_for(ms(3000));
+
+    let moved_to = std::net::SocketAddr::new(net.population.address(MOVER).ip(), 7);
+    let setup = Setup { addresses: moved_to.into(), ..net.population.setup(MOVER, |_| false) };
+    let mut node = Endpoint::new(setup, larkspur_protocol::Node::new(<_>::default()));
+    let peers = remembers.then_some(net.population.contacts[2]);
+    node.handle(net.now, Input::Remembered(peers.into_iter().collect()));
+    net.hosts[MOVER].moved_to = Some(moved_to);
+    net.start(MOVER, node);
+    [1, 2].map(|slot| {
+        net.publish(slot, blob(0));
+        net.finish();
+        net.take_sent(moved_to).iter().any(|it| matches!(it.message(), Some(Message::Seed(_))))
+    })
+}
+
+#[test]
+fn a_builder_follows_a_validator_to_another_port_whichever_key_it_has() {
+    for builder_number in [BUILDER, 0] {
+        assert_eq!(is_seeded_after_a_move(builder_number, true), [true; 2], "{builder_number}");
+        assert!(is_seeded_after_a_move(builder_number, false)[1], "{builder_number}");
+    }
+}
