@@ -25,7 +25,7 @@ fn is_handed_in(net: &mut TestNet, who: Who, room: Duration) -> bool {
 
 #[test]
 fn a_member_allows_for_a_disk_that_has_slowed_down_since_the_announcement() {
-    for sync in [300, 600, 1100, 2500].map(ms) {
+    for sync in [300, 600, 1100, 1900].map(ms) {
         let (mut net, who) = lone_node(true);
         net.announce(0);
         net.run_for(ms(5000));
@@ -35,7 +35,25 @@ fn a_member_allows_for_a_disk_that_has_slowed_down_since_the_announcement() {
 }
 
 #[test]
-fn so_does_a_node_outside_the_committee_for_one_that_was_slow_at_the_announcement() {
+fn and_for_a_slower_one_that_was_so_at_the_announcement() {
+    let (mut net, who) = lone_node(true);
+    net.hosts[who].disk.delay = ms(2900);
+    net.announce(0);
+    assert!(is_handed_in(&mut net, who, ms(2900)));
+}
+
+#[test]
+fn a_disk_that_has_recovered_since_the_announcement_makes_nobody_give_up_early() {
+    for is_member in [true, false] {
+        let (mut net, who) = lone_node(is_member);
+        net.hosts[who].disk.timed_syncs = vec![ms(3000); 2];
+        net.announce(0);
+        assert!(!is_handed_in(&mut net, who, VERDICT_MARGIN_MIN + ms(1)));
+    }
+}
+
+#[test]
+fn a_node_outside_the_committee_allows_for_a_disk_that_was_slow_at_the_announcement() {
     let (mut net, who) = lone_node(false);
     net.hosts[who].disk.delay = ms(300);
     net.announce(0);
@@ -44,12 +62,14 @@ fn so_does_a_node_outside_the_committee_for_one_that_was_slow_at_the_announcemen
 
 #[test]
 fn one_slow_sync_does_not_make_a_member_give_up_early() {
-    let (mut net, who) = lone_node(true);
-    net.announce(0);
-    net.run_for(ms(5000));
-    net.hosts[who].disk.timed_syncs.push(ms(1500));
-    assert!(!is_handed_in(&mut net, who, VERDICT_MARGIN_MIN + ms(1)));
-    assert!(is_handed_in(&mut net, who, VERDICT_MARGIN_MIN));
+    for stall in [1500, 3500].map(ms) {
+        let (mut net, who) = lone_node(true);
+        net.announce(0);
+        net.run_for(ms(5000));
+        net.hosts[who].disk.timed_syncs.push(stall);
+        assert!(!is_handed_in(&mut net, who, VERDICT_MARGIN_MIN + ms(1)));
+        assert!(is_handed_in(&mut net, who, VERDICT_MARGIN_MIN));
+    }
 }
 
 #[test]
