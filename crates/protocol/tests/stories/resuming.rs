@@ -29,7 +29,7 @@ fn decides(log: LogEnd, after: Duration, listed: u64) -> bool {
 }
 
 fn original(newest: u64) -> LogEnd {
-    LogEnd { newest: Some(newest), is_original: true }
+    LogEnd { newest: Some(newest), is_original: true, taken_on: Some(newest + 1) }
 }
 
 #[test]
@@ -39,9 +39,16 @@ fn a_log_that_ends_with_the_slot_before_lets_it_decide_until_the_deadline() {
 }
 
 #[test]
-fn an_older_log_lets_it_decide_only_a_slot_that_has_yet_to_start() {
-    assert!(decides(original(0), ms(7900), 3));
-    assert!(!decides(original(0), ms(8200), 3));
+fn an_older_log_does_not_let_it_decide() {
+    assert!(!decides(original(0), ms(1000), 3));
+}
+
+/// A run on another folder may have heard the announcement.
+#[test]
+fn a_log_that_missed_the_announcement_lets_it_decide_only_a_slot_that_has_yet_to_start() {
+    let log = LogEnd { taken_on: Some(1), ..original(1) };
+    assert!(decides(log, ms(7900), 3));
+    assert!(!decides(log, ms(8200), 3));
 }
 
 #[test]
@@ -52,7 +59,7 @@ fn it_decides_no_slot_that_its_log_has_even_with_a_lagging_client_and_a_slow_clo
 #[test]
 fn a_copy_or_an_empty_log_lets_it_decide_no_slot_that_was_announced() {
     for newest in [None, Some(0), Some(1)] {
-        let log = LogEnd { newest, is_original: false };
+        let log = LogEnd { newest, is_original: false, taken_on: Some(2) };
         assert!(!decides(log, ms(1000), 3));
         assert!(decides(log, ms(1000), 2));
         // A clock that has stepped back by 6 s shows this, or later, to a run that follows a verdict.

@@ -250,6 +250,7 @@ fn only_the_very_file_that_a_node_left_is_taken_for_the_original() {
         let mut store = open("data");
         store.execute(DiskRequest::PrepareVerdict);
         record(&mut store, yes(slot)).unwrap();
+        store.execute(DiskRequest::TakeOn { slot: slot + 1 });
     };
     let copy = |from, to| {
         fs::create_dir_all(path(to)).unwrap();
@@ -257,15 +258,18 @@ fn only_the_very_file_that_a_node_left_is_taken_for_the_original() {
             fs::copy(path(from).join(name), path(to).join(name)).unwrap();
         }
     };
-    assert_eq!(end("data"), LogEnd { newest: None, is_original: false });
+    assert_eq!(end("data"), LogEnd::default());
     decide(1);
     copy("data", "backup");
-    assert_eq!([end("data"), end("data")], [LogEnd { newest: Some(1), is_original: true }; 2]);
+    assert_eq!(
+        [end("data"), end("data")],
+        [LogEnd { newest: Some(1), is_original: true, taken_on: Some(2) }; 2]
+    );
     assert!(!end("backup").is_original);
 
     decide(2);
     copy("backup", "data");
-    assert_eq!([end("data"), end("data")], [LogEnd { newest: Some(1), is_original: false }; 2]);
+    assert_eq!([end("data"), end("data")], [LogEnd { newest: Some(1), ..LogEnd::default() }; 2]);
     decide(3);
     assert!(end("data").is_original);
 }
