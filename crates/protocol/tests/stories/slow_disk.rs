@@ -25,8 +25,11 @@ fn is_handed_in(net: &mut TestNet, who: Who, room: Duration) -> bool {
 
 #[test]
 fn a_member_allows_for_a_disk_that_has_slowed_down_since_the_announcement() {
-    for sync in [300, 600, 1100, 1900].map(ms) {
+    for (before, sync) in
+        [(0, 300), (0, 600), (0, 1900), (600, 1100)].map(|it| (ms(it.0), ms(it.1)))
+    {
         let (mut net, who) = lone_node(true);
+        net.hosts[who].disk.delay = before;
         net.announce(0);
         net.run_for(ms(5000));
         net.hosts[who].disk.delay = sync;
