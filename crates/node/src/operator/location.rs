@@ -88,3 +88,11 @@ pub(super) fn announce(state: &NodeState, location: Location) {
     }
     state.update(|snapshot| snapshot.location = location);
 }
+
+/// The address at which a reader on this machine reaches the protocol's port, and is answered from.
+pub(super) fn from_this_host(link: &super::config::Link) -> SocketAddr {
+    let is_own = |ip: &std::net::IpAddr| std::net::UdpSocket::bind((*ip, 0)).is_ok();
+    let mut named = [link.listen.ip()].into_iter().chain(link.public_ip);
+    let ip = named.find(|ip| !ip.is_unspecified() && is_own(ip));
+    SocketAddr::new(ip.unwrap_or([127, 0, 0, 1].into()), link.listen.port())
+}
