@@ -184,3 +184,13 @@ test("a slot of another version of the protocol is not read", async (t) => {
   answer.mock.mockImplementation(() => Promise.resolve({ ...set, version: "2" }));
   await assert.rejects(api.validators(5n), /version 2 of the protocol/);
 });
+
+test("an endless answer is not read to its end", async (t) => {
+  let megabytes = 0;
+  const body = new ReadableStream({
+    pull: (stream) => (++megabytes > 200 ? stream.close() : stream.enqueue(new Uint8Array(1 << 20))),
+  });
+  t.mock.method(globalThis, "fetch", () => Promise.resolve(new Response(body)));
+  await assert.rejects(new Api(new URL("http://127.0.0.1")).json("v1/peers"), /too long/);
+  assert.ok(megabytes < 100);
+});
