@@ -1,0 +1,45 @@
+"""A stranger fills a bucket of a discv5 table with made-up records, before a validator's record comes for it."""
+
+import base64
+import contextlib
+import json
+
+from cryptography.hazmat.primitives.asymmetric import ec
+
+from chain_client import validator_set
+from fleet import Member, each, lone_node
+from harness import about, folder, wait_for
+from stranger import CURVE, Session, node_id, point
+
+SIZE, BUCKET = 6, 16
+
+
+def id_of(enr):
+    key = base64.urlsafe_b64decode(enr.removeprefix("enr:") + "===").split(b"\x89secp256k1\xa1")[1][:33]
+    return int.from_bytes(node_id(*point(ec.EllipticCurvePublicKey.from_encoded_point(CURVE, key))))
+
+
+def play(whose):
+    """The boot node only keeps records, and one validator knows where the others are. `whose` table is crowded."""
+    boot, others = lone_node(SIZE, SIZE), [lone_node(n, SIZE) for n in range(2, SIZE)]
+    each(Member.start, [boot, *others])
+    (folder / "others.json").write_text(json.dumps([about(it.port)["contact"] for it in others]))
+    to_boot = f"boot = {json.dumps([about(boot.port)['record']])}"
+    # This first run only shows its record, which gives its place in every table.
+    informant = lone_node(1, SIZE, 'peers_file = "others.json"')
+    informant.start()
+    place = id_of(about(informant.port)["record"])
+    informant.kill()
+    newcomer = lone_node(0, SIZE, to_boot)
+    newcomer.start()
+
+    crowded, planted = about({"newcomer": newcomer, "boot": boot}[whose].port)["record"], []
+    with contextlib.suppress(TimeoutError):
+        while len(planted) < BUCKET:
+            planted.append(Session(crowded, (id_of(crowded) ^ place).bit_length()))
+    informant.add_config(to_boot + "\n")
+    informant.start()
+
+    validators = validator_set(0, [it.api for it in [newcomer, informant, *others]])
+    each(lambda member: member.api.join(lambda: ([validators], [])), [newcomer, informant, *others])
+    wait_for("the newcomer has found everybody", lambda: newcomer.metric("peers") >= SIZE - 1, 45)
