@@ -24,20 +24,27 @@ def play(whose):
     boot, others = lone_node(SIZE, SIZE), [lone_node(n, SIZE) for n in range(2, SIZE)]
     each(Member.start, [boot, *others])
     (folder / "others.json").write_text(json.dumps([about(it.port)["contact"] for it in others]))
-    to_boot = f"boot = {json.dumps([about(boot.port)['record']])}"
-    # This first run only shows its record, which gives its place in every table.
-    informant = lone_node(1, SIZE, 'peers_file = "others.json"')
-    informant.start()
-    place = id_of(about(informant.port)["record"])
-    informant.kill()
-    newcomer = lone_node(0, SIZE, to_boot)
-    newcomer.start()
+    newcomer, informant = lone_node(0, SIZE), lone_node(1, SIZE, 'peers_file = "others.json"')
+    # This first run only shows their records, which give their places in every table.
+    each(Member.start, [newcomer, informant])
+    places = {it: id_of(about(it.port)["record"]) for it in [newcomer, informant]}
+    for member in places:
+        member.kill()
+        config, line = folder / f"{member.name}.toml", f"boot = {json.dumps([about(boot.port)['record']])}"
+        config.write_text(config.read_text().replace("[discovery]\n", f"[discovery]\n{line}\n"))
 
-    crowded, planted = about({"newcomer": newcomer, "boot": boot}[whose].port)["record"], []
-    with contextlib.suppress(TimeoutError):
-        while len(planted) < BUCKET:
-            planted.append(Session(crowded, (id_of(crowded) ^ place).bit_length()))
-    informant.add_config(to_boot + "\n")
+    def crowd(victim, *unwelcome):
+        record = about(victim.port)["record"]
+        for distance in {(id_of(record) ^ places[it]).bit_length() for it in unwelcome}:
+            with contextlib.suppress(TimeoutError):
+                for _ in range(BUCKET):
+                    Session(record, distance)
+
+    if whose == "boot":
+        crowd(boot, newcomer, informant)
+    newcomer.start()
+    if whose == "newcomer":
+        crowd(newcomer, informant)
     informant.start()
 
     validators = validator_set(0, [it.api for it in [newcomer, informant, *others]])
