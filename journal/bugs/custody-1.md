@@ -5,9 +5,13 @@ columns (simulated, and real).
 
 **Cause.** One disk is a ground for a vote, and the handover begins only after the deadline.
 
-**Open.** The vote stays. The member cannot tell this slot from an honest one with false deniers, so it would have to hand on before it votes, and
-that takes about ten times the blob where under twice fits (derived). `holdable_bytes = 0` closes it, but then a few false deniers can stall the chain
-for good.
+**Open.** The vote stays. The member cannot tell this slot from an honest one with false deniers, so it would have to hand on before it votes. For 4
+MiB that takes at least 12 MB, where about 10 fit (derived). `holdable_bytes = 0` closes it, but then a few false deniers can stall the chain for
+good.
+
+One fix is left to try, which an independent check found. With a plain erasure code over random takers, a member needs to send under five times the
+blob, and needs no answer. So it could hand on about 1 MiB before it votes (derived), and builders could fall back to that size. It takes a new kind
+of share, and that traffic from every member in a denied slot.
 
 What is mended is that a chain accepts such a blob. The example chain's quorum is now more than the faulty third and any 5% of the validators
 together, so an honest voter outlives any such crash. The chain interface asks the same of every chain.
