@@ -17,6 +17,7 @@ mod client;
 mod confirmations;
 mod decisions;
 pub mod jwt;
+mod lenient;
 mod notices;
 pub(crate) mod page;
 pub(crate) mod public;
