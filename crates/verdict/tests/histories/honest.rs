@@ -58,6 +58,17 @@ fn a_member_passes_on_a_poor_link_or_with_poor_timing() {
     assert_passes(&World { view: 0.7, ..sound });
 }
 
+/// A withheld blob has at least 13.5% deniers, so in principle a member could bear nearly as many false ones.
+#[test]
+#[ignore = "it only prints figures"]
+fn how_many_false_deniers_a_member_bears() {
+    for percent in 6..=13 {
+        let builder = Builder::Honest { lacking: 100 * percent };
+        let world = World { builder, ..published(Class::Member, 10_000) };
+        println!("{percent}% deny: {} of 100 pass", passes_in_100(&world, None));
+    }
+}
+
 /// They are the 5% that may be down, but have restarted in the slot, and answer every ping with "astray".
 #[test]
 fn a_member_passes_although_one_validator_in_twenty_is_a_stray() {

@@ -68,3 +68,13 @@ fn at_what_error_of_its_clock_and_its_chain_a_member_is_fooled() {
         world.flood = (1.0, -20_000.0..20_000.0);
     });
 }
+
+/// Honest peers are 20 to 150 ms away, until their words alone begin to take 300 ms longer.
+#[test]
+#[ignore = "known bug admitted-2: members were fooled"]
+fn a_detour_that_spares_colluders_fools_nobody() {
+    let down = vec![Trouble::Detour { from: 3000.0, delay: 300.0 }];
+    let link = Link { down, round_trips: 20.0..150.0, ..Link::SOUND };
+    let world = World { link, tactic: Tactic::Prompt, ..World::plain(Class::Member, 10_000) };
+    assert_eq!(passes_in_100(&world, None), 0, "members were fooled");
+}

@@ -1,0 +1,11 @@
+# admitted-4: colluders can drown the committee
+
+**Showed.** When colluders flood the honest members' downlinks from 0 to 4 s, none says "available" (simulated, scaled down). At full scale that takes 6.6 Gbit/s of the colluders' 150. A run passes all the same, because drowned nodes are not held to the deadline.
+
+**Cause.** The committee is public 8 s before the slot, and a full link drops samples before any process sees them.
+
+**Open.** No node can mend its own full link, so nothing was tried there. It takes wider links, filtering upstream, or a chain that keeps its committee secret until it votes. Members would then have to prove their seats to get their larger quotas, which shows them to colluders as soon as they ask.
+
+**Test.** `the_deadline_holds_when_colluders_flood_the_committee`, which is marked.
+
+**Found by.** The project's own records.

@@ -1,0 +1,11 @@
+# verdict-15: the worst mix on crowded hosts fails the committee
+
+**Showed.** With `worst`, and 43 nodes to an interface of 45,000 packets a second, 17 of 17 members say "unavailable" (simulated, scaled down to a grid of 64).
+
+**Cause.** Colluders draw about 2,400 cells from each node, and send junk of their own. The shared interface queues for up to a second and then drops, so pongs come too late for any window.
+
+**Open.** Three attempts failed (the same run). With the cells that are owed paced at 500 a second, 7 of 17 members still missed. With at most 700 cells for nodes outside the committee, all 17 did. With none at all for those, and half the members' pings, one did, and every other node lacked its samples. Nor could pacing be enough: such an interface is filled by 21 Mbit/s of small datagrams, which is less than one colluder's uplink (derived). A member needs an interface of its own.
+
+**Test.** `the_deadline_holds_against_the_worst_mix_on_crowded_hosts`, which is marked.
+
+**Found by.** The review.
