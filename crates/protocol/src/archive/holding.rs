@@ -56,7 +56,12 @@ impl Holding {
 
     /// Whether the disk may have any line at all.
     pub fn may_have_any(&self) -> bool {
-        self.is_unknown() || !self.lines.is_clear()
+        self.is_unknown() || self.has_any()
+    }
+
+    /// Whether any line is counted.
+    pub fn has_any(&self) -> bool {
+        !self.lines.is_clear()
     }
 
     /// The lines of the band that are not held.

@@ -7,13 +7,14 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use larkspur_grid::Commitment;
 use larkspur_wire::{Band, HeaderId, Time};
 
 use crate::archive::Archive;
 use crate::archive::inventory::Entry;
 use crate::archive::serve::Shelf;
 use crate::endpoint::Env;
-use crate::machine::{Custody, DiskError, DiskRequest, EventKind};
+use crate::machine::{BlobLabel, Custody, DiskError, DiskRequest, EventKind};
 use crate::tuning::archive::{RETRY_MAX, SCRUB_PASS_SLOTS};
 use crate::tuning::blobs::FAILED_READS_MAX;
 
@@ -30,7 +31,7 @@ enum BlobFile {
         /// Whether the disk has got ready to read its bands singly, which is quick from then on.
         is_spread: bool,
     },
-    /// It is gone or damaged, or the chain has accepted another header.
+    /// It is gone or damaged, or of another chain, or the chain has accepted another header.
     Lost,
 }
 
@@ -44,6 +45,8 @@ pub(in crate::archive) struct BlobFiles {
     has_failed_to_list: bool,
     /// Whether a listing is with the disk.
     is_listing: bool,
+    /// What each listed blob commits to, until its slot is known. It may be of an earlier chain.
+    unmatched: BTreeMap<u64, Commitment>,
     /// When the node last set out to fetch each blob again.
     mended_at: BTreeMap<u64, Time>,
     /// The slots whose turn it is to be read back, and the one whose turn came last.
@@ -120,7 +123,7 @@ impl Archive {
     pub(in crate::archive) fn blobs_listed(
         &mut self,
         env: &mut Env,
-        listed: &Result<Vec<(u64, Option<HeaderId>)>, DiskError>,
+        listed: &Result<Vec<(u64, Option<BlobLabel>)>, DiskError>,
     ) {
         self.blobs.files.is_listing = false;
         self.blobs.files.has_failed_to_list |= listed.is_err();
@@ -130,8 +133,11 @@ impl Archive {
         for slot in self.blobs.files.slots().filter(is_gone).collect::<Vec<_>>() {
             self.blob_is_lost(env, slot);
         }
-        for &(slot, header) in listed {
-            let files = &mut self.blobs.files;
+        for &(slot, label) in listed {
+            let (files, header) = (&mut self.blobs.files, label.map(|it| it.header));
+            if let (None | Some(BlobFile::Unread), Some(label)) = (files.files.get(&slot), label) {
+                files.unmatched.insert(slot, label.commitment);
+            }
             match (files.files.get(&slot), header) {
                 (None, Some(header)) if files.is_unlisted && !files.has_failed_to_list => {
                     self.blob_is_sound(env, slot, header);
@@ -172,7 +178,10 @@ impl Archive {
     pub(in crate::archive) fn keep_blob_to_header(&mut self, env: &mut Env, slot: u64) {
         let entry = self.inventory.entries.get_mut(&slot);
         let Some((entry, header)) = entry.zip(self.blobs.files.served(slot)) else { return };
-        if entry.accepted().is_some_and(|accepted| accepted != header) {
+        let unmatched = self.blobs.files.unmatched.remove(&slot);
+        let is_foreign =
+            unmatched.is_some_and(|it| HeaderId::of(&entry.context(env), &it) != header);
+        if is_foreign || entry.accepted().is_some_and(|accepted| accepted != header) {
             self.blobs.files.files.insert(slot, BlobFile::Lost);
             self.fetch_blob_again(env, slot);
         } else if entry.switch_to(header) {
@@ -185,6 +194,7 @@ impl Archive {
         if !self.inventory.entries.contains_key(&slot) {
             files.files.remove(&slot);
             files.mended_at.remove(&slot);
+            files.unmatched.remove(&slot);
             return;
         }
         if files.files.insert(slot, BlobFile::Lost) != Some(BlobFile::Lost) {
