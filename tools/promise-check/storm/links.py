@@ -123,7 +123,9 @@ class Mover:
         command = ["setpriv", "--pdeathsig=KILL", "unshare", "--net", "sh", "-c", "echo; exec sleep 3600"]
         holder = subprocess.Popen(command, stdout=subprocess.PIPE)
         holder.stdout.readline()
-        member.enter, member.link_ips = ["nsenter", f"--net=/proc/{holder.pid}/ns/net"], [f"{self.net}.2"]
+        member.enter = ["nsenter", f"--net=/proc/{holder.pid}/ns/net"]
+        # The firewall must know the next address too, or a withheld blob would get out after the move.
+        member.link_ips = [f"{self.net}.3", f"{self.net}.2"]
         # Its consensus client reaches it over a wire of its own.
         member.ip = f"10.99.{member.number}.2"
         member.settings |= {"link.listen": f"0.0.0.0:{LINK}", "discovery.listen": f"0.0.0.0:{LINK + 1}"}
@@ -138,11 +140,11 @@ class Mover:
         subprocess.run([*self.member.enter, "sh", "-ec", script], check=True)
 
     async def move(self):
-        member, ip = self.member, f"{self.net}.{len(self.member.link_ips) + 2}"
+        member, ip = self.member, self.member.link_ips[0]
         with member.world.fault("move", [member]):
             script = f"ip address flush dev {self.device}; ip address add {ip}/24 dev {self.device}"
             await asyncio.to_thread(self.inside, f"{script}; ip route add default via {self.net}.1")
-            member.link_ips.append(ip)
+            member.link_ips.reverse()
 
 
 @play
