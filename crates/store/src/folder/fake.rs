@@ -58,6 +58,8 @@ struct Contents {
     tail: Vec<u8>,
     durable_bytes: usize,
     sync_failed: bool,
+    /// The bytes that cannot be read.
+    bad: Range<usize>,
 }
 
 struct FakeFile {
@@ -126,6 +128,13 @@ impl FakeFolder {
             let mut bytes = contents.bytes();
             change(&mut bytes);
             *contents = Contents::durable(bytes);
+        }
+    }
+
+    /// Fails every read that touches `range` of a file, if it is there.
+    pub fn spoil_sectors(&self, name: &str, range: Range<usize>) {
+        if let Ok(inode) = locked(&self.0).find(name) {
+            locked(&inode).bad = range;
         }
     }
 
@@ -249,7 +258,11 @@ impl Folder for FakeFolder {
             return Err(ErrorKind::Other.into());
         }
         let inode = locked(&self.0).find(name)?;
-        Ok(locked(&inode).part(range))
+        let contents = locked(&inode);
+        if range.start.max(contents.bad.start) < range.end.min(contents.bad.end) {
+            return Err(ErrorKind::Other.into());
+        }
+        Ok(contents.part(range))
     }
 
     fn fingerprint(&self, name: &str) -> Option<[u8; 32]> {

@@ -279,6 +279,8 @@ impl Archive {
                     self.fetch_blob_again(env, slot);
                 }
             }
+            // The listing has failed to read it already.
+            (Err(DiskError::Failed(_)), BlobFile::Unread) => self.fetch_blob_again(env, slot),
             (Err(DiskError::Failed(_) | DiskError::Hung), _) => {}
             _ => self.blob_is_lost(env, slot),
         }
