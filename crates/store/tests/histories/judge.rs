@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use larkspur_grid::Axis;
-use larkspur_protocol::{Backlog, DiskReply, DiskRequest, Event, EventKind};
+use larkspur_protocol::{Backlog, Custody, DiskReply, DiskRequest, Event, EventKind};
 use larkspur_store::{CustodyStore, Store};
 use larkspur_wire::{HeaderId, Hop, Message, SLOT};
 
@@ -48,6 +48,10 @@ impl World<'_> {
     /// The header under which a file is whole and durable.
     fn durable(&self, slot: u64, kind: Kind) -> Option<HeaderId> {
         let (folder, context) = (self.folder.snapshot(0), self.cast.population.context(slot));
+        // The store does not check the builder's signature, which damage can hit too.
+        let is_signed = |it: &Custody| {
+            self.cast.blobs[slot as usize].iter().any(|blob| blob.header == it.header)
+        };
         let axis = match kind {
             Kind::Rows => Axis::Row,
             Kind::Columns => Axis::Column,
@@ -55,10 +59,10 @@ impl World<'_> {
                 let mut store = Store::open(Arc::new(folder)).unwrap();
                 let reply = store.execute(DiskRequest::LoadBlob(context));
                 let Some(DiskReply::BlobLoaded { result, .. }) = reply else { unreachable!() };
-                return result.ok().map(|blob| blob.header_id());
+                return result.ok().filter(is_signed).map(|blob| blob.header_id());
             }
         };
-        let band = CustodyStore::load(&folder, context, axis).ok()?;
+        let band = CustodyStore::load(&folder, context, axis).ok().filter(is_signed)?;
         let is_whole = band.lines.iter().map(|it| it.id()).eq(self.cast.band(slot, axis).lines());
         is_whole.then(|| band.header_id())
     }
