@@ -88,3 +88,11 @@ fn a_node_whose_log_is_ahead_of_the_chain_says_so() {
         assert_eq!(readiness.abstention(), Some(Abstention::LogAhead(1_000_000)));
     }
 }
+
+/// A reboot looks to the log as the restoring of an image does, after which it must not decide.
+#[test]
+#[ignore = "known bug runtime-27: it has no verdict"]
+fn a_member_that_is_back_from_a_reboot_before_the_deadline_has_a_verdict() {
+    let after_a_reboot = LogEnd { newest: Some(1), ..LogEnd::default() };
+    assert!(decides(after_a_reboot, ms(9000), 3), "it has no verdict");
+}

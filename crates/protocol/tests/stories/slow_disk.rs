@@ -83,3 +83,12 @@ fn slots_that_are_announced_after_their_deadline_do_not_queue_before_the_open_on
     net.run_for(2 * SLOT);
     assert!(net.hosts[who].disk.decided.iter().eq([&30]));
 }
+
+#[test]
+#[ignore = "known bug runtime-28: its verdict is late"]
+fn a_member_whose_disk_slows_down_as_the_slot_starts_is_on_time() {
+    let (mut net, who) = lone_node(true);
+    net.begin(0);
+    net.hosts[who].disk.delay = ms(600);
+    assert!(is_handed_in(&mut net, who, ms(600)), "its verdict is late");
+}

@@ -273,3 +273,14 @@ fn only_the_very_file_that_a_node_left_is_taken_for_the_original() {
     decide(3);
     assert!(end("data").is_original);
 }
+
+#[test]
+#[ignore = "known bug runtime-29: the late verdict stands"]
+fn a_crash_just_after_a_late_sync_leaves_no_available() {
+    let folder = FakeFolder::default();
+    let mut store = open(&folder);
+    folder.fail_after(2);
+    assert!(record_by((&mut store, &folder), yes(1), 0).is_err());
+    folder.lose_power(0);
+    assert_ne!(all(&mut open(&folder)), Ok(vec![yes(1)]), "the late verdict stands");
+}
