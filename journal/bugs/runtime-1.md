@@ -7,7 +7,7 @@ among them signed the old header for the new chain (real processes).
 
 **Fix.** `data_dir` is marked with its chain and its key, and another's is refused and left as it is. A folder without a mark is adopted. A
 reset under the same ID passes the mark, so three more rules cover it. The guard admits no slot up to the log's newest. The ballot signs
-only the very verdict that this run has reached. And each record names its slot's randomness, so that once an announcement differs from it,
+only an "available" that this run has reached. And each record names its slot's randomness, so that once an announcement differs from it,
 that verdict and all later ones get 409.
 
 **Test.** `another_chain`, and `verdicts_of_a_chain_that_has_begun_anew_under_its_id_are_not_told`.
