@@ -107,6 +107,11 @@ impl ChainServer {
         self.address
     }
 
+    /// The numbers of the committee of `slot`, in order. A newcomer changes the whole draw.
+    pub fn committee(&self, slot: u64) -> Vec<u32> {
+        self.service.slot(slot).committee.iter().map(|member| member.0).collect()
+    }
+
     /// How many votes this service has been handed for `slot`, if that is in the last hour.
     pub fn votes(&self, slot: u64) -> usize {
         self.service.tallies().get(&slot).map_or(0, VoteTally::available)

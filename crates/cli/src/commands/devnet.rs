@@ -94,6 +94,7 @@ impl Arguments {
             ("devnet".into(), self.run.population_of(scenario)?)
         };
         let out = self.run.out_dir(&name);
+        let part = self.part()?;
         let options = Options {
             name,
             scenario: population.scenario().clone(),
@@ -103,7 +104,9 @@ impl Arguments {
             local_flood: self.local_flood,
             gateway: (!self.no_gateway)
                 .then(|| self.gateway.map_or(GatewayAddress::Usual, GatewayAddress::At)),
-            part: self.part()?,
+            // The gateway is a validator too. Hosts must agree, and none knows of another's gateway.
+            newcomers: u32::from(!self.no_gateway && part.is_none()),
+            part,
             world: self.run.world,
             data: self.data.unwrap_or_else(|| out.join("data")),
             out,

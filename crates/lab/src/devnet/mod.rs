@@ -64,6 +64,8 @@ pub struct Options {
     pub out: PathBuf,
     /// The folder for the nodes' disks.
     pub data: PathBuf,
+    /// How many validators besides the scenario's are known to enrol before the first slot.
+    pub newcomers: u32,
     /// Where this host serves a gateway, if it does.
     #[serde(skip)]
     pub gateway: Option<GatewayAddress>,
@@ -74,7 +76,8 @@ pub struct Options {
 
 impl Options {
     fn population(&self) -> Result<Arc<Population>> {
-        Ok(Population::new(self.scenario.clone(), World::open(self.world.as_deref())?)?.into())
+        let world = World::open(self.world.as_deref())?;
+        Ok(Population::with_newcomers(self.scenario.clone(), world, self.newcomers)?.into())
     }
 }
 

@@ -11,7 +11,6 @@ use crate::population::{DEADLINE, slot_start};
 
 pub(super) struct Scoreboard {
     slot: u64,
-    committee: Vec<u32>,
     /// The steady honest nodes of this host, with when each said "available", if that was on time.
     times_ms: BTreeMap<u32, Option<i64>>,
     decided: usize,
@@ -31,8 +30,7 @@ impl Scoreboard {
         let steady =
             nodes.filter(|&node| roster[node as usize].honest && roster[node as usize].steady);
         let times_ms = steady.map(|node| (node, None)).collect();
-        let committee = participants.population().committee(slot);
-        Self { slot, committee, times_ms, decided: 0, lag_max: Duration::ZERO }
+        Self { slot, times_ms, decided: 0, lag_max: Duration::ZERO }
     }
 
     /// Counts `decision` if it belongs here, and then says how far the slot has come.
@@ -51,8 +49,8 @@ impl Scoreboard {
         Progress::Deciding { slot: self.slot, decided: self.decided, total: self.times_ms.len() }
     }
 
-    pub(super) fn result(&self, votes: usize) -> Progress {
-        let committee = self.committee.iter().filter_map(|node| self.times_ms.get(node));
+    pub(super) fn result(&self, committee: &[u32], votes: usize) -> Progress {
+        let committee = committee.iter().filter_map(|node| self.times_ms.get(node));
         let (committee, honest) =
             (committee.copied().collect(), self.times_ms.values().copied().collect());
         Progress::Decided { slot: self.slot, committee, honest, votes }
