@@ -7,6 +7,8 @@
 
 **Fix.** It syncs a slot's number when the slot is announced, and never publishes in one that it finds there. The file lists the latest 320,
 so a number that was far too high bars only itself. While the write fails or hangs there is no blob, and `/health` is 503.
+The first form kept bare numbers, and a tester found that a kept folder then published nothing on a chain that had begun anew under its ID.
+A slot is now known by its randomness too, without which a header is not that slot's.
 
 **Test.** `builder_signs_twice` and `builder_disk_fails`.
 
