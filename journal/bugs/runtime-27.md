@@ -2,6 +2,7 @@
 
 **Showed.** Of 401 slots of members under power cuts, 2 had no verdict, although the member was back in time with its log intact (real
 processes). After a real reboot no member decides the slot that is open when it joins.
+Of 313 nodes that all lost power just after an announcement, 211 sat that slot out (simulated).
 
 **Cause.** A power cut can lose the seal's last entry, and a reboot changes the fingerprint. The log then looks just as a restored image of
 the disk does.

@@ -189,11 +189,17 @@ fn a_node_that_loses_power_as_it_votes_repeats_its_verdict_unless_its_disk_is_go
 }
 
 #[test]
-fn nodes_that_restart_just_before_a_slot_keep_its_blob_but_do_not_decide_it() {
-    let fault = "kind = 'restart', share = 1.0, at = '5s', for = '2s'";
-    let scenario = small(&format!("slots = 2\nfault = [{{ {fault} }}]\nexpect.audit = '1'"));
-    let entries = simulate(scenario).passed().entries(1);
-    assert!(!entries.iter().any(|entry| matches!(entry.fact, Fact::Writing { .. })));
+fn nodes_that_restart_just_before_a_slot_keep_its_blob_and_decide_it_only_with_their_logs() {
+    let undecided = |fault: &str| {
+        let fault = format!("{fault}, at = '5s', for = '2s'");
+        let scenario = small(&format!("slots = 2\nfault = [{{ {fault} }}]\nexpect.audit = '1'"));
+        let (nodes, entries) = (scenario.network.nodes, simulate(scenario).passed().entries(1));
+        let verdicts = entries.iter().filter(|entry| matches!(entry.fact, Fact::Writing { .. }));
+        1.0 - verdicts.count() as f64 / nodes as f64
+    };
+    // A simulated restart is a power cut, after which not every log can vouch for itself.
+    assert!(undecided("kind = 'restart', share = 1.0") < 1.0);
+    assert!((undecided("kind = 'wipe-disk', share = 0.05") - 0.05).abs() < 0.004);
 }
 
 #[test]
