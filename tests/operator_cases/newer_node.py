@@ -1,4 +1,7 @@
-"""A later version adds a field to every object that its node serves. `get --slot` ignores them."""
+"""A later version adds a field to every object that its node serves. `get --slot` ignores them.
+
+An earlier version has no route for a decision. Both readers do without it.
+"""
 
 import json
 import os
@@ -6,7 +9,7 @@ import os
 from harness import call, check, need, passed, run
 
 need(modules=["blake3", "cryptography", "Crypto"])
-from scripted import Network, bundle, serve_http
+from scripted import Network, bundle, light, serve_http
 
 network = Network(16)
 grid = network.grid(0, bundle(os.urandom(3000))[0])
@@ -20,7 +23,16 @@ def newer(request):
     request.wfile.write(f"HTTP/1.0 {status} OK\r\n\r\n{json.dumps(answer)}".encode())
 
 
+def older(request):
+    is_unknown = request.path.endswith("/decision")
+    status, body = call(network.gateway.port, "/v1/no-such-route" if is_unknown else request.path)
+    request.wfile.write(f"HTTP/1.0 {status} OK\r\n\r\n".encode() + body)
+
+
 check(run("get", "--slot", 0, "--node", network.url).stdout == grid.blob, "control: the blob can be read")
 ended = run("get", "--slot", 0, "--node", f"127.0.0.1:{serve_http(newer)}")
 check(ended.stdout == grid.blob, f"and so it can through a newer node: {ended.stderr.decode()}")
+url = f"http://127.0.0.1:{serve_http(older)}"
+check(run("get", "--slot", 0, "--node", url).stdout == grid.blob, "and through an older one")
+check(light("get", grid.commitment(48, grid.blob[48:]), "--node", url).returncode == 0, "also by the light client")
 passed()
