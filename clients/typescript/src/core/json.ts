@@ -4,10 +4,21 @@ import { hexToBytes } from "@noble/hashes/utils.js";
 import type { Bytes } from "./bytes.js";
 import { demand, Refusal } from "./refusal.js";
 
-/** Parses JSON text. */
+/** A string, and the colon after it if it is a name. */
+const STRING = /"[^"\\]*(?:\\.[^"\\]*)*"(\s*:)?/g;
+
+/** Parses JSON text. A name that is repeated in an object is refused, since parsers differ on which counts. */
 export function parse(source: string): unknown {
   try {
-    return JSON.parse(source);
+    // The reviver is called for each field that is kept, and once for the whole.
+    let fields = -1;
+    const value: unknown = JSON.parse(source, function (this: unknown, _, field: unknown) {
+      fields += Array.isArray(this) ? 0 : 1;
+      return field;
+    });
+    for (const [, colon] of source.matchAll(STRING)) fields -= colon ? 1 : 0;
+    demand(fields === 0, "malformed");
+    return value;
   } catch {
     throw new Refusal("malformed");
   }
