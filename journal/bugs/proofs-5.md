@@ -11,6 +11,6 @@ The other way was to have gateways go by the place. It lost because a gateway co
 **Test.** `tests/operator_cases/unlisted_payload.py`, `tests/operator_cases/proof_from_the_archive.py`, and vectors.
 
 **Cost.** A change of format. A proof grows by a column, up to 128 KiB, and an archive by up to 512 KiB for each slot with a put (derived). A builder who spoils the table's columns has the puts offered again.
-Earlier archives may lack those columns. They are fetched for the last hour. An older put beyond its blob's first segment keeps its bytes and its old proof, which the checkers end with `no_table`.
+Earlier archives may lack those columns. They are fetched for the last hour. An older put beyond its blob's first segment keeps its bytes and its old proof, which the checkers end with `no_table`. See [proofs-18](proofs-18.md).
 
 **Found by.** The review.

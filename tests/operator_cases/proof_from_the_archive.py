@@ -32,7 +32,10 @@ putter, commitment, payload = wait_for("two puts share a blob", put_at_both)
 slot = int.from_bytes(commitment[3:11])
 decision = fleet.chain.decisions[str(slot)]
 (folder / "set.json").write_text(json.dumps(fleet.chain.sets[0]))
+fleet.wait_slots(2)
 putter.kill()
+later = max(fleet.chain.decisions, key=int)
+in_later_slot = "0x" + (commitment[:3] + int(later).to_bytes(8) + commitment[11:]).hex()
 
 
 def verify(name, *lost):
@@ -42,11 +45,19 @@ def verify(name, *lost):
     for path in [path for pattern in lost for path in objects(gateway, pattern)]:
         path.unlink()
     check(call(gateway.port, f"/get/0x{commitment.hex()}") == (200, payload), f"{name}: the payload is served")
-    status, proof = call(gateway.port, f"/proof/0x{commitment.hex()}")
+    route = f"/proof/0x{commitment.hex()}"
+    check(call(gateway.port, route)[0] == (503 if lost else 200), "no lesser proof while a decision may yet come")
+    # With no set for the put's slot, it stands as it does once the hour is over.
+    gateway.api.join(lambda: ([{**fleet.chain.sets[0], "first_slot": later}], []))
+    gateway.api.call("/chain/v1/decisions", fleet.chain.decisions[later])
+    wait_for("it has entered a later slot", lambda: call(gateway.port, f"/get/{in_later_slot}")[0] == 404)
+    status, proof = call(gateway.port, route)
     (folder / "proof.json").write_bytes(proof)
     trusted = ["--validators", "set.json", "--chain", by_hand.CHAIN, "--committee", fleet.chain.network["committee"]]
     facts = ["--randomness", decision["slot"]["randomness"], "--header", decision["accepted"]["header"]]
     verified = run("verify", "proof.json", *trusted, *facts)
+    by_place = run("verify", "proof.json", *trusted, *facts, "--place-only", "--commitment", f"0x{commitment.hex()}")
+    check((by_place.returncode == 0) == (status == 200), "any proof that it gives shows the place")
     return status, verified.returncode, verified.stderr.decode()
 
 
