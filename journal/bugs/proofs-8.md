@@ -4,7 +4,7 @@
 
 **Cause.** It lacked step 5 of "Reading bytes", and asked only a column's own band.
 
-**Fix.** When a column or the manifest stalls, it asks all members at once for a first pair or page, at most every 2 s. Whoever answers is asked for any column.
+**Fix.** When a column or the manifest stalls, it asks all members at once for a first pair or page, at most every 2 s. Whoever answers is asked for any column, within the share of [proofs-19](proofs-19.md).
 
 **Test.** `tests/operator_cases/light_sole_holder.py`.
 

@@ -14,6 +14,7 @@ import { Grid, PAGE_BYTES } from "../src/core/grid.js";
 import { encodeGridCommitment, headerId } from "../src/core/header.js";
 import { fullTree, shortTree } from "../src/core/tree.js";
 import { Api } from "../src/net/api.js";
+import { Custodians } from "../src/net/custodians.js";
 import { SlotReader, Unavailable } from "../src/net/reader.js";
 import { parseAddress, Transport } from "../src/net/transport.js";
 import { columnsOf, commit, pathOf } from "./validator.js";
@@ -155,6 +156,20 @@ test("bytes that do not match the commitment's digest are refused", async (t) =>
   const part = { length: 8, digest: keccak(listed.subarray(0, 8)) };
   for (const change of [{ offset: 85 }, { offset: 93, digest: keccak(absent) }, part])
     await assert.rejects(reader.payload({ ...commitment, ...change }), { reason: "other_commitment" });
+});
+
+test("members who answer only the search for holders do not get every request", async (t) => {
+  const search = { kind: "FetchPages", slot: SLOT, first: 0, count: 1 } as const;
+  const posing: Behaviour = (request) => (request.count === 1 ? honest.serve(request) : []);
+  const behaviours = [...range(0, 8).map(() => posing), honest.serve];
+  const addresses = new Map((await Promise.all(behaviours.map((it) => custodian(t, it)))).entries());
+  const validators = { firstSlot: 0n, keys: new Map(behaviours.map(() => randomBytes(32)).entries()) };
+  const custodians = new Custodians(grid, validators, addresses, range(0, 8));
+  t.after(() => custodians.transport.close());
+  await custodians.seekHolders(search, () => true);
+  const ask = t.mock.method(custodians.transport, "ask", () => Promise.resolve(false));
+  await Promise.all(range(0, 18).map(() => custodians.ask({ ...search, count: 2 }, () => true)));
+  assert.ok(ask.mock.calls.some(({ arguments: [to] }) => addresses.get(8)!.endsWith(`:${to!.port}`)));
 });
 
 test("endless cookies draw one repeat", async (t) => {
