@@ -1,6 +1,6 @@
 """A node's folder is set aside and put back. The verdict that it told meanwhile must not be followed by another.
 
-One process at a time, a right clock and a punctual client. With `control` the folder is put back by a copy, not a rename.
+One process at a time, a right clock and a punctual client. With `control` it is put back by a copy, not a rename.
 """
 
 import shutil
