@@ -29,7 +29,7 @@ use larkspur_grid::Side;
 use larkspur_wire::{Decision, Keys, PublicKey, SecretKey, Time};
 
 use super::denial::{Outcome, Outcomes};
-use super::format::{Digest, Payload, pack, payload_bytes_max};
+use super::format::{Digest, Payload, Table, pack, payload_bytes_max};
 use super::queue::{Queue, Refusal, Sender};
 use crate::json::Hex;
 use crate::listener::Party;
@@ -103,6 +103,11 @@ impl OfferServer {
             bytes if bytes > before => tracing::info!(slot, bytes, "blobs may be full again"),
             _ => {}
         }
+    }
+
+    /// Takes in the `table` of another builder's blob, which this builder's next one follows.
+    pub(crate) fn follow(&self, table: &Table) {
+        self.queue().follow(table.entries().map(|(_, bytes)| bytes.len()).max().unwrap_or(0));
     }
 
     /// The most bytes that the next blob may have.

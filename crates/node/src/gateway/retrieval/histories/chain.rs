@@ -118,6 +118,13 @@ impl Chain {
         truth.queue.take(Instant::now().into_std())
     }
 
+    /// Hands over to a builder that has never built, and that has read the table of `blob`.
+    pub fn change_builder(&self, blob: &[Payload]) {
+        let mut queue = Queue::new(self.network.side);
+        queue.follow(blob.iter().map(|it| it.bytes.len()).max().unwrap_or(0));
+        self.truth().queue = queue;
+    }
+
     /// Decides the latest slot. It accepts a blob of `payloads`, or none.
     pub fn decide(&self, payloads: Option<Vec<Payload>>) {
         let mut truth = self.truth();
