@@ -7,6 +7,9 @@
 **Fix.** Before a record that skips numbers, an empty object in `skips/` names them. `compare` lists the few that could cover a slot, and
 reads their records. The rounds add these objects to an older archive.
 
+At first every new record waited for those listings, and a tester showed that slow ones delayed puts to 32 s or stopped them (real). The
+chain skips no slot that it has announced, so such a slot now waits 250 ms for them at most (`a_store_that_lists_slowly_holds_up_no_put`).
+
 **Test.** `a_decision_on_a_slot_that_the_ledger_shows_skipped_is_refused_after_a_restart_too`.
 
 **Cost.** Four short listings for each new decision, and a new folder in the archive, which older versions ignore.
