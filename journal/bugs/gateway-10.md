@@ -9,6 +9,9 @@
 validator's gateway takes the clocks of its boot nodes, which it already asks every five minutes. The latest of the three counts. The limit
 remains if half of those hosts are behind too, or if a validator has no boot node.
 
+At first a clock kept counting after its host had gone, so one that was ahead stopped all 404s until a restart, as a tester showed (real).
+It now counts for 330 s after it was last heard.
+
 **Test.** The case `host_behind`.
 
 **Cost.** If more than half of those clocks are far ahead, a gateway gives 503 in place of 404.
