@@ -8,6 +8,10 @@
 ahead, or a chain that has stopped, still gives a 503 after about 24 s. To answer a repeat as of its first asking would be quicker, and
 would give wrong 404s.
 
+At first the ledger had to grow every 24 s, which it does not on a chain that decides whole epochs, as a tester showed (real). The wait now
+allows for the chain's usual pause and lag, and so does the test of whether puts are stuck
+(`a_withheld_batch_gets_its_404_on_a_chain_that_decides_whole_epochs`).
+
 **Test.** `a_withheld_batch_gets_its_404_where_finality_takes_three_slots_or_more`.
 
 **Cost.** A 404 takes as long as finality, and the client must wait that long.
