@@ -5,11 +5,15 @@
 
 **Cause.** Each answer was handed whole to its connection, with no bound. Reads were counted, and not weighed.
 
-**Fix.** Answers hold places by their bytes and their key, as uploads do, and go out in small copies from a task. When memory is short, one
-that has stalled for 2 s is cut off, or else one of the key that holds most. Reads wait for a budget of 256 MiB.
+**Fix.** Answers hold places by their bytes and their key, and go out in small copies from a task. Reads wait for a budget of 256 MiB. When
+memory is short, an answer that has stalled for 10 s is cut off, or one of a key that holds more than the newcomer's. Otherwise the newcomer
+waits, on the budget for reads.
 
-**Test.** The case `unread_answers`.
+At first the newcomer always displaced another, as uploads do. A tester showed that 48 honest clients then cut each other off for as long as
+they retried (real).
 
-**Cost.** A copy of each answer. Of more than 16 full payloads that are being sent at once, one is cut off.
+**Test.** The case `unread_answers`, and the tests in `listener/answers.rs`.
+
+**Cost.** A copy of each answer. At most 16 full payloads are being sent at once, and one that has waited 30 s for that gets a 503.
 
 **Found by.** The review.

@@ -94,6 +94,25 @@ impl Places {
         Place { places: self.clone(), serial, held }
     }
 
+    /// Gives `party` a place of `weight`, unless that would cost one that is in use, and whose
+    /// party has no more than `party` would. Those who finish by themselves must not displace
+    /// each other, or with retries none would finish.
+    pub fn take_fairly(self: &Arc<Self>, party: Party, weight: usize) -> Option<Place> {
+        let mut state = self.state();
+        while state.weight + weight > self.capacity {
+            let serial = state.next_loser(self.grace)?;
+            let (loser, held) =
+                (&state.entries[&serial], |it| state.holdings.get(&it).map_or(0, |it| it.weight));
+            if loser.active.elapsed() <= self.grace && held(loser.party) <= held(party) + weight {
+                return None;
+            }
+            state.remove(serial);
+        }
+        let (holder, held) = watch::channel(());
+        let serial = self.seat(&mut state, party, weight, holder);
+        Some(Place { places: self.clone(), serial, held })
+    }
+
     fn seat(&self, state: &mut State, party: Party, weight: usize, to: watch::Sender<()>) -> u64 {
         let serial = state.insert(Entry { party, weight, active: Instant::now(), holder: to });
         while state.weight > self.capacity {
