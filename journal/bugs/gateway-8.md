@@ -13,6 +13,8 @@ it has nothing else to go by.
 The seeded histories then found a second way, in 1 of 10,000 (simulated): a slot could count as settled by a sealed volume of the index, before its
 record had been held against the client's decision. A 404 now waits for that too.
 
+A gateway that cannot read `data_dir` at its start keeps trying, and gives no 404 until it has.
+
 **Test.** `a_gateway_whose_client_has_disputed_a_record_denies_nothing_on_it`, and
 `a_dispute_outlasts_the_hour_and_a_restart_and_ends_when_the_client_bears_the_record_out`.
 

@@ -1,6 +1,6 @@
 //! What a gateway notes in `data_dir`, because its archive cannot vouch for it.
 //!
-//! | File, under `gateway/` and the chain's identity | Each line |
+//! | File, under `gateway/` and a name for the chain and the gateway's key | Each line |
 //! |---|---|
 //! | `receipts/SLOT` | a receipt that the archive has had for that slot |
 //! | `disputes/SLOT` | a record that the consensus client's decision on that slot has contradicted |
@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::Mutex;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::compute::compute;
 
@@ -49,6 +49,20 @@ impl Notebook {
     /// The notebook in `folder`, which is made when it is first written to.
     pub fn in_folder(folder: PathBuf) -> Self {
         Self::new(Arc::new(Folder(folder)))
+    }
+
+    /// Does `job` again and again until it has worked. With no files it gives the default.
+    pub async fn insist<T: Default + Send + 'static>(
+        &self,
+        job: impl Fn(&dyn Files) -> io::Result<T> + Clone + Send + 'static,
+    ) -> T {
+        while self.0.is_some() {
+            match self.work(job.clone()).await {
+                Some(done) => return done,
+                None => sleep(PATIENCE).await,
+            }
+        }
+        T::default()
     }
 
     /// Does `job` after all earlier ones. One that has begun runs to its end, even if it is slow
@@ -121,11 +135,24 @@ fn or_nothing<T: Default>(outcome: io::Result<T>) -> io::Result<T> {
 /// Files in memory, which a test hands from one life of a gateway to the next.
 #[cfg(test)]
 #[derive(Default)]
-pub(crate) struct Memory(std::sync::Mutex<std::collections::BTreeMap<String, String>>);
+pub(crate) struct Memory(
+    std::sync::Mutex<std::collections::BTreeMap<String, String>>,
+    std::sync::Mutex<bool>,
+);
+
+#[cfg(test)]
+impl Memory {
+    pub fn set_unlistable(&self, is_unlistable: bool) {
+        *self.1.lock().unwrap() = is_unlistable;
+    }
+}
 
 #[cfg(test)]
 impl Files for Memory {
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+        if *self.1.lock().unwrap() {
+            return Err(ErrorKind::TimedOut.into());
+        }
         let (files, prefix) = (self.0.lock().unwrap(), format!("{folder}/"));
         Ok(files.keys().filter_map(|it| Some(it.strip_prefix(&prefix)?.into())).collect())
     }

@@ -33,7 +33,7 @@ impl Receipts {
 
     /// The slots that have receipts in the notebook. It drops those that are too old.
     pub async fn slots(&self) -> BTreeSet<u64> {
-        let names = self.notebook.work(|files| files.list("receipts")).await.unwrap_or_default();
+        let names = self.notebook.insist(|files| files.list("receipts")).await;
         let mut slots: BTreeSet<u64> = names.iter().filter_map(|it| it.parse().ok()).collect();
         while slots.len() > SLOTS_KEPT {
             self.forget(slots.pop_first().expect("there are many")).await;
@@ -41,7 +41,19 @@ impl Receipts {
         slots
     }
 
-    /// The receipts of `slot`.
+    /// The receipts of `slot` in the notebook, however long that takes to answer.
+    pub async fn noted(&self, slot: u64) -> BTreeSet<Receipt> {
+        let text = self.notebook.insist(move |files| match files.read(&file(slot)) {
+            // One file on a bad sector must not hide the others.
+            Err(error) => {
+                Ok(String::new()).inspect(|_| tracing::warn!(slot, %error, "receipts are lost"))
+            }
+            text => text,
+        });
+        text.await.lines().filter_map(Receipt::parse).collect()
+    }
+
+    /// The receipts of `slot`, as far as they can be had now.
     pub async fn of(&self, slot: u64) -> BTreeSet<Receipt> {
         let text = self.notebook.work(move |files| files.read(&file(slot))).await;
         let mut receipts: BTreeSet<_> =
