@@ -9,6 +9,9 @@ is noted before the offer, as the client may hang up. It keeps 50,000, and the k
 although the slot has been decided, the next starts afresh. A repeat at another gateway, or after a restart, may still publish a second
 copy, which is harmless.
 
+At first the trail was dropped as soon as a repeat found its slot decided, so a client that hung up again had its payload published twice, as a
+tester saw. It is now kept for a whole patience after that.
+
 **Test.** `a_put_is_confirmed_in_the_end_where_finality_takes_three_minutes`, and
 `a_put_whose_blob_cannot_be_read_is_not_held_to_that_slot_for_good`.
 

@@ -5,6 +5,7 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use larkspur_wire::Time;
 use tokio::time::Instant;
@@ -29,7 +30,15 @@ pub(super) struct Trail {
 /// The trails of one gateway, by digest.
 pub(super) struct Trails {
     places: Arc<Places>,
-    trails: Mutex<HashMap<Digest, (Trail, Instant, Place)>>,
+    trails: Mutex<HashMap<Digest, Entry>>,
+}
+
+struct Entry {
+    trail: Trail,
+    noted: Instant,
+    /// When a repeat first found that the chain had decided the trail's next slot.
+    resumed: Option<Instant>,
+    place: Place,
 }
 
 impl Trails {
@@ -39,18 +48,36 @@ impl Trails {
         Self { places, trails: Mutex::default() }
     }
 
-    pub fn of(&self, digest: Digest) -> Option<Trail> {
-        self.trails()
-            .get(&digest)
-            .filter(|(_, noted, _)| noted.elapsed() < FINALITY_MAX)
-            .map(|it| it.0)
+    /// Where earlier puts of `digest` have left off, on a chain that has `decided` so far.
+    ///
+    /// If repeats have got no further for all of `patience` though the chain has decided, that slot
+    /// is a gap or cannot be read. The next starts afresh, since a second copy is better than none.
+    pub fn resume(
+        &self,
+        digest: Digest,
+        decided: Option<u64>,
+        patience: Duration,
+    ) -> Option<Trail> {
+        let mut trails = self.trails();
+        let entry = trails.get_mut(&digest).filter(|it| it.noted.elapsed() < FINALITY_MAX)?;
+        let is_stuck = decided >= Some(entry.trail.unseen)
+            && entry.resumed.get_or_insert_with(Instant::now).elapsed() >= patience;
+        (!is_stuck).then_some(entry.trail)
     }
 
     pub fn note(&self, party: Party, digest: Digest, trail: Trail) {
         let mut trails = self.trails();
-        trails.insert(digest, (trail, Instant::now(), self.places.take(party, 1)));
+        trails.insert(
+            digest,
+            Entry {
+                trail,
+                noted: Instant::now(),
+                resumed: None,
+                place: self.places.take(party, 1),
+            },
+        );
         if trails.len() > 2 * TRAILS_MAX {
-            trails.retain(|_, (_, _, place)| !place.is_lost());
+            trails.retain(|_, entry| !entry.place.is_lost());
         }
     }
 
@@ -58,7 +85,7 @@ impl Trails {
         self.trails().remove(&digest);
     }
 
-    fn trails(&self) -> MutexGuard<'_, HashMap<Digest, (Trail, Instant, Place)>> {
+    fn trails(&self) -> MutexGuard<'_, HashMap<Digest, Entry>> {
         self.trails.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
