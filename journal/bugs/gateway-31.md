@@ -7,7 +7,7 @@ of the oldest payloads were lost (real, scaled down).
 list had the newest.
 
 **Fix.** It chooses anew before each slot: the latest, and then the oldest. One that is within a slot of the end of its hour, by the
-announcements, goes last, and so does one that has been checked twice. Audits use the same order.
+announcements, goes last, and so does one that has been checked twice. Audits use the same order, and the round of the last hour chooses anew too.
 
 **Test.** `a_gateway_that_keeps_everything_and_is_back_after_56_minutes_misses_no_slot`.
 
