@@ -390,7 +390,9 @@ impl History {
         let is_misled = DISK_OF[who] == 0 && self.log().misled == Some(place.slot);
         let knows_better = |it: &Process| who == 1 && it.told.lock().unwrap().contains(&place.slot);
         let may_deny = is_misled && !self.processes[who].as_ref().is_some_and(knows_better);
-        let is_owed = is_owed && !is_misled;
+        // A false record also keeps earlier decisions from a gateway that restarts (gateway-34).
+        let is_behind_lie = DISK_OF[who] == 0 && self.log().misled >= Some(place.slot);
+        let is_owed = is_owed && !is_behind_lie;
         for name in [Commitment::Keccak(payload.digest), Commitment::Generic(place, payload.digest)]
         {
             let expected = payload.bytes.clone();
