@@ -4,10 +4,10 @@
 
 **Cause.** Subscriptions and pings were sent by the clock into an interface that samples and yeses had already filled. No window can pass there, and they kept the last samples and yeses from getting through.
 
-**Fix.** A node outside the committee whose count is going well at most doubles its batches in each round trip, and pings only once the last has gone. No listener sends trains while its link counts as cut. Members send 1,200 trains a second. Faster polls, earlier subscriptions, other numbers of first requests and later rows each did no better or worse. Holding batches back whatever the count shows cost 4% of the nodes in `hostile-silent` (scaled down).
+**Fix.** A node outside the committee whose count is going well sends one batch, and five more for each that has left, and pings only once the last has gone. No listener sends trains while its link counts as cut. Members send 1,200 trains a second. Faster polls, earlier subscriptions, other numbers of first requests and later rows each did no better or worse. Holding batches back whatever the count shows cost 4% of the nodes in `hostile-silent` (scaled down). Two more for each, in place of five, cost 2% against colluders who answer late.
 
-**Test.** `crowded_liar_keeps_its_own_expectations`: no honest node misses in its three slots. At a grid of 64 one of 1,314 does (scaled down).
+**Test.** `crowded_liar_keeps_its_own_expectations`: one honest node misses in its three slots. At a grid of 64 two of 1,314 do (scaled down).
 
-**Cost.** Colluders who say "yes" and then stop can delay a node's subscriptions by two round trips, in a network whose committee has under 100 seats.
+**Cost.** Colluders who say "yes" and then stop can delay a node's subscriptions by a round trip, in a network whose committee has under 100 seats.
 
 **Found by.** The review; the project's own records admitted it.

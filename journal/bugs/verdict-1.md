@@ -10,6 +10,6 @@ A first form sent every ping as a train, at the old rates. In `crowded-liar` 125
 
 **Test.** The stories in `fooled::links`, `real_link`, the rules in `rules/pings.rs`, and `closed-port`, which now expects nobody to be fooled. The histories draw unseen floods with repeated pongs, and find the planted bug `CopiesOfAPongAreFiltered`.
 
-**Cost.** A member sends twice the pings while it listens, and another node 45% more, and a fifth more subscriptions. A network that duplicates datagrams now looks lossy. A witness that is not upgraded does not answer a whole train. Loss that spares colluders is still unseen: see admitted-2.
+**Cost.** A member sends 60% more pings while it listens, and another node 45% more, and a fifth more subscriptions. With the trains at first, the committee's p99 in `hostile-silent` went from about 2,800 to 2,820 ms, and in `hostile-worst` stayed at about 3,320 (simulated, full scale, three seeds). For crowded hosts see checks-2. A network that duplicates datagrams now looks lossy. A witness that is not upgraded does not answer a whole train. Loss that spares colluders is still unseen: see admitted-2.
 
 **Found by.** The review; the project's own limits admitted it.
