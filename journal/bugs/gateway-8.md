@@ -15,6 +15,9 @@ record had been held against the client's decision. A 404 now waits for that too
 
 A gateway that cannot read `data_dir` at its start keeps trying, and gives no 404 until it has.
 
+A third was found by reading: just after a restart a generic commitment could be denied straight from the archive, while the client's decision on its slot had yet
+to be held against the record. Such a slot now goes the long way too.
+
 **Test.** `a_gateway_whose_client_has_disputed_a_record_denies_nothing_on_it`, and
 `a_dispute_outlasts_the_hour_and_a_restart_and_ends_when_the_client_bears_the_record_out`.
 
