@@ -128,6 +128,18 @@ async fn client(
     let mut announced = slots.len();
     let slots = slots.into_iter().filter(|info| is_recent(info.start)).collect();
     state.input(chain.now(), &Input::Joined(slots));
+    // That one announcement must not wait behind decisions, each of which a hung archive holds up.
+    let mut on_time = JoinSet::new();
+    if must_be_punctual {
+        let (chain, mut state) = (chain.clone(), state.clone());
+        on_time.spawn(async move {
+            while chain.truth().slots.len() == announced {
+                sleep(Duration::from_millis(500)).await;
+            }
+            let info = chain.truth().slots[announced].clone();
+            state.input(chain.now(), &Input::Slot(info));
+        });
+    }
     // Half of the clients go through the old decisions from the oldest on.
     if rng.random() {
         decided = chain.truth().decisions.iter().filter(|it| !is_recent(it.1)).count();
