@@ -202,3 +202,32 @@ These stay as they are, and [the limits](../docs/limits.md) admit each.
 | The stories of fast clocks | Nobody may be fooled at 500 ms any more. But their scripted witnesses no longer go by a clock, so the evidence is `witnesses.rs` and the histories. |
 | The flooded witness, the budget of questions, the gateways' overload, the other tests of denial, the samples before the manifest | The same loads and limits, or tighter ones. |
 | The rest | Only imports and places changed. `./test` still runs every suite. |
+
+## After the review of 2bef8d9
+
+This is an independent check, by somebody who made none of the changes. It compares the tests, scenarios and judges of 06417ed, which added a test for
+each known bug, with those of dd79eff6. It was done by reading, and no test was run. Every test that was written to show a known bug still has its name.
+Four of those are now marked as expected to fail: those of custody-1, verdict-11, verdict-14 and verdict-15.
+
+| Test | Commit | Change | Judgement |
+|---|---|---|---|
+| The gateway's 10,000 histories | 57e58c08, 6c116552 | Three seeds in four have more faults. After a false decision, even a refused one, that archive may lose any put up to that slot, and publish any put twice. | **Weaker without need.** The excuses reach seeds that had none, and the first was added after a failure. Run every seed without the new faults too. |
+| `costly_datagrams` | b560fc7c | A slot is not timed if the machine held up the flood. | **Weaker without need.** The excuse is fair, but the test passes with no slot timed. CI should demand three. |
+| `default-devnet` | b560fc7c | A put is repeated for 600 s. Lateness and a failed audit are excused under overload. The scenario is also simulated. | **Weaker without need.** A repeated put is excused on a quiet machine too. It should need the warning of overload. |
+| `real_link`, the two honest cases | d4f40be3 | Any verdict passes if the process was held up. | **Weaker without need.** Stories hold the deadline, but only this has the real socket of verdict-13, and it can pass having shown nothing. CI should demand "available". |
+| `nodes_that_restart_just_before_a_slot_...` | 1f236263 | Nodes with a log may now decide (runtime-7). | Rightly turned round, but **weaker without need.** One deciding node is enough, where 102 of 313 decide, and the wiped nodes are judged by a share with a tolerance. |
+| `a_verdict_whose_sync_ends_after_the_deadline_...` | c21ea397 | It uses an "available", and a sync of 4 s. | **Weaker without need.** The old sync ended just 50 ms late. The new one does not pin that edge. |
+| The storm's load and its test for a busy machine | 7fc36cb7, a901a7e3, a0d8b869 | The median wait leaves out zeros. `victims` has five rounds and not six. A node's audits come one at a time. Nodes are nicer, and colluders do not listen. | **The first two are weaker without need.** The others lighten the load, for reasons that are given. |
+| `each_subscriber_is_owed_words_...` | 2a154f48 | Leases last until the duty ends (verdict-7). | The new end is forced. **Dropping the witness that lacks its columns was not.** |
+| `keys_and_overload` | 0bfd2df8 | A refusal must have the right reason, and come before the next decision. | Stricter on the reason, and looser on time: up to 12 s and not 6. Forced by the rule against deadlines in real time. Only the refusal for overload is also timed in virtual time. |
+| `slow_syncs`, and stories that awaited an "unavailable" vote | c21ea397, f02fb442 | They await the verdict. The simulator holds the deadline, at 400 ms and not 300. | Forced: "unavailable" is never signed. Real processes must also show one sync for a verdict. |
+| Promise checks 3c and V13, `rolling_restart`, `a_builder_skips_...` | f02fb442, a901a7e3, fac3db28 | A node with its log may decide the open slot. A builder says which slot it will skip. | Forced by runtime-7 and runtime-25. A lost disk is still tested. |
+| `a_listener_that_is_restarted_in_mid_slot_...` | 2a154f48 | It may subscribe again, and honest peers now reach it. | Weaker, forced by verdict-9. With only colluders heard it is now open to verdict-11, like any listener. |
+| The rules of leases, windows, pings and views, two planted bugs, and the histories' schedule | 2a154f48, 3f32dc67, 6f76526c | Three tests of a lease's end are gone or turned round. Breaks are 140 and 130 ms, budgets count trains, and members' counts need wider views. | Forced by verdict-1, verdict-7 and admitted-1. Longer breaks are tested as cuts, three planted bugs replace the two, and the schedule's new rates are the node's. |
+| The example chain's control, and the damaged blob | 496c51c7, 01536a50 | Six validators and not seven. The damage exceeds the parity. | Forced: the old set is refused, and small damage is mended. New tests show both. |
+| Hostile peers, the punctual announcement, the lab's record of swapped columns | 18fdc532, dd79eff6, c617776b | Pings to one peer share a delay. The promised announcement does not wait behind decisions. A forged blob is read off its grid. | As strict. Each followed a failure, but the old set-up could pass no train, broke its own premise, or compared the wrong bytes. Seeds and assertions are the same. |
+| The simulator's restarts | 5077c525 | A node gets its last view back, and not its first. | Closer to a real node, though that also needs the same address and a list under ten minutes old. |
+| The lab's checks, `closed-port`, `moving-victims`, the faults of the link | 2d9938d3, 27f456e7, c0f00504, bc7f6f37 | No fooled node is excused, and every member that is up owes a verdict. Each fault has one victim. | Stricter. The deleted tests were of the excuses, and a control shows that the victim is in danger. |
+| Tests that asserted a defect: pulses, saved-up answers, a later slot, mass denial, "absent", the stuck queue, false listings, the newcomer, three faults | 2a154f48, 3f32dc67, 01536a50, e4f57121, 9c24bc9e, 088f6068, c21ea397 | Each is turned round, or left to a test that is marked as expected to fail. | Stricter. |
+| `handing_on`, `hung_disk`, `openapi`, the harness, the tests of proofs, and the storm's B2, B5, G3 and V10 | 01536a50, 75d43faa, b4467dcb, bf2b46c8, b0970923, 9367e980, a901a7e3, c21ea397 | 90 s for 120, and 10 s for 30. No 401 and no crash is allowed. There are more forgeries and fewer excuses. | Stricter. |
+| The rest | | Names, types and imports changed, or cases were added. `./test quick` skips three more groups of stories. | As strict. `./test` still runs them all. |
