@@ -6,6 +6,6 @@
 
 **Open.** Nothing was tried. Owing each a row would let colluders draw 1,800 more cells from every custodian in every slot (derived), which makes verdict-15 worse, and only runs at full scale can weigh the two.
 
-**Test.** None shows it: at grids of 64 and 128 everybody is on time in the first three.
+**Test.** `other_nodes_are_on_time_on_rough_links`, which is marked: 89% are on time (simulated, scaled down). The three attacks show only at full scale.
 
 **Found by.** The project's own records.

@@ -6,7 +6,9 @@
 
 **Fix.** A node outside the committee whose count is going well sends one batch, and five more for each that has left, and pings only once the last has gone. No listener sends trains while its link counts as cut. Members send 1,200 trains a second. Faster polls, earlier subscriptions, other numbers of first requests and later rows each did no better or worse. Holding batches back whatever the count shows cost 4% of the nodes in `hostile-silent` (scaled down). Two more for each, in place of five, cost 2% against colluders who answer late.
 
-**Test.** `crowded_liar_keeps_its_own_expectations`: one honest node misses in its three slots. At a grid of 64 two of 1,314 do (scaled down).
+**Open.** That mends the small grids, and not the full size. There 34%, 56% and 65% of the honest nodes were on time, where 86%, 94% and 96% had been before the trains. On one of those three seeds 2% of the committee missed too (simulated, full scale, at 01c876e2). So on crowded hosts the fix of verdict-1 has made this worse. It is kept, since the old bug was a wrong "available".
+
+**Test.** `crowded_liar_keeps_its_own_expectations_on_narrower_racks` is marked. `crowded_liar_keeps_its_own_expectations`: one honest node misses in its three slots. At a grid of 64 two of 1,314 do (scaled down).
 
 **Cost.** Colluders who say "yes" and then stop can delay a node's subscriptions by a round trip, in a network whose committee has under 100 seats.
 
