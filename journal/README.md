@@ -5,6 +5,8 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 [seeding](seeding.md) and [the three grounds](three-grounds.md). Older entries use names that have
 since changed, which [Plain names](names.md) translates.
 
+[Each bug](bugs/README.md) since 2bef8d9 has an entry of its own, and where the two differ, that one is the newer.
+
 ## Getting the blob out
 
 - [Seeding: one strand to one node](seeding.md)

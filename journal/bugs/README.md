@@ -1,0 +1,32 @@
+# Bugs
+
+One file for each bug since 2bef8d9: how it showed, its cause, the fix or what was tried, its test, its cost and who found it.
+[The known issues](../../README.md#known-issues) are those that are still open. [The promise check](../promise-check.md) has the record of real processes.
+
+| Names | What they are about |
+|---|---|
+| `verdict-N` | A wrong "available", and a committee that is late |
+| `custody-N` | Holding, handing on, repair, confirmation and reading |
+| `gateway-N` | Puts, gets, the ledger and the archive |
+| `proofs-N` | The three checkers, the light client and `get` |
+| `runtime-N` | The verdict log, signing, health and the example chain |
+| `security-N` | Strangers, neighbours and the operator's tools |
+| `checks-N` | Tests that could not fail, and false documents |
+| `storm-N` | What the first recorded check of every promise found |
+| `admitted-N` | What the documents and this journal had admitted, with no test |
+
+## Leads
+
+These are suspicions from reading, or things seen once. None has a test.
+
+- Durations still run on the wall clock, with rules for its steps. One monotonic clock would remove those rules.
+- Files of slot numbers that were far too high never expire.
+- One flipped bit in the signature of a sole copy of a blob loses it.
+- The first start after an upgrade claims an unmarked `data_dir`, also if it has the wrong key or chain.
+- A chain that halts for over an hour may leave a gap in a gateway's ledger.
+- A read's share of bandwidth is fixed at its start, and so are its addresses. Beside a lying node in `gateway.nodes`, 3 of 1,200 gets ran out of time (real).
+- A validator's gateway with no boot node has no other host's clock, so gateway-10 remains for it.
+- With 272 validators and views of 90%, one member in 230 failed a window in which it heard no noes (real, on a busy machine).
+- A stranger may be able to fill the kernel's table of neighbours, and dead neighbours may stall discovery.
+- The JWT secret, API keys and the TLS key are read whatever their files' modes.
+- `expect.available_unsteady` has a limit for each slot, and none over all slots. The swarm never expects "available".
