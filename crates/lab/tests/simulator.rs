@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 
 use larkspur_lab::check::{Check, Judgement, Scope, Slot, judge};
 use larkspur_lab::population::{Population, slot_start};
-use larkspur_lab::records::{Entry, Fact, Place, Run};
+use larkspur_lab::records::{Actor, Entry, Fact, Place, Run};
 use larkspur_lab::scenario::{Overrides, Scenario};
 use larkspur_lab::sim::{self, Finished, Options, Progress};
 use larkspur_lab::swarm;
@@ -190,16 +190,23 @@ fn a_node_that_loses_power_as_it_votes_repeats_its_verdict_unless_its_disk_is_go
 
 #[test]
 fn nodes_that_restart_just_before_a_slot_keep_its_blob_and_decide_it_only_with_their_logs() {
-    let undecided = |fault: &str| {
+    let struck_and_deciding = |fault: &str| {
         let fault = format!("{fault}, at = '5s', for = '2s'");
         let scenario = small(&format!("slots = 2\nfault = [{{ {fault} }}]\nexpect.audit = '1'"));
-        let (nodes, entries) = (scenario.network.nodes, simulate(scenario).passed().entries(1));
+        let population = Population::new(scenario.clone(), World::built_in()).unwrap();
+        let entries = simulate(scenario).passed().entries(1);
         let verdicts = entries.iter().filter(|entry| matches!(entry.fact, Fact::Writing { .. }));
-        1.0 - verdicts.count() as f64 / nodes as f64
+        let deciders: Vec<Actor> = verdicts.map(|entry| entry.by).collect();
+        let decides = |node: &u32| deciders.contains(&Actor::Node(*node));
+        let (struck, spared): (Vec<u32>, Vec<u32>) = (0..population.nodes())
+            .partition(|&node| !population.strikes_on(node, slot_start(1)).is_empty());
+        assert!(spared.iter().all(decides));
+        (struck.len(), struck.into_iter().filter(decides).count())
     };
     // A simulated restart is a power cut, after which not every log can vouch for itself.
-    assert!(undecided("kind = 'restart', share = 1.0") < 1.0);
-    assert!((undecided("kind = 'wipe-disk', share = 0.05") - 0.05).abs() < 0.004);
+    let (restarted, deciding) = struck_and_deciding("kind = 'restart', share = 1.0");
+    assert!(restarted == 313 && (95..=110).contains(&deciding), "{deciding} of {restarted}");
+    assert_eq!(struck_and_deciding("kind = 'wipe-disk', share = 0.05"), (16, 0));
 }
 
 #[test]

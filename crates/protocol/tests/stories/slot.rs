@@ -241,11 +241,22 @@ fn a_node_with_a_full_disk_does_not_vote_nor_claim_its_columns_nor_hold_anybody_
 #[test]
 fn a_verdict_whose_sync_ends_after_the_deadline_is_not_voted() {
     cov_mark::check!(vote_is_too_late_to_sign);
-    let (mut net, voter) = with_voter();
+    let [(mut net, voter), (mut twin, _)] = [with_voter(), with_voter()];
     net.publish(0, blob(0));
-    net.hosts[voter].disk.delay = DEADLINE;
-    net.run_for(2 * DEADLINE);
+    twin.publish(0, blob(0));
+    // The twin runs a step ahead, and shows in which step the verdict is handed in.
+    let deadline = net.population.chain.slot(0).deadline();
+    while twin.verdict(voter, 0).is_none() && twin.now < deadline {
+        net.run_until(twin.now);
+        twin.run_for(ms(1));
+    }
+    assert_eq!(reason(&net, voter, 0), None);
+    net.hosts[voter].disk.delay = deadline.since(twin.now) + ms(50);
+    net.run_until(twin.now);
     assert_eq!(reason(&net, voter, 0), Some(Reason::Available(Ground::Counted)));
+    net.run_for(2 * DEADLINE);
+    twin.finish();
+    assert_eq!(twin.hosts[voter].votes.len(), 1);
     assert!(net.hosts[voter].votes.is_empty());
 }
 

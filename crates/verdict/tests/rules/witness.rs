@@ -73,8 +73,13 @@ fn each_subscriber_is_owed_words_from_when_its_lease_begins_until_the_duty_ends(
     let mut witness = subscribed(Lacks);
     witness.subscribe(3, "ours", at(900));
     witness.subscribe(4, "ours", at(0));
+    let leases = [(SUBSCRIBER, 500), (3, 900), (4, 0)];
+    for (listener, from) in leases {
+        let words = [from - 1, from, 4999].map(|it| word(&witness, listener, it).is_some());
+        assert_eq!(words, [false, true, true]);
+    }
     witness.stand(Holds("rival"));
-    for (listener, from) in [(SUBSCRIBER, 500), (3, 900), (4, 0)] {
+    for (listener, from) in leases {
         let words = [from - 1, from, 6999, 7000].map(|it| word(&witness, listener, it).is_some());
         assert_eq!(words, [false, true, true, false]);
     }
