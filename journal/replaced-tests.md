@@ -231,3 +231,18 @@ Four of those are now marked as expected to fail: those of custody-1, verdict-11
 | Tests that asserted a defect: pulses, saved-up answers, a later slot, mass denial, "absent", the stuck queue, false listings, the newcomer, three faults | 2a154f48, 3f32dc67, 01536a50, e4f57121, 9c24bc9e, 088f6068, c21ea397 | Each is turned round, or left to a test that is marked as expected to fail. | Stricter. |
 | `handing_on`, `hung_disk`, `openapi`, the harness, the tests of proofs, and the storm's B2, B5, G3 and V10 | 01536a50, 75d43faa, b4467dcb, bf2b46c8, b0970923, 9367e980, a901a7e3, c21ea397 | 90 s for 120, and 10 s for 30. No 401 and no crash is allowed. There are more forgeries and fewer excuses. | Stricter. |
 | The rest | | Names, types and imports changed, or cases were added. `./test quick` skips three more groups of stories. | As strict. `./test` still runs them all. |
+
+### Restored after that check
+
+| Test | Now |
+|---|---|
+| `nodes_that_restart_just_before_a_slot_...` | From 95 to 110 of the 313 restarted nodes must decide. None of the 16 wiped nodes may begin a verdict, and all others must. It passes (*simulated*). |
+| `a_verdict_whose_sync_ends_after_the_deadline_...` | The sync ends 50 ms late again. A twin network shows when the verdict is handed in. It passes. |
+| `each_subscriber_is_owed_words_...` | The witness that lacks its columns is back. It passes. |
+| The storm | The median wait counts zeros, and `victims` has six rounds. It was linted, and not run again. |
+| `default-devnet` | A repeated put needs the warning of overload. It was linted, and not run again. |
+
+`slower_syncs` was replaced at the same time, since it asserted deadlines in real time with about 300 ms of slack. The simulator now holds every member to
+the deadline with syncs of 0, 600 and 1,100 ms. Real members must time their disk in every slot and need one sync for a verdict, and within two minutes one
+must begin a sync of 1.1 s in time. It passes, also under `stutter.py`. With the binaries of 2bef8d9 the simulation, the timing and the room for 1.1 s each fail.
+The check above does not cover this replacement.
