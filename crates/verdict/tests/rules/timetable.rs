@@ -27,9 +27,9 @@ fn a_listener_listens_by_the_earlier_reference_and_never_long_before_its_chain_a
 }
 
 #[test]
-fn a_witness_is_on_duty_until_three_seconds_after_the_deadline_by_both_references() {
+fn a_witness_is_on_duty_for_as_long_as_the_last_listener_counts_on_it_by_both_references() {
     let ends = [0, 700, -700].map(|late| announced_late(late).duty_ends());
-    assert_eq!(ends, [7000, 7700, 7000].map(at));
+    assert_eq!(ends, [7800, 8500, 7800].map(at));
 }
 
 #[test]

@@ -80,16 +80,16 @@ fn each_subscriber_is_owed_words_from_when_its_lease_begins_until_the_duty_ends(
     }
     witness.stand(Holds("rival"));
     for (listener, from) in leases {
-        let words = [from - 1, from, 6999, 7000].map(|it| word(&witness, listener, it).is_some());
+        let words = [from - 1, from, 7799, 7800].map(|it| word(&witness, listener, it).is_some());
         assert_eq!(words, [false, true, true, false]);
     }
-    assert!(!may_speak(&witness, 7000));
+    assert!(!may_speak(&witness, 7800));
 }
 
 #[test]
 fn a_witness_answers_as_on_duty_only_while_it_will_speak_for_a_round_trip_and_a_window_more() {
     let mut witness = subscribed(Lacks);
-    assert_eq!([-8000, 6199, 6200].map(|it| witness.is_on_duty(at(it))), [true, true, false]);
+    assert_eq!([-8000, 6999, 7000].map(|it| witness.is_on_duty(at(it))), [true, true, false]);
     witness.link_was_full(at(10_000));
     assert_eq!([13_199, 13_200].map(|it| witness.is_on_duty(at(it))), [true, false]);
 }
@@ -115,7 +115,7 @@ fn a_witness_is_next_to_speak_when_its_first_lease_begins_or_its_columns_are_ove
     witness.subscribe(3, "ours", at(300));
     assert_eq!(next(&witness, 0), Some(at(300)));
     witness.stand(Holds("rival"));
-    assert_eq!([0, 7000].map(|it| next(&witness, it)), [Some(at(300)), None]);
+    assert_eq!([0, 7800].map(|it| next(&witness, it)), [Some(at(300)), None]);
     witness.link_was_full(at(-100));
     assert_eq!(next(&witness, 0), Some(at(0)), "a flood does not wait for a lease");
 }

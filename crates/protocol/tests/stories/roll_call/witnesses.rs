@@ -69,7 +69,7 @@ fn a_holder_tells_the_subscribers_of_another_header_so_until_its_duty_ends_whate
         let word = Message::Holds { slot: 0, header: fixtures.id.tag() };
         net.run_for(ms(after));
         let members = subscribe(&mut net, custodian, 0);
-        let until = net.population.chain.slot(0).deadline() + ms(3000 + behind);
+        let until = net.population.chain.slot(0).deadline() + ms(3800 + behind);
         while net.now + WINDOW + 2 * STEP < until {
             assert_eq!(told(&mut net, &word), members);
         }
