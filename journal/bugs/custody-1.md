@@ -7,7 +7,7 @@ columns (simulated, and real).
 
 **Open.** The vote stays. The member cannot tell this slot from an honest one with false deniers, so it would have to hand on before it votes. For 4
 MiB that takes at least 12 MB, where about 10 fit (derived). `holdable_bytes = 0` closes it, but then a few false deniers can stall the chain for
-good.
+good. That value was refused in a configuration, and is now taken: `thin_view` runs with it.
 
 One fix is left to try, which an independent check found. With a plain erasure code over random takers, a member needs to send under five times the
 blob, and needs no answer. So it could hand on about 1 MiB before it votes (derived), and builders could fall back to that size. It takes a new kind

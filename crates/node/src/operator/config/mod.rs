@@ -64,7 +64,7 @@ pub struct Config {
     #[serde(default)]
     pub confirm: Confirm,
     /// The largest blob that a member can fetch whole before the deadline. A builder falls back to
-    /// this size while full blobs are denied.
+    /// this size while full blobs are denied. With 0 a node fetches none, and a builder takes the default.
     pub holdable_bytes: Option<usize>,
     /// What all nodes agree on.
     pub network: NetworkJson,
@@ -203,9 +203,9 @@ impl Config {
                 "must be from 28 to 160",
             ),
             (
-                self.holdable_bytes.is_none_or(|it| it >= 1024),
+                self.holdable_bytes.is_none_or(|it| it == 0 || it >= 1024),
                 "holdable_bytes",
-                "must be 1024 or more",
+                "must be 1024 or more, or 0",
             ),
             (net.committee > 0, "network.committee", "must not be 0"),
             (
