@@ -25,7 +25,7 @@ def restart(place, node):
 
 def votes(slot):
     """Whether each of the restarted nodes that voted on `slot` said "available"."""
-    return [vote["available"] for voter, vote in fleet.chain.votes[slot].items() if int(voter) in restarted]
+    return [vote["available"] for voter, vote in fleet.chain.votes.get(slot, {}).items() if int(voter) in restarted]
 
 
 def play_slot_after_restarts(paused=()):

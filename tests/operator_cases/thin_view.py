@@ -5,27 +5,23 @@ import signal
 from fleet import Fleet
 from harness import check, passed, wait_for
 
-fleet = Fleet(size=80, absent=176)
+# A node that holds the whole blob needs nobody's word, and any node would fetch one as short as these.
+fleet = Fleet(size=80, absent=176, settings="holdable_bytes = 0\n")
 fleet.wait_slots(2)
 
 
 def verdicts(*slots):
-    """Every node's verdict on each of `slots`, with whether it was in the committee."""
+    """Every node's verdict on each of `slots`."""
 
     def ask():
-        pairs = [(number, slot) for number in range(len(fleet.nodes)) for slot in slots]
-        answers = [(fleet.nodes[number].ask(f"/chain/v1/verdicts/{slot}"), number, slot) for number, slot in pairs]
-        return all(status == 200 for (status, _), _, _ in answers) and [
-            {**verdict, "member": str(number) in fleet.chain.slots[slot]["committee"]}
-            for (_, verdict), number, slot in answers
-        ]
+        answers = [node.ask(f"/chain/v1/verdicts/{slot}") for node in fleet.nodes for slot in slots]
+        return all(status == 200 for status, _ in answers) and [verdict for _, verdict in answers]
 
     return wait_for(f"every node has decided slots {slots}", ask)
 
 
-reached = verdicts(0, 1)
-unsure = [it for it in reached if not (it["member"] and it["reason"] == "held")]
-check(not any(it["available"] for it in unsure), 'none says "available", but members that hold the whole blob')
+unsure = verdicts(0, 1)
+check(not any(it["available"] for it in unsure), 'none says "available"')
 check(any(it["header"] and not it["missing_samples"] for it in unsure), "although their samples came")
 check({it["reason"] for it in unsure} == {"thin_view"}, "each blames its view")
 check({node.health() for node in fleet.nodes} == {206}, "and none is ready")

@@ -100,15 +100,18 @@ class Fleet:
 
     All are ready, unless the validator set also has so many `absent` members, who never start.
     The first slot may be announced before they have found each other, and is then over by the time
-    that they are ready. With `meet_first` the chain waits for them.
+    that they are ready. With `meet_first` the chain waits for them. `settings` are lines for the top of
+    each node's configuration.
     """
 
-    def __init__(self, size=24, gateways=1, custody_s=3600, absent=0, meet_first=False):
+    def __init__(self, size=24, gateways=1, custody_s=3600, absent=0, meet_first=False, settings=""):
         self.builder = Member("builder", by_hand.configure("builder", size, size, up_mbit=100), "builder")
         self.builder.start()
         boot, names = about(self.builder.port)["record"], [f"node{number}" for number in range(size)]
         ports = [by_hand.configure(name, n, size, boot, custody_s=custody_s) for n, name in enumerate(names)]
         self.nodes = list(map(Member, names, ports))
+        for config in (folder / f"{name}.toml" for name in names):
+            config.write_text(settings + config.read_text())
         self.gateways = self.nodes[:gateways]
         for gateway in self.gateways:
             gateway.add_config(f'\n[archive]\nlocation = "{gateway.archive.name}"\n[gateway]\nenabled = true\n')
