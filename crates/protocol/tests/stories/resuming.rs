@@ -75,6 +75,14 @@ fn a_lost_log_a_lagging_client_and_a_clock_that_is_a_slot_behind_bring_no_second
     assert!(!decides(LogEnd::default(), just_after_a_verdict, 2), "it decides the slot again");
 }
 
+/// The first folder took the slot on. The standby's client heard of it a second later.
+#[test]
+#[ignore = "known bug runtime-30: both folders decide the slot"]
+fn a_failover_to_an_empty_folder_and_back_within_a_slot_brings_one_verdict() {
+    let standby = decides(LogEnd::default(), ms(1000), 2);
+    assert!(!(standby && decides(original(1), ms(10_500), 3)), "both folders decide the slot");
+}
+
 #[test]
 fn a_node_whose_log_is_ahead_of_the_chain_says_so() {
     let population = Population::new(40);
