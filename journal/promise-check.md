@@ -4,7 +4,7 @@ An independent check ran every node, builder and gateway as its own `larkspurd` 
 It held that record against [the 81 promises of 2bef8d9](../tools/promise-check/storm/promises.md), as they were frozen. A known issue counts as a violation.
 All figures are **real and scaled down**: a grid of 32 with 272 validators, or of 16 with 20, on ten cores of one machine. Only L4 is simulated.
 
-**Of 81 promises, 10 were violated, 70 held in what was tried, and 1 was not observed. The brief's B1, B2, B4 and B6 are among the violated.**
+**Of 81 promises, 10 were violated, 70 held in what was tried, and 1 was not observed. The requirements B1, B2, B4 and B6 are among the violated.**
 None of 8,342 confirmed puts was lost, no verdict changed, no wrong byte was served, and no process panicked. On 2bef8d9, fewer plays violated 25.
 
 ## What ran

@@ -245,4 +245,23 @@ Four of those are now marked as expected to fail: those of custody-1, verdict-11
 `slower_syncs` was replaced at the same time, since it asserted deadlines in real time with about 300 ms of slack. The simulator now holds every member to
 the deadline with syncs of 0, 600 and 1,100 ms. Real members must time their disk in every slot and need one sync for a verdict, and within two minutes one
 must begin a sync of 1.1 s in time. It passes, also under `stutter.py`. With the binaries of 2bef8d9 the simulation, the timing and the room for 1.1 s each fail.
-The check above does not cover this replacement.
+The check above does not cover this replacement, and the next one does.
+
+### A second independent check
+
+Somebody who made none of the changes compared the tests of a8bad749 with those of 4e9c89c0. It was done by reading, and no test was run.
+One test is weaker without need, and one no longer runs the default settings.
+
+| Test | Commit | Change | Judgement |
+|---|---|---|---|
+| `slower_syncs` | 418bb5a5 | All three real members had to have a verdict by 4.02 s in each of five slots. Now the simulator holds the deadline, and one real member must begin one sync of 1.1 s in time, in any slot of two minutes. | **Weaker on real processes, and partly without need.** Deadlines belong in virtual time, and `slow_disk.rs` has the steps to 600 and 1,100 ms. The count of syncs and the timing in each slot are new. But no time is checked at 600 ms, and a daemon that left room in one slot of ten, or only after a slot's lag as in runtime-11, would pass. Demand room of every member in the first slot at each speed, unless the process was held up. |
+| `thin_view` | d2cc23b4 | It sets `holdable_bytes = 0`, and no longer excepts members that hold the blob. | **Stricter on counts and silence, and narrower.** The old form had become wrong, since other nodes now hold short blobs (storm-2), and excepting them all would have left nobody to judge. Every node is now judged. But the default settings are no longer run in this view. A second fleet should show that they pass only by `held`, and stay at 206. |
+| `restart_within_a_slot` | d2cc23b4 | A slot with no votes gives an empty list, and not a `KeyError`. | As strict. "Unavailable" is never signed, so a slot with no blob has no votes. Any vote there still fails it, and the last slot must have some. |
+| The witness's duty: `rules/timetable.rs`, `rules/witness.rs` and `roll_call/witnesses.rs` | 78251b44 | The duty ends at 7.8 s and not 7, and `Astray`s begin at 7 s and not 6.2. | As strict. The system changed, because too few honest worlds passed, and that test's limit of 500 did not. Both edges are still pinned to the millisecond, the 800 ms between them remain, and a witness owes more words. The histories and their planted bugs are unchanged. The limit has little room, at 513. |
+| `each_subscriber_is_owed_words_...` | 713824f8 | The witness that lacks its columns is back. | Stricter, as the first check asked. |
+| `nodes_that_restart_just_before_a_slot_...` | 713824f8 | Nodes are judged one by one. | Stricter. The range of 95 to 110 pins what the code gives, and does not say which nodes should decide. |
+| `a_verdict_whose_sync_ends_after_the_deadline_...` | 713824f8 | The sync ends about 50 ms late, and not seconds. | Stricter. The twin is a control, since it must vote. |
+| `default-devnet` | 713824f8 | A repeated put needs the warning of overload. | Stricter. One warning at any time of the run excuses every repeat. |
+| Three new marked tests, `fleet.py` and `upsets.py` | 591d4ac0, 4e9c89c0, d2cc23b4, 418bb5a5 | Tests of checks-2, admitted-8 and runtime-30, a fleet's settings, and notes of syncs. | Only additions. No test that passed has been marked, and the defaults are the same. |
+
+The gateway's histories, `costly_datagrams` and `real_link` have not changed, so they are still weaker without need, as the first check found.
