@@ -5,7 +5,7 @@ It held that record against [the 81 promises of 2bef8d9](../tools/promise-check/
 All figures are **real and scaled down**: a grid of 32 with 272 validators, or of 16 with 20, on ten cores of one machine. Only L4 is simulated.
 
 **Of 81 promises, 10 were violated, 70 held in what was tried, and 1 was not observed. The requirements B1, B2, B4 and B6 are among the violated.**
-None of 8,342 confirmed puts was lost, no verdict changed, no wrong byte was served, and no process panicked. On 2bef8d9, fewer plays violated 25.
+None of 8,646 confirmed puts was lost, no verdict changed, no wrong byte was served, and no process panicked. On 2bef8d9, fewer plays violated 25.
 
 ## What ran
 
@@ -34,7 +34,8 @@ The fixes landed while the check ran, so each play had the newest build at its s
 | dd79eff | `known` | 279 | 36 | 413 | 8,691 | 530 | 7,855 | 1,397 |
 | dd79eff | `outsiders` | 27 | 23 | 32 | 400 | 307 | 5,529 | 388 |
 | dd79eff | `power` | 27 | 42 | 217 | 804 | 1,218 | 13,915 | 1,145 |
-| | all | 2,822 | 630 | 5,264 | 72,386 | 11,976 | 174,574 | 20,307 |
+| dd79eff | `views` | 279 | 23 | 346 | 5,319 | 349 | 5,605 | 793 |
+| | all | 3,101 | 653 | 5,610 | 77,705 | 12,325 | 180,179 | 21,100 |
 
 `run-lab` ran on 01c876e. `forge` planted 29 forgeries in the record of `hogs`, and the judge caught each. These are not in the counts:
 
@@ -51,55 +52,55 @@ so they say little about deadlines. **"Held" clears no [known issue](../README.m
 
 | ID | Result | Cases | Broken | Busy | On 2bef8d9 | Why, or how far it was tried |
 |---|---|---|---|---|---|---|
-| B1 | **violated** | 52,813 | 7 | | violated | verdict-11, custody-1 |
-| B2 | **violated** | 74,348 | 101 | 660 | violated | runtime-27, runtime-28 |
-| B3 | held | 149,769 | | | violated | |
-| B4 | **violated** | 430 | 3 | 8 | violated | verdict-14; one miss in `views` |
-| B5 | held | 20,263 | | | held | for at most ten minutes |
-| B6 | **violated** | 430 | 3 | 10 | violated | verdict-14, storm-2 |
-| B7 | held | 10,504 | | 15 | held | one pair in ten never meets |
-| V1 | held | 235,735 | | | held | |
-| V2 | held | 235,735 | | | held | |
-| V3 | held | 43,444 | | | held | |
-| V4 | **violated** | 2,635 | 5 | | violated | verdict-11 |
-| V5 | **violated** | 6,484 | 2 | | violated | custody-1 |
+| B1 | **violated** | 56,895 | 7 | | violated | verdict-11, custody-1 |
+| B2 | **violated** | 79,770 | 101 | 660 | violated | runtime-27, runtime-28 |
+| B3 | held | 161,072 | | | violated | |
+| B4 | **violated** | 449 | 3 | 8 | violated | verdict-14; one miss in `views` |
+| B5 | held | 21,054 | | | held | for at most ten minutes |
+| B6 | **violated** | 449 | 3 | 10 | violated | verdict-14, storm-2 |
+| B7 | held | 20,963 | | 15 | held | one pair in ten never meets |
+| V1 | held | 251,420 | | | held | |
+| V2 | held | 251,420 | | | held | |
+| V3 | held | 46,811 | | | held | |
+| V4 | **violated** | 3,278 | 5 | | violated | verdict-11 |
+| V5 | **violated** | 6,508 | 2 | | violated | custody-1 |
 | V6 | held | 126 | | | held | pauses, cuts, clocks, and weak floods |
-| V7 | held | 80,084 | | | held | |
+| V7 | held | 88,983 | | | held | |
 | V8 | held | 71 | | | held | |
-| V9 | held | 24,117 | | 315 | held | |
-| V10 | held | 20,523 | | 64 | held | |
-| V11 | held | 72,386 | | | held | |
-| V12 | held | 72,386 | | | violated | but see runtime-21 |
-| V13 | held | 72,367 | | | held | B2 overrides it for an intact log |
-| V14 | **violated** | 430 | 3 | 8 | violated | as B4 |
+| V9 | held | 25,830 | | 315 | held | |
+| V10 | held | 22,049 | | 64 | held | |
+| V11 | held | 77,705 | | | held | |
+| V12 | held | 77,705 | | | violated | but see runtime-21 |
+| V13 | held | 77,686 | | | held | B2 overrides it for an intact log |
+| V14 | **violated** | 449 | 3 | 8 | violated | as B4 |
 | V15 | held | 2 | | | held | |
-| V16 | held | 1,692 | | | held | |
-| V17 | held | 5,106 | | | held | |
-| V18 | held | 20,523 | | 64 | held | votes only |
-| V19 | held | 552 | | | violated | |
-| K1 | held | 20,263 | | | held | as B5, with an honest builder |
+| V16 | held | 2,120 | | | held | |
+| V17 | held | 5,511 | | | held | |
+| V18 | held | 22,049 | | 64 | held | votes only |
+| V19 | held | 573 | | | violated | |
+| K1 | held | 21,054 | | | held | as B5, with an honest builder |
 | K2 | held | 461 | | | held | |
-| K3 | held | 920 | | | held | |
-| K4 | held | 20,790 | | | held | |
-| K5 | **violated** | 6,087 | 5 | | violated | audits that timed out under overload |
+| K3 | held | 956 | | | held | |
+| K4 | held | 21,602 | | | held | |
+| K5 | **violated** | 6,412 | 5 | | violated | audits that timed out under overload |
 | K6 | held | 4,810 | | | held | |
 | K7 | held | 15,901 | | | held | |
-| K8 | held | 1,844 | | | held | |
+| K8 | held | 1,960 | | | held | |
 | K9 | held | 296 | | | held | |
 | K10 | held | 93 | | | held | while its holder lives |
 | K11 | held | 144 | | | held | |
 | K12 | held | 76 | | | held | |
-| K13 | held | 921 | | | held | |
-| G1 | held | 8,342 | | | held | |
-| G2 | held | 59,659 | | | violated | |
-| G3 | **violated** | 150,081 | 3 | | violated | what is left of gateway-5 |
-| G4 | held | 154,504 | | | held | |
-| G5 | held | 153,522 | | | violated | |
-| G6 | held | 1,530 | | | violated | |
-| G7 | held | 184,269 | | | violated | puts of up to a thirty-second of a blob |
-| G8 | held | 7,025 | | | violated | |
-| G9 | held | 1,833 | | | violated | |
-| G10 | held | 187,996 | | | held | |
+| K13 | held | 957 | | | held | |
+| G1 | held | 8,646 | | | held | |
+| G2 | held | 61,864 | | | violated | |
+| G3 | **violated** | 155,358 | 3 | | violated | what is left of gateway-5 |
+| G4 | held | 159,835 | | | held | |
+| G5 | held | 158,803 | | | violated | |
+| G6 | held | 1,571 | | | violated | |
+| G7 | held | 190,319 | | | violated | puts of up to a thirty-second of a blob |
+| G8 | held | 7,273 | | | violated | |
+| G9 | held | 1,878 | | | violated | |
+| G10 | held | 193,995 | | | held | |
 | G11 | held | 395 | | | violated | |
 | G12 | held | 4,349 | | | violated | also with a custody of two minutes |
 | G13 | held | 43 | | | held | |
@@ -108,23 +109,23 @@ so they say little about deadlines. **"Held" clears no [known issue](../README.m
 | G16 | held | 10,026 | | | held | |
 | G17 | held | 20 | | | – | |
 | C1 | held | 168 | | | – | |
-| C2 | held | 99,789 | | | held | |
+| C2 | held | 106,592 | | | held | |
 | C3 | held | 62 | | | – | |
 | C4 | held | 9 | | | – | |
-| C5 | held | 64,866 | | | held | |
-| C6 | held | 77,383 | | | violated | |
-| O1 | held | 168,775 | | | held | |
-| O2 | held | 119 | | | held | |
-| O3 | **violated** | 136,967 | 5 | | violated | as K5 |
-| O4 | held | 130,880 | | | held | |
+| C5 | held | 69,503 | | | held | |
+| C6 | held | 83,367 | | | violated | |
+| O1 | held | 178,859 | | | held | |
+| O2 | held | 122 | | | held | |
+| O3 | **violated** | 145,633 | 5 | 68 | violated | as K5 |
+| O4 | held | 139,221 | | 68 | held | |
 | O5 | held | 4 | | | – | not the slow link |
 | O6 | held | 178 | | | held | |
 | O7 | held | 1 | | | – | one reader |
-| O8 | held | 4 | | | violated | |
-| O9 | held | 604 | | | held | memory only |
+| O8 | held | 8 | | | violated | |
+| O9 | held | 626 | | | held | memory only |
 | S1 | held | 1 | | | – | random junk; `lies` adds garbled messages under O1 |
 | S2 | held | 2 | | | – | readers' requests |
-| S3 | held | 2,822 | | | held | logs only |
+| S3 | held | 3,101 | | | held | logs only |
 | S4 | held | 48 | | | held | |
 | S5 | held | 109 | | | held | |
 | S6 | held | 3 | | | – | an unlisted gateway |
@@ -143,7 +144,7 @@ so they say little about deadlines. **"Held" clears no [known issue](../README.m
 | B2 | [runtime-28](bugs/runtime-28.md) | 7 members had no verdict by 4 s. Their syncs took about 4 s or more, or became slow within the slot. None voted late. | Six whose syncs had taken 0.2 to 1.8 s for a slot were on time. |
 | B4, B6, V14 | [verdict-14](bugs/verdict-14.md) | 60% denied a full blob. 3 of 38 steady members were on time in one run, and 0 of 35 in the other. | All held a small blob. |
 | B6 | [storm-2](bugs/storm-2.md) | On 3f06722, 74 of 105 steady validators denied a blob of 16 KB that the chain accepted. On dd79eff that slot held. The README lists it for longer blobs. | |
-| B4, V14 | not known | In `views` on 01c876e, with 60% silent, 1 of 43 members heard no noes and still failed. It had waited 400 ms for a processor, just short of *busy*. Several that passed were allowed no noes at all: a network this small has little room. | The other silent slots of that run held. |
+| B4, V14 | not known | In `views` on 01c876e, with 60% silent, 1 of 43 members heard no noes and still failed. It had waited 400 ms for a processor, just short of *busy*. Several that passed were allowed no noes at all: a network this small has little room. | Its other silent slots held, and so did all on dd79eff. |
 | G3 | [gateway-5](bugs/gateway-5.md), in part | On 01c876e, 3 gets ran out their 30 s just after a node in `gateway.nodes` had given wrong addresses. Later gets succeeded, which is all that G16 asks. It did not recur on dd79eff, with another seed. | Gateways with honest lists. |
 | K5, O3 | probably the machine | In `crowds`, 5 audits of nodes that were ready got only some of their lines in 5 s. The median process was then waiting for seconds in each slot. The judge excuses no such audit. | Every audit at the end of that run succeeded. |
 
