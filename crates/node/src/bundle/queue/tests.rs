@@ -83,6 +83,32 @@ fn nor_by_busy_clients_at_its_own_gateway_and_at_four_others() {
     }
 }
 
+/// How many slots the largest payload waits at two builders that take turns, while in each slot
+/// another gateway offers payloads of the `lengths` for that slot. The first are for the slot before.
+fn wait_of_the_largest(lengths: impl Fn(usize) -> [usize; 2]) -> Option<usize> {
+    let (mut builders, largest) = ([Bench::new(), Bench::new()], payload_bytes_max(Side::MIN));
+    let mut before = lengths(0)[0];
+    builders.iter_mut().for_each(|it| it.offer(1, 0, largest).unwrap());
+    (1..20).position(|slot| {
+        let bench = &mut builders[slot % 2];
+        lengths(slot).into_iter().for_each(|length| _ = bench.offer(2, 0, length));
+        bench.queue.follow(before);
+        before = bench.next_blob().iter().map(|it| it.1).max().unwrap_or(0);
+        before == largest
+    })
+}
+
+#[test]
+fn nor_by_smaller_large_ones_where_builders_take_turns() {
+    let largest = payload_bytes_max(Side::MIN);
+    for percent in [52, 76, 98] {
+        assert_eq!(wait_of_the_largest(|_| [largest * percent / 100, 200]), Some(0));
+    }
+    // Each of these just fits beside its own slot's small one, and would not beside the next's.
+    let shrinking = |slot| [largest - ENTRY_BYTES - 200 - slot, 200 + slot];
+    assert_eq!(wait_of_the_largest(shrinking), Some(3));
+}
+
 #[test]
 fn whole_blobs_get_their_share_of_the_bytes_and_no_more() {
     let (mut bench, mut bytes) = (Bench::new(), [0; 4]);
