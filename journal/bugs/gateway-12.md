@@ -7,7 +7,7 @@
 
 **Fix.** Answers hold places by their bytes and their key, and go out in small copies from a task. Reads wait for a budget of 256 MiB. When
 memory is short, an answer that has stalled for 10 s is cut off, or one of a key that holds more than the newcomer's. Otherwise the newcomer
-waits, on the budget for reads.
+waits (see gateway-37).
 
 At first the newcomer always displaced another, as uploads do. A tester showed that 48 honest clients then cut each other off for as long as
 they retried (real).
