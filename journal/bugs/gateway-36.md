@@ -14,4 +14,6 @@ payloads of senders that are deep in debt yield too, so that sizes which shrink 
 **Cost.** A debtor's large payload may wait a slot although it would fit. The wait is not always down to one slot: a sender who fits shrinking large
 payloads to growing small ones can still pass the largest until it is in debt at the builders. With two builders that took three slots (simulated).
 
+**Open.** That longer wait, which `the_largest_payload_waits_one_slot_at_most_whatever_sizes_others_choose` shows. It is marked.
+
 **Found by.** A tester.

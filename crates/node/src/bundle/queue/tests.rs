@@ -110,6 +110,14 @@ fn nor_by_smaller_large_ones_where_builders_take_turns() {
 }
 
 #[test]
+#[ignore = "known bug gateway-36: the largest payload waits for longer"]
+fn the_largest_payload_waits_one_slot_at_most_whatever_sizes_others_choose() {
+    let largest = payload_bytes_max(Side::MIN);
+    let wait = wait_of_the_largest(|slot| [largest - ENTRY_BYTES - 200 - slot, 200 + slot]);
+    assert!(matches!(wait, Some(0 | 1)), "the largest payload waits for longer: {wait:?}");
+}
+
+#[test]
 fn whole_blobs_get_their_share_of_the_bytes_and_no_more() {
     let (mut bench, mut bytes) = (Bench::new(), [0; 4]);
     for _ in 0..100 {
