@@ -1,18 +1,21 @@
 # gateway-34: a false record keeps earlier decisions from a gateway that restarts
 
 **Showed.** A false decision had got into an archive, both its gateways restarted, and a put of an earlier slot was damaged. Neither mended
-it within the hour (simulated, in one seeded history, now and then). The loss and the dispute are both reported.
+it within the hour (simulated, in one seeded history, now and then). The loss and the dispute were both reported.
 
 **Cause.** A node asks for its missing decisions one by one, newest first, and learns of each from the one after it. The true decision on
-the false record's slot is refused, so it never asks for an earlier one, and without a decision it cannot read that slot from the
+the false record's slot is refused, so it never asked for an earlier one, and without a decision it cannot read that slot from the
 custodians.
 
-**Open.** It was found too late for a fix to be tested. The way to try is to ask for the slot before a refused decision too, and to put the
-refused one last. The trap is a false `previous`, which no client could answer. Until then, undo the false decision as docs/rollups.md says,
-within the hour. The seeded histories do not demand such a put of that archive.
+**Fix.** When the ledger refuses a missing decision, the node asks for its other gaps first, then for the slot that the refused one names
+as `previous`, and for the refused one last. That `previous` may be false, so refusals are forgotten three slots after the latest new one.
 
-**Test.** `a_false_record_does_not_keep_earlier_decisions_from_a_gateway_that_restarts`, which is expected to fail.
+**Test.** `a_false_record_does_not_keep_earlier_decisions_from_a_gateway_that_restarts`, whose client now goes on for one more slot, since
+a refusal names nothing to send. Two tests in `decisions.rs` cover the order and a false `previous`. The seeded histories demand such puts
+again. They excuse an archive only once a false record has been written to it, and only for that slot's payloads, each of which may be
+published once more.
 
-**Cost.** None.
+**Cost.** The asking pauses for a slot at each refusal. After a refused decision with a false `previous`, the true one is asked for up to
+three slots later. The false record's own slot still needs the operator, as docs/rollups.md says.
 
-**Found by.** The seeded histories.
+**Found by.** The seeded histories. An independent check found that their excuses were too wide.

@@ -12,6 +12,10 @@ use larkspur_wire::{Decision, RETENTION, SLOT};
 /// How much older than the latest decision another may be, and still be kept or asked for.
 const AGE_MAX: Duration = RETENTION.saturating_add(SLOT);
 
+/// For how many new slots refusals are remembered. A refused decision may name a `previous` that no
+/// client can send, and that must not keep the node from asking for the true one.
+const REFUSALS_LAST_SLOTS: u32 = 3;
+
 /// How a decision contradicts what the chain said before.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum Contradiction {
@@ -23,62 +27,93 @@ pub(crate) enum Contradiction {
 
 /// Recent decisions, by slot.
 #[derive(Debug, Default)]
-pub(crate) struct Decisions(BTreeMap<u64, Arc<Decision>>);
+pub(crate) struct Decisions {
+    taken: BTreeMap<u64, Arc<Decision>>,
+    /// For each missing decision that was sent and refused, the recent slot that it named before it.
+    refused: BTreeMap<u64, Option<u64>>,
+    /// How often the chain has moved on since the last new refusal.
+    slots_since_refusal: u32,
+}
 
 impl Decisions {
     /// Adds `decision`, and tells whether it is new. A repeat may carry other votes.
     pub fn add(&mut self, decision: &Arc<Decision>) -> Result<bool, Contradiction> {
         let (from, slot) = decision.settles().into_inner();
         assert!(from <= slot, "a decision comes after the previous one");
-        if let Some((&other, known)) = self.0.range(from..).next()
+        if let Some((&other, known)) = self.taken.range(from..).next()
             && *known.settles().start() <= slot
         {
             let is_repeat = (&known.info, known.previous, known.header())
                 == (&decision.info, decision.previous, decision.header());
             return if is_repeat { Ok(false) } else { Err(Contradiction::Decision(other)) };
         }
-        self.0.insert(slot, decision.clone());
+        if self.latest().is_some_and(|latest| latest.info.slot < slot) {
+            self.slots_since_refusal = self.slots_since_refusal.saturating_add(1);
+            if self.slots_since_refusal >= REFUSALS_LAST_SLOTS {
+                self.refused.clear();
+            }
+        }
+        self.refused.remove(&slot);
+        self.taken.insert(slot, decision.clone());
         // One decision beyond the hour is kept, to show that nothing is missing after it.
-        while self.0.values().nth(1).is_some_and(|second| !self.is_recent(second)) {
-            self.0.pop_first();
+        while self.taken.values().nth(1).is_some_and(|second| !self.is_recent(second)) {
+            self.taken.pop_first();
         }
         Ok(true)
     }
 
+    /// Notes that `decision` was refused. If it is missing, those before it are asked for first.
+    pub fn note_refused(&mut self, decision: &Decision) {
+        let slot = decision.info.slot;
+        if self.missing().any(|missing| missing == slot) {
+            let previous = decision.previous.filter(|it| *it < slot && self.is_recent(decision));
+            if self.refused.insert(slot, previous).is_none() {
+                self.slots_since_refusal = 0;
+            }
+        }
+    }
+
     /// Forgets the decision on `slot`, so that it is missing again.
     pub fn remove(&mut self, slot: u64) {
-        self.0.remove(&slot);
+        self.taken.remove(&slot);
     }
 
     /// The decision on `slot`.
     pub fn get(&self, slot: u64) -> Option<&Arc<Decision>> {
-        self.0.get(&slot)
+        self.taken.get(&slot)
     }
 
     /// The decision on `slot`, or the later one which shows that the chain skipped it.
     pub fn settling(&self, slot: u64) -> Option<&Arc<Decision>> {
-        self.0.range(slot..).next().map(|(_, it)| it).filter(|it| it.settles().contains(&slot))
+        self.taken.range(slot..).next().map(|(_, it)| it).filter(|it| it.settles().contains(&slot))
     }
 
     /// Every decision that is kept, oldest first.
     pub fn iter(&self) -> impl Iterator<Item = &Arc<Decision>> {
-        self.0.values()
+        self.taken.values()
     }
 
     /// The decision with the highest slot number.
     pub fn latest(&self) -> Option<&Arc<Decision>> {
-        self.0.values().next_back()
+        self.taken.values().next_back()
     }
 
-    /// The last slot of each gap in the last hour, newest first.
+    /// The last slot of each gap in the last hour, newest first. Then come the slots that only
+    /// a refused decision names, and last those whose decision was refused.
     pub fn missing(&self) -> impl Iterator<Item = u64> {
-        let recent = self.0.values().rev().take_while(|decision| self.is_recent(decision));
-        recent.filter_map(|decision| decision.previous).filter(|slot| !self.0.contains_key(slot))
+        let recent = self.taken.values().rev().take_while(|decision| self.is_recent(decision));
+        let gaps = recent.filter_map(|it| it.previous).filter(|it| !self.taken.contains_key(it));
+        let named = self.refused.values().rev().flatten().copied();
+        let wanted = gaps.chain(named.filter(|slot| self.settling(*slot).is_none()));
+        let refused = self.refused.keys().rev().copied();
+        wanted
+            .filter(|slot| !self.refused.contains_key(slot))
+            .chain(refused.filter(|slot| self.settling(*slot).is_none()))
     }
 
     /// The last slot whose hour is known to be over, so that its decision is no longer kept.
     pub fn expired(&self) -> Option<u64> {
-        self.0
+        self.taken
             .values()
             .next()
             .filter(|oldest| !self.is_recent(oldest))?
@@ -131,12 +166,42 @@ pub(crate) mod tests {
     }
 
     #[test]
+    fn the_asking_goes_on_past_refused_decisions_and_comes_back_to_them() {
+        let mut decisions = Decisions::default();
+        let missing = |decisions: &Decisions| decisions.missing().collect::<Vec<_>>();
+        decisions.add(&decision(9, Some(8), None)).unwrap();
+        decisions.note_refused(&decision(5, Some(4), None));
+        assert_eq!(missing(&decisions), [8], "nobody asked for that one");
+        decisions.note_refused(&decision(8, Some(7), None));
+        assert_eq!(missing(&decisions), [7, 8]);
+        decisions.note_refused(&decision(7, Some(5), None));
+        assert_eq!(missing(&decisions), [5, 8, 7]);
+        decisions.add(&decision(5, Some(4), None)).unwrap();
+        assert_eq!(missing(&decisions), [4, 8, 7]);
+        decisions.add(&decision(8, Some(5), None)).unwrap();
+        assert_eq!(missing(&decisions), [4]);
+    }
+
+    #[test]
+    fn a_false_previous_holds_up_no_other_gap_and_the_true_decision_only_for_a_while() {
+        let mut decisions = Decisions::default();
+        decisions.add(&decision(2, Some(1), None)).unwrap();
+        decisions.add(&decision(9, Some(8), None)).unwrap();
+        for slot in 10..10 + u64::from(REFUSALS_LAST_SLOTS) {
+            decisions.note_refused(&decision(8, Some(6), None));
+            assert_eq!(decisions.missing().collect::<Vec<_>>(), [1, 6, 8]);
+            decisions.add(&decision(slot, Some(slot - 1), None)).unwrap();
+        }
+        assert_eq!(decisions.missing().collect::<Vec<_>>(), [8, 1]);
+    }
+
+    #[test]
     fn filling_backwards_ends_after_an_hour() {
         let (mut decisions, mut next) = (Decisions::default(), Some(1000));
         while let Some(slot) = next {
             decisions.add(&decision(slot, Some(slot - 1), None)).unwrap();
             next = decisions.missing().next();
         }
-        assert_eq!(decisions.0.len(), 302);
+        assert_eq!(decisions.taken.len(), 302);
     }
 }
