@@ -211,7 +211,7 @@ Four of those are now marked as expected to fail: those of custody-1, verdict-11
 
 | Test | Commit | Change | Judgement |
 |---|---|---|---|
-| The gateway's 10,000 histories | 57e58c08, 6c116552 | Three seeds in four have more faults. After a false decision, even a refused one, that archive may lose any put up to that slot, and publish any put twice. | **Weaker without need.** The excuses reach seeds that had none, and the first was added after a failure. Run every seed without the new faults too. |
+| The gateway's 10,000 histories | 57e58c08, 6c116552 | Three seeds in four have more faults. After a false decision, even a refused one, that archive may lose any put up to that slot, and publish any put twice. | **Weaker without need.** The excuses reach seeds that had none, and the first was added after a failure. Run every seed without the new faults too. Since then the excuses cover only the payloads of a slot whose false record was written ([gateway-34](bugs/gateway-34.md)). |
 | `costly_datagrams` | b560fc7c | A slot is not timed if the machine held up the flood. | **Weaker without need.** The excuse is fair, but the test passes with no slot timed. CI should demand three. |
 | `default-devnet` | b560fc7c | A put is repeated for 600 s. Lateness and a failed audit are excused under overload. The scenario is also simulated. | **Weaker without need.** A repeated put is excused on a quiet machine too. It should need the warning of overload. |
 | `real_link`, the two honest cases | d4f40be3 | Any verdict passes if the process was held up. | **Weaker without need.** Stories hold the deadline, but only this has the real socket of verdict-13, and it can pass having shown nothing. CI should demand "available". |

@@ -1,6 +1,7 @@
 //! A store in memory that fills up, hangs, goes away and rots.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -41,6 +42,8 @@ pub struct Contents {
     pub volatile: BTreeSet<String>,
     /// Objects that have ever been durable.
     pub synced: BTreeSet<String>,
+    /// Every content that a gateway has written for each record.
+    records: BTreeMap<String, BTreeSet<Bytes>>,
     bug: Option<Bug>,
     rng: StdRng,
 }
@@ -48,13 +51,14 @@ pub struct Contents {
 impl Disk {
     pub fn new(rng: StdRng, bug: Option<Bug>) -> Arc<Self> {
         let (objects, condition) = (BTreeMap::new(), Condition::Sound);
-        let (unreadable, volatile, synced) = Default::default();
+        let (unreadable, volatile, synced, records) = Default::default();
         Arc::new(Self(Mutex::new(Contents {
             objects,
             condition,
             unreadable,
             volatile,
             synced,
+            records,
             bug,
             rng,
         })))
@@ -67,6 +71,19 @@ impl Disk {
     /// A copy of the objects, as a store that answers at once.
     pub fn snapshot(&self) -> Snapshot {
         Snapshot(self.lock().objects.clone())
+    }
+
+    /// Each content that a gateway has written for the record `name`, as a store of its own.
+    pub fn versions(&self, name: &str) -> Vec<Snapshot> {
+        let contents = self.lock().records.get(name).cloned().unwrap_or_default();
+        contents.into_iter().map(|it| Snapshot([(name.into(), it)].into())).collect()
+    }
+
+    /// A number that depends on how many requests there have been, and on what they have left.
+    pub fn fingerprint(&self) -> u64 {
+        let (mut disk, mut hasher) = (self.lock(), DefaultHasher::new());
+        (disk.rng.random::<u64>(), &disk.objects).hash(&mut hasher);
+        hasher.finish()
     }
 
     async fn reach(&self) -> Result<(), Failure> {
@@ -131,6 +148,9 @@ impl Store for Disk {
         let is_new = !disk.objects.contains_key(name);
         let is_written = may_replace || is_new || disk.hides(name);
         if is_written {
+            if name.contains("/slots/") {
+                disk.records.entry(name.into()).or_default().insert(content.clone());
+            }
             disk.objects.insert(name.into(), content);
             disk.unreadable.remove(name);
         }

@@ -45,8 +45,9 @@ struct Log {
     confirmed: Vec<Confirmed>,
     /// The confirmed puts that other gateways have been asked for at once.
     chased: usize,
-    /// The slot on which the first gateway's client has lied before the ledger had the truth.
+    /// The slot whose blob the first gateway's client has denied, and the payloads that were in it.
     misled: Option<u64>,
+    denied: Vec<Digest>,
     outcome: Outcome,
 }
 
@@ -108,22 +109,24 @@ impl History {
             self.audit().await;
         }
         self.check_ledgers().await;
-        std::mem::take(&mut self.log().outcome)
+        let fingerprint = self.disks[0].fingerprint() ^ self.disks[1].fingerprint().rotate_left(1);
+        Outcome { fingerprint, ..std::mem::take(&mut self.log().outcome) }
     }
 
     async fn run_slot(&mut self, is_stormy: bool) {
         let skipped =
             if is_stormy { [0, 0, 0, 0, 0, 1, 3, 200].choose(&mut self.rng) } else { None };
         self.chain.announce(skipped.copied().unwrap_or(0));
-        let (decided_at, mut blob) = (self.rng.random_range(16..24), None);
+        let (decided_at, mut blob) = (self.rng.random_range(16..24), None::<Vec<Payload>>);
         for half_second in 0..24 {
             if half_second == 16 {
                 blob = self.build();
             }
             if half_second == decided_at {
+                let digests = blob.iter().flatten().map(|it| it.digest).collect();
                 self.chain.decide(blob.take());
                 if is_stormy && self.further.as_mut().is_some_and(|it| it.random_bool(0.03)) {
-                    self.mislead();
+                    self.mislead(digests);
                 }
             }
             if is_stormy {
@@ -214,12 +217,14 @@ impl History {
         }
     }
 
-    /// Tells the first gateway that the slot which has just been decided had no blob. That gateway
-    /// may then deny what was in it. The other on its archive may not, once it has heard the truth.
-    fn mislead(&mut self) {
+    /// Tells the first gateway that the slot which has just been decided had no blob. If that gets
+    /// into its archive, it may deny what was in the blob. The other on that archive may not, once it
+    /// has heard the truth.
+    fn mislead(&mut self, digests: Vec<Digest>) {
         let truth = self.chain.truth().decisions.last().unwrap().0.clone();
         if truth.accepted.is_some() && self.log().misled.is_none() {
             self.log().misled = Some(truth.info.slot);
+            self.log().denied = digests;
             let lie = Arc::new(Decision { accepted: None, ..Decision::clone(&truth) });
             self.call(0, async move |gateway, log| {
                 if tell(&gateway, &lie).await {
@@ -387,17 +392,17 @@ impl History {
 
     /// Asks for a payload under both its commitments.
     fn get(&mut self, who: usize, Confirmed { payload, place, .. }: Confirmed, is_owed: bool) {
-        let is_misled = DISK_OF[who] == 0 && self.log().misled == Some(place.slot);
-        let knows_better = |it: &Process| who == 1 && it.told.lock().unwrap().contains(&place.slot);
-        let may_deny = is_misled && !self.processes[who].as_ref().is_some_and(knows_better);
-        // A false record also keeps earlier decisions from a gateway that restarts (gateway-34).
-        let is_behind_lie = DISK_OF[who] == 0 && self.log().misled >= Some(place.slot);
-        let is_owed = is_owed && !is_behind_lie;
+        let slot = place.slot;
+        let knows_better = |it: &Process| who == 1 && it.told.lock().unwrap().contains(&slot);
+        let knows_better = self.processes[who].as_ref().is_some_and(knows_better);
         for name in [Commitment::Keccak(payload.digest), Commitment::Generic(place, payload.digest)]
         {
-            let expected = payload.bytes.clone();
+            let (expected, disk) = (payload.bytes.clone(), self.disks[DISK_OF[who]].clone());
             self.call(who, async move |gateway, log| {
                 let answer = gateway.finder.get(&name).await;
+                let was_lied_about = DISK_OF[who] == 0 && log.lock().unwrap().misled == Some(slot);
+                let is_misled = was_lied_about && has_denied_blob(&disk, slot).await;
+                let (may_deny, is_owed) = (is_misled && !knows_better, is_owed && !is_misled);
                 let outcome = &mut log.lock().unwrap().outcome;
                 match answer {
                     Ok(bytes) if bytes == expected => outcome.count("gets served"),
@@ -433,11 +438,14 @@ impl History {
         }
         self.run_slot(false).await;
         self.run_slot(false).await;
+        let false_slot = self.false_slot().await;
         for put in confirmed {
             let (digest, slot) = (put.payload.digest, put.place.slot);
-            if self.chain.truth().published[&digest] > 1
-                && !(DISK_OF[put.gateway] == 0 && self.log().misled.is_some())
-            {
+            // A payload is offered once more if the ledger denies the blob that had it.
+            let is_denied = DISK_OF[put.gateway] == 0
+                && false_slot.is_some()
+                && self.log().denied.contains(&digest);
+            if self.chain.truth().published[&digest] > 1 + usize::from(is_denied) {
                 self.log().outcome.note(Broken::PublishedTwice, format!("first in slot {slot}"));
             }
             let archive = self.as_it_lies(DISK_OF[put.gateway]);
@@ -460,13 +468,19 @@ impl History {
         let decisions = self.chain.truth().decisions.clone();
         for disk in [0, 1] {
             let (archive, misled) =
-                (self.as_it_lies(disk), self.log().misled.filter(|_| disk == 0));
+                (self.as_it_lies(disk), self.false_slot().await.filter(|_| disk == 0));
             for (decision, _) in decisions.iter().filter(|it| Some(it.0.info.slot) != misled) {
                 if archive.record(decision.info.slot).await.is_ok_and(|it| !it.is_of(decision)) {
                     self.log().outcome.note(Broken::FalseRecord, decision.info.slot);
                 }
             }
         }
+    }
+
+    /// The slot of which a false record has got into the first archive.
+    async fn false_slot(&self) -> Option<u64> {
+        let slot = self.log().misled?;
+        has_denied_blob(&self.disks[0], slot).await.then_some(slot)
     }
 
     /// A copy of an archive as it is now, which answers at once and has no faults.
@@ -495,6 +509,17 @@ impl History {
     fn log(&self) -> MutexGuard<'_, Log> {
         self.log.lock().unwrap()
     }
+}
+
+/// Whether a gateway has ever written a record to `disk` which says that `slot` had no blob.
+async fn has_denied_blob(disk: &Disk, slot: u64) -> bool {
+    for version in disk.versions(&path(&format!("slots/{slot}"))) {
+        let archive = Archive::new(Arc::new(version), NETWORK);
+        if archive.record(slot).await.is_ok_and(|it| it.blob.is_none()) {
+            return true;
+        }
+    }
+    false
 }
 
 fn path(name: &str) -> String {

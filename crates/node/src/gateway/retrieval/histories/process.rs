@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use larkspur_protocol::Input;
 use larkspur_wire::{Decision, NOTICE, RETENTION, Time};
-use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -82,7 +82,8 @@ impl Process {
         let patience = Duration::from_secs(64);
         let gateway = Gateway::new(NETWORK, ledger, chain.clone(), clock, everything, patience);
         let (gateway, mut tasks) = (Arc::new(gateway), JoinSet::new());
-        tasks.spawn(gateway.keeper.clone().run());
+        let skipped_share = StdRng::seed_from_u64(chain.now().0).random();
+        tasks.spawn(gateway.keeper.clone().run_from(skipped_share));
         let must_be_punctual =
             has_bad_clock && !host.is_told_the_time && chain.bug != Some(Bug::NoTrueTime);
         let told = Arc::<Mutex<_>>::default();
