@@ -181,6 +181,10 @@ impl Archive {
         let unmatched = self.blobs.files.unmatched.remove(&slot);
         let is_foreign =
             unmatched.is_some_and(|it| HeaderId::of(&entry.context(env), &it) != header);
+        if is_foreign {
+            // A damaged label looks the same. The load tells them apart, and mends that.
+            self.blobs.files.scrub_first(slot);
+        }
         if is_foreign || entry.accepted().is_some_and(|accepted| accepted != header) {
             self.blobs.files.files.insert(slot, BlobFile::Lost);
             self.fetch_blob_again(env, slot);
