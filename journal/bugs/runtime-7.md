@@ -17,4 +17,7 @@ decided it otherwise (real processes). The documents' rule that no listed slot i
 reboot, with a copied or empty folder, if it has no verdict on the slot before, or if it was away from the announcement until after the
 start. A file system that is rolled back in place within the slot, with no reboot, is not noticed.
 
+A member that resumes a slot draws new samples and opens a new window, so each restart within a slot is one more try at the chance of 1e-9.
+The lab's check `sampled` demanded one draw in a slot, and so failed 4 of 96 random runs (simulated). It now demands one in the life that gives the verdict.
+
 **Found by.** The review.
