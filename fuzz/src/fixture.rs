@@ -30,8 +30,7 @@ pub fn population() -> Population {
     let addresses = (0..=NODES).map(address).collect();
     let mut population = Population::with(addresses, |seed| Arc::new(QuickKeys(seed)));
     // If nobody could collude, one "yes" from each of two bands would rightly pass a count.
-    // With the one that may crash, a member reckons with nine, which is the most that a count can beat.
-    population.network.colluders_max = Share::from_thousandths(340).expect("a share");
+    population.network.colluders_max = Share::from_thousandths(380).expect("a share");
     population.chain.network = population.network;
     population
 }

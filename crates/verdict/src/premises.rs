@@ -5,12 +5,10 @@
 //!    So the bands and the committee are uniform draws among them.
 
 use crate::odds;
-use crate::timetable::Class;
 
 /// The chance, for one node and slot, that it passes a blob that cannot be rebuilt.
 pub const ERROR_MAX: f64 = 1e-9;
-/// The largest share of the validators that is honest and down. Silence assumes it, and a member's
-/// count allows for so many to crash after they have said "yes".
+/// The largest share of the validators that is honest and down. Only silence assumes it.
 pub const DOWN_MAX: f64 = 0.05;
 
 /// The logarithm of one quarter of [`ERROR_MAX`], shared among so many `tries`.
@@ -44,14 +42,6 @@ impl Premises {
     /// columns are the whole blob.
     pub fn has_roll_call(bands: u16) -> bool {
         bands > 2
-    }
-
-    /// The premises of a count that a listener of this `class` takes. A member's must show more yeses than
-    /// colluders could give together with all who may crash, or the blob could die with its few holders.
-    pub fn of_count(&self, class: Class) -> Self {
-        let crashing = if class == Class::Member { DOWN_MAX } else { 0.0 };
-        let colluders = self.colluders + (crashing * f64::from(self.validators)) as u32;
-        Self { colluders: colluders.min(self.validators), ..*self }
     }
 
     /// Panics unless these are the premises of a roll call.

@@ -31,7 +31,7 @@ pub fn reach(premises: &Premises, class: Class) -> Reach {
 }
 
 fn can_count(premises: &Premises, class: Class) -> bool {
-    let Premises { validators, colluders, committee, known, .. } = premises.of_count(class);
+    let Premises { validators, colluders, committee, known, .. } = *premises;
     let (turns, yes_share, ln_budget) = match class.counts(committee) {
         Question::Member => (committee, 1.0, ln_budget(committee.into())),
         _ => {

@@ -33,7 +33,7 @@ pub fn play(rng: &mut ChaCha8Rng, world: &World, bug: Option<Bug>) -> Option<(Gr
         let members = sample(rng, validators as usize, committee as usize);
         Count::of_members(rng, &peers.premises, members.iter().map(|it| it as u32).collect())
     } else {
-        Count::of_custodians(rng, &peers.premises.of_count(world.class), peers.bands())
+        Count::of_custodians(rng, &peers.premises, peers.bands())
     };
     let listener = Listener::new(count, Silence::Trust);
     let last_noes = vec![f64::NEG_INFINITY; validators as usize];

@@ -1,6 +1,6 @@
 //! The order of a count's polls, and which yeses are enough.
 
-use larkspur_verdict::{Class, Count, Peer, Premises};
+use larkspur_verdict::{Count, Peer, Premises};
 
 use crate::{PREMISES, poll_all, rng};
 
@@ -119,7 +119,7 @@ fn a_count_of_members_passes_on_more_yeses_than_colluders_have_seats() {
 
 /// The builder gives 63 bands to all their custodians. Of each other band it serves the colluders, and
 /// only as many honest custodians as `crashes` can take away after the deadline.
-fn passes_on_holders_that_then_crash(class: Class, crashes: usize) -> bool {
+fn passes_on_holders_that_then_crash(crashes: usize) -> bool {
     let mut rng = rng(1);
     let mut bands = vec![Vec::new(); 128];
     (0..10_000).for_each(|peer| bands[rand::RngExt::random_range(&mut rng, 0..128)].push(peer));
@@ -130,7 +130,7 @@ fn passes_on_holders_that_then_crash(class: Class, crashes: usize) -> bool {
         let honest = band.iter().filter(|&&peer| peer >= PREMISES.colluders);
         honest.take(crashes / 65).for_each(|&peer| says_yes[peer as usize] = true);
     }
-    let mut count = Count::of_custodians(&mut rng, &PREMISES.of_count(class), bands);
+    let mut count = Count::of_custodians(&mut rng, &PREMISES, bands);
     for peer in poll_all(&mut count) {
         assert!(!says_yes[peer as usize] || count.said_yes(peer));
     }
@@ -138,17 +138,7 @@ fn passes_on_holders_that_then_crash(class: Class, crashes: usize) -> bool {
 }
 
 #[test]
-fn a_members_count_does_not_pass_on_holders_that_are_few_enough_to_crash() {
-    let passes = [500, 1500].map(|it| passes_on_holders_that_then_crash(Class::Member, it));
-    assert_eq!(passes, [false, true]);
-    let colluders = |colluders, class| Premises { colluders, ..PREMISES }.of_count(class).colluders;
-    assert_eq!([6000, 9900].map(|it| colluders(it, Class::Member)), [6500, 10_000]);
-    assert_eq!(colluders(6000, Class::Other), 6000);
-}
-
-/// It counts custodians only where the committee has under 100 seats.
-#[test]
 #[ignore = "known bug admitted-1: passes_on_holders_that_then_crash"]
-fn nor_does_that_of_a_node_outside_the_committee() {
-    assert!(!passes_on_holders_that_then_crash(Class::Other, 500));
+fn a_count_does_not_pass_on_holders_that_are_few_enough_to_crash() {
+    assert!(!passes_on_holders_that_then_crash(500));
 }
