@@ -1,0 +1,29 @@
+# What the fixes of the verdict cost
+
+All figures are **simulated**, at full scale, on the built-in world. Each cell is the range of three seeds, with one slot each, and 2bef8d9 ran on
+the same seeds as the commit beside it.
+
+| Scenario | Commit | Committee p99, ms | Committee on time | All honest nodes on time |
+|---|---|---|---|---|
+| `calm` | 2bef8d9 | 1,112 to 1,118 | 100% | 100% |
+| | 0bfd2df8 | 1,101 to 1,124 | 100% | 100% |
+| `hostile-silent` and `late-notice` | 2bef8d9 | 2,800 to 2,838 | 100% | 99.7 to 99.9% |
+| | d2cc23b4 | 2,829 to 2,846 | 100% | 99.9% |
+| `hostile-worst` | 2bef8d9 | 3,275 to 3,340 | 100% | 99.3 to 99.6% |
+| | d2cc23b4 | 3,300 to 3,340 | 100% | 99.5 to 99.8% |
+| `deny-silent` | 2bef8d9 | 3,376 to 3,401 | 100% | 4% |
+| | 0bfd2df8 | 3,379 to 3,424 | 99.3 to 100% | 4% |
+| `crowded-liar` | 2bef8d9 | 2,938 to 3,422 | 100% | 86 to 96% |
+| | 01c876e2 | 3,170 to a miss | 97.7 to 100% | 34 to 65% |
+| | 2bef8d9 | 3,210 to 3,250 | 100% | 92 to 94% |
+| | d2cc23b4 | a miss | 98.0 to 98.7% | 44 to 47% |
+
+The hostile runs send 4 to 8% more datagrams, and `crowded-liar` a quarter more. Only d2cc23b4 has the margin of [admitted-1](bugs/admitted-1.md), which was then taken back, and which
+matters only where members pass by count.
+
+With a blob of 600 kB against `worst`, every node now fetches it ([storm-2](bugs/storm-2.md)). On one seed the committee's p99 went from 1,717 to
+1,736 ms, and a node's mean upload from 4.0 to 6.3 MB (at 01c876e2). That run takes 28 GB. The same blob under denial did not end in the five minutes
+that it was given.
+
+Nobody was fooled in `victims` at d2cc23b4, nor in `victims`, `closed-port` and `moving-victims` at 0bfd2df8, with one seed each. The other scenarios,
+among them `hostile-flood`, have not run at full scale since the fixes.
