@@ -265,3 +265,6 @@ One test is weaker without need, and one no longer runs the default settings.
 | Three new marked tests, `fleet.py` and `upsets.py` | 591d4ac0, 4e9c89c0, d2cc23b4, 418bb5a5 | Tests of checks-2, admitted-8 and runtime-30, a fleet's settings, and notes of syncs. | Only additions. No test that passed has been marked, and the defaults are the same. |
 
 The gateway's histories, `costly_datagrams` and `real_link` have not changed, so they are still weaker without need, as the first check found.
+
+A tester read the change of gateway-34's test (98232f5f). Its assertion is the same, and the old code still fails it, but it allows about two slots more.
+Nobody else has yet checked the change of the lab's `sampled`, which now allows one draw in each life of a node, and not one in a slot.
