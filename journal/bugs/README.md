@@ -29,4 +29,6 @@ These are suspicions from reading, or things seen once. None has a test.
 - With 272 validators and views of 90%, one member in 230 failed a window in which it heard no noes (real, on a busy machine).
 - A stranger may be able to fill the kernel's table of neighbours, and dead neighbours may stall discovery.
 - The JWT secret, API keys and the TLS key are read whatever their files' modes.
+- The lab's `sampled` does not compare a node's draws across a restart.
+- Beside 40 keys that read nothing, three of five large gets by another key got a 503 (real, seen once).
 - `expect.available_unsteady` has a limit for each slot, and none over all slots. The swarm never expects "available".
