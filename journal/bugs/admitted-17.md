@@ -1,14 +1,16 @@
 # admitted-17: made-up records can crowd the discv5 table
 
-**Showed.** A stranger filled the one bucket of a newcomer's table in which the only well-informed validator belongs. The boot node was no validator, and the newcomer found nobody in 45 s (real).
+**Showed.** A stranger filled the one bucket of a newcomer's table in which the only well-informed validator belongs. The boot node was no validator, and the newcomer found nobody in 45 s (real). The same stranger could fill the boot node's table.
 
-**Cause.** A node learnt records only from its own table, and discv5 admits any record there that has made a handshake. Its table filter has no state and is not applied to those, so it cannot keep one record for each validator.
+**Cause.** Nodes learnt records only from discv5's tables, which admit the first sixteen records of a bucket that make a handshake. Its table filter has no state and is not applied to those, so it cannot keep one record for each validator.
 
-**Open.** Half is fixed. While its view stays thin, a node asks its boot nodes for records and uses them whether or not its table has room. But the same stranger can fill the table of a boot node, and one that has not joined the chain
-cannot tell a true record from a false one. A boot node that has joined answers from its view, which needs no table. Having it evict records was considered, and not built.
+**Fix.** No table is needed. Every node lists those that have made a handshake with it: the last sixteen from each of 256 networks. While its view stays thin, a node asks its boot nodes for some of those, and an answer draws each network alike.
+So made-up records displace only each other. A first fix asked for the boot node's buckets, which mended only the newcomer's own table, and is gone.
 
-**Test.** `tests/operator_cases/crowded_table.py` for the half that is fixed, and `crowded_boot_table.py`, which is expected to fail.
+A boot node that follows no chain has nothing but addresses to go by, so a stranger with thousands of networks can still dilute its list. One that has joined answers from its view.
 
-**Cost.** Four small requests to each boot node after a sweep that leaves the view thin and no larger.
+**Test.** `crowded_table` and `crowded_boot_table` in `tests/operator_cases`, and `a_network_that_calls_without_end_neither_displaces_nor_hides_another`.
+
+**Cost.** A new `TALKREQ`. Up to 2 MB of memory (derived), and four small requests to each boot node after a sweep that leaves the view thin and no larger.
 
 **Found by.** The project's own records.

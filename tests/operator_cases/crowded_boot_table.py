@@ -1,5 +1,4 @@
 """A stranger fills the discv5 table of a boot node that is no validator. A newcomer still finds the validators."""
-# known bug admitted-17: FAILED: the newcomer has found everybody
 
 from harness import need, passed
 
