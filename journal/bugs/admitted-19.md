@@ -4,11 +4,13 @@
 
 **Cause.** A running node counts as reached when a peer's hello comes from another port. It has sent to every validator and to its boot nodes, so none of them is a stranger to that NAT.
 
-**Open.** No fix was built. A probe needs a willing host to which the node has never sent, and the protocol has none. One at the start, before the first hello, was considered: the NAT remembers the last run
-for minutes, so a restart would pass it, and its failure could never be cleared. Run `doctor` with the node stopped, and forward the port.
+**Fix.** A node has a boot node send to its port before it sends anything from there. If that does not get in, and peers then do, it warns for the rest of the run.
 
-**Test.** `tests/operator_cases/nat_by_address.py`, which is expected to fail.
+**Open.** That needs a NAT that has forgotten the last run, so it is skipped within ten minutes of one. A node that runs, or has just run, has sent to every host that would help it. It then gets the same datagrams from them behind
+this NAT as behind a forwarded port, so no check can tell the two apart. Keeping the warning on disk would only move the error: it would then outlast the restart that follows a repair.
 
-**Cost.** Such a custodian serves validators, and not gateways or light clients on other hosts.
+**Test.** `nat_by_address` in `tests/operator_cases`. `nat_by_address_restarted` is expected to fail.
+
+**Cost.** A start after a long stop takes three more round trips, or up to 4 s if the port is closed or no boot node answers. A port that is forwarded between the start and the first peer's hello gets a false warning.
 
 **Found by.** The project's own records.

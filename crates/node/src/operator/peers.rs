@@ -47,11 +47,19 @@ pub(super) fn remembered(config: &Config) -> AddressBook {
 /// The view that the last run saved, if that was shortly before `now` and in this `place`. At another
 /// address, peers that have moved meanwhile could not tell it so.
 pub(super) fn last_view(folder: &Path, place: Place, now: Time) -> Vec<Contact> {
-    let is_fresh = |at: Time| now.since(at).max(at.since(now)) <= VIEW_AGE_MAX;
     match files::read_view(folder) {
-        Ok((its_place, at, peers)) if its_place == place && is_fresh(at) => peers,
+        Ok((its_place, at, peers)) if its_place == place && is_fresh(at, now) => peers,
         _ => Vec::new(),
     }
+}
+
+/// Whether a run on `folder` had peers shortly before `now`.
+pub(super) fn has_just_run(folder: &Path, now: Time) -> bool {
+    files::read_view(folder).is_ok_and(|(_, at, _)| is_fresh(at, now))
+}
+
+fn is_fresh(saved_at: Time, now: Time) -> bool {
+    now.since(saved_at).max(saved_at.since(now)) <= VIEW_AGE_MAX
 }
 
 /// Keeps the view in `folder` up to date with the machine's.

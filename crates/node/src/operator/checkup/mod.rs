@@ -8,6 +8,7 @@
 
 mod doctor;
 mod grounds;
+mod knock;
 mod watch;
 
 use std::net::IpAddr;
@@ -17,6 +18,7 @@ use discv5::Enr;
 use larkspur_protocol::tuning::sampling::VERDICT_MARGIN_MIN;
 
 pub use self::doctor::examine;
+pub(super) use self::knock::is_shut;
 pub(super) use self::watch::Watch;
 use super::config::Link;
 use crate::discovery::{Direction, Service, Skew};

@@ -1,0 +1,68 @@
+//! Whether a stranger gets in, asked while the node sends nothing from its port.
+//!
+//! Some NATs admit every host to which the node has sent. A running node has sent to every validator,
+//! so none of them can show it that readers are kept out. Only a start after a long stop can.
+
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use discv5::Enr;
+use larkspur_wire::Addresses;
+use tokio::net::UdpSocket;
+use tokio::time::timeout;
+
+use super::seen_at;
+use crate::discovery::{Service, Sockets};
+use crate::error::RunError;
+use crate::nat::Location;
+use crate::operator::config::Config;
+use crate::operator::location::bindable;
+use crate::runtime::Udp;
+
+/// How long a start is put off at most. An open port takes three round trips, a closed one 2.1 s more.
+const PATIENCE: Duration = Duration::from_secs(4);
+
+/// Whether boot nodes on other hosts have sent to `udp` at `location`, and nothing has come.
+pub(in crate::operator) async fn is_shut(
+    config: &Config,
+    location: &Location,
+    udp: &Udp,
+) -> Result<bool, RunError> {
+    let mut boot = config.discovery.boot_records()?;
+    boot.retain(|it| it.ip4().is_none_or(|ip| !ip.is_loopback()));
+    boot.retain(|it| it.ip6().is_none_or(|ip| !ip.is_loopback()));
+    if boot.is_empty() {
+        return Ok(false);
+    }
+    let sockets = Sockets::bind(SocketAddr::new(bindable(config.link.listen).ip(), 0))?;
+    let (service, _) = Service::start(sockets, rand::random(), location.protocol).await?;
+    let socket = UdpSocket::from_std(udp.lend()?)?;
+    let knocked =
+        async { knock(&service, &boot, (location, seen_at(&service, &boot).await), &socket).await };
+    let knocked = timeout(PATIENCE, knocked).await;
+    Ok(knocked.is_ok_and(|[open, closed]| open.is_empty() && !closed.is_empty()))
+}
+
+/// Has a boot node send to each address of `location`, which it sees at `seen_at`, and listens for
+/// that on `socket`. It gives the addresses that are open, and those that are closed.
+pub(super) async fn knock(
+    service: &Service,
+    boot: &[Enr],
+    (location, seen_at): (&Location, Option<IpAddr>),
+    socket: &UdpSocket,
+) -> [Addresses; 2] {
+    let (mut open, mut closed) = (Vec::new(), Vec::new());
+    for mut address in location.protocol.iter() {
+        if address.ip().is_unspecified() {
+            let Some(ip) = seen_at.filter(|ip| ip.is_ipv4() == address.is_ipv4()) else { continue };
+            address.set_ip(ip);
+        }
+        for peer in boot {
+            if let Some(is_let_in) = service.is_let_in(peer, address, socket).await {
+                if is_let_in { &mut open } else { &mut closed }.push(address);
+                break;
+            }
+        }
+    }
+    [open, closed].map(Addresses::from_iter)
+}
