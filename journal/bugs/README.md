@@ -27,8 +27,10 @@ These are suspicions from reading, or things seen once. None has a test.
 - A read's share of bandwidth is fixed at its start, and so are its addresses. Beside a lying node in `gateway.nodes`, 3 of 1,200 gets ran out of time (real).
 - A validator's gateway with no boot node has no other host's clock, so gateway-10 remains for it.
 - With 272 validators and views of 90%, one member in 230 failed a window in which it heard no noes (real, on a busy machine).
-- A stranger may be able to fill the kernel's table of neighbours, and dead neighbours may stall discovery.
-- The JWT secret, API keys and the TLS key are read whatever their files' modes.
+- A stranger may be able to fill the kernel's table of neighbours. That table belongs to the whole machine, so it was not tried on a shared one.
+- Dead neighbours do slow discovery. Under 5 Mbit/s that were forged from its subnet, a node answered 9 of 30 questions, and all 30 if they were forged from another (real). Its memory stayed flat,
+  and it answered again 4 s after. A stranger with a handshake does the same more cheaply, which [the limits](../../docs/limits.md) state, so no fix was made.
+- The JWT secret, API keys and the TLS key are read whatever their files' modes, since other programs share them. The guides now make all that they create private.
 - The lab's `sampled` does not compare a node's draws across a restart.
 - Beside 40 keys that read nothing, three of five large gets by another key got a 503 (real, seen once).
 - `expect.available_unsteady` has a limit for each slot, and none over all slots. The swarm never expects "available".
