@@ -9,7 +9,7 @@
 
 **Test.** `a_blob_with_a_flipped_bit_in_its_header_is_mended_before_it_is_given_up`. In the tester's case the blob was mended and "confirmed" after 0.2 s (real).
 
-**Cost.** One load for each such file, 3 s apart and outside live slots, so many at once can still outlast the 24 s. Until its load the node cannot tell
+**Cost.** One load for each such file, 3 s apart and outside live slots. Many at once outlasted the 24 s (custody-35). Until its load the node cannot tell
 the file from another chain's, and says "pending", as it does of damage in a column. The tester's script allows nothing but "confirmed", and
 still fails for those 0.2 s.
 

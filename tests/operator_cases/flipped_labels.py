@@ -1,5 +1,4 @@
 """A bit flips in the labels of confirmed blobs while their node is down. It mends them, and denies none meanwhile."""
-# known bug custody-35: FAILED: none was called "unconfirmed" meanwhile
 
 from fleet import Fleet
 from harness import check, passed, wait_for

@@ -51,6 +51,7 @@ fn look_up(session: &Session, slot: u64) -> Result<Confirmation, Problem> {
             let unknown = format!("slot {slot} is not among those announced in the last hour");
             Err(Problem::new(StatusCode::NOT_FOUND, unknown))
         }
+        None if snapshot.unlabelled_blobs.contains(&slot) => Ok(Confirmation::Pending),
         None if snapshot.has_earlier_confirmations => Ok(Confirmation::Unconfirmed),
         None => {
             let why = "the disk is failing, or this process is not a node and keeps no blobs";

@@ -34,6 +34,8 @@ pub(super) async fn resume_confirmation(
 mod tests {
     use std::sync::{Arc, mpsc};
 
+    use larkspur_grid::Commitment;
+    use larkspur_protocol::BlobLabel;
     use larkspur_wire::{HeaderId, Heard, Reason, SlotInfo, SyncedVerdict, Time, Verdict};
 
     use super::*;
@@ -50,7 +52,9 @@ mod tests {
         let (header, missing, heard) = (Some(HEADER), Vec::new(), Heard::default());
         let verdict = Verdict { slot: 5, header, reason, missing, heard };
         state.restore_verdicts(Ok(vec![SyncedVerdict::after_sync(verdict)]));
-        state.restore_confirmations(Ok(is_held.then_some((5, HEADER)).into_iter().collect()));
+        let commitment = Commitment::from_bytes(&[0; Commitment::BYTES]);
+        let label = Some(BlobLabel { header: HEADER, commitment });
+        state.restore_confirmations(Ok(is_held.then_some((5, label)).into_iter().collect()));
         let info = SlotInfo { committee: vec![MEMBER], ..testing::slot(5, Time(0)) };
         state.input(Time(0), &Input::Joined(vec![Arc::new(info)]));
 

@@ -5,7 +5,7 @@
 //!
 //! Invariant: the blob that counts as held is under the slot's one header.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use larkspur_grid::Commitment;
 use larkspur_wire::{Band, HeaderId, Time};
@@ -47,6 +47,8 @@ pub(in crate::archive) struct BlobFiles {
     is_listing: bool,
     /// What each listed blob commits to, until its slot is known. It may be of an earlier chain.
     unmatched: BTreeMap<u64, Commitment>,
+    /// The blobs whose labels are damaged or foreign, until a load has shown what they are.
+    doubted: BTreeSet<u64>,
     /// When the node last set out to fetch each blob again.
     mended_at: BTreeMap<u64, Time>,
     /// The slots whose turn it is to be read back, and the one whose turn came last.
@@ -88,6 +90,16 @@ impl BlobFiles {
             Some(&file) => file == BlobFile::Unread,
             None => self.is_unlisted && entry.is_inherited,
         }
+    }
+
+    /// Whether the file of `slot` may yet turn out to have its blob.
+    pub fn is_doubted(&self, slot: u64) -> bool {
+        self.doubted.contains(&slot)
+    }
+
+    /// The slots of such files, from the newest.
+    pub fn doubted(&self) -> impl Iterator<Item = u64> {
+        self.doubted.iter().rev().copied()
     }
 
     /// The next blob to read back.
@@ -145,10 +157,11 @@ impl Archive {
                 (None | Some(BlobFile::Unread), Some(header)) => {
                     self.blob_is_back(env, slot, header);
                 }
-                (None | Some(BlobFile::Sound { failed_reads: 0, .. }), None) => {
-                    files.files.entry(slot).or_insert(BlobFile::Unread);
-                    files.scrub_first(slot);
+                (None, None) => {
+                    files.files.insert(slot, BlobFile::Unread);
+                    files.doubted.insert(slot);
                 }
+                (Some(BlobFile::Sound { failed_reads: 0, .. }), None) => files.scrub_first(slot),
                 _ => {}
             }
         }
@@ -161,6 +174,7 @@ impl Archive {
     pub(super) fn blob_is_sound(&mut self, env: &mut Env, slot: u64, header: HeaderId) -> bool {
         let file = BlobFile::Sound { header, failed_reads: 0, is_spread: false };
         self.blobs.files.files.insert(slot, file);
+        self.blobs.files.doubted.remove(&slot);
         self.keep_blob_to_header(env, slot);
         self.held(slot).is_some()
             && self.blobs.confirmer.end(env, slot, EventKind::Confirmed(header))
@@ -183,7 +197,7 @@ impl Archive {
             unmatched.is_some_and(|it| HeaderId::of(&entry.context(env), &it) != header);
         if is_foreign {
             // A damaged label looks the same. The load tells them apart, and mends that.
-            self.blobs.files.scrub_first(slot);
+            self.blobs.files.doubted.insert(slot);
         }
         if is_foreign || entry.accepted().is_some_and(|accepted| accepted != header) {
             self.blobs.files.files.insert(slot, BlobFile::Lost);
@@ -195,6 +209,7 @@ impl Archive {
 
     fn blob_is_lost(&mut self, env: &mut Env, slot: u64) {
         let files = &mut self.blobs.files;
+        files.doubted.remove(&slot);
         if !self.inventory.entries.contains_key(&slot) {
             files.files.remove(&slot);
             files.mended_at.remove(&slot);
@@ -226,6 +241,7 @@ impl Archive {
         slot: u64,
         read: &'a Result<Custody, DiskError>,
     ) -> Option<&'a Custody> {
+        self.blobs.files.doubted.remove(&slot);
         let blob = self.sound_part(env, slot, read)?;
         let header = blob.header_id();
         match self.blobs.files.files.get_mut(&slot) {
