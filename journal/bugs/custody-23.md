@@ -5,7 +5,7 @@
 **Cause.** Half of the columns are only just enough, so the file had nothing to spare.
 
 **Fix.** The file ends with two records of parity, the XOR of its even and of its odd columns. A load rebuilds any two neighbours from them, takes a
-damaged manifest from the slot's band files, and writes the file anew. Damage to the builder's signature, or to more columns, still loses the file,
+damaged manifest from the slot's band files, and writes the file anew. Damage to more columns (or, until custody-36, to the signature) still loses the file,
 and the blob is then fetched again if anybody has it. Serving the sound columns alone lost: it saves nothing where this is the only copy.
 
 **Test.** `a_blob_outlives_a_flipped_bit_in_its_only_copy`, and `a_blob_outlives_a_flipped_bit_or_a_bad_sector_and_its_file_is_mended`.
