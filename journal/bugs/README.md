@@ -20,7 +20,6 @@ One file for each bug since 2bef8d9: how it showed, its cause, the fix or what w
 These are suspicions from reading, or things seen once. None has a test.
 
 - Durations still run on the wall clock, with rules for its steps. One monotonic clock would remove those rules.
-- Files of slot numbers that were far too high never expire.
 - The first start after an upgrade claims an unmarked `data_dir`, also if it has the wrong key or chain.
 - A chain that halts for over an hour may leave a gap in a gateway's ledger.
 - A read's share of bandwidth is fixed at its start, and so are its addresses. Beside a lying node in `gateway.nodes`, 3 of 1,200 gets ran out of time (real).
