@@ -11,7 +11,7 @@ Promise 2 obliges it to record "unavailable". The second run gets exactly the sa
 since either run may be cut off. To sit out the first slots only moves the step of the clock that it takes, and breaks promise 2 for every
 newcomer.
 
-**Tried.** A log now knows whether it is the original. If it is not, the node decides no slot that starts within 6 s of the join, since only
+**Tried.** A log now knows whether it is the original. Unless it is, and the break was short, the node decides no slot that starts within 6 s of the join, since only
 a lagging client leaves such a slot out. That closes the case in which this was first seen, a step of 6 s, and `three_faults` now demands
 it. It costs a newcomer its first slot if the chain announces that over 2 s late.
 

@@ -1,22 +1,29 @@
-# runtime-27: a restarted member that cannot vouch for its log sits out the open slot
+# runtime-27: a member that is back from a long break or a reboot sits out the open slot
 
 **Showed.** Of 401 slots of members under power cuts, 2 had no verdict, although the member was back in time with its log intact (real
 processes). After a real reboot no member decides the slot that is open when it joins.
-Of 313 nodes that all lost power just after an announcement, 211 sat that slot out (simulated).
-A member that has no verdict on the slot before sits out too, whenever it joins. A restart of 4 s that began at +0.4 s so cost that slot and
+A member that had no verdict on the slot before sat out too, whenever it joined. A restart of 4 s that began at +0.4 s so cost that slot and
 the next, and 12 of 3,431 slots of members had no verdict in a run of random faults (real processes).
 
-**Cause.** A power cut can lose the seal's last entry, and a reboot changes the fingerprint. The log then looks just as a restored image of
-the disk does.
+**Cause.** The guard asked for a verdict on the slot before, as its sign that no other folder had been in use. And a power cut could lose the
+seal, which was made afresh in each slot.
 
-**Open.** The two cannot be told apart by anything on the disk, and after the image the slot may have been decided. So promise 2 and promise
-3 conflict, and promise 3 is kept. To sync the seal would help only a machine that loses its disk's cache and does not reboot. To decide a
-slot that has yet to start by the clock would let an old copy and a slow clock change a verdict. It costs one slot, and only to a member
-that is back before that slot's deadline.
-An original log that is older was let decide a slot that had yet to start, and that was withdrawn with the fix for a folder that is put back
-([runtime-7](runtime-7.md)): another folder of the key may resume the same slot after its start. To allow it for a log that had taken on the
-slot before would narrow this bug, and would take three changes of folder within two slots to break. That has not been tried.
+**Narrowed.** Since [runtime-30](runtime-30.md) a member decides the open slot after any break of under 7.5 s, whatever it has missed. The seal is
+no longer made afresh in each slot, and a torn entry leaves the one before it. Of 313 nodes that lose their unsynced writes just after an announcement,
+and are back 2 s later with no reboot, all now decide that slot, where 102 did (simulated).
 
-**Test.** `a_member_that_is_back_from_a_reboot_before_the_deadline_has_a_verdict`, which is marked as expected to fail.
+**Open** for longer breaks and for reboots, where no fix keeps promise 3.
+
+- *Back after the start.* A newcomer that is there from the announcement owes a verdict. A log that was away for those 8 s gives its run the same
+  inputs whether or not the key was such a newcomer elsewhere meanwhile.
+  `a_log_that_was_away_from_the_announcement_to_the_start_cannot_tell_whether_a_standby_ran` plays both histories.
+- *Back before the start.* It could decide, but then the standby, which may be back on its own log a second after the start, could not. Neither sees the other,
+  so one of the two has to lose, and we chose the long break. To decide by the clock alone would also let an old folder and a slow clock change a verdict.
+- *A reboot,* however quick, looks just as a restored image of the disk does, and no clock that cannot be set runs across it.
+
+It costs one slot, and only to a member that is back before that slot's deadline.
+
+**Test.** `restart_over_a_deadline` and `a_member_whose_breaks_are_short_has_a_verdict_on_every_slot_for_whose_deadline_it_is_back` for what is fixed.
+`a_member_that_is_back_from_a_reboot_before_the_deadline_has_a_verdict` is marked as expected to fail.
 
 **Found by.** The promise check, as what runtime-7 leaves.

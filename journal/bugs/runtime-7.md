@@ -11,6 +11,8 @@ has those. A log that fails this test, or has dropped bytes, is in doubt until i
 lacked the last condition, and a tester broke it: a folder was set aside, an empty one decided the slot, and the first was put back and
 decided it otherwise (real processes). The documents' rule that no listed slot is decided now has this exception.
 
+That rule has since been replaced by the one of [runtime-30](runtime-30.md), and so have the cases under **Cost**.
+
 **Test.** `restarted_member`, `folder_put_back`, the stories in `resuming.rs`, and `only_the_very_file_that_a_node_left_is_taken_for_the_original`.
 
 **Cost.** Two unsynced writes in each slot. A member still sits out the open slot wherever a verdict on it may have been lost: after a

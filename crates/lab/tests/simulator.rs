@@ -203,9 +203,7 @@ fn nodes_that_restart_just_before_a_slot_keep_its_blob_and_decide_it_only_with_t
         assert!(spared.iter().all(decides));
         (struck.len(), struck.into_iter().filter(decides).count())
     };
-    // A simulated restart is a power cut, after which not every log can vouch for itself.
-    let (restarted, deciding) = struck_and_deciding("kind = 'restart', share = 1.0");
-    assert!(restarted == 313 && (95..=110).contains(&deciding), "{deciding} of {restarted}");
+    assert_eq!(struck_and_deciding("kind = 'restart', share = 1.0"), (313, 313));
     assert_eq!(struck_and_deciding("kind = 'wipe-disk', share = 0.05"), (16, 0));
 }
 

@@ -58,9 +58,9 @@ impl Disk {
         now + self.syncs(self.folder.take_syncs())
     }
 
-    /// Where the running node's verdict log ends.
-    pub(super) fn log_end(&self) -> Option<LogEnd> {
-        self.store.as_ref().map(|store| store.verdicts.end())
+    /// Where the verdict log ends, which has just been opened at `now` by the node's own clock.
+    pub(super) fn log_end(&self, now: Time) -> Option<LogEnd> {
+        self.store.as_ref().map(|store| store.verdicts.end(now))
     }
 
     pub(super) fn submit(&mut self, now: Duration, request: DiskRequest) {
@@ -145,7 +145,9 @@ impl Disk {
         VerdictLog::inspect(&self.folder).unwrap_or_default()
     }
 
+    /// Tells the folder the time, and whether it is full.
     fn check_room(&self, now: Duration) {
+        self.folder.set_uptime(now);
         self.folder.set_fault((now < self.full_until).then_some(Fault::Full));
     }
 

@@ -23,7 +23,9 @@ use larkspur_wire::{
 };
 use strum::{EnumCount, VariantArray};
 
-pub use self::disk::{BlobLabel, Custody, DiskError, DiskReply, DiskRequest, DueVerdict, LogEnd};
+pub use self::disk::{
+    BlobLabel, Custody, DiskError, DiskReply, DiskRequest, DueVerdict, LogEnd, Tenure,
+};
 pub use self::event::{Backlog, Counters, Dropped, Event, EventKind, Publication};
 pub use self::screen::Screen;
 

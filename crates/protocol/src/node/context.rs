@@ -22,6 +22,8 @@ pub(super) struct SlotContext {
     pub band: Band,
     pub in_committee: bool,
     pub custodians: Custodians,
+    /// When the verdict may go to the disk: at the start, unless the restart guard says later.
+    pub records_from: Time,
     pub timers: Timers,
 }
 

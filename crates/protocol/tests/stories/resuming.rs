@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use larkspur_protocol::readiness::Abstention;
-use larkspur_protocol::{DiskReply, Endpoint, Input, LogEnd, Machine, Node};
-use larkspur_wire::{NOTICE, SLOT};
+use larkspur_protocol::{DiskReply, Endpoint, Input, LogEnd, Machine, Node, Tenure};
+use larkspur_wire::{NOTICE, SLOT, Time};
 
 use crate::support::{Population, TestNet, ms};
 
@@ -28,27 +28,41 @@ fn decides(log: LogEnd, after: Duration, listed: u64) -> bool {
     is_in_time
 }
 
+/// So long after the announcement of slot 2.
+fn after_announcement(span: Duration) -> Time {
+    Population::new(40).chain.start_of(2) - NOTICE + span
+}
+
+/// A log whose run died so long after the announcement.
+fn left(newest: u64, after: Duration) -> LogEnd {
+    let tenure = Tenure { first_slot: 0, renewed_at: after_announcement(after) };
+    LogEnd { newest: Some(newest), tenure: Some(tenure) }
+}
+
 fn original(newest: u64) -> LogEnd {
-    LogEnd { newest: Some(newest), is_original: true, taken_on: Some(newest + 1) }
+    left(newest, ms(0))
 }
 
 #[test]
-fn a_log_that_ends_with_the_slot_before_lets_it_decide_until_the_deadline() {
-    assert!([1000, 8200, 11_900].into_iter().all(|it| decides(original(1), ms(it), 3)));
-    assert!(!decides(original(1), ms(12_100), 3));
+fn a_short_break_lets_it_decide_until_the_deadline_with_or_without_a_verdict_on_the_slot_before() {
+    for newest in [0, 1] {
+        let is_back_at = |at: u64| decides(left(newest, ms(at.saturating_sub(7900))), ms(at), 3);
+        assert!([1000, 8200, 11_900].into_iter().all(is_back_at));
+        assert!(!is_back_at(12_100));
+    }
+}
+
+/// A run on another folder may have begun a tenure meanwhile.
+#[test]
+fn a_long_break_does_not_let_it_decide() {
+    assert!(!decides(original(1), ms(8000), 3));
+    assert!(!decides(left(1, ms(1001)), ms(1000), 3), "nor does one of unknown length");
 }
 
 #[test]
-fn an_older_log_does_not_let_it_decide() {
-    assert!(!decides(original(0), ms(1000), 3));
-}
-
-/// A run on another folder may have heard the announcement.
-#[test]
-fn a_log_that_missed_the_announcement_lets_it_decide_only_a_slot_that_has_yet_to_start() {
-    let log = LogEnd { taken_on: Some(1), ..original(1) };
-    assert!(decides(log, ms(7900), 3));
-    assert!(!decides(log, ms(8200), 3));
+fn a_short_break_does_not_let_it_decide_what_its_tenure_could_not() {
+    let tenure = original(1).tenure.map(|it| Tenure { first_slot: 3, ..it });
+    assert!(!decides(LogEnd { tenure, ..original(1) }, ms(1000), 3));
 }
 
 #[test]
@@ -59,7 +73,7 @@ fn it_decides_no_slot_that_its_log_has_even_with_a_lagging_client_and_a_slow_clo
 #[test]
 fn a_copy_or_an_empty_log_lets_it_decide_no_slot_that_was_announced() {
     for newest in [None, Some(0), Some(1)] {
-        let log = LogEnd { newest, is_original: false, taken_on: Some(2) };
+        let log = LogEnd { newest, tenure: None };
         assert!(!decides(log, ms(1000), 3));
         assert!(decides(log, ms(1000), 2));
         // A clock that has stepped back by 6 s shows this, or later, to a run that follows a verdict.
@@ -77,7 +91,6 @@ fn a_lost_log_a_lagging_client_and_a_clock_that_is_a_slot_behind_bring_no_second
 
 /// The first folder took the slot on. The standby's client heard of it a second later.
 #[test]
-#[ignore = "known bug runtime-30: both folders decide the slot"]
 fn a_failover_to_an_empty_folder_and_back_within_a_slot_brings_one_verdict() {
     let standby = decides(LogEnd::default(), ms(1000), 2);
     assert!(!(standby && decides(original(1), ms(10_500), 3)), "both folders decide the slot");
@@ -97,7 +110,7 @@ fn a_node_whose_log_is_ahead_of_the_chain_says_so() {
     }
 }
 
-/// A reboot looks to the log as the restoring of an image does, after which it must not decide.
+/// A reboot looks to the log as the restoring of an image does, and a long break as a failover and back.
 #[test]
 #[ignore = "known bug runtime-27: it has no verdict"]
 fn a_member_that_is_back_from_a_reboot_before_the_deadline_has_a_verdict() {

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -43,8 +44,10 @@ struct State {
     fails_next_read: bool,
     lock: Weak<()>,
     syncs: usize,
-    /// How many snapshots lie between it and a disk that began empty.
+    /// How many snapshots and reboots lie between it and a disk that began empty.
     copies: u64,
+    files_made: u64,
+    uptime: Option<Duration>,
 }
 
 type Inode = Arc<Mutex<Contents>>;
@@ -54,6 +57,8 @@ type Change = Vec<(Box<str>, Option<Inode>)>;
 
 #[derive(Clone, Default)]
 struct Contents {
+    /// Tells it from every other file that the disk has had.
+    number: u64,
     head: Vec<Arc<Chunk>>,
     tail: Vec<u8>,
     durable_bytes: usize,
@@ -109,6 +114,16 @@ impl FakeFolder {
         state.fault.take_if(|(fault, _)| *fault == Fault::Failing);
     }
 
+    /// Sets what [`Folder::uptime`] gives, which is nothing at first.
+    pub fn set_uptime(&self, uptime: Duration) {
+        locked(&self.0).uptime = Some(uptime);
+    }
+
+    /// Gives every file another fingerprint, as a reboot does.
+    pub fn reboot(&self) {
+        locked(&self.0).copies += 1;
+    }
+
     /// Another disk, with what a power cut would leave of this one now.
     pub fn snapshot(&self, seed: u64) -> Self {
         let state = locked(&self.0);
@@ -127,7 +142,7 @@ impl FakeFolder {
             let mut contents = locked(&inode);
             let mut bytes = contents.bytes();
             change(&mut bytes);
-            *contents = Contents::durable(bytes);
+            contents.make_durable(bytes);
         }
     }
 
@@ -184,8 +199,13 @@ impl State {
 }
 
 impl Contents {
-    fn durable(bytes: Vec<u8>) -> Self {
-        Self { durable_bytes: bytes.len(), tail: bytes, ..Self::default() }
+    fn make_durable(&mut self, bytes: Vec<u8>) {
+        *self = Self {
+            number: self.number,
+            durable_bytes: bytes.len(),
+            tail: bytes,
+            ..Self::default()
+        };
     }
 
     fn len(&self) -> usize {
@@ -230,7 +250,7 @@ impl Contents {
                 (true, true) => rng.fill(sector),
             }
         }
-        *self = Self::durable(bytes);
+        self.make_durable(bytes);
     }
 }
 
@@ -267,14 +287,14 @@ impl Folder for FakeFolder {
 
     fn fingerprint(&self, name: &str) -> Option<[u8; 32]> {
         let state = locked(&self.0);
-        let bytes = locked(&*state.find(name).ok()?).bytes();
-        Some(
-            blake3::Hasher::new()
-                .update(&state.copies.to_le_bytes())
-                .update(&bytes)
-                .finalize()
-                .into(),
-        )
+        let inode = state.find(name).ok()?;
+        let contents = locked(&inode);
+        let marks = [state.copies, contents.number, contents.len() as u64];
+        Some(blake3::hash(&marks.map(u64::to_le_bytes).concat()).into())
+    }
+
+    fn uptime(&self) -> Option<Duration> {
+        locked(&self.0).uptime
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
@@ -283,7 +303,8 @@ impl Folder for FakeFolder {
             return Err(ErrorKind::AlreadyExists.into());
         }
         state.step(true)?;
-        let inode = Inode::default();
+        state.files_made += 1;
+        let inode = Arc::new(Mutex::new(Contents { number: state.files_made, ..<_>::default() }));
         state.pending.push(vec![(name.into(), Some(inode.clone()))]);
         Ok(Box::new(FakeFile { folder: self.clone(), inode }))
     }

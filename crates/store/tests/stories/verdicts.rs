@@ -245,12 +245,15 @@ fn only_the_very_file_that_a_node_left_is_taken_for_the_original() {
     let directory = tempfile::tempdir().unwrap();
     let path = |name: &str| directory.path().join(name);
     let open = |name| Store::open(Arc::new(RealFolder::open(path(name)).unwrap())).unwrap();
-    let end = |name| open(name).verdicts.end();
+    let end = |name| {
+        let LogEnd { newest, tenure } = open(name).verdicts.end(Time(u64::MAX));
+        (newest, tenure.map(|it| it.first_slot))
+    };
     let decide = |slot| {
         let mut store = open("data");
+        store.execute(DiskRequest::RenewTenure { first_slot: slot });
         store.execute(DiskRequest::PrepareVerdict);
         record(&mut store, yes(slot)).unwrap();
-        store.execute(DiskRequest::TakeOn { slot: slot + 1 });
     };
     let copy = |from, to| {
         fs::create_dir_all(path(to)).unwrap();
@@ -258,20 +261,41 @@ fn only_the_very_file_that_a_node_left_is_taken_for_the_original() {
             fs::copy(path(from).join(name), path(to).join(name)).unwrap();
         }
     };
-    assert_eq!(end("data"), LogEnd::default());
+    assert_eq!(end("data"), (None, None));
     decide(1);
     copy("data", "backup");
-    assert_eq!(
-        [end("data"), end("data")],
-        [LogEnd { newest: Some(1), is_original: true, taken_on: Some(2) }; 2]
-    );
-    assert!(!end("backup").is_original);
+    assert_eq!([end("data"), end("data")], [(Some(1), Some(1)); 2]);
+    assert_eq!(end("backup"), (Some(1), None));
 
     decide(2);
     copy("backup", "data");
-    assert_eq!([end("data"), end("data")], [LogEnd { newest: Some(1), ..LogEnd::default() }; 2]);
+    assert_eq!([end("data"), end("data")], [(Some(1), None); 2]);
     decide(3);
-    assert!(end("data").is_original);
+    assert_eq!(end("data"), (Some(3), Some(3)));
+
+    // The copy is put in place under a run, which goes on renewing its tenure.
+    let mut store = open("data");
+    fs::rename(path("backup").join("verdicts"), path("data").join("verdicts")).unwrap();
+    store.execute(DiskRequest::RenewTenure { first_slot: 3 });
+    drop(store);
+    assert_eq!(end("data"), (Some(1), None));
+}
+
+#[test]
+fn a_break_counts_from_the_last_renewal_however_long_the_seal_and_however_many_starts_follow() {
+    let (folder, s) = (FakeFolder::default(), std::time::Duration::from_secs);
+    let mut store = open(&folder);
+    for second in 0..=2000 {
+        folder.set_uptime(s(second));
+        store.execute(DiskRequest::RenewTenure { first_slot: 1 });
+    }
+    drop(store);
+    assert!(folder.used_bytes() <= 2048);
+    for away_s in [3, 60] {
+        folder.set_uptime(s(2000 + away_s));
+        let tenure = open(&folder).verdicts.end(Time::ZERO + s(100)).tenure.unwrap();
+        assert_eq!(tenure.renewed_at, Time::ZERO + s(100 - away_s));
+    }
 }
 
 #[test]

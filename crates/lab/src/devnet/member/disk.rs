@@ -76,6 +76,10 @@ impl Folder for VolatileFolder {
         self.real.fingerprint(name)
     }
 
+    fn uptime(&self) -> Option<Duration> {
+        self.real.uptime()
+    }
+
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
         self.full.find_room()?;
         let (real, full) = (self.real.create(name)?, self.full.clone());

@@ -193,8 +193,9 @@ fn runtime(
     let real = RealFolder::open(&path).map_err(at(&path))?;
     let folder = VolatileFolder::new(real, full, population.is_honest(node));
     let store = Store::open(Arc::new(folder)).map_err(io::Error::other).map_err(at(&path))?;
-    let (log, skew_us) = (store.verdicts.end(), population.clock_offset_us(who));
+    let skew_us = population.clock_offset_us(who);
     let clock = move || Time(system_time().0.saturating_add_signed(skew_us));
+    let log = store.verdicts.end(clock());
     Runtime::with_log(Disks::new(store, clock), log).map_err(doing("starting a runtime"))
 }
 

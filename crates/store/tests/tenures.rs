@@ -1,0 +1,263 @@
+//! One key is run again and again, on folders that are swapped, copied, damaged and rebooted, with
+//! clients that lag and clocks that are wrong. The node and its log are the real ones.
+//!
+//! Each verdict is marked with its run on the way to the log, so two runs that decide one slot tell
+//! two verdicts, whatever they found.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use larkspur_grid::Side;
+use larkspur_protocol::*;
+use larkspur_store::{FakeFolder, Store};
+use larkspur_wire::*;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+
+const HISTORIES: u64 = 20_000;
+const GENESIS: Time = Time(1_000_000_000);
+
+static KEY: LazyLock<Arc<SecretKey>> = LazyLock::new(|| Arc::new(SecretKey::from_seed(&[1; 32])));
+static CHAIN: LazyLock<DevChain> = LazyLock::new(|| {
+    let me = Identity { validator: Validator(0), key: KEY.public() };
+    let key = SecretKey::from_seed(&[2; 32]).public();
+    let builder = SlotBuilder { validator: Validator(1), key, address: ([127, 0, 0, 1], 2).into() };
+    let network = Network {
+        chain: [0; 32],
+        side: Side::MIN,
+        committee: 1,
+        samples: 8,
+        colluders_max: Network::COLLUDERS_MAX,
+        band_custodians: 1,
+    };
+    let sets = vec![Arc::new(ValidatorSet::new(0, [me]).unwrap())];
+    DevChain { seed: [9; 32], network, genesis: GENESIS, builders: vec![builder], sets }
+});
+static SLOTS: LazyLock<Vec<Arc<SlotInfo>>> =
+    LazyLock::new(|| (0..32).map(|slot| CHAIN.slot(slot)).collect());
+
+/// So many milliseconds after the start of slot 2.
+fn at(ms: i64) -> Time {
+    Time(SLOTS[2].start.0.strict_add_signed(1000 * ms))
+}
+
+/// One process, from its join to its death. Its times are true ones.
+#[derive(Clone, Copy, Debug, Default)]
+struct Run {
+    from: Time,
+    until: Time,
+    /// How late its client hears of each slot.
+    lag: Duration,
+    /// How far its clock is behind.
+    behind_ms: i64,
+    /// How long it takes a sync to be. One of 4 s makes it give up just as a slot starts.
+    sync: Duration,
+}
+
+fn run(from_ms: i64, until_ms: i64) -> Run {
+    Run { from: at(from_ms), until: at(until_ms), ..Run::default() }
+}
+
+/// What the runs of the key have told.
+#[derive(Default)]
+struct Key {
+    runs: u8,
+    told: BTreeMap<u64, Verdict>,
+    has_told_two: bool,
+}
+
+impl Key {
+    /// Plays `run` on `folder`, and gives what its log said at the join.
+    fn play(&mut self, run: Run, folder: &FakeFolder) -> LogEnd {
+        self.runs += 1;
+        let clock = |now: Time| Time(now.0.strict_add_signed(-1000 * run.behind_ms));
+        let mut now = run.from;
+        folder.set_uptime(now.since(Time::ZERO));
+        let mut log = Store::open(Arc::new(folder.clone())).unwrap().verdicts;
+        let (mut node, end) = (node(), log.end(clock(now)));
+        let heard_at = |info: &SlotInfo| info.start - NOTICE + run.lag;
+        let (listed, ahead) = SLOTS.split_at(SLOTS.partition_point(|it| heard_at(it) <= now));
+        let mut ahead = ahead.iter().peekable();
+        node.handle(clock(now), Input::Disk(DiskReply::LogOpened(end)));
+        node.handle(clock(now), Input::Joined(listed.to_vec()));
+        while now < run.until {
+            folder.set_uptime(now.since(Time::ZERO));
+            if let Some(info) = ahead.next_if(|it| heard_at(it) <= now) {
+                node.handle(clock(now), Input::Slot(info.clone()));
+            }
+            while let Some(output) = node.poll(clock(now)) {
+                let Output::Disk(mut request) = output else { continue };
+                if let DiskRequest::RecordVerdict(due) = &mut request {
+                    due.verdict.header = Some(HeaderId([self.runs; 32]));
+                }
+                let mut reply = log.execute_by(request, || clock(now));
+                if let Some(DiskReply::VerdictPrepared { sync, .. }) = &mut reply {
+                    // A node believes only two such syncs in a row.
+                    *sync = run.sync;
+                    node.handle(clock(now), Input::Disk(reply.clone().unwrap()));
+                }
+                reply.into_iter().for_each(|reply| node.handle(clock(now), Input::Disk(reply)));
+            }
+            for synced in log.all().unwrap_or_default() {
+                let verdict = synced.verdict();
+                self.has_told_two |=
+                    self.told.entry(verdict.slot).or_insert(verdict.clone()) != verdict;
+            }
+            let wake_at = node.wake_at().map(|it| now + it.since(clock(now)));
+            let next = Time::earliest([wake_at, ahead.peek().map(|it| heard_at(it))]);
+            now = next.unwrap_or(run.until).max(now + Duration::from_millis(1));
+        }
+        end
+    }
+}
+
+fn node() -> Endpoint<Node> {
+    let setup = Setup {
+        network: CHAIN.network,
+        keys: KEY.clone(),
+        me: Identity { validator: Validator(0), key: KEY.public() },
+        addresses: std::net::SocketAddr::from(([127, 0, 0, 1], 1)).into(),
+        view: View::new(Arc::new(AddressBook::new(Vec::new())), |_| true),
+        link: LinkRates::new(25_000_000, 50_000_000),
+        secret: [3; 32],
+    };
+    Endpoint::new(setup, Node::new(NodeSettings::default()))
+}
+
+/// A whole number of half seconds, up to one of these limits, and now and then a moment more.
+fn span(rng: &mut ChaCha8Rng, limits_s: &[u64]) -> Duration {
+    let halves = 2 * limits_s.choose(rng).unwrap();
+    Duration::from_millis(500 * rng.random_range(0..=halves) + rng.random_range(0..2))
+}
+
+/// Whether a random history has two verdicts on a slot. Its clients lag by up to `lag_s`, and its
+/// clocks differ by up to `skew_s`.
+fn tells_two(seed: u64, lag_s: u64, skew_s: i64) -> bool {
+    let (rng, mut key) = (&mut ChaCha8Rng::seed_from_u64(seed), Key::default());
+    let mut folders = [FakeFolder::default(), FakeFolder::default()];
+    // The changes of run crowd round one slot, and most histories have few other faults.
+    let window_s = *[12, 18, 30].choose(rng).unwrap();
+    let last = at(4000) + span(rng, &[0, 12]);
+    let mut changes: Vec<_> =
+        (0..rng.random_range(2..7)).map(|_| last - span(rng, &[window_s])).collect();
+    changes.sort();
+    let (mut now, fault_odds) =
+        (last - Duration::from_secs(42), *[8, 30, 1000].choose(rng).unwrap());
+    let ahead_ms = 1000 * rng.random_range(0..=skew_s);
+    for until in changes.into_iter().chain([last + 2 * SLOT]) {
+        let run = Run {
+            from: now,
+            until,
+            lag: Duration::from_secs(*[0, lag_s, rng.random_range(0..=lag_s)].choose(rng).unwrap()),
+            behind_ms: 1000 * [0, 0, skew_s, rng.random_range(0..=skew_s)].choose(rng).unwrap()
+                - ahead_ms,
+            sync: *[DEADLINE, DEADLINE, span(rng, &[3])].choose(rng).unwrap(),
+        };
+        key.play(run, &folders[0]);
+        now = now.max(until) + span(rng, &[0, 0, 0, 4]);
+        let [used, other] = &mut folders;
+        used.set_fault(None);
+        match rng.random_range(0..fault_odds) {
+            0 => *other = FakeFolder::default(),
+            1 | 2 => *other = used.snapshot(seed),
+            3 => used.lose_power(seed),
+            4 => used.reboot(),
+            5 => used
+                .damage("verdicts", |bytes| bytes.iter_mut().rev().take(1).for_each(|it| *it ^= 1)),
+            6 => used.damage("verdicts.seal", |bytes| bytes.truncate(bytes.len() / 2)),
+            7 => used.fail_after(rng.random_range(0..40)),
+            _ => {}
+        }
+        if rng.random_bool(0.7) {
+            folders.swap(0, 1);
+        }
+    }
+    key.has_told_two
+}
+
+fn first_that_tells_two(lag_s: u64, skew_s: i64) -> Option<u64> {
+    (0..HISTORIES).into_par_iter().find_first(|&seed| tells_two(seed, lag_s, skew_s))
+}
+
+#[test]
+fn no_verdict_changes_while_clocks_agree_within_six_seconds_whatever_the_clients_do() {
+    assert_eq!(first_that_tells_two(14, 6), None);
+}
+
+#[test]
+fn no_verdict_changes_while_clients_are_punctual_whatever_the_clocks_do() {
+    assert_eq!(first_that_tells_two(0, 20), None);
+}
+
+/// This is runtime-21.
+#[test]
+fn control_the_histories_find_two_verdicts_with_lagging_clients_and_clocks_that_differ_by_more() {
+    assert!(first_that_tells_two(14, 7).is_some());
+}
+
+#[test]
+fn a_member_whose_breaks_are_short_has_a_verdict_on_every_slot_for_whose_deadline_it_is_back() {
+    (0..HISTORIES / 20).into_par_iter().for_each(|seed| {
+        let (rng, mut key) = (&mut ChaCha8Rng::seed_from_u64(seed), Key::default());
+        let (folder, mut run) = (FakeFolder::default(), run(-9000, 1100));
+        for _ in 0..10 {
+            key.play(run, &folder);
+            let is_owed =
+                |it: &&Arc<SlotInfo>| run.from < it.deadline() && it.deadline() < run.until;
+            assert!(
+                SLOTS[2..].iter().filter(is_owed).all(|it| key.told.contains_key(&it.slot)),
+                "{seed}"
+            );
+            run.from = run.until + span(rng, &[7]);
+            run.until = run.from + span(rng, &[1, 14]) + Duration::from_millis(1);
+        }
+    });
+}
+
+#[test]
+fn a_failover_to_an_empty_folder_and_back_at_any_two_moments_brings_at_most_one_verdict() {
+    let moments: Vec<i64> = (-14_000..=5000).step_by(250).collect();
+    moments.par_iter().for_each(|&away| {
+        for back in moments.iter().copied().filter(|&back| back >= away) {
+            let (mut key, first) = (Key::default(), FakeFolder::default());
+            let standby = Run { lag: SLOT / 2, sync: DEADLINE, ..run(away, back) };
+            key.play(run(-30_000, away), &first);
+            key.play(standby, &FakeFolder::default());
+            key.play(run(back, 6000), &first);
+            assert!(!key.has_told_two, "away at {away} ms, and back at {back} ms");
+        }
+    });
+}
+
+#[test]
+fn a_standby_with_a_slow_clock_and_a_lagging_client_does_not_decide_again_by_restarting() {
+    for behind_ms in (0..=6000).step_by(250) {
+        for restart in (250..=12_000).step_by(250) {
+            let (mut key, standby) = (Key::default(), FakeFolder::default());
+            key.play(Run { sync: DEADLINE, ..run(-30_000, 1) }, &FakeFolder::default());
+            for run in [run(1, restart), run(restart, 24_000)] {
+                key.play(Run { lag: NOTICE + SLOT / 4, behind_ms, ..run }, &standby);
+            }
+            assert!(key.told.contains_key(&2) && !key.has_told_two, "{behind_ms} {restart}");
+        }
+    }
+}
+
+/// Why runtime-27 has no fix. The standby is a newcomer that heard the announcement, so it owes a
+/// verdict. The run that comes back gets the same inputs with it as without it.
+#[test]
+fn a_log_that_was_away_from_the_announcement_to_the_start_cannot_tell_whether_a_standby_ran() {
+    let comeback = |has_standby: bool| {
+        let (mut key, first) = (Key::default(), FakeFolder::default());
+        key.play(run(-30_000, -8002), &first);
+        if has_standby {
+            key.play(Run { sync: DEADLINE, ..run(-8001, 10) }, &FakeFolder::default());
+        }
+        assert_eq!(key.told.contains_key(&2), has_standby);
+        key.play(run(10, 6000), &first)
+    };
+    assert_eq!(comeback(true), comeback(false));
+}
