@@ -36,6 +36,11 @@ async fn confirm(
 ) -> Result<Json<Value>, Problem> {
     let Path(slot) = slot.map_err(Problem::bad_request)?;
     if !matches!(look_up(&session, slot)?, Confirmation::Confirmed(_)) {
+        if !session.is_validator() {
+            let why =
+                "no validator set has this node, so no peer serves it; read the blob with `get`";
+            return Err(Problem::new(StatusCode::CONFLICT, why));
+        }
         session.api.state.expect_confirmation(slot);
         (session.api.send_input)(Input::Confirm { slot })
             .map_err(|stopped| Problem::new(StatusCode::SERVICE_UNAVAILABLE, stopped))?;

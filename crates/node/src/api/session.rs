@@ -57,6 +57,12 @@ impl Session {
         told.as_ref().map(|told| told.slots.keys().next_back().copied())
     }
 
+    /// Whether a set of the last hour, or one that is to come, has this node. Peers hear no other.
+    pub fn is_validator(&self) -> bool {
+        let told = self.told.lock().unwrap_or_else(PoisonError::into_inner);
+        told.as_ref().is_some_and(|told| told.registry.is_validator(self.api.me.validator))
+    }
+
     /// Takes all of `sets` and `slots`, or nothing.
     pub fn tell(
         &self,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use larkspur_protocol::{Dropped, Input, Registry};
+use larkspur_protocol::{Dropped, EventKind, Input, Registry};
 use larkspur_wire::{
     Contradiction, Identity, Message, RETENTION, SLOT, SlotInfo, Validator, ValidatorSet,
 };
@@ -43,9 +43,26 @@ fn one_who_has_left_is_heard_about_its_own_slots_and_no_later_one() {
     net.announce(0);
     net.announce(1);
     for (slot, refused) in [(0, 0), (1, 1)] {
-        net.say(LEAVER, node, Message::FetchPages { slot, first: 0, count: 1 });
+        net.say(LEAVER, node, Message::Offer { slot, header: [0; 20] });
         net.run_for(ms(1));
         assert_eq!(net.dropped(node, Dropped::Unauthenticated), refused);
+    }
+}
+
+#[test]
+fn a_newcomer_and_one_who_has_left_confirm_the_slots_that_are_not_theirs() {
+    let mut net = TestNet::new(changing());
+    net.population.nodes().for_each(|who| net.start_node(who, |_| true));
+    net.start_builder();
+    for slot in [0, 1] {
+        net.publish(slot, blob(0));
+        net.finish();
+    }
+    for (slot, outside) in [(0, NEWCOMER), (1, LEAVER)] {
+        net.give(outside, Input::Confirm { slot });
+        net.run_for(ms(2000));
+        let mut events = net.hosts[outside].events.iter().filter(|it| it.slot == slot);
+        assert!(events.any(|it| matches!(it.kind, EventKind::Confirmed(_))), "slot {slot}");
     }
 }
 

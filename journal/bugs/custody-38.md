@@ -1,0 +1,14 @@
+# custody-38: a node said "unconfirmed" of every slot in whose validator set it was not
+
+**Showed.** A newcomer was asked to confirm a slot from before it came in, and a leaver one from after it left. Both said "unconfirmed" of a healthy blob after 24 s (real).
+
+**Cause.** A download asks under the MAC, and custodians took a message about a slot only from that slot's validators.
+
+**Fix.** They take a request for cells or pages from a validator of any set that they know. It is owed nothing, and takes its chance with readers' requests.
+`confirm = "always"` covers such slots too. A node that no known set has cannot be served in this way, so it refuses the request with 409 and the reason.
+
+**Test.** `a_newcomer_and_one_who_has_left_confirm_the_slots_that_are_not_theirs`.
+
+**Cost.** The protocol changes, and peers of an earlier version still drop those requests. Such a holder serves readers, but does not hand the blob on.
+
+**Found by.** A tester.
