@@ -7,13 +7,19 @@
 
 **Fix.** There is a third: the lower median of the `Date` headers of `gateway.nodes`, so that one liar cannot put off every 404. A
 validator's gateway takes the clocks of its boot nodes, which it already asks every five minutes. The latest of the three counts. The limit
-remains if half of those hosts are behind too, or if a validator has no boot node.
+remains if half of those hosts are behind too.
+
+That left out a validator with no boot node, and any gateway whose named hosts were silent: both still went by their own host alone. Now there
+is no 404 until another host has told the time, and the 503 says so. A validator's gateway also asks `gateway.nodes`. If no named host answers,
+it asks up to 48 proven peers over discovery, and takes the time that over a third of them have reached. A median would let 60% of colluders hide the lag.
+A node in `gateway.nodes` that answers with no `Date` counts as one that agrees, since it could as well send a false one. The log warns of it.
 
 At first a clock kept counting after its host had gone, so one that was ahead stopped all 404s until a restart, as a tester showed (real).
-It now counts for 330 s after it was last heard.
+It now drops out when another is heard 330 s later. If all fall silent, their last word runs on by the monotonic clock.
 
-**Test.** The case `host_behind`.
+**Test.** The cases `host_behind` and `host_behind_without_boot`.
 
-**Cost.** If more than half of those clocks are far ahead, a gateway gives 503 in place of 404.
+**Cost.** If more than half of those clocks are far ahead, a gateway gives 503 in place of 404. So does one that goes by its peers, if a
+third of them say so, and one that has only a `peers_file`. Naming a node in `gateway.nodes` ends both.
 
 **Found by.** The review.
