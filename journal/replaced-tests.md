@@ -267,5 +267,6 @@ One test is weaker without need, and one no longer runs the default settings.
 The gateway's histories, `costly_datagrams` and `real_link` have not changed, so they are still weaker without need, as the first check found.
 
 A tester read the change of gateway-34's test (98232f5f). Its assertion is the same, and the old code still fails it, but it allows about two slots more.
+It has since got its five slots back, and also demands the put's decision after one refusal.
 A third independent check read the change of the lab's `sampled`, which now allows one draw in each life of a node, and not one in a slot. It found the old
 check wrong, and the new one as strict within a life. Across a restart it does not compare the draws, so it would miss a node that drew the same cells again.

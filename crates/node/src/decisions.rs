@@ -1,16 +1,19 @@
 //! The chain's decisions of the last hour, and the gaps among them.
 //!
+//! The hour is counted in slots, as custody counts it. So it does not end while the chain is halted.
+//!
 //! Decisions may arrive in any order, and more than once. Invariant: the slot numbers that two
 //! decisions settle never overlap, so each number has at most one decision that speaks for it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use larkspur_wire::{Decision, RETENTION, SLOT};
 
-/// How much older than the latest decision another may be, and still be kept or asked for.
-const AGE_MAX: Duration = RETENTION.saturating_add(SLOT);
+/// How many decisions are *recent*, so that the one before each is asked for.
+const RECENT_MAX: usize = (RETENTION.as_secs() / SLOT.as_secs()) as usize + 1;
+/// How many are kept. One beyond the hour shows that nothing is missing after it.
+pub(crate) const DECISIONS_KEPT: usize = RECENT_MAX + 1;
 
 /// For how many new slots refusals are remembered. A refused decision may name a `previous` that no
 /// client can send, and that must not keep the node from asking for the true one.
@@ -55,8 +58,7 @@ impl Decisions {
         }
         self.refused.remove(&slot);
         self.taken.insert(slot, decision.clone());
-        // One decision beyond the hour is kept, to show that nothing is missing after it.
-        while self.taken.values().nth(1).is_some_and(|second| !self.is_recent(second)) {
+        while self.taken.len() > DECISIONS_KEPT {
             self.taken.pop_first();
         }
         Ok(true)
@@ -101,7 +103,7 @@ impl Decisions {
     /// The last slot of each gap in the last hour, newest first. Then come the slots that only
     /// a refused decision names, and last those whose decision was refused.
     pub fn missing(&self) -> impl Iterator<Item = u64> {
-        let recent = self.taken.values().rev().take_while(|decision| self.is_recent(decision));
+        let recent = self.taken.values().rev().take(RECENT_MAX);
         let gaps = recent.filter_map(|it| it.previous).filter(|it| !self.taken.contains_key(it));
         let named = self.refused.values().rev().flatten().copied();
         let wanted = gaps.chain(named.filter(|slot| self.settling(*slot).is_none()));
@@ -123,7 +125,7 @@ impl Decisions {
     }
 
     fn is_recent(&self, decision: &Decision) -> bool {
-        self.latest().is_some_and(|latest| latest.info.start.since(decision.info.start) < AGE_MAX)
+        self.taken.keys().rev().nth(RECENT_MAX - 1).is_none_or(|first| *first <= decision.info.slot)
     }
 }
 
