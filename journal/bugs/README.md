@@ -21,7 +21,6 @@ These are suspicions from reading, or things seen once. None has a test.
 
 - Durations still run on the wall clock, with rules for its steps. One monotonic clock would remove those rules.
 - The first start after an upgrade claims an unmarked `data_dir`, also if it has the wrong key or chain.
-- A read's share of bandwidth is fixed at its start, and so are its addresses. Beside a lying node in `gateway.nodes`, 3 of 1,200 gets ran out of time (real).
 - With 272 validators and views of 90%, one member in 230 failed a window in which it heard no noes (real, on a busy machine).
 - A stranger may be able to fill the kernel's table of neighbours. That table belongs to the whole machine, so it was not tried on a shared one.
 - Dead neighbours do slow discovery. Under 5 Mbit/s that were forged from its subnet, a node answered 9 of 30 questions, and all 30 if they were forged from another (real). Its memory stayed flat,

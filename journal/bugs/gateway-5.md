@@ -10,6 +10,7 @@ so an honest list that met a bad blob is tried again.
 
 **Test.** The case `lying_peer_list`, and `reads_settle_on_the_true_list_and_come_back_to_it_after_a_failure`.
 
-**Cost.** A liar costs one failed read at the start, and another now and then while reads by the honest lists are slow as well.
+**Cost.** A liar delays one read at the start, and another now and then while reads by the honest lists are slow as well. Until
+[gateway-40](gateway-40.md) those reads failed.
 
 **Found by.** The review.

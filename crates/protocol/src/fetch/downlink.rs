@@ -30,6 +30,10 @@ impl DownlinkWindow {
         Self { pacer: Pacer::new(bits_per_s), side, unit_bytes: 0, reserved_units: 0 }
     }
 
+    pub fn set_rate(&mut self, bits_per_s: u64) {
+        self.pacer.set_rate(bits_per_s);
+    }
+
     pub fn has_room(&mut self, now: Time) -> bool {
         self.pacer.is_ready(now)
     }
