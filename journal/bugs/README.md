@@ -27,5 +27,4 @@ These are suspicions from reading, or things seen once. None has a test.
   and it answered again 4 s after. A stranger with a handshake does the same more cheaply, which [the limits](../../docs/limits.md) state, so no fix was made.
 - The JWT secret, API keys and the TLS key are read whatever their files' modes, since other programs share them. The guides now make all that they create private.
 - The lab's `sampled` does not compare a node's draws across a restart.
-- Beside 40 keys that read nothing, three of five large gets by another key got a 503 (real, seen once).
 - `expect.available_unsteady` has a limit for each slot, and none over all slots. The swarm never expects "available".

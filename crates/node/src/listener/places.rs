@@ -113,6 +113,11 @@ impl Places {
         Some(Place { places: self.clone(), serial, held })
     }
 
+    /// Whether `party` holds any place.
+    pub fn is_used_by(&self, party: Party) -> bool {
+        self.state().holdings.contains_key(&party)
+    }
+
     fn seat(&self, state: &mut State, party: Party, weight: usize, to: watch::Sender<()>) -> u64 {
         let serial = state.insert(Entry { party, weight, active: Instant::now(), holder: to });
         while state.weight > self.capacity {
