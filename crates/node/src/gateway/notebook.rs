@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `receipts/SLOT` | a receipt that the archive has had for that slot |
 //! | `disputes/SLOT` | a record that the consensus client's decision on that slot has contradicted |
+//! | `damaged/SLOT` | none: the archive has lost something of that slot, which could not be mended |
 //! | `quotas/KEY` | a time, and the bytes that the quota of the key with that hash then lacked |
 //!
 //! No payload depends on these. A gateway that cannot write them warns, and goes on.
