@@ -24,7 +24,8 @@ const NOTICE_MAX: Duration = Duration::from_secs(60);
 /// What the routes of the chain interface need of their node.
 pub(crate) struct ChainApi {
     pub network: Network,
-    pub me: Identity,
+    /// A gateway that is not a validator has no number.
+    pub me: Option<Identity>,
     pub jwt_secret: [u8; 32],
     pub state: NodeState,
     pub send_input: InputSender,
@@ -60,7 +61,9 @@ impl Session {
     /// Whether a set of the last hour, or one that is to come, has this node. Peers hear no other.
     pub fn is_validator(&self) -> bool {
         let told = self.told.lock().unwrap_or_else(PoisonError::into_inner);
-        told.as_ref().is_some_and(|told| told.registry.is_validator(self.api.me.validator))
+        told.as_ref()
+            .zip(self.api.me)
+            .is_some_and(|(told, me)| told.registry.is_validator(me.validator))
     }
 
     /// Takes all of `sets` and `slots`, or nothing.
@@ -81,6 +84,15 @@ impl Session {
         let slots = slots.map(|text| self.complete(text, &before.registry));
         let slots = slots.collect::<Result<_, _>>()?;
         let (after, new) = before.with(slots).map_err(refuse)?;
+        let skipped = self.api.state.read(|snapshot| {
+            let skipping = |it: &Arc<SlotInfo>| {
+                Some((it.slot, snapshot.decisions.settling(it.slot)?.info.slot))
+            };
+            new.iter().filter_map(skipping).find(|(slot, decided)| slot != decided)
+        });
+        if let Some((slot, decided)) = skipped {
+            return Err(refuse(Conflict::WasSkipped(slot, decided)));
+        }
         // A set goes first, since it cannot be added once a slot that it covers has been.
         let named = sets.into_iter().map(Input::Validators).try_for_each(&*self.api.send_input);
         let delivered = match told.replace(after) {
@@ -175,6 +187,8 @@ enum Conflict {
     NoSet(u64),
     #[error("`previous` skips slot {0}, which has been announced")]
     Skipped(u64),
+    #[error("slot {0} was skipped, as the decision on slot {1} says")]
+    WasSkipped(u64, u64),
     #[error(transparent)]
     Validators(#[from] Contradiction),
 }
@@ -187,7 +201,7 @@ struct Announcements {
 }
 
 impl Announcements {
-    fn new(me: Identity) -> Self {
+    fn new(me: impl Into<Option<Identity>>) -> Self {
         Self { slots: BTreeMap::new(), registry: Registry::new(me) }
     }
 

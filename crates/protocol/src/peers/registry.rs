@@ -20,7 +20,7 @@ use crate::tuning::archive::slots_kept;
 #[derive(Clone, Debug)]
 pub struct Registry {
     /// The node that keeps this registry. It knows its own key whatever the chain says.
-    owner: Identity,
+    owner: Option<Identity>,
     /// The validator sets, by their first slot.
     sets: BTreeMap<u64, Arc<ValidatorSet>>,
     /// The builder of each slot that has been announced.
@@ -29,8 +29,9 @@ pub struct Registry {
 }
 
 impl Registry {
-    /// The registry of `owner`, before the chain has said anything.
-    pub fn new(owner: Identity) -> Self {
+    /// The registry of `owner`, before the chain has said anything. A plain gateway's has none.
+    pub fn new(owner: impl Into<Option<Identity>>) -> Self {
+        let owner = owner.into();
         Self { owner, sets: [].into(), builders: [].into(), builder_keys: [].into() }
     }
 
@@ -132,7 +133,7 @@ impl Registry {
     }
 
     fn check_key(&self, Identity { validator, key }: Identity) -> Result<(), Contradiction> {
-        let own = (validator == self.owner.validator).then_some(&self.owner.key);
+        let own = self.owner.as_ref().filter(|it| it.validator == validator).map(|it| &it.key);
         match own.or_else(|| self.key(validator)) {
             Some(known) if *known != key => Err(Contradiction::OtherKey(validator)),
             _ => Ok(()),
