@@ -5,13 +5,22 @@
 **Cause.** A sender's debt is known only to the builder that served it, and each blob starts with the largest payload.
 
 **Fix.** A builder reads the table of the blob before its own, if another built that. If it had a payload of over half a blob, no such
-payload may crowd out smaller ones in this one. That needs no gateway's word. Tables do not say whose a payload is, so exact debts cannot be
-worked out from them: such a sender can still have every second blob, which is more than an equal share among three or more. The rule also
-needs the decision before the next slot starts, and the lab's builders do not use it. gateway-36 narrows it.
+payload may crowd out smaller ones in this one. That needs no gateway's word. gateway-36 narrows it.
 
-**Test.** `a_sender_of_whole_blobs_does_not_take_one_from_each_of_many_builders`, on the real queue and gateways. No test of real processes
-asserts that the table is read.
+Tables do not say whose a payload is, so such a sender still had every second blob beside any number of busy ones, and could shut out a smaller large
+payload for good. Its gateway does know. With each offer of a large payload it now says when it, and that client, last had one. The sender who has been longest
+without goes first, and each leaves one blob to every rival that has a backlog of small payloads. Beside three busy keys it gets 25 blobs of 100 (simulated).
+A gateway that lies gains what it had before, and cannot make another look better served.
 
-**Cost.** A builder reads a table before each turn that follows another's. Two senders of whole blobs wait for each other's.
+**Open.** Where decisions come after the next slot has started, a gateway learns too late that its client has had a blob, and a put has only two or
+three tries. With decisions one slot late, a sender of whole blobs made 670 of 1,011 modest puts lapse. Not counting undecided slots as waited has brought
+that down to 72 of 1,037, and with two slots to 452 of 1,026 (simulated). To presume that an undecided offer was taken would starve a sender who offers in every slot, and was not built.
+`whole_blobs_cost_modest_clients_no_put_among_many_builders_where_decisions_are_late` shows it, and is marked.
+
+**Test.** The tests in `histories/overload.rs` that have "many builders" in their names, on the real queue and gateways, and
+`a_builder_takes_the_large_payload_whose_sender_has_been_longest_without` on the real port. No test of real processes asserts that the table is read.
+
+**Cost.** A builder reads a table before each turn that follows another's. Offers have two more headers, which older builders ignore. Senders of large payloads
+wait for each other's, which with four of them can outlast a put's patience. A gateway that restarts forgets whose the last ones were.
 
 **Found by.** The project's own records.

@@ -9,11 +9,12 @@ fitted beside that, was taken, and made the next builder do the same.
 **Fix.** The payload in the blob before counts only if it would itself leave no room for the small ones that now wait. If it does count, the large
 payloads of senders that are deep in debt yield too, so that sizes which shrink from slot to slot cannot keep the rule in force for ever.
 
-**Test.** `nor_by_smaller_large_ones_where_builders_take_turns`, on the real queue. The tester's put is now confirmed after 8 s (real, scaled down).
+A sender who fitted shrinking large payloads to growing small ones could still pass the largest three times (simulated). So while the large payload whose
+turn it is gives way, every other does too, unless its sender has been longer without one ([admitted-13](admitted-13.md)).
 
-**Cost.** A debtor's large payload may wait a slot although it would fit. The wait is not always down to one slot: a sender who fits shrinking large
-payloads to growing small ones can still pass the largest until it is in debt at the builders. With two builders that took three slots (simulated).
+**Test.** `nor_by_smaller_large_ones_where_builders_take_turns` and `the_largest_payload_waits_one_slot_at_most_whatever_sizes_others_choose`, on the real
+queue. The tester's put is now confirmed after 8 s (real, scaled down).
 
-**Open.** That longer wait, which `the_largest_payload_waits_one_slot_at_most_whatever_sizes_others_choose` shows. It is marked.
+**Cost.** A large payload may wait a slot although it would fit.
 
 **Found by.** A tester.

@@ -14,7 +14,7 @@ pub(crate) use self::format::pack;
 pub use self::format::{Digest, Table, is_bundle, payload_bytes_max};
 pub(crate) use self::format::{Payload, charged_bytes};
 pub use self::offer_server::{Gateways, OfferServer};
-pub(crate) use self::offer_server::{SLOT_START_HEADER, offer_url};
-pub(crate) use self::queue::OFFER_STANDS;
+pub(crate) use self::offer_server::{LAST_LARGE_HEADERS, SLOT_START_HEADER, offer_url};
+pub(crate) use self::queue::{LastLarge, OFFER_STANDS, Standing, is_large};
 #[cfg(test)]
 pub(crate) use self::queue::{Queue, Sender};

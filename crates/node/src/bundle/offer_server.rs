@@ -10,6 +10,8 @@
 //! large for the next blobs, or 503 if too much comes before it. `?urgent` puts the payload ahead of
 //! that gateway's busy clients. The header `Larkspur-Slot-Start` names the slot that the offer is for,
 //! by its start in microseconds. Only a blob of that slot, or of one that starts within 24 s, takes it.
+//! `Larkspur-Gateway-Large` and `Larkspur-Client-Large` name in the same way the last slots in which that
+//! gateway and that client had a payload of over half a blob.
 //!
 //! A 202 promises nothing. The queue is in memory, and gateways go by what they find in blobs.
 
@@ -30,7 +32,7 @@ use larkspur_wire::{Decision, Keys, PublicKey, SecretKey, Time};
 
 use super::denial::{Outcome, Outcomes};
 use super::format::{Digest, Payload, Table, pack, payload_bytes_max};
-use super::queue::{Queue, Refusal, Sender};
+use super::queue::{LastLarge, Queue, Refusal, Sender, Standing};
 use crate::json::Hex;
 use crate::listener::Party;
 use crate::listener::http::{self, Caller, Problem};
@@ -40,6 +42,9 @@ use crate::tasks;
 
 /// The header by which an offer names its slot.
 pub(crate) const SLOT_START_HEADER: &str = "larkspur-slot-start";
+/// The headers that give an offer's [`LastLarge`].
+pub(crate) const LAST_LARGE_HEADERS: [&str; 2] =
+    ["larkspur-gateway-large", "larkspur-client-large"];
 
 /// The gateways from which a builder takes offers.
 #[derive(Clone, Debug)]
@@ -180,14 +185,17 @@ async fn offer(
         }
         upload = Some(payload);
     }
-    let start =
-        headers.get(SLOT_START_HEADER).and_then(|it| it.to_str().ok()?.parse().ok().map(Time));
+    let time = |name| headers.get(name).and_then(|it| it.to_str().ok()?.parse().ok().map(Time));
+    let (start, last) =
+        (time(SLOT_START_HEADER), LAST_LARGE_HEADERS.map(|it| time(it).unwrap_or_default()));
+    let last_large = LastLarge { gateway: last[0], client: last[1] };
     let mut queue = server.queue();
     if start.is_some_and(|start| queue.has_met(digest, start)) {
         return Ok(StatusCode::ACCEPTED);
     }
     if let Some(payload) = upload {
-        let queued = queue.push(payload, Sender { gateway, client }, Instant::now());
+        let queued =
+            queue.push_after(last_large, payload, Sender { gateway, client }, Instant::now());
         queued.map_err(|refusal| match refusal {
             Refusal::Full => Problem::new(StatusCode::SERVICE_UNAVAILABLE, "the queue is full"),
             Refusal::TooLarge => {
@@ -200,8 +208,10 @@ async fn offer(
     if let Some(start) = start {
         queue.name_slot(digest, start);
     }
-    if query.as_deref() == Some("urgent") {
-        queue.make_urgent(gateway, digest);
-    }
+    queue.heed(
+        gateway,
+        digest,
+        Standing { is_urgent: query.as_deref() == Some("urgent"), last_large },
+    );
     Ok(StatusCode::ACCEPTED)
 }

@@ -6,13 +6,15 @@
 //!
 //! - `put` offers a payload to one builder after another, until it has been read back out of a blob
 //!   that the chain accepted. `offer` talks to the builders, and `admission` and `quota` say which
-//!   puts are taken on. `trails` remembers those that are yet to be confirmed.
+//!   puts are taken on. `trails` remembers those that are yet to be confirmed, and `large` whose the
+//!   large ones were.
 //! - `retrieval` does that reading back, keeps the archive, and answers gets.
 //! - `notebook` has the little that a gateway keeps outside its archive.
 //! - A [`Commitment`] names a payload, and a [`Proof`] shows a third party that it was published.
 
 mod admission;
 mod commitment;
+mod large;
 pub(crate) mod notebook;
 pub(crate) mod offer;
 mod proof;

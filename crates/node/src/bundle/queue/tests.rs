@@ -106,11 +106,10 @@ fn nor_by_smaller_large_ones_where_builders_take_turns() {
     }
     // Each of these just fits beside its own slot's small one, and would not beside the next's.
     let shrinking = |slot| [largest - ENTRY_BYTES - 200 - slot, 200 + slot];
-    assert_eq!(wait_of_the_largest(shrinking), Some(3));
+    assert_eq!(wait_of_the_largest(shrinking), Some(1));
 }
 
 #[test]
-#[ignore = "known bug gateway-36: the largest payload waits for longer"]
 fn the_largest_payload_waits_one_slot_at_most_whatever_sizes_others_choose() {
     let largest = payload_bytes_max(Side::MIN);
     let wait = wait_of_the_largest(|slot| [largest - ENTRY_BYTES - 200 - slot, 200 + slot]);

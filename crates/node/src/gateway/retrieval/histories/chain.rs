@@ -9,12 +9,13 @@ use async_trait::async_trait;
 use larkspur_grid::{Grid, Side};
 use larkspur_protocol::Retrieved;
 use larkspur_wire::{
-    BAND_CUSTODIANS, Certificate, Decision, Header, NOTICE, Network, Signature, SlotInfo, Time,
+    BAND_CUSTODIANS, Certificate, Decision, Header, NOTICE, Network, Signature, SlotBuilder,
+    SlotInfo, Time,
 };
 use tokio::time::{Instant, sleep};
 
 use super::Bug;
-use crate::bundle::{Digest, Payload, Queue, Sender, pack};
+use crate::bundle::{Digest, Payload, Queue, Sender, Standing, pack};
 use crate::gateway::offer::{Answer, Builders};
 use crate::gateway::retrieval::custodians::{Custodians, ReadClass, Unread};
 use crate::listener::Party;
@@ -53,6 +54,7 @@ pub struct Truth {
     /// How many accepted blobs hold each payload.
     pub published: BTreeMap<Digest, usize>,
     queue: Queue,
+    builder: SlotBuilder,
 }
 
 impl Chain {
@@ -73,6 +75,7 @@ impl Chain {
             offer_delay: Duration::from_millis(20),
             published,
             queue,
+            builder: testing::BUILDER,
         };
         Arc::new(Self { network, genesis: Instant::now(), bug, truth: Mutex::new(truth) })
     }
@@ -89,7 +92,8 @@ impl Chain {
     pub fn announce(&self, skipped: u64) {
         let mut truth = self.truth();
         let slot = truth.slots.last().map_or(0, |last| last.slot + 1) + skipped;
-        truth.slots.push(Arc::new(testing::slot(slot, self.now() + NOTICE)));
+        let info = SlotInfo { builder: truth.builder, ..testing::slot(slot, self.now() + NOTICE) };
+        truth.slots.push(Arc::new(info));
     }
 
     /// Hands the builder an offer that is made at the time `offered`.
@@ -97,16 +101,17 @@ impl Chain {
         &self,
         payload: &Payload,
         sender: Sender,
-        is_urgent: bool,
+        standing: Standing,
         offered: Instant,
     ) -> Answer {
         let queue = &mut self.truth().queue;
-        if queue.push(payload.clone(), sender, offered.into_std()).is_err() {
+        if queue
+            .push_after(standing.last_large, payload.clone(), sender, offered.into_std())
+            .is_err()
+        {
             return Answer::Full;
         }
-        if is_urgent {
-            queue.make_urgent(sender.gateway, payload.digest);
-        }
+        queue.heed(sender.gateway, payload.digest, standing);
         Answer::Queued
     }
 
@@ -122,7 +127,9 @@ impl Chain {
     pub fn change_builder(&self, blob: &[Payload]) {
         let mut queue = Queue::new(self.network.side);
         queue.follow(blob.iter().map(|it| it.bytes.len()).max().unwrap_or(0));
-        self.truth().queue = queue;
+        let mut truth = self.truth();
+        truth.queue = queue;
+        truth.builder.key.0[0] += 1;
     }
 
     /// Decides the latest slot. It accepts a blob of `payloads`, or none.
@@ -176,7 +183,7 @@ impl Custodians for Chain {
 
 #[async_trait]
 impl Builders for Chain {
-    async fn offer(&self, info: &SlotInfo, client: u64, payload: &Payload, _: bool) -> Answer {
+    async fn offer(&self, info: &SlotInfo, client: u64, payload: &Payload, _: Standing) -> Answer {
         let delay = self.truth().offer_delay;
         sleep(delay).await;
         let mut offered = Instant::now();
@@ -185,12 +192,12 @@ impl Builders for Chain {
         }
         let sender = Sender { gateway: Party::Key([0; 32]), client };
         if matches!(self.bug, Some(Bug::OffersOutliveTheirWatch | Bug::LateOffersAreNew)) {
-            return self.queue(payload, sender, false, offered);
+            return self.queue(payload, sender, Standing::default(), offered);
         }
         if self.truth().queue.has_met(payload.digest, info.start) {
             return Answer::Queued;
         }
-        let answer = self.queue(payload, sender, false, offered);
+        let answer = self.queue(payload, sender, Standing::default(), offered);
         self.truth().queue.name_slot(payload.digest, info.start);
         answer
     }
