@@ -105,6 +105,7 @@ since changed, which [Plain names](names.md) translates.
 
 - [Plain names, with a table from the old to the new](names.md)
 - [Crates that show the design, and one table of timers](crates-and-timers.md)
+- [One steady clock in each machine](steady-clock.md)
 - [What the live slot needs, rule by rule, and what went](deletions.md)
 - [A smaller lab: the tricks that went, coverage marks, and the time of CI](a-smaller-lab.md)
 - [A test suite that sets itself up, and a quick form of it](a-suite-that-sets-itself-up.md)

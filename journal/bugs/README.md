@@ -10,6 +10,7 @@ One file for each bug since 2bef8d9: how it showed, its cause, the fix or what w
 | `gateway-N` | Puts, gets, the ledger and the archive |
 | `proofs-N` | The three checkers, the light client and `get` |
 | `runtime-N` | The verdict log, signing, health and the example chain |
+| `clock-N` | Clocks that are set, and hosts that are suspended |
 | `security-N` | Strangers, neighbours and the operator's tools |
 | `checks-N` | Tests that could not fail, and false documents |
 | `storm-N` | What the first recorded check of every promise found |
@@ -19,7 +20,6 @@ One file for each bug since 2bef8d9: how it showed, its cause, the fix or what w
 
 These are suspicions from reading, or things seen once. None has a test.
 
-- Durations still run on the wall clock, with rules for its steps. One monotonic clock would remove those rules.
 - The first start after an upgrade claims an unmarked `data_dir`, also if it has the wrong key or chain.
 - With 272 validators and views of 90%, one member in 230 failed a window in which it heard no noes (real, on a busy machine).
 - A stranger may be able to fill the kernel's table of neighbours. That table belongs to the whole machine, so it was not tried on a shared one.

@@ -4,10 +4,10 @@
 
 **Cause.** The confirmation and its download kept the wrong clock's times.
 
-**Fix.** When the archive sees that the clock has stepped back, which it does by the next announcement, it begins the download and its time anew.
+**Fix.** Both run on [the steady clock](../steady-clock.md). At first the archive began them anew when it saw a step back.
 
 **Test.** `a_confirmation_ends_although_the_clock_is_put_back`.
 
-**Cost.** Such a download starts from nothing.
+**Cost.** None.
 
 **Found by.** The review of 2bef8d9.

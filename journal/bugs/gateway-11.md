@@ -4,7 +4,7 @@
 
 **Cause.** The reader's patience and pacer ran on the wall clock, and the slot's record waited for it.
 
-**Fix.** A reader goes by a monotonic clock. That holds for `get --slot` too.
+**Fix.** A reader goes by a monotonic clock. That holds for `get --slot` too. A reader now also has [a steady clock](../steady-clock.md) of its own, whoever drives it.
 
 **Test.** The case `stepped_read`.
 

@@ -4,7 +4,7 @@
 
 **Cause.** The time of each meeting was a reading of the wall clock.
 
-**Fix.** A step keeps the age of every meeting. The time between the last reading and the step is dropped, so none seems older than it is.
+**Fix.** Meetings are dated by [the steady clock](../steady-clock.md). At first a rule moved each of them at a step.
 
 **Test.** `a_step_forward_does_not_backdate_peers_that_were_met_after_the_randomness` and `a_clock_that_was_ahead_when_a_member_met_its_peers_costs_nothing_once_it_is_right`.
 

@@ -16,9 +16,10 @@ pub const GRACE_PERIOD: Duration = Duration::from_millis(400);
 /// How long after a slot's start custodians serve its lines.
 pub const RETENTION: Duration = Duration::from_secs(3600);
 
-/// A reading of this machine's own clock, in microseconds since the Unix epoch.
+/// A reading of one of this machine's own clocks, in microseconds. The wall clock counts from the Unix
+/// epoch. Inside a node, a builder or a reader it is a steady clock, which began equal to that one.
 ///
-/// The clock may be wrong, and may step either way, so all arithmetic saturates.
+/// The wall clock may be wrong, and may step either way, so all arithmetic saturates.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Time(pub u64);
 
@@ -29,6 +30,11 @@ impl Time {
     /// The time from `earlier` to `self`, or zero if the clock went backwards.
     pub fn since(self, earlier: Time) -> Duration {
         Duration::from_micros(self.0.saturating_sub(earlier.0))
+    }
+
+    /// The time that lies as far before or after `to` as this one does before or after `from`.
+    pub fn moved(self, from: Time, to: Time) -> Time {
+        to + self.since(from) - from.since(self)
     }
 
     /// The first of several optional times.

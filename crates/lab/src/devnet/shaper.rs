@@ -258,6 +258,10 @@ impl Transport for Shaper<'_> {
         Time(system_time().0.saturating_add_signed(self.skew_us))
     }
 
+    fn keeps_real_time(&self) -> bool {
+        true
+    }
+
     fn receive(&mut self) -> io::Result<Option<Input>> {
         let now = self.current_round()?;
         let tap = &mut *self.tap.borrow_mut();

@@ -20,7 +20,6 @@ use std::future::pending;
 use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::Instant;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::{Path, RawQuery, State};
@@ -38,6 +37,7 @@ use crate::listener::Party;
 use crate::listener::http::{self, Caller, Problem};
 use crate::listener::tls::SelfSigned;
 use crate::listener::uploads::{Uploads, drain};
+use crate::runtime::steady_now;
 use crate::tasks;
 
 /// The header by which an offer names its slot.
@@ -125,7 +125,7 @@ impl OfferServer {
     pub fn next_blob(&self, start: Time, mut filler: Vec<u8>) -> Vec<u8> {
         let mut queue = self.queue();
         queue.begin_slot(start);
-        let payloads = queue.take(Instant::now());
+        let payloads = queue.take(steady_now());
         drop(queue);
         if !payloads.is_empty() || filler.is_empty() {
             pack(&payloads, &mut filler);
@@ -195,14 +195,14 @@ async fn offer(
     }
     if let Some(payload) = upload {
         let queued =
-            queue.push_after(last_large, payload, Sender { gateway, client }, Instant::now());
+            queue.push_after(last_large, payload, Sender { gateway, client }, steady_now());
         queued.map_err(|refusal| match refusal {
             Refusal::Full => Problem::new(StatusCode::SERVICE_UNAVAILABLE, "the queue is full"),
             Refusal::TooLarge => {
                 Problem::new(StatusCode::PAYLOAD_TOO_LARGE, "blobs are kept small for now")
             }
         })?;
-    } else if !queue.renew(digest, Instant::now()) {
+    } else if !queue.renew(digest, steady_now()) {
         return Err(Problem::new(StatusCode::NOT_FOUND, "no such payload is waiting"));
     }
     if let Some(start) = start {
@@ -214,4 +214,22 @@ async fn offer(
         Standing { is_urgent: query.as_deref() == Some("urgent"), last_large },
     );
     Ok(StatusCode::ACCEPTED)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::bundle::OFFER_STANDS;
+    use crate::runtime::FEIGNED_SUSPENSION;
+
+    #[test]
+    fn an_offer_lapses_while_the_builder_is_suspended() {
+        let address = ([127, 0, 0, 1], 0).into();
+        let server = OfferServer::start(address, Side::MIN, &[1; 32], Gateways::Any, 0).unwrap();
+        let sender = Sender { gateway: Party::Key([2; 32]), client: 0 };
+        let payload = Payload::new(vec![7; 100].into());
+        server.queue().push(payload, sender, steady_now()).unwrap();
+        FEIGNED_SUSPENSION.set(OFFER_STANDS);
+        assert!(server.next_blob(Time(0), Vec::new()).len() < 100);
+    }
 }

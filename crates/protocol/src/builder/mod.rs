@@ -104,7 +104,7 @@ impl Role for Builder {
             // A slot announced before a restart may already have a header, so it gets no other.
             Input::Joined(slots) => {
                 for info in slots {
-                    if info.start > env.now() {
+                    if info.start > env.wall_time() {
                         self.announced(env, info);
                     } else {
                         self.is_news(&info);

@@ -20,6 +20,7 @@ use crate::tuning::builder::SEEDING_ENDS_BEFORE;
 
 /// The builder's state while it publishes one blob.
 pub(super) struct Publisher {
+    /// The slot, placed when its blob came. No later setting of the clock cuts the seeding short.
     info: Arc<SlotInfo>,
     context: Context,
     recipients: Recipients,
@@ -47,7 +48,7 @@ impl Publisher {
         let layout = larkspur_wire::seeding::layout(&context, context.side.used_rows(blob.len()));
         let layout = layout.expect("the blob fits");
         Self {
-            info,
+            info: env.place(&info),
             context,
             strands: StrandFlow::start(env, context, (blob.clone(), layout), &mut recipients),
             recipients,

@@ -8,6 +8,7 @@
 //! the same outputs, which is what lets a seed replay a simulated run. This crate's `clippy.toml`
 //! bans whatever would break that.
 
+mod clock;
 mod disk;
 mod event;
 mod screen;
@@ -23,13 +24,14 @@ use larkspur_wire::{
 };
 use strum::{EnumCount, VariantArray};
 
+pub(crate) use self::clock::SteadyClock;
 pub use self::disk::{
     BlobLabel, Custody, DiskError, DiskReply, DiskRequest, DueVerdict, LogEnd, Tenure,
 };
 pub use self::event::{Backlog, Counters, Dropped, Event, EventKind, Publication};
 pub use self::screen::Screen;
 
-/// A node, a builder or a reader.
+/// A node, a builder or a reader. The times that it is given, and that it gives, are the wall clock's.
 pub trait Machine: Send {
     /// Takes in one thing that happened. Call [`Machine::poll`] afterwards.
     fn handle(&mut self, now: Time, input: Input);
@@ -95,7 +97,15 @@ pub enum Input {
     },
     /// The operating system has dropped incoming datagrams for want of room.
     Overrun,
-    /// The clock has jumped, so its readings before and after cannot be compared.
+    /// The wall clock has been set. A driver says so before it gives any other reading of the new time.
+    /// No duration changes, but every slot now starts by the new time.
+    ClockSet {
+        /// What it would show now if it had not been set. The time of a suspension has passed too.
+        from: Time,
+    },
+    /// The wall clock has jumped further than a roll call bears, or the host was suspended. Datagrams
+    /// may then have been lost or stamped wrongly, and a jump may make up for a clock that had stood
+    /// still. No time counts as having passed since the last reading, so [`Input::ClockSet`] goes first.
     ClockStepped,
     /// Discovery has heard of a peer. It joins the view once it has proven its address.
     Peer(Contact),

@@ -16,18 +16,26 @@ pub(super) type Addressed = (Validator, Message);
 
 /// What is fixed about a slot for this node, and its timers.
 pub(super) struct SlotContext {
+    /// The slot as the chain has announced it, with its start on the wall clock.
+    pub announced: Arc<SlotInfo>,
+    /// The same, [placed](Env::place) on the steady clock.
     pub info: Arc<SlotInfo>,
     pub context: Context,
     /// This node's column band.
     pub band: Band,
     pub in_committee: bool,
     pub custodians: Custodians,
-    /// When the verdict may go to the disk: at the start, unless the restart guard says later.
-    pub records_from: Time,
+    /// Until when the restart guard keeps the verdict from the disk.
+    pub guarded_until: Time,
     pub timers: Timers,
 }
 
 impl SlotContext {
+    /// When the verdict may go to the disk: at the start, unless the restart guard says later.
+    pub fn records_from(&self) -> Time {
+        self.info.start.max(self.guarded_until)
+    }
+
     /// Refuses a message that only the builder may send, if it is `from` anybody else.
     pub fn require_builder(&self, from: Validator) -> Result<(), Dropped> {
         (from == self.info.builder.validator).then_some(()).ok_or(Dropped::Misdirected)

@@ -7,6 +7,7 @@ mod before_the_lease;
 mod budgets;
 mod builder;
 mod chain;
+mod clock_steps;
 mod dripping;
 mod endpoint;
 mod finding_holders;

@@ -251,7 +251,7 @@ impl TestNet {
         }
     }
 
-    fn clock(&self, who: usize) -> Time {
+    pub fn clock(&self, who: usize) -> Time {
         self.now + self.hosts.get(who).map_or(Duration::ZERO, |host| host.clock_lead)
     }
 

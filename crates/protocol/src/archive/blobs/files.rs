@@ -226,7 +226,7 @@ impl Archive {
     /// Starts a confirmation, whose events tell the client too, unless one has been tried lately.
     fn fetch_blob_again(&mut self, env: &mut Env, slot: u64) {
         let (now, mended_at) = (env.now(), &mut self.blobs.files.mended_at);
-        if mended_at.get(&slot).is_none_or(|&at| !(at..at + RETRY_MAX).contains(&now))
+        if mended_at.get(&slot).is_none_or(|&at| now >= at + RETRY_MAX)
             && let Some(entry) = self.inventory.entries.get(&slot)
         {
             mended_at.insert(slot, now);

@@ -11,22 +11,18 @@ use crate::tuning::roll_call::{CATCH_UP_MAX, STEP};
 pub(super) struct Pace {
     gap: Duration,
     due: Time,
-    /// When it was last asked for a turn.
-    asked_at: Time,
     timer: Timer,
 }
 
 impl Pace {
     /// A pace whose first turn is due at `from`, and which waits on `timer`.
     pub fn new(timer: Timer, gap: Duration, from: Time) -> Self {
-        Self { gap, due: from, asked_at: Time::ZERO, timer }
+        Self { gap, due: from, timer }
     }
 
     /// Takes a turn if one is due. Otherwise it sets its timer.
     pub fn take_turn(&mut self, now: Time, timers: &Timers) -> bool {
-        // A clock that has stepped back must not silence this node.
-        self.due = (self.due - self.asked_at.since(now)).max(now - CATCH_UP_MAX);
-        self.asked_at = now;
+        self.due = self.due.max(now - CATCH_UP_MAX);
         if self.due > now {
             timers.set(self.timer, timers.get(self.timer).unwrap_or(self.due.max(now + STEP)));
             return false;

@@ -164,6 +164,11 @@ impl Spread {
         }
     }
 
+    /// Follows the slot's start, which was `before` and has moved.
+    pub fn place_anew(&mut self, env: &Env, slot: &SlotContext, before: Time) {
+        self.repair_client.place_anew(env, slot, before);
+    }
+
     /// Acts on a timer that has expired, if it is one of the spreading's.
     pub fn on_timer(&mut self, env: &mut Env, slot: &SlotContext, timer: Timer) {
         match timer {

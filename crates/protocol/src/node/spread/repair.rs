@@ -45,6 +45,13 @@ impl RepairClient {
         Self { probe_at, requests: Vec::new() }
     }
 
+    /// Begins anew if the first probe is yet to come, by the slot's start as it was `before` or as it is.
+    pub fn place_anew(&mut self, env: &Env, slot: &SlotContext, before: Time) {
+        if env.now() < before.max(slot.info.start) + PROBE_GAP + PROBE_SETTLED {
+            *self = Self::new(slot);
+        }
+    }
+
     /// Looks whether this node is starved or a probe is due, and asks accordingly. It keeps looking
     /// until the node has all that it needs.
     pub fn look(&mut self, env: &mut Env, slot: &SlotContext, store: &ChunkStore, mates: &Mates) {

@@ -61,6 +61,8 @@ pub struct Host {
     pub paused_until: Time,
     /// How far its clock is behind.
     pub clock_lag: Duration,
+    /// How far it is ahead.
+    pub clock_lead: Duration,
     /// Where it is, if that is no longer where the population says.
     pub moved_to: Option<SocketAddr>,
     /// How long its workers take for a job.
@@ -68,6 +70,13 @@ pub struct Host {
     pub disk: Disk,
     pub events: Vec<Event>,
     pub votes: Vec<Vote>,
+}
+
+impl Host {
+    /// What its clock shows at the true time `now`.
+    pub fn clock(&self, now: Time) -> Time {
+        now + self.clock_lead - self.clock_lag
+    }
 }
 
 pub struct TestNet {
@@ -171,6 +180,17 @@ impl TestNet {
         self.give_at(self.now, who, input);
     }
 
+    /// Sets the clock of `who` so that it is `ahead_ms` of the true time, and tells it as a runtime does.
+    pub fn set_clock(&mut self, who: Who, ahead_ms: i64) {
+        self.run_until(self.now);
+        let host = &mut self.hosts[who];
+        let from = host.clock(self.now);
+        let [lead, lag] = [ahead_ms, -ahead_ms].map(|it| Duration::from_millis(it.max(0) as u64));
+        (host.clock_lead, host.clock_lag) = (lead, lag);
+        self.feed(who, Input::ClockSet { from });
+        self.feed(who, Input::ClockStepped);
+    }
+
     /// Hands `to` a datagram that claims to come from `from`.
     pub fn deliver(&mut self, from: SocketAddr, to: Who, bytes: Bytes) {
         self.give(to, Input::datagram(from, bytes));
@@ -233,24 +253,25 @@ impl TestNet {
 
     fn wake_at(&self, who: Who) -> Option<Time> {
         let host = &self.hosts[who];
-        Some((host.machine.as_ref()?.wake_at()? + host.clock_lag).max(host.paused_until))
+        let at = host.machine.as_ref()?.wake_at()?;
+        Some((at + host.clock_lag - host.clock_lead).max(host.paused_until))
     }
 
     fn feed(&mut self, who: Who, input: Input) {
-        let Host { machine: Some(machine), paused_until, clock_lag, .. } = &mut self.hosts[who]
-        else {
+        let clock = self.hosts[who].clock(self.now);
+        let Host { machine: Some(machine), paused_until, .. } = &mut self.hosts[who] else {
             return;
         };
         if *paused_until > self.now {
             let at = *paused_until;
             return self.give_at(at, who, input);
         }
-        machine.handle(self.now - *clock_lag, input);
+        machine.handle(clock, input);
         self.drain(who);
     }
 
     fn drain(&mut self, who: Who) {
-        let clock = self.now - self.hosts[who].clock_lag;
+        let clock = self.hosts[who].clock(self.now);
         while let Some(output) = self.hosts[who].machine.as_mut().and_then(|it| it.poll(clock)) {
             self.act(who, output);
         }
@@ -276,9 +297,7 @@ impl TestNet {
             Output::Vote(vote) => {
                 let verdict = host.disk.verdicts.get(&vote.slot).expect("a vote is on disk");
                 assert_eq!(vote.available, verdict.header.filter(|_| verdict.is_available()));
-                assert!(
-                    self.now - host.clock_lag <= self.population.chain.slot(vote.slot).deadline()
-                );
+                assert!(host.clock(self.now) <= self.population.chain.slot(vote.slot).deadline());
                 host.votes.push(*vote);
             }
             Output::Event(event) => host.events.push(event),
