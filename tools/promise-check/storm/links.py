@@ -115,15 +115,20 @@ async def links(folder, _):
     await liars.end()
 
 
+def new_namespace():
+    """The command that enters it, and the process that holds it."""
+    command = ["setpriv", "--pdeathsig=KILL", "unshare", "--net", "sh", "-c", "echo; exec sleep 3600"]
+    holder = subprocess.Popen(command, stdout=subprocess.PIPE)
+    holder.stdout.readline()
+    return ["nsenter", f"--net=/proc/{holder.pid}/ns/net"], holder.pid
+
+
 class Mover:
     """Puts a node in a network namespace of its own, where its one public address can change."""
 
     def __init__(self, member):
         self.member, self.net, self.device = member, f"198.19.{member.number}", f"wan{member.number}"
-        command = ["setpriv", "--pdeathsig=KILL", "unshare", "--net", "sh", "-c", "echo; exec sleep 3600"]
-        holder = subprocess.Popen(command, stdout=subprocess.PIPE)
-        holder.stdout.readline()
-        member.enter = ["nsenter", f"--net=/proc/{holder.pid}/ns/net"]
+        member.enter, pid = new_namespace()
         # The firewall must know the next address too, or a withheld blob would get out after the move.
         member.link_ips = [f"{self.net}.3", f"{self.net}.2"]
         # Its consensus client reaches it over a wire of its own.
@@ -131,13 +136,13 @@ class Mover:
         member.settings |= {"link.listen": f"0.0.0.0:{LINK}", "discovery.listen": f"0.0.0.0:{LINK + 1}"}
         member.settings |= {"http.listen": f"{member.ip}:3100", "link.map_ports": False}
         for device, net in (self.device, self.net), (f"lan{member.number}", member.ip[:-2]):
-            shell(f"ip link add {device} up gso_max_segs 1 type veth peer {device} netns {holder.pid}")
+            shell(f"ip link add {device} up gso_max_segs 1 type veth peer {device} netns {pid}")
             shell(f"ip address add {net}.1/24 dev {device}")
             self.inside(f"ip link set {device} up gso_max_segs 1; ip address add {net}.2/24 dev {device}")
         self.inside(f"ip link set lo up; ip route add default via {self.net}.1")
 
     def inside(self, script):
-        subprocess.run([*self.member.enter, "sh", "-ec", script], check=True)
+        shell(script, self.member.enter)
 
     async def move(self):
         member, ip = self.member, self.member.link_ips[0]

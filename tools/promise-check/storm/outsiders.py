@@ -176,6 +176,38 @@ async def outsiders(folder, _):
 
 
 @play
+async def turncoat(folder, _):
+    """A node in `gateway.nodes` tells the truth, and then lies. One gateway lists it first, and the control last."""
+    stage = Stage(folder, 20, 16, 10)
+    world, ports = stage.world, [LINK]
+    # A gateway keeps what it has once read, so these are asked only after the turn.
+    gateways = [Member(world, it, "gateway", None, it) for it in ("misled", "control")]
+    for gateway, ips in zip(gateways, [(LIAR, stage.nodes[0].ip), (stage.nodes[0].ip, LIAR)]):
+        gateway.is_loaded = False
+        gateway.settings["gateway.nodes"] = [f"http://{it}:{HTTP}" for it in ips]
+
+    async def answer(reader, writer):
+        await reader.read(4096)
+        world.note("list", is_false=ports[-1] != LINK)
+        peers = [{"validator": str(it.number), "address": f"{it.ip}:{ports[-1]}"} for it in stage.nodes]
+        writer.write(b"HTTP/1.0 200 OK\r\n\r\n" + json.dumps(peers).encode())
+        writer.close()
+
+    yield stage
+    stage.liar = await asyncio.start_server(answer, LIAR, HTTP)
+    await stage.begin("turncoat", 16)
+    await stage.calm(4)
+    ports.append(LINK + 2)
+    await world.noted("list", world.now() + 70, is_false=True)
+    for _, commitment in random.sample(stage.load.confirmed, 40):
+        await asyncio.sleep(1)
+        for gateway in gateways:
+            world.spawn(stage.load.get(gateway, commitment, "after the turn"))
+    await stage.calm(2)
+    await stage.finish(100)
+
+
+@play
 async def forgetting(folder, _):
     """Custody lasts two minutes. Archives go back or are damaged, and nobody asks them until the custodians forget."""
     stage = Stage(folder, 20, 16, 10, custody_s=10 * SLOT_S)
