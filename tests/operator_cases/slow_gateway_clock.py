@@ -1,13 +1,13 @@
 """A gateway restarts with its clock 20 s slow, and is asked for others' puts before it has joined."""
 
 import os
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 from fleet import Fleet
 from harness import call, check, need, passed
 from rollup import NEVER_PUT, check_served, get_all, put_batches
+from upsets import faketime_library
 
 need("faketime")
 fleet = Fleet()
@@ -17,7 +17,7 @@ chain.unreachable = {slow.api}
 slow.kill()
 batches = put_batches(fleet.gateways[0], 28)
 
-library = subprocess.check_output(["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"], text=True).strip()
+library = faketime_library()
 slow.start(env={**os.environ, "LD_PRELOAD": library, "FAKETIME": "-20", "FAKETIME_DONT_FAKE_MONOTONIC": "1"})
 asking = ThreadPoolExecutor().submit(get_all, slow, batches)
 time.sleep(1)
