@@ -9,8 +9,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::ops::RangeInclusive;
 
 use discv5::Enr;
+use futures_util::future::join_all;
 use rand::seq::IteratorRandom;
 
 use super::record;
@@ -23,10 +25,21 @@ const CALLERS_PER_NETWORK: usize = 16;
 /// What fits a discv5 packet, and the records that do if they are short.
 const ANSWER_BYTES: usize = 1100;
 const RECORDS_MAX: usize = 5;
+/// The questions that a boot node is asked at a time, or else the distances, with one for each range.
+const QUESTIONS: usize = 4;
+const BUCKETS: [RangeInclusive<u64>; QUESTIONS] = [256..=256, 255..=255, 254..=254, 238..=253];
 
-/// The records of some of `boot`'s callers. An error is an empty answer.
+/// The records of some of `boot`'s callers. One that keeps no such list has only its table to give.
 pub(super) async fn ask(service: &Service, boot: &Enr) -> Vec<Enr> {
-    records_in(&service.talk(boot, PROTOCOL, Vec::new()).await.unwrap_or_default())
+    let questions = (0..QUESTIONS).map(|_| service.talk(boot, PROTOCOL, Vec::new()));
+    let answers = join_all(questions).await.into_iter().flatten();
+    let callers: Vec<_> = answers.flat_map(|answer| records_in(&answer)).collect();
+    if !callers.is_empty() {
+        return callers;
+    }
+    let discv5 = service.discv5();
+    let questions = BUCKETS.map(|at| discv5.find_node_designated_peer(boot.clone(), at.collect()));
+    join_all(questions).await.into_iter().flatten().flatten().collect()
 }
 
 fn records_in(answer: &[u8]) -> Vec<Enr> {
@@ -72,11 +85,11 @@ impl Callers {
     }
 }
 
-/// The /24 or the /48 of `address`, which is about the least that is given to one owner.
+/// The /16 or the /32 of `address`. Smaller networks are cheap to have by the hundred.
 fn network_of(address: IpAddr) -> IpAddr {
     match address.to_canonical() {
-        IpAddr::V4(it) => Ipv4Addr::from_bits(it.to_bits() & !0xff).into(),
-        IpAddr::V6(it) => Ipv6Addr::from_bits(it.to_bits() >> 80 << 80).into(),
+        IpAddr::V4(it) => Ipv4Addr::from_bits(it.to_bits() >> 16 << 16).into(),
+        IpAddr::V6(it) => Ipv6Addr::from_bits(it.to_bits() >> 96 << 96).into(),
     }
 }
 
@@ -98,13 +111,15 @@ mod tests {
     }
 
     #[test]
-    fn a_network_that_calls_without_end_neither_displaces_nor_hides_another() {
+    fn networks_that_call_without_end_neither_displace_nor_hide_another() {
         let mut callers = Callers::default();
         let honest = call(&mut callers, 0, [192, 0, 2, 1]);
-        (1..1000).for_each(|seed| _ = call(&mut callers, seed, [198, 51, 100, seed as u8]));
-        // An answer lacks it once in 32 times.
+        (1..1000).for_each(|seed| {
+            _ = call(&mut callers, seed, [198, 18 + (seed % 2) as u8, (seed / 2) as u8, 1])
+        });
+        // An answer lacks it about once in eight times.
         let named = (0..100).filter(|_| records_in(&callers.answer()).contains(&honest)).count();
-        assert!(named >= 70, "{named}");
+        assert!(named >= 60, "{named}");
     }
 
     #[test]
@@ -112,7 +127,7 @@ mod tests {
         let mut callers = Callers::default();
         for seed in 0..2000u32 {
             let [_, _, high, low] = if seed < 1000 { seed.to_be_bytes() } else { [0; 4] };
-            call(&mut callers, seed, [10, high, low, 1]);
+            call(&mut callers, seed, [10 + high, low, 0, 1]);
         }
         assert_eq!(callers.0.len(), NETWORKS_MAX);
         assert!(callers.0.values().all(|it| it.len() <= CALLERS_PER_NETWORK));
