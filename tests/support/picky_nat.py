@@ -1,9 +1,11 @@
 """A NAT lets in every host to which a node has sent. So validators reach the node, and readers do not."""
 
+import json
+
 from internet import Home, Server, Slots, Validator  # isort: skip
 
 import chain_client
-from harness import about, check
+from harness import about, check, folder
 
 SIZE = 4
 
@@ -21,6 +23,12 @@ add rule inet filter prerouting iifname wan udp dport 9300 ip saddr @seen dnat i
 """)
     check(home.doctor()[1]["reachable"][0] == "FAILED", "control: before the node runs, doctor finds the port closed")
 
+    # The first of its boot nodes is down.
+    dead = Validator("dead", Server(4), SIZE)
+    dead.start()
+    both, config = [about(dead.port)["record"], boot], folder / "home.toml"
+    dead.kill()
+    config.write_text(config.read_text().replace(json.dumps([boot]), json.dumps(both)))
     for member in [*servers, home]:
         member.start()
     slots = Slots(chain_client.Chain(builder.api, [it.api for it in [*servers, home]]))

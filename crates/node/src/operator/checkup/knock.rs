@@ -3,15 +3,19 @@
 //! Some NATs admit every host to which the node has sent. A running node has sent to every validator,
 //! so none of them can show it that readers are kept out. Only a start after a long stop can.
 
+use std::future::ready;
 use std::net::{IpAddr, SocketAddr};
+use std::pin::pin;
+use std::slice;
 use std::time::Duration;
 
 use discv5::Enr;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use larkspur_wire::Addresses;
 use tokio::net::UdpSocket;
 use tokio::time::timeout;
 
-use super::seen_at;
 use crate::discovery::{Service, Sockets};
 use crate::error::RunError;
 use crate::nat::Location;
@@ -19,10 +23,11 @@ use crate::operator::config::Config;
 use crate::operator::location::bindable;
 use crate::runtime::Udp;
 
-/// How long a start is put off at most. An open port takes three round trips, a closed one 2.1 s more.
-const PATIENCE: Duration = Duration::from_secs(4);
+/// How long a start is put off at most. An open port takes three round trips, and each closed
+/// address 2.1 s more.
+const PATIENCE: Duration = Duration::from_secs(6);
 
-/// Whether boot nodes on other hosts have sent to `udp` at `location`, and nothing has come.
+/// Whether a boot node on another host has sent to `udp` at all of `location`, and nothing has come.
 pub(in crate::operator) async fn is_shut(
     config: &Config,
     location: &Location,
@@ -37,10 +42,16 @@ pub(in crate::operator) async fn is_shut(
     let sockets = Sockets::bind(SocketAddr::new(bindable(config.link.listen).ip(), 0))?;
     let (service, _) = Service::start(sockets, rand::random(), location.protocol).await?;
     let socket = UdpSocket::from_std(udp.lend()?)?;
-    let knocked =
-        async { knock(&service, &boot, (location, seen_at(&service, &boot).await), &socket).await };
-    let knocked = timeout(PATIENCE, knocked).await;
-    Ok(knocked.is_ok_and(|[open, closed]| open.is_empty() && !closed.is_empty()))
+    let knocked = async {
+        // The quickest is asked, so that one which is down takes none of the time.
+        let seen = boot.iter().map(async |peer| Some((peer, service.seen_at(peer).await?)));
+        let mut seen = pin!(FuturesUnordered::from_iter(seen).filter_map(ready));
+        let (peer, seen_at) = seen.next().await?;
+        Some(knock(&service, slice::from_ref(peer), (location, Some(seen_at)), &socket).await)
+    };
+    let closed = timeout(PATIENCE, knocked).await.ok().flatten().map(|[_, closed]| closed);
+    Ok(closed
+        .is_some_and(|it| !it.is_empty() && it.iter().count() == location.protocol.iter().count()))
 }
 
 /// Has a boot node send to each address of `location`, which it sees at `seen_at`, and listens for
