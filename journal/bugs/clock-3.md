@@ -4,10 +4,11 @@
 
 **Cause.** The confirmation's patience ran on the wall clock, and only a step back had a rule.
 
-**Fix.** [The steady clock](../steady-clock.md).
+**Fix.** [The steady clock](../steady-clock.md). At first a confirmation that had been asked for in its slot still followed that slot's end, and a tester saw it given up 0.2 s after a
+step of 30 s (real). A step can now only put that end off.
 
-**Test.** `a_step_forward_does_not_use_up_the_time_of_a_confirmation`.
+**Test.** `a_step_forward_does_not_use_up_the_time_of_a_confirmation`, and `nor_that_of_one_which_was_asked_for_in_its_slot`.
 
-**Cost.** None measured.
+**Cost.** After a step forward, "unconfirmed" of a withheld blob comes later than the slot's end, by that step and by two minutes at most.
 
 **Found by.** An audit of every timer.

@@ -10,4 +10,4 @@
 
 **Cost.** None measured.
 
-**Found by.** An audit of every timer.
+**Found by.** An audit of every timer, and the promise check. Its play `steps` showed it on real processes, and no longer does.

@@ -41,3 +41,16 @@ fn a_step_forward_does_not_use_up_the_time_of_a_confirmation() {
         assert!(is_confirmed, "after {seconds} s: {said:?}");
     }
 }
+
+#[test]
+fn nor_that_of_one_which_was_asked_for_in_its_slot() {
+    let mut net = TestNet::new(1);
+    net.run_until(3);
+    net.hosts[NODE].events.clear();
+    net.give(NODE, Input::Confirm { slot: 0 });
+    set_clock(&mut net, 30);
+    net.run_until(60);
+    let said: Vec<_> = net.hosts[NODE].events.drain(..).filter(|it| it.slot == 0).collect();
+    let said: Vec<_> = said.into_iter().map(|it| it.kind).collect();
+    assert!(matches!(said[..], [EventKind::Confirming, EventKind::Confirmed(_)]), "{said:?}");
+}
