@@ -22,8 +22,9 @@ confirmations, handovers, and the rests between loads and mendings.
 - **A jump of over 20 ms, or a suspension, still upsets a roll call.** The listener takes nothing from silence in that slot, and the witness speaks to everybody for 4 s.
   The kernel stamps datagrams by the wall clock, a suspended host loses them unseen, and a step forward may be the only sign that all clocks had stood still.
 - **A clock that stops with no step after it cannot be noticed.** Leases bear that because they last until the witness's duty ends ([verdict-7](bugs/verdict-7.md)).
-- **A wall clock that is set past a slot's deadline ends that slot,** even if it is put back a moment later. A node cannot tell that from a correction.
-- **The restart guard has its own rule for a step back,** since it compares the wall clocks of two runs.
+- **A wall clock that is set past a slot's deadline ends that slot,** even if it is put back a moment later. A node cannot tell that from a correction. Nor does it decide
+  a slot that was over by its clock at the announcement.
+- **The restart guard has its own rules for steps,** since it compares the clocks of two runs ([clock-8](bugs/clock-8.md)).
 - **The timeouts of HTTP, discovery and a gateway's reads, and the refill of quotas, leave suspensions out.** They then last longer, by the time of the suspension.
 
 ## What lost

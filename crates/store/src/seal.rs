@@ -10,12 +10,14 @@
 use std::io;
 use std::time::Duration;
 
+use larkspur_wire::Time;
+
 use crate::{File, Folder};
 
 const NAME: &str = "verdicts.seal";
-const ENTRY_BYTES: usize = 32;
+const ENTRY_BYTES: usize = 40;
 /// The length at which the file is begun afresh, which it reaches in about half a minute.
-const FILE_BYTES_MAX: usize = 64 * ENTRY_BYTES;
+const FILE_BYTES_MAX: usize = 51 * ENTRY_BYTES;
 
 /// A run's word that its tenure was still going on.
 #[derive(Clone, Copy)]
@@ -24,6 +26,8 @@ pub(crate) struct Renewal {
     pub first_slot: u64,
     /// The [uptime](Folder::uptime) at that moment.
     pub uptime: Duration,
+    /// The wall clock's time at that moment.
+    pub at: Time,
 }
 
 /// A log, as far as the seal knows it.
@@ -41,7 +45,8 @@ impl Sealed {
         let newest = self.newest.map_or(Vec::new(), |slot| slot.to_le_bytes().to_vec());
         let log = short_hash(&[&self.fingerprint[..], &newest].concat());
         let micros = renewal.uptime.as_micros() as u64;
-        let body = [renewal.first_slot.to_le_bytes(), micros.to_le_bytes(), log].concat();
+        let numbers = [renewal.first_slot, micros, renewal.at.0].map(u64::to_le_bytes);
+        let body = [numbers.as_flattened(), &log].concat();
         [&body[..], &short_hash(&body)].concat()
     }
 }
@@ -61,8 +66,9 @@ impl Seal {
         let is_whole =
             |it: &&[u8]| it.split_last_chunk().is_some_and(|(body, sum)| short_hash(body) == *sum);
         let entry = bytes.chunks_exact(ENTRY_BYTES).rfind(is_whole)?;
-        let [first_slot, micros] = [0, 1].map(|it| u64::from_le_bytes(entry.as_chunks().0[it]));
-        let renewal = Renewal { first_slot, uptime: Duration::from_micros(micros) };
+        let [first_slot, micros, at] =
+            [0, 1, 2].map(|it| u64::from_le_bytes(entry.as_chunks().0[it]));
+        let renewal = Renewal { first_slot, uptime: Duration::from_micros(micros), at: Time(at) };
         (log.entry(renewal) == entry).then_some(renewal)
     }
 

@@ -287,7 +287,8 @@ fn a_break_counts_from_the_last_renewal_however_long_the_seal_and_however_many_s
     let mut store = open(&folder);
     for second in 0..=2000 {
         folder.set_uptime(s(second));
-        store.execute(DiskRequest::RenewTenure { first_slot: 1 });
+        let renewal = DiskRequest::RenewTenure { first_slot: 1 };
+        store.verdicts.execute_by(renewal, || Time::ZERO + s(100));
     }
     drop(store);
     assert!(folder.used_bytes() <= 2048);
@@ -296,6 +297,17 @@ fn a_break_counts_from_the_last_renewal_however_long_the_seal_and_however_many_s
         let tenure = open(&folder).verdicts.end(Time::ZERO + s(100)).tenure.unwrap();
         assert_eq!(tenure.renewed_at, Time::ZERO + s(100 - away_s));
     }
+}
+
+#[test]
+fn a_pause_that_only_the_wall_clock_shows_counts_towards_a_break() {
+    let (folder, s) = (FakeFolder::default(), std::time::Duration::from_secs);
+    let renewal = DiskRequest::RenewTenure { first_slot: 1 };
+    folder.set_uptime(s(50));
+    open(&folder).verdicts.execute_by(renewal, || Time::ZERO + s(100));
+    folder.set_uptime(s(51));
+    let tenure = open(&folder).verdicts.end(Time::ZERO + s(111)).tenure.unwrap();
+    assert_eq!(tenure.renewed_at, Time::ZERO + s(100));
 }
 
 #[test]
