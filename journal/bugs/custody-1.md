@@ -3,27 +3,51 @@
 **Showed.** A builder gave its blob to one member, which voted "available" and lost its disk at the deadline. Honest custodians had none of the
 columns (simulated, and real).
 
-**Cause.** One disk is a ground for a vote, and the handover begins only after the deadline.
+**Cause.** One disk is a ground for a vote, and the handover began only after the deadline.
 
-**Open.** The vote stays. The member cannot tell this slot from an honest one with false deniers, so it would have to hand on before it votes. For 4
-MiB that takes at least 12 MB, where about 10 fit (derived). `holdable_bytes = 0` closes it, but then a few false deniers can stall the chain for
-good. That value was refused in a configuration, and is now taken: `thin_view` runs with it.
+**Open.** It is narrowed in two ways, and not closed.
 
-One fix is left to try, which an independent check found. With a plain erasure code over random takers, a member needs to send under five times the
-blob, and needs no answer. So it could hand on about 1 MiB before it votes (derived), and builders could fall back to that size. It takes a new kind
-of share, and that traffic from every member in a denied slot.
+- A member whose roll call has not passed now hands on as soon as it holds the blob. With 1,280 validators and a grid of 64, honest custodians then have 56
+  columns by the deadline, of the 32 that they need. At full size they have 40 of 256, and 4 MiB are safe after 15 s in place of 18 (simulated, one
+  member among scripted peers). At any size the builder can still deliver at the last moment.
+- The example chain's quorum is more than the faulty third and any 5% of the validators together, so an honest voter outlives any such crash. The chain
+  interface asks the same of every chain.
 
-What is mended is that a chain accepts such a blob. The example chain's quorum is now more than the faulty third and any 5% of the validators
-together, so an honest voter outlives any such crash. The chain interface asks the same of every chain.
+*Tried: hand on before the vote.* The member offered each band to four secretly drawn custodians, which is what 1e-9 takes at full size, and voted only when
+all who accepted had been served. That ends the loss, since a member that is not done casts no vote. But it lets deniers stall the chain by accepting (all simulated):
 
-A word from the holder that it has handed on was designed, and not built, since it would be either unsafe or never said. The holder knows only who has
-answered it. If 60% keep silent, 35% say that they have their columns. But as many colluders can say that while a flood keeps the honest from hearing
-the offers. So the word would have to trust the link, which is what `held` is there to avoid. It is sound only if more answer than can collude, and
-wherever the honest are that many, a quorum of them is already enough.
+| The slot | With the wait |
+|---|---|
+| The slot of 4 MiB of `deny-most-small`, as it is, scaled down to a grid of 64 | all members on time, 0.4 s later |
+| The same at full scale, with one denier in eight made to accept every offer | **none of 144 members on time** |
+| One member at full size, everybody accepts, 4 MiB | no vote; honest custodians have 28 of 256 columns |
+| The same with 33 kB | no vote; 76 of 256 |
 
-**Test.** `a_blob_outlives_a_member_that_votes_for_it_and_dies_at_the_deadline` is expected to fail.
+So it fits at no length. Every taker needs the manifest, and 512 of those are about 30 MB where the uplink carries 8 (derived). To wait only for short blobs
+would close nothing even if they fitted, since the builder picks the length. To wait only until it is time to give up would close nothing either, since it picks the moment.
+
+*What holds for any scheme,* also one that hands on while it downloads. Take an honest slot in which 35% serve the member, 60% deny and 5% are silent. It must vote.
+It sees the same if the 35% collude with the builder, and the honest validators that stay up are any 35 of those 60 points.
+
+- **If its link may fail towards the honest,** no scheme helps. Let all but the 35% be silent. It must still vote, and nothing that it sends arrives.
+- **If its link works,** only what it has sent to honest nodes outlives it, and it cannot aim better than at the 60%. So it must send 60/35 of the blob before
+  it votes: 7.2 MB for 4 MiB, or 2.3 s of its whole uplink, before any header, proof, manifest or margin for chance. From its first cell at about 1 s to its last
+  moment at 3.55 s the uplink carries 8 MB, and must also carry its requests and its duties as a custodian. Proven pairs alone make it 9.4 MB (all derived).
+
+The second is a bound on bytes, and no proof that nothing fits. A new kind of share that needs no manifest, with a fallback of about 1 MiB in place of 4, would
+fit by these figures. It was not built: it gives up the promise that no denial stops 4 MiB. `holdable_bytes = 0` closes the loss today, and lets a few false
+deniers stall the chain.
+
+*A word that the blob has been handed on* was not built. An earlier version of this file said that it would be unsafe or never said, which claimed too much. A holder that
+trusts its link could say it after four rounds. But it would be wrong after a flood of a few seconds, in which honest custodians' acceptances are lost and
+those rounds pass: to the holder that is a slot whose blob nobody needs. It could not stand in for a quorum either. A chain cannot tell it from a colluder's word, so it needs more
+words than there are colluders, and would save only the 5% for crashes, for a wait of half a minute.
+
+**Test.** `a_blob_outlives_a_member_that_votes_for_it_and_dies_at_the_deadline` now passes. `a_blob_of_four_mebibytes_outlives_a_member_that_votes_for_it_and_dies` and
+`a_blob_that_comes_at_the_last_moment_outlives_a_member_that_votes_for_it_and_dies` are expected to fail.
 `a_final_blob_has_a_holder_left_after_any_twentieth_of_the_validators_have_crashed` and `tests/real-chain-holders` show the quorum.
 
-**Cost.** The example's committee must have about three quarters of its validators. With 60% colluding no quorum is both safe and attainable.
+**Cost.** Members that hold a blob spend their idle uplink on it in the live slot, and may load it then. All 144 members are on time in the first slot of `deny-most-small`, with a p99 of
+2,437 ms (simulated, full scale). The example's committee must have about three quarters of its validators. With 60% colluding no quorum is both safe and attainable.
 
 **Found by.** The review of 2bef8d9.
