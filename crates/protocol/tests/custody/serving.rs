@@ -129,3 +129,20 @@ fn control_a_holder_serves_a_slot_that_the_join_had() {
 fn a_holder_serves_a_slot_that_came_after_the_join() {
     after_a_join_from(SOLE + 1);
 }
+
+/// The sound blob is not the newest, which is loaded first, nor the oldest, which wins a tie.
+#[test]
+fn blobs_that_cannot_be_read_do_not_keep_another_from_being_handed_on() {
+    let mut net = holder(4);
+    net.hosts[NODE].disk.unreadable_blobs.extend([0, 1, 2, SOLE]);
+    net.start_node(NODE, |_| true);
+    let mut pairs = 0;
+    play(&mut net, secs(90), |net, who, message| match message {
+        Message::Offer { slot, .. } => {
+            net.say(who, NODE, Message::Accept { slot, lacks_manifest: true });
+        }
+        Message::Cells(cells) if cells.slot == 3 && !colludes(who) => pairs += 1,
+        _ => {}
+    });
+    assert!(pairs >= 16 * 4, "honest custodians were sent {pairs} pairs");
+}
