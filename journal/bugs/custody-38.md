@@ -6,8 +6,9 @@
 
 **Fix.** They take a request for cells or pages from a validator of any set that they know. It is owed nothing, and takes its chance with readers' requests.
 `confirm = "always"` covers such slots too. A node that no known set has cannot be served in this way, so it refuses the request with 409 and the reason.
+At first `always` also tried on such a node, and raised the alarm in every slot, which a tester found.
 
-**Test.** `a_newcomer_and_one_who_has_left_confirm_the_slots_that_are_not_theirs`.
+**Test.** `a_newcomer_and_one_who_has_left_confirm_the_slots_that_are_not_theirs`, and `a_node_that_confirms_every_slot_begins_only_once_a_set_has_it`.
 
 **Cost.** The protocol changes, and peers of an earlier version still drop those requests. Such a holder serves readers, but does not hand the blob on.
 

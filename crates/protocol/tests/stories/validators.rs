@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use larkspur_protocol::{Dropped, EventKind, Input, Registry};
+use larkspur_protocol::{
+    Confirm, Dropped, Endpoint, EventKind, Input, Node, NodeSettings, Registry,
+};
 use larkspur_wire::{
     Contradiction, Identity, Message, RETENTION, SLOT, SlotInfo, Validator, ValidatorSet,
 };
@@ -64,6 +66,19 @@ fn a_newcomer_and_one_who_has_left_confirm_the_slots_that_are_not_theirs() {
         let mut events = net.hosts[outside].events.iter().filter(|it| it.slot == slot);
         assert!(events.any(|it| matches!(it.kind, EventKind::Confirmed(_))), "slot {slot}");
     }
+}
+
+#[test]
+fn a_node_that_confirms_every_slot_begins_only_once_a_set_has_it() {
+    let mut net = TestNet::new(changing().with_set(2, 0..NEWCOMER));
+    let settings = NodeSettings { confirm: Confirm::Always, ..NodeSettings::default() };
+    let setup = net.population.setup(NEWCOMER, |_| true);
+    net.start(NEWCOMER, Endpoint::new(setup, Node::new(settings)));
+    (0..3).for_each(|slot| net.announce(slot));
+    net.finish();
+    let events = net.hosts[NEWCOMER].events.iter();
+    let begun = events.filter(|it| matches!(it.kind, EventKind::Confirming)).map(|it| it.slot);
+    assert_eq!(begun.collect::<Vec<_>>(), [1, 2]);
 }
 
 #[test]
