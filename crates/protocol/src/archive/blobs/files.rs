@@ -171,7 +171,7 @@ impl Archive {
 
     /// Notes that the blob of `header` is durably on disk, and says whether that has ended a
     /// confirmation.
-    pub(super) fn blob_is_sound(&mut self, env: &mut Env, slot: u64, header: HeaderId) -> bool {
+    fn blob_is_sound(&mut self, env: &mut Env, slot: u64, header: HeaderId) -> bool {
         let file = BlobFile::Sound { header, failed_reads: 0, is_spread: false };
         self.blobs.files.files.insert(slot, file);
         self.blobs.files.doubted.remove(&slot);
@@ -181,7 +181,7 @@ impl Archive {
     }
 
     /// Notes a sound blob that the node had not counted as held, and tells its client.
-    fn blob_is_back(&mut self, env: &mut Env, slot: u64, header: HeaderId) {
+    pub(super) fn blob_is_back(&mut self, env: &mut Env, slot: u64, header: HeaderId) {
         if !self.blob_is_sound(env, slot, header) && self.held(slot).is_some() {
             env.note(slot, EventKind::Confirmed(header));
         }
