@@ -36,7 +36,7 @@ It sees the same if the 35% collude with the builder, and the honest validators 
 
 The second is a bound on bytes, and no proof that nothing fits. A new kind of share that needs no manifest, with a fallback of about 1 MiB in place of 4, would
 fit by these figures. It was not built: it gives up the promise that no denial stops 4 MiB. `holdable_bytes = 0` closes the loss today, and lets a few false
-deniers stall the chain.
+deniers stall the chain. It does nothing with one or two bands, which is under 256 validators, since a node's own columns are then the blob.
 
 *A word that the blob has been handed on* was not built. An earlier version of this file said that it would be unsafe or never said, which claimed too much. A holder that
 trusts its link could say it after four rounds. But it would be wrong after a flood of a few seconds, in which honest custodians' acceptances are lost and
