@@ -9,7 +9,8 @@ columns (simulated, and real).
 
 - A member whose roll call has not passed now hands on as soon as it holds the blob. With 1,280 validators and a grid of 64, honest custodians then have 56
   columns by the deadline, of the 32 that they need. At full size they have 40 of 256, and 4 MiB are safe after 15 s in place of 18 (simulated, one
-  member among scripted peers). At any size the builder can still deliver at the last moment.
+  member among scripted peers). At any size the member can still die as it votes, or be given the blob
+  at the last moment: at 3.4 s, that left 28 of the 32.
 - The example chain's quorum is more than the faulty third and any 5% of the validators together, so an honest voter outlives any such crash. The chain
   interface asks the same of every chain.
 
@@ -44,7 +45,7 @@ those rounds pass: to the holder that is a slot whose blob nobody needs. It coul
 words than there are colluders, and would save only the 5% for crashes, for a wait of half a minute.
 
 **Test.** `a_blob_outlives_a_member_that_votes_for_it_and_dies_at_the_deadline` now passes. `a_blob_of_four_mebibytes_outlives_a_member_that_votes_for_it_and_dies` and
-`a_blob_that_comes_at_the_last_moment_outlives_a_member_that_votes_for_it_and_dies` are expected to fail.
+`a_blob_outlives_a_member_that_dies_as_it_votes_for_it` are expected to fail.
 `a_final_blob_has_a_holder_left_after_any_twentieth_of_the_validators_have_crashed` and `tests/real-chain-holders` show the quorum.
 
 **Cost.** Members that hold a blob spend their idle uplink on it in the live slot, and may load it then. All 144 members are on time in the first slot of `deny-most-small`, with a p99 of
