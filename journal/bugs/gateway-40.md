@@ -13,4 +13,4 @@ of its own, so a false one costs what a silent custodian does. The rate follows 
 **Cost.** A read now also slows down when others begin, so together they keep to `read_mbit`, which they used to exceed. A slow read sends probes
 to a liar's addresses. The search for a sole holder still goes by the first list alone.
 
-**Found by.** A tester.
+**Found by.** A tester, and the promise check's play `turncoat`.
