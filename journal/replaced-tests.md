@@ -264,7 +264,7 @@ One test is weaker without need, and one no longer runs the default settings.
 | `default-devnet` | 713824f8 | A repeated put needs the warning of overload. | Stricter. One warning at any time of the run excuses every repeat. |
 | Three new marked tests, `fleet.py` and `upsets.py` | 591d4ac0, 4e9c89c0, d2cc23b4, 418bb5a5 | Tests of checks-2, admitted-8 and runtime-30, a fleet's settings, and notes of syncs. | Only additions. No test that passed has been marked, and the defaults are the same. |
 
-The gateway's histories, `costly_datagrams` and `real_link` have not changed, so they are still weaker without need, as the first check found.
+The gateway's histories, `costly_datagrams` and `real_link` have not changed, so they are still weaker without need, as the first check found. Each of the gateway's seeds has since been given a run without the new faults.
 
 A tester read the change of gateway-34's test (98232f5f). Its assertion is the same, and the old code still fails it, but it allows about two slots more.
 It has since got its five slots back, and also demands the put's decision after one refusal.

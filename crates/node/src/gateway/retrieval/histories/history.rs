@@ -74,7 +74,7 @@ impl History {
         let disks = [(); 2].map(|()| Disk::new(StdRng::from_rng(&mut rng), bug));
         let (processes, witnesses, log) = Default::default();
         let (keeps_everything, chain) = (rng.random(), Chain::new(bug));
-        let further = (!seed.is_multiple_of(4)).then(|| StdRng::seed_from_u64(!seed));
+        let further = has_further_faults(seed).then(|| StdRng::seed_from_u64(!seed));
         let (notebooks, backups) = ([(); 3].map(|()| new_notebook()), Default::default());
         Self {
             rng,
@@ -88,6 +88,11 @@ impl History {
             witnesses,
             log,
         }
+    }
+
+    /// The same history with no further faults.
+    pub fn plain(self) -> Self {
+        Self { further: None, ..self }
     }
 
     /// Twice over: a storm of faults, a calm in which to mend, the end of custody, and an audit.
@@ -520,6 +525,10 @@ async fn has_denied_blob(disk: &Disk, slot: u64) -> bool {
         }
     }
     false
+}
+
+pub fn has_further_faults(seed: u64) -> bool {
+    !seed.is_multiple_of(4)
 }
 
 fn path(name: &str) -> String {
