@@ -5,9 +5,13 @@ slot (simulated).
 
 **Cause.** It is read back from the custodians after the decision, which takes 2.7 s at the default `read_mbit` (derived).
 
-**Open.** Two ways were weighed, and neither was built. To check the payload in hand against the header would confirm a put that no
-custodian has been seen to serve, so a committee that was fooled would then fool the gateway too. To read before the decision would load the
-custodians while the committee samples. Safety comes first, so the time stays, and the guide now gives it. Raising `read_mbit` shortens it.
+**Open.** We built a confirmation that reads only the table, and checks the payload in hand against the header. The put then took 15.9 s in place of 18.6. But where the
+custodians served the table and withheld the rest, it was confirmed all the same, and a gateway on another archive could not get it. The present code
+refuses that put (all simulated). So a committee that was fooled would fool the gateway too, and we took the change out.
+
+To begin the read before the decision was not built, since it would fill a validator's downlink while that samples. It can at best make the decision cost no time, and
+with a decision one second into the slot the put still took 16.6 s (simulated; a third of a second of that is the small grid's table).
+Safety comes first, so the time stays, and the guide gives it. Raising `read_mbit` shortens it.
 
 **Test.** `a_put_of_a_whole_blob_takes_at_most_a_slot_and_four_seconds`, which is expected to fail.
 
