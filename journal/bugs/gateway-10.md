@@ -13,6 +13,7 @@ That left out a validator with no boot node, and any gateway whose named hosts w
 is no 404 until another host has told the time, and the 503 says so. A validator's gateway also asks `gateway.nodes`. If no named host answers,
 it asks up to 48 proven peers over discovery, and takes the time that over a third of them have reached. A median would let 60% of colluders hide the lag.
 A node in `gateway.nodes` that answers with no `Date` counts as one that agrees, since it could as well send a false one. The log warns of it.
+One median over both kinds of host let a validator that named itself overrule its boot node, as a tester showed (real). Each kind now has its own, and it skips itself.
 
 At first a clock kept counting after its host had gone, so one that was ahead stopped all 404s until a restart, as a tester showed (real).
 It now drops out when another is heard 330 s later. If all fall silent, their last word runs on by the monotonic clock.
