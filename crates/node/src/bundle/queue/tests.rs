@@ -171,3 +171,25 @@ fn an_offer_counts_once_and_lapses_unless_it_is_renewed() {
     assert_eq!(queue.take(now + OFFER_STANDS), [kept]);
     assert_eq!(queue.bytes(), 0);
 }
+
+/// The next blob of a builder that follows one with a payload of 18,000 bytes. The first of the
+/// `lengths` is offered by a gateway that had a large one so many `slots_ago`, and the second by another.
+fn blob_after(slots_ago: u32, lengths: [usize; 2]) -> Vec<(u8, usize)> {
+    let (mut bench, start) = (Bench::new(), Time(0) + 100 * SLOT);
+    (1..).zip(lengths).for_each(|(gateway, length)| bench.offer(gateway, 0, length).unwrap());
+    let last = start - SLOT * slots_ago;
+    bench.queue.waiting[0].last_large = LastLarge { gateway: last, client: last };
+    bench.queue.follow(18_000);
+    bench.queue.begin_slot(start);
+    bench.next_blob()
+}
+
+#[test]
+fn a_large_payload_does_not_yield_to_a_backlog_that_fits_beside_it() {
+    assert_eq!(blob_after(1, [18_000, 8_600]), [(1, 18_000), (2, 8_600)]);
+}
+
+#[test]
+fn a_gateway_that_names_no_last_large_payload_does_not_pass_one_that_does_for_good() {
+    assert_eq!(blob_after(3, [30_000, 18_000]), [(1, 30_000)]);
+}
