@@ -7,6 +7,8 @@ the gateway has a true one. So does a long read that starts beside 31 short ones
 
 **Fix.** A read that has not ended after a second also tries the addresses of all other lists, as they are then. Each further address is a source
 of its own, so a false one costs what a silent custodian does. The rate follows the number of reads that are running.
+A tester then showed that reads with equal shares all ran out of time together, and that a liar's IPv4 addresses hid true IPv6 ones (real). So a read's patience grows with its
+time on the link, up to fourfold, and its socket suits every list.
 
 **Test.** `a_read_that_starts_with_wrong_addresses_goes_on_at_the_right_ones` and `a_read_gets_the_share_of_the_link_that_others_leave`.
 
