@@ -4,9 +4,10 @@
 
 **Cause.** The builder worked out once how long it had to sleep. It did not see a step meanwhile, and would not have counted a suspension.
 
-**Fix.** It looks at the wall clock every 50 ms until the slot starts. The check of the link waits in the same way.
+**Fix.** It looks at the wall clock every 50 ms until the slot starts. At first it followed that clock wherever it went, and a tester showed that one which was ahead for 0.3 s
+then cost the slot (real). Now it follows it only between the two starts that the clock and the chain gave at the announcement.
 
-**Test.** The case `clocks_put_right`, and `a_wait_for_the_wall_clock_ends_when_that_has_been_set_past_it`.
+**Test.** The case `clocks_put_right`, and `a_slot_starts_on_time_by_a_clock_that_is_put_right_or_that_strays`.
 
 **Cost.** Twenty wake-ups a second before a builder's own slot.
 
