@@ -5,7 +5,7 @@ among them signed the old header for the new chain (real processes).
 
 **Cause.** The log found the earlier verdict by its slot's number alone, and the ballot signed whatever the log gave it.
 
-**Fix.** `data_dir` is marked with its chain and its key, and another's is refused and left as it is. A folder without a mark is adopted. A
+**Fix.** `data_dir` is marked with its chain and its key, and another's is refused and left as it is. A folder without a mark is adopted ([runtime-31](runtime-31.md)). A
 reset under the same ID passes the mark, so three more rules cover it. The guard admits no slot up to the log's newest. The ballot signs
 only an "available" that this run has reached. And each record names its slot's randomness, so that once an announcement differs from it,
 that verdict and all later ones get 409.
