@@ -26,5 +26,6 @@ These are suspicions from reading, or things seen once. None has a test.
 - Dead neighbours do slow discovery. Under 5 Mbit/s that were forged from its subnet, a node answered 9 of 30 questions, and all 30 if they were forged from another (real). Its memory stayed flat,
   and it answered again 4 s after. A stranger with a handshake does the same more cheaply, which [the limits](../../docs/limits.md) state, so no fix was made.
 - The JWT secret, API keys and the TLS key are read whatever their files' modes, since other programs share them. The guides now make all that they create private.
-- The lab's `sampled` does not compare a node's draws across a restart.
+- A restart within a slot is no way to learn a node's samples: the lab's `sampled` now compares its draws, and they are independent (simulated). It is one more
+  try at the chance of 1e-9, and to repeat the first draw would be worse, since peers have seen that.
 - `expect.available_unsteady` has a limit for each slot, and none over all slots. The swarm never expects "available".
