@@ -270,3 +270,6 @@ A tester read the change of gateway-34's test (98232f5f). Its assertion is the s
 It has since got its five slots back, and also demands the put's decision after one refusal.
 A third independent check read the change of the lab's `sampled`, which now allows one draw in each life of a node, and not one in a slot. It found the old
 check wrong, and the new one as strict within a life. Across a restart it does not compare the draws, so it would miss a node that drew the same cells again.
+
+`slower_syncs` has since been made as strict as that check asked. In the first slot at each speed, every real member must begin its sync in time, unless its
+threads were seen to be held up for 150 ms.
