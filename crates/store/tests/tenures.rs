@@ -55,6 +55,8 @@ struct Run {
     behind_ms: i64,
     /// How long it takes a sync to be. One of 4 s makes it give up just as a slot starts.
     sync: Duration,
+    /// How many slots before slot 2 the chain leaves out.
+    skipped: usize,
 }
 
 fn run(from_ms: i64, until_ms: i64) -> Run {
@@ -79,7 +81,8 @@ impl Key {
         let mut log = Store::open(Arc::new(folder.clone())).unwrap().verdicts;
         let (mut node, end) = (node(), log.end(clock(now)));
         let heard_at = |info: &SlotInfo| info.start - NOTICE + run.lag;
-        let (listed, ahead) = SLOTS.split_at(SLOTS.partition_point(|it| heard_at(it) <= now));
+        let slots = [&SLOTS[..2 - run.skipped], &SLOTS[2..]].concat();
+        let (listed, ahead) = slots.split_at(slots.partition_point(|it| heard_at(it) <= now));
         let mut ahead = ahead.iter().peekable();
         node.handle(clock(now), Input::Disk(DiskReply::LogOpened(end)));
         node.handle(clock(now), Input::Joined(listed.to_vec()));
@@ -155,6 +158,7 @@ fn tells_two(seed: u64, lag_s: u64, skew_s: i64) -> bool {
             behind_ms: 1000 * [0, 0, skew_s, rng.random_range(0..=skew_s)].choose(rng).unwrap()
                 - ahead_ms,
             sync: *[DEADLINE, DEADLINE, span(rng, &[3])].choose(rng).unwrap(),
+            skipped: 0,
         };
         key.play(run, &folders[0]);
         now = now.max(until) + span(rng, &[0, 0, 0, 4]);
@@ -244,6 +248,15 @@ fn a_standby_with_a_slow_clock_and_a_lagging_client_does_not_decide_again_by_res
             assert!(key.told.contains_key(&2) && !key.has_told_two, "{behind_ms} {restart}");
         }
     }
+}
+
+#[test]
+fn a_tenure_lasts_through_a_minute_without_an_announcement() {
+    let (mut key, folder) = (Key::default(), FakeFolder::default());
+    for run in [run(-70_000, -8300), run(-7700, 5000)] {
+        key.play(Run { skipped: 2, ..run }, &folder);
+    }
+    assert!(key.told.contains_key(&2));
 }
 
 /// Why runtime-27 has no fix. The standby is a newcomer that heard the announcement, so it owes a
