@@ -4,7 +4,7 @@
 
 **Cause.** Not known. Too few strands reached honest distributors.
 
-**Open.** It was not run again, for want of a quiet machine of that size. The simulator passes the same seed.
+**Open.** It was not run again, for want of a quiet machine of that size. The simulator passes the same seed. A run at a grid of 16 overloaded two cores and lost both its slots, which shows nothing (real, scaled down).
 
 **Test.** None shows it.
 

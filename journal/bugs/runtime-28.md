@@ -8,6 +8,11 @@
 slot would only move the moment, and would delay an "available" behind it. No vote is lost, since a late or missing verdict means
 "unavailable".
 
+Nor can the sync be made beforehand. A note that means "unavailable, unless an "available" follows" could be durable at the announcement, and be told at the
+deadline. But a disk that has only that note is then one of two things: the original, whose "unavailable" has been told and must stand, or an image from
+before an "available" that has been voted. After a reboot nothing tells them apart ([runtime-27](runtime-27.md)), so either answer breaks promise 3. So a
+verdict needs a sync that begins after it is reached, and a disk that can take any time can make that late. This is an argument, and was not built.
+
 **Test.** `a_member_whose_disk_slows_down_as_the_slot_starts_is_on_time`, which is marked as expected to fail.
 
 **Found by.** The review, as what runtime-11 leaves.
