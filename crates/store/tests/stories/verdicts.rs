@@ -311,6 +311,35 @@ fn a_pause_that_only_the_wall_clock_shows_counts_towards_a_break() {
 }
 
 #[test]
+fn an_available_that_is_marked_as_overdue_is_late_whenever_the_process_then_dies() {
+    // Two steps write the record, two the mark, and the rest strike the record out.
+    for steps in 4..12 {
+        let folder = FakeFolder::default();
+        let mut log = open(&folder).verdicts;
+        let due = DueVerdict { verdict: yes(1), deadline: Time(9), randomness: [3; 32] };
+        let overdue = log.overdue();
+        folder.fail_after(steps);
+        log.execute_by(DiskRequest::RecordVerdict(due), || {
+            overdue.mark(1);
+            Time::ZERO
+        });
+        folder.lose_power(steps as u64);
+        assert_eq!(all(&mut open(&folder)), Ok(vec![late(1)]), "{steps}");
+        assert_eq!(all(&mut open(&folder)), Ok(vec![late(1)]), "{steps}");
+    }
+}
+
+#[test]
+fn an_available_that_was_on_time_cannot_be_marked_as_overdue() {
+    let folder = FakeFolder::default();
+    let mut store = open(&folder);
+    assert_eq!(record_by((&mut store, &folder), yes(1), 1), Ok(yes(1)));
+    store.verdicts.overdue().mark(1);
+    drop(store);
+    assert_eq!(all(&mut open(&folder)), Ok(vec![yes(1)]));
+}
+
+#[test]
 #[ignore = "known bug runtime-29: the late verdict stands"]
 fn a_crash_just_after_a_late_sync_leaves_no_available() {
     let folder = FakeFolder::default();
