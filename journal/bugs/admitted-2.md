@@ -4,7 +4,20 @@
 
 **Cause.** For 300 ms of a window of 400 the member hears only colluders, whose pongs show a working link. Trains measure only what colluders suffer too. An unnoticed move is the same for one round trip, until the first `Astray` comes.
 
-**Open.** For that time the member is in the position of verdict-11, so only a longer window helps, and it costs as much time as it bears. The committee's p99 in `hostile-worst` is about 3,320 ms (simulated, full scale), and members give up at 3,550. A window that was 230 ms longer would use all of that to bear 80 ms more within the bound, and would make nodes outside the committee late, whose median is 3,540 ms (derived). Listening longer only when there is time gains nothing, because the attacker chooses the moment. No such window was built.
+**Open.** A longer window was built, and failed. It counted the noes of the 260 ms before a window too, which is what it takes to bear any growth within a round
+trip of 400 ms. In the model a member then bore a detour of 450 ms, for 200, and the marked test passed. But in `hostile-worst` 4 of 136 members were on time, where all had
+been, and 38% of the honest nodes (simulated, full scale, one seed). Its colluders say "not yet" until about 2.9 s, so the windows passed at 3,543 to 3,653 ms, and members give up at 3,550.
+The loss of 60% of the subscriptions fooled as many members as before. A window that was 100 ms longer would fit, and would only have the attacker choose a longer detour.
+
+No rule can bear a detour and keep promise 4, if the member cannot download the blob ([verdict-11](verdict-11.md)). Take any `d`, and let `T` be when the member must decide.
+
+- In one world the builder is honest. The 60% act as honest nodes would of a blob that was withheld from 65 bands, and from `T − d` on they send the member nothing. Promise 4 demands "available".
+- In the other the builder withholds those bands from the honest nodes, who are that 60%. The 35% who are up collude, have the blob, and act towards the member as they did in the first. What honest nodes send it takes `d` longer from `T − d` on.
+
+The member receives the same datagrams at the same times in both, so it is fooled in the second. A rule that bears a detour of `d` must therefore fail an honest slot in which colluders deny until
+`T − d` and then fall silent. Ours bears about 200 ms, and so gives up on those who deny for longer ([verdict-14](verdict-14.md)). Each millisecond more is taken from the colluders' last word, and
+`hostile-worst` leaves about 200. Loss is the same. A member that loses a share `l` of the honest datagrams sees what it would of an honest slot in which that share of the 60% keep silent, and
+the rest of those in the 65 bands deny. As for verdict-14, this holds while what a peer tells one member cannot be proven to another.
 
 **Test.** `a_detour_that_spares_colluders_fools_nobody`, which is marked.
 
