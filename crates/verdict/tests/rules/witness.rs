@@ -90,8 +90,8 @@ fn each_subscriber_is_owed_words_from_when_its_lease_begins_until_the_duty_ends(
 fn a_witness_answers_as_on_duty_only_while_it_will_speak_for_a_round_trip_and_a_window_more() {
     let mut witness = subscribed(Lacks);
     assert_eq!([-8000, 6999, 7000].map(|it| witness.is_on_duty(at(it))), [true, true, false]);
-    witness.link_was_full(at(10_000));
-    assert_eq!([13_199, 13_200].map(|it| witness.is_on_duty(at(it))), [true, false]);
+    witness.link_was_full(at(6500));
+    assert_eq!([6999, 7000].map(|it| witness.is_on_duty(at(it))), [true, false]);
 }
 
 #[test]
