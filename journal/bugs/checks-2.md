@@ -8,6 +8,11 @@
 
 **Open.** That mends the small grids, and not the full size. There 34%, 56% and 65% of the honest nodes were on time, where 86%, 94% and 96% had been before the trains. On one of those three seeds 2% of the committee missed too (simulated, full scale, at 01c876e2). So on crowded hosts the fix of verdict-1 has made this worse. It is kept, since the old bug was a wrong "available".
 
+A count of the packets by kind shows the mean interface at its limit from 0.6 s on. The hundred more subscriptions that the trains brought make every column about 100 ms later, and from 3.1 s on the other nodes'
+trains and their pongs are more than it carries. So a cheaper form was built. Other nodes went back to 490 subscriptions, with 500 trains a second for 400. Members sent no trains before 2.35 s, and 200 pings a
+second while they were cut. It ran together with the second fix of [admitted-1](admitted-1.md), a form of which alone left 95% of the committee and 10% of the honest nodes on time. With both those were 100% and 50%, where 2bef8d9 had
+100% and 85%. But in `hostile-worst` only 85% of the honest nodes were then on time, for 99.5%, so it was not kept (simulated, full scale, one seed each). The two changes to members have not run by themselves.
+
 **Test.** `crowded_liar_keeps_its_own_expectations_on_narrower_racks` is marked. `crowded_liar_keeps_its_own_expectations`: one honest node misses in its three slots. At a grid of 64 two of 1,314 do (scaled down).
 
 **Cost.** Colluders who say "yes" and then stop can delay a node's subscriptions by a round trip, in a network whose committee has under 100 seats.
