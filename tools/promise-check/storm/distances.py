@@ -122,7 +122,7 @@ async def stalls(folder, slots):
 
     async for slot in keep_silent(stage, "silence, and stalls", slots or 6, seated=watched[6:10]):
         for index, member in enumerate(watched):
-            stall_s = (0, 0.05, 0.1)[(index + slot.number) % 3]
+            stall_s = (0, 0.1, 0.135)[(index + slot.number) % 3]
             world.note("stalls", member=member.name, slot=slot.number, stall_s=stall_s, is_thin=index < 8)
             if stall_s:
                 stage.strike([member], stutter(member, stall_s), slot.start + 1.7)
