@@ -273,3 +273,43 @@ check wrong, and the new one as strict within a life. Across a restart it does n
 
 `slower_syncs` has since been made as strict as that check asked. In the first slot at each speed, every real member must begin its sync in time, unless its
 threads were seen to be held up for 150 ms.
+
+## Tenures, the steady clock and large payloads: an independent check
+
+Somebody who made none of the changes compared the tests of f0442f60 with those of 8387eeb1. It was done by reading, and no test was run.
+No scenario has changed, and no test that passed has been marked. Four names of Rust tests are gone, and each has a successor below.
+
+### Weaker
+
+| Test | Commit | Change | Judgement |
+|---|---|---|---|
+| `a_log_that_missed_the_announcement_...` | 1c6e6f2b | A log that missed the announcement and was back 7.9 s after it had to decide. That is now so only after a break of under 8 s. | **Weaker, forced by runtime-30.** The old test was not wrong: promise 2 asks for that verdict. The marked test of runtime-27 has only a reboot, and `a_long_break_does_not_let_it_decide` asserts the loss. Add a marked test that a log which was left 1 s before the announcement decides 7.9 s after it. |
+| `a_wrong_clock_is_outvoted_...` | 27c03798 | A silent host's clock had to stop counting. Now it must only once another is heard. | **Weaker, forced by gateway-10,** since the old assertion allowed a wrong 404. A last clock that is far ahead now puts off every 404 until another host answers. No stricter form fits the fix. |
+| `one_who_has_left_is_heard_...` | e7a7f34a | It sends an `Offer`, and not a `FetchPages`. | The old form asserted custody-38, and the new one is as strict for other messages. **But the new limit on reads has no test.** Add a `FetchPages` from the builder of another slot, who is in no set, and demand that it is refused. |
+
+### As strict, or stricter
+
+| Test | Commit | Judgement |
+|---|---|---|
+| `a_log_that_ends_with_the_slot_before_...`, `an_older_log_does_not_let_it_decide` | 1c6e6f2b | They asserted runtime-30 and runtime-27. The same four moments are tried, with both logs. Both sides of the 8 s are pinned, and `tenures.rs` adds the real log. |
+| `nodes_that_restart_just_before_a_slot_...`, `only_the_very_file_...` | 1c6e6f2b | Stricter: all 313 must decide, and a copy is put in place under a run. The fake disk's fingerprint now goes by a file's identity and length, and not its bytes, so it misses damage as a real one does. The simulator's restart is no reboot, so the 313 say nothing of one. |
+| `a_blob_that_was_given_to_one_member_...` | 51cc8e61 | It asserted a loss. The small blob must now survive, at the same times, and the full one is still the control. |
+| `a_blob_outlives_a_member_that_votes_for_it_and_dies_at_the_deadline` | 51cc8e61, 5d9c6f76 | It has lost its mark, with the same network, time and 32 columns. Two harder tests are marked for what is left of custody-1. |
+| The three tests of damaged and old blob files | 8673fcc0 | Offsets allow for the spare copy. One flipped bit in the manifest was custody-36, and a new test flips every byte outside the columns. |
+| `nor_by_smaller_large_ones_...`, `a_false_record_does_not_keep_...` | 29fa8d1e, 52d2718a | Stricter: one slot for three, and two slots fewer with one more assertion. |
+| The gateway's histories and `overload.rs` | 29fa8d1e, deee5989 | The seeds, loads and limits are the same. A new builder now has a new key, and 7,500 seeds also run without the further faults. |
+| `a_witness_answers_as_on_duty_...` | 7ebefaef | It asserted verdict-20. The edge is still pinned to the millisecond, and the old rule fails it. |
+| `slower_syncs`, the lab's `sampled` | 76d1a3f9, 6efde006 | Stricter, as earlier checks asked. The 150 ms that excuse a member add up over more than 5 s, so a busy machine will excuse many. One member must still be in time at each speed. |
+| `nat_by_address`, `crowded_boot_table`, `flipped_labels`, and the marked tests of gateway-36 and runtime-30 | | They have lost their marks. The first has gained a dead boot node and a control, and the others keep their assertions. |
+| The promise check | 924e645d, 250f534d | It has more plays, G13 covers a store that is down, and the stalls are longer. The second audit of a ready node excuses nothing. |
+| `./test`, `tests/scenarios`, `tests/deploy`, `slow_gateway_clock` and the stories' fixtures | | The order, names and types changed, or checks were added. Everything still runs, and the real-time stage still waits for the others. |
+
+### New tests that depend on a quiet machine
+
+| Test | Why | What would help |
+|---|---|---|
+| `killed_in_a_late_sync` | It makes the sync hang 0.5 s before the start. If it is held up for about that long, "available" is recorded in time, and it fails. It also passes if no such sync began. | Play another slot if a verdict was told before the kill, and demand by `syncs_of` that a sync of the log began. |
+| `restart_over_a_deadline` | It kills at 2.5 s a member that gives up at 3.55 s, and sooner on a slow disk. A kill that is a second late fails it. | Kill at 0.5 s. The break is still short. |
+| `nor_does_any_history_without_the_further_faults` | It is in virtual time, but it fills every core in the real-time stage, beside the other 10,000 histories and the real nodes. | Run the histories in the second stage. |
+| `reads_that_share_a_slow_link_...`, `a_read_gets_the_share_of_the_link_...` | They use real sockets in that same process. They have about three and six times the time that they need. | The same. |
+| `clocks_put_right` | It plays again if it fails, so a fault that shows in half of the slots passes three times in four. | Play again only if a process was seen to be held up. |
