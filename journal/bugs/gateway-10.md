@@ -12,7 +12,7 @@ remains if half of those hosts are behind too.
 That left out a validator with no boot node, and any gateway whose named hosts were silent: both still went by their own host alone. Now there
 is no 404 until another host has told the time, and the 503 says so. A validator's gateway also asks `gateway.nodes`. If no named host answers,
 it asks up to 48 proven peers over discovery, and takes the time that over a third of them have reached. A median would let 60% of colluders hide the lag.
-A node in `gateway.nodes` that answers with no `Date` counts as one that agrees, since it could as well send a false one. The log warns of it.
+A node in `gateway.nodes` that answered with no `Date` counted as one that agrees: see [gateway-48](gateway-48.md).
 One median over both kinds of host let a validator that named itself overrule its boot node, as a tester showed (real). Each kind now has its own, and it skips itself.
 
 At first a clock kept counting after its host had gone, so one that was ahead stopped all 404s until a restart, as a tester showed (real).
