@@ -10,6 +10,6 @@ three minutes that were watched).
 **Test.** `a_lone_early_announcement_stops_counting_once_other_hosts_and_the_next_one_deny_it`.
 
 **Cost.** Where this host's clock and the others are all behind, one punctual announcement among late ones no longer makes up for that. Two early ones in a row
-still put 404s off for the hour, since they look like a punctual client among slow clocks. The chain interface forbids them, and a restart ends it.
+still put 404s off for the hour, since they look like a punctual client among slow clocks. The chain interface forbids them, and a restart ends it ([gateway-49](gateway-49.md)).
 
 **Found by.** A tester.

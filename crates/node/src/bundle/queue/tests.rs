@@ -193,3 +193,39 @@ fn a_large_payload_does_not_yield_to_a_backlog_that_fits_beside_it() {
 fn a_gateway_that_names_no_last_large_payload_does_not_pass_one_that_does_for_good() {
     assert_eq!(blob_after(3, [30_000, 18_000]), [(1, 30_000)]);
 }
+
+/// How many of 100 blobs, each from a new builder, have the large payload of an honest gateway. Its
+/// rival always has one too, and `says` when its last was, given the truth.
+fn honest_blobs_beside(says: impl Fn(Time) -> Time) -> usize {
+    const LENGTH: usize = 20_000;
+    let (mut had, mut honest_blobs) = ([Time(0); 2], 0);
+    for slot in 100..200 {
+        let (mut bench, start) = (Bench::new(), Time(0) + SLOT * slot);
+        // A gateway remembers 32 slots.
+        let [honest, rival] = had.map(|it| if start.since(it) > SLOT * 32 { Time(0) } else { it });
+        for (gateway, last) in [(0, honest), (1, says(rival))] {
+            bench.offer(gateway, 0, LENGTH).unwrap();
+            bench.queue.waiting[usize::from(gateway)].last_large =
+                LastLarge { gateway: last, client: last };
+        }
+        bench.queue.follow(if had.contains(&(start - SLOT)) { LENGTH } else { 0 });
+        bench.queue.begin_slot(start);
+        for (gateway, _) in bench.next_blob() {
+            had[usize::from(gateway)] = start;
+            honest_blobs += usize::from(gateway == 0);
+        }
+    }
+    honest_blobs
+}
+
+#[test]
+fn large_payloads_of_two_honest_gateways_take_turns_among_many_builders() {
+    assert_eq!(honest_blobs_beside(|truth| truth), 50);
+}
+
+#[test]
+#[ignore = "known bug gateway-51: the honest gateway has had"]
+fn a_gateway_that_falsely_names_an_old_slot_does_not_pass_others_large_payloads() {
+    let blobs = honest_blobs_beside(|_| Time(0) + SLOT);
+    assert!(blobs >= 40, "the honest gateway has had {blobs} blobs of 100");
+}
