@@ -10,6 +10,9 @@ column at 12 s cannot keep both. It has seen the same whether that column is abo
 To stay pending would put off the alarm of a fooled member, at the colluders' choice, so the word stays. To begin sooner would fill the downlink, on whose
 quiet the verdict by silence rests.
 
+An independent check attacked this by reading: it stands for a blob that is served late or a downlink that is too slow, as in the marked test, and not for a late verdict alone. A member gives up at 3.55 s, so it
+lacks at most a quarter of a second of its downlink (derived). To fetch that much slowly before the verdict need not fill the link, and is left to try.
+
 **Test.** `a_blob_that_is_still_coming_at_the_slots_end_is_confirmed_after_it` passes.
 `a_blob_that_is_still_coming_at_the_slots_end_is_never_called_unconfirmed` is expected to fail.
 

@@ -19,6 +19,9 @@ The member receives the same datagrams at the same times in both, so it is foole
 `hostile-worst` leaves about 200. Loss is the same. A member that loses a share `l` of the honest datagrams sees what it would of an honest slot in which that share of the 60% keep silent, and
 the rest of those in the 65 bands deny. As for verdict-14, this holds while what a peer tells one member cannot be proven to another.
 
+An independent check attacked this by reading: it shows that every rule has some detour that fools it, and not that this one of 300 ms must, since `hostile-worst` leaves 650 ms between its last word and giving up.
+Left to try are witnesses that speak twice in a window, and the longer window for members alone, who would give up later if their syncs are quick.
+
 **Test.** `a_detour_that_spares_colluders_fools_nobody`, which is marked.
 
 **Found by.** The project's own records.

@@ -44,6 +44,11 @@ trusts its link could say it after four rounds. But it would be wrong after a fl
 those rounds pass: to the holder that is a slot whose blob nobody needs. It could not stand in for a quorum either. A chain cannot tell it from a colluder's word, so it needs more
 words than there are colluders, and would save only the 5% for crashes, for a wait of half a minute.
 
+An independent check attacked these by reading. The argument on the vote stands only if the link fails, or if 4 MiB must stay holdable, so the wait with a fallback of about 1 MiB is left to try.
+The word is indeed no stand-in for a quorum, but a flood spoils only one that rests on silence: a holder could tell its own client once a count of custodians passes after the handover, which takes no trust in its link.
+The example's quorum stands only for votes that are `held` or confirmed. From 256 validators it also takes `counted` ones, whose voters keep only their own bands, so [admitted-1](admitted-1.md) can lose a final blob.
+Left to try is to hold those back until they are confirmed too.
+
 **Test.** `a_blob_outlives_a_member_that_votes_for_it_and_dies_at_the_deadline` now passes. `a_blob_of_four_mebibytes_outlives_a_member_that_votes_for_it_and_dies` and
 `a_blob_outlives_a_member_that_dies_as_it_votes_for_it` are expected to fail.
 `a_final_blob_has_a_holder_left_after_any_twentieth_of_the_validators_have_crashed` and `tests/real-chain-holders` show the quorum.

@@ -8,6 +8,9 @@
 another gateway may have confirmed the payload. To end the wait with a 503 would give no 404 ever, as each repeat begins anew. To answer a repeat as of the first
 question would deny a payload that was confirmed between the two.
 
+An independent check attacked this by reading: it stands only while the chain interface stays as it is. If a client also passed on the time of its chain's latest block, with the last slot that was final then,
+a gateway could tell late finality from a late client, and give the 404 once that time is past the question's. That is left to try.
+
 **Test.** `what_was_never_put_gets_its_404_soon_where_finality_takes_minutes`, which is marked.
 
 **Cost.** None.

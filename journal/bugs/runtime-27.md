@@ -23,6 +23,9 @@ and are back 2 s later with no reboot, all now decide that slot, where 102 did (
 
 It costs one slot, and only to a member that is back before that slot's deadline.
 
+An independent check attacked this by reading: it stands for reboots, and for breaks of over about 11.5 s. A newcomer owes its verdict only by the deadline, so a new tenure could record nothing until it must give up,
+and a break could then be that long. It also misses a node that is killed while a verdict is being synced: the seal is renewed only after the sync, so even the shortest break then ends the tenure. To seal before the sync is left to try.
+
 **Test.** `restart_over_a_deadline` and `a_member_whose_breaks_are_short_has_a_verdict_on_every_slot_for_whose_deadline_it_is_back` for what is fixed.
 `a_member_that_is_back_from_a_reboot_before_the_deadline_has_a_verdict` is marked as expected to fail.
 
