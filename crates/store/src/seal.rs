@@ -16,8 +16,9 @@ use crate::{File, Folder};
 
 const NAME: &str = "verdicts.seal";
 const ENTRY_BYTES: usize = 40;
-/// The length at which the file is begun afresh, which it reaches in about half a minute.
-const FILE_BYTES_MAX: usize = 51 * ENTRY_BYTES;
+/// The length at which the file is begun afresh, which it reaches in about half a minute. Over 64 slots
+/// it so comes round a whole number of times, as the log does.
+const FILE_BYTES_MAX: usize = 64 * ENTRY_BYTES;
 
 /// A run's word that its tenure was still going on.
 #[derive(Clone, Copy)]
