@@ -46,7 +46,7 @@ fn original(newest: u64) -> LogEnd {
 #[test]
 fn a_short_break_lets_it_decide_until_the_deadline_with_or_without_a_verdict_on_the_slot_before() {
     for newest in [0, 1] {
-        let is_back_at = |at: u64| decides(left(newest, ms(at.saturating_sub(7900))), ms(at), 3);
+        let is_back_at = |at: u64| decides(left(newest, ms(at.saturating_sub(5900))), ms(at), 3);
         assert!([1000, 8200, 11_900].into_iter().all(is_back_at));
         assert!(!is_back_at(12_100));
     }
@@ -55,7 +55,7 @@ fn a_short_break_lets_it_decide_until_the_deadline_with_or_without_a_verdict_on_
 /// A run on another folder may have begun a tenure meanwhile.
 #[test]
 fn a_long_break_does_not_let_it_decide() {
-    assert!(!decides(original(1), ms(8000), 3));
+    assert!(!decides(original(1), ms(6000), 3));
     assert!(!decides(left(1, ms(1001)), ms(1000), 3), "nor does one of unknown length");
 }
 
@@ -116,4 +116,12 @@ fn a_node_whose_log_is_ahead_of_the_chain_says_so() {
 fn a_member_that_is_back_from_a_reboot_before_the_deadline_has_a_verdict() {
     let after_a_reboot = LogEnd { newest: Some(1), ..LogEnd::default() };
     assert!(decides(after_a_reboot, ms(9000), 3), "it has no verdict");
+}
+
+#[test]
+#[ignore = "known bug runtime-27: it has no verdict"]
+fn a_member_that_missed_the_announcement_and_is_back_before_the_start_has_a_verdict() {
+    let tenure = Tenure { first_slot: 0, renewed_at: after_announcement(ms(0)) - ms(1000) };
+    let log = LogEnd { newest: Some(1), tenure: Some(tenure) };
+    assert!(decides(log, ms(7900), 3), "it has no verdict");
 }
