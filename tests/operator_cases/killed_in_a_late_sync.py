@@ -1,18 +1,38 @@
 """A member is killed after the deadline, while the sync of its "available" hangs. The next run says "late"."""
 
+import time
+
 from fleet import Fleet
 from harness import check, passed, wait_for
-from upsets import allow_sync_faults, members_of, next_announcement, set_syncs, sleep_until, start_of, verdict_of
+from upsets import (
+    allow_sync_faults,
+    members_of,
+    next_announcement,
+    note_syncs,
+    set_syncs,
+    sleep_until,
+    start_of,
+    syncs_of,
+    verdict_of,
+)
 
 allow_sync_faults()
 fleet = Fleet(size=6, gateways=0, meet_first=True)
 fleet.wait_slots()
-slot = next_announcement(fleet)
-member = members_of(fleet, slot)[0]
-sleep_until(start_of(slot) - 0.5)
-set_syncs(member, delay_ms=60_000)
-sleep_until(start_of(slot) + 7)
-before = verdict_of(member, slot)
+# On a busy machine the hang may be set too late, or catch the sync that only times the disk.
+for _ in range(3):
+    slot = next_announcement(fleet)
+    member = members_of(fleet, slot)[0]
+    note_syncs(member)
+    sleep_until(start_of(slot) - 0.5)
+    set_syncs(member, delay_ms=10_000)
+    set_at = time.time()
+    sleep_until(start_of(slot) + 7)
+    before = verdict_of(member, slot)
+    if has_hung := any(it >= set_at for it in syncs_of(member, "log")):
+        break
+    set_syncs(member)
+check(has_hung, "the sync of its verdict hangs")
 member.kill()
 set_syncs(member)
 member.start()
