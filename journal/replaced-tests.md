@@ -313,3 +313,39 @@ No scenario has changed, and no test that passed has been marked. Four names of 
 | `nor_does_any_history_without_the_further_faults` | It is in virtual time, but it fills every core in the real-time stage, beside the other 10,000 histories and the real nodes. | Run the histories in the second stage. |
 | `reads_that_share_a_slow_link_...`, `a_read_gets_the_share_of_the_link_...` | They use real sockets in that same process. They have about three and six times the time that they need. | The same. |
 | `clocks_put_right` | It plays again if it fails, so a fault that shows in half of the slots passes three times in four. | Play again only if a process was seen to be held up. |
+
+## The wait of 6 s, and three steadier cases: an independent check
+
+Somebody who made none of the changes read 91f1189c to 6b963499, and ran the operator cases on real processes. The Rust tests and `./test` were only read.
+
+### Weaker
+
+| Test | Commit | Change | Judgement |
+|---|---|---|---|
+| `a_short_break_lets_it_decide_...`, `a_member_whose_breaks_are_short_...` | e9c9a795 | A member had to decide after breaks of 7.9 and 7 s. Now these are 5.9 and 5 s. `a_long_break_does_not_let_it_decide` asserts the loss from 6 s. | **Weaker, and not forced.** The old tests were not wrong: promise 2 asks for those verdicts, and the system gave them. After real breaks of 6.3 to 7.2 s, 8387eeb1 decided 6 of 6 slots, and 6b963499 none. The new marked test has a break of 8.9 s, so no marked test shows this loss. |
+
+### Were the changes of the system fixes?
+
+| Bug | Judgement |
+|---|---|
+| [runtime-35](bugs/runtime-35.md) | **Fitted to `client_catches_up`.** It is safe, and its cost is recorded, but the cause remains: a newcomer whose clock jumps ahead still takes on a slot that ends before its wait does. With a slot that started 1, 1.5, 3 and 5 s after the jump, 8387eeb1 recorded only the last, and 6b963499 all but the first. So 2 s are gained for a jump just after a join, and 2 s are lost for every restart, which is far more common. With a steady clock the wait of 8 s missed no deadline. Better: go back to 8 s, let that test really wait after its join, and mark a test of the jump. |
+| [runtime-36](bugs/runtime-36.md) | **Fitted to the test, and harmless.** The disk was bounded before, and the change only makes the seal's period divide the test's 64 slots. The test is unchanged, and still catches any growth. |
+
+### As strict, or stricter
+
+| Test | Commit | Judgement |
+|---|---|---|
+| `failover_with_a_step` | e9c9a795 | As strict. Its steps follow the shorter wait, and the hidden break is as far under the limit as before. Both forms fail on e7a7f34a with two verdicts, and pass on 6b963499. But no runner plays `forward`, so half of runtime-34 has no real test in CI. |
+| `killed_in_a_late_sync` | 2f52ca6e | Stricter, since a sync of the log must have begun. It plays again only if none did, and never for a wrong verdict. It fails on e7a7f34a with "available", and passes on 6b963499. The hang is now 10 s and not 60, so a test that is held up for 3 s kills too late and proves nothing. Demand that the answer before the kill is 503. |
+| `clocks_put_right` | 2f52ca6e | Stricter: it plays again only if a process was seen to be held up. It passed. |
+| `restart_over_a_deadline` | 2f52ca6e | As strict. The assertions are the same, and the break is 1 s longer. It passed. |
+| `./test` | 2f52ca6e | One filter selects the histories in the second stage and skips them in the last, so everything still runs once. |
+
+### An attempt to break the shorter wait
+
+It found nothing. These were real processes of 6b963499, with a scripted chain and no builder.
+
+- **No key told two verdicts in 53 failovers and back.** The standby's clock stepped ahead, and the first host's went back by up to 20 s, at once or in steps from 0.5 ms.
+  In 27 the standby recorded as its wait ended, and the first host was back within 0.1 s of that. On e7a7f34a the same script got two verdicts in 8 of 8.
+- **Those who should decide did:** 22 of 22 members after breaks of 4.6 to 5.3 s, and 11 of 11 newcomers whose slot started 6.1 to 6.5 s after their join.
+- In 16 of those failovers neither host recorded the slot. The standby's clock had jumped, which is what remains of runtime-35.
