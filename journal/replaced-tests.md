@@ -349,3 +349,8 @@ It found nothing. These were real processes of 6b963499, with a scripted chain a
   In 27 the standby recorded as its wait ended, and the first host was back within 0.1 s of that. On e7a7f34a the same script got two verdicts in 8 of 8.
 - **Those who should decide did:** 22 of 22 members after breaks of 4.6 to 5.3 s, and 11 of 11 newcomers whose slot started 6.1 to 6.5 s after their join.
 - In 16 of those failovers neither host recorded the slot. The standby's clock had jumped, which is what remains of runtime-35.
+
+### What followed
+
+The wait is 8 s again, and `resuming.rs`, `tenures.rs` and `failover_with_a_step` are back in their earlier forms. As that check advised, `client_catches_up` waits for 8 s after its join, and the jump has a marked test.
+The forward step is a case of its own, and the sync in `killed_in_a_late_sync` hangs for 60 s again.

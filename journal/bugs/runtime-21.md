@@ -17,7 +17,7 @@ it. It costs a newcomer its first slot if the chain announces that over 2 s late
 
 An independent check attacked this by reading: it stands only for a run that no other host answers, since one that its boot nodes show to be over 6 s behind could sit the slot out.
 It does not cover two cases that need no wrong clock and no lagging client, and that each have a fix left to try. A process that is stopped or suspended while a standby has its key goes on deciding, although it could end its
-tenure on a gap of 6 s between two renewals. And a file system that is rolled back in place within 6 s keeps its fingerprint and its seal, which a note of the newest slot outside it, as in `/run`, would show.
+tenure on a gap of 8 s between two renewals. And a file system that is rolled back in place within 8 s keeps its fingerprint and its seal, which a note of the newest slot outside it, as in `/run`, would show.
 
 **Test.** `a_lost_log_a_lagging_client_and_a_clock_that_is_a_slot_behind_bring_no_second_verdict`, which is marked as expected to fail.
 

@@ -8,11 +8,11 @@ the next, and 12 of 3,431 slots of members had no verdict in a run of random fau
 **Cause.** The guard asked for a verdict on the slot before, as its sign that no other folder had been in use. And a power cut could lose the
 seal, which was made afresh in each slot.
 
-**Narrowed.** Since [runtime-30](runtime-30.md) a member decides the open slot after any break of under 5.5 s, whatever it has missed. The seal is
+**Narrowed.** Since [runtime-30](runtime-30.md) a member decides the open slot after any break of under 7.5 s, whatever it has missed. The seal is
 no longer made afresh in each slot, and a torn entry leaves the one before it. Of 313 nodes that lose their unsynced writes just after an announcement,
 and are back 2 s later with no reboot, all now decide that slot, where 102 did (simulated).
 
-**Open** for longer breaks and for reboots. Up to 8 s the limit is a choice, and [runtime-35](runtime-35.md) says why. Beyond that these arguments apply.
+**Open** for longer breaks and for reboots. These are the reasons why we know no fix that keeps promise 3.
 
 - *Back after the start.* A newcomer that is there from the announcement owes a verdict. A log that was away for those 8 s gives its run the same
   inputs whether or not the key was such a newcomer elsewhere meanwhile.

@@ -1,14 +1,15 @@
-# runtime-35: a newcomer whose clock jumped ahead took a slot on, and recorded nothing
+# runtime-35: a newcomer whose clock jumps ahead takes a slot on, and records nothing
 
-**Showed.** `client_catches_up` failed. Its node joins, its clock then jumps by seven minutes, and a slot starts 3 s later. The node had no verdict on it (real).
+**Showed.** `client_catches_up` failed. Its node joined, its clock then jumped by seven minutes, and a slot started 3 s later. The node had no verdict on it (real).
 
-**Cause.** Since [runtime-34](runtime-34.md) a new tenure's wait runs on the steady clock. That wait was 8 s, while the slots that it may take on start from 6 s after its join by the wall clock.
+**Cause.** Since [runtime-34](runtime-34.md) a new tenure's wait of 8 s runs on the steady clock, and that slot's deadline came first. The wait cannot end with the jump, which is how one key told two verdicts.
 
-**Fix.** The wait, and so the longest short break, is now those same 6 s. The proof holds for any length, and the wait no longer delays any verdict of a node whose clock is steady.
-A node whose clock jumps by more, just after its join, can still lose that one slot. The other way was to call the test wrong, since it lets the jump stand in for a wait. We kept the test.
+**Open.** We shortened the wait, and so the longest short break, to 6 s, and the test passed. An independent check showed that this only fitted the test. A slot that started 1 s after the jump was still lost,
+and members that were back after 6.3 to 7.2 s lost 6 slots of 6, which they had decided before (real). So the wait is 8 s again. In true time such a slot starts under 6 s after the join, and any newcomer sits it out.
+What is wrong besides is that this one does not say so.
 
-**Test.** `client_catches_up`, unchanged.
+**Test.** `jump_after_the_join`, which is marked. `client_catches_up` is about a client that sends what it has missed, and let the jump stand in for a wait. It now really waits for 8 s first, and is otherwise the same.
 
-**Cost.** A break of 5.5 to 7.5 s now loses the open slot, which widens [runtime-27](runtime-27.md). The tests that came with runtime-30 pinned the 8 s, and now pin 6 s.
+**Cost.** One slot, to a node whose clock jumps ahead within 4 s of a join that began a tenure.
 
 **Found by.** CI.

@@ -1,7 +1,7 @@
 """A key fails over to an empty folder and back, and one clock steps once. It tells one verdict.
 
-The first host's clock is 5 s fast, and is put right between the start of its process and its join. With `forward` it
-is the standby's clock that steps, by 9 s, just after its join.
+The first host's clock is 3 s fast, and is put right between the start of its process and its join. With `forward` it
+is the standby's clock that steps, by 6 s, just after its join.
 """
 
 import sys
@@ -21,13 +21,13 @@ node.data.rename(aside)
 start_with_clock(node)
 fleet.join([node])
 sleep_until(start - 7.2)
-set_clock(node, 9 * is_forward)
-sleep_until(start - 4.5 if is_forward else start + 1.2)
+set_clock(node, 6 * is_forward)
+sleep_until(start - 1.9 if is_forward else start + 1.2)
 slot = next(it for it in fleet.chain.slots if abs(start_of(it) - start) < 1)
 first = verdict_of(node, slot)
 node.kill(wipe=True)
 aside.rename(node.data)
-start_with_clock(node, 0 if is_forward else 5)
+start_with_clock(node, 0 if is_forward else 3)
 set_clock(node, 0)
 fleet.join([node])
 sleep_until(start + 4.5)

@@ -20,12 +20,14 @@ allow_sync_faults()
 fleet = Fleet(size=6, gateways=0, meet_first=True)
 fleet.wait_slots()
 # On a busy machine the hang may be set too late, or catch the sync that only times the disk.
+tried = []
 for _ in range(3):
     slot = next_announcement(fleet)
-    member = members_of(fleet, slot)[0]
+    member = next(it for it in members_of(fleet, slot) if it not in tried)
+    tried.append(member)
     note_syncs(member)
     sleep_until(start_of(slot) - 0.5)
-    set_syncs(member, delay_ms=10_000)
+    set_syncs(member, delay_ms=60_000)
     set_at = time.time()
     sleep_until(start_of(slot) + 7)
     before = verdict_of(member, slot)

@@ -215,7 +215,7 @@ fn a_member_whose_breaks_are_short_has_a_verdict_on_every_slot_for_whose_deadlin
                 SLOTS[2..].iter().filter(is_owed).all(|it| key.told.contains_key(&it.slot)),
                 "{seed}"
             );
-            run.from = run.until + span(rng, &[5]);
+            run.from = run.until + span(rng, &[7]);
             run.until = run.from + span(rng, &[1, 14]) + Duration::from_millis(1);
         }
     });

@@ -46,7 +46,7 @@ fn original(newest: u64) -> LogEnd {
 #[test]
 fn a_short_break_lets_it_decide_until_the_deadline_with_or_without_a_verdict_on_the_slot_before() {
     for newest in [0, 1] {
-        let is_back_at = |at: u64| decides(left(newest, ms(at.saturating_sub(5900))), ms(at), 3);
+        let is_back_at = |at: u64| decides(left(newest, ms(at.saturating_sub(7900))), ms(at), 3);
         assert!([1000, 8200, 11_900].into_iter().all(is_back_at));
         assert!(!is_back_at(12_100));
     }
@@ -55,7 +55,7 @@ fn a_short_break_lets_it_decide_until_the_deadline_with_or_without_a_verdict_on_
 /// A run on another folder may have begun a tenure meanwhile.
 #[test]
 fn a_long_break_does_not_let_it_decide() {
-    assert!(!decides(original(1), ms(6000), 3));
+    assert!(!decides(original(1), ms(8000), 3));
     assert!(!decides(left(1, ms(1001)), ms(1000), 3), "nor does one of unknown length");
 }
 
