@@ -27,3 +27,7 @@ that it was given.
 
 Nobody was fooled in `victims` at d2cc23b4, nor in `victims`, `closed-port` and `moving-victims` at 0bfd2df8, with one seed each. The other scenarios,
 among them `hostile-flood`, have not run at full scale since the fixes.
+
+## After the steady clock, verdict-20 and the earlier handover
+
+At 6b963499, with one slot of a fresh seed, `hostile-worst` took 3,347 ms with 99.7% of the honest nodes on time, and `hostile-silent` 2,829 ms with all of them. The whole committee was on time in both.
