@@ -46,14 +46,15 @@ words than there are colluders, and would save only the 5% for crashes, for a wa
 
 An independent check attacked these by reading. The argument on the vote stands only if the link fails, or if 4 MiB must stay holdable, so the wait with a fallback of about 1 MiB is left to try.
 The word is indeed no stand-in for a quorum, but a flood spoils only one that rests on silence: a holder could tell its own client once a count of custodians passes after the handover, which takes no trust in its link.
-The example's quorum stands only for votes that are `held` or confirmed. From 256 validators it also takes `counted` ones, whose voters keep only their own bands, so [admitted-1](admitted-1.md) can lose a final blob.
-Left to try is to hold those back until they are confirmed too.
+The example's quorum stands only for votes that are `held` or confirmed. From 256 validators it also took `counted` ones, whose voters keep only their own bands, so [admitted-1](admitted-1.md) could lose a final blob.
+It now holds those back too, and asks its node to confirm.
 
 **Test.** `a_blob_outlives_a_member_that_votes_for_it_and_dies_at_the_deadline` now passes. `a_blob_of_four_mebibytes_outlives_a_member_that_votes_for_it_and_dies` and
 `a_blob_outlives_a_member_that_dies_as_it_votes_for_it` are expected to fail.
 `a_final_blob_has_a_holder_left_after_any_twentieth_of_the_validators_have_crashed` and `tests/real-chain-holders` show the quorum.
+`a_blob_that_was_counted_is_in_a_block_only_once_it_is_confirmed` and `tests/real-chain-silence` show that a count is held back. The latter has four real nodes, whose grounds a proxy rewrites.
 
 **Cost.** Members that hold a blob spend their idle uplink on it in the live slot, and may load it then. All 144 members are on time in the first slot of `deny-most-small`, with a p99 of
-2,437 ms (simulated, full scale). The example's committee must have about three quarters of its validators. With 60% colluding no quorum is both safe and attainable.
+2,437 ms (simulated, full scale). The example's committee must have about three quarters of its validators. From 256 validators its members fetch every blob, so a full one is final about 8.5 s later at 50 Mbit/s (derived). With 60% colluding no quorum is both safe and attainable.
 
 **Found by.** The review of 2bef8d9.

@@ -96,7 +96,7 @@ impl Author {
         is_punctual && (block.blob.is_some() || has_no_blob)
     }
 
-    /// When to stop waiting for votes. If the blob seems to be out, members who passed it by silence
+    /// When to stop waiting for votes. If the blob seems to be out, members who do not hold it yet
     /// are fetching it, and get until the end of the slot. Otherwise no time is lost on them.
     fn votes_due(&self, chain: &Chain) -> Time {
         let slot = chain.open_slot();

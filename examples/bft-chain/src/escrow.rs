@@ -1,12 +1,13 @@
-//! Holds back a vote that rests on silence, until the node has confirmed the blob.
+//! Holds back a vote until its node has the whole blob on its disk.
 //!
 //! A node that says "available" on the ground of silence trusts its own link, and somebody who can
-//! fill that link can fool it. But it then fetches the whole blob, and says within the slot whether
-//! it got it. Its vote leaves this process only if it did.
+//! fill that link can fool it. One that has counted knows only that some honest custodians have the
+//! blob, and they may be few enough to crash. So in both cases it is asked to fetch the whole blob,
+//! and its vote leaves this process only if it got it.
 //!
 //! The rule is kept where the vote is made, and not where a block is judged. So every honest vote
-//! in a block rests on a count or on the blob itself, anybody can check that block alone, and a
-//! validator whose own link is flooded cannot stall the chain by its doubts.
+//! in a block rests on the blob itself, anybody can check that block alone, and a validator whose
+//! own link is flooded cannot stall the chain by its doubts.
 
 use serde::Deserialize;
 
@@ -18,7 +19,7 @@ use crate::types::{Hash, Height};
 pub enum Finding {
     /// The node says "available" in this slot, so the committee's votes are worth waiting for.
     Available(Height),
-    /// The node's vote, which does not rest on silence alone.
+    /// The node's vote, for a blob that it has on its disk.
     Vote(BlobVote),
 }
 
@@ -41,7 +42,7 @@ struct Confirmed {
 #[derive(Default)]
 pub struct Escrow {
     vote: Option<BlobVote>,
-    /// The latest blob that the node has counted or holds.
+    /// The latest blob that the node holds.
     backed: Option<(Height, Hash)>,
 }
 
@@ -55,7 +56,7 @@ impl Escrow {
                 if let Ok(Available { slot, header, ground }) = serde_json::from_str(data) =>
             {
                 findings.push(Finding::Available(slot));
-                if ground == "held" || ground == "counted" {
+                if ground == "held" {
                     self.back(slot, header);
                 }
             }
@@ -68,6 +69,11 @@ impl Escrow {
         let released = self.vote.take_if(|vote| self.backed == Some((vote.slot, vote.header)));
         findings.extend(released.map(Finding::Vote));
         findings
+    }
+
+    /// The slot of the vote that is being held back, if there is one.
+    pub fn awaited(&self) -> Option<Height> {
+        self.vote.map(|vote| vote.slot)
     }
 
     fn back(&mut self, slot: Height, header: Hash) {
