@@ -22,7 +22,7 @@ impl Confirmation {
     /// What an event of the machine says about confirmation, if anything.
     pub fn from_event(kind: &EventKind) -> Option<Self> {
         match *kind {
-            EventKind::Confirming => Some(Self::Pending),
+            EventKind::Confirming | EventKind::StillConfirming => Some(Self::Pending),
             EventKind::Confirmed(header) => Some(Self::Confirmed(header)),
             EventKind::Unconfirmed => Some(Self::Unconfirmed),
             _ => None,

@@ -54,6 +54,8 @@ pub enum EventKind {
     Confirmed(HeaderId),
     /// The node set out to fetch the whole blob, and its time ran out or its disk failed.
     Unconfirmed,
+    /// The slot has ended while its blob was still coming, so the outcome follows later.
+    StillConfirming,
     /// The node's rows, of this band, are on disk.
     RowsSynced(u16),
     /// Lines that the node had on disk have turned out to be damaged or gone.
