@@ -1,7 +1,7 @@
 //! A holder that has a sound blob on its disk, and does not serve it.
 
-use larkspur_protocol::{DiskReply, Endpoint, Input, Node, NodeSettings};
-use larkspur_wire::Message;
+use larkspur_protocol::{DiskReply, Endpoint, Input, Node, NodeSettings, is_assigned_server};
+use larkspur_wire::{Fetch, Message, Validator};
 
 use crate::stage::{
     NODE, Stranger, colludes, foreign_fetch, full_blob, half, play, secs, skip_to, stage, start_of,
@@ -145,4 +145,37 @@ fn blobs_that_cannot_be_read_do_not_keep_another_from_being_handed_on() {
         _ => {}
     });
     assert!(pairs >= 16 * 4, "honest custodians were sent {pairs} pairs");
+}
+
+/// The pairs that a custodian sends in a tenth of a second of the live slot, when every member that it
+/// owes any asks for them.
+fn pairs_for_members(holdable_bytes: Option<usize>) -> usize {
+    let mut net = stage(1280, 64);
+    let fixtures = full_blob(&net, 0, 0);
+    let settings = NodeSettings { holdable_bytes, ..NodeSettings::default() };
+    let setup = net.population.setup(NODE, |_| true);
+    net.start(NODE, Endpoint::new(setup, Node::new(settings)));
+    net.begin(0);
+    let (builder, band) = (net.population.builder, net.population.column_band(NODE, 0));
+    fixtures.manifest().chain(fixtures.columns(band)).for_each(|it| net.say(builder, NODE, it));
+    play(&mut net, secs(2), |_, _, _| {});
+    let (network, info) = (net.population.network, net.population.chain.slot(0));
+    let is_owed = |it: &&Validator| is_assigned_server(&network, &info, Validator(0), **it);
+    for member in info.committee.iter().filter(is_owed) {
+        for line in band.lines().take(band.lines().count() / 2) {
+            let fetch = Fetch { slot: 0, line, lines: 1, first: 0, count: 32, bare: false };
+            net.say(member.0 as usize, NODE, Message::Fetch(fetch));
+        }
+    }
+    let mut pairs = 0;
+    play(&mut net, ms(100), |_, _, it| pairs += usize::from(matches!(it, Message::Cells(_))));
+    pairs
+}
+
+#[test]
+fn a_node_that_holds_no_blobs_serves_the_members_that_do_as_fast_as_any_other() {
+    let [usual, none, rationed] = [None, Some(0), Some(1024)].map(pairs_for_members);
+    println!("{usual} pairs as a rule, {none} if it holds none, and {rationed} of a long blob");
+    assert!(usual > 2 * rationed, "the control");
+    assert_eq!(none, usual);
 }
