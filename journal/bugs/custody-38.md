@@ -9,6 +9,7 @@
 At first `always` also tried on such a node, and raised the alarm in every slot, which a tester found.
 
 **Test.** `a_newcomer_and_one_who_has_left_confirm_the_slots_that_are_not_theirs`, and `a_node_that_confirms_every_slot_begins_only_once_a_set_has_it`.
+`only_a_validator_may_fetch_from_a_slot_that_is_not_its_own` shows the limit: a builder's key is known, and is refused.
 
 **Cost.** The protocol changes, and peers of an earlier version still drop those requests. Such a holder serves readers, but does not hand the blob on.
 

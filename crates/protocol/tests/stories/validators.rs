@@ -6,7 +6,8 @@ use larkspur_protocol::{
     Confirm, Dropped, Endpoint, EventKind, Input, Node, NodeSettings, Registry,
 };
 use larkspur_wire::{
-    Contradiction, Identity, Message, RETENTION, SLOT, SlotInfo, Validator, ValidatorSet,
+    Contradiction, Fetch, Identity, Message, RETENTION, SLOT, SlotBuilder, SlotInfo, Validator,
+    ValidatorSet,
 };
 
 use crate::support::{Population, TestNet, Who, blob, ms};
@@ -65,6 +66,28 @@ fn a_newcomer_and_one_who_has_left_confirm_the_slots_that_are_not_theirs() {
         net.run_for(ms(2000));
         let mut events = net.hosts[outside].events.iter().filter(|it| it.slot == slot);
         assert!(events.any(|it| matches!(it.kind, EventKind::Confirmed(_))), "slot {slot}");
+    }
+}
+
+/// A builder's key is known too, but no set has it.
+#[test]
+fn only_a_validator_may_fetch_from_a_slot_that_is_not_its_own() {
+    let mut population = Population::new(NODES).with_set(0, 0..NEWCOMER).with_set(1, 0..NODES - 2);
+    let (former_builder, node) = (population.builder, 1);
+    let Identity { validator, key } = population.identity(NEWCOMER);
+    let address = population.address(NEWCOMER);
+    population.chain.builders.push(SlotBuilder { validator, key, address });
+    let mut net = TestNet::new(population);
+    net.start_node(node, |_| true);
+    (0..2).for_each(|slot| net.announce(slot));
+    assert_eq!(net.population.chain.slot(0).builder.validator, Validator(former_builder as u32));
+    let line = net.population.column_band(node, 1).lines().next().unwrap();
+    let cells = Message::Fetch(Fetch { slot: 1, line, lines: 1, first: 0, count: 2, bare: false });
+    let pages = Message::FetchPages { slot: 1, first: 0, count: 1 };
+    for (who, refused) in [(NODES - 2, 0), (former_builder, 2)] {
+        [&cells, &pages].into_iter().for_each(|it| net.say(who, node, it.clone()));
+        net.run_for(ms(1));
+        assert_eq!(net.dropped(node, Dropped::Unauthenticated), refused);
     }
 }
 
