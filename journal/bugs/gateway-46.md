@@ -4,13 +4,15 @@
 
 **Cause.** So that a slow store holds up no put, an announced slot waits only 250 ms for the listing of [gateway-17](gateway-17.md), and then counted as not skipped.
 
-**Fix.** It then reads the records of the next 16 slots instead, until it has written the latest record itself.
+**Fix.** No listing is needed any more. A run of skipped numbers is cut into aligned blocks of 1, 16, 256 and so on, and each block has an object in `skips/` that names the record. A number
+lies in eight blocks, which are read by name, and those that have a recent record need no read. The patience and its fallback are gone.
 
-**Open.** A slot that is more than 16 before the record which skips it still gets in, and so does one that another gateway's later record skips. To wait for the listing would stop all puts while a store cannot list. A marker that
-can be read by name would need one object for each skipped number, and there can be billions. `nor_does_a_slot_in_a_long_run_of_skipped_numbers` shows it, and is marked.
+A first fix read the records of the next 16 slots when the listing was slow. That missed longer runs, and a skip that another gateway had recorded.
 
-**Test.** `a_skipped_slot_that_the_client_announces_gets_no_record_though_the_store_lists_slowly`.
+**Test.** `a_skipped_slot_that_the_client_announces_gets_no_record_though_the_store_lists_slowly`, `nor_does_a_slot_in_a_long_run_of_skipped_numbers` and
+`nor_does_one_that_another_gateway_has_just_recorded_as_skipped`.
 
-**Cost.** While listings are slow or fail, the first decisions after a start cost about 32 more reads each.
+**Cost.** As a rule two reads for each new decision, in place of four listings. A record that skips numbers takes up to 240 small writes more, in place of one (derived). An archive of an earlier
+version has a record's blocks only once the checks have come round to it, which in the last hour takes 5 to 20 minutes.
 
 **Found by.** A tester.
