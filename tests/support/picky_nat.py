@@ -10,12 +10,16 @@ from harness import about, check, folder
 SIZE = 4
 
 
-def voter_behind_it():
+def voter_behind_it(has_ipv6=False):
+    """If the home `has_ipv6`, nothing gets in there, and no other host has that family."""
     builder = Validator("builder", Server(4), SIZE, link="up_mbit = 100", command="builder")
     builder.start()
     boot = about(builder.port)["record"]
     servers = [Validator(f"server{n}", Server(4), SIZE, boot) for n in range(SIZE - 1)]
-    home = Validator("home", Home(), SIZE, boot)
+    host = Home()
+    if has_ipv6:
+        host.sh("ip address add 2001:db8:1::2/64 dev lan nodad; ip route add default via 2001:db8:1::1")
+    home = Validator("home", host, SIZE, boot)
     home.host.router.sh("nft -f -", """
 add set inet filter seen { type ipv4_addr; flags dynamic; }
 insert rule inet filter forward iifname lan udp sport 9300 add @seen { ip daddr }

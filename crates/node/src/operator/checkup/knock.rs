@@ -6,7 +6,6 @@
 use std::future::ready;
 use std::net::{IpAddr, SocketAddr};
 use std::pin::pin;
-use std::slice;
 use std::time::Duration;
 
 use discv5::Enr;
@@ -27,7 +26,8 @@ use crate::runtime::Udp;
 /// address 2.1 s more.
 const PATIENCE: Duration = Duration::from_secs(6);
 
-/// Whether a boot node on another host has sent to `udp` at all of `location`, and nothing has come.
+/// Whether a boot node on another host has sent to `udp`, at each address of `location` that one can
+/// send to, and nothing has come.
 pub(in crate::operator) async fn is_shut(
     config: &Config,
     location: &Location,
@@ -43,15 +43,18 @@ pub(in crate::operator) async fn is_shut(
     let (service, _) = Service::start(sockets, rand::random(), location.protocol).await?;
     let socket = UdpSocket::from_std(udp.lend()?)?;
     let knocked = async {
-        // The quickest is asked, so that one which is down takes none of the time.
+        // The quickest is asked, so that one which is down takes none of the time. Others are needed
+        // only for an IP family that it lacks.
         let seen = boot.iter().map(async |peer| Some((peer, service.seen_at(peer).await?)));
         let mut seen = pin!(FuturesUnordered::from_iter(seen).filter_map(ready));
         let (peer, seen_at) = seen.next().await?;
-        Some(knock(&service, slice::from_ref(peer), (location, Some(seen_at)), &socket).await)
+        let families = |it: &Enr| [it.ip4().is_some(), it.ip6().is_some()];
+        let unlike = boot.iter().filter(|it| families(it) != families(peer));
+        let asked: Vec<_> = [peer].into_iter().chain(unlike).cloned().collect();
+        Some(knock(&service, &asked, (location, Some(seen_at)), &socket).await)
     };
-    let closed = timeout(PATIENCE, knocked).await.ok().flatten().map(|[_, closed]| closed);
-    Ok(closed
-        .is_some_and(|it| !it.is_empty() && it.iter().count() == location.protocol.iter().count()))
+    let knocked = timeout(PATIENCE, knocked).await.ok().flatten();
+    Ok(knocked.is_some_and(|[open, closed]| open.is_empty() && !closed.is_empty()))
 }
 
 /// Has a boot node send to each address of `location`, which it sees at `seen_at`, and listens for
