@@ -14,7 +14,7 @@ use larkspur_lab::scenario::{Overrides, Scenario};
 use larkspur_lab::world::World;
 use larkspur_node::api::jwt;
 use larkspur_node::bundle::{Digest, Table};
-use larkspur_node::discovery::record;
+use larkspur_node::discovery::{record, referral};
 use larkspur_node::gateway::Commitment;
 use larkspur_node::operator::Config;
 use larkspur_wire::{Cursor, SlotCodec};
@@ -84,11 +84,13 @@ pub fn gateway_inputs() -> Vec<Vec<u8>> {
     vec![bundle, generic, keccak.into(), token.into()]
 }
 
-/// The bytes as a record's text, and as Larkspur's entry in a record that is properly signed.
+/// The bytes as a record's text, as a boot node's list of its callers, and as Larkspur's entry in a
+/// record that is properly signed.
 pub fn node_record(input: &[u8]) {
     if let Ok(record) = String::from_utf8_lossy(input).parse() {
         record::contacts(&record).for_each(drop);
     }
+    referral::records_in(input).iter().flat_map(record::contacts).for_each(drop);
     for contact in signed_record(input).iter().flat_map(record::contacts) {
         assert_eq!(contact.validator.0.to_be_bytes(), input[..4]);
         assert!(matches!(input.len(), 6 | 8), "an entry has one port or two");
@@ -103,7 +105,8 @@ fn signed_record(entry: &[u8]) -> Option<Enr<CombinedKey>> {
 }
 
 pub fn node_records() -> Vec<Vec<u8>> {
-    vec![vec![7; 6], signed_record(&[7; 6]).unwrap().to_base64().into()]
+    let text = signed_record(&[7; 6]).unwrap().to_base64();
+    vec![vec![7; 6], format!("{text}\n{text}\n").into(), text.into()]
 }
 
 /// The bytes as each frame of the development chain's service.

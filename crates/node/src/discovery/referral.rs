@@ -5,7 +5,7 @@
 //! tell them from true ones. But addresses are not free, so this list has a share for each network.
 //!
 //! Invariant: callers displace the records of their own network. They displace another's only from
-//! more than [`NETWORKS_MAX`] networks, and then at random.
+//! more than `NETWORKS_MAX` networks, and then at random.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
@@ -42,7 +42,8 @@ pub(super) async fn ask(service: &Service, boot: &Enr) -> Vec<Enr> {
     join_all(questions).await.into_iter().flatten().flatten().collect()
 }
 
-fn records_in(answer: &[u8]) -> Vec<Enr> {
+/// The records that a boot node's `answer` names.
+pub fn records_in(answer: &[u8]) -> Vec<Enr> {
     let lines = str::from_utf8(answer).unwrap_or_default().lines();
     lines.take(RECORDS_MAX).filter_map(|line| line.parse().ok()).collect()
 }
