@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import http.client
+import itertools
 import os
 import random
 import re
@@ -24,6 +25,7 @@ class Store:
 
     def __init__(self, world, gateways):
         self.world, self.gateways, self.failing = world, gateways, []
+        self.ways = itertools.cycle(["is down", "hangs", "refuses some calls", "loses answers"])
         command = ["setpriv", "--pdeathsig=KILL", "moto_server", "-H", STORE, "-p", str(SERVER_PORT)]
         subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         os.environ.update(AWS_ENDPOINT=f"http://{STORE}:{RELAY_PORT}", AWS_ALLOW_HTTP="true", NO_PROXY=STORE)
@@ -65,11 +67,15 @@ class Store:
         await asyncio.gather(pipe(reader, far_writer, False), pipe(far_reader, writer, True))
 
     async def fail(self):
-        how = random.choice(["is down", "hangs", "refuses some calls", "loses answers"])
+        how = next(self.ways)
         with self.world.fault(f"store {how}", self.gateways):
             self.failing.append(how)
-            await asyncio.sleep(faults.span(3, 40))
+            if how == "is down":
+                self.relay.close()
+            await asyncio.sleep(faults.span(20, 60) if how == "is down" else faults.span(3, 40))
             self.failing.remove(how)
+            if "is down" not in self.failing and not self.relay.is_serving():
+                self.relay = await asyncio.start_server(self.carry, STORE, RELAY_PORT)
 
     async def damage(self):
         def work():
