@@ -41,4 +41,5 @@ for name in "bare.key", "keys/inner.key":
     check(synced == [str(here / name), str((here / name).parent)], f"after syncs of it and of its folder: {synced}")
 status, lines = keygen("keys/lost.key", failing=here / "keys")
 check(status != 0 and not any(it.startswith("0x") for it in lines), "if the folder's sync fails, no key is printed")
+check(keygen("keys/lost.key")[0] == 0, "and no file is left in the way of another try")
 passed()
