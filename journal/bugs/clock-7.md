@@ -7,7 +7,7 @@ planting one. Processes that are killed leave those behind, and that machine had
 
 **Fix.** The cases look for the library themselves. It works beside such a semaphore.
 
-**Test.** None of its own. `slow_gateway_clock` and `stepped_read` pass.
+**Test.** `stale_semaphore`, which starts a node with a set clock beside a wrapper that always fails.
 
 **Cost.** None.
 

@@ -23,10 +23,13 @@ and are back 2 s later with no reboot, all now decide that slot, where 102 did (
 
 It costs one slot, and only to a member that is back before that slot's deadline.
 
-An independent check attacked this by reading: it stands for reboots, and for breaks of over about 11.5 s. A newcomer owes its verdict only by the deadline, so a new tenure could record nothing until it must give up,
-and a break could then be that long. It also misses a node that is killed while a verdict is being synced: the seal is renewed only after the sync, so even the shortest break then ends the tenure. To seal before the sync is left to try.
+**Tried.** An independent check noted that a newcomer owes its verdict only by the deadline, so that its wait, and with it a short break, could be 11.5 s. We built that. Members that are back after 7.6 to 11.35 s then
+decided 14 slots of 16, and none before. But of 32 newcomers that joined 6.25 to 8 s before a slot, with syncs of 5 ms to 1.5 s and a client that is 2 s late, only 3 were on time, and all before (simulated).
+That only moves the miss, so it was undone.
 
-**Test.** `restart_over_a_deadline` and `a_member_whose_breaks_are_short_has_a_verdict_on_every_slot_for_whose_deadline_it_is_back` for what is fixed.
+**Narrowed again.** A kill during a verdict's sync ended the tenure, since the log was sealed only afterwards. It is now sealed before the sync too. The time for which a sync has hung still counts towards the break.
+
+**Test.** `restart_over_a_deadline`, `a_kill_in_the_sync_of_a_verdict_does_not_end_the_tenure` and `a_member_whose_breaks_are_short_has_a_verdict_on_every_slot_for_whose_deadline_it_is_back` for what is fixed.
 `a_member_that_is_back_from_a_reboot_before_the_deadline_has_a_verdict` is marked as expected to fail.
 
 **Found by.** The promise check, as what runtime-7 leaves.

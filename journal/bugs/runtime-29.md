@@ -14,12 +14,16 @@ after a sync that was on time and voted, and promise 3 forbids striking that one
 unsynced, a power cut can lose it after the vote, and striking the verdict out would then change it. So the verdict stands. It is true of
 the blob, is not voted, and contradicts nothing, since the node answers 503 while a sync is overdue.
 
-An independent check attacked this by reading: it stands only for a loss of power or a reboot. A process that is killed *before* the deadline, while its sync hangs, leaves no mark, and the next run makes that
-"available" durable late and reports it (`killed_in_a_late_sync` kills only after the deadline). Left to try is a mark that is made before the record, is removed before that is told, and counts only in that boot and folder, so that it needs no sync.
+**Narrowed again.** A process that was killed *before* the deadline left no mark, and the next run made its "available" durable late (real). Nor was a record marked whose sync had failed,
+as a tester showed. Now the seal, which lies in memory outside the folder, says between the append and the telling by which uptime the record is due. The next run keeps the record if it is still in time, and otherwise drops it.
+It is dropped and not called late, because a backup that was made between the two runs would tell it, and that must not change a verdict. The word is taken back before the record is told, and if that fails the
+record is struck out. A power cut with no reboot does not touch it, and it is void beside any other file, so it cannot hit a verdict that was told.
+It does not help a node with no place for its note, or one that is killed within the append itself.
 
-**Test.** `killed_in_a_late_sync` and `an_available_that_is_marked_as_overdue_is_late_whenever_the_process_then_dies` for what is fixed.
+**Test.** `killed_in_a_late_sync`, `killed_before_the_deadline`, `an_available_whose_sync_has_failed_is_marked_at_its_deadline` and
+`an_available_that_was_told_outlives_a_power_cut_with_no_reboot_whenever_notes_fail` for what is fixed.
 `a_crash_just_after_a_late_sync_leaves_no_available` is marked as expected to fail.
 
-**Cost.** One more thread in a node. The simulator and the devnet make no marks.
+**Cost.** One more thread in a node, and three writes to a tmpfs for each "available". The simulator and the devnet make no marks.
 
 **Found by.** The review, as what runtime-6 leaves.

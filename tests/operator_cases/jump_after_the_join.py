@@ -1,13 +1,15 @@
-"""A newcomer's clock jumps ahead just after its join, and a slot starts 3 s later. It decides that slot."""
-# known bug runtime-35: FAILED: it has a verdict
+"""A newcomer's clock jumps ahead just after its join, and a slot starts 3 s later. It says that it sits that out.
+
+Any newcomer does so with a slot that starts within 6 s of its join. It decides the next.
+"""
 
 import os
 import time
 from unittest import mock
 
 from fleet import lone_node
-from harness import passed, wait_for
-from upsets import made_up_slot, set_clock, start_with_clock, verdict_of
+from harness import check, passed, wait_for
+from upsets import made_up_slot, set_clock, sleep_until, start_of, start_with_clock, verdict_of
 
 others = [{"validator": str(number), "key": "0x" + os.urandom(32).hex()} for number in range(1, 6)]
 node = lone_node(0, 6)
@@ -17,7 +19,12 @@ with mock.patch("time.time", return_value=time.time() - 420):
 joined_at = time.time()
 wait_for("the node has joined", lambda: any(it["message"] == "joined the chain" for it in node.log()), 5)
 set_clock(node, 0)
-slot = made_up_slot(100, joined_at + 3, [0], {**others[0], "address": "127.0.0.1:9"})
+builder = {**others[0], "address": "127.0.0.1:9"}
+slot, later = (made_up_slot(100 + it, joined_at + 3 + 12 * it, [0], builder) for it in range(2))
 node.api.call("/chain/v1/slots", slot)
-wait_for("it has a verdict", lambda: isinstance(verdict_of(node, slot), dict), 12)
+wait_for("it says why", lambda: any(it.get("cause") == "restarted" and it["slot"] == 100 for it in node.log()), 12)
+sleep_until(start_of(later) - 8)
+node.api.call("/chain/v1/slots", later)
+wait_for("it has a verdict on the next slot", lambda: isinstance(verdict_of(node, later), dict), 30)
+check(verdict_of(node, slot) == 404, "and none on the first")
 passed()

@@ -1,24 +1,23 @@
-//! How the verdict log tells that its file is the one that a run left, and how long ago that was.
+//! How the verdict log tells that its file is the one that a run left, how long ago that was, and
+//! whether that run was still waiting for the sync of an "available".
 //!
-//! A second file gets an entry whenever the tenure is renewed, and after each change of the log. The
-//! last one counts. It names the log's [fingerprint](Folder::fingerprint) and newest slot, so it is
+//! The seal is the folder's [note](Folder::note), so it is neither rolled back with the file system nor
+//! held up by the disk. It is written whenever the tenure is renewed, and after each change of the log,
+//! before that is synced. It names the log's [fingerprint](Folder::fingerprint) and newest slot, so it is
 //! void beside a copy of the log, after a reboot, and once the log has changed or lost its end.
 //!
-//! Invariant: a seal that is lost, torn or stale only ends the tenure. So no verdict waits for its
-//! sync, and its failures are nobody's concern.
+//! Invariants:
+//! - A seal that is lost or void ends the tenure, and changes no verdict.
+//! - A record is never told while a seal may say that it is still due.
 
-use std::io;
 use std::time::Duration;
 
 use larkspur_wire::Time;
 
-use crate::{File, Folder};
+use crate::Folder;
 
-const NAME: &str = "verdicts.seal";
-const ENTRY_BYTES: usize = 40;
-/// The length at which the file is begun afresh, which it reaches in about half a minute. Over 64 slots
-/// it so comes round a whole number of times, as the log does.
-const FILE_BYTES_MAX: usize = 64 * ENTRY_BYTES;
+/// What stands in the seal for an uptime that it does not have.
+const NEVER: u64 = u64::MAX;
 
 /// A run's word that its tenure was still going on.
 #[derive(Clone, Copy)]
@@ -40,53 +39,37 @@ pub(crate) struct Sealed {
     pub newest: Option<u64>,
 }
 
-impl Sealed {
-    /// The renewal, a hash of this log, and a checksum.
-    fn entry(self, renewal: Renewal) -> Vec<u8> {
-        let newest = self.newest.map_or(Vec::new(), |slot| slot.to_le_bytes().to_vec());
-        let log = short_hash(&[&self.fingerprint[..], &newest].concat());
-        let micros = renewal.uptime.as_micros() as u64;
-        let numbers = [renewal.first_slot, micros, renewal.at.0].map(u64::to_le_bytes);
-        let body = [numbers.as_flattened(), &log].concat();
-        [&body[..], &short_hash(&body)].concat()
-    }
+/// What a run leaves for the next one on its log.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Seal {
+    /// The last renewal of a tenure whose verdicts are all in the log.
+    pub renewal: Option<Renewal>,
+    /// The uptime by which the newest record, an "available", has to be durable, until it is.
+    pub due: Option<Duration>,
 }
-
-fn short_hash(bytes: &[u8]) -> [u8; 8] {
-    *blake3::hash(bytes).as_bytes().first_chunk().expect("a hash is longer")
-}
-
-/// The file of entries, and its length, while it is open for more.
-#[derive(Default)]
-pub(crate) struct Seal(Option<(Box<dyn File>, usize)>);
 
 impl Seal {
-    /// The last renewal that is not torn, if it was made beside `log` as that is now.
-    pub fn last_renewal(folder: &dyn Folder, log: Sealed) -> Option<Renewal> {
-        let bytes = folder.read(NAME, FILE_BYTES_MAX).ok()?;
-        let is_whole =
-            |it: &&[u8]| it.split_last_chunk().is_some_and(|(body, sum)| short_hash(body) == *sum);
-        let entry = bytes.chunks_exact(ENTRY_BYTES).rfind(is_whole)?;
-        let [first_slot, micros, at] =
-            [0, 1, 2].map(|it| u64::from_le_bytes(entry.as_chunks().0[it]));
-        let renewal = Renewal { first_slot, uptime: Duration::from_micros(micros), at: Time(at) };
-        (log.entry(renewal) == entry).then_some(renewal)
-    }
-
-    /// Adds an entry, which is a blank if there is nothing to say.
-    pub fn add(&mut self, folder: &dyn Folder, entry: Option<(Sealed, Renewal)>) -> io::Result<()> {
-        let (mut file, length) = match self.0.take() {
-            Some((file, length)) if length < FILE_BYTES_MAX => (file, length),
-            _ => (folder.remove(NAME).and_then(|()| folder.create(NAME))?, 0),
+    /// The folder's seal, which is empty unless it was made beside `log` as that is now.
+    pub fn read(folder: &dyn Folder, log: Sealed) -> Self {
+        let decode = |bytes: Vec<u8>| {
+            let numbers: &[[u8; 8]; 4] = bytes.as_chunks().0.first_chunk()?;
+            let [first_slot, uptime, at, due] = numbers.map(u64::from_le_bytes);
+            let span = |micros| (micros != NEVER).then(|| Duration::from_micros(micros));
+            let renewal = span(uptime).map(|uptime| Renewal { first_slot, uptime, at: Time(at) });
+            Some(Self { renewal, due: span(due) }).filter(|it| it.encode(log) == bytes)
         };
-        file.append(&entry.map_or(vec![0; ENTRY_BYTES], |(log, renewal)| log.entry(renewal)))?;
-        self.0 = Some((file, length + ENTRY_BYTES));
-        Ok(())
+        folder.note().and_then(decode).unwrap_or_default()
     }
 
-    /// Syncs what has been added, which is as much work for the disk as a verdict.
-    pub fn sync(&mut self) -> io::Result<()> {
-        let (mut file, length) = self.0.take().ok_or(io::ErrorKind::NotFound)?;
-        file.sync().map(|()| self.0 = Some((file, length)))
+    /// Its numbers, and a hash of those and of `log`.
+    pub fn encode(self, log: Sealed) -> Vec<u8> {
+        let micros = |span: Duration| span.as_micros() as u64;
+        let [first_slot, uptime, at] =
+            self.renewal.map_or([NEVER; 3], |it| [it.first_slot, micros(it.uptime), it.at.0]);
+        let numbers =
+            [first_slot, uptime, at, self.due.map_or(NEVER, micros)].map(u64::to_le_bytes);
+        let newest = log.newest.map_or(Vec::new(), |slot| slot.to_le_bytes().to_vec());
+        let hash = blake3::hash(&[numbers.as_flattened(), &log.fingerprint, &newest].concat());
+        [numbers.as_flattened(), hash.as_bytes()].concat()
     }
 }

@@ -1,16 +1,16 @@
-//! One key is run again and again, on folders that are swapped, copied, damaged and rebooted, with
-//! clients that lag and clocks that are wrong. The node and its log are the real ones.
+//! One key is run again and again, on folders that are swapped, copied, damaged, rolled back and rebooted,
+//! with pauses, clients that lag and clocks that are wrong. The node and its log are the real ones.
 //!
 //! Each verdict is marked with its run on the way to the log, so two runs that decide one slot tell
 //! two verdicts, whatever they found.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use larkspur_grid::Side;
 use larkspur_protocol::*;
-use larkspur_store::{FakeFolder, Store};
+use larkspur_store::{FakeFolder, Folder, Store, VerdictLog};
 use larkspur_wire::*;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -57,6 +57,42 @@ struct Run {
     sync: Duration,
     /// How many slots before slot 2 the chain leaves out.
     skipped: usize,
+    /// Whether a boot node tells it the true time, a second after it has begun.
+    is_told_the_time: bool,
+}
+
+/// A process, which may be paused between two of its runs.
+struct Process {
+    node: Endpoint<Node>,
+    log: VerdictLog,
+    /// What its log said at the join.
+    end: LogEnd,
+    /// The slots of which it has yet to hear.
+    ahead: VecDeque<Arc<SlotInfo>>,
+}
+
+impl Run {
+    fn clock(&self, now: Time) -> Time {
+        Time(now.0.strict_add_signed(-1000 * self.behind_ms))
+    }
+
+    fn heard_at(&self, info: &SlotInfo) -> Time {
+        info.start - NOTICE + self.lag
+    }
+
+    /// Starts and joins a process on `folder`.
+    fn start(&self, folder: &FakeFolder) -> Process {
+        folder.set_uptime(self.from.since(Time::ZERO));
+        let log = Store::open(Arc::new(folder.clone())).unwrap().verdicts;
+        let now = self.clock(self.from);
+        let (mut node, end) = (node(), log.end(now));
+        let slots = [&SLOTS[..2 - self.skipped], &SLOTS[2..]].concat();
+        let (listed, ahead) =
+            slots.split_at(slots.partition_point(|it| self.heard_at(it) <= self.from));
+        node.handle(now, Input::Disk(DiskReply::LogOpened(end)));
+        node.handle(now, Input::Joined(listed.to_vec()));
+        Process { node, log, end, ahead: ahead.iter().cloned().collect() }
+    }
 }
 
 fn run(from_ms: i64, until_ms: i64) -> Run {
@@ -74,22 +110,24 @@ struct Key {
 impl Key {
     /// Plays `run` on `folder`, and gives what its log said at the join.
     fn play(&mut self, run: Run, folder: &FakeFolder) -> LogEnd {
+        let mut process = run.start(folder);
+        self.go_on(&mut process, run, folder);
+        process.end
+    }
+
+    /// Lets a `process` have the processor during `run`.
+    fn go_on(&mut self, process: &mut Process, run: Run, folder: &FakeFolder) {
         self.runs += 1;
-        let clock = |now: Time| Time(now.0.strict_add_signed(-1000 * run.behind_ms));
-        let mut now = run.from;
-        folder.set_uptime(now.since(Time::ZERO));
-        let mut log = Store::open(Arc::new(folder.clone())).unwrap().verdicts;
-        let (mut node, end) = (node(), log.end(clock(now)));
-        let heard_at = |info: &SlotInfo| info.start - NOTICE + run.lag;
-        let slots = [&SLOTS[..2 - run.skipped], &SLOTS[2..]].concat();
-        let (listed, ahead) = slots.split_at(slots.partition_point(|it| heard_at(it) <= now));
-        let mut ahead = ahead.iter().peekable();
-        node.handle(clock(now), Input::Disk(DiskReply::LogOpened(end)));
-        node.handle(clock(now), Input::Joined(listed.to_vec()));
+        let (Process { node, log, ahead, .. }, mut now) = (process, run.from);
+        let clock = |now| run.clock(now);
+        let mut told_at = run.is_told_the_time.then_some(now + Duration::from_secs(1));
         while now < run.until {
             folder.set_uptime(now.since(Time::ZERO));
-            if let Some(info) = ahead.next_if(|it| heard_at(it) <= now) {
-                node.handle(clock(now), Input::Slot(info.clone()));
+            while let Some(info) = ahead.pop_front_if(|it| run.heard_at(it) <= now) {
+                node.handle(clock(now), Input::Slot(info));
+            }
+            if told_at.take_if(|it| *it <= now).is_some() {
+                node.handle(clock(now), Input::OthersTime(now));
             }
             while let Some(output) = node.poll(clock(now)) {
                 let Output::Disk(mut request) = output else { continue };
@@ -110,10 +148,9 @@ impl Key {
                     self.told.entry(verdict.slot).or_insert(verdict.clone()) != verdict;
             }
             let wake_at = node.wake_at().map(|it| now + it.since(clock(now)));
-            let next = Time::earliest([wake_at, ahead.peek().map(|it| heard_at(it))]);
+            let next = Time::earliest([wake_at, told_at, ahead.front().map(|it| run.heard_at(it))]);
             now = next.unwrap_or(run.until).max(now + Duration::from_millis(1));
         }
-        end
     }
 }
 
@@ -138,7 +175,7 @@ fn span(rng: &mut ChaCha8Rng, limits_s: &[u64]) -> Duration {
 
 /// Whether a random history has two verdicts on a slot. Its clients lag by up to `lag_s`, and its
 /// clocks differ by up to `skew_s`.
-fn tells_two(seed: u64, lag_s: u64, skew_s: i64) -> bool {
+fn tells_two(seed: u64, lag_s: u64, skew_s: i64, is_told_the_time: bool) -> bool {
     let (rng, mut key) = (&mut ChaCha8Rng::seed_from_u64(seed), Key::default());
     let mut folders = [FakeFolder::default(), FakeFolder::default()];
     // The changes of run crowd round one slot, and most histories have few other faults.
@@ -148,8 +185,8 @@ fn tells_two(seed: u64, lag_s: u64, skew_s: i64) -> bool {
         (0..rng.random_range(2..7)).map(|_| last - span(rng, &[window_s])).collect();
     changes.sort();
     let (mut now, fault_odds) =
-        (last - Duration::from_secs(42), *[8, 30, 1000].choose(rng).unwrap());
-    let ahead_ms = 1000 * rng.random_range(0..=skew_s);
+        (last - Duration::from_secs(42), *[10, 30, 1000].choose(rng).unwrap());
+    let ahead_ms = 1000 * rng.random_range(0..=if is_told_the_time { 0 } else { skew_s });
     for until in changes.into_iter().chain([last + 2 * SLOT]) {
         let run = Run {
             from: now,
@@ -159,8 +196,14 @@ fn tells_two(seed: u64, lag_s: u64, skew_s: i64) -> bool {
                 - ahead_ms,
             sync: *[DEADLINE, DEADLINE, span(rng, &[3])].choose(rng).unwrap(),
             skipped: 0,
+            is_told_the_time,
         };
-        key.play(run, &folders[0]);
+        let mut process = run.start(&folders[0]);
+        let taken_at = now.max(until - span(rng, &[4, 8]));
+        key.go_on(&mut process, Run { until: taken_at, ..run }, &folders[0]);
+        let snapshot = folders[0].snapshot(seed);
+        key.go_on(&mut process, Run { from: taken_at, ..run }, &folders[0]);
+        drop(process);
         now = now.max(until) + span(rng, &[0, 0, 0, 4]);
         let [used, other] = &mut folders;
         used.set_fault(None);
@@ -171,8 +214,9 @@ fn tells_two(seed: u64, lag_s: u64, skew_s: i64) -> bool {
             4 => used.reboot(),
             5 => used
                 .damage("verdicts", |bytes| bytes.iter_mut().rev().take(1).for_each(|it| *it ^= 1)),
-            6 => used.damage("verdicts.seal", |bytes| bytes.truncate(bytes.len() / 2)),
+            6 => _ = used.set_note(&[&used.note().unwrap_or_default()[..], &[0]].concat()[1..]),
             7 => used.fail_after(rng.random_range(0..40)),
+            8 | 9 => used.roll_back(&snapshot),
             _ => {}
         }
         if rng.random_bool(0.7) {
@@ -183,7 +227,7 @@ fn tells_two(seed: u64, lag_s: u64, skew_s: i64) -> bool {
 }
 
 fn first_that_tells_two(lag_s: u64, skew_s: i64) -> Option<u64> {
-    (0..HISTORIES).into_par_iter().find_first(|&seed| tells_two(seed, lag_s, skew_s))
+    (0..HISTORIES).into_par_iter().find_first(|&seed| tells_two(seed, lag_s, skew_s, false))
 }
 
 #[test]
@@ -194,6 +238,12 @@ fn no_verdict_changes_while_clocks_agree_within_six_seconds_whatever_the_clients
 #[test]
 fn no_verdict_changes_while_clients_are_punctual_whatever_the_clocks_do() {
     assert_eq!(first_that_tells_two(0, 20), None);
+}
+
+#[test]
+fn no_verdict_changes_while_a_boot_node_tells_the_time_to_hosts_that_lag_and_are_slow() {
+    let tells_two = |&seed: &u64| tells_two(seed, 20, 20, true);
+    assert_eq!((0..HISTORIES / 2).into_par_iter().find_first(tells_two), None);
 }
 
 /// This is runtime-21.
@@ -234,6 +284,46 @@ fn a_failover_to_an_empty_folder_and_back_at_any_two_moments_brings_at_most_one_
             assert!(!key.has_told_two, "away at {away} ms, and back at {back} ms");
         }
     });
+}
+
+#[test]
+fn a_process_that_is_paused_beside_a_standby_between_any_two_moments_brings_no_second_verdict() {
+    let moments: Vec<i64> = (-14_000..=5000).step_by(250).collect();
+    moments.par_iter().for_each(|&away| {
+        for back in moments.iter().copied().filter(|&back| back >= away) {
+            // Once it is awake it may also be restarted at once.
+            for is_restarted in [false, true] {
+                let (mut key, first) = (Key::default(), FakeFolder::default());
+                let mut paused = run(-30_000, away).start(&first);
+                key.go_on(&mut paused, run(-30_000, away), &first);
+                let standby = Run { lag: SLOT / 2, sync: DEADLINE, ..run(away, back) };
+                key.play(standby, &FakeFolder::default());
+                if is_restarted {
+                    key.go_on(&mut paused, run(back, back + 1), &first);
+                    drop(paused);
+                    key.play(run(back + 1, 6000), &first);
+                } else {
+                    key.go_on(&mut paused, run(back, 6000), &first);
+                }
+                assert!(!key.has_told_two, "away at {away} ms, and back at {back} ms");
+                let is_owed = back < 3500 && (back - away < 7500 || back < -8000);
+                assert!(key.told.contains_key(&2) || !is_owed, "{away} {back} {is_restarted}");
+            }
+        }
+    });
+}
+
+#[test]
+fn a_slow_standby_that_has_been_told_the_time_does_not_decide_again_by_restarting() {
+    for restart in (500..=36_000).step_by(500) {
+        let (mut key, standby) = (Key::default(), FakeFolder::default());
+        key.play(Run { sync: DEADLINE, ..run(-30_000, 1) }, &FakeFolder::default());
+        for run in [run(1, restart), run(restart, 100_000)] {
+            let lag = Duration::from_secs(30);
+            key.play(Run { lag, behind_ms: 30_000, is_told_the_time: true, ..run }, &standby);
+        }
+        assert!(key.told.contains_key(&7) && !key.has_told_two, "{restart}");
+    }
 }
 
 #[test]

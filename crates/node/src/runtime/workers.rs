@@ -143,7 +143,8 @@ mod tests {
         let inbox = Inbox::<dyn Machine>::new().unwrap();
         let mut workers = Workers::new(inbox.handle());
         workers.attach(Disks { verdicts, custody: Box::new(|_| None) }).unwrap();
-        let renew = || _ = workers.ask_disk(DiskRequest::RenewTenure { first_slot: 0 });
+        let renew =
+            || _ = workers.ask_disk(DiskRequest::RenewTenure { first_slot: 0, at: Time::ZERO });
         workers.ask_disk(DiskRequest::PrepareVerdict);
         (0..2 * DISK_QUEUE_MAX).for_each(|_| renew());
         workers.ask_disk(DiskRequest::PrepareVerdict);

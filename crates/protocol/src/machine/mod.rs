@@ -107,6 +107,9 @@ pub enum Input {
     /// may then have been lost or stamped wrongly, and a jump may make up for a clock that had stood
     /// still. No time counts as having passed since the last reading, so [`Input::ClockSet`] goes first.
     ClockStepped,
+    /// It is now this time at least, by the clock of every host that the operator has named and that has
+    /// answered. It can only make a node whose tenure is new sit out more slots.
+    OthersTime(Time),
     /// Discovery has heard of a peer. It joins the view once it has proven its address.
     Peer(Contact),
     /// Where peers can now reach this machine. It must come from the operator, the network

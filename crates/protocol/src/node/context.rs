@@ -25,15 +25,15 @@ pub(super) struct SlotContext {
     pub band: Band,
     pub in_committee: bool,
     pub custodians: Custodians,
-    /// Until when the restart guard keeps the verdict from the disk.
-    pub guarded_until: Time,
+    /// Until when the restart guard keeps the verdict from the disk, if it lets it go at all.
+    pub guarded_until: Option<Time>,
     pub timers: Timers,
 }
 
 impl SlotContext {
-    /// When the verdict may go to the disk: at the start, unless the restart guard says later.
-    pub fn records_from(&self) -> Time {
-        self.info.start.max(self.guarded_until)
+    /// When the verdict may go to the disk: at the start, unless the restart guard says later or never.
+    pub fn records_from(&self) -> Option<Time> {
+        self.guarded_until.map(|it| it.max(self.info.start))
     }
 
     /// Refuses a message that only the builder may send, if it is `from` anybody else.

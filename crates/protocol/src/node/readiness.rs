@@ -36,7 +36,9 @@ pub enum Abstention {
     #[error("it has version {0} of the protocol, and this program must be upgraded")]
     UnknownVersion(u8),
     /// An earlier run of the node may have decided the slot.
-    #[error("the slot was announced before this run of the node joined, or after a later slot")]
+    #[error(
+        "the slot came too soon after this run of the node joined or woke, or after a later slot"
+    )]
     Restarted,
     /// The log has a verdict on this later slot, and only moves forwards.
     #[error("the log has a verdict on slot {0}; if that was a mistake, see docs/operating.md")]
@@ -138,6 +140,11 @@ impl Readiness {
             may_use_silence: settings.silence == Silence::Trust
                 && env.own_address().given().are_sure(),
         }
+    }
+
+    /// Takes note of what the restart guard now says of the slot.
+    pub(super) fn set_admission(&mut self, admission: Result<(), Abstention>) {
+        self.admission = admission;
     }
 
     /// The test: why the node cannot decide the slot, or `None` if it can.

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use larkspur_protocol::readiness::Abstention;
-use larkspur_protocol::{DiskReply, Endpoint, Input, LogEnd, Machine, Node, Tenure};
+use larkspur_protocol::{
+    DiskReply, DiskRequest, Endpoint, Input, LogEnd, Machine, Node, Output, Tenure,
+};
 use larkspur_wire::{NOTICE, SLOT, Time};
 
 use crate::support::{Population, TestNet, ms};
@@ -81,7 +83,87 @@ fn a_copy_or_an_empty_log_lets_it_decide_no_slot_that_was_announced() {
     }
 }
 
-/// To this run all looks as it does to a new validator's first, which owes a verdict.
+/// A node that has joined on this `log` so long after the announcement of slot 2, and has been told of that.
+fn joined(log: LogEnd, after: Duration) -> (Endpoint<Node>, Time) {
+    let (population, now) = (Population::new(40), after_announcement(after));
+    let mut node = Endpoint::new(population.setup(NODE, |_| true), Node::new(<_>::default()));
+    node.handle(now, Input::Disk(DiskReply::LogOpened(log)));
+    node.handle(now, Input::Joined(vec![population.chain.slot(1)]));
+    node.handle(now, Input::Slot(population.chain.slot(2)));
+    (node, now)
+}
+
+/// Runs `node` for two slots. Says whether it decides any, and whether it has first said that it cannot.
+fn outcome(mut node: Endpoint<Node>, from: Time) -> (bool, bool) {
+    let (mut decides, mut abstention) = (false, None);
+    for now in (0..2400).map(|it| from + ms(10 * it)) {
+        while let Some(output) = node.poll(now) {
+            decides |= matches!(output, Output::Disk(DiskRequest::RecordVerdict(_)));
+        }
+        if now == from {
+            abstention = node.role().readiness(node.env(), now).unwrap().abstention();
+        }
+    }
+    (decides, abstention == Some(Abstention::Restarted))
+}
+
+const DECIDES: (bool, bool) = (true, false);
+const SITS_OUT: (bool, bool) = (false, true);
+
+#[test]
+fn a_pause_of_eight_seconds_ends_the_tenure() {
+    cov_mark::check!(pause_ends_the_tenure);
+    for (pause, due) in [(7400, DECIDES), (8000, SITS_OUT), (11_900, SITS_OUT)] {
+        let (mut node, now) = joined(original(1), ms(0));
+        while node.poll(now).is_some() {}
+        assert_eq!(outcome(node, now + ms(pause)), due, "{pause}");
+    }
+}
+
+/// The clock is put forward afterwards, which is the only sign of it.
+#[test]
+fn a_pause_in_which_all_clocks_stood_still_costs_the_slot_that_it_hid() {
+    for (pause, due) in [(7400, DECIDES), (8000, SITS_OUT), (11_000, SITS_OUT)] {
+        let (mut node, now) = joined(original(1), ms(0));
+        node.handle(now + ms(pause), Input::ClockSet { from: now });
+        assert_eq!(outcome(node, now + ms(pause)), due, "{pause}");
+    }
+}
+
+#[test]
+fn a_newcomer_whose_clock_jumps_ahead_decides_the_slot_in_time_or_says_that_it_cannot() {
+    for jump in (0..12_000).step_by(500) {
+        let (mut node, now) = joined(LogEnd::default(), ms(0));
+        node.handle(now + ms(jump), Input::ClockSet { from: now });
+        let due = if jump < 2000 { DECIDES } else { SITS_OUT };
+        assert_eq!(outcome(node, now + ms(jump)), due, "{jump}");
+    }
+}
+
+#[test]
+fn a_lost_log_a_lagging_client_and_a_slow_clock_bring_no_second_verdict_if_a_host_tells_the_time() {
+    for (behind, due) in [(ms(100), DECIDES), (SLOT, SITS_OUT)] {
+        let (mut node, now) = joined(LogEnd::default(), ms(0));
+        node.handle(now, Input::OthersTime(now + behind));
+        assert_eq!(outcome(node, now), due);
+    }
+}
+
+#[test]
+fn a_host_whose_clock_is_far_ahead_costs_a_newcomer_a_minute_and_an_older_tenure_nothing() {
+    let day = ms(86_400_000);
+    let (mut node, now) = joined(original(1), ms(0));
+    node.handle(now, Input::OthersTime(now + day));
+    assert_eq!(outcome(node, now), DECIDES);
+
+    let (mut node, now) = joined(LogEnd::default(), ms(0));
+    node.handle(now, Input::OthersTime(now + day));
+    (0..60).for_each(|second| while node.poll(now + ms(1000 * second)).is_some() {});
+    node.handle(now + 5 * SLOT, Input::Slot(Population::new(40).chain.slot(7)));
+    assert_eq!(outcome(node, now + 5 * SLOT), DECIDES);
+}
+
+/// No other host answers, so to this run all looks as it does to a new validator's first, which owes a verdict.
 #[test]
 #[ignore = "known bug runtime-21: it decides the slot again"]
 fn a_lost_log_a_lagging_client_and_a_clock_that_is_a_slot_behind_bring_no_second_verdict() {

@@ -48,6 +48,8 @@ struct State {
     copies: u64,
     files_made: u64,
     uptime: Option<Duration>,
+    note: Option<Vec<u8>>,
+    refuses_notes: bool,
 }
 
 type Inode = Arc<Mutex<Contents>>;
@@ -119,9 +121,23 @@ impl FakeFolder {
         locked(&self.0).uptime = Some(uptime);
     }
 
-    /// Gives every file another fingerprint, as a reboot does.
+    /// Gives every file another fingerprint and loses the note, as a reboot does.
     pub fn reboot(&self) {
-        locked(&self.0).copies += 1;
+        let mut state = locked(&self.0);
+        (state.copies, state.note) = (state.copies + 1, None);
+    }
+
+    /// Has [`Folder::set_note`] fail from now on, or work again.
+    pub fn refuse_notes(&self, refuses: bool) {
+        locked(&self.0).refuses_notes = refuses;
+    }
+
+    /// Rolls the file system back in place to a `snapshot` of it. Each file gets back the fingerprint that
+    /// it had then, unless there has been a reboot.
+    pub fn roll_back(&self, snapshot: &Self) {
+        let files = std::mem::take(&mut locked(&snapshot.snapshot(0).0).durable);
+        let mut state = locked(&self.0);
+        (state.durable, state.pending) = (files, Vec::new());
     }
 
     /// Another disk, with what a power cut would leave of this one now.
@@ -295,6 +311,19 @@ impl Folder for FakeFolder {
 
     fn uptime(&self) -> Option<Duration> {
         locked(&self.0).uptime
+    }
+
+    fn note(&self) -> Option<Vec<u8>> {
+        locked(&self.0).note.clone()
+    }
+
+    fn set_note(&self, bytes: &[u8]) -> io::Result<()> {
+        let mut state = locked(&self.0);
+        if state.refuses_notes {
+            return Err(ErrorKind::ReadOnlyFilesystem.into());
+        }
+        state.note = Some(bytes.to_vec());
+        Ok(())
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {

@@ -1,9 +1,10 @@
 //! The first verdict for a slot is the only one.
 
 use std::sync::{Arc, Barrier};
+use std::time::Duration;
 
 use larkspur_protocol::{DiskError, DiskReply, DiskRequest, DueVerdict, LogEnd};
-use larkspur_store::{FakeFolder, Fault, Folder, RandomnessMark, RealFolder, Store};
+use larkspur_store::{FakeFolder, Fault, Folder, RandomnessMark, RealFolder, Store, VerdictLog};
 use larkspur_wire::{Ground, HeaderId, Heard, Reason, Time, Verdict};
 
 use crate::open;
@@ -251,7 +252,7 @@ fn only_the_very_file_that_a_node_left_is_taken_for_the_original() {
     };
     let decide = |slot| {
         let mut store = open("data");
-        store.execute(DiskRequest::RenewTenure { first_slot: slot });
+        store.execute(DiskRequest::RenewTenure { first_slot: slot, at: Time::ZERO });
         store.execute(DiskRequest::PrepareVerdict);
         record(&mut store, yes(slot)).unwrap();
     };
@@ -276,18 +277,18 @@ fn only_the_very_file_that_a_node_left_is_taken_for_the_original() {
     // The copy is put in place under a run, which goes on renewing its tenure.
     let mut store = open("data");
     fs::rename(path("backup").join("verdicts"), path("data").join("verdicts")).unwrap();
-    store.execute(DiskRequest::RenewTenure { first_slot: 3 });
+    store.execute(DiskRequest::RenewTenure { first_slot: 3, at: Time::ZERO });
     drop(store);
     assert_eq!(end("data"), (Some(1), None));
 }
 
 #[test]
 fn a_break_counts_from_the_last_renewal_however_long_the_seal_and_however_many_starts_follow() {
-    let (folder, s) = (FakeFolder::default(), std::time::Duration::from_secs);
+    let (folder, s) = (FakeFolder::default(), Duration::from_secs);
     let mut store = open(&folder);
     for second in 0..=2000 {
         folder.set_uptime(s(second));
-        let renewal = DiskRequest::RenewTenure { first_slot: 1 };
+        let renewal = DiskRequest::RenewTenure { first_slot: 1, at: Time::ZERO + s(100) };
         store.verdicts.execute_by(renewal, || Time::ZERO + s(100));
     }
     drop(store);
@@ -301,8 +302,8 @@ fn a_break_counts_from_the_last_renewal_however_long_the_seal_and_however_many_s
 
 #[test]
 fn a_pause_that_only_the_wall_clock_shows_counts_towards_a_break() {
-    let (folder, s) = (FakeFolder::default(), std::time::Duration::from_secs);
-    let renewal = DiskRequest::RenewTenure { first_slot: 1 };
+    let (folder, s) = (FakeFolder::default(), Duration::from_secs);
+    let renewal = DiskRequest::RenewTenure { first_slot: 1, at: Time::ZERO + s(100) };
     folder.set_uptime(s(50));
     open(&folder).verdicts.execute_by(renewal, || Time::ZERO + s(100));
     folder.set_uptime(s(51));
@@ -330,6 +331,19 @@ fn an_available_that_is_marked_as_overdue_is_late_whenever_the_process_then_dies
 }
 
 #[test]
+fn an_available_whose_sync_has_failed_is_marked_at_its_deadline() {
+    let folder = FakeFolder::default();
+    let mut store = open(&folder);
+    folder.fail_after(1);
+    assert!(record_by((&mut store, &folder), yes(1), 9).is_err());
+    folder.set_fault(None);
+    store.verdicts.overdue().mark(1);
+    drop(store);
+    folder.reboot();
+    assert_eq!(all(&mut open(&folder)), Ok(vec![late(1)]));
+}
+
+#[test]
 fn an_available_that_was_on_time_cannot_be_marked_as_overdue() {
     let folder = FakeFolder::default();
     let mut store = open(&folder);
@@ -339,13 +353,112 @@ fn an_available_that_was_on_time_cannot_be_marked_as_overdue() {
     assert_eq!(all(&mut open(&folder)), Ok(vec![yes(1)]));
 }
 
+/// A store whose tenure has just been renewed, at an uptime of 0.
+fn renewed(folder: &FakeFolder) -> Store {
+    folder.set_uptime(Duration::ZERO);
+    let mut store = open(folder);
+    store.execute(DiskRequest::RenewTenure { first_slot: 1, at: Time::ZERO });
+    store
+}
+
+fn has_tenure(folder: &FakeFolder) -> bool {
+    open(folder).verdicts.end(Time(u64::MAX)).tenure.is_some()
+}
+
+#[test]
+fn a_file_system_that_is_rolled_back_in_place_ends_the_tenure() {
+    for has_verdict in [false, true] {
+        let folder = FakeFolder::default();
+        let mut store = renewed(&folder);
+        store.execute(DiskRequest::PrepareVerdict);
+        let (snapshot, fingerprint) = (folder.snapshot(0), folder.fingerprint("verdicts"));
+        if has_verdict {
+            record(&mut store, yes(1)).unwrap();
+        }
+        drop(store);
+        folder.roll_back(&snapshot);
+        assert_eq!(folder.fingerprint("verdicts"), fingerprint);
+        assert_eq!(has_tenure(&folder), !has_verdict);
+    }
+}
+
+#[test]
+fn with_no_place_for_a_note_verdicts_are_recorded_and_every_run_is_a_new_tenure() {
+    let folder = FakeFolder::default();
+    folder.refuse_notes(true);
+    assert_eq!(record_by((&mut renewed(&folder), &folder), yes(1), 1), Ok(yes(1)));
+    folder.set_uptime(Duration::from_secs(1));
+    assert!(!has_tenure(&folder));
+    assert_eq!(all(&mut open(&folder)), Ok(vec![yes(1)]));
+}
+
+/// A folder whose process was killed in the sync of `verdict`, which was due at an uptime of 9 µs.
+fn killed_in_the_sync_of(verdict: Verdict) -> FakeFolder {
+    let folder = FakeFolder::default();
+    let mut store = renewed(&folder);
+    folder.fail_after(1);
+    assert!(record_by((&mut store, &folder), verdict, 9).is_err());
+    folder.set_fault(None);
+    folder
+}
+
+#[test]
+fn a_kill_in_the_sync_of_a_verdict_does_not_end_the_tenure() {
+    assert!([yes(1), no(1)].map(killed_in_the_sync_of).iter().all(has_tenure));
+}
+
+#[test]
+fn after_a_kill_in_its_sync_an_available_stands_only_if_the_next_run_is_in_time() {
+    cov_mark::check!(untold_available_is_dropped);
+    for (back_at, kept) in [(9, vec![yes(1)]), (10, vec![])] {
+        // Each run but the last is killed at some step, or never.
+        for steps in 0..8 {
+            let folder = killed_in_the_sync_of(yes(1));
+            assert_eq!(VerdictLog::inspect(&folder), Ok(vec![]));
+            folder.set_uptime(Duration::from_micros(back_at));
+            folder.fail_after(steps);
+            let told = all(&mut open(&folder));
+            assert!(told.is_err() || told == Ok(kept.clone()), "{steps}");
+            folder.set_fault(None);
+            folder.set_uptime(Duration::from_secs(1));
+            assert_eq!(all(&mut open(&folder)), Ok(told.unwrap_or_default()), "{steps}");
+        }
+    }
+    let folder = killed_in_the_sync_of(no(1));
+    folder.set_uptime(Duration::from_secs(1));
+    assert_eq!(all(&mut open(&folder)), Ok(vec![no(1)]));
+}
+
+#[test]
+fn an_available_that_was_told_outlives_a_power_cut_with_no_reboot_whenever_notes_fail() {
+    for (readings, _, seed) in boundaries(4, 8).filter(|it| it.1 == 0) {
+        let folder = FakeFolder::default();
+        let mut log = renewed(&folder).verdicts;
+        let due = DueVerdict { verdict: yes(1), deadline: Time(9), randomness: [3; 32] };
+        let mut read = 0;
+        log.execute_by(DiskRequest::RecordVerdict(due), || {
+            read += 1;
+            folder.refuse_notes(read > readings);
+            Time::ZERO
+        });
+        let told = log.get(1).unwrap().unwrap().verdict().clone();
+        // Only a note that was made and cannot be taken back costs the "available".
+        assert_eq!(told.is_available(), readings != 2);
+        folder.lose_power(seed);
+        folder.set_uptime(Duration::from_secs(1));
+        assert_eq!(all(&mut open(&folder)), Ok(vec![told]));
+    }
+}
+
 #[test]
 #[ignore = "known bug runtime-29: the late verdict stands"]
 fn a_crash_just_after_a_late_sync_leaves_no_available() {
     let folder = FakeFolder::default();
-    let mut store = open(&folder);
+    let mut store = renewed(&folder);
     folder.fail_after(2);
     assert!(record_by((&mut store, &folder), yes(1), 0).is_err());
     folder.lose_power(0);
+    folder.reboot();
+    folder.set_uptime(Duration::from_secs(1));
     assert_ne!(all(&mut open(&folder)), Ok(vec![yes(1)]), "the late verdict stands");
 }

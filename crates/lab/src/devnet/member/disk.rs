@@ -80,6 +80,14 @@ impl Folder for VolatileFolder {
         self.real.uptime()
     }
 
+    fn note(&self) -> Option<Vec<u8>> {
+        self.real.note()
+    }
+
+    fn set_note(&self, bytes: &[u8]) -> io::Result<()> {
+        self.real.set_note(bytes)
+    }
+
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
         self.full.find_room()?;
         let (real, full) = (self.real.create(name)?, self.full.clone());
