@@ -11,9 +11,13 @@ fewer than half are this key's, or all are ahead of the chain, the node ends wit
 custody. A builder refuses an unmarked folder that has rows.
 The saved list of peers lost as a sign, although it lacks only its own validator: a builder used to be able to write it in a node's folder.
 
-**Test.** `unmarked_folders`.
+That left three gaps: the verdicts were told before the join, a folder with no recent row was adopted unjudged, and so was one whose join was short, as a tester showed.
+Now a folder's old verdicts are told only once it is proven. Before the join they get 503. If the join shows fewer than three of its rows to be this key's, and it has more, the folder is adopted and works, but a file `unproven-SLOT` is made first, and those verdicts get 409.
+The slots that the chain names later in that run can still prove or refuse it. To go by the first of them lost: it adopted a stranger's folder in a real run, and two keys share a row now and then. Otherwise the operator can vouch for it, by removing the file. Nothing is deleted.
 
-**Cost.** One join reads nine rows and syncs once. Until that join the folder's verdicts are still told. A folder with no row of the last hour shows
-nothing, and is adopted as before. If most of the nine are damaged, the operator has to make the mark, as the error says.
+**Test.** `unmarked_folders` and `unproven_verdicts`.
+
+**Cost.** One join reads nine rows and syncs once. A node that is upgraded with no row of the last hour does not tell its earlier verdicts until its operator says so.
+A key that has decided a slot on another's folder before that is refused keeps the folder. If most of the nine are damaged, the operator has to make the mark, as the error says.
 
 **Found by.** The review, as a lead.

@@ -18,7 +18,7 @@ use crate::confirmation::Confirmation;
 use crate::json::{Decimal, Hex, reason_name};
 use crate::listener::http::Problem;
 use crate::runtime::system_time;
-use crate::state::{NodeState, Notice, Untellable};
+use crate::state::{NodeState, Notice, Unproven, Untellable};
 
 const TOPICS: [&str; 3] = ["verdict", "vote", "confirmation"];
 /// A new stream starts with the confirmations of this many of the latest slots. The next slot is
@@ -42,8 +42,12 @@ async fn verdict(
         (verdict, snapshot.votes.get(&slot).copied())
     });
     let verdict = verdict.map_err(|why| match why {
-        Untellable::InDoubt => Problem::new(StatusCode::SERVICE_UNAVAILABLE, why),
-        Untellable::OtherChain(_) => Problem::new(StatusCode::CONFLICT, why),
+        Untellable::InDoubt | Untellable::Unproven(Unproven::Unjudged(_)) => {
+            Problem::new(StatusCode::SERVICE_UNAVAILABLE, why)
+        }
+        Untellable::OtherChain(_) | Untellable::Unproven(Unproven::Adopted(_)) => {
+            Problem::new(StatusCode::CONFLICT, why)
+        }
     })?;
     let no_record = Problem::new(StatusCode::NOT_FOUND, "no record, which is not \"unavailable\"");
     let mut answer = verdict_json(&verdict.ok_or(no_record)?);
