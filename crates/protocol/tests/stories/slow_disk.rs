@@ -85,10 +85,19 @@ fn slots_that_are_announced_after_their_deadline_do_not_queue_before_the_open_on
 }
 
 #[test]
-#[ignore = "known bug runtime-28: its verdict is late"]
 fn a_member_whose_disk_slows_down_as_the_slot_starts_is_on_time() {
     let (mut net, who) = lone_node(true);
     net.begin(0);
+    net.hosts[who].disk.delay = ms(600);
+    assert!(is_handed_in(&mut net, who, ms(600)), "its verdict is late");
+}
+
+#[test]
+#[ignore = "known bug runtime-28: its verdict is late"]
+fn so_is_one_whose_disk_slows_down_just_before_it_gives_up() {
+    let (mut net, who) = lone_node(true);
+    net.begin(0);
+    net.run_for(ms(3000));
     net.hosts[who].disk.delay = ms(600);
     assert!(is_handed_in(&mut net, who, ms(600)), "its verdict is late");
 }
