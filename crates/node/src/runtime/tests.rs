@@ -293,8 +293,10 @@ fn a_step_back_while_the_process_starts_does_not_shorten_its_break() {
     }
     let tenure = Some(larkspur_protocol::Tenure { first_slot: 0, renewed_at: system_time() });
     let disks = Disks { verdicts: Box::new(|_| None), custody: Box::new(|_| None) };
-    let runtime = Runtime::with_log(disks, LogEnd { newest: None, tenure }).unwrap();
-    // A minute passes, and the wall clock is put back by as much.
+    let log = OpenedLog::new(|_| LogEnd { newest: None, tenure });
+    // Before the runtime is made and after, half a minute passes, and the wall clock is put back by as much.
+    FEIGNED_SUSPENSION.set(Duration::from_secs(30));
+    let runtime = Runtime::with_log(disks, log).unwrap();
     FEIGNED_SUSPENSION.set(Duration::from_secs(60));
     let (told, mut age) = (mpsc::channel().0, Age(Duration::ZERO));
     let mut echo = Echo { outputs: [].into(), alarm: None, counters: Counters::default(), told };

@@ -15,7 +15,9 @@ use std::time::Duration;
 
 use larkspur_devchain::ChainClient;
 use larkspur_node::bundle::{Gateways, OfferServer};
-use larkspur_node::runtime::{Disks, Handle, KeyAgreement, Runtime, Stopped, system_time};
+use larkspur_node::runtime::{
+    Disks, Handle, KeyAgreement, OpenedLog, Runtime, Stopped, system_time,
+};
 use larkspur_protocol::{Input, Machine, NodeSettings};
 use larkspur_store::{RealFolder, Store};
 use larkspur_wire::Time;
@@ -194,9 +196,10 @@ fn runtime(
     let folder = VolatileFolder::new(real, full, population.is_honest(node));
     let store = Store::open(Arc::new(folder)).map_err(io::Error::other).map_err(at(&path))?;
     let skew_us = population.clock_offset_us(who);
-    let clock = move || Time(system_time().0.saturating_add_signed(skew_us));
-    let log = store.verdicts.end(clock());
-    Runtime::with_log(Disks::new(store, clock), log).map_err(doing("starting a runtime"))
+    let skewed = move |now: Time| Time(now.0.saturating_add_signed(skew_us));
+    let log = OpenedLog::new(|now| store.verdicts.end(skewed(now)));
+    Runtime::with_log(Disks::new(store, move || skewed(system_time())), log)
+        .map_err(doing("starting a runtime"))
 }
 
 /// The size to which a builder keeps its blobs while they are denied. It limits only the payloads of
