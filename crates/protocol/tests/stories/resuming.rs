@@ -8,7 +8,7 @@ use larkspur_protocol::{
 };
 use larkspur_wire::{NOTICE, SLOT, Time};
 
-use crate::support::{Population, TestNet, ms};
+use crate::support::{Fixtures, Population, TestNet, blob, ms};
 
 const NODE: usize = 0;
 
@@ -189,6 +189,39 @@ fn a_node_whose_log_is_ahead_of_the_chain_says_so() {
     for now in [now, now + SLOT] {
         let readiness = node.role().readiness(node.env(), now).unwrap();
         assert_eq!(readiness.abstention(), Some(Abstention::LogAhead(1_000_000)));
+    }
+}
+
+/// The proof is only in the first run's memory until the slot starts.
+#[test]
+fn a_member_that_has_seen_two_headers_does_not_say_available_after_a_short_break() {
+    for headers in [1, 2] {
+        let mut net = TestNet::running(40);
+        let (voter, builder) = (net.population.committee(0)[0], net.population.builder);
+        let restart = |net: &mut TestNet, first_slot, listed| {
+            let setup = net.population.setup(voter, |_| true);
+            net.hosts[voter].machine =
+                Some(Box::new(Endpoint::new(setup, Node::new(<_>::default()))));
+            let tenure = Some(Tenure { first_slot, renewed_at: net.now });
+            net.give(voter, Input::Disk(DiskReply::LogOpened(LogEnd { newest: None, tenure })));
+            net.give(voter, Input::Joined(listed));
+        };
+        net.run_for(ms(1));
+        restart(&mut net, 0, Vec::new());
+        net.announce(0);
+        net.run_for(ms(4100));
+        for flavour in 0..headers {
+            let fixtures = Fixtures::new(&net.population, 0, &blob(flavour));
+            fixtures.manifest().take(1).for_each(|page| net.say(builder, voter, page));
+        }
+        net.run_for(ms(50));
+        let (first_slot, info) =
+            (net.hosts[voter].disk.renewed.unwrap(), net.population.chain.slot(0));
+        restart(&mut net, first_slot, vec![info.clone()]);
+        net.run_until(info.start);
+        net.give(builder, Input::Blob { slot: 0, bytes: blob(0) });
+        net.finish();
+        assert_eq!(net.hosts[voter].votes.len(), usize::from(headers == 1));
     }
 }
 

@@ -1,0 +1,14 @@
+# runtime-37: a member that had seen two headers voted "available" after a quick restart
+
+**Showed.** A builder signed two headers before its slot's start, and a member logged both. It was restarted a second before the start, and then said "available" and voted (real). It came with the fix of [runtime-30](runtime-30.md).
+
+**Cause.** Proof against the builder waits in memory until the slot starts, and the run that went on with the tenure began the slot afresh.
+
+**Fix.** A run that gets such proof, of two headers or of a bad encoding, renews its tenure at once, with a first slot above that one. So the next run sits the slot out. To read the evidence back lost, since a
+bad encoding leaves none, and the file waits behind custody. A client whose join leaves out a slot that it has already announced still undoes this, and a run that has seen only one header leaves no word of it.
+
+**Test.** `a_member_that_has_seen_two_headers_does_not_say_available_after_a_short_break`.
+
+**Cost.** A member that is restarted between the proof and its verdict has none on that slot, which means "unavailable" too.
+
+**Found by.** A tester.
