@@ -1,5 +1,6 @@
 //! A node comes back in slot 2. It decides that slot only if no earlier run can have.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use larkspur_protocol::readiness::Abstention;
@@ -223,6 +224,22 @@ fn a_member_that_has_seen_two_headers_does_not_say_available_after_a_short_break
         net.finish();
         assert_eq!(net.hosts[voter].votes.len(), usize::from(headers == 1));
     }
+}
+
+#[test]
+fn a_node_that_starts_while_it_is_cut_off_greets_its_peers_in_the_first_slot_after_that() {
+    let mut net = TestNet::running(40);
+    let mut node = Endpoint::new(net.population.setup(NODE, |_| false), Node::new(<_>::default()));
+    node.handle(net.now, Input::Remembered(net.population.contacts[1..40].to_vec()));
+    let address = net.population.address(NODE);
+    net.loses = Box::new(move |sent| sent.from == NODE || sent.to == address);
+    net.start(NODE, node);
+    (0..4).for_each(|slot| net.begin(slot));
+    net.loses = Box::new(|_| false);
+    net.sent.clear();
+    net.begin(4);
+    let answers = net.take_sent(address).into_iter().filter(|it| it.hello().is_some());
+    assert!(answers.map(|it| it.from).collect::<BTreeSet<_>>().is_superset(&(1..40).collect()));
 }
 
 /// A reboot looks to the log as the restoring of an image does, and a long break as a failover and back.
