@@ -1,19 +1,25 @@
-# custody-29: a full blob of which only half of the columns pass takes minutes to hand on
+# custody-29: a full blob of which only half of the columns pass took minutes to hand on
 
 **Showed.** Honest custodians had enough columns after almost four minutes, where an independent check asked for 90 s (simulated).
 
 **Cause.** Every band must then reach an honest custodian, and 60% who accept and keep nothing cannot be told from those. That takes about twelve
 rounds of 50 MB, and 90 s of a usual uplink carry under six (derived).
 
-**Open.** No order of offers helps, since the holder learns nothing from an acceptance. Fewer spare cells lose whole parcels (custody-22), and bare
-pairs would save only a fifth. The handover no longer ends before it is done (custody-4), and the holder serves readers meanwhile.
+**Fix.** If under three quarters of the columns pass, one round sends the whole blob to each of ten members, so that one honest taker is enough. The bands follow.
+A member that is sent columns outside its band gathers them as a confirmation, and is then a holder like any other. That takes no new message, and no new trust: every pair proves itself, and a builder
+could always have members fetch its blob. Readers ask members first.
 
-*Tried: the whole blob to one taker in each round,* so that one honest taker is enough. Only the holder's half was built. In ten runs with other draws, an honest node had the blob after
-25 to 200 s, and within 90 s in eight of them, where bands took 228 s (simulated). That is better, and still no bound: five copies fit in the time, and all go to colluders one time in ten (derived).
-It was not kept. A taker would have to keep a whole blob on another's word, which takes a new kind of offer, and the blob would again be on one disk. It is the best that is left to try.
+**The 90 s are likely, and no bound.** In 30 runs with other draws an honest node had the blob after 26 to 141 s, with a median of 43 s, and within 90 s in 26 of them. Bands took 228 s.
+With five eighths of the columns passing, bands took 70 to 106 s, and with three quarters 64 to 80 s, three runs each (all simulated, one holder among 10,000 scripted peers).
+No order of offers can do much better, since the holder learns nothing from an acceptance.
 
-**Test.** `a_holder_hands_on_a_blob_of_which_half_of_the_columns_pass_within_ninety_seconds` is expected to fail. Its like with 240 s passes.
+*Not kept.* To have a taker ask the holder for what is lost did not bring it a blob at a loss of a third (simulated, scaled down), so a copy relies on its spare pairs, as a band does.
+*Not built.* To spread each column's pairs over many takers would make the time all but certain, but takes a new kind of file and a new way to read.
 
-**Cost.** The blob depends on its holder for that long.
+**Test.** `a_holder_hands_on_a_blob_of_which_half_of_the_columns_pass_within_ninety_seconds` has lost its mark, and is otherwise unchanged. It is one draw, so a change that only alters what a node draws has about one chance in eight of failing it.
+`crates/protocol/tests/custody/copies.rs` has real takers, and shows that the bands follow.
+
+**Cost.** The blob is at first on a few whole disks, and not with its custodians, whose bands wait for up to ten copies, or 165 s (derived). A copy takes half of its taker's downlink for 16 s, also in a live slot.
+One is wasted if about 7% of it are lost (derived), or if its taker has another download. Colluders can have a member that lacks its columns try to confirm that slot. A node that holds a blob accepts no offer of it.
 
 **Found by.** An independent check.

@@ -25,6 +25,8 @@ pub(super) struct Download {
     pub fetcher: NodeFetcher,
     /// How many columns have gone to the disk.
     written: usize,
+    /// Whether it began because a holder is sending the blob unasked.
+    pub is_copy: bool,
 }
 
 impl Download {
@@ -41,7 +43,11 @@ impl Download {
                 None => fetcher.want(env.now(), column, Goal::Line, &mut env.work),
             }
         }
-        Self { fetcher, written: 0 }
+        Self { fetcher, written: 0, is_copy: false }
+    }
+
+    pub fn of_a_copy(self) -> Self {
+        Self { is_copy: true, ..self }
     }
 
     /// Hands the disk the columns that have passed since the last call, if there are any, and says
