@@ -39,13 +39,17 @@ The second is a bound on bytes, and no proof that nothing fits. A new kind of sh
 fit by these figures. It was not built: it gives up the promise that no denial stops 4 MiB. `holdable_bytes = 0` closes the loss today, and lets a few false
 deniers stall the chain. It does nothing with one or two bands, which is under 256 validators, since a node's own columns are then the blob.
 
-*A word that the blob has been handed on* was not built. An earlier version of this file said that it would be unsafe or never said, which claimed too much. A holder that
-trusts its link could say it after four rounds. But it would be wrong after a flood of a few seconds, in which honest custodians' acceptances are lost and
-those rounds pass: to the holder that is a slot whose blob nobody needs. It could not stand in for a quorum either. A chain cannot tell it from a colluder's word, so it needs more
-words than there are colluders, and would save only the 5% for crashes, for a wait of half a minute.
+*Tried: whole copies before the vote,* as in [custody-29](custody-29.md), which need one manifest for each taker and not for each band. Against 60% who accept, 1e-9 takes 41 copies. By 3.55 s a member at full size had sent
+none of 4 MiB, three of 1 MiB, and six of 262 kB or of 33 kB (simulated, one member among scripted peers that all accept). No blob is small enough, since a copy has a proven pair and spares for each of 256 columns.
+So a wait for small blobs fits neither with bands nor with copies. Even a copy with no overhead would fit only up to about 190 kB (derived).
 
-An independent check attacked these by reading. The argument on the vote stands only if the link fails, or if 4 MiB must stay holdable, so the wait with a fallback of about 1 MiB is left to try.
-The word is indeed no stand-in for a quorum, but a flood spoils only one that rests on silence: a holder could tell its own client once a count of custodians passes after the handover, which takes no trust in its link.
+An independent check attacked the bounds by reading. They stand only if the link fails, or if 4 MiB must stay holdable. What is not ruled out is the new kind of share, with a weaker fallback.
+
+*A word that the blob has been handed on* is built. It cannot rest on silence, since a flood of a few seconds loses honest custodians' acceptances, and the rounds then pass as if nobody needed the blob.
+So once more custodians have accepted than can collude, the holder polls every validator, and counts as a roll call does, with 5% of the validators taken off the yeses. If that passes, it tells its client.
+That trusts neither its link nor its clock. It takes yeses from about four validators in five (derived), so a fifth who keep quiet can keep the word from being said. No word could be said against 60% who keep quiet, since the honest 35% look like 35% who collude.
+It is no stand-in for a quorum either, since a chain cannot tell it from a colluder's word.
+
 The example's quorum stands only for votes that are `held` or confirmed. From 256 validators it also took `counted` ones, whose voters keep only their own bands, so [admitted-1](admitted-1.md) could lose a final blob.
 It now holds those back too, and asks its node to confirm.
 
@@ -53,8 +57,9 @@ It now holds those back too, and asks its node to confirm.
 `a_blob_outlives_a_member_that_dies_as_it_votes_for_it` are expected to fail.
 `a_final_blob_has_a_holder_left_after_any_twentieth_of_the_validators_have_crashed` and `tests/real-chain-holders` show the quorum.
 `a_blob_that_was_counted_is_in_a_block_only_once_it_is_confirmed` and `tests/real-chain-silence` show that a count is held back. The latter has four real nodes, whose grounds a proxy rewrites.
+`crates/protocol/tests/custody/receipts.rs` shows the word, in virtual time only.
 
 **Cost.** Members that hold a blob spend their idle uplink on it in the live slot, and may load it then. All 144 members are on time in the first slot of `deny-most-small`, with a p99 of
-2,437 ms (simulated, full scale). The example's committee must have about three quarters of its validators. From 256 validators its members fetch every blob, so a full one is final about 8.5 s later at 50 Mbit/s (derived). With 60% colluding no quorum is both safe and attainable.
+2,437 ms (simulated, full scale). The example's committee must have about three quarters of its validators. From 256 validators its members fetch every blob, so a full one is final about 8.5 s later at 50 Mbit/s (derived). The word takes up to eight polls of each validator for a blob that nearly all custodians lacked. With 60% colluding no quorum is both safe and attainable.
 
 **Found by.** The review of 2bef8d9.

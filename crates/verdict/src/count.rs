@@ -111,10 +111,16 @@ impl Count {
 
     /// Whether the yeses so far show that honest nodes hold the blob.
     pub fn passes(&self) -> bool {
+        self.passes_without(0)
+    }
+
+    /// Whether they show that even after so many of those who said "yes" have `crashed`, whichever.
+    pub fn passes_without(&self, crashed: u32) -> bool {
         let mut by_group = vec![0; self.groups];
         self.yeses.iter().zip(1..).any(|(round, rounds)| {
             by_group.iter_mut().zip(round).for_each(|(sum, &yes)| *sum += u32::from(yes));
             let yeses = odds::sum_of_least(&mut by_group.clone(), self.unheld as usize);
+            let yeses = yeses.saturating_sub(crashed);
             let polled = self.validators.min(self.unheld * rounds);
             odds::ln_at_least(yeses, polled, self.colluders, self.validators) <= self.ln_budget
         })

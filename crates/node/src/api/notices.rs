@@ -20,7 +20,7 @@ use crate::listener::http::Problem;
 use crate::runtime::system_time;
 use crate::state::{NodeState, Notice, Unproven, Untellable};
 
-const TOPICS: [&str; 3] = ["verdict", "vote", "confirmation"];
+const TOPICS: [&str; 4] = ["verdict", "vote", "confirmation", "handover"];
 /// A new stream starts with the confirmations of this many of the latest slots. The next slot is
 /// announced while one is still being confirmed, so it takes two.
 const CONFIRMATIONS_REPLAYED: usize = 2;
@@ -85,6 +85,9 @@ async fn events(
             Notice::Verdict(verdict) => ("verdict", verdict_json(&verdict)),
             Notice::Vote(vote) => ("vote", vote_json(&vote)),
             Notice::Confirmation(slot, it) => ("confirmation", confirmation_json(slot, it)),
+            Notice::HandedOn(slot, header) => {
+                ("handover", json!({ "slot": Decimal(slot), "header": Hex(header.0) }))
+            }
         };
         let event = Event::default().event(topic).data(data.to_string());
         std::future::ready(topics.contains(&topic).then_some(Ok(event)))
@@ -95,7 +98,8 @@ async fn events(
 fn topics(query: &[(String, String)]) -> Result<Vec<&'static str>, Problem> {
     let asked = query.iter().filter(|(key, _)| key == "topics").flat_map(|(_, it)| it.split(','));
     let topics: Option<Vec<_>> = asked.map(|it| TOPICS.into_iter().find(|t| *t == it)).collect();
-    let unknown = || Problem::bad_request("ask for some of ?topics=verdict,vote,confirmation");
+    let unknown =
+        || Problem::bad_request("ask for some of ?topics=verdict,vote,confirmation,handover");
     topics.filter(|topics| !topics.is_empty()).ok_or_else(unknown)
 }
 

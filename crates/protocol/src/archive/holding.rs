@@ -73,6 +73,11 @@ impl Holding {
         self.lines.is_full()
     }
 
+    /// Whether the disk has said that it has every line, and nothing has cast doubt on that.
+    pub fn is_durable(&self) -> bool {
+        self.is_whole() && self.saves == 0 && !self.is_unknown() && !self.may_be_rival
+    }
+
     /// Whether `custody` has any line of this band.
     pub fn overlaps(&self, custody: &Custody) -> bool {
         custody.lines.iter().any(|line| self.band.contains(line.id()))

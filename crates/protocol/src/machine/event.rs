@@ -56,6 +56,9 @@ pub enum EventKind {
     Unconfirmed,
     /// The slot has ended while its blob was still coming, so the outcome follows later.
     StillConfirming,
+    /// Honest custodians have the blob of this header, which the node has handed on, and would still
+    /// have it without any 5% of the validators.
+    HandedOn(HeaderId),
     /// The node's rows, of this band, are on disk.
     RowsSynced(u16),
     /// Lines that the node had on disk have turned out to be damaged or gone.

@@ -119,7 +119,7 @@ fn a_count_of_members_passes_on_more_yeses_than_colluders_have_seats() {
 
 /// The builder gives 63 bands to all their custodians. Of each other band it serves the colluders, and
 /// only as many honest custodians as `crashes` can take away after the deadline.
-fn passes_on_holders_that_then_crash(crashes: usize) -> bool {
+fn count_of_holders_that_then_crash(crashes: usize) -> Count {
     let mut rng = rng(1);
     let mut bands = vec![Vec::new(); 128];
     (0..10_000).for_each(|peer| bands[rand::RngExt::random_range(&mut rng, 0..128)].push(peer));
@@ -134,7 +134,17 @@ fn passes_on_holders_that_then_crash(crashes: usize) -> bool {
     for peer in poll_all(&mut count) {
         assert!(!says_yes[peer as usize] || count.said_yes(peer));
     }
-    count.passes()
+    count
+}
+
+fn passes_on_holders_that_then_crash(crashes: usize) -> bool {
+    count_of_holders_that_then_crash(crashes).passes()
+}
+
+#[test]
+fn a_count_that_allows_for_crashes_passes_only_on_more_holders_than_that() {
+    assert!(!count_of_holders_that_then_crash(500).passes_without(500));
+    assert!(count_of_holders_that_then_crash(1500).passes_without(500));
 }
 
 #[test]

@@ -1,0 +1,87 @@
+//! Finding out that a blob which has been handed on no longer depends on its holder.
+//!
+//! An acceptance shows nothing, and neither does silence. So the holder polls every custodian, and
+//! counts the yeses as a roll call does, but takes off as many as may crash. That trusts neither its
+//! link nor its clock. Validators that keep quiet can keep the count from passing, and the handover goes
+//! on whatever it shows.
+
+use std::collections::BTreeSet;
+
+use larkspur_grid::Axis;
+use larkspur_verdict::{Count, DOWN_MAX, Premises};
+use larkspur_wire::{Band, HeaderId, Message, Poll, Question, SLOT, Time, Validator};
+use rand::RngExt;
+
+use crate::archive::inventory::Entry;
+use crate::endpoint::Env;
+use crate::tuning::blobs::ROUND_GAP;
+
+/// The custodians' word that they have their columns of one blob.
+#[derive(Debug)]
+pub(super) struct Receipts {
+    count: Count,
+    crashes: u32,
+    poll: Poll,
+    /// Those who have not said "yes".
+    awaited: BTreeSet<Validator>,
+    /// Those of them whom this turn has yet to poll.
+    unsent: Vec<Validator>,
+    /// Turns of polling and of counting alternate.
+    turns: u32,
+    turn_at: Time,
+}
+
+impl Receipts {
+    /// A count that has yet to poll anybody. A slot with no roll call has none.
+    pub fn new(env: &mut Env, entry: &Entry, header: HeaderId) -> Option<Self> {
+        let (info, context) = (&entry.info, entry.context(env));
+        let custodians = env.view().custodians(&context, &info.validators);
+        let premises = env.network().premises(info.validators.len(), 0);
+        Premises::has_roll_call(premises.bands).then_some(())?;
+        let numbers = |band| custodians.all(band).iter().map(|it| it.0).collect();
+        let bands = Band::all(&context, Axis::Column).map(numbers).collect();
+        let mut count = Count::of_custodians(&mut env.rng, &premises, bands);
+        let (header, nonce) = (header.tag(), env.rng.random());
+        Some(Self {
+            awaited: std::iter::from_fn(|| count.next_to_poll()).map(Validator).collect(),
+            count,
+            crashes: (DOWN_MAX * f64::from(premises.validators)).ceil() as u32,
+            poll: Poll { slot: info.slot, question: Question::Custodian, header, nonce },
+            unsent: Vec::new(),
+            turns: 0,
+            turn_at: env.now() + SLOT,
+        })
+    }
+
+    /// Takes the next turn if it is due, and says whether the count has then passed. The pauses double,
+    /// so an hour has eight polls of a custodian at most.
+    pub fn tick(&mut self, env: &Env) -> bool {
+        if self.wake_at().is_none_or(|at| at > env.now()) {
+            return false;
+        }
+        self.turns += 1;
+        if self.turns % 2 == 1 {
+            let known = self.awaited.iter().filter(|&&it| env.view().is_validated(it));
+            (self.unsent, self.turn_at) = (known.copied().collect(), env.now() + ROUND_GAP);
+            return false;
+        }
+        self.turn_at = env.now() + SLOT * 2u32.saturating_pow(self.turns / 2);
+        self.count.passes_without(self.crashes)
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        self.unsent.is_empty().then_some(self.turn_at)
+    }
+
+    pub fn next_poll(&mut self, now: Time) -> Option<(Validator, Message)> {
+        let to = self.unsent.pop()?;
+        self.turn_at = now + ROUND_GAP;
+        Some((to, Message::Poll(self.poll)))
+    }
+
+    pub fn said_yes(&mut self, from: Validator, nonce: u32) {
+        if nonce == self.poll.nonce && self.awaited.remove(&from) {
+            self.count.said_yes(from.0);
+        }
+    }
+}
