@@ -8,7 +8,7 @@
 //! colluder in each band could spoil its columns (`journal/holding.md`).
 
 use larkspur_grid::Axis;
-use larkspur_wire::Band;
+use larkspur_wire::{Band, Time};
 use rand::seq::SliceRandom;
 
 use crate::archive::fetcher::NodeFetcher;
@@ -16,7 +16,7 @@ use crate::archive::inventory::Entry;
 use crate::endpoint::Env;
 use crate::fetch::Goal;
 use crate::machine::{Custody, DiskRequest};
-use crate::tuning::blobs::DOWNLINK_SHARE;
+use crate::tuning::blobs::{DOWNLINK_SHARE, FINISH_GRACE};
 use crate::tuning::fetch::STAKE_FOR_BLOB;
 
 /// One attempt to fetch half of a slot's columns.
@@ -27,6 +27,8 @@ pub(super) struct Download {
     written: usize,
     /// Whether it began because a holder is sending the blob unasked.
     pub is_copy: bool,
+    /// When it must give way, once another slot is waiting for it.
+    yields_at: Option<Time>,
 }
 
 impl Download {
@@ -43,11 +45,17 @@ impl Download {
                 None => fetcher.want(env.now(), column, Goal::Line, &mut env.work),
             }
         }
-        Self { fetcher, written: 0, is_copy: false }
+        Self { fetcher, written: 0, is_copy: false, yields_at: None }
     }
 
     pub fn of_a_copy(self) -> Self {
         Self { is_copy: true, ..self }
+    }
+
+    /// Whether it may go on although another slot is waiting. It may once, briefly, if it is half done.
+    pub fn may_finish(&mut self, env: &Env) -> bool {
+        2 * self.written >= env.network().side.half()
+            && env.now() < *self.yields_at.get_or_insert(env.now() + FINISH_GRACE)
     }
 
     /// Hands the disk the columns that have passed since the last call, if there are any, and says
