@@ -14,18 +14,18 @@ pub(super) async fn resume_confirmation(
     state: NodeState,
     send_input: InputSender,
 ) {
-    let first_of_this_run = state.wait_for(|snapshot| snapshot.first_slot_after_join).await;
-    let interrupted = state.read(|snapshot| {
-        let (&slot, verdict) = snapshot.verdicts.range(..first_of_this_run).next_back()?;
-        let is_member = snapshot.slots.get(&slot)?.committee.contains(&me);
-        let was_due = match when {
-            Confirm::Never => false,
-            Confirm::AsNeeded => is_member && verdict.ground() == Some(Ground::Silence),
-            Confirm::Always => verdict.is_available(),
-        };
-        (was_due && !snapshot.confirmations.contains_key(&slot)).then_some(slot)
-    });
-    if let Some(slot) = interrupted {
+    state.wait_for(|snapshot| snapshot.first_slot_after_join).await;
+    let newest = state.read(|it| it.verdicts.values().next_back().cloned());
+    let Some(verdict) = newest else { return };
+    // A client that lags names the slot only after the join.
+    let slot = verdict.slot;
+    let is_member = state.wait_for(|it| Some(it.slots.get(&slot)?.committee.contains(&me))).await;
+    let was_due = match when {
+        Confirm::Never => false,
+        Confirm::AsNeeded => is_member && verdict.ground() == Some(Ground::Silence),
+        Confirm::Always => verdict.is_available(),
+    };
+    if was_due && state.read(|it| !it.confirmations.contains_key(&slot)) {
         _ = send_input(Input::Confirm { slot });
     }
 }
@@ -46,8 +46,18 @@ mod tests {
     const MEMBER: Validator = Validator(1);
 
     /// Whether `me` starts to confirm slot 5 after a restart, if it had passed that on `ground`.
-    #[expect(clippy::disallowed_methods, reason = "this stands in for the verdict log")]
     async fn resumes(me: Validator, when: Confirm, ground: Ground, is_held: bool) -> bool {
+        resumes_after(true, (me, when), ground, is_held).await
+    }
+
+    /// The same, if the slot `is_in_join`, or else is announced just after it.
+    #[expect(clippy::disallowed_methods, reason = "this stands in for the verdict log")]
+    async fn resumes_after(
+        is_in_join: bool,
+        (me, when): (Validator, Confirm),
+        ground: Ground,
+        is_held: bool,
+    ) -> bool {
         let (mut state, reason) = (NodeState::new(), Reason::Available(ground));
         let (header, missing, heard) = (Some(HEADER), Vec::new(), Heard::default());
         let verdict = Verdict { slot: 5, header, reason, missing, heard };
@@ -56,12 +66,19 @@ mod tests {
         let label = Some(BlobLabel { header: HEADER, commitment });
         state.restore_confirmations(Ok(is_held.then_some((5, label)).into_iter().collect()));
         let info = SlotInfo { committee: vec![MEMBER], ..testing::slot(5, Time(0)) };
-        state.input(Time(0), &Input::Joined(vec![Arc::new(info)]));
+        let info = Arc::new(info);
+        state.input(Time(0), &Input::Joined(Vec::from_iter(is_in_join.then(|| info.clone()))));
 
         let (sender, sent) = mpsc::channel();
         let send_input = move |input| sender.send(input).map_err(|_| unreachable!());
-        resume_confirmation(me, when, state, Arc::new(send_input)).await;
+        let resuming = resume_confirmation(me, when, state.clone(), Arc::new(send_input));
+        tokio::join!(biased; resuming, async { state.input(Time(0), &Input::Slot(info)) });
         matches!(sent.try_recv(), Ok(Input::Confirm { slot: 5 }))
+    }
+
+    #[tokio::test]
+    async fn a_confirmation_is_resumed_if_its_slot_is_announced_only_after_the_join() {
+        assert!(resumes_after(false, (MEMBER, Confirm::AsNeeded), Ground::Silence, false).await);
     }
 
     #[tokio::test]
