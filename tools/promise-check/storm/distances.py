@@ -11,7 +11,8 @@ from pathlib import Path
 import faults
 from links import keep_silent, new_namespace
 from plays import Attack, Stage, play
-from wire import number_of
+from terms import expect
+from wire import PING, number_of
 from world import HTTP, LINK, addresses, shell
 
 # These addresses are for benchmarks, and never leave the namespace.
@@ -102,15 +103,47 @@ async def detours(folder, slots):
     await stage.finish(300)
 
 
+def choose_listeners(stage):
+    """Leaves sixteen nodes that listen for silence. The first eight know only nine in ten of their peers."""
+    watched = stage.plain[:16]
+    for member in set(stage.honest) - set(watched):
+        member.settings["silence"] = "ignore"
+    thin, unknown = addresses(watched[:8]), addresses(stage.nodes[40::9])
+    stage.world.drop(*(f"ip saddr {a} ip daddr {b} meta l4proto udp" for a, b in [(thin, unknown), (unknown, thin)]))
+    return watched
+
+
+@play
+async def batches(folder, slots):
+    """60% keep silent. Listeners lose twenty pings: those behind their first subscriptions, or later ones."""
+    stage = Attack(folder)
+    world, watched = stage.world, choose_listeners(stage)
+    yield stage
+    await stage.begin("batches", 40)
+    await stage.calm(2)
+
+    async def lose_pings(member, slot, first):
+        lost = f" numgen inc mod 100000 {first}-{first + 19}"
+        with world.fault("loss", [member]):
+            undo = world.drop(faults.message(PING, slot, [member], stage.nodes) + lost)
+            verdict = await world.noted("verdict", slot.start + 5, member=member.name, slot=slot.number)
+            await undo()
+        role = "a member" if str(member.number) in slot.json["committee"] else "no member"
+        what = f"{role}, with a {'thin' if member in watched[:8] else 'full'} view, from ping {first}"
+        expect(world, "ping", what, verdict and verdict["available"], True)
+
+    async for slot in keep_silent(stage, "silence, and lost pings", slots or 6, seated=watched[5:10]):
+        for index, member in enumerate(watched):
+            world.spawn(lose_pings(member, slot, (0, 200)[(index + slot.number) % 2]))
+    await stage.spare_slot()
+    await stage.finish(100)
+
+
 @play
 async def stalls(folder, slots):
     """60% keep silent. Nodes that know all their peers, or nine in ten, are stopped for a part of every window."""
     stage = Attack(folder)
-    world, watched = stage.world, stage.plain[:16]
-    for member in set(stage.honest) - set(watched):
-        member.settings["silence"] = "ignore"
-    thin, unknown = addresses(watched[:8]), addresses(stage.nodes[40::9])
-    world.drop(*(f"ip saddr {a} ip daddr {b} meta l4proto udp" for a, b in [(thin, unknown), (unknown, thin)]))
+    world, watched = stage.world, choose_listeners(stage)
     yield stage
     await stage.begin("stalls", 40)
     await stage.calm(2)

@@ -6,7 +6,7 @@ import socket
 import struct
 from contextlib import suppress
 
-HELLO, SEED, ASK, CELLS, POLL, YES, NOT_YET, SUBSCRIBE, HOLDS, PONG, PIECE, PAGE = (
+HELLO, SEED, ASK, CELLS, POLL, YES, NOT_YET, SUBSCRIBE, HOLDS, PING, PONG, PIECE, PAGE = (
     0,
     5,
     8,
@@ -16,6 +16,7 @@ HELLO, SEED, ASK, CELLS, POLL, YES, NOT_YET, SUBSCRIBE, HOLDS, PONG, PIECE, PAGE
     12,
     22,
     23,
+    24,
     25,
     64,
     65,
