@@ -4,15 +4,14 @@
 
 **Cause.** A 404 must cover every slot that had started when the question came, so the get waits for the decision on the last of them ([gateway-14](gateway-14.md)).
 
-**Open.** No fix is possible within the chain interface. A gateway cannot tell a chain that decides late from a client that passes decisions on late, and in the second case
-another gateway may have confirmed the payload. To end the wait with a 503 would give no 404 ever, as each repeat begins anew. To answer a repeat as of the first
-question would deny a payload that was confirmed between the two.
+**Fix.** A get ends with a 503 when `patience_s` does, or after a minute if that is longer. By itself that would give no 404 ever on such a chain, as each repeat begins anew, and to answer a
+repeat as of the first question would deny a payload that was confirmed between the two. From decisions alone a gateway cannot tell a late chain from a late client. So the chain interface has one more call, by which a client
+says which slot was the last that was decided as of its latest block. A 404 needs such a word that came after the question and names a time 4 s past it, and the ledger up to that slot.
 
-An independent check attacked this by reading: it stands only while the chain interface stays as it is. If a client also passed on the time of its chain's latest block, with the last slot that was final then,
-a gateway could tell late finality from a late client, and give the 404 once that time is past the question's. That is left to try.
+**Test.** `what_was_never_put_gets_its_404_soon_where_finality_takes_minutes`, `a_get_is_answered_within_the_patience_though_decisions_are_late_and_the_client_says_no_more`,
+`no_word_on_finality_denies_a_put_that_was_confirmed_before_the_question`, `nor_does_one_in_which_clients_say_how_far_the_chain_has_got` and the case `slow_finality`.
 
-**Test.** `what_was_never_put_gets_its_404_soon_where_finality_takes_minutes`, which is marked.
-
-**Cost.** None.
+**Cost.** The client of a chain that takes over 40 s to decide has to make the new call. Until it does, its gateway gives 503 where it gave a 404 after minutes, unless `patience_s` covers the wait.
+A gateway believes that call as it believes a decision, so a false one makes wrong 404s.
 
 **Found by.** The promise check.

@@ -44,6 +44,7 @@ pub(crate) fn routes(api: ChainApi) -> Router {
         .route("/chain/v1/validators", post(name_validators))
         .route("/chain/v1/slots", post(announce))
         .route("/chain/v1/decisions", post(decisions::decide))
+        .route("/chain/v1/finality", post(decisions::hear_finality))
         .with_state(session.clone())
         .merge(notices)
         .merge(confirmations::routes(session.clone()))

@@ -19,7 +19,7 @@ use crate::state::NodeState;
 /// How many slots are kept to compare later input with: somewhat more than an hour's.
 const SLOTS_KEPT: usize = 320;
 /// How far ahead a slot may start. One wrong start time would otherwise block all later slots.
-const NOTICE_MAX: Duration = Duration::from_secs(60);
+pub(super) const NOTICE_MAX: Duration = Duration::from_secs(60);
 
 /// What the routes of the chain interface need of their node.
 pub(crate) struct ChainApi {

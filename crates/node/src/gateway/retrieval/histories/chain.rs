@@ -51,6 +51,8 @@ pub struct Truth {
     pub full_read: Duration,
     /// How long an offer takes on its way to the builder.
     pub offer_delay: Duration,
+    /// Whether consensus clients say how far the chain had decided.
+    pub tells_finality: bool,
     /// How many accepted blobs hold each payload.
     pub published: BTreeMap<Digest, usize>,
     queue: Queue,
@@ -73,6 +75,7 @@ impl Chain {
             spoils_blobs,
             full_read: Duration::ZERO,
             offer_delay: Duration::from_millis(20),
+            tells_finality: false,
             published,
             queue,
             builder: testing::BUILDER,

@@ -95,6 +95,12 @@ impl History {
         Self { further: None, ..self }
     }
 
+    /// The same history, with clients that say how far the chain had decided.
+    pub fn with_finality(self) -> Self {
+        self.chain.truth().tells_finality = true;
+        self
+    }
+
     /// Twice over: a storm of faults, a calm in which to mend, the end of custody, and an audit.
     pub async fn run(mut self) -> Outcome {
         for _ in 0..2 {

@@ -18,6 +18,7 @@ use super::disk::Disk;
 use crate::gateway::Gateway;
 use crate::gateway::notebook::Notebook;
 use crate::gateway::retrieval::archive::Archive;
+use crate::gateway::retrieval::catalogue::FinalSoFar;
 use crate::gateway::retrieval::ledger::Ledger;
 use crate::runtime::Observer;
 use crate::state::{self, NodeState};
@@ -158,6 +159,12 @@ async fn client(
         }
         if faults.is_silent {
             continue;
+        }
+        // Its word may be as late as its announcements, and well ahead of its decisions.
+        let last = chain.truth().decisions.iter().rfind(|it| it.1 <= announced_by).cloned();
+        if let Some((last, _)) = last.filter(|_| chain.truth().tells_finality) {
+            let word = FinalSoFar { time: announced_by, last_decided: last.info.slot };
+            gateway.ledger.hear_finality(word);
         }
         let next = chain.truth().decisions.get(decided).filter(|it| it.1 <= decided_by).cloned();
         decided += usize::from(next.is_some());
