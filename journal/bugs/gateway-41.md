@@ -10,6 +10,6 @@ looked first, and nearly all calls were those keys'.
 **Test.** `forty_keys_that_read_nothing_cost_another_key_no_answer`.
 
 **Cost.** A get still waits up to 10 s beside such keys, and 10 s more for each 16 of them that have yet to be found out (derived). Keys that do read,
-however slowly, keep their memory: 16 of them with a whole blob each make others' large gets wait, and get 503 after 30 s ([gateway-50](gateway-50.md)).
+however slowly, kept their memory ([gateway-50](gateway-50.md)).
 
 **Found by.** A tester.

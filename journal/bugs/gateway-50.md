@@ -4,11 +4,13 @@
 
 **Cause.** There is memory for 16 of the longest answers. One is cut off only if it has not been read for 10 s, or if its key holds more than the newcomer's would. [gateway-41](gateway-41.md) covers only keys that read nothing.
 
-**Open.** No fix was built. A least rate would cut off honest clients on slow links, and an attacker could read just above it. A real fix would read each part of an answer again
-as it is sent, so that a slow reader holds little memory. Answers of up to 32 KiB need no such memory, and are not held up.
+**Fix.** While another answer waits for memory, one that has been going out for 10 s keeps only twice what its client has read in that time, or a 64th of its length if that is more. When that part is sent, the answer is made
+again and goes on from there, if its hash is the same. Its key also waits behind others, as one that reads nothing does. A least rate would instead have cut off honest clients on slow links.
 
-**Test.** `sixteen_keys_that_read_slowly_cost_another_key_no_answer`, which is marked.
+**Test.** `sixteen_keys_that_read_slowly_cost_another_key_no_answer`, `slow_readers_at_any_pace_get_all_their_bytes_and_cost_another_key_no_answer` and
+`an_answer_that_differs_when_it_is_made_again_is_cut_off_and_never_spliced` (all simulated).
 
-**Cost.** None.
+**Cost.** A get still waits 10 to 20 s beside new slow readers. While memory is short, a slow reader's payload is read from the archive up to 64 times, and its answer is cut off if such a read fails or its proof has
+other votes by then. About a thousand slow readers at once, each with its own key, would still fill the memory (derived).
 
 **Found by.** The project's own records.

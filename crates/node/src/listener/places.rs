@@ -145,6 +145,21 @@ impl Place {
         }
     }
 
+    /// Makes this place weigh `weight`, unless that would cost another. It counts as activity.
+    pub fn try_resize(&mut self, weight: usize) {
+        let mut state = self.places.state();
+        if let Some(it) = state.remove(self.serial) {
+            let fits = state.weight + weight <= self.places.capacity;
+            let weight = if fits { weight } else { it.weight };
+            self.serial = self.places.seat(&mut state, it.party, weight, it.holder);
+        }
+    }
+
+    /// What this place weighs, unless it has been taken away.
+    pub fn weight(&self) -> Option<usize> {
+        Some(self.places.state().entries.get(&self.serial)?.weight)
+    }
+
     /// Whether this place has been taken away.
     pub fn is_lost(&self) -> bool {
         self.held.has_changed().is_err()
