@@ -10,7 +10,7 @@ payload may crowd out smaller ones in this one. That needs no gateway's word. ga
 Tables do not say whose a payload is, so such a sender still had every second blob beside any number of busy ones, and could shut out a smaller large
 payload for good. Its gateway does know. With each offer of a large payload it now says when it, and that client, last had one. The sender who has been longest
 without goes first, and each leaves one blob to every rival that has a backlog of small payloads. Beside three busy keys it gets 25 blobs of 100 (simulated).
-A gateway cannot make another look better served, but one that falsely names an old slot can shut out another's large payloads ([gateway-51](gateway-51.md)).
+One that falsely named an old slot could shut out another's large payloads, so gateways now take turns by the clock ([gateway-51](gateway-51.md)).
 At first a large payload also gave way to a backlog that fitted beside it, and an older gateway, which names no slot, always went first. A tester showed both (real), and both are mended.
 
 **Open.** Where decisions come after the next slot has started, a gateway learns too late that its client has had a blob, and a put has only two or

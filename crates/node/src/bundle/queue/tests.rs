@@ -224,8 +224,41 @@ fn large_payloads_of_two_honest_gateways_take_turns_among_many_builders() {
 }
 
 #[test]
-#[ignore = "known bug gateway-51: the honest gateway has had"]
 fn a_gateway_that_falsely_names_an_old_slot_does_not_pass_others_large_payloads() {
     let blobs = honest_blobs_beside(|_| Time(0) + SLOT);
     assert!(blobs >= 40, "the honest gateway has had {blobs} blobs of 100");
+}
+
+/// A liar has the `lengths` waiting that it likes, given the slot. How long
+/// an honest gateway with the key `own` goes without one of its whole blobs, at most.
+fn longest_wait_beside(own: u8, lengths: impl Fn(u32) -> Vec<usize>) -> u32 {
+    let (largest, mut before, mut had, mut longest) = (payload_bytes_max(Side::MIN), 0, 99, 0);
+    for slot in 100..200 {
+        let (mut bench, last) = (Bench::new(), Time(0) + SLOT * had);
+        bench.offer(own, 0, largest).unwrap();
+        bench.queue.waiting[0].last_large = LastLarge { gateway: last, client: last };
+        lengths(slot).into_iter().for_each(|length| _ = bench.offer(1, 0, length));
+        let old = LastLarge { gateway: Time(1), client: Time(1) };
+        bench.queue.waiting[1..].iter_mut().for_each(|it| it.last_large = old);
+        bench.queue.follow(before);
+        bench.queue.begin_slot(Time(0) + SLOT * slot);
+        let blob = bench.next_blob();
+        before = blob.iter().map(|it| it.1).max().unwrap_or(0);
+        longest = longest.max(slot - had);
+        had = if blob.contains(&(own, largest)) { slot } else { had };
+    }
+    longest
+}
+
+#[test]
+fn nor_does_it_whatever_else_it_offers_and_when() {
+    let largest = payload_bytes_max(Side::MIN);
+    let offers =
+        [vec![largest], vec![largest, 200], vec![17_000, 200], vec![17_000, 16_000], vec![200]];
+    // Every way to go round four of those.
+    for (own, plan) in [0, 2].into_iter().flat_map(|own| (0..625).map(move |plan| (own, plan))) {
+        let wait =
+            longest_wait_beside(own, |slot| offers[plan / 5_usize.pow(slot % 4) % 5].clone());
+        assert!(wait <= 7, "with key {own} and plan {plan}, it waits for {wait} slots");
+    }
 }
