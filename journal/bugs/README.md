@@ -27,4 +27,5 @@ These are suspicions from reading, or things seen once. None has a test.
 - The JWT secret, API keys and the TLS key are read whatever their files' modes, since other programs share them. The guides now make all that they create private.
 - A restart within a slot is no way to learn a node's samples: the lab's `sampled` now compares its draws, and they are independent (simulated). It is one more
   try at the chance of 1e-9, and to repeat the first draw would be worse, since peers have seen that.
+- Debt from the express lane may starve one gateway's largest payload, where there are three gateways or more.
 - `expect.available_unsteady` has a limit for each slot, and none over all slots. The swarm never expects "available".

@@ -15,7 +15,18 @@ At first a large payload also gave way to a backlog that fitted beside it, and a
 
 **Open.** Where decisions come after the next slot has started, a gateway learns too late that its client has had a blob, and a put has only two or
 three tries. With decisions one slot late, a sender of whole blobs made 670 of 1,011 modest puts lapse. Not counting undecided slots as waited has brought
-that down to 72 of 1,037, and with two slots to 452 of 1,026 (simulated). To presume that an undecided offer was taken would starve a sender who offers in every slot, and was not built.
+that down to 72 of 1,037, and with two slots to 452 of 1,026 (simulated). Four more fixes were built, and taken out again (all simulated, over 100 slots):
+
+| Fix | Modest puts that lapse, one slot late | Why it was taken out |
+|---|---|---|
+| None | 72 | |
+| The gateway presumes that an undecided offer was taken | 86 | The sender has 3 whole blobs confirmed, in place of 35. |
+| Builders take no payload that crowds out others in odd slots | 5 | A sender who is within its share can fall into step with that, and had none of 24 confirmed. |
+| A put that was left out does not wait for the next slot's decision, if another built that | 116 | Whole blobs come round sooner too. |
+| The same, and builders take no such payload in two slots of each four | 0 | Beside three busy keys the sender has 18 blobs of its 25. Two slots late, and beside a sender within its share, 250 modest puts lapse in place of 136. |
+
+The last is the one to go on with. Two slots late, though, a put has one try within the default patience, so every whole blob makes some lapse, whoever goes first. It is worse with more senders: one slot late, 631 of 1,014 lapse if
+whole blobs come through three gateways.
 `whole_blobs_cost_modest_clients_no_put_among_many_builders_where_decisions_are_late` shows it, and is marked.
 
 **Test.** The tests in `histories/overload.rs` that have "many builders" in their names, on the real queue and gateways, and

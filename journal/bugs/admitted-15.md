@@ -11,6 +11,7 @@ refuses that put (all simulated). So a committee that was fooled would fool the 
 
 To begin the read before the decision was not built, since it would fill a validator's downlink while that samples. It can at best make the decision cost no time, and
 with a decision one second into the slot the put still took 16.6 s (simulated; a third of a second of that is the small grid's table).
+Nor can any earlier read do: a put that has just missed a slot waits 12 s, the builder needs over 2 s to send the next blob out, and the read takes 2.7 s (derived).
 Safety comes first, so the time stays, and the guide gives it. Raising `read_mbit` shortens it.
 
 **Test.** `a_put_of_a_whole_blob_takes_at_most_a_slot_and_four_seconds`, which is expected to fail.

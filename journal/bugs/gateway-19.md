@@ -11,7 +11,9 @@ belong to. A get looks there when the archive lacks the bytes.
 **Open.** A blob that was over an hour old at the upgrade, or that no gateway of the archive could read in its hour, has no audit. No fix is
 possible there. Its bytes are gone, and its record looks the same whether the listing was false or was another rollup's true payload. A 404 would be
 a wrong answer in the second case, so both get 503. `a_false_listing_from_before_the_upgrade_does_not_keep_a_withheld_batch_from_its_404` shows it, and is marked.
-An independent check attacked this by reading, and it stood for one archive. Only another archive's audit or bytes can help, and a gateway could be made to fetch those by itself.
+An independent check asked whether a gateway could fetch another archive's audit by itself. An audit has no proof, though. We gave an archive a false one, and it denied a payload that had been
+published (`a_true_listing_with_no_audit_is_not_denied_and_would_be_on_an_audit_from_a_liar`, simulated). Only the listed bytes themselves can be checked against the header, and no gateway keeps false ones unless it keeps `everything`. Where nobody has
+them, as in the marked test, nothing can be fetched. Where somebody does, the operator can copy them in, and a route for that would be a new feature.
 
 **Test.** `a_false_listing_does_not_keep_a_withheld_batch_from_its_404_after_the_hour`,
 `a_false_listing_that_has_been_refuted_stays_so_after_a_restart`, and three stories in `histories/stories.rs`.

@@ -6,7 +6,7 @@
 
 **Fix.** A read ends at its next turn once its caller has gone. That also ends those that the archive has overtaken. Its list of peers is blamed only if the read was overdue by then.
 
-**Test.** `a_read_ends_when_its_caller_has_gone`.
+**Test.** `a_read_ends_when_its_caller_has_gone`. In the tester's run the other key's get now takes under 0.1 s (real, scaled down).
 
 **Cost.** None. Nobody could use what such a read brought.
 

@@ -6,7 +6,7 @@
 
 **Fix.** Uploads of over a sixteenth of a blob go to a builder one at a time. Shorter ones go beside them, an eighth of a blob at a time. Clients take turns in both.
 
-**Test.** `long_uploads_go_one_at_a_time_and_hold_up_no_short_one`.
+**Test.** `long_uploads_go_one_at_a_time_and_hold_up_no_short_one`. In the tester's run all six are now confirmed within 34 s (real, scaled down).
 
 **Cost.** A long upload that stalls, or that the uplink cannot carry in 8 s, holds up the other long ones to that builder. One client has at most 2 MiB of short uploads on their way, which is 160 Mbit/s at a round trip of 100 ms (derived).
 The guide now names the uplink that a gateway needs.
