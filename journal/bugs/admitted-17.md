@@ -10,7 +10,7 @@ A tester broke the list twice: with 272 /24s, so a network is now a /16, and wit
 
 A boot node that follows no chain has nothing but addresses to go by, so a stranger with hundreds of /16s can still crowd its list. One that has joined answers from its view.
 
-**Test.** `crowded_table` and `crowded_boot_table` in `tests/operator_cases`, and `networks_that_call_without_end_neither_displace_nor_hide_another`. The old boot node was tried by hand, with an older build.
+**Test.** `crowded_table` and `crowded_boot_table` in `tests/operator_cases`, `networks_that_call_without_end_neither_displace_nor_hide_another` and `a_boot_node_that_keeps_no_list_is_asked_for_its_table`.
 
 **Cost.** A new `TALKREQ`. Up to 2 MB of memory (derived), and four small requests to each boot node after a sweep that leaves the view thin and no larger.
 

@@ -101,6 +101,7 @@ mod tests {
     use larkspur_wire::{Addresses, Validator};
 
     use super::*;
+    use crate::discovery::Sockets;
 
     /// Has the member whose key is made of `seed` call from `ip`, and gives its record.
     fn call(callers: &mut Callers, seed: u32, ip: [u8; 4]) -> Enr {
@@ -133,6 +134,29 @@ mod tests {
         assert_eq!(callers.0.len(), NETWORKS_MAX);
         assert!(callers.0.values().all(|it| it.len() <= CALLERS_PER_NETWORK));
         assert!(callers.answer().len() <= ANSWER_BYTES);
+    }
+
+    /// A service on loopback whose events nobody reads, so that it answers every question with nothing.
+    async fn service(seed: u8) -> Service {
+        let sockets = Sockets::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let own = Addresses::from_iter([SocketAddr::from(([127, 0, 0, 1], sockets.port))]);
+        let (service, _) = Service::start(sockets, [seed; 32], own).await.unwrap();
+        service.publish(Validator(seed.into()), own, own);
+        service
+    }
+
+    #[tokio::test]
+    async fn a_boot_node_that_keeps_no_list_is_asked_for_its_table() {
+        let (newcomer, boot) = (service(1).await, service(2).await);
+        let known = call(&mut Callers::default(), 3, [127, 0, 0, 1]);
+        boot.discv5().add_enr(known.clone()).unwrap();
+        // On a busy machine an answer can be too late.
+        for _ in 0..10 {
+            if ask(&newcomer, &boot.discv5().local_enr()).await.contains(&known) {
+                return;
+            }
+        }
+        panic!("the newcomer never learns of the record");
     }
 
     #[test]
