@@ -5,7 +5,7 @@
 **Cause.** Proof against the builder waits in memory until the slot starts, and the run that went on with the tenure began the slot afresh.
 
 **Fix.** A run that gets such proof, of two headers or of a bad encoding, renews its tenure at once, with a first slot above that one. So the next run sits the slot out. To read the evidence back lost, since a
-bad encoding leaves none, and the file waits behind custody. A client whose join leaves out a slot that it has already announced still undoes this, and a run that has seen only one header leaves no word of it.
+bad encoding leaves none, and the file waits behind custody. That holds too if the next join leaves that slot out. A join that leaves out the slot before as well undoes it, since a wrong number must not outlast a restart. And a run that has seen only one header leaves no word of it.
 
 **Test.** `a_member_that_has_seen_two_headers_does_not_say_available_after_a_short_break`.
 

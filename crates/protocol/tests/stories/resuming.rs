@@ -66,6 +66,10 @@ fn a_long_break_does_not_let_it_decide() {
 fn a_short_break_does_not_let_it_decide_what_its_tenure_could_not() {
     let tenure = original(1).tenure.map(|it| Tenure { first_slot: 3, ..it });
     assert!(!decides(LogEnd { tenure, ..original(1) }, ms(1000), 3));
+    assert!(
+        !decides(LogEnd { tenure, ..original(1) }, ms(1000), 2),
+        "nor if the join leaves it out"
+    );
 }
 
 #[test]
