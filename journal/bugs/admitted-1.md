@@ -3,29 +3,39 @@
 **Showed.** A builder serves 63 bands whole, and of each other band the colluders and seven honest custodians. A count passed, and those 455
 are within the 5% who may crash (a test of the rules, at full size).
 
-**Cause.** A count shows only that some honest node holds a column of the poorer bands.
+**Cause.** A count showed only that some honest node holds a column of the poorer bands.
 
-**Open.** A fix was built, and taken back. A member's count took 5% of the validators off its margin, as if they colluded. That closed the case for
-members, and made `calm` about 100 ms slower. But with 15% false deniers, in `deny-some`, only 17 to 30% of the committee was then on time, where
-all had been (simulated, full scale, three seeds, at d2cc23b4). That breaks promise 4 under a plain adversary, while this bug needs the crash of
-just those nodes that the builder chose. For nodes outside a small committee the same margin made 37 of 219 deny a good blob in `crowded-liar`
-(scaled down).
+**Fix.** For members of a large network. A member takes 5% of all validators off its yeses. So any 65 bands have over 500 honest holders, within the same 1e-9, even against a builder who sees whom it polls and
+picks who crashes. Other nodes inherit that from the members that they count.
 
-Nor was that margin enough. A builder can find all who crash in the bands that it withholds, where they are 9.8%. One who also chose those bands passed the 5% margin in 20 draws of 20, after
-5,000 polls or more, and a margin of 9.8% in none (a model of the rule, with 10,000 validators).
+That rule had failed before, because no count then passed against 15% false deniers. The bound was loose: it gave every band a turn in every round, also one that had run out of custodians, and the poorer bands are
+mostly the small ones. It now goes by the turns that each band has had ([the rule](../../spec/roll-call.md#a-count)). A member polls fast enough to reach everybody in 2 s, and stops after 5,000 while its count is failing.
 
-So a second fix took 9.8% off, and had a member poll five times as fast once its count had been ahead of that share. It closed the case for members, at five sizes from 300 to 20,000 validators (a test of the rules). At full scale
-every member was on time in `deny-some`, with a p99 of 2,751 ms, in `deny-third` and in `crowded-liar` (simulated, one seed each). It failed in smaller networks, where no pace helps, because members soon have
-nobody left to poll. With 1,250 validators 44 of 128 members missed in `deny-some`, and 5 of 90 in `deny-third` (simulated, scaled down, three slots). So it was not kept either.
+Silence needed no change. With 500 served in the withheld bands, and another 500 down, members heard about 500 noes where about 310 are allowed (a story of three members among 10,000). That is a margin, and not within 1e-9.
 
-| Other forms | What failed |
+**Open.** In a small network chance takes up the lead that a count has, so a member takes off only as many as still let it pass with 15% false deniers, or with a whole third at `colluders_max` = 0.34.
+With the full margin on the loose bound, 44 of 128 members had missed in `deny-some` at 1,250 validators (simulated, scaled down), and the tight one leaves room for only 42 of those 62.
+This is how many of 5,000 draws a builder wins who sees the polls, and can crash 5% (a test of the rules):
+
+| Validators | 300 | 625 | 1,250 | 2,500 |
+|---|---|---|---|---|
+| 60% may collude | 0 | 18 | 1 | 0 |
+| 34% may collude | 382 | 4,736 | 1,305 | 2 |
+
+The margin is whole from about 5,000 validators if 60% may collude, and from about 10,000 if 34% may.
+
+Where the committee has under 100 seats, the other nodes count custodians themselves, with no margin. They send about 430 polls in a slot, and a margin takes most of the validators. With an earlier form of it,
+13 to 43% of the honest nodes were on time in `crowded-liar`, for over 99% (simulated, scaled down). They cast no vote.
+
+| Earlier forms | What failed |
 |---|---|
-| Fast polls only *while* the count is ahead | Polls on their way count against it, so 8 of 326 members were too slow in `deny-some` (simulated, full scale). |
-| The margin for nodes outside a small committee too | 13 to 43% of the honest nodes were on time in `crowded-liar`, for over 99% (simulated, scaled down). |
-| All 500 who may crash taken off the yeses, which alone would stop a builder who sees whom a node polls | With 15% false deniers no count passed, though everybody was polled (the model). |
+| 5% more colluders | Only 17 to 30% of the committee was on time in `deny-some` (simulated, full scale), and a builder who also chose the bands still won (a model). |
+| 9.8% more colluders, and five times the pace once the count was ahead | It cost members their votes at 1,250 validators, and did not stop a builder who sees the polls. |
 
-What is left to try is the second fix with a tighter bound on the colluders of the richest bands, or with a margin that shrinks in small networks.
+**Test.** `a_count_does_not_pass_on_holders_that_are_few_enough_to_crash` and `a_member_passes_on_no_ground_if_the_holders_are_few_enough_to_crash`. Marked: `nor_does_the_count_of_a_member_of_a_small_network`
+and `nor_does_a_count_outside_a_small_committee`.
 
-**Test.** `a_count_does_not_pass_on_holders_that_are_few_enough_to_crash`, which is marked.
+**Cost.** In `calm` a member sends 5,400 polls, and the committee's p99 is 1,446 ms, for about 1,110. In `deny-some` it sends 9,800, and the p99 is 2,341 ms, with every honest node on time (simulated, full scale, one slot each).
+At 10,000 validators a count needs about 81% to say "yes", so it no longer bears 15% false deniers together with 5% who are down, and needs about 85% of the validators in the view, for three quarters (derived).
 
 **Found by.** The project's own records.

@@ -11,6 +11,9 @@
 //!   passes if, for some `m`, the first `m` members have more yeses than colluders have seats there.
 //!   It is the same rule with one group, and takes a tenth of the polls.
 //!
+//! Those who have said "yes" may crash, and a builder can serve just the ones that will. So a member
+//! [takes off](Count::outlasting) as many yeses as they would have given, if all kept the poorer bands.
+//!
 //! Invariant: the order is drawn once, and never depends on what has been heard. So each prefix of it
 //! is a fair sample.
 
@@ -26,9 +29,12 @@ use crate::{Peer, odds};
 pub struct Count {
     validators: u32,
     colluders: u32,
-    groups: usize,
+    /// How many peers each group has.
+    sizes: Vec<u32>,
     /// How many groups have no honest "yes" if the blob cannot be rebuilt.
     unheld: u32,
+    /// How many honest peers may crash after they have said "yes".
+    crashes: u32,
     ln_budget: f64,
     order: Vec<Peer>,
     /// The round and the group of each peer that has been polled, and has not said "yes".
@@ -47,14 +53,23 @@ impl Count {
     pub fn of_custodians(rng: &mut impl Rng, premises: &Premises, bands: Vec<Vec<Peer>>) -> Self {
         assert_eq!(bands.len(), usize::from(premises.bands));
         assert_eq!(bands.iter().map(Vec::len).sum::<usize>(), premises.validators as usize);
-        let ln_budget = ln_budget(f64::from(premises.committee + 1)) - premises.ln_choices();
-        Self::new(rng, premises, bands, premises.unheld(), ln_budget)
+        Self::new(rng, premises, bands, premises.unheld(), premises.ln_budget_of_custodians())
     }
 
     /// A count of all the `members` of the committee, for a listener outside it.
     pub fn of_members(rng: &mut impl Rng, premises: &Premises, members: Vec<Peer>) -> Self {
         assert_eq!(members.len(), premises.committee as usize);
         Self::new(rng, premises, vec![members], 1, ln_budget(1.0))
+    }
+
+    /// The same count, which passes only if the blob would survive so many `crashes` of honest peers
+    /// that have said "yes". The adversary may choose those once it knows the groups.
+    ///
+    /// They are reckoned at their share of the turns so far. So until nearly everybody has been polled,
+    /// this is a margin against an adversary who does not see the order, and not a bound.
+    #[must_use]
+    pub fn outlasting(self, crashes: u32) -> Self {
+        Self { crashes, ..self }
     }
 
     fn new(
@@ -76,8 +91,9 @@ impl Count {
         Self {
             validators: premises.validators,
             colluders: premises.colluders,
-            groups: groups.len(),
+            sizes: groups.iter().map(|group| group.len() as u32).collect(),
             unheld,
+            crashes: 0,
             // Every round is a further try.
             ln_budget: ln_budget - (rounds.max(1) as f64).ln(),
             order,
@@ -92,7 +108,7 @@ impl Count {
     pub fn next_to_poll(&mut self) -> Option<Peer> {
         let (peer, (round, group)) = (*self.order.get(self.polled)?, self.places[self.polled]);
         self.polled += 1;
-        self.yeses.resize_with(round as usize + 1, || vec![false; self.groups]);
+        self.yeses.resize_with(round as usize + 1, || vec![false; self.sizes.len()]);
         let earlier = self.awaited.insert(peer, (round as usize, group.into()));
         assert!(earlier.is_none(), "a peer is in one group, once");
         Some(peer)
@@ -116,13 +132,35 @@ impl Count {
 
     /// Whether they show that even after so many of those who said "yes" have `crashed`, whichever.
     pub fn passes_without(&self, crashed: u32) -> bool {
-        let mut by_group = vec![0; self.groups];
+        let mut by_group = vec![0; self.sizes.len()];
         self.yeses.iter().zip(1..).any(|(round, rounds)| {
             by_group.iter_mut().zip(round).for_each(|(sum, &yes)| *sum += u32::from(yes));
-            let yeses = odds::sum_of_least(&mut by_group.clone(), self.unheld as usize);
-            let yeses = yeses.saturating_sub(crashed);
-            let polled = self.validators.min(self.unheld * rounds);
-            odds::ln_at_least(yeses, polled, self.colluders, self.validators) <= self.ln_budget
+            self.passes_after(rounds, &by_group, crashed)
+        })
+    }
+
+    /// Whether every choice of unheld groups has had too many `yeses` in the first `rounds`.
+    ///
+    /// A small group runs out of peers, so some choices have had fewer turns than others. Each is
+    /// measured by its *lead*: its yeses, less the colluders' share of its turns. No choice has less
+    /// than the least lead, so that must be enough for every number of turns that a choice can have.
+    fn passes_after(&self, rounds: u32, yeses: &[u32], crashed: u32) -> bool {
+        let (all, colluders) = (i64::from(self.validators), i64::from(self.colluders));
+        let least = |mut by_group: Vec<_>| odds::sum_of_least(&mut by_group, self.unheld as usize);
+        let turns = || self.sizes.iter().map(|&size| i64::from(size.min(rounds)));
+        // It is in units of 1 / `all`, so that it is whole.
+        let lead = |(&yeses, turns)| i64::from(yeses) * all - turns * colluders;
+        let lead: i64 = least(yeses.iter().zip(turns()).map(lead).collect());
+        let (fewest, most) = (least(turns().collect()), -least(turns().map(|it| -it).collect()));
+        let reached = u64::from(rounds) * self.sizes.len() as u64;
+        let crashes = (u64::from(self.crashes) * reached).div_ceil(self.order.len() as u64);
+        let crashes = crashed.max(self.crashes.min(crashes as u32));
+        (fewest..=most).rev().all(|turns| {
+            let yeses = ((lead + turns * colluders).max(0) as u64).div_ceil(all as u64) as u32;
+            let lasting = yeses.min(turns as u32).saturating_sub(crashes);
+            let ln_chance =
+                odds::ln_at_least(lasting, turns as u32, self.colluders, self.validators);
+            ln_chance <= self.ln_budget
         })
     }
 }

@@ -46,7 +46,7 @@ pub fn fewest(trials: u32, chance: f64, ln_budget: f64) -> u32 {
 }
 
 /// The sum of the least `how_many` of `numbers`, which it reorders.
-pub fn sum_of_least(numbers: &mut [u32], how_many: usize) -> u32 {
-    let (less, last, _) = numbers.select_nth_unstable(how_many - 1);
-    *last + less.iter().sum::<u32>()
+pub fn sum_of_least<N: Copy + Ord + std::iter::Sum>(numbers: &mut [N], how_many: usize) -> N {
+    numbers.select_nth_unstable(how_many - 1);
+    numbers[..how_many].iter().copied().sum()
 }

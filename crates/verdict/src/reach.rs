@@ -42,7 +42,8 @@ fn can_count(premises: &Premises, class: Class) -> bool {
     };
     let yeses =
         f64::from(turns) * yes_share * (1.0 - DOWN_MAX) * f64::from(known) / f64::from(validators);
-    odds::ln_at_least(yeses as u32, turns, colluders, validators) <= ln_budget
+    let lasting = (yeses as u32).saturating_sub(premises.crashes_outlasted(class));
+    odds::ln_at_least(lasting, turns, colluders, validators) <= ln_budget
 }
 
 fn can_listen(premises: &Premises, class: Class) -> bool {

@@ -33,7 +33,8 @@ pub fn play(rng: &mut ChaCha8Rng, world: &World, bug: Option<Bug>) -> Option<(Gr
         let members = sample(rng, validators as usize, committee as usize);
         Count::of_members(rng, &peers.premises, members.iter().map(|it| it as u32).collect())
     } else {
-        Count::of_custodians(rng, &peers.premises, peers.bands())
+        let crashes = peers.premises.crashes_outlasted(world.class);
+        Count::of_custodians(rng, &peers.premises, peers.bands()).outlasting(crashes)
     };
     let listener = Listener::new(count, Silence::Trust);
     let last_noes = vec![f64::NEG_INFINITY; validators as usize];

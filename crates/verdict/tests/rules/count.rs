@@ -1,6 +1,7 @@
 //! The order of a count's polls, and which yeses are enough.
 
-use larkspur_verdict::{Count, Peer, Premises};
+use larkspur_verdict::{Class, Count, ERROR_MAX, Peer, Premises, odds};
+use rand::RngExt;
 
 use crate::{PREMISES, poll_all, rng};
 
@@ -122,7 +123,7 @@ fn a_count_of_members_passes_on_more_yeses_than_colluders_have_seats() {
 fn count_of_holders_that_then_crash(crashes: usize) -> Count {
     let mut rng = rng(1);
     let mut bands = vec![Vec::new(); 128];
-    (0..10_000).for_each(|peer| bands[rand::RngExt::random_range(&mut rng, 0..128)].push(peer));
+    (0..10_000).for_each(|peer| bands[rng.random_range(0..128)].push(peer));
     let mut says_yes = Vec::from_iter((0..10_000).map(|peer| peer < PREMISES.colluders));
     bands.sort_by_key(|band| band.iter().filter(|&&peer| peer < PREMISES.colluders).count());
     bands[..63].iter().flatten().for_each(|&peer| says_yes[peer as usize] = true);
@@ -137,18 +138,208 @@ fn count_of_holders_that_then_crash(crashes: usize) -> Count {
     count
 }
 
-fn passes_on_holders_that_then_crash(crashes: usize) -> bool {
-    count_of_holders_that_then_crash(crashes).passes()
-}
-
 #[test]
 fn a_count_that_allows_for_crashes_passes_only_on_more_holders_than_that() {
     assert!(!count_of_holders_that_then_crash(500).passes_without(500));
     assert!(count_of_holders_that_then_crash(1500).passes_without(500));
 }
 
+/// The premises of a full view of so many `validators`, of which this `percent` may collude.
+fn sized(validators: u32, percent: u32) -> Premises {
+    let (colluders, committee) = (validators * percent / 100, validators / 25);
+    let bands = 1 << (validators / 64).min(128).ilog2();
+    Premises { validators, colluders, committee, known: validators - 1, bands }
+}
+
+fn draw_bands(premises: &Premises, seed: u64) -> Vec<Vec<Peer>> {
+    let (mut rng, mut bands) = (rng(seed), vec![Vec::new(); premises.bands.into()]);
+    for peer in 0..premises.validators {
+        bands[rng.random_range(0..usize::from(premises.bands))].push(peer);
+    }
+    bands
+}
+
+/// The count of custodians that a listener of this `class` takes.
+fn count_of(class: Class, premises: &Premises, bands: Vec<Vec<Peer>>) -> Count {
+    Count::of_custodians(&mut rng(1), premises, bands).outlasting(premises.crashes_outlasted(class))
+}
+
+/// Which honest custodians of the withheld bands a builder serves.
+#[derive(Clone, Copy, Debug)]
+enum Served {
+    /// As many of each band.
+    Evenly,
+    /// Those of the smallest bands, who are the likeliest to be polled.
+    InSmallBands,
+    /// The first that the listener polls. The builder must see its link for that.
+    AsPolled,
+}
+
+/// The builder withholds the bands in which colluders have the greatest lead. There it serves them, and as
+/// many honest custodians as `crashes` can take away after the deadline. Everybody else says "yes".
+fn passes_on_holders_that_then_crash(
+    (class, premises): (Class, Premises),
+    (crashes, served): (u32, Served),
+    seed: u64,
+) -> bool {
+    let Premises { validators, colluders, .. } = premises;
+    let mut bands = draw_bands(&premises, seed);
+    let lead =
+        |&peer: &Peer| i64::from(peer < colluders) * i64::from(validators) - i64::from(colluders);
+    bands.sort_by_cached_key(|band| band.iter().map(lead).sum::<i64>());
+    let mut count = count_of(class, &premises, bands.clone());
+    let mut turn_of = vec![0; validators as usize];
+    poll_all(&mut count).into_iter().enumerate().for_each(|(turn, it)| turn_of[it as usize] = turn);
+
+    let mut honest = Vec::new();
+    for band in &bands[bands.len() / 2 - 1..] {
+        let rank = |(place, &peer): (usize, &Peer)| match served {
+            Served::Evenly => (place, peer),
+            Served::InSmallBands => (band.len(), peer),
+            Served::AsPolled => (turn_of[peer as usize], peer),
+        };
+        honest.extend(band.iter().filter(|&&peer| peer >= colluders).enumerate().map(rank));
+    }
+    honest.sort_unstable();
+    let mut says_yes = vec![true; validators as usize];
+    honest.iter().skip(crashes as usize).for_each(|&(_, peer)| says_yes[peer as usize] = false);
+    assert!((0..validators).all(|peer| !says_yes[peer as usize] || count.said_yes(peer)));
+    count.passes()
+}
+
+#[test]
+fn a_count_does_not_pass_on_holders_that_are_few_enough_to_crash() {
+    let crashes = PREMISES.crashes_outlasted(Class::Member);
+    assert!(!count_of_holders_that_then_crash(500).outlasting(crashes).passes());
+    for (validators, percent) in [(5000, 60), (10_000, 60), (10_000, 34), (20_000, 60)] {
+        for served in [Served::Evenly, Served::InSmallBands] {
+            let listener = (Class::Member, sized(validators, percent));
+            let passes = |crashes, seed| {
+                passes_on_holders_that_then_crash(listener, (crashes, served), seed)
+            };
+            assert!(!(0..20).any(|seed| passes(validators / 20, seed)), "{listener:?}, {served:?}");
+            assert!(passes(validators / 10, 1), "{listener:?}, {served:?}");
+        }
+    }
+}
+
+#[test]
+#[ignore = "it only prints figures"]
+fn how_often_a_member_passes_on_holders_that_then_crash() {
+    for (percent, served) in
+        [60, 34].map(|it| [(it, Served::Evenly), (it, Served::InSmallBands)]).concat()
+    {
+        let passed = [300, 625, 1250, 2500, 5000, 10_000].map(|validators| {
+            let (listener, plan) =
+                ((Class::Member, sized(validators, percent)), (validators / 20, served));
+            (0..2000)
+                .filter(|&seed| passes_on_holders_that_then_crash(listener, plan, seed))
+                .count()
+        });
+        println!("{percent}% collude, {served:?}: {passed:?} of 2,000");
+    }
+}
+
+/// Its margin is less than all who may crash, so a builder wins if the draw of the bands favours it.
 #[test]
 #[ignore = "known bug admitted-1: passes_on_holders_that_then_crash"]
-fn a_count_does_not_pass_on_holders_that_are_few_enough_to_crash() {
-    assert!(!passes_on_holders_that_then_crash(500));
+fn nor_does_the_count_of_a_member_of_a_small_network() {
+    let (listener, plan) = ((Class::Member, sized(625, 34)), (31, Served::InSmallBands));
+    assert!(!(0..2000).any(|seed| passes_on_holders_that_then_crash(listener, plan, seed)));
+}
+
+/// It counts custodians only where the committee has under 100 seats.
+#[test]
+#[ignore = "known bug admitted-1: passes_on_holders_that_then_crash"]
+fn nor_does_a_count_outside_a_small_committee() {
+    let listener = (Class::Other, sized(2400, 60));
+    assert!(!passes_on_holders_that_then_crash(listener, (120, Served::Evenly), 1));
+}
+
+#[test]
+#[ignore = "known bug admitted-1: passes_on_holders_that_then_crash"]
+fn nor_does_a_count_whose_polls_the_builder_sees() {
+    let listener = (Class::Member, PREMISES);
+    assert!(!passes_on_holders_that_then_crash(listener, (500, Served::AsPolled), 1));
+}
+
+#[test]
+fn those_who_may_crash_take_their_share_of_the_yeses_off() {
+    let polls = |crashes| {
+        polls_to_pass(of_custodians(&EIGHT_BANDS, 1).outlasting(crashes), |poll, _| poll % 3 > 0)
+    };
+    assert_eq!([0, 1, 40, 80, 120].map(polls), [Some(213), Some(215), Some(312), Some(527), None]);
+}
+
+#[test]
+fn no_more_yeses_come_off_than_there_are_crashes() {
+    let premises = Premises { validators: 9, colluders: 2, committee: 9, known: 8, bands: 4 };
+    let bands = || vec![vec![0], vec![1], vec![2, 3, 4], vec![5, 6, 7, 8]];
+    let count = |crashes| Count::of_custodians(&mut rng(1), &premises, bands()).outlasting(crashes);
+    assert_eq!([2, 3].map(|it| polls_to_pass(count(it), |_, _| true)), [Some(8), None]);
+}
+
+#[test]
+fn the_crashes_that_a_count_outlasts_are_pinned() {
+    let sizes = [300, 625, 1250, 2500, 4096, 5000, 8192, 10_000, 20_000];
+    let crashes = |class, percent| sizes.map(|it| sized(it, percent).crashes_outlasted(class));
+    assert_eq!(crashes(Class::Member, 60), [2, 11, 42, 114, 192, 250, 409, 500, 1000]);
+    assert_eq!(crashes(Class::Member, 34), [0, 4, 29, 93, 159, 237, 383, 500, 1000]);
+    assert_eq!(crashes(Class::Member, 80), [0, 0, 8, 41, 74, 119, 191, 282, 843]);
+    assert_eq!(crashes(Class::Other, 60), [0; 9]);
+}
+
+/// These are the shares that say "yes" under the most false denial that a count is meant to bear.
+#[test]
+fn the_margin_for_crashes_leaves_a_count_room_to_pass_at_every_size() {
+    for validators in [300, 625, 1250, 2500, 4096, 5000, 8192, 10_000] {
+        for (percent, yes) in [(60, 85), (34, 61)] {
+            let premises = sized(validators, percent);
+            let passes = |&seed: &u64| {
+                let mut count = count_of(Class::Member, &premises, draw_bands(&premises, seed));
+                let yeses = poll_all(&mut count).into_iter();
+                yeses
+                    .filter(|&it| it < validators * yes / 100)
+                    .for_each(|it| _ = count.said_yes(it));
+                count.passes()
+            };
+            assert_eq!((0..100).filter(passes).count(), 100, "{premises:?}");
+        }
+    }
+}
+
+/// The rule is checked here against every choice of bands, one by one.
+#[test]
+fn a_count_with_uneven_bands_passes_only_if_every_choice_of_them_has_too_many_yeses() {
+    let premises = Premises { validators: 400, colluders: 136, known: 399, ..EIGHT_BANDS };
+    let (mut passed, mut missed) = (0, 0);
+    for seed in 0..300 {
+        let (bands, mut rng) = (draw_bands(&premises, seed), rng(seed + 1000));
+        let share = rng.random_range(0.5..0.7);
+        let says_yes = Vec::from_iter((0..400).map(|_| rng.random_bool(share)));
+        let mut count = Count::of_custodians(&mut rng, &premises, bands.clone());
+        let order = poll_all(&mut count);
+        order.iter().filter(|&&it| says_yes[it as usize]).for_each(|&it| _ = count.said_yes(it));
+
+        let rounds = bands.iter().map(Vec::len).max().unwrap();
+        let ln_budget = (ERROR_MAX / 4.0 / 101.0 / 56.0 / rounds as f64).ln();
+        let in_order = |band: &Vec<Peer>| {
+            Vec::from_iter(
+                order.iter().filter(|it| band.contains(it)).map(|&it| says_yes[it as usize]),
+            )
+        };
+        let answers = Vec::from_iter(bands.iter().map(in_order));
+        let is_enough = |rounds, choice: u8| {
+            let chosen = (0..8).filter(|band| choice >> band & 1 == 1);
+            let turns = chosen.flat_map(|band| answers[band].iter().take(rounds));
+            let (yeses, turns) = (turns.clone().filter(|&&yes| yes).count(), turns.count());
+            odds::ln_at_least(yeses as u32, turns as u32, 136, 400) <= ln_budget
+        };
+        let choices = || (0..=u8::MAX).filter(|it| it.count_ones() == 5);
+        let may_pass = (1..=rounds).any(|rounds| choices().all(|it| is_enough(rounds, it)));
+        assert!(may_pass || !count.passes(), "seed {seed}");
+        passed += u32::from(count.passes());
+        missed += u32::from(may_pass && !count.passes());
+    }
+    assert_eq!((passed, missed), (259, 3), "it gives away little");
 }

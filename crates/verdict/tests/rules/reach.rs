@@ -23,7 +23,7 @@ fn with_two_bands_or_fewer_a_node_holds_every_blob() {
 fn the_views_that_a_count_needs_are_pinned() {
     let small = Premises { validators: 300, colluders: 180, committee: 0, known: 0, bands: 4 };
     let views = [(PREMISES, Class::Member), (PREMISES, Class::Other), (small, Class::Member)];
-    assert_eq!(views.map(|(it, class)| narrowest(it, class, |it| it.counted)), [7305, 8079, 235]);
+    assert_eq!(views.map(|(it, class)| narrowest(it, class, |it| it.counted)), [8373, 8079, 239]);
 }
 
 #[test]
@@ -32,7 +32,8 @@ fn a_real_count_passes_in_about_the_view_that_is_said_to_reach_it() {
     let passes = |known: f64| {
         let (mut rng, mut bands) = (rng(1), vec![Vec::new(); 128]);
         (0..10_000).for_each(|peer| bands[rng.random_range(0..128)].push(peer));
-        let mut count = Count::of_custodians(&mut rng, &PREMISES, bands);
+        let crashes = PREMISES.crashes_outlasted(Class::Member);
+        let mut count = Count::of_custodians(&mut rng, &PREMISES, bands).outlasting(crashes);
         for peer in poll_all(&mut count) {
             if rng.random_bool(0.95 * known / 10_000.0) {
                 count.said_yes(peer);

@@ -20,6 +20,11 @@ impl Pace {
         Self { gap, due: from, timer }
     }
 
+    /// Changes the time between the turns after the next.
+    pub fn set_gap(&mut self, gap: Duration) {
+        self.gap = gap;
+    }
+
     /// Takes a turn if one is due. Otherwise it sets its timer.
     pub fn take_turn(&mut self, now: Time, timers: &Timers) -> bool {
         self.due = self.due.max(now - CATCH_UP_MAX);

@@ -7,7 +7,7 @@ use larkspur_protocol::Input;
 use larkspur_verdict::Class;
 use larkspur_wire::{SLOT, SlotInfo, ValidatorSet, Verdict};
 
-use super::world::{Link, SOUND, Setting, World, available};
+use super::world::{Link, SEEDS, SOUND, Setting, World, available};
 
 /// The listener's clock and chain are 1.2 s behind. The next slot, which starts 12 s later and is
 /// announced on time, has the number `next`.
@@ -39,6 +39,27 @@ fn control_a_listener_that_is_a_second_behind_hears_its_deniers() {
 fn a_listener_that_is_a_second_behind_hears_its_deniers_though_a_slot_number_is_skipped() {
     let fooled = |class| available("slot 2 follows", |seed| followed_by(2, class, seed));
     assert_eq!([Class::Member, Class::Other].map(fooled), [0; 2]);
+}
+
+/// The builder serves so many honest custodians of the withheld bands.
+fn with_holders(served: usize, seed: usize) -> Verdict {
+    let setting = Setting::full();
+    let mut world = World::new(setting, Class::Member, SOUND, seed, -40_000);
+    world.served = world.deniers().into_iter().take(served).collect();
+    world.start(world.listener, 0, |_| true);
+    world.start_deniers();
+    world.run_until(-8000);
+    world.tell_deniers(&setting.info);
+    world.tell_listener(&setting.info);
+    world.run_until(0);
+    world.seed(world.listener, &setting.withheld);
+    world.play_out()
+}
+
+#[test]
+fn a_member_passes_on_no_ground_if_the_holders_are_few_enough_to_crash() {
+    assert_eq!(available("500 are served", |seed| with_holders(500, seed)), 0);
+    assert_eq!(available("1,000 are served", |seed| with_holders(1000, seed)), SEEDS);
 }
 
 /// Everybody is told of the slot on time, but for the deniers, who are told of it `late_ms` later.

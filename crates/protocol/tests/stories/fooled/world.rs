@@ -3,7 +3,7 @@
 //! Three in five collude, and one in twenty is down. The builder withholds half of the bands and one
 //! more. Times are true ones, in milliseconds from the start of the slot under test.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -152,6 +152,8 @@ pub struct World {
     pub have_peers_files: bool,
     /// How many copies of each pong colluders send, if it is due at that time.
     pub copies: fn(i64) -> usize,
+    /// The honest custodians of withheld bands whom the builder serves all the same. Colluders then say "yes" too.
+    pub served: BTreeSet<Who>,
     hosts: BTreeMap<Who, Host>,
     events: BTreeMap<(Time, u64), Event>,
     events_made: u64,
@@ -196,6 +198,7 @@ impl World {
             serves_samples: true,
             have_peers_files: true,
             copies: |_| 1,
+            served: BTreeSet::new(),
             hosts: BTreeMap::new(),
             events: BTreeMap::new(),
             events_made: 0,
@@ -227,7 +230,7 @@ impl World {
     }
 
     fn lacks(&self, who: Who) -> bool {
-        !self.is_honest && self.setting.is_starved[who]
+        !self.is_honest && self.setting.is_starved[who] && !self.served.contains(&who)
     }
 
     fn honest(&self, lacks: bool) -> Vec<Who> {
@@ -475,7 +478,7 @@ impl World {
                 let columns = (position.column.0..).take(count.into());
                 columns.map(|it| withheld.sample(LineId::Row(position.row).position(it))).collect()
             }
-            Message::Poll(poll) if is_holder => {
+            Message::Poll(poll) if is_holder || !self.served.is_empty() => {
                 vec![Message::Yes { slot: poll.slot, nonce: poll.nonce }]
             }
             Message::Ping { slot, nonce } => {
