@@ -16,7 +16,12 @@ const CLASSES: [Class; 2] = [Class::Member, Class::Other];
 /// A published blob that only silence can pass, because 60% say nothing.
 fn published(class: Class, validators: u32) -> World {
     let builder = Builder::Honest { lacking: 0 };
-    World { builder, tactic: Tactic::Silent, ..World::plain(class, validators) }
+    World {
+        builder,
+        tactic: Tactic::Silent,
+        look_back: class.look_back(),
+        ..World::plain(class, validators)
+    }
 }
 
 fn assert_passes(world: &World) {

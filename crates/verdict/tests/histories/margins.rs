@@ -7,12 +7,17 @@ use crate::passes_in_100;
 use crate::timing::Timing;
 use crate::world::{Builder, Tactic, World};
 
+/// A member of a network of so many `validators`, whose colluders answer at once.
+fn member(validators: u32) -> World {
+    let look_back = Class::Member.look_back();
+    World { look_back, tactic: Tactic::Prompt, ..World::plain(Class::Member, validators) }
+}
+
 /// Prints how many of 100 members are fooled with and without a rival header, as a world gets worse by `steps`.
 fn print_fooled(name: &str, steps: &[f64], worsen: impl Fn(&mut World, f64)) {
     for (validators, rival_share) in [(256, 1.0), (10_000, 1.0), (10_000, 0.0)] {
         let fooled = steps.iter().map(|&step| {
-            let mut world = World::plain(Class::Member, validators);
-            world.tactic = Tactic::Prompt;
+            let mut world = member(validators);
             world.builder = Builder::Withholds { rival_share };
             worsen(&mut world, step);
             format!("{step}: {}", passes_in_100(&world, None))
@@ -69,12 +74,21 @@ fn at_what_error_of_its_clock_and_its_chain_a_member_is_fooled() {
     });
 }
 
-/// Honest peers are 20 to 150 ms away, until their words alone begin to take 300 ms longer.
+/// How many of 100 members are fooled if honest peers are 20 to 150 ms away, until their words alone begin
+/// to take longer by this `delay`.
+fn fooled_by_a_detour(delay: f64) -> usize {
+    let down = vec![Trouble::Detour { from: 3000.0, delay }];
+    let link = Link { down, round_trips: 20.0..150.0, ..Link::SOUND };
+    passes_in_100(&World { link, ..member(10_000) }, None)
+}
+
+#[test]
+fn a_detour_that_spares_colluders_fools_nobody() {
+    assert_eq!(fooled_by_a_detour(300.0), 0, "members were fooled");
+}
+
 #[test]
 #[ignore = "known bug admitted-2: members were fooled"]
-fn a_detour_that_spares_colluders_fools_nobody() {
-    let down = vec![Trouble::Detour { from: 3000.0, delay: 300.0 }];
-    let link = Link { down, round_trips: 20.0..150.0, ..Link::SOUND };
-    let world = World { link, tactic: Tactic::Prompt, ..World::plain(Class::Member, 10_000) };
-    assert_eq!(passes_in_100(&world, None), 0, "members were fooled");
+fn nor_does_a_detour_as_long_as_a_window() {
+    assert_eq!(fooled_by_a_detour(400.0), 0, "members were fooled");
 }

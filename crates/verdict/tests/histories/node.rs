@@ -77,7 +77,7 @@ impl Node<'_> {
         for &witness in &self.peers.witnesses {
             self.peers.speak(rng, witness, |arrival| inbox.push(arrival));
         }
-        self.listener.open(window);
+        self.listener.open(window.looking_back(world.look_back));
 
         for step in 0..inbox.steps.len() {
             let now = opens_at + STEP * step as f64;

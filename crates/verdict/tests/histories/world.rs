@@ -1,6 +1,7 @@
 //! The circumstances of one listener's slot. Times are true milliseconds from the slot's start.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use larkspur_verdict::{Class, Premises, Timetable, WINDOW};
 use rand::RngExt;
@@ -72,6 +73,9 @@ pub struct World {
     pub stop: f64,
     /// Whether the validators that are down answer pings, with "astray".
     pub is_down_astray: bool,
+    /// For how long before a window the listener counts noes too. The limit must hold without that, so
+    /// it is zero where a withheld blob keeps the assumptions.
+    pub look_back: Duration,
 }
 
 impl World {
@@ -93,6 +97,7 @@ impl World {
             link: Link::SOUND,
             stop: 0.0,
             is_down_astray: false,
+            look_back: Duration::ZERO,
         }
     }
 
@@ -138,6 +143,7 @@ impl World {
             link: Link::draw(rng, &moments),
             stop: 0.0,
             is_down_astray: false,
+            look_back: Duration::ZERO,
         }
     }
 

@@ -12,6 +12,7 @@ fn the_timetable_is_pinned() {
         (lease.as_millis(), overdue.as_millis(), lots, pings)
     };
     assert_eq!([WINDOW, ROUND_TRIP_MAX], [ms(400); 2]);
+    assert_eq!([Class::Member, Class::Other].map(Class::look_back), [ms(100), ms(0)]);
     assert_eq!(row(Class::Member, 10_000), (3600, 2200, 32_768, 1));
     assert_eq!(row(Class::Member, 256), (3600, 2200, 65_536, 20));
     assert_eq!(row(Class::Other, 10_000), (1600, 3000, 7864, 1));

@@ -132,6 +132,12 @@ fn a_not_yet_from_before_the_window_has_expired() {
 }
 
 #[test]
+fn a_listener_that_looks_back_counts_the_noes_from_just_before_the_window_too() {
+    let window = listen(3000, Some).looking_back(ms(100));
+    assert_eq!(noes(window, &[(1, 2499), (2, 2500), (3, 2600)]), 2);
+}
+
+#[test]
 fn a_window_knows_how_many_witnesses_have_ever_said_not_yet() {
     let mut window = listen(3000, Some);
     [(1, 100), (2, 2900), (1, 2900)]

@@ -8,6 +8,7 @@ use larkspur_verdict::Class;
 use larkspur_wire::{SLOT, SlotInfo, ValidatorSet, Verdict};
 
 use super::world::{Link, SEEDS, SOUND, Setting, World, available};
+use crate::support::ms;
 
 /// The listener's clock and chain are 1.2 s behind. The next slot, which starts 12 s later and is
 /// announced on time, has the number `next`.
@@ -60,6 +61,19 @@ fn with_holders(served: usize, seed: usize) -> Verdict {
 fn a_member_passes_on_no_ground_if_the_holders_are_few_enough_to_crash() {
     assert_eq!(available("500 are served", |seed| with_holders(500, seed)), 0);
     assert_eq!(available("1,000 are served", |seed| with_holders(1000, seed)), SEEDS);
+}
+
+#[test]
+fn a_member_is_not_fooled_if_honest_peers_alone_begin_to_take_280_ms_longer() {
+    let story = |seed| {
+        let (setting, link) = (Setting::full(), Link { detour: (3100, ms(280)), ..SOUND });
+        let mut world = World::usual(setting, Class::Member, link, seed);
+        world.tell_listener(&setting.info);
+        world.run_until(0);
+        world.seed(world.listener, &setting.withheld);
+        world.play_out()
+    };
+    assert_eq!(available("a detour", story), 0);
 }
 
 /// Everybody is told of the slot on time, but for the deniers, who are told of it `late_ms` later.

@@ -128,6 +128,8 @@ pub struct Link {
     pub moves_at: Option<i64>,
     /// When nothing gets through to it: from colluders, and from honest peers.
     pub cut: (Range<i64>, Range<i64>),
+    /// From when the datagrams of honest peers alone take longer to reach it, and by how much.
+    pub detour: (i64, Duration),
 }
 
 pub const SOUND: Link = Link {
@@ -138,6 +140,7 @@ pub const SOUND: Link = Link {
     has_other_source_port: false,
     moves_at: None,
     cut: (0..0, 0..0),
+    detour: (0, Duration::ZERO),
 };
 
 pub struct World {
@@ -437,6 +440,8 @@ impl World {
     }
 
     fn send_to_listener(&mut self, at: Time, from: Who, bytes: Bytes) {
+        let (begins_at, delay) = self.link.detour;
+        let at = if colludes(from) || self.ms_of(at) < begins_at { at } else { at + delay };
         let cut = if colludes(from) { &self.link.cut.0 } else { &self.link.cut.1 };
         if !cut.contains(&self.ms_of(at)) && !self.rng.random_bool(self.link.loss) {
             self.schedule(at, Event::Arrive(Some((self.setting.population.address(from), bytes))));
