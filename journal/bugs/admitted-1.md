@@ -5,24 +5,27 @@ are within the 5% who may crash (a test of the rules, at full size).
 
 **Cause.** A count showed only that some honest node holds a column of the poorer bands.
 
-**Fix.** For members of a large network. A member takes 5% of all validators off its yeses. So any 65 bands have over 500 honest holders, within the same 1e-9, even against a builder who sees whom it polls and
-picks who crashes. Other nodes inherit that from the members that they count.
+**Fix.** For members of a large network. A member takes off its yeses the share of its polls that 5% of all validators would have had, if all of them kept the poorer bands. With 10,000 validators a builder who chooses the bands
+and who crashes then won none of 2,000 draws. That is a margin, and not within 1e-9. Other nodes inherit it from the members that they count.
 
-That rule had failed before, because no count then passed against 15% false deniers. The bound was loose: it gave every band a turn in every round, also one that had run out of custodians, and the poorer bands are
-mostly the small ones. It now goes by the turns that each band has had ([the rule](../../spec/roll-call.md#a-count)). A member polls fast enough to reach everybody in 2 s, and stops after 5,000 while its count is failing.
+Such a margin had failed before, because too few counts then passed against 15% false deniers. The bound was loose: it gave every band a turn in every round, also one that had run out of custodians, and the poorer bands are
+mostly the small ones. It now goes by the turns that each band has had ([the rule](../../spec/roll-call.md#a-count)). While its count is not failing, a member polls fast enough to reach everybody in 2 s.
 
 Silence needed no change. With 500 served in the withheld bands, and another 500 down, members heard about 500 noes where about 310 are allowed (a story of three members among 10,000). That is a margin, and not within 1e-9.
 
 **Open.** In a small network chance takes up the lead that a count has, so a member takes off only as many as still let it pass with 15% false deniers, or with a whole third at `colluders_max` = 0.34.
 With the full margin on the loose bound, 44 of 128 members had missed in `deny-some` at 1,250 validators (simulated, scaled down), and the tight one leaves room for only 42 of those 62.
-This is how many of 5,000 draws a builder wins who sees the polls, and can crash 5% (a test of the rules):
+This is how many of 2,000 draws a builder wins who can crash 5% (`how_often_a_member_passes_on_holders_that_then_crash`):
 
-| Validators | 300 | 625 | 1,250 | 2,500 |
-|---|---|---|---|---|
-| 60% may collude | 0 | 18 | 1 | 0 |
-| 34% may collude | 382 | 4,736 | 1,305 | 2 |
+| Validators | 300 | 625 | 1,250 | 2,500 | 5,000 | 10,000 |
+|---|---|---|---|---|---|---|
+| 60% may collude | 0 | 1 | 0 | 0 | 0 | 0 |
+| 34% may collude | 38 | 211 | 82 | 4 | 0 | 0 |
 
 The margin is whole from about 5,000 validators if 60% may collude, and from about 10,000 if 34% may.
+
+At any size, a builder who sees whom a member polls can serve just those, and pass its count. The rule that stops this takes all 500 off the yeses, and was built. With the tight bound it kept every member on time in `calm`, `deny-some` and
+`hostile-worst`. But it takes 5,000 polls or more, and in `crowded-liar` 108 of 131 members missed, where none had (simulated, full scale, one seed each). So it was not kept.
 
 Where the committee has under 100 seats, the other nodes count custodians themselves, with no margin. They send about 430 polls in a slot, and a margin takes most of the validators. With an earlier form of it,
 13 to 43% of the honest nodes were on time in `crowded-liar`, for over 99% (simulated, scaled down). They cast no vote.
@@ -30,12 +33,12 @@ Where the committee has under 100 seats, the other nodes count custodians themse
 | Earlier forms | What failed |
 |---|---|
 | 5% more colluders | Only 17 to 30% of the committee was on time in `deny-some` (simulated, full scale), and a builder who also chose the bands still won (a model). |
-| 9.8% more colluders, and five times the pace once the count was ahead | It cost members their votes at 1,250 validators, and did not stop a builder who sees the polls. |
+| 9.8% more colluders, and five times the pace once the count was ahead | It cost members their votes at 1,250 validators. |
 
-**Test.** `a_count_does_not_pass_on_holders_that_are_few_enough_to_crash` and `a_member_passes_on_no_ground_if_the_holders_are_few_enough_to_crash`. Marked: `nor_does_the_count_of_a_member_of_a_small_network`
-and `nor_does_a_count_outside_a_small_committee`.
+**Test.** `a_count_does_not_pass_on_holders_that_are_few_enough_to_crash` and `a_member_passes_on_no_ground_if_the_holders_are_few_enough_to_crash`. Marked: `nor_does_the_count_of_a_member_of_a_small_network`,
+`nor_does_a_count_whose_polls_the_builder_sees` and `nor_does_a_count_outside_a_small_committee`.
 
-**Cost.** In `calm` a member sends 5,400 polls, and the committee's p99 is 1,446 ms, for about 1,110. In `deny-some` it sends 9,800, and the p99 is 2,341 ms, with every honest node on time (simulated, full scale, one slot each).
+**Cost.** On crowded hosts members miss: in `crowded-liar` 7 of 131 did, where none had on that seed, and far more of the other nodes ([checks-2](checks-2.md); simulated, full scale). [The costs](../cost-of-the-fixes.md) has the other runs.
 At 10,000 validators a count needs about 81% to say "yes", so it no longer bears 15% false deniers together with 5% who are down, and needs about 85% of the validators in the view, for three quarters (derived).
 
 **Found by.** The project's own records.

@@ -11,7 +11,15 @@
 A count of the packets by kind shows the mean interface at its limit from 0.6 s on. The hundred more subscriptions that the trains brought make every column about 100 ms later, and from 3.1 s on the other nodes'
 trains and their pongs are more than it carries. So a cheaper form was built. Other nodes went back to 490 subscriptions, with 500 trains a second for 400. Members sent no trains before 2.35 s, and 200 pings a
 second while they were cut. It ran together with the second fix of [admitted-1](admitted-1.md), a form of which alone left 95% of the committee and 10% of the honest nodes on time. With both those were 100% and 50%, where 2bef8d9 had
-100% and 85%. But in `hostile-worst` only 85% of the honest nodes were then on time, for 99.5%, so it was not kept (simulated, full scale, one seed each). The two changes to members have not run by themselves.
+100% and 85%. But in `hostile-worst` only 85% of the honest nodes were then on time, for 99.5%, so it was not kept (simulated, full scale, one seed each).
+
+The two changes to members then ran without the rest, and were not kept. On the narrower racks 378 honest nodes missed in three slots, for 408 (simulated, scaled down). At full scale they saved a member 3% of its pings.
+
+Next, the other nodes sent trains only while some pong of the last 150 ms had been within 100 ms of their quickest. At full scale that took the honest nodes that were on time from 22% to 60%, in a run in which members also polled less.
+But where colluders keep silent a remote node has no such pong, and in `hostile-silent` 33 of 417 missed, where none had (simulated, scaled down). It was not kept. On the narrower racks it did nothing, nor did asking for no rows: what is lacking there is samples.
+
+The margin of [admitted-1](admitted-1.md) has made this worse again, since members pass by count about 270 ms later. On one seed 95% of the committee and 22% of the honest nodes were on time, where 100% and 51% had been (simulated, full scale,
+with the two changes to members, and before members looked back). It is kept, since the old bug lost data.
 
 **Test.** `crowded_liar_keeps_its_own_expectations_on_narrower_racks` is marked. `crowded_liar_keeps_its_own_expectations`: one honest node misses in its three slots. At a grid of 64 two of 1,314 do (scaled down).
 

@@ -8,6 +8,9 @@
 
 **Open.** That covers blobs of up to about 650 kB at 25 Mbit/s (derived; it was not run at full scale). Members can hold 4 MiB, but 10,000 copies of that are 42 GB, and 3,500 honest uplinks send 22 GB in 2 s. A grid of 32 hides this, because its blobs shrink faster than its links. Builders that fell back to 650 kB would close the gap, at a sixth of the throughput under denial.
 
+To let every denied node fetch whatever a member would was built, and failed. With a blob that has the ratio of 4 MiB to the links, 3 of 416 honest nodes outside the committee held it in time, and custodians turned away 342,000 requests
+(simulated, scaled down, one slot). A custodian cannot serve the honest ones first, since it cannot tell them from the deniers.
+
 **Test.** `other_nodes_hold_a_short_blob_that_the_malicious_deny`, and the marked `other_nodes_hold_any_blob_that_members_can`.
 
 **Cost.** A new reason in the verdict log and the interfaces, which an older version cannot read. Where most validators keep silent, every node fetches a short blob, keeps it for the hour and offers it on.

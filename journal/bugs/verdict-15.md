@@ -6,6 +6,9 @@
 
 **Open.** Three attempts failed (the same run). With the cells that are owed paced at 500 a second, 7 of 17 members still missed. With at most 700 cells for nodes outside the committee, all 17 did. With none at all for those, and half the members' pings, one did, and every other node lacked its samples. Nor could pacing be enough: such an interface is filled by 21 Mbit/s of small datagrams, which is less than one colluder's uplink (derived). A member needs an interface of its own.
 
+Two more attempts took honest traffic off the interface, and failed (the same run). With the two cuts in members' pings of [checks-2](checks-2.md), all 17 members missed. So they did when the other nodes also sent no pings
+but those behind their batches, and asked for no rows, which left no such node a way to pass. Colluders still drew 1,800 cells from each node, and the interfaces still dropped 34,000 packets, for 54,000.
+
 **Test.** `the_deadline_holds_against_the_worst_mix_on_crowded_hosts`, which is marked.
 
 **Found by.** The review.
