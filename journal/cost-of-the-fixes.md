@@ -31,3 +31,18 @@ among them `hostile-flood`, have not run at full scale since the fixes.
 ## After the steady clock, verdict-20 and the earlier handover
 
 At 6b963499, with one slot of a fresh seed, `hostile-worst` took 3,347 ms with 99.7% of the honest nodes on time, and `hostile-silent` 2,829 ms with all of them. The whole committee was on time in both.
+
+## After the margin for crashes, and the look back
+
+With both [admitted-1](bugs/admitted-1.md) and [admitted-2](bugs/admitted-2.md), in one slot each. The earlier figures are of other seeds, from above or from [performance](../docs/performance.md).
+
+| Scenario | Committee p99, ms | Earlier | Committee on time | All honest nodes on time |
+|---|---|---|---|---|
+| `calm` | 1,447 | 1,101 to 1,124 | 100% | 100% |
+| `hostile-silent` | 2,821 | 2,829 | 100% | all but 1 of 3,500 |
+| `hostile-worst` | 3,423 | 3,347 | 100% | 99.9% |
+| `deny-silent` | 3,415 | 3,379 to 3,424 | 100% | 4% |
+| `deny-some` | 3,092 | 3,020 | 100% | 100% |
+| `deny-third` | 2,637 | 2,811 to 2,901 | 100% | 100% |
+
+`crowded-liar` ran with the margin and without the look back. It lost members: see [checks-2](bugs/checks-2.md).

@@ -38,7 +38,7 @@ Where the committee has under 100 seats, the other nodes count custodians themse
 **Test.** `a_count_does_not_pass_on_holders_that_are_few_enough_to_crash` and `a_member_passes_on_no_ground_if_the_holders_are_few_enough_to_crash`. Marked: `nor_does_the_count_of_a_member_of_a_small_network`,
 `nor_does_a_count_whose_polls_the_builder_sees` and `nor_does_a_count_outside_a_small_committee`.
 
-**Cost.** On crowded hosts members miss: in `crowded-liar` 7 of 131 did, where none had on that seed, and far more of the other nodes ([checks-2](checks-2.md); simulated, full scale). [The costs](../cost-of-the-fixes.md) has the other runs.
+**Cost.** A healthy slot is about 330 ms slower. On crowded hosts members miss: in `crowded-liar` 7 of 131 did, where none had on that seed, and far more of the other nodes ([checks-2](checks-2.md); simulated, full scale). [The costs](../cost-of-the-fixes.md) has the other runs.
 At 10,000 validators a count needs about 81% to say "yes", so it no longer bears 15% false deniers together with 5% who are down, and needs about 85% of the validators in the view, for three quarters (derived).
 
 **Found by.** The project's own records.

@@ -24,7 +24,7 @@ No rule can bear a detour and keep promise 4, if the member cannot download the 
 
 The member receives the same datagrams at the same times in both, so it is fooled in the second. A rule that bears a detour of `d` must therefore fail an honest slot in which colluders deny until
 `T − d` and then fall silent. Ours bears about 300 ms, and so gives up on those who deny for longer ([verdict-14](verdict-14.md)). Each millisecond more is taken from the colluders' last word, and
-`hostile-worst` leaves under 100 more. Loss is the same. A member that loses a share `l` of the honest datagrams sees what it would of an honest slot in which that share of the 60% keep silent, and
+`hostile-worst` leaves about 100 more. Loss is the same. A member that loses a share `l` of the honest datagrams sees what it would of an honest slot in which that share of the 60% keep silent, and
 the rest of those in the 65 bands deny. As for verdict-14, this holds while what a peer tells one member cannot be proven to another.
 
 An independent check attacked this by reading: it shows that every rule has some detour that fools it, and not that one of 400 ms must, since `hostile-worst` leaves 650 ms between its last word and giving up.
