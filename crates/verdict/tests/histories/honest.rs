@@ -63,6 +63,21 @@ fn a_member_passes_on_a_poor_link_or_with_poor_timing() {
     assert_passes(&World { view: 0.7, ..sound });
 }
 
+/// In how many of 100 histories a member of 272 validators passes, who knows nine in ten of them, if
+/// its uplink is cut for 20 ms `from` then. Its first batch of subscriptions goes at 1,850 ms.
+fn passes_after_a_short_cut(from: f64) -> usize {
+    let link = Link { up: vec![Trouble::Cut(from..from + 20.0)], ..Link::SOUND };
+    passes_in_100(&World { link, view: 0.75, ..published(Class::Member, 272) }, None)
+}
+
+#[test]
+#[ignore = "known bug verdict-21: passed after a lost batch"]
+fn a_member_of_a_small_network_passes_although_one_batch_is_lost() {
+    let [lost, control] = [1845.0, 1900.0].map(passes_after_a_short_cut);
+    assert!(control >= 50, "the control passed {control} times");
+    assert!(lost + 5 >= control, "{lost} of 100 passed after a lost batch, and {control} without");
+}
+
 /// A withheld blob has at least 13.5% deniers, so in principle a member could bear nearly as many false ones.
 #[test]
 #[ignore = "it only prints figures"]
