@@ -18,21 +18,21 @@ pub(super) const PROTOCOL: &[u8] = b"larkspur/peers/2";
 /// As many contacts as fit a discv5 packet.
 pub(super) const QUESTION_MAX: usize = 40;
 
-/// Where `informant` says that the `wanted` validators are, for a node with the addresses `own`.
-/// An error is an empty answer.
+/// Where `informant` says that the `wanted` validators are, for a node with the addresses `own`,
+/// if it answers.
 pub(super) async fn ask(
     service: &Service,
     informant: &Enr,
     wanted: &[Validator],
     own: Addresses,
-) -> Vec<Contact> {
+) -> Option<Vec<Contact>> {
     assert!(wanted.len() <= QUESTION_MAX);
     let mut question: Vec<_> =
         wanted.iter().flat_map(|validator| validator.0.to_le_bytes()).collect();
     if let [only] = own.iter().collect::<Vec<_>>()[..] {
         question.push(if only.is_ipv4() { 4 } else { 6 });
     }
-    relevant(&service.talk(informant, PROTOCOL, question).await.unwrap_or_default(), wanted)
+    Some(relevant(&service.talk(informant, PROTOCOL, question).await?, wanted))
 }
 
 /// The first contact that `answer` has for each of `wanted`.
