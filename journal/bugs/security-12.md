@@ -9,11 +9,13 @@ challenged. The meter of [security-2](security-2.md) counts only what is sent.
 **Fix.** There may be more such paths, so none is patched. The service starts afresh, with its record and its table, once it has taken in 512 KB, or 64 KB while a slot is decided. That frees all that it has kept.
 Its list of banned peers outlives a start, so a ban now lasts 12 s, and is dropped at the next start or within five minutes.
 A first form counted the datagrams of our own questions too. A stranger's questions then cost a newcomer its session, and `crowded_questions` failed, so what discv5 hands on is not counted.
+A tester broke the second form: blind junk at 25 Mbit/s restarted it faster than a handshake from 300 ms away could finish, and shut a newcomer out. So it must also have sent 64 KB, which blind junk never makes it do,
+and between slots a start lasts a second at least.
 
-**Test.** `unfinished_answers` grew a node by 324 MB, and now by about 35. `saved_up_requests` drew 576 KB in a slot, and now none (real). The third way has no test of its own, since it takes minutes to show.
+**Test.** `unfinished_answers` grew a node by 324 MB, and now by about 30, or by 55 at the test's full speed. `junk_at_discovery` shows the tester's case. `saved_up_requests` drew 576 KB in a slot, and now none (real). The third way has no test of its own, since it takes minutes to show.
 `discovery_flood` now keeps making sessions, or its flood would end at the first restart.
 
-**Cost.** A restart ends the exchanges that are under way, and each peer needs another handshake. A boot node has one for every few hundred newcomers (derived). Junk of 4 Mbit/s causes one a second,
-or eight while a slot is decided, and a stranger could already crowd out answers with less.
+**Cost.** A restart ends the exchanges that are under way, and each peer needs another handshake. A boot node has one for every few hundred newcomers (derived). A flood of 4 Mbit/s that draws answers causes one a second,
+and a stranger could already crowd out answers with less. A faster flood takes more memory within that second.
 
 **Found by.** A tester.

@@ -16,7 +16,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from fleet import lone_node
 from stranger import CURVE, NODES, PING, TALKRESP, Session, signed_record
 
-ROUNDS, GROWTH_MB_MAX, PATIENCE_S = 10_000, 100, 300
+ROUNDS, ROUNDS_PER_S, GROWTH_MB_MAX, PATIENCE_S = 10_000, 500, 100, 300
 
 node = lone_node(0, 6)
 node.start()
@@ -36,6 +36,7 @@ while rounds < ROUNDS and time.monotonic() < began + PATIENCE_S:
             session.send(NODES, question, 3, [record])
             session.send(TALKRESP, question, b"x")
             rounds += 1
+            time.sleep(1 / ROUNDS_PER_S)
         session.socket.close()
 growth = resident_mb(node.process) - before
 check(rounds == ROUNDS, f"the node asked {rounds} times, in {sessions} sessions")
