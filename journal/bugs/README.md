@@ -27,5 +27,7 @@ These are suspicions from reading, or things seen once. None has a test.
 - The JWT secret, API keys and the TLS key are read whatever their files' modes, since other programs share them. The guides now make all that they create private.
 - A restart within a slot is no way to learn a node's samples: the lab's `sampled` now compares its draws, and they are independent (simulated). It is one more
   try at the chance of 1e-9, and to repeat the first draw would be worse, since peers have seen that.
+- After a restart and an empty join, a node and a gateway take the announcement of a slot that an earlier decision skipped, and then give that decision 409 (real). That is no bug: the client has contradicted itself, and a new
+  run has only its new word. Later decisions were taken, and after another restart so was that one. A gateway's archive must not refuse announcements, or one false record would cost its validator's verdicts.
 - Debt from the express lane may starve one gateway's largest payload, where there are three gateways or more.
 - `expect.available_unsteady` has a limit for each slot, and none over all slots. The swarm never expects "available".
