@@ -12,8 +12,6 @@ At first the ledger had to grow every 24 s, which it does not on a chain that de
 allows for the chain's usual pause and lag, and so does the test of whether puts are stuck
 (`a_withheld_batch_gets_its_404_on_a_chain_that_decides_whole_epochs`).
 
-[gateway-47](gateway-47.md) has since bounded the wait by `patience_s`. Beyond that a 404 needs the client's word on finality, which the client in these tests now gives.
-
 **Test.** `a_withheld_batch_gets_its_404_where_finality_takes_three_slots_or_more`.
 
 **Cost.** A 404 takes as long as finality, and the client must wait that long.

@@ -6,7 +6,6 @@ was never put waits for the ledger to get that far, and ends in 503 if that take
 **Cause.** The chain's time goes by the most punctual announcement of the hour, and [gateway-45](gateway-45.md) drops only a lone early one.
 
 **Open.** The 503s are gone: a get now waits for the ledger when it is only the announcements that are ahead. The chain interface takes none that is over 52 s early, and a 404 comes late by that lead.
-It ends in 503 only if that outlasts `patience_s`.
 
 The delay stays, as no safe fix is possible. The gateway sees just the same where all clocks are 24 s behind, and its client was punctual for a moment and then lagged again. We built the fix that lets an announcement count for
 ten minutes. It passed this bug's test, and gave a 404 for a confirmed put in that other case (simulated), so we took it out. The chain interface forbids early announcements, and a restart ends the wait.
