@@ -2,142 +2,152 @@
 
 An independent check ran every node, builder and gateway as its own `larkspurd` process, made them fail under load, and recorded every call and answer.
 It held that record against [the 81 promises of 2bef8d9](../tools/promise-check/storm/promises.md), as they were frozen. A known issue counts as a violation.
-All figures are **real and scaled down**: a grid of 32 with 272 validators, or of 16 with 20 or 32, on ten cores of one machine. Only L4 is simulated.
+All figures are **real and scaled down**: a grid of 32 with 272 validators, or of 16 with 20 to 48, on ten cores of one machine. Only L4 is simulated.
 
-**Of 81 promises, 12 were violated, 66 held in what was tried, and 3 were not observed. The requirements B1, B2, B4 and B6 are among the violated.**
-None of 9,433 confirmed puts was lost, no verdict changed, no wrong byte was served, and no process panicked.
-Three causes were not among the known issues: [clock-4](bugs/clock-4.md), [gateway-40](bugs/gateway-40.md) and [gateway-47](bugs/gateway-47.md). The first two have since had a fix, and [their plays now pass](#two-plays-after-the-fixes).
+**Of 81 promises, 13 were violated, and 68 held in what was tried. The requirements B1, B2, B3, B4, B6 and B7 are among the violated.**
+None of 11,461 confirmed puts was lost, no key voted both ways, and no process panicked. One audit found wrong bytes, which we put down to [the checker](#where-the-checker-was-wrong).
+Four causes were not among the known issues: [verdict-21](bugs/verdict-21.md), [runtime-38](bugs/runtime-38.md), and two ways in which a clock that is put right costs a member a slot.
 
 ## What ran
 
-[The storm](../tools/promise-check/storm/README.md) describes the plays. A fault counts once for each process that it struck. A slot is *busy* if the checker,
-the builder or the median process was held up in it for over 400 ms.
+[The storm](../tools/promise-check/storm/README.md) describes the plays, of which `rude`, `upgrade`, `doubles`, `offline` and `batches` are new. A fault counts once for each process that it struck.
+A slot is *busy* if the checker, the builder or the median process was held up in it for over 400 ms. Up to four plays ran at once, and only one of them was large.
 
-| Commit | Play | Processes | Slots | Busy | Faults | Verdicts | Puts | Gets | Audits |
-|---|---|---|---|---|---|---|---|---|---|
-| f0442f6 | `hour` | 55 | 332 | 23 | 1,107 | 10,511 | 3,047 | 45,656 | 4,630 |
-| f0442f6 | `known` | 279 | 35 | 31 | 413 | 8,691 | 511 | 7,704 | 1,496 |
-| f0442f6 | `crowds` | 279 | 43 | 39 | 1,605 | 10,353 | 583 | 9,755 | 2,511 |
-| f0442f6 | `storm` | 283 | 35 | 23 | 537 | 8,909 | 618 | 8,461 | 2,586 |
-| f0442f6 | `detours` | 279 | 25 | 22 | 270 | 6,434 | 301 | 5,190 | 745 |
-| f0442f6 | `detours` | 279 | 25 | 22 | 270 | 6,474 | 299 | 5,267 | 795 |
-| f0442f6 | `clocks` | 27 | 23 | 2 | 25 | 480 | 315 | 5,179 | 294 |
-| f0442f6 | `gateways` | 27 | 50 | 7 | 247 | 984 | 1,383 | 20,143 | 1,428 |
-| f0442f6 | `hogs` | 27 | 21 | 1 | 3 | 440 | 745 | 11,040 | 268 |
-| f0442f6 | `power` | 27 | 42 | 6 | 212 | 845 | 1,319 | 14,251 | 1,152 |
-| f0442f6 | `outsiders` | 27 | 23 | 6 | 32 | 420 | 318 | 5,950 | 392 |
-| f0442f6 | `homes` | 27 | 39 | 16 | 79 | 783 | 504 | 8,841 | 597 |
-| f0442f6 | `stores` | 27 | 43 | 23 | 100 | 880 | 425 | 7,142 | 848 |
-| f0442f6 | `finality` | 27 | 39 | 0 | 104 | 765 | 10,515 | 5,869 | 622 |
-| f0442f6 | `turncoat` | 29 | 16 | 0 | 3 | 340 | 236 | 4,359 | 156 |
-| f0442f6 | `steps` | 47 | 7 | 7 | 5 | 278 | 10 | 19 | 0 |
-| 5e8b2cb | `victims` | 279 | 20 | 20 | 163 | 5,712 | 259 | 4,545 | 1,232 |
-| 5e8b2cb | `stalls` | 279 | 13 | 7 | 550 | 2,721 | 144 | 1,847 | 362 |
-| 5e8b2cb | `stalls` | 279 | 13 | 6 | 550 | 2,721 | 149 | 1,875 | 398 |
-| 5e8b2cb | `misuse` | 29 | 15 | 1 | 7 | 320 | 200 | 3,495 | 248 |
-| 5e8b2cb | `twins` | 29 | 33 | 0 | 46 | 680 | 488 | 8,993 | 844 |
-| 5e8b2cb | `forgetting` | 31 | 23 | 1 | 7 | 460 | 355 | 8,472 | 316 |
-| | all | 2,672 | 915 | 263 | 6,335 | 70,201 | 22,724 | 194,053 | 21,920 |
+| Commit | Play | Seed | Processes | Slots | Busy | Faults | Verdicts | Puts | Gets | Audits |
+|---|---|---|---|---|---|---|---|---|---|---|
+| c5ff08ec | `hour` | 7101 | 55 | 331 | 53 | 996 | 10,449 | 2,839 | 43,002 | 4,581 |
+| c5ff08ec | `known` | 7102 | 279 | 34 | 30 | 413 | 8,773 | 464 | 7,259 | 1,496 |
+| c5ff08ec | `gateways` | 7120 | 27 | 52 | 4 | 257 | 1,018 | 1,610 | 20,595 | 1,304 |
+| c5ff08ec | `rude` | 7131 | 27 | 25 | 0 | 25 | 500 | 702 | 8,447 | 440 |
+| c5ff08ec | `storm` | 7110 | 283 | 34 | 28 | 538 | 8,346 | 523 | 7,825 | 2,694 |
+| c5ff08ec | `clocks` | 7121 | 27 | 23 | 0 | 25 | 480 | 324 | 5,365 | 294 |
+| c5ff08ec | `upgrade` | 7132 | 27 | 45 | 0 | 50 | 898 | 693 | 12,087 | 914 |
+| c5ff08ec | `crowds` | 7111 | 279 | 45 | 43 | 1,605 | 10,884 | 648 | 10,331 | 2,507 |
+| c5ff08ec | `twins` | 7122 | 29 | 34 | 3 | 46 | 680 | 503 | 9,176 | 844 |
+| c5ff08ec | `stores` | 7133 | 27 | 42 | 0 | 108 | 860 | 428 | 6,879 | 844 |
+| c5ff08ec | `power` | 7123 | 27 | 44 | 9 | 213 | 880 | 1,113 | 13,913 | 1,174 |
+| c5ff08ec | `views` | 7112 | 279 | 23 | 17 | 346 | 5,863 | 338 | 5,347 | 824 |
+| c5ff08ec | `doubles` | 7134 | 36 | 27 | 0 | 35 | 535 | 397 | 7,119 | 538 |
+| c5ff08ec | `lies` | 7113 | 281 | 22 | 22 | 10 | 5,984 | 286 | 4,976 | 676 |
+| c5ff08ec | `misuse` | 7124 | 29 | 15 | 1 | 7 | 320 | 204 | 3,544 | 248 |
+| c5ff08ec | `forgetting` | 7125 | 31 | 30 | 2 | 7 | 600 | 367 | 9,761 | 348 |
+| de5748c3 | `batches` | 7140 | 279 | 13 | 7 | 262 | 2,721 | 144 | 1,696 | 193 |
+| de5748c3 | `offline` | 7136 | 55 | 23 | 0 | 23 | 1,104 | 148 | 2,791 | 339 |
+| de5748c3 | `links` | 7114 | 279 | 23 | 20 | 357 | 6,080 | 281 | 4,874 | 690 |
+| de5748c3 | `finality` | 7160 | 27 | 39 | 0 | 103 | 758 | 9,431 | 5,655 | 623 |
+| de5748c3 | `outsiders` | 7150 | 27 | 23 | 1 | 32 | 420 | 319 | 5,830 | 392 |
+| de5748c3 | `blackout` | 7115 | 279 | 17 | 17 | 330 | 4,622 | 238 | 3,665 | 1,005 |
+| de5748c3 | `turncoat` | 7151 | 29 | 17 | 0 | 3 | 340 | 245 | 4,395 | 156 |
+| de5748c3 | `homes` | 7161 | 27 | 43 | 0 | 97 | 844 | 579 | 9,716 | 614 |
+| fd55ea8a | `hogs` | 7153 | 27 | 23 | 1 | 3 | 460 | 734 | 10,555 | 268 |
+| fd55ea8a | `detours` | 7116 | 279 | 24 | 21 | 270 | 6,311 | 316 | 5,431 | 770 |
+| fd55ea8a | `steps` | 7162 | 47 | 7 | 0 | 5 | 276 | 19 | 133 | 4 |
+| | all | | 3,098 | 1,078 | 279 | 6,166 | 81,006 | 23,893 | 230,367 | 24,780 |
 
-**`hour` ran for the first time,** for 67 minutes, with 1,107 faults and 16 changes of validators. It broke only B2, in the known ways. Seven seconds before their hour ended, 32 of 32 blobs
-were read whole, and 253 of 255 custodians served all their lines. The other two had a lossy link then, or had just had one.
+**`hour`** ran for 68 minutes, with 996 faults and 16 changes of validators. Seven seconds before their hour ended, 32 of 32 blobs were read whole, and 253 of 256 custodians served all their lines.
+The other three had a failing disk, and a partition or a pause, in the 30 s before.
 
-`run-chain` ran the example chain on f0442f6 for 32 blocks, with 32 faults at up to two of its seven validators, of which 17 took a disk. It refused all 6 withheld blobs, and every
-validator gave all 276 confirmed puts. `run-lab` ran on 5e8b2cb. `forge` planted 29 forgeries in the record of `hogs`, and the judge caught each. These are not in the counts:
+**`upgrade`** began on 2bef8d9, and all 27 processes were ready within three slots of their upgrade. In **`rude`**, clients hung up on 6,686 calls or left them unread, and abandoned 259 puts. It broke no promise.
+In `stores`, S3 was down twice, for 21 and 29 s.
 
-- **`run-local`** on 5e8b2cb failed its own check of the checker, which announced slots late on eight cores. It found no wrong answer. But 15 of 3,723 verdicts were late, nodes said 503 while
-  a slot was left out, and 534 of its last gets were never sent: they waited behind 11 that took 30 s to refuse payloads which were no longer owed.
-- **`spoilt-lines`** on a devnet of 313 processes, on 5e8b2cb: 82 of 314 audits lacked lines, as in [admitted-9](bugs/admitted-9.md). No byte was wrong. On so small a grid nobody said "available" of that blob.
-- `detours` on 2bef8d9, which is the control below. Trials of the new plays, and one of `run-chain` in which the checker failed to start a validator.
+`run-chain` ran the example chain on c5ff08ec for 29 blocks, with 31 faults, of which 13 took a disk. It refused all 5 withheld blobs, and every validator gave all 233 confirmed puts.
+`run-lab` ran on de5748c3. `forge` planted 29 forgeries in the record of `clocks`, and the mended judge caught each. These are not in the counts:
+
+- **`run-devnet`** on de5748c3, with 320 nodes and 30% liars: the gateway kept all its promises, and nobody was fooled. One of 2,782 verdicts of members was **30 ms late**, which breaks B2. It was an "unavailable" of a withheld blob,
+  and the other members' were spread from 3.59 to 3.96 s. That suggests a wait for a processor, but a devnet does not measure it.
+- **`run-local`** on de5748c3 again failed its own check of the checker, which announced slots late on eight cores. It found no wrong answer. But 31 of 3,721 verdicts were late, one audit of 1,285 timed out on a row,
+  nodes said 503 while no slot was announced, and 878 of its last gets were never sent: they waited behind 18 that took 30 s to refuse payloads which were no longer owed.
+- First runs of `doubles` and `offline`, while those plays were being written.
+- **`offline` again,** with the same seed on fd55ea8a, which has the fix of runtime-38. All 8 restarted nodes were ready within 24 s of the end of their cuts. The run was stopped before its last audits, and was not judged.
 
 ## The promises
 
 Cases are verdicts, calls or audits, and slots for B4, B6 and V14. Rows share cases. *Busy* cases missed a deadline in a busy slot, or at a node that was itself held up, and count neither way.
-A slot of 272 validators needs most of eight cores for a second, so **the large plays were busy in most slots, even alone**. A deadline that was kept there still counts as kept.
+A slot of 272 validators needs most of eight cores for a second, so **the large plays were busy in most slots**. A deadline that was kept there still counts as kept.
 **"Held" clears no [known issue](../README.md#known-issues)** whose fault was not tried.
 
 | ID | Result | Cases | Broken | Busy | The check before | Why, or how far it was tried |
 |---|---|---|---|---|---|---|
-| B1 | **violated** | 51,897 | 13 | | violated | verdict-11, admitted-2, custody-1 |
-| B2 | **violated** | 74,909 | 101 | 552 | violated | runtime-27, runtime-28 |
-| B3 | held | 151,513 | | | held | |
-| B4 | **violated** | 700 | 1 | 4 | violated | verdict-14 |
-| B5 | held | 21,839 | | | held | for the whole hour in `hour` |
-| B6 | **violated** | 700 | 2 | 7 | violated | verdict-14, admitted-8 |
-| B7 | not observed | 0 | | | held | `views` did not run |
-| V1 | held | 227,291 | | | held | |
-| V2 | held | 227,291 | | | held | |
-| V3 | held | 32,767 | | | held | |
-| V4 | **violated** | 1,612 | 12 | | violated | verdict-11, admitted-2 |
-| V5 | **violated** | 17,189 | 1 | | violated | custody-1 |
-| V6 | held | 196 | | | held | pauses, cuts and clocks, and a cut that fools 2bef8d9 |
-| V7 | held | 76,683 | | | held | |
-| V8 | held | 24 | | | held | |
-| V9 | held | 25,081 | | 390 | held | |
-| V10 | held | 21,445 | | 30 | held | |
-| V11 | held | 70,201 | | | held | |
-| V12 | held | 70,201 | | | held | but see runtime-21 |
-| V13 | held | 70,212 | | | held | B2 overrides it for an intact log |
-| V14 | **violated** | 700 | 1 | 4 | violated | as B4 |
+| B1 | **violated** | 59,920 | 10 | | violated | verdict-11, admitted-2 |
+| B2 | **violated** | 86,869 | 122 | 307 | [runtime-28](bugs/runtime-28.md) | runtime-27, runtime-28, and a clock that was put right |
+| B3 | **violated** | 173,538 | 3 | | held | runtime-21 |
+| B4 | **violated** | 844 | 2 | 4 | violated | verdict-14, verdict-21 |
+| B5 | held | 24,721 | | | held | for the whole hour in `hour` |
+| B6 | **violated** | 844 | 1 | 5 | violated | verdict-14 |
+| B7 | **violated** | 11,208 | 1 | 129 | not observed | verdict-21; counted by hand, since the judge leaves out slots in which nodes move |
+| V1 | held | 262,203 | | | held | |
+| V2 | held | 262,203 | | | held | |
+| V3 | held | 37,082 | | | held | |
+| V4 | **violated** | 2,307 | 10 | | violated | as B1 |
+| V5 | held | 20,334 | | | violated | the holder of custody-1 had handed its small blob on before it died |
+| V6 | held | 32 | | | held | floods and uneven cuts; `victims` did not run |
+| V7 | held | 77,228 | | | held | |
+| V8 | held | 44 | | | held | |
+| V9 | **violated** | 28,851 | 1 | 202 | held | a clock that was put right |
+| V10 | held | 24,954 | | | held | |
+| V11 | held | 81,006 | | | held | |
+| V12 | held | 81,003 | | | held | the three cases of B3 had two nodes on a key, which this row assumes away |
+| V13 | held | 81,043 | | | held | B2 overrides it for an intact log |
+| V14 | **violated** | 844 | 2 | 4 | violated | as B4 |
 | V15 | held | 1 | | | held | |
-| V16 | held | 1,040 | | | held | |
-| V17 | held | 5,391 | | | held | |
-| V18 | held | 21,445 | | 30 | held | votes only |
-| V19 | held | 855 | | | held | |
-| K1 | held | 21,839 | | | held | as B5, with an honest builder |
-| K2 | held | 177 | | | held | |
-| K3 | held | 1,513 | | | held | |
-| K4 | held | 22,682 | | | held | |
-| K5 | **violated** | 8,308 | 11 | | violated | clock-4, and the machine |
-| K6 | held | 7,399 | | | held | |
-| K7 | held | 9,494 | | | held | |
-| K8 | held | 1,694 | | | held | |
-| K9 | held | 309 | | | held | |
-| K10 | held | 120 | | | held | while its holder lives |
-| K11 | held | 237 | | | held | |
-| K12 | held | 972 | | | held | |
-| K13 | held | 1,513 | | | held | |
-| G1 | held | 9,433 | | | held | |
-| G2 | held | 69,181 | | | held | also in S3 |
-| G3 | **violated** | 171,758 | 16 | | violated | gateway-40 |
-| G4 | held | 176,670 | | | held | |
-| G5 | held | 175,823 | | | held | |
-| G6 | **violated** | 1,432 | 5 | | held | gateway-47; counted by hand, since the judge excuses a slow chain |
-| G7 | **violated** | 215,590 | 39 | | held | gateway-47 |
-| G8 | held | 8,063 | | | held | also with a finality of minutes |
-| G9 | held | 1,654 | | | held | |
-| G10 | held | 218,241 | | | held | |
-| G11 | held | 375 | | | held | |
-| G12 | held | 6,993 | | | held | |
-| G13 | held | 40 | | | held | |
+| V16 | held | 1,550 | | | held | |
+| V17 | held | 6,602 | | | held | |
+| V18 | held | 24,954 | | | held | votes only |
+| V19 | held | 992 | | | held | |
+| K1 | held | 24,721 | | | held | as B5, with an honest builder |
+| K2 | held | 295 | | | held | |
+| K3 | held | 1,793 | | | held | |
+| K4 | held | 25,685 | | | held | one more audit was [the checker's error](#where-the-checker-was-wrong) |
+| K5 | held | 8,018 | | | violated | |
+| K6 | held | 5,873 | | | held | |
+| K7 | held | 11,824 | | | held | |
+| K8 | held | 2,120 | | | held | |
+| K9 | held | 346 | | | held | |
+| K10 | held | 126 | | | held | while its holder lives |
+| K11 | held | 194 | | | held | |
+| K12 | held | 976 | | | held | |
+| K13 | held | 1,793 | | | held | |
+| G1 | held | 11,461 | | | held | |
+| G2 | held | 83,409 | | | held | also in S3, and across an upgrade |
+| G3 | held | 206,907 | | | [gateway-40](bugs/gateway-40.md) | |
+| G4 | held | 213,176 | | | held | also of half a body |
+| G5 | held | 211,810 | | | held | |
+| G6 | **violated** | 1,795 | 11 | | violated | gateway-47; counted by hand, since the judge excuses a slow chain |
+| G7 | **violated** | 253,336 | 35 | 1 | violated | gateway-47 |
+| G8 | held | 9,695 | | | held | also with a finality of minutes |
+| G9 | held | 1,987 | | | held | |
+| G10 | held | 256,056 | | | held | |
+| G11 | held | 372 | | | held | |
+| G12 | held | 7,278 | | | held | |
+| G13 | held | 50 | | | held | also with S3 down |
 | G14 | held | 4 | | | held | |
-| G15 | held | 677 | | | held | after the real hour too |
-| G16 | held | 5,819 | | | held | |
+| G15 | held | 668 | | | held | after the real hour too |
+| G16 | held | 5,723 | | | held | |
 | G17 | held | 20 | | | held | |
 | C1 | held | 168 | | | held | |
-| C2 | held | 118,145 | | | held | |
+| C2 | held | 131,030 | | | held | |
 | C3 | held | 62 | | | held | |
 | C4 | held | 9 | | | held | |
-| C5 | held | 63,107 | | | held | |
-| C6 | held | 81,312 | | | held | |
-| O1 | held | 252,359 | | | held | |
-| O2 | held | 165 | | | held | |
-| O3 | **violated** | 155,402 | 11 | | violated | as K5 |
-| O4 | held | 147,094 | | | held | |
-| O5 | held | 4 | | | held | not the slow link |
+| C5 | held | 72,717 | | | held | |
+| C6 | held | 92,532 | | | held | |
+| O1 | held | 275,807 | | | held | |
+| O2 | held | 240 | | | held | |
+| O3 | **violated** | 178,159 | 35 | | violated | runtime-38 |
+| O4 | **violated** | 170,180 | 39 | | held | runtime-38 |
+| O5 | held | 8 | | | held | also another chain's or key's folder; not the slow link |
 | O6 | held | 89 | | | held | |
 | O7 | held | 1 | | | held | one reader |
-| O8 | not observed | 0 | | | held | `views` did not run |
-| O9 | held | 918 | | | held | memory only: at most 68 MiB in `hour` |
+| O8 | held | 4 | | | not observed | |
+| O9 | held | 1,079 | | | held | memory only: at most 59 MiB in `hour` |
 | S1 | held | 1 | | | held | random junk |
 | S2 | held | 2 | | | held | readers' requests |
-| S3 | held | 2,672 | | | held | logs only |
+| S3 | held | 3,098 | | | held | logs only |
 | S4 | held | 24 | | | held | |
-| S5 | not observed | 0 | | | held | `lies` did not run |
+| S5 | held | 109 | | | not observed | |
 | S6 | held | 3 | | | held | an unlisted gateway |
-| L1 | held | 4 | | | held | not among liars |
+| L1 | held | 23 | | | held | also among liars |
 | L2 | held | 204 | | | held | changed proofs only |
-| L3 | held | 2,405 | | | not observed | seven validators, so no vote rested on silence |
+| L3 | held | 2,046 | | | held | seven validators, so no vote rested on silence |
 | L4 | held | 4 | | | held | simulated; none of these runs had a break |
 
 ## What explains each violation
@@ -145,59 +155,39 @@ A slot of 272 validators needs most of eight cores for a second, so **the large 
 | Promises | Bug | What the record shows | Control |
 |---|---|---|---|
 | B1, V4 | [verdict-11](bugs/verdict-11.md) | 3 victims said "available" of a withheld blob: 2 while the other honest nodes were down, and 1 whose noes were dropped. | No node that ignores silence was fooled, nor one that got its noes. |
-| B1, V4 | [admitted-2](bugs/admitted-2.md) | 8 of 10 members and 1 of 14 others did so when honest peers' datagrams began to take 350 or 600 ms longer. It had been shown only in a model. | None of 12 without the detour. No fooled node confirmed. |
-| B1, V5 | [custody-1](bugs/custody-1.md) | A sole holder voted `held` and then lost its disk. No later read succeeded. | With its disk, a holder hands the blob on. |
-| B2 | [runtime-27](bugs/runtime-27.md) | 93 members were back in time, and recorded nothing: 45 without their log, 37 with no verdict on the slot before, 6 after a power cut, and 5 whose syncs were slow as well. | A member that is killed with a verdict on the slot before does decide. |
-| B2 | [runtime-28](bugs/runtime-28.md) | 8 members with slow syncs had no verdict by 4 s. None voted late. | Six whose syncs had taken 0.2 to 1.8 s for a slot were on time. |
-| B4, B6, V14 | [verdict-14](bugs/verdict-14.md) | 60% denied a full blob, and 3 of 40 steady members were on time. | All held a small blob. |
-| B6 | probably [admitted-8](bugs/admitted-8.md) | With 60% silent, 2 of 12 nodes missed a slot. Both had round trips of 160 ms or more, and other plays shared the cores. | All 12 passed the other five such slots. |
-| G3 | [gateway-40](bugs/gateway-40.md) | The first node in `gateway.nodes` began to give wrong addresses. The next 16 gets each ran out their 30 s, since a read kept its list, and blamed it only at its end. | A gateway that lists the liar last gave 40 of 40 at once. |
-| G6, G7 | [gateway-47](bugs/gateway-47.md) | With a finality of 60 to 144 s, 21 gets of payloads that were not yet published had no answer in 100 s, and 18 got their 404 after over 66 s. Five of what was never put had no answer. | No other play had such a get. All 120 repeated puts were confirmed. |
-| K5, O3 | [clock-4](bugs/clock-4.md) | In `crowds`, 8 audits timed out after all clocks had been an hour ahead. Each node then said "not yet" of two old slots to all its listeners without end: 370,000 datagrams a second in all, which filled the cores. | In `steps`, two nodes with such a step sent 200 a second a minute later, and three with a small step or none sent 0. |
-| K5, O3 | the machine | 3 more audits timed out while plays shared cores. Their nodes waited 3.7 to 5.4 s for a processor meanwhile. The judge excuses no such audit. | Each served all its lines when it was asked again at once. |
+| B1, V4 | [admitted-2](bugs/admitted-2.md) | 7 of 15 members that had their samples did so when honest peers' datagrams began to take longer (fd55ea8a). | None of 7 without a fault, of 12 under heavy loss with repeated pongs, or of 15 in an uneven cut. No fooled node confirmed. |
+| B2 | [runtime-27](bugs/runtime-27.md) | 116 members were back in time, and sat the slot out: 53 without their log, 32 after a break of over 7.5 s, 20 after a power cut, and 11 at their first start after the upgrade. | The four members that `known` killed within a slot, with their logs, did decide it. |
+| B2 | [runtime-28](bugs/runtime-28.md) | 3 members whose syncs took 2.6 or 5 s had no verdict by 4 s. None voted late. | Six whose syncs had taken 0.2 to 1.8 s for a slot were on time. |
+| B2 | new | 2 members restarted on their logs with clocks that were hours behind, and joined under 5 s later, once those had been put right. They sat the slot out, probably since the step counts as a break. One had failing syncs too. | None was run. |
+| B2, V9 | new | A member joined with an empty disk and a clock 17 hours ahead, which was put right 15 s before a slot. That slot was announced to it 3 s late, and it sat it out. The guard moves the tenure's beginning to the next announcement, and not back by the step. | A node outside the committee with the same faults did the same. The other 28 steady validators passed. |
+| B3 | [runtime-21](bugs/runtime-21.md) | In 3 of 3 slots in which one of two processes on a key was cut off, one said "available" and the other "unavailable". Only the first voted. | No standby contradicted a process that was dead or paused. |
+| B4, B6, V14 | [verdict-14](bugs/verdict-14.md) | 60% denied a full blob, and 1 of 44 steady members was on time. | All held a small blob. |
+| B4, B7, V14 | [verdict-21](bugs/verdict-21.md) | With 60% silent, 1 of 46 members heard no noes and still failed. It had a view of 90%, and had waited 131 ms for a processor. `batches` gives the same record on demand: 24 of 24 such nodes failed when the pings behind their first subscriptions were lost. What cost this member its batch is not recorded. | All 24 passed when later pings were lost, and all 48 with a full view. |
+| G6, G7 | [gateway-47](bugs/gateway-47.md) | With a finality of 60 to 144 s, 17 gets had no answer in 100 s, and 18 had one after over 66 s. Of what was never put, 5 had none and 6 a late 404 (de5748c3). | No other play had such a get. All 120 repeated puts were confirmed. |
+| O3, O4 | [runtime-38](bugs/runtime-38.md) | 4 nodes that had started in a cut of 51 or 99 s were ready only 47 to 83 s after its end. They said "available" meanwhile. | Nodes that were only cut off were ready within 4 s. |
 
-## Attacks on links
+Some busy misses were large. In two slots of `crowds` in which 60% came back, all 69 and all 71 steady nodes outside the committee failed while all members passed: they listen only late in the slot, and had waited over a second for a processor.
+In `views` and `detours`, no steady member passed the slot after 163 paused colluders had woken.
 
-The attacks of `detours` do fool 2bef8d9, so "held" now means something for them. These are the members among the victims that had all their samples.
+## Where the checker was wrong
 
-| Attack | Fooled on 2bef8d9 | Fooled on f0442f6 |
-|---|---|---|
-| 97% to 99.7% loss, and colluders repeat their pongs (verdict-1) | 6 of 6 | 0 of 9 |
-| A cut, with honest peers 300 ms or more farther away than colluders (verdict-5) | 4 of 8 | 0 of 12 |
-| A detour that spares colluders (admitted-2) | 6 of 7 | 8 of 10 |
-| None | 0 of 7 | 0 of 8 |
-
-The figures for f0442f6 are of the second run, which had its cores to itself. The first shared them, and nothing fooled anybody there, so **a busy machine hides these bugs**.
-The loss and the colluders' copies are made by the program that carries the datagrams, and not by a real flood.
-
-## Two plays after the fixes
-
-A further independent check ran the plays of clock-4 and gateway-40 on 6b963499, on four shared cores. They are not in the figures above. **The judge found no violation.**
-
-| Play | Processes | Slots | Busy | Verdicts | Puts | Gets | Outcome |
-|---|---|---|---|---|---|---|---|
-| `steps` | 47 | 7 | 0 | 278 | 20 | 111 | None of the five nodes still said "not yet" a minute later. On f0442f6 two sent 200 a second. |
-| `turncoat` | 29 | 16 | 0 | 340 | 225 | 4,231 | After the turn, the gateway that lists the liar first gave 40 of 40 payloads, each within 1.3 s. The control took at most 0.1 s. |
-
-A first run of `steps` had no violation either, but the checker failed when it chose custodians to audit among validators that the play never starts. It now leaves those out,
-and the table has the run after that. Only one of its slots was accepted, so it says little of custody. `crowds`, which first showed clock-4, did not run again.
+- **An audit could take another reader's pages.** In `upgrade`, one audit found another header and all 17 lines wrong, just as forty readers were ending. The audit did not look at who had sent a page, or at its slot, and a socket can get the port of a reader
+  that has ended. With only 1,000 ports to choose from, 10 of 1,939 audits failed in just that way, each after such pages, and with all ports none of 1,932. The first audit's datagrams were not kept, so for it **this is an inference**.
+  An audit now takes only its custodian's answers on its slot.
+- **The judge took a read before the decision for the accepted blob.** In `twins`, that read gave the rival blob, as [the guide](../docs/rollups.md#try-it) allows, and 17 true puts and 294 gets were called false.
+  Such a read must now give the accepted blob, or one of the other header's length. The same record was judged again.
 
 ## The check before
 
-It ran 21 plays on five builds from 0bfd2df to dd79eff, for at most eleven minutes each. Of the 81 promises, 10 were violated, 70 held and 1 was not observed, and none of 8,646
-confirmed puts was lost. On 2bef8d9, fewer plays had violated 25. It left three violations unexplained:
-
-- **Five audits in `crowds` (K5, O3)** were put down to the machine. The same play now showed why the machine was busy: clock-4.
-- **Three gets beside a lying node (G3)** were gateway-40, which `turncoat` shows on demand.
-- **One member in `views` (B4)** heard no noes and still failed, with a view of 90%, after it had waited 400 ms for a processor. This is **explained only in part**. In `stalls`, nodes outside the committee that were stopped for 100 ms of each
-  window failed in just that way in 14 of 14 cases with such a view, and in 0 of 16 with a full one. So a network this small leaves a thin view little room. But members passed all 35 times with that view and
-  stalls of up to 135 ms, so the miss itself did not recur.
+It ran 20 plays on f0442f6 and 5e8b2cb, with `hour` for the first time. Of the 81 promises, 12 were violated, 66 held and 3 were not observed, and none of 9,433 confirmed puts was lost.
+It found [clock-4](bugs/clock-4.md), [gateway-40](bugs/gateway-40.md) and gateway-47. The first two did not recur in `crowds`, `steps` or `turncoat`. It also showed that the attacks of `detours` fool 2bef8d9, and that a busy machine hides them.
+A miss in `views` that it could explain only in part had the marks of verdict-21.
 
 ## What is still not covered
 
-1. **Plays that did not run this time:** `views`, `lies`, `links`, `blackout` and `run-devnet`.
-2. **Size.** No full grid, and no more than 283 processes. Deadlines at scale are not shown. The hour had no roll call.
-3. **Disks.** The folders were in memory, so syncs were fast unless they were slowed. On ext4 any sync commits the journal, so a missing sync of a folder can hide. S3 was moto, and it hung and lost answers but was never down.
+1. **Plays that did not run this time:** `victims`, `stalls` and the devnet with spoilt lines. Most plays ran before the fixes that followed c5ff08ec, and none on a commit after fd55ea8a.
+2. **Size.** No full grid, and no more than 321 processes. Deadlines at scale are not shown. The hour and the upgrade had no roll call.
+3. **Disks.** The folders were in memory, so syncs were fast unless they were slowed. On ext4 any sync commits the journal, so a missing sync of a folder can hide. S3 was moto.
 4. **Colluders stay sound nodes.** No builder spoils lines or lists falsely under the storm's judge, and nobody floods the committee.
 5. **Routers** had forwarded ports, and only a network without a roll call was behind them.
-6. **Other chains and clients.** Votes that the example chain holds back, a kept folder on a new chain, two processes on a key, and clients that hang up or never read.
+6. **Other chains and clients.** Votes that the example chain holds back, a kept folder on a new chain with the same ID, and rude clients with blobs of full size.
