@@ -9,6 +9,6 @@ And the 24 s of a slot that had lost the download ran on.
 
 **Test.** `a_node_outside_the_set_confirms_full_blobs_in_a_row`, `a_download_that_is_nearly_done_is_not_dropped_for_the_next_slots` and `slots_that_are_asked_for_from_the_oldest_on_are_all_confirmed`.
 
-**Cost.** A newer slot's download can begin 3 s later. A link that has less time in each slot than a blob takes still falls behind, and then leaves some slots unconfirmed.
+**Cost.** A newer slot's download can begin 3 s later. A link that has less time in each slot than a blob takes still falls behind, and this fix made that worse: see [custody-45](custody-45.md).
 
 **Found by.** A tester.

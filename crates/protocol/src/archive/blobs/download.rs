@@ -7,8 +7,8 @@
 //! Every pair of cells comes with its proof. Bare pairs would save a fifth of the bytes, but one
 //! colluder in each band could spoil its columns (`journal/holding.md`).
 
-use larkspur_grid::Axis;
-use larkspur_wire::{Band, Time};
+use larkspur_grid::{Axis, Manifest};
+use larkspur_wire::{Band, SLOT, Time};
 use rand::seq::SliceRandom;
 
 use crate::archive::fetcher::NodeFetcher;
@@ -16,8 +16,14 @@ use crate::archive::inventory::Entry;
 use crate::endpoint::Env;
 use crate::fetch::Goal;
 use crate::machine::{Custody, DiskRequest};
-use crate::tuning::blobs::{DOWNLINK_SHARE, FINISH_GRACE};
+use crate::tuning::blobs::{DOWNLINK_SHARE, FINISH_GRACE, OTHERS_HOLD_FROM, PIECE_OVERHEAD};
 use crate::tuning::fetch::STAKE_FOR_BLOB;
+
+/// Whether the blob of `manifest` takes this node's downlink longer than any slot leaves for it.
+pub(super) fn outlasts_a_slot(env: &Env, manifest: &Manifest) -> bool {
+    let bits = 8.0 * PIECE_OVERHEAD * manifest.layout().length() as f64;
+    bits > (SLOT - OTHERS_HOLD_FROM).as_secs_f64() * env.link().down_bits_per_s as f64
+}
 
 /// One attempt to fetch half of a slot's columns.
 #[derive(Debug)]
@@ -56,6 +62,16 @@ impl Download {
     pub fn may_finish(&mut self, env: &Env) -> bool {
         2 * self.written >= env.network().side.half()
             && env.now() < *self.yields_at.get_or_insert(env.now() + FINISH_GRACE)
+    }
+
+    pub fn had_grace(&self) -> bool {
+        self.yields_at.is_some()
+    }
+
+    /// Whether it has columns of a blob that outlasts a slot. If such a download gave way to each
+    /// newer slot, none would ever end.
+    pub fn is_long(&self, env: &Env) -> bool {
+        self.written > 0 && self.fetcher.manifest().is_some_and(|it| outlasts_a_slot(env, it.1))
     }
 
     /// Hands the disk the columns that have passed since the last call, if there are any, and says
