@@ -1,13 +1,19 @@
 //! Taking up a confirmation that a restart has interrupted.
 
+use futures_util::future::join_all;
 use larkspur_protocol::{Confirm, Input};
-use larkspur_wire::{Ground, Validator};
+use larkspur_wire::{Ground, Validator, Verdict};
 
 use crate::runtime::InputSender;
 use crate::state::NodeState;
 
-/// Starts again the confirmation that this node may have been busy with when it last stopped.
-/// Otherwise a node that was fooled and then restarted would never raise the alarm.
+/// How many of the newest verdicts may have had a confirmation pending. One that is still coming at its
+/// slot's end can take three minutes more.
+const VERDICTS_RESUMED: usize = 20;
+
+/// Starts again the confirmations that this node may have been busy with when it last stopped.
+/// Otherwise a node that was fooled and then restarted would never raise the alarm. No record says
+/// which had ended, so an "unconfirmed" may be repeated.
 pub(super) async fn resume_confirmation(
     me: Validator,
     when: Confirm,
@@ -15,28 +21,33 @@ pub(super) async fn resume_confirmation(
     send_input: InputSender,
 ) {
     state.wait_for(|snapshot| snapshot.first_slot_after_join).await;
-    let newest = state.read(|it| it.verdicts.values().next_back().cloned());
-    let Some(verdict) = newest else { return };
-    // A client that lags names the slot only after the join.
-    let slot = verdict.slot;
-    let is_member = state.wait_for(|it| Some(it.slots.get(&slot)?.committee.contains(&me))).await;
-    let was_due = match when {
-        Confirm::Never => false,
-        Confirm::AsNeeded => is_member && verdict.ground() == Some(Ground::Silence),
-        Confirm::Always => verdict.is_available(),
+    let resume = async |verdict: Verdict| {
+        // A client that lags names the slot only after the join, or never.
+        let slot = verdict.slot;
+        let is_member =
+            state.wait_for(|it| Some(it.slots.get(&slot)?.committee.contains(&me))).await;
+        let was_due = match when {
+            Confirm::Never => false,
+            Confirm::AsNeeded => is_member && verdict.ground() == Some(Ground::Silence),
+            Confirm::Always => verdict.is_available(),
+        };
+        if was_due && state.read(|it| !it.confirmations.contains_key(&slot)) {
+            _ = send_input(Input::Confirm { slot });
+        }
     };
-    if was_due && state.read(|it| !it.confirmations.contains_key(&slot)) {
-        _ = send_input(Input::Confirm { slot });
-    }
+    let newest: Vec<_> =
+        state.read(|it| it.verdicts.values().rev().take(VERDICTS_RESUMED).cloned().collect());
+    join_all(newest.into_iter().map(resume)).await;
 }
 
 #[cfg(test)]
 mod tests {
     use std::sync::{Arc, mpsc};
 
+    use futures_util::FutureExt;
     use larkspur_grid::Commitment;
     use larkspur_protocol::BlobLabel;
-    use larkspur_wire::{HeaderId, Heard, Reason, SlotInfo, SyncedVerdict, Time, Verdict};
+    use larkspur_wire::{HeaderId, Heard, Reason, SlotInfo, SyncedVerdict, Time};
 
     use super::*;
     use crate::runtime::Observer;
@@ -79,6 +90,29 @@ mod tests {
     #[tokio::test]
     async fn a_confirmation_is_resumed_if_its_slot_is_announced_only_after_the_join() {
         assert!(resumes_after(false, (MEMBER, Confirm::AsNeeded), Ground::Silence, false).await);
+    }
+
+    /// Slots 5 and 7 were passed by silence, and the client never names slot 6.
+    #[test]
+    #[expect(clippy::disallowed_methods, reason = "this stands in for the verdict log")]
+    fn a_confirmation_is_resumed_although_later_slots_have_verdicts() {
+        let mut state = NodeState::new();
+        let verdicts = (5..20).map(|slot| {
+            let ground = if [5, 7].contains(&slot) { Ground::Silence } else { Ground::Counted };
+            let (header, missing, heard) = (Some(HEADER), Vec::new(), Heard::default());
+            let reason = Reason::Available(ground);
+            SyncedVerdict::after_sync(Verdict { slot, header, reason, missing, heard })
+        });
+        state.restore_verdicts(Ok(verdicts.collect()));
+        let info =
+            |slot| Arc::new(SlotInfo { committee: vec![MEMBER], ..testing::slot(slot, Time(0)) });
+        state.input(Time(0), &Input::Joined((5..20).filter(|&it| it != 6).map(info).collect()));
+
+        let (sender, sent) = mpsc::channel();
+        let send_input = move |input| sender.send(input).map_err(|_| unreachable!());
+        resume_confirmation(MEMBER, Confirm::AsNeeded, state, Arc::new(send_input)).now_or_never();
+        let sent: Vec<_> = sent.try_iter().collect();
+        assert!(matches!(sent[..], [Input::Confirm { slot: 7 }, Input::Confirm { slot: 5 }]));
     }
 
     #[tokio::test]
