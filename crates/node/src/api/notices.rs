@@ -132,3 +132,49 @@ fn vote_json(vote: &Vote) -> Value {
         "signature": Hex(vote.signature.0),
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use larkspur_protocol::{self as protocol, EventKind, Output};
+    use larkspur_wire::{HeaderId, Time};
+    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::*;
+    use crate::runtime::Observer;
+
+    /// The first event that a client of `topic` reads, if a blob is handed on and then one is unconfirmed.
+    async fn first_event(topic: &str) -> (String, Value) {
+        let mut state = NodeState::new();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let serving = axum::serve(listener, routes(state.clone())).into_future();
+        let reading = async {
+            let request = format!("GET /chain/v1/events?topics={topic} HTTP/1.0\r\n\r\n");
+            client.write_all(request.as_bytes()).await.unwrap();
+            let mut lines = BufReader::new(client).lines();
+            assert_eq!(lines.next_line().await.unwrap().unwrap(), "HTTP/1.0 200 OK");
+            while !lines.next_line().await.unwrap().unwrap().is_empty() {}
+            for kind in [EventKind::HandedOn(HeaderId([7; 32])), EventKind::Unconfirmed] {
+                state.output(Time(0), &Output::Event(protocol::Event { slot: 41, kind }));
+            }
+            let mut field = async |name| loop {
+                if let Some(it) = lines.next_line().await.unwrap().unwrap().strip_prefix(name) {
+                    break it.to_owned();
+                }
+            };
+            (field("event: ").await, serde_json::from_str(&field("data: ").await).unwrap())
+        };
+        tokio::select! {
+            event = reading => event,
+            ended = serving => panic!("the server has ended: {ended:?}"),
+        }
+    }
+
+    #[tokio::test]
+    async fn a_handover_is_told_to_those_who_ask_for_its_topic() {
+        let data = json!({ "slot": "41", "header": format!("0x{}", "07".repeat(32)) });
+        assert_eq!(first_event("handover,confirmation").await, ("handover".to_owned(), data));
+        assert_eq!(first_event("confirmation").await.0, "confirmation");
+    }
+}
