@@ -19,8 +19,9 @@ as a tester showed. Now the seal, which lies in memory outside the folder, says 
 It is dropped and not called late, because a backup that was made between the two runs would tell it, and that must not change a verdict. The word is taken back before the record is told, and if that fails the
 record is struck out. A power cut with no reboot does not touch it, and it is void beside any other file, so it cannot hit a verdict that was told.
 It does not help a node with no place for its note, or one that is killed within the append itself.
+A tester found that a run whose disk still failed forgot that word, so that the run after it told the record (real). The word now stays until the file is without the record.
 
-**Test.** `killed_in_a_late_sync`, `killed_before_the_deadline`, `an_available_whose_sync_has_failed_is_marked_at_its_deadline` and
+**Test.** `killed_in_a_late_sync`, `killed_before_the_deadline`, `a_run_whose_disk_still_fails_leaves_word_that_an_available_was_never_told`, `an_available_whose_sync_has_failed_is_marked_at_its_deadline` and
 `an_available_that_was_told_outlives_a_power_cut_with_no_reboot_whenever_notes_fail` for what is fixed.
 `a_crash_just_after_a_late_sync_leaves_no_available` is marked as expected to fail.
 

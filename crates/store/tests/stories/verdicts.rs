@@ -430,6 +430,18 @@ fn after_a_kill_in_its_sync_an_available_stands_only_if_the_next_run_is_in_time(
 }
 
 #[test]
+fn a_run_whose_disk_still_fails_leaves_word_that_an_available_was_never_told() {
+    for steps in 0..8 {
+        let folder = killed_in_the_sync_of(yes(1));
+        folder.set_uptime(Duration::from_secs(1));
+        folder.fail_after(steps);
+        open(&folder).execute(DiskRequest::RenewTenure { first_slot: 1, at: Time::ZERO });
+        folder.set_fault(None);
+        assert_eq!(all(&mut open(&folder)), Ok(vec![]), "{steps}");
+    }
+}
+
+#[test]
 fn an_available_that_was_told_outlives_a_power_cut_with_no_reboot_whenever_notes_fail() {
     for (readings, _, seed) in boundaries(4, 8).filter(|it| it.1 == 0) {
         let folder = FakeFolder::default();
