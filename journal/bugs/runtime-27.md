@@ -20,6 +20,8 @@ and are back 2 s later with no reboot, all now decide that slot, where 102 did (
 - *Back before the start.* It could decide, but then the standby, which may be back on its own log a second after the start, could not. Neither sees the other,
   so one of the two has to lose, and we chose the long break. To decide by the clock alone would also let an old folder and a slow clock change a verdict.
 - *A reboot,* however quick, looks just as a restored image of the disk does, and no clock that cannot be set runs across it.
+- *A clock that is put forward* during a short break counts towards it, since it may be making up for a pause of the whole virtual machine. The promise check met this: a member whose clock
+  was put right by 65 minutes between its restart and its join sat the slot out, after a break of 4.5 s (real). So does one that is restarted within 4 s of such a step, or within 10 s of a long pause.
 
 It costs one slot, and only to a member that is back before that slot's deadline.
 

@@ -16,8 +16,6 @@ node, other = fleet.nodes[:2]
 # The node sleeps through a slot, so that the two have different verdicts.
 slot = next_announcement(fleet)
 wait_for("the node has heard of it", lambda: node.ask("/chain/v1/status")[1]["latest_slot"] == slot["slot"])
-# After a pause of 8 s it would have no verdict at all.
-sleep_until(start_of(slot) - 1)
 node.process.send_signal(signal.SIGSTOP)
 sleep_until(start_of(slot) + 4.5)
 node.process.send_signal(signal.SIGCONT)

@@ -1,4 +1,5 @@
-"""A node is paused while a standby has its key and decides a slot. It wakes in that slot, and does not decide it."""
+"""A node is paused while a standby has its key and decides a slot. It wakes in that slot, and must not decide it."""
+# known bug runtime-21: FAILED: and has no verdict on the one that it slept through
 
 import shutil
 import signal

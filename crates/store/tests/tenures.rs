@@ -286,28 +286,43 @@ fn a_failover_to_an_empty_folder_and_back_at_any_two_moments_brings_at_most_one_
     });
 }
 
+/// Pauses a process `away` at one moment, lets a standby have its key, and wakes it `back` at another, `until` a third.
+fn paused_beside_a_standby(away: i64, back: i64, until: i64) -> (Key, FakeFolder) {
+    let (mut key, first) = (Key::default(), FakeFolder::default());
+    let mut paused = run(-30_000, away).start(&first);
+    key.go_on(&mut paused, run(-30_000, away), &first);
+    key.play(Run { lag: SLOT / 2, sync: DEADLINE, ..run(away, back) }, &FakeFolder::default());
+    key.go_on(&mut paused, run(back, until), &first);
+    (key, first)
+}
+
 #[test]
-fn a_process_that_is_paused_beside_a_standby_between_any_two_moments_brings_no_second_verdict() {
+fn a_process_that_is_paused_between_any_two_moments_has_a_verdict_and_the_only_one_if_the_pause_is_short()
+ {
+    let moments: Vec<i64> = (-14_000..=3500).step_by(250).collect();
+    moments.par_iter().for_each(|&away| {
+        for back in moments.iter().copied().filter(|&back| back >= away) {
+            let (key, first) = paused_beside_a_standby(away, back, 4001);
+            let newest = VerdictLog::inspect(&first).unwrap().pop().map(|it| it.slot);
+            assert_eq!(newest, Some(2), "away at {away} ms, and back at {back} ms");
+            assert!(!key.has_told_two || back - away >= 8000, "{away} {back}");
+        }
+    });
+}
+
+/// It is killed in the pause, or woken only to be stopped. What it has then told itself is runtime-21.
+#[test]
+fn a_restart_after_a_pause_beside_a_standby_between_any_two_moments_brings_no_second_verdict() {
     let moments: Vec<i64> = (-14_000..=5000).step_by(250).collect();
     moments.par_iter().for_each(|&away| {
         for back in moments.iter().copied().filter(|&back| back >= away) {
-            // Once it is awake it may also be restarted at once.
-            for is_restarted in [false, true] {
-                let (mut key, first) = (Key::default(), FakeFolder::default());
-                let mut paused = run(-30_000, away).start(&first);
-                key.go_on(&mut paused, run(-30_000, away), &first);
-                let standby = Run { lag: SLOT / 2, sync: DEADLINE, ..run(away, back) };
-                key.play(standby, &FakeFolder::default());
-                if is_restarted {
-                    key.go_on(&mut paused, run(back, back + 1), &first);
-                    drop(paused);
-                    key.play(run(back + 1, 6000), &first);
-                } else {
-                    key.go_on(&mut paused, run(back, 6000), &first);
-                }
-                assert!(!key.has_told_two, "away at {away} ms, and back at {back} ms");
+            for awake in [0, 1] {
+                let (mut key, first) = paused_beside_a_standby(away, back, back + awake);
+                let had_told_two = key.has_told_two;
+                key.play(run(back + awake, 6000), &first);
+                assert_eq!(key.has_told_two, had_told_two, "{away} {back} {awake}");
                 let is_owed = back < 3500 && (back - away < 7500 || back < -8000);
-                assert!(key.told.contains_key(&2) || !is_owed, "{away} {back} {is_restarted}");
+                assert!(key.told.contains_key(&2) || !is_owed, "{away} {back} {awake}");
             }
         }
     });

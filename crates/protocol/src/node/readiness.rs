@@ -36,9 +36,7 @@ pub enum Abstention {
     #[error("it has version {0} of the protocol, and this program must be upgraded")]
     UnknownVersion(u8),
     /// An earlier run of the node may have decided the slot.
-    #[error(
-        "the slot came too soon after this run of the node joined or woke, or after a later slot"
-    )]
+    #[error("the slot came too soon after this run of the node joined, or after a later slot")]
     Restarted,
     /// The log has a verdict on this later slot, and only moves forwards.
     #[error("the log has a verdict on slot {0}; if that was a mistake, see docs/operating.md")]

@@ -115,23 +115,81 @@ fn outcome(mut node: Endpoint<Node>, from: Time) -> (bool, bool) {
 const DECIDES: (bool, bool) = (true, false);
 const SITS_OUT: (bool, bool) = (false, true);
 
+/// Runs `node` for a `span`. Gives when it has renewed its tenure, and with which first slot.
+fn renewals(node: &mut Endpoint<Node>, from: Time, span: Duration) -> Vec<(Duration, u64)> {
+    let mut renewals = Vec::new();
+    for after in (0..).map(|it| ms(10 * it)).take_while(|&it| it < span) {
+        while let Some(output) = node.poll(from + after) {
+            if let Output::Disk(DiskRequest::RenewTenure { first_slot, .. }) = output {
+                renewals.push((after, first_slot));
+            }
+        }
+    }
+    renewals
+}
+
 #[test]
-fn a_pause_of_eight_seconds_ends_the_tenure() {
-    cov_mark::check!(pause_ends_the_tenure);
-    for (pause, due) in [(7400, DECIDES), (8000, SITS_OUT), (11_900, SITS_OUT)] {
+fn a_member_that_is_paused_has_a_verdict_however_long_the_pause() {
+    for pause in [7400, 8000, 11_900, 12_500] {
         let (mut node, now) = joined(original(1), ms(0));
         while node.poll(now).is_some() {}
-        assert_eq!(outcome(node, now + ms(pause)), due, "{pause}");
+        assert_eq!(outcome(node, now + ms(pause)), DECIDES, "{pause}");
     }
 }
 
 /// The clock is put forward afterwards, which is the only sign of it.
 #[test]
-fn a_pause_in_which_all_clocks_stood_still_costs_the_slot_that_it_hid() {
-    for (pause, due) in [(7400, DECIDES), (8000, SITS_OUT), (11_000, SITS_OUT)] {
+fn so_has_one_whose_clocks_all_stood_still() {
+    for pause in [7400, 8000, 11_000] {
         let (mut node, now) = joined(original(1), ms(0));
         node.handle(now + ms(pause), Input::ClockSet { from: now });
-        assert_eq!(outcome(node, now + ms(pause)), due, "{pause}");
+        assert_eq!(outcome(node, now + ms(pause)), DECIDES, "{pause}");
+    }
+}
+
+#[test]
+fn a_run_that_wakes_from_a_long_pause_does_not_hand_its_tenure_on_for_ten_seconds() {
+    cov_mark::check!(pause_is_not_handed_on);
+    for (pause, wait) in [(7900, 0), (8000, 10_000)] {
+        let (mut node, now) = joined(original(1), ms(0));
+        while node.poll(now).is_some() {}
+        assert_eq!(renewals(&mut node, now + ms(pause), SLOT)[0].0, ms(wait));
+    }
+}
+
+/// The last run had proof against the builder of slot 2. Numbers may skip, so a join can be far below it.
+#[test]
+fn a_slot_that_the_last_run_has_barred_stays_barred_whatever_the_join_lists() {
+    let tenure = original(0).tenure.map(|it| Tenure { first_slot: 3, ..it });
+    for listed in 0..=3 {
+        assert!(!decides(LogEnd { tenure, newest: None }, ms(1000), listed), "{listed}");
+    }
+}
+
+#[test]
+fn a_first_slot_that_is_far_too_high_is_handed_on_for_one_slot_and_no_longer() {
+    let tenure = original(1).tenure.map(|it| Tenure { first_slot: 1000, ..it });
+    let (mut node, now) = joined(LogEnd { tenure, ..original(1) }, ms(0));
+    assert!(renewals(&mut node, now, SLOT).iter().all(|it| it.1 == 1000));
+    node.handle(now + SLOT, Input::Slot(Population::new(40).chain.slot(3)));
+    assert_eq!(renewals(&mut node, now + SLOT, ms(10)), [(ms(0), 3)]);
+    assert_eq!(outcome(node, now + SLOT + ms(10)), DECIDES);
+}
+
+#[test]
+fn a_newcomer_whose_clock_is_put_back_decides_a_slot_that_is_announced_late_once_it_is_old_enough()
+{
+    let (population, hour) = (Population::new(40), ms(3_600_000));
+    let info = population.chain.slot(2);
+    for (age, due) in [(20_000, DECIDES), (500, SITS_OUT)] {
+        let mut node = Endpoint::new(population.setup(NODE, |_| true), Node::new(<_>::default()));
+        let (now, age) = (info.start - ms(5000), ms(age));
+        node.handle(now - age + hour, Input::Disk(DiskReply::LogOpened(LogEnd::default())));
+        node.handle(now - age + hour, Input::Joined(vec![population.chain.slot(1)]));
+        renewals(&mut node, now - age + hour, age);
+        node.handle(now, Input::ClockSet { from: now + hour });
+        node.handle(now, Input::Slot(info.clone()));
+        assert_eq!(outcome(node, now), due);
     }
 }
 
