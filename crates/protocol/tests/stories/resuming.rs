@@ -288,20 +288,35 @@ fn a_member_that_has_seen_two_headers_does_not_say_available_after_a_short_break
     }
 }
 
-#[test]
-fn a_node_that_starts_while_it_is_cut_off_greets_its_peers_in_the_first_slot_after_that() {
+/// Whether a node that starts in a cut, which spares so many `neighbours`, hears from all other peers just after it.
+fn greets_its_peers_after_a_cut(neighbours: usize) -> bool {
     let mut net = TestNet::running(40);
     let mut node = Endpoint::new(net.population.setup(NODE, |_| false), Node::new(<_>::default()));
     node.handle(net.now, Input::Remembered(net.population.contacts[1..40].to_vec()));
     let address = net.population.address(NODE);
-    net.loses = Box::new(move |sent| sent.from == NODE || sent.to == address);
+    let spared: Vec<_> = (1..=neighbours).map(|it| net.population.address(it)).collect();
+    net.loses = Box::new(move |sent| {
+        (sent.from == NODE && !spared.contains(&sent.to))
+            || (sent.to == address && sent.from > neighbours)
+    });
     net.start(NODE, node);
     (0..4).for_each(|slot| net.begin(slot));
     net.loses = Box::new(|_| false);
     net.sent.clear();
     net.begin(4);
     let answers = net.take_sent(address).into_iter().filter(|it| it.hello().is_some());
-    assert!(answers.map(|it| it.from).collect::<BTreeSet<_>>().is_superset(&(1..40).collect()));
+    answers.map(|it| it.from).collect::<BTreeSet<_>>().is_superset(&(neighbours + 1..40).collect())
+}
+
+#[test]
+fn a_node_that_starts_while_it_is_cut_off_greets_its_peers_in_the_first_slot_after_that() {
+    assert!(greets_its_peers_after_a_cut(0));
+}
+
+#[test]
+#[ignore = "known bug runtime-41: it has backed off"]
+fn so_does_one_that_a_neighbour_has_answered_in_the_cut() {
+    assert!(greets_its_peers_after_a_cut(1), "it has backed off");
 }
 
 /// A reboot looks to the log as the restoring of an image does, and a long break as a failover and back.
