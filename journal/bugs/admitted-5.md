@@ -4,12 +4,11 @@
 
 **Cause.** The builder's one thread read the junk while it seeded.
 
-**Open.** `larkspurd`'s builder has had a thread of its own for that since, but a devnet's builder reads through the lab's shaper, and has not. It was not given one, and the run was not repeated, so it is not known whether the bug is still there.
+**Fix.** A builder has since been changed to answer nobody while it seeds. `larkspurd`'s also has a thread that reads the junk, but a devnet's reads through the lab's shaper, and has not.
 
-**Tried.** A devnet's builder ran alone at the full size, as the first of two hosts with a weight of 0, with nobody answering (real, on two busy cores, one run each). It seeded
-149 and 130 MB in two slots with no flood, and 83 and 38 MB under `flooded-builder --local-flood`. That settles nothing: the flooder took its time from the same cores, sent under
-52% of its junk, and the builder was short of its 226 MB even without it. A whole devnet at a grid of 16, which is 313 processes, overloaded those cores with or without a flood.
-The run with the builder alone needs a few idle cores, and is the next step.
+A devnet's builder ran alone at the full size, as the first of two hosts with a weight of 0, under `flooded-builder --local-flood` (real, on ten idle cores, one run). It got 99% of the flood, and seeded 201 MB in its first slot
+and 224 MB in its second. It seeds 226 MB with no flood, and in the lost slots it had seeded 153 and 155. So most of the loss is gone, and a first slot is still 11% short.
+Whether a committee is then on time takes many machines to see. Two earlier tries on busy cores showed nothing.
 
 **Test.** None shows it. `costly_datagrams` floods a real builder, and `flooded-builder` a simulated one, and both pass.
 
