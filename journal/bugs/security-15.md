@@ -9,9 +9,9 @@ claims. A third of the answers was believed, even of one answer.
 **Fix.** A record that has spoken from its validator's proven IP address is kept outside the table, and no untried one replaces it. A record with no port for discovery at that address is never asked. The peers' time needs
 answers from over a quarter of the view, or 13.
 
-A stranger can still keep records from a node that has never heard them. If a quarter of the view, or 13, then collude and answer, they set the time. [The limits](../../docs/limits.md) say so. To close that, the time would have to come over the protocol's own port.
+**Open.** A stranger can still keep records from a node that has never heard them. If a quarter of the view, or 13, then collude and answer, they set the time. [The limits](../../docs/limits.md) say so. Left to try is to take the time over the protocol's own port, from peers that are drawn from the whole view.
 
-**Test.** `forged_callers` and `evicted_clocks`.
+**Test.** `forged_callers` and `evicted_clocks`. `nor_do_colluders_who_are_the_only_ones_asked` is marked. It shows only the rule: the rest has not been played on real processes.
 
 **Cost.** A gateway with neither a boot node nor a named node may give its first 404 later.
 
