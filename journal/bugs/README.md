@@ -33,5 +33,7 @@ These are suspicions from reading, or things seen once. None has a test.
   keep a young folder unproven, or let a stranger's own later rows prove it.
 - The renewal that bars a slot with two headers may wait behind a slow sync, and a restart meanwhile would forget them. A backup that is taken during a hung sync lacks the mark that a verdict is overdue.
 - A tmpfs that fills up after the start gives no warning, though the next restart then costs a slot.
+- A member takes one unchecked pair from a peer that has made it an offer for the start of a [copy](custody-29.md), and does so again after each "unconfirmed". So one colluder may be able to have it fetch every blob of the hour.
+- With `confirm = "always"` and full blobs, an older slot has about 1.5 s of the link in each slot, and loses what has come each time. It may so be "unconfirmed" though its blob is healthy.
 - Debt from the express lane may starve one gateway's largest payload, where there are three gateways or more.
 - `expect.available_unsteady` has a limit for each slot, and none over all slots. The swarm never expects "available".

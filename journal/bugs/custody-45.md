@@ -11,6 +11,7 @@ A member's own slot still goes first until 3.3 s, unless its blob is known to be
 
 **Test.** `no_confirmation_on_a_slow_link_is_pending_after_three_minutes`, `a_slow_link_goes_on_confirming_some_blobs` and `a_slot_that_is_asked_for_over_and_over_keeps_no_other_pending` fail without it.
 Of 26 full blobs in a row, a node outside the set confirms 25, 22 and 16 at 40, 35 and 25 Mbit/s (simulated, scaled down). `a_slot_waits_for_all_that_were_ahead_of_it` guards the wait that remains.
+The run that showed it now confirms 17 and 12 of 22 slots by its end, and has none pending for three minutes (real, scaled down).
 
 **Cost.** The slots that a slow link skips are "unconfirmed", though their blobs are healthy. On such a link, colluders who drip one blob can keep newer ones waiting for its 24 s.
 A link that is much slower than `down_mbit` says gets outcomes, but may confirm no full blob while they keep coming.
