@@ -15,7 +15,7 @@ and between slots a start lasts a second at least.
 **Test.** `unfinished_answers` grew a node by 324 MB, and now by about 30, or by 55 at the test's full speed. `junk_at_discovery` shows the tester's case. `saved_up_requests` drew 576 KB in a slot, and now none (real). The third way has no test of its own, since it takes minutes to show.
 `discovery_flood` now keeps making sessions, or its flood would end at the first restart.
 
-**Cost.** A restart ends the exchanges that are under way, and each peer needs another handshake. A boot node has one for every few hundred newcomers (derived). A flood of 4 Mbit/s that draws answers causes one a second,
+**Cost.** A restart ends the exchanges that are under way, of which the node repeats its own questions. Each peer needs another handshake. A boot node has one for every few hundred newcomers (derived). A flood of 4 Mbit/s that draws answers causes one a second,
 and a stranger could already crowd out answers with less. A faster flood takes more memory within that second.
 
 **Found by.** A tester.

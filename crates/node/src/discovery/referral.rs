@@ -101,7 +101,7 @@ mod tests {
     use larkspur_wire::{Addresses, Validator};
 
     use super::*;
-    use crate::discovery::Sockets;
+    use crate::discovery::service::tests::service;
 
     /// Has the member whose key is made of `seed` call from `ip`, and gives its record.
     fn call(callers: &mut Callers, seed: u32, ip: [u8; 4]) -> Enr {
@@ -136,18 +136,11 @@ mod tests {
         assert!(callers.answer().len() <= ANSWER_BYTES);
     }
 
-    /// A service on loopback whose events nobody reads, so that it answers every question with nothing.
-    async fn service(seed: u8) -> Service {
-        let sockets = Sockets::bind(([127, 0, 0, 1], 0).into()).unwrap();
-        let own = Addresses::from_iter([SocketAddr::from(([127, 0, 0, 1], sockets.port))]);
-        let (service, _) = Service::start(sockets, [seed; 32], own).await.unwrap();
-        service.publish(Validator(seed.into()), own, own);
-        service
-    }
-
     #[tokio::test]
     async fn a_boot_node_that_keeps_no_list_is_asked_for_its_table() {
-        let (newcomer, boot) = (service(1).await, service(2).await);
+        // Nobody reads their events, so they answer every question with nothing.
+        let newcomer = service(1).await.0;
+        let boot = service(2).await.0;
         let known = call(&mut Callers::default(), 3, [127, 0, 0, 1]);
         boot.discv5().add_enr(known.clone()).unwrap();
         // On a busy machine an answer can be too late.
