@@ -354,3 +354,35 @@ It found nothing. These were real processes of 6b963499, with a scripted chain a
 
 The wait is 8 s again, and `resuming.rs`, `tenures.rs` and `failover_with_a_step` are back in their earlier forms. As that check advised, `client_catches_up` waits for 8 s after its join, and the jump has a marked test.
 The forward step is a case of its own, and the sync in `killed_in_a_late_sync` hangs for 60 s again.
+
+## The note, the margin for crashes and discovery's restarts: an independent check
+
+Somebody who made none of the changes compared the tests, their support and the promise check at c5ff08ec with those at 532584b0. It was done by reading, and no test was run. No scenario has changed.
+
+### Weaker, and now restored
+
+| Test | What had changed | Now |
+|---|---|---|
+| `discovery_flood` | Its 40 s of flood had become bursts of 1 s. Between them discv5's queue drained, and that queue was [security-2](bugs/security-2.md). Answers to a session that had been replaced went uncounted. | The flood is unbroken, the bursts follow it, and every answer counts. |
+| The promise check's consensus client | It always told its finality, so no play could show [gateway-47](bugs/gateway-47.md). | Every other client does without that call. |
+| The two tests of gateway-14 | Their client made that call too, which hid [gateway-55](bugs/gateway-55.md). | As they were. |
+| `borrowed_folder`, and a planted bug | A pause of 12.5 s had become one of 5.5 s, to fit a rule that [was undone](bugs/runtime-21.md). | As they were. |
+
+### Still saying less
+
+| Test | Judgement |
+|---|---|
+| The tests of `handing_on.rs` in which half of the columns pass | They are unchanged, but count columns at any honest node, so one member's copy now satisfies them. Only `custody/copies.rs` shows that the bands follow. [custody-29](bugs/custody-29.md) has a mark for the draws that miss 90 s, and none for the custodians' minutes. |
+| `jump_after_the_join` | It awaited a verdict, and now demands that there is none. That verdict would be unsafe, so the old test was wrong. But the member still loses the slot, which is a case of [runtime-27](bugs/runtime-27.md). |
+| The judge's K4 | The old form was wrong, since a read before the decision may give a rival blob. Such a read is now checked only by its length. |
+| `the_largest_payload_waits_one_slot_at_most_...`, `nor_by_smaller_large_ones_...` | They are unchanged, and never advance the slot's start, so it is always that gateway's turn. At another phase it [waits longer](bugs/gateway-51.md). |
+
+### As strict, or stricter
+
+| Test | Judgement |
+|---|---|
+| `tests/support/scripted.py` | Its node sends a `Date`, as real ones do, and no assertion has changed. `unlisted_payload` and `dripped_table` get their 404s only with it. `undated_node` has the old node. |
+| The verdict's histories, `reach.rs` and the two tests that lost their marks | They take the count with its margin, and the window with its look back, as a member does. Withheld blobs within the assumptions get no look back. The pinned views follow the margin, which is a cost. |
+| `tenures.rs` | It damages the note where it cut the seal short, and adds rollbacks, so its seeds draw other histories. There are as many. |
+| `a_blob_that_is_still_coming_...`, and one clause of the example chain's | Each asserted its bug, and now asserts the opposite in the same case. |
+| The promise check's audit and `stores` | Stricter: only the custodian's own answers count, and the store goes down in every run. |
