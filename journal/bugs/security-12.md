@@ -10,9 +10,9 @@ challenged. The meter of [security-2](security-2.md) counts only what is sent.
 Its list of banned peers outlives a start, so a ban now lasts 12 s, and is dropped at the next start or within five minutes.
 A first form counted the datagrams of our own questions too. A stranger's questions then cost a newcomer its session, and `crowded_questions` failed, so what discv5 hands on is not counted.
 A tester broke the second form: blind junk at 25 Mbit/s restarted it faster than a handshake from 300 ms away could finish, and shut a newcomer out. So it must also have sent 64 KB, which blind junk never makes it do,
-and between slots a start lasts a second at least.
+and between slots a start lasts a second at least. Another broke that with handshakes from port 0, to which nothing can be sent: a node grew by 162 MB in four minutes. So 32 MB end a start whatever it has sent.
 
-**Test.** `unfinished_answers` grew a node by 324 MB, and now by about 30, or by 55 at the test's full speed. `junk_at_discovery` shows the tester's case. `saved_up_requests` drew 576 KB in a slot, and now none (real). The third way has no test of its own, since it takes minutes to show.
+**Test.** `unfinished_answers` grew a node by 324 MB, and now by about 30, or by 55 at the test's full speed. `junk_at_discovery` and `a_flood_that_draws_no_answer_wears_a_start_out_slowly` are the testers' cases. `saved_up_requests` drew 576 KB in a slot, and now none (real). The third way has no test of its own, since it takes minutes to show.
 `discovery_flood` now keeps making sessions, or its flood would end at the first restart.
 
 **Cost.** A restart ends the exchanges that are under way, of which the node repeats its own questions. Each peer needs another handshake. A boot node has one for every few hundred newcomers (derived). A flood of 4 Mbit/s that draws answers causes one a second,

@@ -9,7 +9,8 @@ claims. A third of the answers was believed, even of one answer.
 **Fix.** A record that has spoken from its validator's proven IP address is kept outside the table, and no untried one replaces it. A record with no port for discovery at that address is never asked. The peers' time needs
 answers from over a quarter of the view, or 13.
 A second tester got the same 404s in two more ways. A record could copy a validator's IPv6 address and be asked at the stranger's IPv4 one, so the time is now asked only at the proven address.
-And the restarts of [security-12](security-12.md) ended the exchanges with far peers, which left near colluders, so a question is now asked again after one.
+And the restarts of [security-12](security-12.md) ended the exchanges with far peers, which left near colluders, so a question is now asked again after one. That alone did not pass the tester's case.
+A peer's first answer now counts without its later ones, and a round does not count if it has under two thirds of the most answers so far.
 
 **Open.** A stranger can still keep records from a node that has never heard them. If a quarter of the view, or 13, then collude and answer, they set the time. [The limits](../../docs/limits.md) say so. Left to try is to take the time over the protocol's own port, from peers that are drawn from the whole view.
 
