@@ -45,4 +45,6 @@ With both [admitted-1](bugs/admitted-1.md) and [admitted-2](bugs/admitted-2.md),
 | `deny-some` | 3,092 | 3,020 | 100% | 100% |
 | `deny-third` | 2,637 | 2,811 to 2,901 | 100% | 100% |
 
+Nobody was fooled in `victims` at 7dd9c4ff, which has both, on a fresh seed.
+
 `crowded-liar` ran with the margin and without the look back. It lost members: see [checks-2](bugs/checks-2.md).
