@@ -29,11 +29,11 @@ These are suspicions from reading, or things seen once. None has a test.
   try at the chance of 1e-9, and to repeat the first draw would be worse, since peers have seen that.
 - After a restart and an empty join, a node and a gateway take the announcement of a slot that an earlier decision skipped, and then give that decision 409 (real). That is no bug: the client has contradicted itself, and a new
   run has only its new word. Later decisions were taken, and after another restart so was that one. A gateway's archive must not refuse announcements, or one false record would cost its validator's verdicts.
-- An unmarked folder whose rows the first join does not list is judged by the first that the chain names, so one damaged row may have it refused to its owner. Its empty `.rows` files may count as rows, and so
-  keep a young folder unproven, or let a stranger's own later rows prove it.
-- The renewal that bars a slot with two headers may wait behind a slow sync, and a restart meanwhile would forget them. A backup that is taken during a hung sync lacks the mark that a verdict is overdue.
+- An unmarked folder's empty `.rows` files may count as rows, and so keep a young folder unproven, or let a stranger's own later rows prove it.
+- A backup that is taken during a hung sync lacks the mark that a verdict is overdue.
+- A first slot that is far too high is handed on for 12 s, so quick restarts could keep it alive.
 - A tmpfs that fills up after the start gives no warning, though the next restart then costs a slot.
 - A member takes one unchecked pair from a peer that has made it an offer for the start of a [copy](custody-29.md), and does so again after each "unconfirmed". So one colluder may be able to have it fetch every blob of the hour.
-- With `confirm = "always"` and full blobs, an older slot has about 1.5 s of the link in each slot, and loses what has come each time. It may so be "unconfirmed" though its blob is healthy.
+- The first clock that a gateway hears judges all earlier announcements alone, and the freeze of [security-16](security-16.md) could also hold a time that is behind.
 - Debt from the express lane may starve one gateway's largest payload, where there are three gateways or more.
 - `expect.available_unsteady` has a limit for each slot, and none over all slots. The swarm never expects "available".

@@ -1,0 +1,34 @@
+"""A folder with no mark has one damaged row, and its owner's client is catching up. The owner is not refused.
+
+With `control` the join lists every slot.
+"""
+# known bug runtime-43: FAILED: its own node runs on
+
+import contextlib
+import sys
+import time
+
+from chain_client import UNREACHABLE, Refused
+from fleet import Fleet
+from harness import check, folder, passed, wait_for
+
+fleet = Fleet(size=4, gateways=0, meet_first=True)
+owner = fleet.nodes[1]
+wait_for("it has rows", lambda: len(list(owner.data.glob("*.rows"))) >= 4)
+fleet.chain.unreachable = {owner.api}
+fleet.chain.join = lambda _member: 0
+owner.kill()
+next(owner.data.glob("owner-*")).unlink()
+row = min(owner.data.glob("*.rows"))
+row.write_bytes(bytes(it ^ 1 for it in row.read_bytes()))
+slots = list(fleet.chain.slots)
+listed = len(slots) if "control" in sys.argv else int(row.stem) + 1
+owner.start()
+with contextlib.suppress(Refused, *UNREACHABLE):
+    owner.api.join(lambda: (fleet.chain.sets, slots[:listed]))
+    for slot in slots[listed:]:
+        owner.api.call("/chain/v1/slots", slot)
+time.sleep(3)
+print((folder / f"{owner.name}.log").read_text().splitlines()[-1])
+check(owner.process.poll() is None, "its own node runs on")
+passed()
