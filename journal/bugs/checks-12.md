@@ -5,6 +5,7 @@
 **Cause.** Probably that one process only just sends so many small datagrams, since on loopback it also pays for their delivery. It had not been kept off the processor.
 
 **Fix.** Two processes send half each, and each must reach 95% of its half. The rate, the datagrams and the deadline are as they were.
+An independent check found that a third process widened the excuse for a busy machine, so the halves' waits count by their mean.
 
 **Test.** `costly_datagrams`.
 
