@@ -34,6 +34,7 @@ These are suspicions from reading, or things seen once. None has a test.
 - A first slot that is far too high is handed on for 12 s, so quick restarts could keep it alive.
 - A tmpfs that fills up after the start gives no warning, though the next restart then costs a slot.
 - A member takes one unchecked pair from a peer that has made it an offer for the start of a [copy](custody-29.md), and does so again after each "unconfirmed". So one colluder may be able to have it fetch every blob of the hour.
-- The first clock that a gateway hears judges all earlier announcements alone, and the freeze of [security-16](security-16.md) could also hold a time that is behind.
+- The first of a gateway's named hosts to answer speaks for all of them until the next does. If it is behind, it can also have the only punctual announcement dropped. That matters only while the gateway's own clock and all
+  other announcements are behind too. The peers' time [cannot do this](security-15.md).
 - Debt from the express lane may starve one gateway's largest payload, where there are three gateways or more.
 - `expect.available_unsteady` has a limit for each slot, and none over all slots. The swarm never expects "available".

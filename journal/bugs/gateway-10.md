@@ -11,7 +11,7 @@ remains if half of those hosts are behind too.
 
 That left out a validator with no boot node, and any gateway whose named hosts were silent: both still went by their own host alone. Now there
 is no 404 until another host has told the time, and the 503 says so. A validator's gateway also asks `gateway.nodes`. If no named host answers,
-it asks up to 48 proven peers over discovery, and takes the time that over a third of them have reached. A median would let 60% of colluders hide the lag.
+it asks up to 48 proven peers over discovery, and takes the time that over a third of them have reached. A median would let 60% of colluders hide the lag. [security-15](security-15.md) has since replaced that rule.
 A node in `gateway.nodes` that answered with no `Date` counted as one that agrees: see [gateway-48](gateway-48.md).
 One median over both kinds of host let a validator that named itself overrule its boot node, as a tester showed (real). Each kind now has its own, and it skips itself.
 

@@ -12,10 +12,24 @@ A second tester got the same 404s in two more ways. A record could copy a valida
 And the restarts of [security-12](security-12.md) ended the exchanges with far peers, which left near colluders, so a question is now asked again after one. That alone did not pass the tester's case.
 A peer's first answer now counts without its later ones, and a round does not count if it has under two thirds of the most answers so far.
 
-**Open.** A stranger can still keep records from a node that has never heard them. If a quarter of the view, or 13, then collude and answer, they set the time. [The limits](../../docs/limits.md) say so. Left to try is to take the time over the protocol's own port, from peers that are drawn from the whole view.
+That was not enough either. A stranger can keep records from a node that has never heard them, and a quarter of the view then set the time. With four colluders of eight, a gateway gave 404 for eight confirmed puts of eight,
+also after they had fallen silent (real). The last rule also caused [security-16](security-16.md).
 
-**Test.** `forged_callers`, `evicted_clocks`, `a_record_is_not_reached_at_the_address_that_it_has_copied` and `a_question_outlasts_a_restart`. `nor_do_colluders_who_are_the_only_ones_asked` is marked. It shows only the rule: the rest has not been played on real processes.
+All those rules counted among the peers who were heard, and the attacker chooses those. They are gone. The time must now be no earlier than the answers of more validators than `colluders_max` of the whole set, so one of them is honest.
+A round with fewer answers gives no time, and no round depends on an earlier one. Each answer is signed with the validator's key, over a random token, so neither a record nor an address is trusted. The whole time that the round took is added, so
+it does not help to hold an answer back. Before each round the gateway asks four peers who has called on them. discv5's look-ups were tried for that, and failed `host_behind_without_boot` once in seven runs. They
+keep giving the same few records, which is the likely cause. After a minute with no time it warns.
 
-**Cost.** A gateway with neither a boot node nor a named node may give its first 404 later.
+| Option that lost | Why |
+|---|---|
+| Take the time only from hosts that the operator has named | The first member of a network has none, and a restart is promised to need no boot node. Both would give no 404. |
+| Ask a random sample of the set over the protocol's port | It would serve a set of any size. It needs a new message, and colluders could stop it by silence all the same. |
+
+**Test.** `only_colluders_heard`, `forged_callers`, `evicted_clocks`, `colluders_do_not_put_the_time_back_whoever_else_is_heard`, `nor_do_colluders_who_are_the_only_ones_asked`,
+`a_time_counts_only_under_the_validators_key_and_for_this_question`, `a_record_is_not_reached_at_the_address_that_it_has_copied` and `a_question_outlasts_a_restart`.
+
+**Cost.** A new `TALKREQ`, which older nodes do not answer. The rest falls only on a gateway that no boot node or named node tells the time. It gives no 404 until over 60% of the set have answered, which colluders can prevent.
+With 100 validators, a gateway that had restarted with no boot node gave its first 404 after 20 s (real, one run).
+It asks at most 256, so it gives none with over 426 validators, nor with one or two. If barely enough answer, one clock that is ahead puts its 404s off. A round errs late by up to 3 s, and 404s take that much longer.
 
 **Found by.** A tester.

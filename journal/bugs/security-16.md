@@ -2,9 +2,12 @@
 
 **Showed.** A gateway with no boot node had three of seven peers 50 s ahead, which were then stopped. It gave 503 in place of 404 for the three minutes that it was watched. On c5ff08ec its 404s were back after 8 s (real).
 
-**Cause.** Since [security-15](security-15.md), a round does not count if it has under two thirds of the most answers so far, and that number never falls. The rule stays, since without it the gateway can give wrong 404s.
+**Cause.** After the first fix of [security-15](security-15.md), a round did not count if it had under two thirds of the most answers so far, and that number never fell.
 
-**Open.** Nothing has been tried yet. Time that comes over the protocol's own port would need no such rule.
+**Fix.** That rule is gone. A round counts whenever more of the present set answer than may collude. So the time is put right once enough peers are back, or once those who have gone have left the set.
+
+**Open.** The case that showed it remains, and no fix is possible while 60% may collude. The four that are left may be the colluders, the three that were "ahead" may have been right, and the gateway's host may be 50 s behind.
+The gateway sees the same in both worlds, and in the second a 404 is wrong. So it keeps the later time. A boot node or a named node ends that within six minutes.
 
 **Test.** `the_peers_that_are_left_tell_the_time_once_three_of_seven_have_gone`, which is marked.
 

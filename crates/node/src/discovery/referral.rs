@@ -1,5 +1,5 @@
-//! Asking a boot node who else has called on it, in discv5's `TALKREQ`. The question is empty. The
-//! answer is some records, as text, one on each line.
+//! Asking a boot node, or a peer, who else has called on it, in discv5's `TALKREQ`. The question is
+//! empty. The answer is some records, as text, one on each line.
 //!
 //! Anybody can fill a discv5 table with made-up records, and a boot node that follows no chain cannot
 //! tell them from true ones. But addresses are not free, so this list has a share for each network.
@@ -30,7 +30,7 @@ const QUESTIONS: usize = 4;
 const BUCKETS: [RangeInclusive<u64>; QUESTIONS] = [256..=256, 255..=255, 254..=254, 238..=253];
 
 /// The records of some of `boot`'s callers. One that keeps no such list has only its table to give.
-pub(super) async fn ask(service: &Service, boot: &Enr) -> Vec<Enr> {
+pub(crate) async fn ask(service: &Service, boot: &Enr) -> Vec<Enr> {
     let questions = (0..QUESTIONS).map(|_| service.talk(boot, PROTOCOL, Vec::new()));
     let answers = join_all(questions).await.into_iter().flatten();
     let callers: Vec<_> = answers.flat_map(|answer| records_in(&answer)).collect();
