@@ -3,7 +3,6 @@
 With `control` its disk is quick.
 The builder is the real program: its clock is ahead, and it is restarted without its `slots-taken`.
 """
-# known bug runtime-42: FAILED: it does not say "available"
 
 import os
 import sys

@@ -9,7 +9,9 @@
 //! Invariants:
 //! - A seal that is lost or void ends the tenure, and changes no verdict.
 //! - A record is never told while a seal may say that it is still due.
+//! - Once a slot is [barred](Sealer::bar), no seal lets the tenure decide it.
 
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use larkspur_wire::Time;
@@ -71,5 +73,59 @@ impl Seal {
         let newest = log.newest.map_or(Vec::new(), |slot| slot.to_le_bytes().to_vec());
         let hash = blake3::hash(&[numbers.as_flattened(), &log.fingerprint, &newest].concat());
         [numbers.as_flattened(), hash.as_bytes()].concat()
+    }
+}
+
+/// What writes a folder's seal. Clones share it, so that a slot can be barred while the log's thread waits for the disk.
+#[derive(Clone)]
+pub struct Sealer {
+    folder: Arc<dyn Folder>,
+    /// It is locked only while the note is read or written.
+    state: Arc<Mutex<State>>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The seal that was last read or written, with its log.
+    last: Option<(Seal, Sealed)>,
+    /// The lowest slot that this run has not barred.
+    unbarred: u64,
+}
+
+impl Sealer {
+    pub(crate) fn new(folder: Arc<dyn Folder>) -> Self {
+        Self { folder, state: Arc::default() }
+    }
+
+    /// Keeps every later run of the tenure from deciding `slot` or an earlier one. It waits for no disk, and
+    /// does not renew the tenure.
+    pub fn bar(&self, slot: u64) {
+        let mut state = self.state();
+        state.unbarred = state.unbarred.max(slot.saturating_add(1));
+        if !state.last.is_some_and(|(seal, log)| self.note(&mut state, seal, log)) {
+            cov_mark::hit!(tenure_ends_for_want_of_a_bar);
+            _ = self.folder.set_note(&[]);
+        }
+    }
+
+    /// Takes over the seal that the last run left beside `log`.
+    pub(crate) fn read(&self, log: Sealed) -> Seal {
+        let mut state = self.state();
+        state.last.insert((Seal::read(&*self.folder, log), log)).0
+    }
+
+    /// Makes `seal` that of `log`, and says whether that has worked.
+    pub(crate) fn write(&self, seal: Seal, log: Sealed) -> bool {
+        self.note(&mut self.state(), seal, log)
+    }
+
+    fn note(&self, state: &mut State, mut seal: Seal, log: Sealed) -> bool {
+        seal.renewal.iter_mut().for_each(|it| it.first_slot = it.first_slot.max(state.unbarred));
+        let outcome = self.folder.set_note(&seal.encode(log));
+        outcome.map(|()| state.last = Some((seal, log))).is_ok()
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -7,7 +7,7 @@ use std::sync::mpsc::{self, Receiver, SyncSender, TrySendError};
 use std::time::{Duration, Instant};
 
 use larkspur_protocol::{DiskError, DiskReply, DiskRequest, Input, Job};
-use larkspur_store::Store;
+use larkspur_store::{Sealer, Store};
 use larkspur_wire::Time;
 
 use super::handle::Handle;
@@ -48,11 +48,13 @@ pub(super) struct Workers<M: ?Sized> {
     handle: Handle<M>,
     /// The threads of the verdict log and of the custody store.
     disks: Option<[DiskThread; 2]>,
+    /// What bars a slot on the caller's thread. Without it, that waits its turn at the verdict log.
+    pub(super) sealer: Option<Sealer>,
 }
 
 impl<M: ?Sized + 'static> Workers<M> {
     pub(super) fn new(handle: Handle<M>) -> Self {
-        Self { handle, disks: None }
+        Self { handle, disks: None, sealer: None }
     }
 
     pub(super) fn attach(&mut self, disks: Disks) -> io::Result<()> {
@@ -64,6 +66,10 @@ impl<M: ?Sized + 'static> Workers<M> {
 
     /// Queues `request`. If its queue is full, gives the reply that says so, without waiting.
     pub(super) fn ask_disk(&self, request: DiskRequest) -> Option<DiskReply> {
+        if let (DiskRequest::BarSlot { slot }, Some(sealer)) = (&request, &self.sealer) {
+            sealer.bar(*slot);
+            return None;
+        }
         let [verdicts, custody] = self.disks.as_ref()?;
         let disk = if request.is_for_verdicts() { verdicts } else { custody };
         // Renewals come twice a second, and would leave no room for a verdict behind a slow request.

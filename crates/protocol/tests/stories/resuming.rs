@@ -288,6 +288,32 @@ fn a_member_that_has_seen_two_headers_does_not_say_available_after_a_short_break
     }
 }
 
+/// Just after its clock has leapt, a run does not renew its tenure. The last renewal holds again once the clock is back.
+#[test]
+fn nor_does_one_that_was_not_renewing_its_tenure_when_it_saw_them() {
+    let mut net = TestNet::running(40);
+    let (voter, builder) = (net.population.committee(0)[0], net.population.builder);
+    net.run_for(ms(1));
+    let node = Endpoint::new(net.population.setup(voter, |_| true), Node::new(<_>::default()));
+    net.hosts[voter].machine = Some(Box::new(node));
+    let tenure = Some(Tenure { first_slot: 0, renewed_at: net.now });
+    net.give(voter, Input::Disk(DiskReply::LogOpened(LogEnd { newest: None, tenure })));
+    net.give(voter, Input::Joined(Vec::new()));
+    net.announce(0);
+    net.run_for(ms(4100));
+    for from in [net.now - SLOT, net.now + SLOT] {
+        net.give(voter, Input::ClockSet { from });
+    }
+    for flavour in 0..2 {
+        assert_eq!(net.hosts[voter].disk.renewed, Some(0));
+        let fixtures = Fixtures::new(&net.population, 0, &blob(flavour));
+        fixtures.manifest().take(1).for_each(|page| net.say(builder, voter, page));
+    }
+    net.run_for(ms(50));
+    assert!(net.hosts[voter].disk.evidence.contains_key(&0));
+    assert_eq!(net.hosts[voter].disk.renewed, Some(1));
+}
+
 /// Whether a node that starts in a cut, which spares so many `neighbours`, hears from all other peers just after it.
 fn greets_its_peers_after_a_cut(neighbours: usize) -> bool {
     let mut net = TestNet::running(40);

@@ -58,6 +58,9 @@ impl Note {
 
     /// Writes over it, so that a process that is killed leaves the old note or the new one.
     pub fn write(&self, bytes: &[u8]) -> io::Result<()> {
+        if bytes.is_empty() {
+            return fs::remove_file(self.path()?);
+        }
         let file =
             fs::File::options().create(true).truncate(false).write(true).open(self.path()?)?;
         file.set_len(bytes.len() as u64)?;

@@ -366,6 +366,53 @@ fn has_tenure(folder: &FakeFolder) -> bool {
 }
 
 #[test]
+fn a_bar_needs_no_disk_renews_nothing_and_outlasts_a_renewal_that_was_waiting() {
+    for has_waited in [false, true] {
+        let folder = FakeFolder::default();
+        let mut store = renewed(&folder);
+        folder.set_uptime(Duration::from_secs(3));
+        folder.fail_after(0);
+        [5, 4].into_iter().for_each(|slot| store.verdicts.sealer().bar(slot));
+        folder.set_fault(None);
+        if has_waited {
+            store.execute(DiskRequest::RenewTenure { first_slot: 1, at: Time(9_000_000) });
+            record(&mut store, yes(1)).unwrap();
+        }
+        drop(store);
+        let tenure = open(&folder).verdicts.end(Time(9_000_000)).tenure.unwrap();
+        assert_eq!((tenure.first_slot, tenure.renewed_at > Time::ZERO), (6, has_waited));
+    }
+}
+
+#[test]
+fn a_run_whose_disk_has_failed_from_its_start_still_bars_a_slot() {
+    for steps in 0..8 {
+        let folder = FakeFolder::default();
+        drop(renewed(&folder));
+        folder.fail_after(steps);
+        open(&folder).execute(DiskRequest::BarSlot { slot: 5 });
+        folder.set_fault(None);
+        let tenure = open(&folder).verdicts.end(Time(u64::MAX)).tenure;
+        assert!(tenure.is_none_or(|it| it.first_slot == 6), "{steps}");
+    }
+}
+
+#[test]
+fn a_bar_that_cannot_be_noted_ends_the_tenure() {
+    cov_mark::check!(tenure_ends_for_want_of_a_bar);
+    let directory = tempfile::tempdir().unwrap();
+    let open = || Store::open(Arc::new(RealFolder::open(directory.path()).unwrap())).unwrap();
+    open().execute(DiskRequest::RenewTenure { first_slot: 1, at: Time::ZERO });
+    // The log cannot be read, so this run does not know what the seal says.
+    let [log, away] = ["verdicts", "away"].map(|name| directory.path().join(name));
+    std::fs::rename(&log, &away).and_then(|()| std::fs::create_dir(&log)).unwrap();
+    let folder = RealFolder::open(directory.path()).unwrap();
+    assert!(folder.note().is_some());
+    open().execute(DiskRequest::BarSlot { slot: 5 });
+    assert_eq!(folder.note(), None);
+}
+
+#[test]
 fn a_file_system_that_is_rolled_back_in_place_ends_the_tenure() {
     for has_verdict in [false, true] {
         let folder = FakeFolder::default();

@@ -198,7 +198,9 @@ fn runtime(
     let skew_us = population.clock_offset_us(who);
     let skewed = move |now: Time| Time(now.0.saturating_add_signed(skew_us));
     let log = OpenedLog::new(|now| store.verdicts.end(skewed(now)));
+    let sealer = store.verdicts.sealer();
     Runtime::with_log(Disks::new(store, move || skewed(system_time())), log)
+        .map(|it| it.with_sealer(sealer))
         .map_err(doing("starting a runtime"))
 }
 
