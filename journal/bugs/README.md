@@ -29,7 +29,6 @@ These are suspicions from reading, or things seen once. None has a test.
   try at the chance of 1e-9, and to repeat the first draw would be worse, since peers have seen that.
 - After a restart and an empty join, a node and a gateway take the announcement of a slot that an earlier decision skipped, and then give that decision 409 (real). That is no bug: the client has contradicted itself, and a new
   run has only its new word. Later decisions were taken, and after another restart so was that one. A gateway's archive must not refuse announcements, or one false record would cost its validator's verdicts.
-- An unmarked folder's empty `.rows` files may count as rows, and so keep a young folder unproven, or let a stranger's own later rows prove it.
 - A backup that is taken during a hung sync lacks the mark that a verdict is overdue.
 - A first slot that is far too high is handed on for 12 s, so quick restarts could keep it alive.
 - A tmpfs that fills up after the start gives no warning, though the next restart then costs a slot.

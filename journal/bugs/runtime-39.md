@@ -4,12 +4,14 @@
 
 **Cause.** Nothing in a folder of an earlier version names its key, so [runtime-31](runtime-31.md) goes by its rows. Two keys have the same row with a chance of up to 1 in 16.
 
-**Open.** No test of the rows can close it: when they agree, the folder is just what this key could have left. To ask three rows of every folder would only make it rarer, and would silence the old verdicts of
-every node that had run for under three slots. To ask every operator to vouch would close it, and silence them at every upgrade. We built neither.
-It takes an operator who starts a node on another's folder, at the first start after the upgrade. A folder that has run for two minutes is judged by nine rows.
+**Fix.** A folder is proven only by so many rows as another key would share with a chance of under 1e-9, the chance that a verdict is allowed too. That is four on the full grid, and eight on the smallest. A young folder gets no
+discount. The rows are taken newest first, as the chain names them, and the first sound one that is another key's refuses the folder. A folder that is neither proven nor refused works, and its old verdicts get 409 until the operator vouches for them.
+Files that are empty or cannot be read count for nothing, and no slot gets a second look, so the node's own later rows prove nothing.
 
-**Test.** `folder_of_one_row`, which is marked as expected to fail.
+To ask every operator to vouch lost: it would silence an hour of verdicts at every upgrade. Rows cannot show that an earlier version had run *two* keys in turn on one folder, once the second has rows enough. That version told the first one's verdicts too.
 
-**Cost.** None.
+**Test.** `folder_of_one_row` and `rows_that_prove_a_folder`. `unmarked_folders` and `unproven_verdicts` had an owner's folder proven by two or three rows, which was this bug. They now wait for eight, and check the same.
+
+**Cost.** A node that is upgraded with under four sound rows of the last hour, or eight on the smallest grid, does not tell its earlier verdicts until its operator says so.
 
 **Found by.** Our own reading of the fix of runtime-31.

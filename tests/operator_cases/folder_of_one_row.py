@@ -1,5 +1,4 @@
 """A folder with no mark and one row is given to another key, which happens to have had that row too."""
-# known bug runtime-39: FAILED: it does not tell the owner's verdict
 
 import contextlib
 import itertools

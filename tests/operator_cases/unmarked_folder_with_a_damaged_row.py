@@ -2,7 +2,6 @@
 
 With `control` the join lists every slot.
 """
-# known bug runtime-43: FAILED: its own node runs on
 
 import contextlib
 import sys

@@ -16,8 +16,8 @@ def rows_of(member):
     return {it.read_bytes() for it in member.data.glob("*.rows")}
 
 
-wait_for("they have rows", lambda: all(len(rows_of(it)) >= 3 for it in fleet.nodes))
-# Two keys now and then have the same row. A real folder has nine rows or more to tell them apart by.
+# It takes eight rows to prove a folder on this grid, since two keys now and then have the same row.
+wait_for("they have rows", lambda: all(len(rows_of(it)) >= 8 for it in fleet.nodes), 240)
 stranger = min(others, key=lambda it: len(rows_of(it) & rows_of(owner)))
 slot = fleet.chain.slots[fleet.slots_run - 1]
 verdict = verdict_of(owner, slot)

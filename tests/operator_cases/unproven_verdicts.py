@@ -10,7 +10,8 @@ from upsets import next_announcement, verdict_of
 
 fleet = Fleet(size=6, gateways=0, meet_first=True)
 owner, *others = fleet.nodes
-wait_for("they have rows", lambda: all(len(list(it.data.glob("*.rows"))) >= 2 for it in fleet.nodes))
+# It takes eight rows to prove a folder on this grid.
+wait_for("they have rows", lambda: all(len(list(it.data.glob("*.rows"))) >= 8 for it in fleet.nodes), 240)
 old = fleet.chain.slots[max(int(it.stem) for it in owner.data.glob("*.rows"))]
 verdict = wait_for("the owner has a verdict", lambda: isinstance(it := verdict_of(owner, old), dict) and it)
 

@@ -7,12 +7,13 @@
 //! Earlier versions made no mark. Their rows show whose a folder is, but only together with the
 //! chain's word: a row passes only in its own chain's slot, and each slot gives a key its own row.
 //! So such a folder is judged as the chain names the slots of its rows, each before the machine hears of
-//! it. If the join names too few, it is adopted meanwhile.
+//! it. If the join names too few, it is adopted meanwhile. Only a sound row shows a key: one that is
+//! another's refuses the folder, and so many of this key's as no other would have by chance prove it.
 //!
 //! Invariant: the verdicts that a folder had before its mark are told only once its rows have shown
 //! whose they are, or its operator has said so. Until then a second empty file names the newest of them.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::io;
 use std::sync::{Arc, Mutex, PoisonError};
@@ -30,10 +31,12 @@ use crate::state::{NodeState, Unproven};
 const MARK: &str = "owner-";
 /// With a slot's number it names a file, which says that the verdicts up to that may be another's.
 const UNPROVEN: &str = "unproven-";
-/// How many rows are looked at. Another key has a given row with a chance of 1 in 16 at most.
-const ROWS_EXAMINED: usize = 9;
-/// How many of them must be this key's to prove a folder that has so many.
-const ROWS_PROVING: usize = 3;
+/// The rows that prove a folder are another key's too with a chance of 1 in 2 to this power, which is under 1e-9.
+const PROOF_BITS: u32 = 30;
+/// Another chain's rows look damaged. So a folder is refused if none passes of this many, or of all that it has.
+const DAMAGED_REFUSING: usize = 9;
+/// But fewer than this many never refuse it.
+const DAMAGED_REFUSING_MIN: usize = 3;
 
 /// Opens and locks `data_dir` for a builder's `key` on `chain`.
 pub(super) fn claim_for_builder(
@@ -68,7 +71,7 @@ pub(super) fn claim_for_node(
     state.update(|it| it.unproven = noted.map(Unproven::Adopted));
     let Some(mark) = mark else { return Ok((folder, None)) };
     let newest = newest_verdict(&folder).map_err(|it| unusable(config, it))?;
-    let rows = rows_in(config, &folder)?;
+    let rows = rows_in(config, &folder)?.into_iter().collect();
     let problem = format!(
         "its rows are not this key's on this chain; use an empty folder, or, if they are only \
          damaged or the chain's client is far behind, make an empty file {mark} in it"
@@ -78,7 +81,8 @@ pub(super) fn claim_for_node(
         folder: folder.clone(),
         mark,
         rows,
-        examined: BTreeMap::new(),
+        own: 0,
+        damaged: 0,
         newest,
         is_adopted: false,
         network,
@@ -140,10 +144,12 @@ fn make_marks(folder: &RealFolder, marks: impl IntoIterator<Item = String>) {
 pub(super) struct Adoption {
     folder: RealFolder,
     mark: String,
-    /// The slots of the rows that it had, in order.
-    rows: Vec<u64>,
-    /// For each of those that has been examined, whether it is this key's.
-    examined: BTreeMap<u64, bool>,
+    /// The slots of the rows that it had, and that have yet to be examined.
+    rows: BTreeSet<u64>,
+    /// How many of the others were this key's.
+    own: u32,
+    /// How many of them did not pass.
+    damaged: usize,
     /// The slot of the newest verdict that it had.
     newest: Option<u64>,
     /// Whether it has been marked, although it has yet to be judged.
@@ -189,32 +195,32 @@ impl Adoption {
         })
     }
 
-    /// Examines the newest rows of these `slots`, and says whether at least half of all so far are this
-    /// key's. With too few it cannot tell, unless all of the folder is ahead of the chain.
+    /// Examines the rows of these `slots`, newest first, until they show whether the folder is this key's.
+    /// One that is all ahead of the chain is not.
     fn is_own(&mut self, slots: &[Arc<SlotInfo>]) -> Option<bool> {
-        let is_own_row = |info: &Arc<SlotInfo>| {
-            let context = info.context(&self.network);
-            let band = Band::assigned(&context, &self.key, Axis::Row);
-            match CustodyStore::load(&self.folder, context, Axis::Row) {
-                // It may have expired since the start.
-                Err(DiskError::Missing) => None,
-                row => Some(row.is_ok_and(|it| it.lines.iter().all(|it| band.contains(it.id())))),
-            }
-        };
-        let kept = slots.iter().rev().filter(|info| self.rows.binary_search(&info.slot).is_ok());
-        for (slot, is_own) in
-            kept.filter_map(|it| Some((it.slot, is_own_row(it)?))).take(ROWS_EXAMINED)
-        {
-            // By a second look the machine may have put its own row there.
-            self.examined.entry(slot).or_insert(is_own);
-        }
-        let own = self.examined.values().filter(|&&it| it).count();
-        let is_ahead =
-            !self.is_adopted && slots.iter().all(|it| Some(&it.slot) < self.rows.first());
-        if 2 * own < self.examined.len() || is_ahead {
+        if !self.is_adopted && slots.iter().all(|it| Some(&it.slot) < self.rows.first()) {
             return Some(false);
         }
-        (own >= ROWS_PROVING.min(self.rows.len())).then_some(true)
+        for info in slots.iter().rev() {
+            // Each gets one look, since by a second the machine may have put its own row there.
+            if !self.rows.remove(&info.slot) {
+                continue;
+            }
+            let context = info.context(&self.network);
+            let band = Band::assigned(&context, &self.key, Axis::Row);
+            match CustodyStore::load(&self.folder, context, Axis::Row).map(|it| it.lines) {
+                Ok(lines) if lines.iter().any(|it| !band.contains(it.id())) => return Some(false),
+                Ok(lines) if !lines.is_empty() => self.own += 1,
+                Err(DiskError::Damaged) => self.damaged += 1,
+                // A file that is empty, unreadable or expired shows nothing.
+                _ => {}
+            }
+            if self.own * Band::count(&context, Axis::Row).ilog2() >= PROOF_BITS {
+                return Some(true);
+            }
+        }
+        let enough = if self.rows.is_empty() { DAMAGED_REFUSING_MIN } else { DAMAGED_REFUSING };
+        (self.own == 0 && self.damaged >= enough).then_some(false)
     }
 
     fn unproven_mark(&self) -> Option<String> {
