@@ -90,6 +90,8 @@ struct State {
     last: Option<(Seal, Sealed)>,
     /// The lowest slot that this run has not barred.
     unbarred: u64,
+    /// Whether the last write has failed, which has then been logged.
+    is_failing: bool,
 }
 
 impl Sealer {
@@ -122,6 +124,10 @@ impl Sealer {
     fn note(&self, state: &mut State, mut seal: Seal, log: Sealed) -> bool {
         seal.renewal.iter_mut().for_each(|it| it.first_slot = it.first_slot.max(state.unbarred));
         let outcome = self.folder.set_note(&seal.encode(log));
+        let was_failing = std::mem::replace(&mut state.is_failing, outcome.is_err());
+        if let (Err(error), false) = (&outcome, was_failing) {
+            tracing::warn!(%error, "every restart will cost a slot; set RUNTIME_DIRECTORY to a tmpfs with room");
+        }
         outcome.map(|()| state.last = Some((seal, log))).is_ok()
     }
 

@@ -33,7 +33,7 @@ impl Note {
     }
 
     /// Its path, in a place that is fit for it. That is made anew each time, since a logout may remove it.
-    pub fn path(&self) -> io::Result<PathBuf> {
+    fn path(&self) -> io::Result<PathBuf> {
         let unfit = |why: String| io::Error::other(format!("{}: {why}", self.place.display()));
         match fs::DirBuilder::new().mode(0o700).create(&self.place) {
             Err(error) if error.kind() != ErrorKind::AlreadyExists => {
