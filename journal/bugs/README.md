@@ -29,7 +29,6 @@ These are suspicions from reading, or things seen once. None has a test.
   try at the chance of 1e-9, and to repeat the first draw would be worse, since peers have seen that.
 - After a restart and an empty join, a node and a gateway take the announcement of a slot that an earlier decision skipped, and then give that decision 409 (real). That is no bug: the client has contradicted itself, and a new
   run has only its new word. Later decisions were taken, and after another restart so was that one. A gateway's archive must not refuse announcements, or one false record would cost its validator's verdicts.
-- A backup that is taken during a hung sync lacks the mark that a verdict is overdue.
 - A first slot that is far too high is handed on for 12 s, so quick restarts could keep it alive.
 - A member takes one unchecked pair from a peer that has made it an offer for the start of a [copy](custody-29.md), and does so again after each "unconfirmed". So one colluder may be able to have it fetch every blob of the hour.
 - The first of a gateway's named hosts to answer speaks for all of them until the next does. If it is behind, it can also have the only punctual announcement dropped. That matters only while the gateway's own clock and all

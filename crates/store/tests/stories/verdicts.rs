@@ -521,3 +521,25 @@ fn a_crash_just_after_a_late_sync_leaves_no_available() {
     folder.set_uptime(Duration::from_secs(1));
     assert_ne!(all(&mut open(&folder)), Ok(vec![yes(1)]), "the late verdict stands");
 }
+
+#[test]
+#[ignore = "known bug runtime-44: the backup tells another verdict"]
+fn a_backup_that_is_taken_in_a_late_sync_tells_no_other_verdict() {
+    let folder = FakeFolder::default();
+    let mut log = renewed(&folder).verdicts;
+    let due = DueVerdict { verdict: yes(1), deadline: Time(9), randomness: [3; 32] };
+    let mut backup = None;
+    folder.take_syncs();
+    log.execute_by(DiskRequest::RecordVerdict(due), || {
+        if folder.take_syncs() > 0 {
+            backup.get_or_insert_with(|| folder.snapshot(0));
+        }
+        Time(if backup.is_some() { 10 } else { 0 })
+    });
+    let told = log.get(1).unwrap().map(|it| it.verdict().clone());
+    let restored = all(&mut open(&backup.unwrap())).unwrap().pop();
+    assert!(
+        told.zip(restored).is_none_or(|(it, other)| it == other),
+        "the backup tells another verdict"
+    );
+}
