@@ -5,7 +5,8 @@
 //! that archive can take its place.
 //!
 //! - `put` offers a payload to one builder after another, until it has been read back out of a blob
-//!   that the chain accepted. `offer` talks to the builders, and `admission` and `quota` say which
+//!   that the chain accepted. `offer` talks to the builders, `backlogs` holds a busy client's uploads
+//!   back, and `admission` and `quota` say which
 //!   puts are taken on. `trails` remembers those that are yet to be confirmed, and `large` whose the
 //!   large ones were.
 //! - `retrieval` does that reading back, keeps the archive, and answers gets.
@@ -13,6 +14,7 @@
 //! - A [`Commitment`] names a payload, and a [`Proof`] shows a third party that it was published.
 
 mod admission;
+mod backlogs;
 mod commitment;
 mod large;
 pub(crate) mod notebook;

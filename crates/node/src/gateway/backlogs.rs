@@ -1,0 +1,92 @@
+//! The uploads that each client has for one builder, and which of them give way to others'.
+//!
+//! Connections share a full link equally, so a client with many uploads would have nearly all of it.
+//! An upload's *depth* is the bytes that its client already had here when it came. A deep upload
+//! does not begin until other clients' shallow ones have ended.
+//!
+//! Invariants:
+//! - An upload waits only for shallower ones, so some upload always runs.
+//! - None waits here for longer than [`GATHERING`] and [`NOTICE`] together.
+
+use std::collections::HashSet;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use larkspur_wire::NOTICE;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout_at};
+
+/// How long a deep upload waits for others to come. The puts that a blob has left out are all
+/// offered again at once, and reach the new builder in any order.
+const GATHERING: Duration = Duration::from_millis(500);
+
+/// The uploads to one builder that are waiting or running.
+pub(super) struct Backlogs {
+    /// The length of the longest short upload.
+    window: usize,
+    /// The bytes that the wide lane carries at a time.
+    width: usize,
+    /// In order of arrival.
+    uploads: Mutex<Vec<Upload>>,
+}
+
+#[derive(Clone)]
+struct Upload {
+    client: u64,
+    bytes: usize,
+    depth: usize,
+    came: Instant,
+    /// Closed when the upload ends, or is given up.
+    end: watch::Receiver<()>,
+}
+
+impl Backlogs {
+    pub fn new(window: usize, width: usize) -> Self {
+        Self { window, width, uploads: Mutex::default() }
+    }
+
+    /// Adds an upload, and waits while it must give way. It counts until the result is dropped.
+    pub async fn join(&self, client: u64, bytes: usize) -> watch::Sender<()> {
+        let ((presence, end), came) = (watch::channel(()), Instant::now());
+        let depth = {
+            let mut uploads = self.uploads();
+            // A client's long uploads do not hold up its short ones.
+            let counts = |it: &&Upload| bytes > self.window || it.bytes <= self.window;
+            let own = uploads.iter().filter(|it| it.client == client);
+            let depth = own.filter(counts).map(|it| it.bytes).sum();
+            uploads.push(Upload { client, bytes, depth, came, end });
+            depth
+        };
+        if depth < self.window {
+            return presence;
+        }
+        sleep(GATHERING).await;
+        let busy: HashSet<_> = self
+            .uploads()
+            .iter()
+            .filter(|it| it.depth >= self.window)
+            .map(|it| it.client)
+            .collect();
+        let goes_first = |it: &&Upload| {
+            // Beside it, busy clients share the rest of the wide lane, and half of that lane at least.
+            let beside = self.width - it.bytes.min(self.width / 2);
+            let sharers = busy.len() - usize::from(busy.contains(&it.client));
+            it.client != client
+                && it.depth + beside.div_ceil(sharers) <= depth
+                && it.came <= came + GATHERING
+                && it.came.elapsed() < NOTICE
+        };
+        let next = || self.uploads().iter().rfind(goes_first).cloned();
+        while let Some(mut other) = next() {
+            _ = timeout_at(other.came + NOTICE, other.end.changed()).await;
+        }
+        presence
+    }
+
+    /// The uploads that have not ended.
+    fn uploads(&self) -> MutexGuard<'_, Vec<Upload>> {
+        let mut uploads = self.uploads.lock().unwrap_or_else(PoisonError::into_inner);
+        uploads.retain(|it| it.end.has_changed().is_ok());
+        uploads
+    }
+}
