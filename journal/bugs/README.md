@@ -33,5 +33,4 @@ These are suspicions from reading, or things seen once. None has a test.
 - A member takes one unchecked pair from a peer that has made it an offer for the start of a [copy](custody-29.md), and does so again after each "unconfirmed". So one colluder may be able to have it fetch every blob of the hour.
 - The first of a gateway's named hosts to answer speaks for all of them until the next does. If it is behind, it can also have the only punctual announcement dropped. That matters only while the gateway's own clock and all
   other announcements are behind too. The peers' time [cannot do this](security-15.md).
-- Debt from the express lane may starve one gateway's largest payload, where there are three gateways or more.
 - `expect.available_unsteady` has a limit for each slot, and none over all slots. The swarm never expects "available".

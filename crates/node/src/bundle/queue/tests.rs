@@ -262,3 +262,41 @@ fn nor_does_it_whatever_else_it_offers_and_when() {
         assert!(wait <= 7, "with key {own} and plan {plan}, it waits for {wait} slots");
     }
 }
+
+/// Gateway 0 has eight modest clients, who offer so many payloads of 1,000 bytes in each slot, and
+/// each of the `rivals` has a busy one. From slot 20 on, a ninth always has the largest payload waiting.
+/// Gives the slots of 100 that have one, the modest payloads that are left, and the gateway's percent of all bytes.
+fn beside_the_express_lane(rivals: u8, modest: u64) -> (Vec<u64>, usize, usize) {
+    let (mut bench, largest) = (Bench::new(), payload_bytes_max(Side::MIN));
+    let (mut slots, mut left, mut own, mut all) = (Vec::new(), 0, 0, 0);
+    for slot in 0..100 {
+        for gateway in 1..=rivals {
+            (0..40).for_each(|_| _ = bench.offer(gateway, 0, 1000));
+        }
+        (0..modest).for_each(|it| _ = bench.offer(0, (slot * modest + it) % 8, 1000));
+        if slot >= 20 && bench.queue.waiting.iter().all(|it| it.payload.bytes.len() < largest) {
+            _ = bench.offer(0, 8, largest);
+        }
+        let blob = bench.next_blob();
+        slots.extend(blob.contains(&(0, largest)).then_some(slot));
+        left = left + modest as usize - blob.iter().filter(|it| **it == (0, 1000)).count();
+        own += blob.iter().filter(|it| it.0 == 0).map(|it| it.1).sum::<usize>();
+        all += blob.iter().map(|it| it.1).sum::<usize>();
+    }
+    (slots, left, 100 * own / all)
+}
+
+#[test]
+fn modest_clients_who_take_more_than_their_gateways_share_do_not_starve_its_largest_payload() {
+    for (rivals, modest) in [(2, 13), (4, 10)] {
+        let (slots, left, _) = beside_the_express_lane(rivals, modest);
+        assert!(matches!(slots[..], [20 | 21, _, _, ..]), "{rivals} rivals: slots {slots:?}");
+        assert!(left < modest as usize, "{left} modest payloads are left");
+    }
+}
+
+#[test]
+fn a_gateway_that_fills_the_express_lane_and_sends_whole_blobs_gets_little_over_half() {
+    let (.., percent) = beside_the_express_lane(1, 16);
+    assert!(percent <= 55, "{percent}%");
+}
