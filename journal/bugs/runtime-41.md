@@ -5,11 +5,14 @@ were cut off from each other too (real). Meanwhile they said that their view was
 
 **Cause.** Since [runtime-38](runtime-38.md) the gap between two greetings does not grow while no peer has answered. One answer ends that.
 
-**Open.** No fix has been built. To hold the gap while most peers are silent would let colluders make every node greet them in every slot. Left to try is to hold it while under a quarter have answered,
-or to close a peer's gap when it is heard from.
+**Fix.** The gap is also held while the silent peers are most of the validators, and more than can be colluding or down. That is over 65% by default, so colluders cannot bring it about, and a stranger's silence does not count.
+To hold it while under a quarter of the view have answered would let them, in a view that has few honest peers. To close a peer's gap when it is heard from would too.
 
-**Test.** `so_does_one_that_a_neighbour_has_answered_in_the_cut`, which is marked as expected to fail.
+It does not help a node with fewer silent peers than that, since colluders could play those. With a full view such a node is ready anyway.
 
-**Cost.** None.
+**Test.** `so_does_one_that_a_neighbour_has_answered_in_the_cut`, and `colluders_and_crashed_peers_together_do_not_make_a_node_greet_more_often`.
+In the tester's case the two nodes are ready 21 s after the cut, in two runs, against 43 to 51 s before (real).
+
+**Cost.** A node that so many do not reach sends each of them one hello in every slot.
 
 **Found by.** A tester.

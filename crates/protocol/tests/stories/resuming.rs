@@ -7,7 +7,7 @@ use larkspur_protocol::readiness::Abstention;
 use larkspur_protocol::{
     DiskReply, DiskRequest, Endpoint, Input, LogEnd, Machine, Node, Output, Tenure,
 };
-use larkspur_wire::{NOTICE, SLOT, Time};
+use larkspur_wire::{NOTICE, Network, SLOT, Time};
 
 use crate::support::{Fixtures, Population, TestNet, blob, ms};
 
@@ -340,9 +340,34 @@ fn a_node_that_starts_while_it_is_cut_off_greets_its_peers_in_the_first_slot_aft
 }
 
 #[test]
-#[ignore = "known bug runtime-41: it has backed off"]
 fn so_does_one_that_a_neighbour_has_answered_in_the_cut() {
     assert!(greets_its_peers_after_a_cut(1), "it has backed off");
+}
+
+/// In how many of 12 slots a node that has restarted greets a peer that never answers, if so many of
+/// 40 validators are such, and 24 may collude.
+fn slots_with_a_greeting(silent: usize) -> usize {
+    let mut population = Population::new(40);
+    population.network.colluders_max = Network::COLLUDERS_MAX;
+    population.chain.network = population.network;
+    let mut net = TestNet::new(population);
+    (silent + 1..40).for_each(|who| net.start_node(who, |_| true));
+    let mut node = Endpoint::new(net.population.setup(NODE, |_| false), Node::new(<_>::default()));
+    node.handle(net.now, Input::Remembered(net.population.contacts[1..40].to_vec()));
+    net.start(NODE, node);
+    net.run_for(ms(500));
+    let greets = |slot: &u64| {
+        net.sent.clear();
+        net.begin(*slot);
+        let sent = net.take_sent(net.population.address(1));
+        sent.iter().any(|it| it.from == NODE && it.hello().is_some())
+    };
+    (0..12).filter(greets).count()
+}
+
+#[test]
+fn colluders_and_crashed_peers_together_do_not_make_a_node_greet_more_often() {
+    assert_eq!([1, 24 + 2, 24 + 3].map(slots_with_a_greeting), [4, 4, 12]);
 }
 
 /// A reboot looks to the log as the restoring of an image does, and a long break as a failover and back.
