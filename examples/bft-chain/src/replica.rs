@@ -127,7 +127,7 @@ impl Replica {
                         None => {}
                     }
                 }
-                _ = ticks.tick() => {}
+                _ = ticks.tick() => self.engine.check()?,
             }
             self.advance()?;
         }
@@ -161,9 +161,14 @@ impl Replica {
             HostMsg::ReceivedProposalPart { part, .. } => {
                 part.content.into_data().into_iter().for_each(|gossip| self.receive(gossip));
             }
-            HostMsg::ProcessSyncedValue { height, round, proposer, value_bytes, reply_to }
+            HostMsg::ProcessSyncedValue { height, round, value_bytes, reply_to, .. }
                 if height == open =>
             {
+                // The engine fetches blocks ahead, and names their proposers by the validators that
+                // it had then. It would panic at a second proposer of one round.
+                let chain = self.history.chain.borrow();
+                let proposer = chain.validators().proposer(height, round).validator;
+                drop(chain);
                 // The engine compares the block with its certificate, and asks again on no reply.
                 if let Ok(block) = borsh::from_slice(&value_bytes)
                     && self.history.chain.borrow().check(&block).is_ok()

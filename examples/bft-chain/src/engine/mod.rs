@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use eyre::Result;
+use eyre::{Result, ensure};
 use malachite::config::{ConsensusConfig, TransportProtocol, ValueSyncConfig};
 use malachite::events::TxEvent;
 use malachite::metrics::{Metrics, SharedRegistry};
@@ -24,7 +24,7 @@ use malachite::types::core::{Validity, ValueOrigin};
 use malachite::types::{Keypair, ProposedValue};
 use malachite_engine::host::{HostMsg, HostRef};
 use malachite_engine::{consensus, network, sync};
-use ractor::{Actor, ActorProcessingErr};
+use ractor::{Actor, ActorCell, ActorProcessingErr, ActorStatus};
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
 pub use self::context::{Context, Gossip, Proposal, Signer};
@@ -44,6 +44,8 @@ pub struct Engine {
     consensus: consensus::ConsensusRef<Context>,
     network: network::NetworkRef<Context>,
     sync: sync::SyncRef<Context>,
+    /// The rounds, the network, the sync and the log.
+    parts: [ActorCell; 4],
 }
 
 impl Engine {
@@ -89,12 +91,27 @@ impl Engine {
             Box::new(signer),
             network.clone(),
             host,
-            log,
+            log.clone(),
             Some(sync.clone()),
             Metrics::register(registry),
             TxEvent::new(),
         );
-        Ok(Self { requests, consensus: consensus.await?, network, sync })
+        let consensus = consensus.await?;
+        let parts = [consensus.get_cell(), network.get_cell(), sync.get_cell(), log.get_cell()];
+        Ok(Self { requests, consensus, network, sync, parts })
+    }
+
+    /// Fails if a part of the engine has ended, as it does at a panic. The others would go on without it.
+    pub fn check(&self) -> Result<()> {
+        let has_ended = |part: &ActorCell| part.get_status() == ActorStatus::Stopped;
+        ensure!(!self.parts.iter().any(has_ended), "a part of the engine has stopped");
+        Ok(())
+    }
+
+    /// The actor that runs the rounds, for a test to end.
+    #[cfg(test)]
+    pub fn rounds(&self) -> ActorCell {
+        self.consensus.get_cell()
     }
 
     /// Starts the rounds that decide the open slot.
