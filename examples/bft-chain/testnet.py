@@ -64,12 +64,13 @@ gateway.enabled = {json.dumps(self.role == "node")}
 """)
         self._spawn("larkspur", self.net.larkspur, self.role, "--config", "node.toml")
 
-    def start_chain(self):
+    def start_chain(self, shared=".."):
+        """`shared` is the folder that has the genesis and the wanted validators."""
         peers = [f"127.0.0.1:{member.dialled_at}" for member in self.net.members]
         self._spawn(
-            "chain", self.net.program, "--genesis", "../genesis.json", "--validator", self.number,
+            "chain", self.net.program, "--genesis", f"{shared}/genesis.json", "--validator", self.number,
             "--key", "node.key", "--node", self.node_url, "--jwt-secret", "jwt.hex",
-            "--data", "data/chain", "--wanted-validators", "../wanted-validators.json",
+            "--data", "data/chain", "--wanted-validators", f"{shared}/wanted-validators.json",
             "--listen", f"127.0.0.1:{self.consensus}", "--peers", *peers,
         )
 

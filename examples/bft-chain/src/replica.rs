@@ -27,6 +27,8 @@ use crate::types::{Hash, Height, Member, Number, Signature, Time};
 const TICK: Duration = Duration::from_millis(50);
 /// How often the list of wanted validators is read, and endorsed.
 const ENDORSE_EVERY: Duration = Duration::from_secs(3);
+/// How often a member that is behind asks again for its next block.
+const FETCH_EVERY: Duration = Duration::from_secs(2);
 /// For how many rounds ahead proposals are kept.
 const ROUNDS_AHEAD_MAX: i64 = 8;
 
@@ -110,6 +112,7 @@ impl Replica {
     ) -> Result<()> {
         let mut ticks = tokio::time::interval(TICK);
         let mut endorsing = tokio::time::interval(ENDORSE_EVERY);
+        let mut fetching = tokio::time::interval(FETCH_EVERY);
         loop {
             tokio::select! {
                 request = self.engine.requests.recv() => {
@@ -126,6 +129,9 @@ impl Replica {
                         Some(Err(error)) => tracing::error!(%error, "the wanted validators are malformed"),
                         None => {}
                     }
+                }
+                _ = fetching.tick(), if self.started.0 > Height(0) => {
+                    self.engine.fetch_again(self.history.open_height())?;
                 }
                 _ = ticks.tick() => self.engine.check()?,
             }
@@ -169,7 +175,7 @@ impl Replica {
                 let chain = self.history.chain.borrow();
                 let proposer = chain.validators().proposer(height, round).validator;
                 drop(chain);
-                // The engine compares the block with its certificate, and asks again on no reply.
+                // The engine compares the block with its certificate. One that gets no reply is fetched again.
                 if let Ok(block) = borsh::from_slice(&value_bytes)
                     && self.history.chain.borrow().check(&block).is_ok()
                 {

@@ -125,6 +125,12 @@ impl Engine {
         Ok(self.sync.cast(sync::Msg::StartedHeight(height, false))?)
     }
 
+    /// Asks again for the block at `height`, if a peer has it. The engine would wait for ever on an
+    /// answer that it had put by and then found wrong, or that the application did not take.
+    pub fn fetch_again(&self, height: Height) -> Result<()> {
+        Ok(self.sync.cast(sync::Msg::StartedHeight(height, true))?)
+    }
+
     /// Puts a valid proposal before the rounds.
     pub fn consider(&self, proposal: Proposal) -> Result<()> {
         let message =
