@@ -4,8 +4,11 @@
 
 **Cause.** The fix of [custody-46](custody-46.md) resumes the twenty newest verdicts, whatever their age.
 
-**Open.** Nothing has been tried yet. It could resume only slots that are still in custody.
+**Fix.** A slot is not resumed once more slots have followed it than `custody_s` has room for. That is counted as the deletion is, in slots and by no clock.
+The node's own verdicts count too, since a client that lags has yet to name their slots.
 
-**Test.** `restart_after_custody_ends`, which is marked.
+**Test.** `restart_after_custody_ends`, and `no_confirmation_is_resumed_once_its_custody_is_over`.
+
+**Cost.** A confirmation that was pending when its custody ended gets no outcome after a restart. Nobody owes that blob any more.
 
 **Found by.** A tester.

@@ -2,7 +2,6 @@
 
 With `control` the custody lasts the usual hour.
 """
-# known bug custody-48: FAILED: the restart raises no alarm
 
 import sys
 

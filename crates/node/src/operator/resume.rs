@@ -1,22 +1,35 @@
 //! Taking up a confirmation that a restart has interrupted.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use futures_util::future::join_all;
 use larkspur_protocol::{Confirm, Input};
-use larkspur_wire::{Ground, Validator, Verdict};
+use larkspur_wire::{Ground, SLOT, Validator, Verdict};
 
 use crate::runtime::InputSender;
-use crate::state::NodeState;
+use crate::state::{NodeState, Snapshot};
 
 /// How many of the newest verdicts may have had a confirmation pending. One that is still coming at its
 /// slot's end can take three minutes more.
 const VERDICTS_RESUMED: usize = 20;
 
+/// Whether more slots have followed `slot` than `retention` has room for. A blob is deleted only two
+/// slots after that. The verdicts count too, since a client that lags has yet to name their slots.
+fn is_custody_over(snapshot: &Snapshot, slot: u64, retention: Duration) -> bool {
+    let known = snapshot.slots.keys().chain(snapshot.verdicts.keys());
+    let later: BTreeSet<_> = known.filter(|&&it| it > slot).collect();
+    later.len() as u64 > retention.as_secs().div_ceil(SLOT.as_secs())
+}
+
 /// Starts again the confirmations that this node may have been busy with when it last stopped.
 /// Otherwise a node that was fooled and then restarted would never raise the alarm. No record says
-/// which had ended, so an "unconfirmed" may be repeated.
+/// which had ended, so an "unconfirmed" may be repeated. A blob that is missing after its
+/// `retention` may have been confirmed and deleted, and is left alone.
 pub(super) async fn resume_confirmation(
     me: Validator,
     when: Confirm,
+    retention: Duration,
     state: NodeState,
     send_input: InputSender,
 ) {
@@ -31,7 +44,10 @@ pub(super) async fn resume_confirmation(
             Confirm::AsNeeded => is_member && verdict.ground() == Some(Ground::Silence),
             Confirm::Always => verdict.is_available(),
         };
-        if was_due && state.read(|it| !it.confirmations.contains_key(&slot)) {
+        let is_lacking = |it: &Snapshot| {
+            !it.confirmations.contains_key(&slot) && !is_custody_over(it, slot, retention)
+        };
+        if was_due && state.read(is_lacking) {
             _ = send_input(Input::Confirm { slot });
         }
     };
@@ -47,7 +63,7 @@ mod tests {
     use futures_util::FutureExt;
     use larkspur_grid::Commitment;
     use larkspur_protocol::BlobLabel;
-    use larkspur_wire::{HeaderId, Heard, Reason, SlotInfo, SyncedVerdict, Time};
+    use larkspur_wire::{HeaderId, Heard, RETENTION, Reason, SlotInfo, SyncedVerdict, Time};
 
     use super::*;
     use crate::runtime::Observer;
@@ -82,7 +98,8 @@ mod tests {
 
         let (sender, sent) = mpsc::channel();
         let send_input = move |input| sender.send(input).map_err(|_| unreachable!());
-        let resuming = resume_confirmation(me, when, state.clone(), Arc::new(send_input));
+        let resuming =
+            resume_confirmation(me, when, RETENTION, state.clone(), Arc::new(send_input));
         tokio::join!(biased; resuming, async { state.input(Time(0), &Input::Slot(info)) });
         matches!(sent.try_recv(), Ok(Input::Confirm { slot: 5 }))
     }
@@ -110,9 +127,34 @@ mod tests {
 
         let (sender, sent) = mpsc::channel();
         let send_input = move |input| sender.send(input).map_err(|_| unreachable!());
-        resume_confirmation(MEMBER, Confirm::AsNeeded, state, Arc::new(send_input)).now_or_never();
+        resume_confirmation(MEMBER, Confirm::AsNeeded, RETENTION, state, Arc::new(send_input))
+            .now_or_never();
         let sent: Vec<_> = sent.try_iter().collect();
         assert!(matches!(sent[..], [Input::Confirm { slot: 7 }, Input::Confirm { slot: 5 }]));
+    }
+
+    /// It has verdicts on slots 5 to 14, and keeps blobs for 24 s. Its client lags, is level, or is ahead.
+    #[test]
+    #[expect(clippy::disallowed_methods, reason = "this stands in for the verdict log")]
+    fn no_confirmation_is_resumed_once_its_custody_is_over() {
+        for (named, due) in [(5..8, &[][..]), (5..15, &[14, 13, 12]), (5..17, &[14])] {
+            let mut state = NodeState::new();
+            let verdicts = (5..15).map(|slot| {
+                let (header, missing, heard) = (Some(HEADER), Vec::new(), Heard::default());
+                let reason = Reason::Available(Ground::Counted);
+                SyncedVerdict::after_sync(Verdict { slot, header, reason, missing, heard })
+            });
+            state.restore_verdicts(Ok(verdicts.collect()));
+            let slots = named.map(|slot| Arc::new(testing::slot(slot, Time(0))));
+            state.input(Time(0), &Input::Joined(slots.collect()));
+
+            let (sender, sent) = mpsc::channel();
+            let send_input = Arc::new(move |input| sender.send(input).map_err(|_| unreachable!()));
+            resume_confirmation(MEMBER, Confirm::Always, 2 * SLOT, state, send_input)
+                .now_or_never();
+            let slot = |input| if let Input::Confirm { slot } = input { Some(slot) } else { None };
+            assert_eq!(sent.try_iter().filter_map(slot).collect::<Vec<_>>(), due);
+        }
     }
 
     #[tokio::test]
