@@ -48,3 +48,20 @@ With both [admitted-1](bugs/admitted-1.md) and [admitted-2](bugs/admitted-2.md),
 Nobody was fooled in `victims` at 7dd9c4ff, which has both, on a fresh seed.
 
 `crowded-liar` ran with the margin and without the look back. It lost members: see [checks-2](bugs/checks-2.md).
+
+## The last verdict, beside 2bef8d9
+
+One slot of one fresh seed, which was the same for both. 5995db47 has the last change to the verdict.
+
+| Scenario | Committee p99 at 2bef8d9, ms | At 5995db47 | Honest nodes that missed, of 3,500, at 2bef8d9 | At 5995db47 |
+|---|---|---|---|---|
+| `hostile-silent` | 2,796 | 2,833 | 11 | 5 |
+| `hostile-liar` | 2,811 | 2,839 | 8 | 4 |
+| `hostile-flood` | 2,819 | 2,863 | 21 | 14 |
+| `late-notice` | 2,796 | 2,855 | 11 | 1 |
+| `hostile-worst` | 3,306 | 3,384 | 30 | 18 |
+
+All 143 honest members were on time in each. The runs have 5 to 9% more datagrams.
+
+`hostile-liar` also ran twice on 1,250 processes, at a grid of 64 on 32 idle cores (**real, scaled down**). The committee was on time in both slots of each run.
+Its p99 was 2,981 and 3,011 ms, for 2,908 and 2,970 at 2bef8d9, and the processes took 7% more processor time.

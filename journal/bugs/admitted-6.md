@@ -4,11 +4,12 @@
 
 **Cause.** Not known. Too few strands reached honest distributors.
 
-**Open.** It does not show any more, and its cause was not found (all real, scaled down, one run each).
+**Open.** It does not show any more, and its cause was not found (all real and scaled down).
 
 - The draw of distributors was not at fault. With that seed a lone builder gave 71 of its first 160 strands to honest nodes in slot 0, and 68 and 62 in the next two slots. 2bef8d9 drew the same.
 - At 7dd9c4ff the columns of slot 0 came at 1,741 ms, where the lost slot's had come at 2,550 or later. An honest node distributed 84 kB, for 60.
 - That run still failed, in both of its slots. Its 1,250 processes overloaded 32 cores that had other work too, and lagged by half a second. The simulator passes the same seed.
+- On 32 idle cores that seed passed in both slots, twice at 5995db47 and twice at 2bef8d9. So no later fix ended it, and a lack of processors is the likeliest cause.
 
 **Test.** None shows it.
 
