@@ -3,7 +3,6 @@
 The grid is 64, and `down_mbit` is scaled: 0.62 gives the 8.5 s that a full blob takes of 50 Mbit/s.
 With `control` it has the default `confirm`.
 """
-# known bug custody-49: FAILED: it confirms the earlier blob
 
 import os
 import sys

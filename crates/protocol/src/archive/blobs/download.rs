@@ -64,6 +64,10 @@ impl Download {
             && env.now() < *self.yields_at.get_or_insert(env.now() + FINISH_GRACE)
     }
 
+    pub fn has_columns(&self) -> bool {
+        self.written > 0
+    }
+
     pub fn had_grace(&self) -> bool {
         self.yields_at.is_some()
     }
@@ -71,7 +75,7 @@ impl Download {
     /// Whether it has columns of a blob that outlasts a slot. If such a download gave way to each
     /// newer slot, none would ever end.
     pub fn is_long(&self, env: &Env) -> bool {
-        self.written > 0 && self.fetcher.manifest().is_some_and(|it| outlasts_a_slot(env, it.1))
+        self.has_columns() && self.fetcher.manifest().is_some_and(|it| outlasts_a_slot(env, it.1))
     }
 
     /// Hands the disk the columns that have passed since the last call, if there are any, and says

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use larkspur_grid::Commitment;
 use larkspur_wire::{Band, HeaderId, Time};
 
+use super::confirmer::Cause;
 use crate::archive::Archive;
 use crate::archive::inventory::Entry;
 use crate::archive::serve::Shelf;
@@ -230,7 +231,7 @@ impl Archive {
             && let Some(entry) = self.inventory.entries.get(&slot)
         {
             mended_at.insert(slot, now);
-            self.blobs.confirmer.add(env, &entry.info);
+            self.blobs.confirmer.add(env, &entry.info, Cause::Need);
         }
     }
 
