@@ -18,7 +18,7 @@ One file for each bug since 2bef8d9: how it showed, its cause, the fix or what w
 
 ## Leads
 
-These are suspicions from reading, or things seen once. None has a test.
+These are suspicions from reading, or things seen once. None has a test that fails.
 
 - With 272 validators and views of 90%, one member in 230 failed a window in which it heard no noes (real, on a busy machine). So small a network has little room: in the model of one member, with 60% silent and 1% loss, 989 of 1,000 pass in that view, and 994 in one of 96%. It may be [verdict-21](verdict-21.md).
 - A stranger may be able to fill the kernel's table of neighbours. That table belongs to the whole machine, so it was not tried on a shared one.
@@ -30,7 +30,8 @@ These are suspicions from reading, or things seen once. None has a test.
 - After a restart and an empty join, a node and a gateway take the announcement of a slot that an earlier decision skipped, and then give that decision 409 (real). That is no bug: the client has contradicted itself, and a new
   run has only its new word. Later decisions were taken, and after another restart so was that one. A gateway's archive must not refuse announcements, or one false record would cost its validator's verdicts.
 - A first slot that is far too high is handed on for 12 s, so quick restarts could keep it alive.
-- A member takes one unchecked pair from a peer that has made it an offer for the start of a [copy](custody-29.md), and does so again after each "unconfirmed". So one colluder may be able to have it fetch every blob of the hour.
+- One colluder cannot have a member fetch every blob of the hour as a [copy](custody-29.md). It can start one only where the member has a seat and lacks its own columns, and one at a time. A member with an empty disk fetched one blob of four
+  before it had mended them (simulated, scaled down). While nobody serves those columns, the colluder can start another after each "unconfirmed". To check its pair would not help, since any true one would do. `crates/protocol/tests/custody/copies.rs` has the stories.
 - The first of a gateway's named hosts to answer speaks for all of them until the next does. If it is behind, it can also have the only punctual announcement dropped. That matters only while the gateway's own clock and all
   other announcements are behind too. The peers' time [cannot do this](security-15.md).
 - `expect.available_unsteady` has a limit for each slot, and none over all slots. The swarm never expects "available".

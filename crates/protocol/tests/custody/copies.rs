@@ -1,10 +1,12 @@
 //! A blob of which only half of the columns pass, which its only holder sends whole to members.
 
 use larkspur_grid::{Axis, Column, Grid, LineId, Position, Row, extend};
-use larkspur_protocol::{Confirm, DiskReply, Endpoint, Input, Node, NodeSettings};
+use larkspur_protocol::{Confirm, DiskReply, Endpoint, EventKind, Input, Node, NodeSettings};
 use larkspur_wire::{Message, Validator};
 
-use crate::stage::{NODE, custody, play, population, secs, start_of};
+use crate::stage::{
+    NODE, custody, foreign_fetch, full_blob, play, population, secs, serve, skip_to, start_of,
+};
 use crate::support::{Fixtures, TestNet, Who, ms};
 
 /// The nodes that run besides the holder, and whether each ends up with the whole blob. The holder
@@ -72,4 +74,52 @@ fn a_copy_outlasts_the_loss_of_one_pair_in_twenty_one() {
 #[test]
 fn a_member_that_never_confirms_keeps_no_copy() {
     assert_eq!(who_holds(6000, usize::MAX, Confirm::Never), [false; 4]);
+}
+
+/// The blobs that a member sets out to fetch in two minutes, and how often. Four slots are over. A colluder
+/// offers each of them every second, with its manifest and a pair from outside the member's band.
+fn fetched_for_a_colluder(has_a_seat: bool, lacking: &[u64], is_served: bool) -> Vec<u64> {
+    let mut population = population(320, 16);
+    population.network.committee = if has_a_seat { 320 } else { 1 };
+    population.chain.network = population.network;
+    let mut net = TestNet::new(population);
+    net.hosts.truncate(1);
+    let blobs: Vec<_> = (0..4).map(|slot| full_blob(&net, slot, 0)).collect();
+    for blob in blobs.iter().filter(|it| !lacking.contains(&it.slot)) {
+        let columns = custody(blob, net.population.column_band(NODE, blob.slot).lines());
+        net.hosts[NODE].disk.bands.insert((blob.slot, Axis::Column), columns);
+    }
+    let now = start_of(&net, 4) + secs(5);
+    skip_to(&mut net, now);
+    net.start_node(NODE, |_| true);
+    play(&mut net, ms(500), |_, _, _| {});
+    for _ in 0..120 {
+        for blob in &blobs {
+            net.give(NODE, Input::Decided { slot: blob.slot, accepted: Some(blob.id) });
+            net.say(2, NODE, Message::Offer { slot: blob.slot, header: blob.id.tag() });
+            let pages = Message::FetchPages { slot: blob.slot, first: 0, count: 16 };
+            for request in [pages, foreign_fetch(&net, blob.slot)] {
+                serve(&mut net, 2, blob, &request);
+            }
+        }
+        play(&mut net, secs(1), |net, who, request| {
+            blobs.iter().filter(|_| is_served).for_each(|it| serve(net, who, it, &request));
+        });
+    }
+    let events = net.hosts[NODE].events.iter();
+    events.filter(|it| matches!(it.kind, EventKind::Confirming)).map(|it| it.slot).collect()
+}
+
+#[test]
+fn a_colluder_starts_a_copy_only_where_a_member_lacks_its_own_columns() {
+    assert_eq!(fetched_for_a_colluder(true, &[], true), [0; 0]);
+    assert_eq!(fetched_for_a_colluder(false, &[0, 1, 2, 3], false), [0; 0]);
+    assert_eq!(fetched_for_a_colluder(true, &[2], true), [2]);
+}
+
+#[test]
+fn a_member_with_an_empty_disk_takes_one_copy_at_a_time_until_it_has_mended_its_columns() {
+    assert_eq!(fetched_for_a_colluder(true, &[0, 1, 2, 3], true), [0]);
+    let in_vain = fetched_for_a_colluder(true, &[0, 1, 2, 3], false);
+    assert!((1..=5).contains(&in_vain.len()), "each has its 24 s: {in_vain:?}");
 }
