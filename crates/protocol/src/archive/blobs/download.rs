@@ -33,6 +33,8 @@ pub(super) struct Download {
     written: usize,
     /// Whether it began because a holder is sending the blob unasked.
     pub is_copy: bool,
+    /// Whether the node's own columns have been sought on the disk for it.
+    pub has_sought_own: bool,
     /// When it must give way, once another slot is waiting for it.
     yields_at: Option<Time>,
 }
@@ -51,7 +53,7 @@ impl Download {
                 None => fetcher.want(env.now(), column, Goal::Line, &mut env.work),
             }
         }
-        Self { fetcher, written: 0, is_copy: false, yields_at: None }
+        Self { fetcher, written: 0, is_copy: false, has_sought_own: false, yields_at: None }
     }
 
     pub fn of_a_copy(self) -> Self {
@@ -66,6 +68,11 @@ impl Download {
 
     pub fn has_columns(&self) -> bool {
         self.written > 0
+    }
+
+    /// Whether all the columns that it takes have gone to the disk.
+    pub fn is_written(&self, env: &Env) -> bool {
+        self.written == env.network().side.half()
     }
 
     pub fn had_grace(&self) -> bool {
