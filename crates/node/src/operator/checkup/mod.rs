@@ -21,7 +21,7 @@ pub use self::doctor::examine;
 pub(super) use self::knock::is_shut;
 pub(super) use self::watch::Watch;
 use super::config::Link;
-use crate::discovery::{Direction, Service, Skew};
+use crate::discovery::{Direction, Service, Skew, record};
 use crate::finding::{Check, Finding};
 use crate::nat::{Location, Source};
 
@@ -68,6 +68,13 @@ pub(super) fn advice(location: &Location, seen_at: Option<IpAddr>) -> String {
         ),
         _ => format!("let UDP port {port} through every firewall and NAT on the way"),
     }
+}
+
+/// The records of `boot` that do not name the validator `me`. A fleet may share one list of boot
+/// nodes, and a node that measured itself against itself would agree with any clock.
+pub(super) fn on_other_hosts(mut boot: Vec<Enr>, me: Option<u32>) -> Vec<Enr> {
+    boot.retain(|it| record::contacts(it).all(|contact| Some(contact.validator.0) != me));
+    boot
 }
 
 /// The IP address at which the first boot node that answers sees this machine.
