@@ -3,21 +3,24 @@
 //! A node that discovers its peers keeps two lists of them beside its verdicts, so that a restart does
 //! not need its boot node to be up. One has every address that it has ever proven, as hints to be
 //! proven again. Colluders can refuse that, so the other has the view itself, which a run that starts
-//! soon after, at the same address, takes over as it is.
+//! soon after, at the same address, takes over as it is. Some of discovery's records are kept too, since
+//! an address is not enough to ask a peer for others or for the time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use discv5::Enr;
 use larkspur_protocol::{AddressBook, Endpoint, Machine, Role};
 use larkspur_store::RealFolder;
-use larkspur_wire::{Contact, Time};
+use larkspur_wire::{Contact, SLOT, Time};
 use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::sleep;
 
 use super::config::Config;
 use super::files::{self, Place};
+use crate::discovery::Service;
 use crate::error::InvalidSetting;
 use crate::runtime::{Handle, system_time};
 use crate::state::{NodeState, Standing};
@@ -30,6 +33,9 @@ const REDATE_EVERY: Duration = Duration::from_secs(60);
 /// The oldest view that is taken over. A peer that has moved since does not answer at all, which looks
 /// like consent, so there must not have been time for many to move.
 const VIEW_AGE_MAX: Duration = Duration::from_secs(600);
+
+/// How many of discovery's records are kept.
+const RECORDS_KEPT: usize = 64;
 
 /// The peers to start with: those that the operator vouches for.
 pub(super) fn first_addresses(config: &Config) -> Result<AddressBook, InvalidSetting> {
@@ -128,6 +134,29 @@ pub(super) async fn save(folder: RealFolder, remembered: Arc<AddressBook>, state
         match spawn_blocking(move || files::write_peers(&folder, &list)).await {
             Ok(Err(error)) => tracing::debug!(%error, "the list of peers was not kept"),
             _ => saved = peers,
+        }
+    }
+}
+
+/// Keeps the records in `folder` up to date with those that `service` has of peers in the view.
+pub(super) async fn save_records(folder: RealFolder, service: Arc<Service>, state: NodeState) {
+    let mut saved = Vec::new();
+    loop {
+        sleep(SLOT).await;
+        state.wait_until_idle().await;
+        let peers = state.read(|snapshot| snapshot.peers.clone());
+        let mut records = service.informants.among(&peers, service.discv5().table_entries_enr());
+        // They come in random order, which is a fair choice, but no reason to write again.
+        let all: BTreeSet<_> = records.iter().map(|it| (it.node_id().raw(), it.seq())).collect();
+        let is_kept = |it: &Enr| all.contains(&(it.node_id().raw(), it.seq()));
+        records.truncate(RECORDS_KEPT);
+        if records.is_empty() || (records.len() == saved.len() && saved.iter().all(is_kept)) {
+            continue;
+        }
+        let (folder, lines) = (folder.clone(), Vec::from_iter(records.iter().map(Enr::to_base64)));
+        match spawn_blocking(move || files::write_records(&folder, &lines)).await {
+            Ok(Err(error)) => tracing::debug!(%error, "discovery's records were not kept"),
+            _ => saved = records,
         }
     }
 }
