@@ -16,7 +16,7 @@ A node in `gateway.nodes` that answered with no `Date` counted as one that agree
 One median over both kinds of host let a validator that named itself overrule its boot node, as a tester showed (real). Each kind now has its own, and it skips itself.
 
 At first a clock kept counting after its host had gone, so one that was ahead stopped all 404s until a restart, as a tester showed (real).
-It now drops out when another is heard 330 s later. If all fall silent, their last word runs on by the monotonic clock.
+It now drops out when another is heard 330 s later. If all fall silent, their last word runs on by the monotonic clock, but since [clock-10](clock-10.md) it is no ground for a 404.
 
 **Test.** The cases `host_behind` and `host_behind_without_boot`.
 
