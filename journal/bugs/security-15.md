@@ -30,6 +30,6 @@ keep giving the same few records, which is the likely cause. After a minute with
 
 **Cost.** A new `TALKREQ`, which older nodes do not answer. The rest falls only on a gateway that no boot node or named node tells the time. It gives no 404 until over 60% of the set have answered, which colluders can prevent.
 With 100 validators, a gateway that had restarted with no boot node gave its first 404 after 20 s (real, one run).
-It asks at most 256, so it gives none with over 426 validators, nor with one or two. If barely enough answer, one clock that is ahead puts its 404s off. A round errs late by up to 3 s, and 404s take that much longer.
+It asks at most 256, so it gives none with over 426 validators, or about 405 if 5% are down (derived), nor with one or two. If barely enough answer, one clock that is ahead puts its 404s off. A round errs late by up to 3 s, and 404s take that much longer.
 
 **Found by.** A tester.

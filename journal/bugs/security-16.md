@@ -9,6 +9,9 @@
 **Open.** The case that showed it remains, and no fix is possible while 60% may collude. The four that are left may be the colluders, the three that were "ahead" may have been right, and the gateway's host may be 50 s behind.
 The gateway sees the same in both worlds, and in the second a 404 is wrong. So it keeps the later time. A boot node or a named node ends that within six minutes.
 
+The same rule bites with no attacker. In a set of three to five it needs every other validator. With one of five down, or 50 s ahead, a gateway with no boot node gave 503 for the 130 s that it was watched,
+where 5995db47 gave 404 after 9 s (real). If one is ahead, the 503 blames the ledger, and nothing warns. With over about 400 validators too few are asked. The rule stays, since a weaker one gives wrong 404s.
+
 **Test.** `the_peers_that_are_left_tell_the_time_once_three_of_seven_have_gone`, which is marked.
 
 **Found by.** A tester.
