@@ -22,6 +22,7 @@ and are back 2 s later with no reboot, all now decide that slot, where 102 did (
 - *A reboot,* however quick, looks just as a restored image of the disk does, and no clock that cannot be set runs across it.
 - *A clock that is put forward* during a short break counts towards it, since it may be making up for a pause of the whole virtual machine. The promise check met this: a member whose clock
   was put right by 65 minutes between its restart and its join sat the slot out, after a break of 4.5 s (real). So does one that is restarted within 4 s of such a step, or within 10 s of a long pause.
+- *A clock that is set back* during a short break, to before the last renewal, ends the tenure ([runtime-21](runtime-21.md)). The promise check met this with a step of 5.4 s in a break of 1.9 s (real).
 
 It costs one slot, and only to a member that is back before that slot's deadline.
 
