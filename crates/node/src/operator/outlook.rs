@@ -20,7 +20,12 @@ const ASK_EVERY: Duration = Duration::from_millis(200);
 pub(super) fn track(machine: Handle<Endpoint<Node>>, state: NodeState) -> io::Result<()> {
     let track = move || {
         let mut tested = None;
-        while let Ok(readiness) = machine.ask(|node, now| node.role().readiness(node.env(), now)) {
+        while let Ok((readiness, is_cut_off)) = machine
+            .ask(|node, now| (node.role().readiness(node.env(), now), node.role().is_cut_off()))
+        {
+            if state.read(|snapshot| snapshot.is_cut_off != is_cut_off) {
+                state.update(|snapshot| snapshot.is_cut_off = is_cut_off);
+            }
             if let Some(readiness) = readiness.filter(|&it| tested.replace(it) != Some(it)) {
                 let outlook = test(&readiness);
                 log_change(state.read(|snapshot| snapshot.outlook), outlook);
