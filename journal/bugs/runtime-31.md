@@ -14,7 +14,7 @@ The saved list of peers lost as a sign, although it lacks only its own validator
 That left three gaps: the verdicts were told before the join, a folder with no recent row was adopted unjudged, and so was one whose join was short, as a tester showed.
 Now a folder's old verdicts are told only once it is proven. Before the join they get 503. If the join shows fewer than three of its rows to be this key's, and it has more, the folder is adopted and works, but a file `unproven-SLOT` is made first, and those verdicts get 409.
 The slots that the chain names later in that run can still prove or refuse it. To go by the first of them lost: it adopted a stranger's folder in a real run, and two keys share a row now and then. Otherwise the operator can vouch for it, by removing the file. Nothing is deleted.
-That proof was one of chance: a stranger passed it with about 1 in 16 for a folder of one row. [runtime-39](runtime-39.md) and [runtime-43](runtime-43.md) have replaced the way in which rows are counted.
+That proof was one of chance: a stranger passed it with about 1 in 16 for a folder of one row. [runtime-39](runtime-39.md) has replaced the way in which rows are counted.
 
 **Test.** `unmarked_folders` and `unproven_verdicts`.
 

@@ -2,13 +2,12 @@
 
 **Showed.** The oldest of four rows was damaged, and the first join listed only its slot. The node ended with "its rows are not this key's" (real). Nothing was lost.
 
-**Cause.** A damaged row counted as another key's, and one of those was enough to refuse a folder.
+**Cause.** Another chain's rows look just like damaged ones. So a folder is refused if a row that the chain has named fails, and none has passed.
 
-**Fix.** Only a sound row shows a key ([runtime-39](runtime-39.md)). But another chain's rows look damaged. So damage refuses a folder only if no row has passed, and nine have failed, or all that it has and at least three.
-Its owner can still be refused for that much damage, or by a client that is behind all of its rows. Nothing tells either from another chain's folder, nothing is lost, and the error says what to do.
+**Open.** We let damage refuse a folder only after nine rows had failed, or all that it had and at least three. The marked test then passed. But a tester gave a node another chain's folder, and it wrote over
+three of five rows before it refused it (real). A refusal loses nothing, and its error says what to do, so the change was undone. Damage no longer refuses a folder of which a row has passed.
+Left to try is to move a slot's files aside while the folder is in doubt.
 
-**Test.** `unmarked_folder_with_a_damaged_row` and `rows_that_prove_a_folder`.
-
-**Cost.** Another chain's folder is adopted as unproven if it has under three rows, or if the join names under nine of them and not all. Its verdicts are not told, but the node repairs the rows that are named, as its own.
+**Test.** `unmarked_folder_with_a_damaged_row`, which is marked. `unmarked_folder_of_an_older_chain` fails with the change that was undone.
 
 **Found by.** A tester.

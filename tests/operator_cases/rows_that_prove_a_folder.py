@@ -1,4 +1,4 @@
-"""It takes eight sound rows to prove a folder with no mark on this grid. Empty and damaged files count for nothing.
+"""It takes eight sound rows to prove a folder with no mark on this grid. Empty and damaged files do not count.
 
 Seven could be another key's too, with a chance of over 1e-9.
 """
@@ -19,11 +19,11 @@ each(lambda it: it.kill(), members)
 for member, sound in zip(members, [8, 7, 0], strict=True):
     next(member.data.glob("owner-*")).unlink()
     for place, row in enumerate(sorted(member.data.glob("*.rows"))[sound:]):
-        row.write_bytes(b"damaged" if place < 2 else b"")
+        row.write_bytes(b"damaged" if sound and place < 2 else b"")
 each(lambda it: it.start(), members)
 each(lambda it: it.api.join(lambda: (fleet.chain.sets, fleet.chain.slots)), members)
 eight, seven, none = (verdict_of(it, old) for it in members)
 check(seven == 409, "seven rows do not prove a folder")
 check(isinstance(eight, dict) and eight["header"] == verdicts[0]["header"], "eight do")
-check(none == 409, "two damaged rows and none that is sound do not have it refused")
+check(none == 409, "empty files do not have it refused")
 passed()

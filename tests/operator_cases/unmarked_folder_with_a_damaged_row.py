@@ -3,6 +3,8 @@
 With `control` the join lists every slot.
 """
 
+# known bug runtime-43: FAILED: its own node runs on
+
 import contextlib
 import sys
 import time

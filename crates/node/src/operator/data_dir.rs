@@ -33,10 +33,6 @@ const MARK: &str = "owner-";
 const UNPROVEN: &str = "unproven-";
 /// The rows that prove a folder are another key's too with a chance of 1 in 2 to this power, which is under 1e-9.
 const PROOF_BITS: u32 = 30;
-/// Another chain's rows look damaged. So a folder is refused if none passes of this many, or of all that it has.
-const DAMAGED_REFUSING: usize = 9;
-/// But fewer than this many never refuse it.
-const DAMAGED_REFUSING_MIN: usize = 3;
 
 /// Opens and locks `data_dir` for a builder's `key` on `chain`.
 pub(super) fn claim_for_builder(
@@ -219,8 +215,8 @@ impl Adoption {
                 return Some(true);
             }
         }
-        let enough = if self.rows.is_empty() { DAMAGED_REFUSING_MIN } else { DAMAGED_REFUSING };
-        (self.own == 0 && self.damaged >= enough).then_some(false)
+        // Another chain's rows look damaged, and the machine would write its own over them.
+        (self.own == 0 && self.damaged > 0).then_some(false)
     }
 
     fn unproven_mark(&self) -> Option<String> {
