@@ -10,6 +10,6 @@ answered in 2 s. The new answers can only make the time later. With none, the ge
 **Test.** `paused_gateway` and `a_time_that_was_asked_for_before_a_get_came_does_not_speak_for_it`.
 
 **Cost.** A 404 takes one more round trip, or some seconds more if the validators must be asked. There is none while no other host answers, where the last word used to run on. While gets wait, each of those hosts is asked
-up to five times a second. The first answer is enough, so a named host that is itself behind can still hide a pause.
+up to five times a second. The first answer is enough, so a named host that is itself behind can still hide a pause ([clock-12](clock-12.md)).
 
 **Found by.** A tester.

@@ -10,6 +10,6 @@ The blob's file stays as it is. The mark goes when a load succeeds, when the blo
 **Test.** `restart_after_damage`, and `a_blob_that_was_found_damaged_is_kept_and_is_not_confirmed_until_it_is_whole_again`.
 
 **Cost.** A new kind of file, which earlier versions ignore and do not delete. By reading, there is no mark if the disk cannot make a file, if reads merely fail, or if both copies of the header's signature are damaged and nothing else.
-A restart then says "confirmed" until the file is read back, as before.
+A restart then says "confirmed" until the file is read back, as before ([custody-53](custody-53.md)).
 
 **Found by.** A tester.

@@ -314,6 +314,36 @@ fn nor_does_one_that_was_not_renewing_its_tenure_when_it_saw_them() {
     assert_eq!(net.hosts[voter].disk.renewed, Some(1));
 }
 
+/// The new run has another folder, and joins 6.5 s before the start. In the control its join lists the slot.
+#[test]
+#[ignore = "known bug runtime-47: it votes although it had seen two headers"]
+fn nor_does_one_that_begins_a_new_tenure_with_a_lagging_client() {
+    let votes = |is_lagging: bool| {
+        let mut net = TestNet::running(40);
+        let (voter, builder) = (net.population.committee(0)[0], net.population.builder);
+        let info = net.population.chain.slot(0);
+        net.announce(0);
+        net.run_until(info.start - ms(7000));
+        for flavour in 0..2 {
+            let fixtures = Fixtures::new(&net.population, 0, &blob(flavour));
+            fixtures.manifest().take(1).for_each(|page| net.say(builder, voter, page));
+        }
+        net.run_for(ms(500));
+        assert!(net.hosts[voter].disk.evidence.contains_key(&0), "set-up: it has the proof");
+        let node = Endpoint::new(net.population.setup(voter, |_| true), Node::new(<_>::default()));
+        net.hosts[voter].machine = Some(Box::new(node));
+        net.give(voter, Input::Disk(DiskReply::LogOpened(LogEnd::default())));
+        net.give(voter, Input::Joined(Vec::from_iter((!is_lagging).then(|| info.clone()))));
+        net.give(voter, Input::Slot(info.clone()));
+        net.run_until(info.start);
+        net.give(builder, Input::Blob { slot: 0, bytes: blob(0) });
+        net.finish();
+        net.hosts[voter].votes.len()
+    };
+    assert_eq!(votes(false), 0, "the control failed");
+    assert_eq!(votes(true), 0, "it votes although it had seen two headers");
+}
+
 /// Whether a node that starts in a cut, which spares so many `neighbours`, hears from all other peers just after it.
 fn greets_its_peers_after_a_cut(neighbours: usize) -> bool {
     let mut net = TestNet::running(40);

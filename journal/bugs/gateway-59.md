@@ -1,0 +1,15 @@
+# gateway-59: on a narrow link to the store, requests time out together
+
+**Showed.** With 10 Mbit/s from S3, one key kept 64 gets of 1 KB payloads going, after their custody. Of its 108 gets, 78 ended in 503. So did 15 of a quiet key's 30 gets, and 6 of its 30 puts. The log called an intact slot damaged.
+With 8 at once, all got 200 (real, with a stand-in for S3). With 0.7 Mbit/s to S3, three of four small puts got 503, although they were in the accepted blob (real, scaled down). That breaks G2, G7 and G11 of [the promises](../../tools/promise-check/storm/promises.md).
+
+**Cause.** Up to 64 requests of 512 KiB run at once, and each has 10 s. So under 27 Mbit/s they share the link, and all miss. A request that has timed out runs on, and its repeat adds to the load. Each timeout counts
+as a failure of the archive, so every key's puts are refused. Two timeouts and a good probe, which is tiny, count as an object that cannot be read. Gets of one segment share no read, and the turns are not shared out by key.
+
+**Open.** A window on the bytes in flight was tried. It began at one segment, grew while requests were quick, and shrank when they were slow. The puts' case passed, but 14 of the quiet key's 28 gets still failed.
+A tester then showed new 503s where there had been none: for 20 of 48 gets on a far but wide path, where the window never grew, and for 3 of 3 gets of a sound payload beside one object whose reads hung (real). So it was not kept.
+Not tried: to time out only when no bytes come, to let a repeat join the request that still runs, and to share reads of one segment.
+
+**Test.** `requests_that_share_a_narrow_link_do_not_time_out_together`, which is marked. It shows the reads. The writes and the quiet key have no test.
+
+**Found by.** A tester.
