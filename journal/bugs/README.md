@@ -35,3 +35,13 @@ These are suspicions from reading, or things seen once. None has a test that fai
 - The first of a gateway's named hosts to answer speaks for all of them until the next does. If it is behind, it can also have the only punctual announcement dropped. That matters only while the gateway's own clock and all
   other announcements are behind too. The peers' time [cannot do this](security-15.md).
 - `expect.available_unsteady` has a limit for each slot, and none over all slots. The swarm never expects "available".
+- Where finality takes longer than `patience_s`, a put ends in a 503, which is free, and may still be published. That may be a way round a quota.
+- An archive's disk that is nearly full may pass the small probe, and keep `/health` at 200.
+- `larkspur get` and `put` give up after 180 s, though a gateway may wait longer on a chain that decides late.
+- Repeated requests for a blob that comes only in part may make later slots "unconfirmed" beside `confirm = "always"` ([custody-49](custody-49.md)).
+- `confirm = "always"` seems to skip a slot that had begun before a restart.
+- A tester's 256 processes gave no `handover` event in six minutes, on overloaded cores, though the blob was handed on. The event has been seen only in virtual time.
+- If the note's tmpfs turns read-only, a slot can neither be barred nor the note removed, so the old tenure may survive.
+- Neither a node nor `doctor` warns of a stock kernel's small socket buffers. The ground `silence` has not been tried with those.
+- A handshake that is sent blind, with a valid record, costs a signature check that discovery's meter may not count.
+- The example chain logs that it failed to append to its engine's log while it catches up. A vote that is not logged could be contradicted after a crash.
