@@ -386,3 +386,26 @@ Somebody who made none of the changes compared the tests, their support and the 
 | `tenures.rs` | It damages the note where it cut the seal short, and adds rollbacks, so its seeds draw other histories. There are as many. |
 | `a_blob_that_is_still_coming_...`, and one clause of the example chain's | Each asserted its bug, and now asserts the opposite in the same case. |
 | The promise check's audit and `stores` | Stricter: only the custodian's own answers count, and the store goes down in every run. |
+
+## The proof of a folder, and the time from peers: an independent check
+
+Somebody who made none of the changes compared the tests and their support at 34745ddd with those at 5995db47. It was done by reading, except where a run is named. No test was removed, and no scenario has changed.
+
+### Saying less
+
+| Test | Judgement |
+|---|---|
+| `rows_that_prove_a_folder`, which is new | At first it demanded that two damaged rows and no sound one do not have a folder refused. That was wrong, since another chain's rows look the same and [were overwritten](bugs/runtime-43.md). That member now has only empty files, which asks less. The marked `unmarked_folder_with_a_damaged_row` keeps the wish, and `unmarked_folder_of_an_older_chain` demands the refusal. The checks of seven rows and of eight are unchanged. |
+| `the_peers_that_are_left_tell_the_time_once_three_of_seven_have_gone` | It is still marked, with the same numbers. But they no longer say that seven had answered before, and `colluders_do_not_put_the_time_back_whoever_else_is_heard` demands the opposite of them. So it records a limit, and would not notice if a rule about earlier rounds came back. |
+| `restart_without_boot`, which is new | It waits 120 s, where the script that found the bug waited 60. It still catches the bug, which does not end: it fails on 5995db47. But it would let a slow recovery pass, and the longer wait was not needed in our run: that script passed on 34745ddd after 26 s. |
+
+### As strict, or stricter
+
+| Test | Judgement |
+|---|---|
+| `unmarked_folders` and `unproven_verdicts` | They wait for eight rows, and not for three and two. The old forms were wrong: they demanded a proof that another key [passes by chance](bugs/runtime-39.md). No assertion has changed, and the longer limit is only for the rows to come. The stranger now has more rows to fail by, but `unproven_verdicts` still names it only one, and `folder_of_one_row` has the young folder. |
+| `a_few_answers_do_not_speak_for_a_view` | The same answers for the same numbers. Seven of twelve are now refused whatever was heard before, which is stricter. |
+| `nor_do_colluders_who_are_the_only_ones_asked` | It has lost its mark, and has 256 colluders in place of 48. It passes because so large a set [tells no time at all](bugs/security-16.md). The new test of sets of up to 100 also demands the right time once one honest peer is heard. |
+| The tests of `resume.rs` | They pass the default retention, which their few slots do not reach, and assert the same. |
+| The stories' fake disk | It takes the new request to bar a slot as the store does, and is unchanged where none is barred. Its bar cannot fail, so only the store's stories cover that. |
+| The other tests that lost their marks | Nothing else in them has changed. `unmarked_folder_with_a_damaged_row` is as it was, and marked. |
