@@ -168,7 +168,7 @@ The judges were not changed. The table above has these corrections, which were m
 
 - **The judge holds an old program to a new rule.** In `upgrade`, nodes that still ran 2bef8d9 cast 11 votes of "unavailable", as that version may. The judge knows only votes of "available", and called them forged.
   Each verifies by the specification of 2bef8d9, and none came from a thin view.
-- **The judge dates a verdict by when it was heard.** In `storm`, a member was killed at 0.5 s, between writing its "available" and telling it. The verdict was on disk in time, so B2 held. But the node joined again at 0.74 s, and its new stream had no event of it, so **the vote was lost**.
+- **The judge dates a verdict by when it was heard.** In `storm`, a member was killed at 0.5 s, between writing its "available" and telling it. The verdict was on disk in time, so B2 held. But the node joined again at 0.74 s, and its new stream had no event of it, so **the vote was lost** ([runtime-48](bugs/runtime-48.md)).
   A new stream starts only with the events of the same life of a node.
 - **`run-local` counts a get with no answer in its record as a lost payload.** Its last gets go in eight queues for each gateway, and have 40 s. One queue waited 30 s for the refusal of a payload that was no longer owed, and 54 gets were unsent or open at the end.
   That gateway had given all 54 before, and other gateways gave them then.
