@@ -45,3 +45,4 @@ These are suspicions from reading, or things seen once. None has a test that fai
 - Neither a node nor `doctor` warns of a stock kernel's small socket buffers. The ground `silence` has not been tried with those.
 - A handshake that is sent blind, with a valid record, costs a signature check that discovery's meter may not count.
 - The example chain logs that it failed to append to its engine's log while it catches up. A vote that is not logged could be contradicted after a crash.
+- A proxy that passes `/v1/peers` but not `/v1/node` should stop a gateway's 404s since [clock-10](clock-10.md).
