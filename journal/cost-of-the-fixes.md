@@ -64,6 +64,7 @@ One slot of one fresh seed, which was the same for both. 5995db47 has the last c
 All 143 honest members were on time in each. The runs have 5 to 9% more datagrams.
 
 On that seed nobody was fooled at 5995db47 in `closed-port`, `stalled-link`, `drained-queue`, `detour` and `small-junk`, nor in the first two of the five slots of `victims`.
+At 34745ddd `hostile-silent`, `hostile-worst` and `victims` have the same trace hashes as at 5995db47 (scaled down to a grid of 16).
 
 `hostile-liar` also ran twice on 1,250 processes, at a grid of 64 on 32 idle cores (**real, scaled down**). The committee was on time in both slots of each run.
 Its p99 was 2,981 and 3,011 ms, for 2,908 and 2,970 at 2bef8d9, and the processes took 7% more processor time.

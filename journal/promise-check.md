@@ -181,7 +181,7 @@ A slot of 272 validators needs most of eight cores for a second, so **the large 
 | B1, V4 | [admitted-2](bugs/admitted-2.md) | 13 of 23 victims did so when honest peers' datagrams began to take 600 ms longer, among them 12 of 13 members. | None of 25 at 350 ms, of 24 without a fault, of 48 under heavy loss with repeated pongs, or of 48 in an uneven cut. No fooled node confirmed. |
 | B2 | [runtime-27](bugs/runtime-27.md) | 169 members were back in time, and sat the slot out: 85 without their log, 40 that joined after a break of over 7.5 s, 35 at their first start after the upgrade, and 6 after a power cut. Three had a shorter break, in which their clocks were set back and put right. | The members that `known` killed within a slot, with their logs, did decide it. |
 | B2 | [runtime-28](bugs/runtime-28.md) | 13 members whose syncs took 1.9 s or more had no verdict by 4 s. None voted late. | Six whose syncs had taken 0.2 to 1.8 s for a slot were on time. |
-| B2, V9 | new | Two nodes were restarted with clocks 9,266 s behind, which were put right about 45 ms later. They sat out six slots, in two of which one was a steady member, and still logged that difference a minute later (`storm`, 34745ddd). By reading: `Skew` keeps an offset from the clock as it was at the question, and adds it to the clock as it is later, so a step counts twice. The guard then waits its whole minute for the other hosts' time. | Three nodes with the same fault, which started just after the step, lost one slot. |
+| B2, V9 | [clock-14](bugs/clock-14.md) | Two nodes were restarted with clocks 9,266 s behind, which were put right about 45 ms later. They sat out six slots, in two of which one was a steady member, and still logged that difference a minute later (`storm`, 34745ddd). By reading: `Skew` keeps an offset from the clock as it was at the question, and adds it to the clock as it is later, so a step counts twice. The guard then waits its whole minute for the other hosts' time. | Three nodes with the same fault, which started just after the step, lost one slot. |
 | B3 | [runtime-21](bugs/runtime-21.md) | In 9 slots, one of two processes on a key said "available" and the other "unavailable". In 6 the standby was cut off, in 1 its view was thin, and in 2 the first woke from a pause. At most one of the two voted. | No standby contradicted a process that was dead. |
 | B4, B6, V14 | [verdict-14](bugs/verdict-14.md) | 60% denied a full blob, twice, and 2 of 46 and 2 of 37 steady members were on time. | All held a small blob. |
 | B6 | [storm-2](bugs/storm-2.md) | 60% lost their disks in a slot, and joined again from 1.7 to 2.7 s. All 67 steady nodes outside the committee failed, and all 43 members had passed by then. Such a node [counts like a false denier](../docs/limits.md#false-denial). **This is an inference**: the record has no datagrams, and the slot was almost busy. | All 71 passed when the 60% came back on their own disks. |
