@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::BufMut;
 use larkspur_grid::Side;
 use larkspur_wire::{
-    Contact, Cursor, Decision, HeaderId, Malformed, Network, PublicKey, Share, Signature,
+    Contact, Cursor, Decision, HeaderId, Malformed, Network, PublicKey, Share, Signature, Silence,
     SlotCodec, SlotInfo, Vote,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -81,6 +81,8 @@ pub(super) fn put_network(out: &mut Vec<u8>, network: &Network) {
     let numbers = [network.side.get() as u32, network.committee, network.samples];
     numbers.into_iter().for_each(|number| out.put_u32_le(number));
     out.put_u16_le(network.colluders_max.thousandths());
+    out.put_u8(network.trusts_silence().into());
+    out.put_u32_le(network.member_down_mbit);
 }
 
 pub(super) fn network(input: &mut Cursor) -> Result<Network, Malformed> {
@@ -90,6 +92,8 @@ pub(super) fn network(input: &mut Cursor) -> Result<Network, Malformed> {
         committee: input.u32()?,
         samples: input.u32()?,
         colluders_max: Share::from_thousandths(input.u16()?).ok_or(Malformed)?,
+        silence: if input.bool()? { Silence::Trust } else { Silence::Ignore },
+        member_down_mbit: input.u32()?,
         band_custodians: larkspur_wire::BAND_CUSTODIANS,
     })
 }

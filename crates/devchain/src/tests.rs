@@ -57,12 +57,11 @@ fn fixture_with(deciding: Deciding) -> Fixture {
     let builder = SlotBuilder { validator: Validator(0), key: keys.public(), address };
     let sets = vec![Arc::new(ValidatorSet::new(0, [builder.identity()]).unwrap())];
     let network = Network {
-        chain: [7; 32],
         side: Side::new(16).unwrap(),
         committee: 1,
         samples: 75,
-        colluders_max: Network::COLLUDERS_MAX,
         band_custodians: larkspur_wire::BAND_CUSTODIANS,
+        ..Network::full_size([7; 32])
     };
     let chain =
         DevChain { seed: [3; 32], network, genesis: Time(1 << 40), builders: vec![builder], sets };

@@ -163,6 +163,8 @@ mod tests {
         committee: 400,
         samples: 75,
         colluders_max: Network::COLLUDERS_MAX,
+        silence: larkspur_wire::Silence::Trust,
+        member_down_mbit: Network::MEMBER_DOWN_MBIT,
     };
 
     #[test]

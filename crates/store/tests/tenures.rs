@@ -26,12 +26,11 @@ static CHAIN: LazyLock<DevChain> = LazyLock::new(|| {
     let key = SecretKey::from_seed(&[2; 32]).public();
     let builder = SlotBuilder { validator: Validator(1), key, address: ([127, 0, 0, 1], 2).into() };
     let network = Network {
-        chain: [0; 32],
         side: Side::MIN,
         committee: 1,
         samples: 8,
-        colluders_max: Network::COLLUDERS_MAX,
         band_custodians: 1,
+        ..Network::full_size([0; 32])
     };
     let sets = vec![Arc::new(ValidatorSet::new(0, [me]).unwrap())];
     DevChain { seed: [9; 32], network, genesis: GENESIS, builders: vec![builder], sets }

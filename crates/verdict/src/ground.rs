@@ -36,14 +36,19 @@ impl fmt::Display for Ground {
     }
 }
 
-/// Whether a node may say "available" on the ground of [`Ground::Silence`].
+/// Whether the nodes of a network may say "available" on the ground of [`Ground::Silence`]. It is a
+/// setting of the whole network, because one node's silence needs the others to be its witnesses.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Silence {
-    /// It may. It is then on time though most validators keep quiet, but whoever can fill or
-    /// filter its link unseen can fool it.
-    #[default]
+    /// They may, and each is a witness for the others.
+    ///
+    /// It gains a ground for a full blob while most validators keep quiet, on links that are too
+    /// narrow to hold one and outside the committee too. It is off because whoever can filter a
+    /// node's link unseen can then fool that node. Turn it on only for a chain whose links are narrow
+    /// and that accepts that assumption. See `journal/silence-off.md`.
     Trust,
-    /// It may not. Its link can then delay it, but not fool it.
+    /// They may not, and no witness speaks. A node's link can then delay it, but not fool it.
+    #[default]
     Ignore,
 }
 

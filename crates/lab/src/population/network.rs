@@ -19,6 +19,8 @@ impl Population {
             samples: sizes.samples as u32,
             colluders_max: Share::at_least(sizes.colluders_max).expect("the scenario is valid"),
             band_custodians: BAND_CUSTODIANS,
+            silence: larkspur_wire::Silence::Trust,
+            member_down_mbit: Network::MEMBER_DOWN_MBIT,
         }
     }
 

@@ -132,6 +132,8 @@ impl TestNet {
             samples: 8,
             colluders_max: Network::COLLUDERS_MAX,
             band_custodians: NODES as u32 / 4,
+            silence: larkspur_wire::Silence::Trust,
+            member_down_mbit: Network::MEMBER_DOWN_MBIT,
         };
         let (genesis, builders) =
             (Time(0) + 10 * SLOT, vec![SlotBuilder { validator, key, address: address(BUILDER) }]);

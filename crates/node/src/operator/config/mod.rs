@@ -207,6 +207,11 @@ impl Config {
                 "holdable_bytes",
                 "must be 1024 or more, or 0",
             ),
+            (
+                (1..=1_000_000).contains(&net.member_down_mbit),
+                "network.member_down_mbit",
+                "must be from 1 to 1000000",
+            ),
             (net.committee > 0, "network.committee", "must not be 0"),
             (
                 (1..=samples_max).contains(&net.samples),

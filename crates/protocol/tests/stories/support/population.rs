@@ -53,6 +53,8 @@ impl Population {
             } else {
                 Network::COLLUDERS_MAX
             },
+            silence: larkspur_wire::Silence::Trust,
+            member_down_mbit: Network::MEMBER_DOWN_MBIT,
         };
         let keys: Vec<_> = (0..=builder).map(|who| make_keys(seed("key", who))).collect();
         let contact = |(who, address)| Contact { validator: Validator(who as u32), address };
