@@ -123,9 +123,15 @@ impl StrandLayout {
             return None;
         }
         let (piece, path) = proven_piece.split_at(self.piece_bytes());
-        let summary = summarise(&self.part_domain.hash_chunks::<PART_BYTES>(piece));
-        let leaf = shorten(Domain::PIECE.numbered(strand).hash(summary.as_flattened()));
-        Some(ShortTree::climb(leaf, lane.into(), path))
+        Some(ShortTree::climb(self.leaf(strand, piece)?, lane.into(), path))
+    }
+
+    /// The leaf that `piece` makes in the tree of `strand`. `None` if its length is wrong.
+    pub fn leaf(&self, strand: u16, piece: &[u8]) -> Option<ShortHash> {
+        (piece.len() == self.piece_bytes()).then(|| {
+            let summary = summarise(&self.part_domain.hash_chunks::<PART_BYTES>(piece));
+            shorten(Domain::PIECE.numbered(strand).hash(summary.as_flattened()))
+        })
     }
 
     /// Rebuilds the first half of each of a lane's columns from [`Self::needed`] or more of its

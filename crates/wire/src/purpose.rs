@@ -42,6 +42,8 @@ pub enum Purpose {
     Custody,
     /// Lines fetched by readers, and the asking.
     Read,
+    /// Pieces that committee members stream, and the asking.
+    Stream,
 }
 
 impl Purpose {

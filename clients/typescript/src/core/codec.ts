@@ -71,6 +71,14 @@ export function prefixed<T>(prefix: Bytes, codec: Codec<T>): Codec<T> {
   };
 }
 
+/** A flag, and a value only if the flag is set. */
+export function optional<T>(codec: Codec<T>): Codec<T | null> {
+  return {
+    read: (cursor) => (oneOf(false, true).read(cursor) ? codec.read(cursor) : null),
+    write: (value) => (value === null ? Uint8Array.of(0) : concat(Uint8Array.of(1), codec.write(value))),
+  };
+}
+
 /** Items up to the end of the bytes. */
 export function list<T>(item: Codec<T>): Codec<T[]> {
   return {

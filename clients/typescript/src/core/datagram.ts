@@ -8,6 +8,7 @@ import {
   list,
   mapped,
   oneOf,
+  optional,
   readAll,
   rest,
   struct,
@@ -51,6 +52,15 @@ const ownAddresses = mapped(
   },
   (addresses) => addresses,
 );
+
+/** An entry in the list of a `Want`. */
+const listed = mapped(
+  u16,
+  (packed) => ({ strand: packed % 4096, siblings: packed >> 12 }),
+  ({ strand, siblings }) => strand + 4096 * siblings,
+);
+
+const origin = optional(struct({ usedRows: u16, strandProof: fixed(148) }));
 
 /** A request, followed by the zeros that pay for the datagrams that it asks for. */
 function paid<T>(request: Codec<T>, asked: (request: T) => number): Codec<T> {
@@ -106,6 +116,13 @@ const anyMessage = union("kind", {
   Ping: [24, struct({ slot, nonce: u32 })],
   Pong: [25, struct({ slot, nonce: u32 })],
   Astray: [26, struct({ slot, nonce: u32 })],
+  Want: [
+    27,
+    struct({ slot, turn: u8, lane: u8, count: u8, ttlMs: u16, wantsBitmap: flag, strands: list(listed) }),
+  ],
+  Streamed: [28, struct({ slot, turn: u8, lane: u8, strand: u16, last: flag, origin, proven: rest })],
+  Spent: [29, struct({ slot, turn: u8, lane: u8, busy: flag })],
+  Has: [30, struct({ slot, lane: u8, strands: rest })],
   Piece: [
     64,
     struct({ hop, slot, usedRows: u16, strand: u16, lane: u8, strandProof: fixed(148), proven: rest }),

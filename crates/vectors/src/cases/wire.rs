@@ -11,7 +11,7 @@ use crate::file::Plan;
 use crate::input::hex;
 
 /// One message of each kind, and the envelope other than 0 that may carry it.
-const MESSAGES: [(&str, &str, &str); 22] = [
+const MESSAGES: [(&str, &str, &str); 26] = [
     ("Hello", "00 0102030405060708 bb*8 01 00 0a000001 0201 00 00*4 0301 01 00*15 01 0401", ""),
     ("Greet", "02 09000000", ""),
     ("Seed", "05 09000000 0001 0300 0500 04 eeff", ""),
@@ -32,6 +32,10 @@ const MESSAGES: [(&str, &str, &str); 22] = [
     ("Ping", "18 09000000 06000000", ""),
     ("Pong", "19 09000000 06000000", ""),
     ("Astray", "1a 09000000 06000000", ""),
+    ("Want", "1b 09000000 07 05 02 c800 01 0330 fff1", ""),
+    ("Streamed", "1c 09000000 07 05 0300 01 00 eeff", ""),
+    ("Spent", "1d 09000000 07 05 01", ""),
+    ("Has", "1e 09000000 05 eeff", ""),
     ("Piece", "40 02 09000000 0001 0300 05 02010000 cc*64 dd*80 ee", ""),
     ("Page", "41 03 09000000 0300 dd*148 eeff", ANSWER),
 ];
@@ -64,6 +68,11 @@ pub fn datagram() -> Plan {
             "no more than 16 are paid for",
             within(REQUEST, "0e 09000000 0b00 0000 0002 04 00 00*1200"),
         ),
+        ("a want of nothing", from_peer("1b 09000000 f0 05 00 0000 00")),
+        (
+            "a streamed piece with its origin",
+            from_peer("1c 09000000 07 05 0300 00 01 0001 02010000 cc*64 dd*80 ee"),
+        ),
         ("the longest datagram", within(ANSWER, "09 09000000 0b00 0600 02 ee*1460")),
     ];
     valid.into_iter().for_each(|(name, set)| plan.valid(name, set));
@@ -79,6 +88,8 @@ pub fn datagram() -> Plan {
         ("part of a number", from_peer("0b 09000000 010000")),
         ("the family 6 before 4", from_peer("00 00*17 00 0a000001 0201 01 00*18 00 00*6")),
         ("one family twice", from_peer("00 00*17 00 0a000001 0201 00 00*6 00 00*6")),
+        ("half an entry of a list", from_peer("1b 09000000 07 05 02 c800 01 0330 ff")),
+        ("part of an origin", from_peer("1c 09000000 07 05 0300 00 01 0001 dd*147")),
         ("no such reason", within(ANSWER, "10 09000000 02")),
         ("no such hop", within(ANSWER, "41 04 09000000 0300 dd*148")),
         ("part of a header", within(ANSWER, "41 03 09000000 0300 dd*147")),

@@ -12,3 +12,4 @@ pub mod envelope;
 pub mod hello;
 pub mod mac;
 pub mod message;
+pub mod stream;
