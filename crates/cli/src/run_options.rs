@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use clap::Args;
 use larkspur_lab::population::Population;
-use larkspur_lab::scenario::{Overrides, Scenario};
+use larkspur_lab::scenario::{DOWN_MBIT, Overrides, Scenario};
 use larkspur_lab::world::World;
 use larkspur_protocol::{Confirm, NodeSettings, Silence};
 
@@ -31,21 +31,31 @@ pub struct RunOptions {
     /// When nodes fetch the whole blob after their verdict: never, as-needed or always
     #[arg(long, value_name = "WHEN", default_value_t = Confirm::AsNeeded)]
     pub confirm: Confirm,
-    /// Whether nodes may say "available" because few peers deny it: trust or ignore
-    #[arg(long, value_name = "HOW", default_value_t = Silence::Trust)]
-    pub silence: Silence,
+    /// Whether the network lets nodes say "available" because few peers deny it: trust or ignore
+    /// [default: the scenario's, or ignore]
+    #[arg(long, value_name = "HOW")]
+    pub silence: Option<Silence>,
+    /// The nodes' downlink in a scenario that names none
+    #[arg(long, value_name = "N", default_value_t = DOWN_MBIT)]
+    pub down_mbit: f64,
 }
 
 impl RunOptions {
     /// Draws the population of the scenario in the file `scenario`, as these options change it.
     pub fn population(&self, scenario: &Path) -> Outcome<Population> {
-        self.population_of(Scenario::load(scenario).map_err(Failure::bad_input)?)
+        self.population_of(self.load(scenario)?)
+    }
+
+    /// Reads the file `scenario`, with the downlink of these options but not scaled down.
+    pub fn load(&self, scenario: &Path) -> Outcome<Scenario> {
+        Scenario::load_on(scenario, self.down_mbit).map_err(Failure::bad_input)
     }
 
     /// Draws the population of `scenario`, as these options change it.
     pub fn population_of(&self, scenario: Scenario) -> Outcome<Population> {
         let grid = self.grid.map(|grid| grid as usize);
-        let scenario = scenario.with(Overrides { seed: self.seed, slots: self.slots, grid });
+        let Self { seed, slots, silence, .. } = *self;
+        let scenario = scenario.with(Overrides { seed, slots, grid, silence });
         let world = World::open(self.world.as_deref()).map_err(Failure::bad_input)?;
         let population =
             scenario.and_then(|it| Population::new(it, world)).map_err(Failure::bad_input)?;
@@ -57,7 +67,7 @@ impl RunOptions {
 
     /// What every node is set to.
     pub fn settings(&self) -> NodeSettings {
-        NodeSettings { confirm: self.confirm, silence: self.silence, ..NodeSettings::default() }
+        NodeSettings { confirm: self.confirm, ..NodeSettings::default() }
     }
 
     /// The folder for the records of a run called `name`.

@@ -9,11 +9,12 @@
 
 use std::ops::ControlFlow;
 use std::path::Path;
+use std::time::Duration;
 
 use toml::Table;
 
 use crate::check::{Scope, Summary, judge};
-use crate::population::{DEADLINE, Population};
+use crate::population::{DEADLINE, Population, slot_start};
 use crate::records::Run;
 use crate::rng::SeededRng;
 use crate::scenario::{Group, Scenario};
@@ -101,6 +102,11 @@ impl Search {
         }
         is_best
     }
+}
+
+/// The lab time at which a trial of so many `slots` can end: just after its last deadline.
+pub fn trial_end(slots: u64) -> Duration {
+    slot_start(slots.saturating_sub(1)) + DEADLINE + Duration::from_millis(100)
 }
 
 /// Simulates `population` with its records in `folder`, and gives its figures.

@@ -4,6 +4,7 @@ mod common;
 
 use std::ops::ControlFlow;
 
+use common::trusting;
 use larkspur_lab::check::{Check, Judgement, Scope, Slot, judge};
 use larkspur_lab::population::{Population, slot_start};
 use larkspur_lab::records::{Actor, Entry, Fact, Place, Run};
@@ -11,7 +12,7 @@ use larkspur_lab::scenario::{Overrides, Scenario};
 use larkspur_lab::sim::{self, Finished, Options, Progress};
 use larkspur_lab::swarm;
 use larkspur_lab::world::World;
-use larkspur_protocol::{Confirm, NodeSettings};
+use larkspur_protocol::{Confirm, NodeSettings, Silence};
 use rayon::prelude::*;
 
 /// The same as under `larkspur sim`, for its speed.
@@ -55,14 +56,11 @@ impl Outcome {
 }
 
 fn public(name: &str, overrides: Overrides) -> Scenario {
-    common::scenario(name).with(overrides).unwrap()
+    trusting(&common::text(name)).with(overrides).unwrap()
 }
 
 fn small(text: &str) -> Scenario {
-    Scenario::parse(text)
-        .unwrap()
-        .with(Overrides { grid: Some(16), ..Overrides::default() })
-        .unwrap()
+    trusting(text).with(Overrides { grid: Some(16), ..Overrides::default() }).unwrap()
 }
 
 fn simulate_until(scenario: Scenario, threads: usize, stops: fn(Progress) -> bool) -> Outcome {
@@ -86,7 +84,8 @@ fn simulate(scenario: Scenario) -> Outcome {
 #[test]
 fn a_seed_gives_the_same_run_on_any_number_of_threads() {
     let run = |seed, threads| {
-        let overrides = Overrides { seed: Some(seed), slots: Some(2), grid: Some(16) };
+        let overrides =
+            Overrides { seed: Some(seed), slots: Some(2), grid: Some(16), silence: None };
         let outcome = simulate_until(public("faults", overrides), threads, |_| false);
         (outcome.entries(0), outcome.entries(1), outcome.finished)
     };
@@ -127,8 +126,7 @@ fn colluders_who_answer_late_leave_no_trace_in_later_slots() {
 
 fn everybody_is_on_time_afterwards(slot: u64, text: &str) {
     let slots = slot + 1;
-    let scenario =
-        Scenario::parse(&format!("slots = {slots}\nexpect.available = '{slot}'\n{text}")).unwrap();
+    let scenario = trusting(&format!("slots = {slots}\nexpect.available = '{slot}'\n{text}"));
     let overrides = Overrides { grid: Some(64), ..Overrides::default() };
     let summary = simulate(scenario.with(overrides).unwrap()).passed().judgement.summary;
     assert!(summary.honest_on_time >= Some(0.99), "{summary:?}");
@@ -161,7 +159,7 @@ fn spoilers_cost_a_second_fetch_of_the_row_once_and_then_only_its_proofs() {
         );
         let text = format!("slots = 2\nmalicious = [{groups}]\nexpect.audit = 'all'");
         let overrides = Overrides { grid: Some(32), ..Overrides::default() };
-        simulate(Scenario::parse(&text).unwrap().with(overrides).unwrap()).passed().custody_bytes()
+        simulate(trusting(&text).with(overrides).unwrap()).passed().custody_bytes()
     };
     let (clean, spoilt) = (run(0.0), run(0.3));
     assert!(clean[1] < spoilt[1] && spoilt[1] < spoilt[0], "{clean:?} {spoilt:?}");
@@ -217,9 +215,18 @@ fn a_run_without_an_end_finishes_the_announced_slot_when_it_is_stopped() {
 
 #[test]
 fn random_faults_and_adversaries_break_no_promise() {
+    swarm_passes(Silence::Ignore);
+}
+
+#[test]
+fn random_faults_and_adversaries_break_no_promise_where_silence_is_trusted() {
+    swarm_passes(Silence::Trust);
+}
+
+fn swarm_passes(silence: Silence) {
     let failure = |seed| {
-        let problem = swarm::trial(seed, tempfile::tempdir().unwrap().path()).unwrap()?;
-        Some(format!("larkspur swarm --runs 1 --seed {seed}: {problem}"))
+        let problem = swarm::trial(seed, silence, tempfile::tempdir().unwrap().path()).unwrap()?;
+        Some(format!("larkspur swarm --runs 1 --seed {seed} --silence {silence}: {problem}"))
     };
     let failures: Vec<String> = SWARM_SEEDS.into_par_iter().filter_map(failure).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));

@@ -90,7 +90,8 @@ impl Arguments {
             (path.file_stem().unwrap_or_default().display().to_string(), self.run.population(path)?)
         } else {
             let text = if self.run.grid.is_some() { FULL_SCENARIO } else { DEFAULT_SCENARIO };
-            let scenario = Scenario::parse(text).map_err(Failure::failed)?;
+            let scenario =
+                Scenario::parse_on(text, self.run.down_mbit).map_err(Failure::bad_input)?;
             ("devnet".into(), self.run.population_of(scenario)?)
         };
         let out = self.run.out_dir(&name);
@@ -99,7 +100,6 @@ impl Arguments {
             name,
             scenario: population.scenario().clone(),
             confirm: self.run.confirm,
-            silence: self.run.silence,
             shaping: !self.no_shaping,
             local_flood: self.local_flood,
             gateway: (!self.no_gateway)

@@ -4,7 +4,6 @@ use std::fs;
 use std::path::PathBuf;
 
 use clap::Args;
-use larkspur_lab::scenario::Scenario;
 use larkspur_lab::search::{self, Search};
 use larkspur_lab::sim::Options;
 
@@ -26,7 +25,7 @@ pub struct Arguments {
 }
 
 pub fn run(Arguments { scenario, run, trials, search_seed }: Arguments) -> Outcome {
-    let start = Scenario::load(&scenario).map_err(Failure::bad_input)?;
+    let start = run.load(&scenario)?;
     let scaled = run.population_of(start.clone())?.scenario().clone();
     let is_timed = (0..scaled.slots).any(|slot| scaled.expect.available.contains(slot));
     if start.malicious.is_empty() || !is_timed {
@@ -35,7 +34,9 @@ pub fn run(Arguments { scenario, run, trials, search_seed }: Arguments) -> Outco
     }
     let folder = run.out_dir("search");
     let (records, best) = (folder.join("trial"), folder.join("best.toml"));
-    let options = Options { name: "search".into(), settings: run.settings(), ..Options::default() };
+    let until = Some(search::trial_end(scaled.slots));
+    let options =
+        Options { name: "search".into(), settings: run.settings(), until, ..Options::default() };
     let mut search = Search::new(start, search_seed);
     for number in 0..trials {
         let mix = search.propose();

@@ -9,6 +9,7 @@ use std::time::Instant;
 use clap::Args;
 use indicatif::{ProgressBar, ProgressStyle};
 use larkspur_lab::population::{slot_at, slot_start};
+use larkspur_lab::scenario::Span;
 use larkspur_lab::sim::{self, Options, Progress, SimError};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
@@ -25,14 +26,19 @@ pub struct Arguments {
     /// How many threads to use, which changes nothing but the wait [default: as many as help]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     threads: Option<u16>,
+    /// Cuts the run short this long after slot 0 starts, such as 4.1s, for its times alone. The
+    /// checks that need a rebuild then fail
+    #[arg(long, value_name = "TIME")]
+    until: Option<Span>,
 }
 
-pub fn run(Arguments { scenario, run, threads }: Arguments) -> Outcome {
+pub fn run(Arguments { scenario, run, threads, until }: Arguments) -> Outcome {
     let population = run.population(&scenario)?;
     let name = scenario.file_stem().unwrap_or_default().to_string_lossy().into_owned();
     let (folder, slots) = (run.out_dir(&name), population.scenario().slots);
     let threads = threads.map_or(0, usize::from);
-    let options = Options { name, settings: run.settings(), threads, ..Options::default() };
+    let until = until.map(|span| slot_start(0) + span.0);
+    let options = Options { name, settings: run.settings(), threads, until, ..Options::default() };
 
     let stop = if slots == 0 { stop_on_signal()? } else { Arc::default() };
     let (mut display, began) = (Display::new(slots), Instant::now());

@@ -12,7 +12,7 @@ use super::slot::{Node, Slot};
 use crate::records::{RecordsError, Run};
 
 const FILE: &str = "nodes.csv";
-const HEADER: &str = "slot,node,role,committee,steady,victim,verdict,durable_ms,ground,confirmed_ms,up_bytes,down_bytes";
+const HEADER: &str = "slot,node,role,committee,steady,victim,verdict,durable_ms,ground,sampled_ms,confirmed_ms,up_bytes,down_bytes";
 
 fn row(node: &Node) -> String {
     let Node { slot, number, standing, .. } = node;
@@ -21,10 +21,11 @@ fn row(node: &Node) -> String {
         [standing.committee, standing.steady, standing.victim].map(u8::from);
     let verdict = node.durable().map_or("none,".into(), |(it, ms)| format!("{},{ms}", it.answer));
     let ground = node.durable().and(node.ground()).map_or_else(String::new, |it| it.to_string());
-    let confirmed = node.confirmed_ms().map_or_else(String::new, |ms| ms.to_string());
+    let [sampled, confirmed] = [node.sampled_ms(), node.confirmed_ms()]
+        .map(|time| time.map_or_else(String::new, |ms| ms.to_string()));
     let (up, down) = (node.up_bytes().values().sum::<u64>(), node.down_bytes());
     format!(
-        "{slot},{number},{role},{committee},{steady},{victim},{verdict},{ground},{confirmed},{up},{down}"
+        "{slot},{number},{role},{committee},{steady},{victim},{verdict},{ground},{sampled},{confirmed},{up},{down}"
     )
 }
 

@@ -53,9 +53,6 @@ pub struct Options {
     /// The nodes' `confirm` setting.
     #[serde(with = "as_string")]
     pub confirm: Confirm,
-    /// The nodes' `silence` setting.
-    #[serde(with = "as_string")]
-    pub silence: larkspur_protocol::Silence,
     /// Whether the lab shapes the links. If not, they are left to the real network.
     pub shaping: bool,
     /// Whether floods at a builder come from its own host, and not from the attackers'.

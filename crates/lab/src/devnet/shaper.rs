@@ -30,7 +30,7 @@ use rustix::thread::set_current_timer_slack;
 
 use super::clock::Clock;
 use crate::adversary::ports;
-use crate::link::{Flight, Link};
+use crate::link::{Dropped, Flight, Link};
 use crate::participants::Participants;
 use crate::population::Who;
 
@@ -53,23 +53,33 @@ const ROUND_MAX: usize = 256;
 /// The mark that ends a partition's trailer, after the sender's side.
 const PARTITIONED: [u8; 8] = *b"\xffcut off";
 
-/// The city at each address of the run.
+/// The city at each address of the run, and whether an eclipsed node hears what comes from there.
 #[derive(Debug)]
-pub(super) struct Cities(FxHashMap<SocketAddrV4, u16>);
+pub(super) struct Cities(FxHashMap<SocketAddrV4, (u16, bool)>);
 
 impl Cities {
     pub(super) fn new(participants: &Participants) -> Self {
         let population = participants.population();
         let place = |who| match participants.contact(who)?.address {
-            SocketAddr::V4(address) => Some((address, population.city(who) as u16)),
+            SocketAddr::V4(address) => {
+                Some((address, (population.city(who) as u16, population.passes_eclipse(who))))
+            }
             SocketAddr::V6(_) => None,
         };
         Self(population.validators().filter_map(place).collect())
     }
 
     fn of(&self, address: SocketAddr) -> Option<usize> {
+        self.find(address).map(|(city, _)| city.into())
+    }
+
+    fn passes_eclipse(&self, address: SocketAddr) -> bool {
+        self.find(address).is_some_and(|(_, passes)| passes)
+    }
+
+    fn find(&self, address: SocketAddr) -> Option<(u16, bool)> {
         let SocketAddr::V4(address) = ports::split(address).1 else { return None };
-        self.0.get(&address).map(|&city| city.into())
+        self.0.get(&address).copied()
     }
 }
 
@@ -195,6 +205,10 @@ impl<'a> Shaper<'a> {
         }
         while let Some(first) = self.flying.first_entry().filter(|it| it.key().0 <= read_until) {
             let ((arrives, _), (side, datagram)) = first.remove_entry();
+            if tap.link.is_eclipsed(arrives) && !self.cities.passes_eclipse(datagram.from) {
+                tap.dropped(Dropped::Eclipse.into(), 1);
+                continue;
+            }
             match tap.link.receive(Flight { arrives, side }, datagram.bytes.len()) {
                 Ok(through) => self.landing.push_back((through, datagram)),
                 Err(dropped) => tap.dropped(dropped.into(), 1),

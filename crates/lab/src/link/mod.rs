@@ -38,6 +38,8 @@ pub enum Dropped {
     Path,
     /// Its ends are on different sides of a partition.
     Partition,
+    /// Its receiver is eclipsed, and its sender is no colluder or builder.
+    Eclipse,
     /// The receiver's queue was full.
     Downlink,
 }
@@ -144,6 +146,11 @@ impl Link {
         }
         self.admit_crowds(flight.arrives);
         self.down.pass(flight.arrives, len, &self.impairments).ok_or(Dropped::Downlink)
+    }
+
+    /// Whether an eclipse is in force at `now`.
+    pub fn is_eclipsed(&self, now: Duration) -> bool {
+        self.impairments.in_force(FaultKind::Eclipse, now).next().is_some()
     }
 
     /// Whether a detour is in force at `now`.

@@ -12,6 +12,7 @@ impl Population {
     /// What every node of the run is told about the network.
     pub fn network(&self) -> Network {
         let sizes = self.scenario.network;
+        let downlinks = self.scenario.links.classes.iter().map(|class| class.down_mbit);
         Network {
             chain: secret(self.scenario.seed, "chain", 0),
             side: Side::new(sizes.grid).expect("a valid scenario has a valid side"),
@@ -19,8 +20,8 @@ impl Population {
             samples: sizes.samples as u32,
             colluders_max: Share::at_least(sizes.colluders_max).expect("the scenario is valid"),
             band_custodians: BAND_CUSTODIANS,
-            silence: larkspur_wire::Silence::Trust,
-            member_down_mbit: Network::MEMBER_DOWN_MBIT,
+            silence: sizes.silence,
+            member_down_mbit: (downlinks.fold(f64::MAX, f64::min).round() as u32).max(1),
         }
     }
 

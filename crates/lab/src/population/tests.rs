@@ -98,3 +98,16 @@ fn an_unknown_city_is_refused() {
     let error = Population::new(scenario, World::built_in()).unwrap_err();
     assert!(error.to_string().contains("Atlantis"));
 }
+
+#[test]
+fn a_fault_at_the_victims_strikes_those_whom_the_builder_singles_out() {
+    let population = population(
+        "builder = [{ behaviour = 'victims', victims = 5, other_victims = 7 }]
+        fault = [{ kind = 'eclipse', placement = 'victims', share = 1.0, at = '12s' }, { share = 0.5, at = '13s' }]",
+    );
+    let strikes = population.strikes(slot_start(1)..after_slot_0(13));
+    let mut struck: Vec<u32> = strikes.iter().map(|strike| strike.node).collect();
+    struck.sort_unstable();
+    assert_eq!((struck.len(), &struck), (12, &population.victims(1)));
+    assert!(struck.iter().all(|&node| !population.is_steady(node, 1)));
+}

@@ -24,7 +24,7 @@ fn grid_64_keeps_the_ratios() {
     let small = full.with(Overrides { grid: Some(64), ..Overrides::default() }).unwrap();
     assert_eq!(
         small.network,
-        Network { nodes: 1250, grid: 64, committee: 50, samples: 75, colluders_max: 0.6 }
+        Network { nodes: 1250, grid: 64, committee: 50, ..Network::default() }
     );
     assert_eq!(format!("{:.1}", small.links.builder_up_mbit), "9.8");
     assert_eq!(format!("{:.1}", small.links.classes[0].up_mbit), "10.4");
@@ -58,4 +58,23 @@ fn slot_sets_and_times_mean_what_they_say() {
     for (text, millis) in [("200ms", 200), ("1.5s", 1500), ("59m", 3_540_000)] {
         assert_eq!(text.parse::<Span>().unwrap().0, Duration::from_millis(millis));
     }
+}
+
+#[test]
+fn down_mbit_replaces_only_the_downlinks_that_a_file_leaves_open() {
+    let down = |text| Scenario::parse_on(text, 50.0).unwrap().links.classes[0].down_mbit;
+    assert_eq!(down(""), 50.0);
+    assert_eq!(down("links.classes = [{ up_mbit = 100 }]"), 50.0);
+    assert_eq!(down("links.classes = [{ down_mbit = 250 }]"), 250.0);
+    assert!(Scenario::parse_on("", f64::NAN).unwrap_err().to_string().contains("--down-mbit"));
+}
+
+#[test]
+fn only_links_that_a_file_names_and_that_are_narrow_for_its_blobs_need_silence() {
+    let needs = |text: &str| Scenario::parse_on(text, 50.0).unwrap().expect.needs_silence;
+    let narrow = "links.classes = [{ down_mbit = 100 }]\n";
+    assert_eq!((needs(""), needs(narrow)), (None, Some(true)));
+    assert_eq!(needs(&format!("{narrow}blob.fill = [0.25]")), None);
+    assert_eq!(needs(&format!("{narrow}network.grid = 64")), None);
+    assert_eq!(needs(&format!("{narrow}expect.needs_silence = false")), Some(false));
 }

@@ -184,7 +184,7 @@ pub enum Placement {
     Region(Region),
     /// The committee of the slot in which a fault starts.
     Committee,
-    /// The victims of every slot whose deadline has passed when a fault starts.
+    /// The victims of the slot in which a fault starts, or of the last slot if it starts after that.
     Victims,
 }
 

@@ -3,6 +3,9 @@
 //! Verdicts and custody each have a lane, as each has a thread in a real node. A request takes
 //! effect when its first sync ends, and is answered when its last one does. If the power fails
 //! before then, it is cut off at a random step, and the folder tears what was not synced.
+//!
+//! Written bytes cost nothing until a sync. That waits for all of them, of either lane, at the
+//! disk's rate.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -15,6 +18,7 @@ use larkspur_wire::{Time, Verdict};
 
 use super::costs;
 use crate::rng::SeededRng;
+use crate::scenario::Machines;
 use crate::timer_queue::NEVER;
 
 /// Allowances, not measured, for reaching the disk's thread and for copying at 1 GB/s.
@@ -31,7 +35,9 @@ pub(super) struct Disk {
     store: Option<Store>,
     lanes: [Lane; 2],
     full_until: Duration,
-    fsync_ms: [f64; 2],
+    machines: Machines,
+    /// When the disk has written all that syncs have asked of it so far.
+    flushed_at: Duration,
     rng: SeededRng,
 }
 
@@ -45,9 +51,10 @@ struct Lane {
 }
 
 impl Disk {
-    pub(super) fn new(pool: &Pool, fsync_ms: [f64; 2], rng: SeededRng) -> Self {
+    pub(super) fn new(pool: &Pool, machines: Machines, rng: SeededRng) -> Self {
         let (folder, lanes) = (FakeFolder::new(pool), Default::default());
-        Self { folder, store: None, lanes, full_until: Duration::ZERO, fsync_ms, rng }
+        let (full_until, flushed_at) = (Duration::ZERO, Duration::ZERO);
+        Self { folder, store: None, lanes, full_until, machines, flushed_at, rng }
     }
 
     /// Opens the store for a node that is starting, and says when that is done.
@@ -55,7 +62,7 @@ impl Disk {
         self.check_room(now);
         let store = Store::open(Arc::new(self.folder.clone()));
         self.store = Some(store.expect("losing power frees the lock, and nothing else can fail"));
-        now + self.syncs(self.folder.take_syncs())
+        self.flush(now) + self.syncs(self.folder.take_syncs())
     }
 
     /// Where the verdict log ends, which has just been opened at `now` by the node's own clock.
@@ -85,6 +92,7 @@ impl Disk {
         let mut store = self.store.take()?;
         let mut clock = || {
             let syncs = self.folder.take_syncs();
+            synced = if syncs > 0 { self.flush(synced) } else { synced };
             synced += self.syncs(syncs.saturating_sub(paid_syncs));
             paid_syncs = paid_syncs.saturating_sub(syncs);
             origin + synced
@@ -164,9 +172,16 @@ impl Disk {
         self.lanes[lane].next_at = Some(began + REQUEST + written + self.syncs(syncs));
     }
 
+    /// When the bytes are written for which the syncs that began at `now` must wait.
+    fn flush(&mut self, now: Duration) -> Duration {
+        let seconds = self.folder.take_flushed_bytes() as f64 / (self.machines.disk_mb_per_s * 1e6);
+        self.flushed_at = self.flushed_at.max(now) + Duration::from_secs_f64(seconds);
+        self.flushed_at
+    }
+
     /// The time for `count` syncs, each log-normal and capped at twice its p99.
     fn syncs(&mut self, count: usize) -> Duration {
-        let [median, p99] = self.fsync_ms;
+        let [median, p99] = self.machines.fsync_ms;
         let deviation = if median > 0.0 { (p99 / median).ln() / P99_DEVIATIONS } else { 0.0 };
         let one = |_| (median * (deviation * self.rng.normal()).exp()).min(2.0 * p99);
         Duration::from_micros(((0..count).map(one).sum::<f64>() * 1e3) as u64)

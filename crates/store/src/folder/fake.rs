@@ -44,6 +44,9 @@ struct State {
     fails_next_read: bool,
     lock: Weak<()>,
     syncs: usize,
+    /// The bytes appended to any file since the last sync of any.
+    unflushed_bytes: usize,
+    flushed_bytes: usize,
     /// How many snapshots and reboots lie between it and a disk that began empty.
     copies: u64,
     files_made: u64,
@@ -105,6 +108,12 @@ impl FakeFolder {
         std::mem::take(&mut locked(&self.0).syncs)
     }
 
+    /// How many bytes the syncs since the last call had to wait for. Each waits for all that was
+    /// appended before it, to whichever file, as it may on a file system with one journal.
+    pub fn take_flushed_bytes(&self) -> usize {
+        std::mem::take(&mut locked(&self.0).flushed_bytes)
+    }
+
     /// Loses or tears whatever was not synced, as `seed` has it, and frees the lock.
     pub fn lose_power(&self, seed: u64) {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
@@ -112,7 +121,7 @@ impl FakeFolder {
         state.pending.retain(|_| rng.random());
         state.commit();
         state.durable.values().for_each(|inode| locked(inode).tear(&mut rng));
-        state.lock = Weak::new();
+        (state.lock, state.unflushed_bytes, state.flushed_bytes) = (Weak::new(), 0, 0);
         state.fault.take_if(|(fault, _)| *fault == Fault::Failing);
     }
 
@@ -178,6 +187,11 @@ impl FakeFolder {
 }
 
 impl State {
+    fn count_sync(&mut self) {
+        self.syncs += 1;
+        self.flushed_bytes += std::mem::take(&mut self.unflushed_bytes);
+    }
+
     /// Takes one step towards the fault, and fails if it has set in and stops this step.
     fn step(&mut self, needs_room: bool) -> io::Result<()> {
         match &mut self.fault {
@@ -357,7 +371,7 @@ impl Folder for FakeFolder {
 
     fn sync(&self) -> io::Result<()> {
         let mut state = locked(&self.0);
-        state.syncs += 1;
+        state.count_sync();
         state.step(false)?;
         state.commit();
         Ok(())
@@ -368,6 +382,7 @@ impl File for FakeFile {
     fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
         let mut state = locked(&self.folder.0);
         state.step(true)?;
+        state.unflushed_bytes += bytes.len();
         let mut contents = locked(&self.inode);
         if contents.tail.is_empty() && bytes.len() >= POOLED_BYTES_MIN {
             contents.head.push(state.pool.share(bytes));
@@ -379,7 +394,7 @@ impl File for FakeFile {
 
     fn sync(&mut self) -> io::Result<()> {
         let mut state = locked(&self.folder.0);
-        state.syncs += 1;
+        state.count_sync();
         let outcome = state.step(false);
         let mut contents = locked(&self.inode);
         contents.sync_failed |= outcome.is_err();

@@ -113,8 +113,7 @@ pub fn run_member(config: &str) -> Result<()> {
     let runtime = runtime(&population, who, data, full.clone())?;
     let local_faults = LocalFaults::new(population.clone(), &config, clock, shaper.tap(), full);
     let tracer = Tracer::new(&config, plan.out, &participants, clock, shaper.tap(), local_faults)?;
-    let (confirm, silence) = (plan.confirm, plan.silence);
-    let settings = NodeSettings { confirm, silence, ..NodeSettings::default() };
+    let settings = NodeSettings { confirm: plan.confirm, ..NodeSettings::default() };
     let mut machine = adversary::machine(&participants, who, config.life, &settings);
     let group = who.node().and_then(|node| population.group(node));
     if !(plan.local_flood && group.is_some_and(|it| it.drown == Drown::Builder)) {
