@@ -7,7 +7,7 @@ const FULL: usize = PACKET_BYTES_MAX - HEADERS_BYTES;
 
 fn population(text: &str) -> Population {
     let text = format!("links.latency = '80ms'\nlinks.jitter_ms = 0\n{text}");
-    Population::new(Scenario::parse(&text).unwrap(), World::built_in()).unwrap()
+    Population::new(Scenario::parse_on(&text, 50.0).unwrap(), World::built_in()).unwrap()
 }
 
 #[test]
