@@ -1,6 +1,7 @@
 //! How a command ends: one clear line on standard error, and an exit status.
 
 use std::fmt::Display;
+use std::io::{self, Write};
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -38,9 +39,22 @@ impl Failure {
             Self::Failed(problem) => (problem, 1),
             Self::ChecksFailed => return ExitCode::FAILURE,
         };
-        eprintln!("larkspur: {}", problem.split_whitespace().collect::<Vec<_>>().join(" "));
+        warn(format!("larkspur: {}", problem.split_whitespace().collect::<Vec<_>>().join(" ")));
         ExitCode::from(status)
     }
+}
+
+/// Writes a line of a command's result. If standard output cannot take it, the error has the line,
+/// since the work may be done and cannot be asked for again.
+pub fn print(line: impl Display) -> Outcome {
+    writeln!(io::stdout(), "{line}").map_err(|error| {
+        Failure::failed(format!("cannot write to standard output ({error}); it was to say: {line}"))
+    })
+}
+
+/// Writes a line to standard error, if that can take it.
+pub fn warn(line: impl Display) {
+    _ = writeln!(io::stderr(), "{line}");
 }
 
 /// Parses the command line and runs `command` on it. The status is 0 for success, 1 for a failure

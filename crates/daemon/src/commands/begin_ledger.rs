@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use clap::Args;
 use larkspur_node::operator::{Config, begin_ledger};
 
-use crate::exit::{Failure, Outcome};
+use crate::exit::{self, Failure, Outcome};
 
 #[derive(Debug, Args)]
 pub struct Arguments {
@@ -21,6 +21,5 @@ pub fn run(Arguments { config: path, first_slot }: Arguments) -> Outcome {
     let config = Config::load(&path)
         .map_err(|error| Failure::bad_input(format!("{}: {error}", path.display())))?;
     begin_ledger(&config, first_slot).map_err(Failure::failed)?;
-    println!("The ledger in {} begins at slot {first_slot}.", config.archive.location);
-    Ok(())
+    exit::print(format!("The ledger in {} begins at slot {first_slot}.", config.archive.location))
 }

@@ -6,7 +6,7 @@ use clap::Args;
 use larkspur_node::finding::{self, Finding};
 use larkspur_node::operator::{Config, RunError, examine};
 
-use crate::exit::{Failure, Outcome};
+use crate::exit::{self, Failure, Outcome};
 
 #[derive(Debug, Args)]
 pub struct Arguments {
@@ -28,7 +28,7 @@ pub fn run(Arguments { config: path }: Arguments) -> Outcome {
             finding::Outcome::Failed => "FAILED",
             finding::Outcome::Unknown => "unknown",
         };
-        println!("{mark:8}{:11}{message}", check.name());
+        exit::print(format!("{mark:8}{:11}{message}", check.name()))?;
     }
     match findings.iter().any(|it| it.outcome == finding::Outcome::Failed) {
         true => Err(Failure::ChecksFailed),

@@ -7,7 +7,7 @@ use larkspur_node::json::Hex;
 use larkspur_node::operator::key::{self, KeyError};
 use larkspur_wire::{Keys, SecretKey};
 
-use crate::exit::{Failure, Outcome};
+use crate::exit::{self, Failure, Outcome};
 
 #[derive(Debug, Args)]
 pub struct Arguments {
@@ -27,8 +27,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Outcome {
     let seed = read_or_create(&arguments).map_err(Failure::bad_input)?;
-    println!("{}", Hex(SecretKey::from_seed(&seed).public().0));
-    Ok(())
+    exit::print(Hex(SecretKey::from_seed(&seed).public().0))
 }
 
 fn read_or_create(arguments: &Arguments) -> Result<[u8; 32], KeyError> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use clap::Args;
 use indicatif::ProgressBar;
 
-use crate::exit::{Failure, Outcome};
+use crate::exit::{self, Failure, Outcome};
 use crate::remote::Remote;
 
 #[derive(Debug, Args)]
@@ -37,6 +37,5 @@ pub fn run(Arguments { file, keccak, remote }: Arguments) -> Outcome {
     let client = remote.client()?;
     let commitment = if keccak { client.put_keccak(payload) } else { client.put(payload) };
     spinner.finish_and_clear();
-    println!("{}", commitment?);
-    Ok(())
+    exit::print(commitment?)
 }
