@@ -6,10 +6,11 @@ use std::convert::Infallible;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
+use axum::response::IntoResponse;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use axum::routing::get;
 use axum::{Json, Router};
-use futures_util::{Stream, StreamExt, stream};
+use futures_util::{StreamExt, stream};
 use larkspur_wire::{Ground, Heard, Verdict, Vote};
 use serde_json::{Value, json};
 
@@ -61,7 +62,7 @@ async fn verdict(
 async fn events(
     State(state): State<NodeState>,
     query: Result<Query<Vec<(String, String)>>, QueryRejection>,
-) -> Result<Sse<impl Stream<Item = Result<Event, Infallible>>>, Problem> {
+) -> Result<impl IntoResponse, Problem> {
     let topics = topics(&query.map_err(Problem::bad_request)?)?;
     let notices = stream::unfold(state.notices(), async |mut notices| {
         Some((notices.recv().await.ok()?, notices))
@@ -90,9 +91,12 @@ async fn events(
             }
         };
         let event = Event::default().event(topic).data(data.to_string());
-        std::future::ready(topics.contains(&topic).then_some(Ok(event)))
+        std::future::ready(topics.contains(&topic).then_some(Ok::<_, Infallible>(event)))
     });
-    Ok(Sse::new(events).keep_alive(KeepAlive::default()))
+    // A proxy that fills a buffer before it passes anything on would hold votes past their deadline.
+    // nginx and its kin heed the first header, and those that compress heed the second.
+    let unbuffered = [("x-accel-buffering", "no"), ("cache-control", "no-cache, no-transform")];
+    Ok((unbuffered, Sse::new(events).keep_alive(KeepAlive::default())))
 }
 
 fn topics(query: &[(String, String)]) -> Result<Vec<&'static str>, Problem> {
