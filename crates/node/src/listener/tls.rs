@@ -10,12 +10,14 @@ use std::path::Path;
 use std::sync::Arc;
 
 use larkspur_wire::PublicKey;
+use parking_lot::RwLock;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{CryptoProvider, aws_lc_rs, verify_tls13_signature};
-use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
-use rustls::server::ParsedCertificate;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::server::{ClientHello, ParsedCertificate, ResolvesServerCert};
+use rustls::sign::CertifiedKey;
 use rustls::version::TLS13;
 use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig,
@@ -23,22 +25,51 @@ use rustls::{
 };
 use tokio_rustls::TlsAcceptor;
 
+use crate::text;
+
 /// What comes before the seed in an Ed25519 key's PKCS #8 encoding (RFC 8410).
 const SECRET_KEY_PREFIX: &[u8] =
     b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 /// What comes before an Ed25519 public key in a certificate (RFC 8410).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 
-/// The server's side of TLS with the certificate chain and the key in two PEM files.
-pub(crate) fn acceptor_from_files(certificates: &Path, key: &Path) -> io::Result<TlsAcceptor> {
-    let about = |path: &Path, error| io::Error::other(format!("{}: {error}", path.display()));
-    let chain = CertificateDer::pem_file_iter(certificates).and_then(Iterator::collect);
-    let chain = chain.map_err(|error| about(certificates, error))?;
-    let key = PrivateKeyDer::from_pem_file(key).map_err(|error| about(key, error))?;
-    let config = ServerConfig::builder_with_provider(provider())
-        .with_safe_default_protocol_versions()
-        .and_then(|config| config.with_no_client_auth().with_single_cert(chain, key));
-    Ok(Arc::new(config.map_err(io::Error::other)?).into())
+/// The HTTP port's certificate, which can be replaced while the port is served.
+#[derive(Debug)]
+pub(crate) struct Certificate(RwLock<Arc<CertifiedKey>>);
+
+impl Certificate {
+    /// Reads the certificate chain and its key from two PEM files.
+    pub fn read(certificates: &Path, key: &Path) -> io::Result<Self> {
+        fn parse<T>(path: &Path, parse: fn(&[u8]) -> Result<T, pem::Error>) -> io::Result<T> {
+            let pem = text::read(path).map(|pem| text::tidy_pem(&pem));
+            let parsed = pem.and_then(|pem| parse(pem.as_bytes()).map_err(io::Error::other));
+            parsed.map_err(|error| io::Error::other(format!("{}: {error}", path.display())))
+        }
+        let chain = parse(certificates, |pem| CertificateDer::pem_slice_iter(pem).collect())?;
+        let key = parse(key, PrivateKeyDer::from_pem_slice)?;
+        let certified =
+            CertifiedKey::from_der(chain, key, &provider()).map_err(io::Error::other)?;
+        Ok(Self(RwLock::new(Arc::new(certified))))
+    }
+
+    /// Shows `new` to those who connect from now on.
+    pub fn replace(&self, new: Self) {
+        *self.0.write() = new.0.into_inner();
+    }
+
+    /// The server's side of TLS with this certificate.
+    pub fn acceptor(self: Arc<Self>) -> TlsAcceptor {
+        let config = ServerConfig::builder_with_provider(provider())
+            .with_safe_default_protocol_versions()
+            .expect("the provider has the default versions");
+        Arc::new(config.with_no_client_auth().with_cert_resolver(self)).into()
+    }
+}
+
+impl ResolvesServerCert for Certificate {
+    fn resolve(&self, _: ClientHello) -> Option<Arc<CertifiedKey>> {
+        Some(self.0.read().clone())
+    }
 }
 
 /// A node's own Ed25519 key, with a certificate that it has signed for itself.

@@ -4,23 +4,36 @@
 //! `open = true`, so that nobody gives the blobs away by forgetting a line.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_wire::PublicKey;
 use tokio_rustls::TlsAcceptor;
 
-use super::config::{Builder, Gateway, Http};
-use super::files;
+use super::config::{Builder, Config, Gateway, Http, Tls};
+use super::{files, reload};
 use crate::api::access::ApiKeys;
 use crate::bundle::Gateways;
 use crate::error::InvalidSetting;
 use crate::gateway::Quota;
-use crate::listener::tls::acceptor_from_files;
+use crate::listener::tls::Certificate;
 
-/// The TLS of the HTTP port, if it has any.
-pub(super) fn tls(http: &Http) -> Result<Option<TlsAcceptor>, InvalidSetting> {
-    let tls = http.tls.as_ref().map(|it| acceptor_from_files(&it.certificate_file, &it.key_file));
-    tls.transpose().map_err(|error| InvalidSetting::new("http.tls", error))
+/// The TLS of the HTTP port, if it has any. A reload takes up a renewed certificate.
+pub(super) fn tls(config: &Config) -> Result<Option<TlsAcceptor>, InvalidSetting> {
+    const KEY: &str = "http.tls";
+    let read = |files: &Tls| {
+        Certificate::read(&files.certificate_file, &files.key_file)
+            .map_err(|error| InvalidSetting::new(KEY, error))
+    };
+    let Some(files) = &config.http.tls else { return Ok(None) };
+    let certificate = Arc::new(read(files)?);
+    let acceptor = certificate.clone().acceptor();
+    reload::register(config, KEY, move |new| {
+        let files = new.http.tls.as_ref();
+        let files = files.ok_or(InvalidSetting::new(KEY, "can be turned off only by a restart"))?;
+        read(files).map(|renewed| certificate.replace(renewed))
+    });
+    Ok(Some(acceptor))
 }
 
 /// The API keys of a gateway's clients.

@@ -7,7 +7,7 @@
 
 use std::fs::File;
 use std::io::{self, Read};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use ed25519::pkcs8::KeypairBytes;
@@ -16,10 +16,12 @@ use pkcs8::der::zeroize::Zeroizing;
 use pkcs8::pkcs5::{pbes2, scrypt};
 use pkcs8::{
     DecodePrivateKey, EncodePrivateKey, EncryptedPrivateKeyInfoRef, LineEnding, PrivateKeyInfoRef,
+    SecretDocument,
 };
 
 use super::files;
 use crate::json::Hex;
+use crate::text;
 
 /// The systemd credential that holds the password, if no file is named for it.
 const PASSWORD_CREDENTIAL: &str = "key-password";
@@ -34,7 +36,7 @@ pub enum KeyError {
     #[error("{}: {}", .0.display(), .1)]
     Io(PathBuf, io::Error),
     /// A file's permissions are too wide.
-    #[error("other users have access to {path}; run `chmod 600 {path}`", path = .0.display())]
+    #[error("other users have access to {path}; run `chmod 600 {path}`, or mount it with mode 0440", path = .0.display())]
     Exposed(PathBuf),
     /// The file holds no key.
     #[error("{}: expected 64 hex digits, or an encrypted PKCS #8 key in PEM", .0.display())]
@@ -56,14 +58,17 @@ pub enum KeyError {
 /// Reads the key at `path`. If that is encrypted, the password is the first line of
 /// `password_file`, or else of the systemd credential `key-password`.
 pub fn read(path: &Path, password_file: Option<&Path>) -> Result<[u8; 32], KeyError> {
-    let text = read_private(path)?;
+    let text = text::decode(&read_private(path)?).map_err(|_| KeyError::Malformed(path.into()))?;
+    let text = Zeroizing::new(text::tidy_pem(&Zeroizing::new(text)));
     if !text.contains("-----BEGIN ENCRYPTED PRIVATE KEY-----") {
         return files::parse_secret(&text).ok_or_else(|| KeyError::Malformed(path.into()));
     }
+    let (_, document) =
+        SecretDocument::from_pem(&text).map_err(|_| KeyError::Malformed(path.into()))?;
     let credential = credentials().map(|it| it.join(PASSWORD_CREDENTIAL)).filter(|it| it.exists());
     let password_file = password_file.or(credential.as_deref());
     let password = read_password(password_file.ok_or_else(|| KeyError::Locked(path.into()))?)?;
-    let key = KeypairBytes::from_pkcs8_encrypted_pem(&text, &*password);
+    let key = KeypairBytes::from_pkcs8_encrypted_der(document.as_bytes(), &*password);
     Ok(key.map_err(|_| KeyError::WrongPassword(path.into()))?.secret_key)
 }
 
@@ -94,26 +99,35 @@ fn encrypt(secret_key: [u8; 32], password: &str) -> pkcs8::Result<Zeroizing<Stri
 }
 
 fn read_password(path: &Path) -> Result<Zeroizing<String>, KeyError> {
-    let text = read_private(path)?;
+    // Its bytes are taken as they are, as `openssl` takes them: a byte order mark is part of it.
+    let bytes = read_private(path)?;
+    let text = str::from_utf8(&bytes)
+        .map_err(|error| KeyError::Io(path.into(), io::Error::other(error)))?;
     let line = text.lines().next().filter(|line| !line.is_empty());
     Ok(line.ok_or_else(|| KeyError::EmptyPassword(path.into()))?.to_owned().into())
 }
 
-/// Reads a file, unless its group or others have access to it.
+/// Reads a file, unless other users have access to it.
 ///
-/// systemd lets a service read its credentials by an access list, which shows in the group's bits.
-/// So in their folder only the bits of others count.
-fn read_private(path: &Path) -> Result<Zeroizing<String>, KeyError> {
+/// A file that root keeps for a service may be readable by its group, which is how Kubernetes mounts
+/// a secret. systemd grants its credentials by an access list, which shows in the group's bits too.
+fn read_private(path: &Path) -> Result<Zeroizing<Vec<u8>>, KeyError> {
     let failed = |error| KeyError::Io(path.into(), error);
     let mut file = File::open(path).map_err(failed)?;
+    let metadata = file.metadata().map_err(failed)?;
+    let is_granted_by_root = metadata.uid() == 0 && !rustix::process::geteuid().is_root();
     let is_credential = credentials().is_some_and(|folder| path.starts_with(folder));
-    let forbidden = if is_credential { 0o007 } else { 0o077 };
-    if file.metadata().map_err(failed)?.permissions().mode() & forbidden != 0 {
+    let forbidden = match (is_credential, is_granted_by_root) {
+        (true, _) => 0o007,
+        (_, true) => 0o037,
+        _ => 0o077,
+    };
+    if metadata.mode() & forbidden != 0 {
         return Err(KeyError::Exposed(path.into()));
     }
-    let mut text = Zeroizing::default();
-    file.read_to_string(&mut text).map_err(failed)?;
-    Ok(text)
+    let mut bytes = Zeroizing::new(Vec::new());
+    file.read_to_end(&mut bytes).map_err(failed)?;
+    Ok(bytes)
 }
 
 /// The folder of this service's credentials, if systemd has given it any.

@@ -22,6 +22,7 @@ mod log;
 mod member;
 mod outlook;
 mod peers;
+mod reload;
 mod resume;
 mod signals;
 mod taken;

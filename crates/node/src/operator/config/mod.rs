@@ -39,6 +39,9 @@ pub enum ConfigError {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
+    /// The file that this was read from, which a reload reads again.
+    #[serde(skip)]
+    pub file: Option<PathBuf>,
     /// The file with this process's secret key.
     pub key_file: PathBuf,
     /// The file with the password of that key, unless it has none or systemd provides it.
@@ -117,6 +120,7 @@ impl Config {
         let (link, discovery, http, gateway, archive, builder, log) = Default::default();
         let (data_dir, network) = (default_data_dir(), net.into());
         Self {
+            file: None,
             key_file,
             key_password_file: None,
             validator: validator.map(|number| number.0),
@@ -141,7 +145,8 @@ impl Config {
 
     /// Reads a file. The paths in it are relative to its folder.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        let mut config = Self::parse(&std::fs::read_to_string(path)?)?;
+        let mut config = Self::parse(&crate::text::read(path)?)?;
+        config.file = Some(path.into());
         let folder = path.parent().unwrap_or(Path::new(""));
         let jwt =
             if let Chain::JwtSecretFile(file) = &mut config.chain { Some(file) } else { None };

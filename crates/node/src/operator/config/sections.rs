@@ -11,6 +11,9 @@ use crate::api::alt_da::OP_NODE_INPUT_BYTES_MAX;
 use crate::error::InvalidSetting;
 use crate::json::Hex;
 
+const NO_ADDRESS: &str = "the record has no IP address or no UDP port; its node must know its own \
+    address, so set `link.public_ip` there and take its new record";
+
 /// The port that rollups expect a gateway on.
 pub const HTTP_PORT: u16 = 3100;
 
@@ -146,8 +149,15 @@ impl Discovery {
     }
 
     pub(crate) fn boot_records(&self) -> Result<Vec<Enr>, InvalidSetting> {
-        let records: Result<_, _> = self.boot.iter().map(|text| text.parse()).collect();
-        records.map_err(|error| InvalidSetting::new("discovery.boot", error))
+        let parse = |(index, text): (usize, &String)| {
+            let wrong = |problem| InvalidSetting::new(&format!("discovery.boot[{index}]"), problem);
+            let record: Enr = text.trim().parse().map_err(wrong)?;
+            if record.udp4_socket().is_none() && record.udp6_socket().is_none() {
+                return Err(wrong(NO_ADDRESS.into()));
+            }
+            Ok(record)
+        };
+        self.boot.iter().enumerate().map(parse).collect()
     }
 }
 
