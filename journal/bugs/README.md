@@ -12,6 +12,7 @@ One file for each bug since 2bef8d9: how it showed, its cause, the fix or what w
 | `runtime-N` | The verdict log, signing, health and the example chain |
 | `clock-N` | Clocks that are set, and hosts that are suspended |
 | `security-N` | Strangers, neighbours and the operator's tools |
+| `outside-N` | Routers, proxies, signals, files and the kernel |
 | `checks-N` | Tests that could not fail, and false documents |
 | `storm-N` | What the first recorded check of every promise found |
 | `admitted-N` | What the documents and this journal had admitted, with no test |

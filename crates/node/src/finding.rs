@@ -17,6 +17,8 @@ pub enum Check {
     Downlink,
     /// That a sync leaves time for a vote.
     Disk,
+    /// That long packets get in.
+    Mtu,
     /// That its view can reach every ground for "available" that its network needs.
     Grounds,
 }
@@ -46,8 +48,15 @@ pub struct Finding {
 
 impl Check {
     /// Every check, in the order in which they are shown.
-    pub const ALL: [Self; 6] =
-        [Self::Reachable, Self::Clock, Self::Uplink, Self::Downlink, Self::Disk, Self::Grounds];
+    pub const ALL: [Self; 7] = [
+        Self::Reachable,
+        Self::Clock,
+        Self::Uplink,
+        Self::Downlink,
+        Self::Disk,
+        Self::Mtu,
+        Self::Grounds,
+    ];
 
     /// Its name in the log, in metrics and in JSON.
     pub fn name(self) -> &'static str {
@@ -57,6 +66,7 @@ impl Check {
             Self::Uplink => "uplink",
             Self::Downlink => "downlink",
             Self::Disk => "disk",
+            Self::Mtu => "mtu",
             Self::Grounds => "grounds",
         }
     }

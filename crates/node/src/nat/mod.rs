@@ -11,6 +11,7 @@
 //!
 //! Invariant: nothing here listens to a peer, since most of them may lie.
 
+mod lease;
 mod router;
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
@@ -20,7 +21,7 @@ use larkspur_wire::Addresses;
 
 use self::router::Router;
 
-/// How often to look again. Each look is one request to the router.
+/// How often to look again. Each look is at most one request to the router.
 pub(crate) const LOOK_EVERY: Duration = Duration::from_secs(2);
 /// The same while a slot is being decided. Until a node has noticed that it has moved, it takes for
 /// silence what is sent to its old address, so this is well under the length of a window.
@@ -83,8 +84,10 @@ pub(crate) struct Locator {
 type Found = (IpAddr, Vec<u16>, Source);
 
 impl Locator {
-    pub fn new(settings: Settings) -> Self {
-        Self { router: Router::new(settings.ports.iter().map(|it| it.local).collect()), settings }
+    /// `secret` is the node's own. The router knows it by a number that is derived from that.
+    pub fn new(settings: Settings, secret: &[u8; 32]) -> Self {
+        let ports = settings.ports.iter().map(|port| port.local).collect();
+        Self { router: Router::new(ports, secret), settings }
     }
 
     /// Looks where this machine is now. It takes a few seconds if a router does not answer.
@@ -98,8 +101,9 @@ impl Locator {
         Location { protocol: port(0), discovery: port(1), source }
     }
 
-    /// Gives the router its mappings back.
-    pub async fn release(self) {
+    /// Gives the router its mappings back, and asks for no more.
+    pub async fn release(&mut self) {
+        self.settings.maps_ports = false;
         self.router.release().await;
     }
 
@@ -176,7 +180,8 @@ mod tests {
             vec![Port { local: 9300, public: Some(40000) }, Port { local: 9301, public: None }];
         let (listen, public_ip) = ([0; 4].into(), Some([192, 0, 2, 7].into()));
         let settings = Settings { listen, public_ip, ports, maps_ports: false };
-        let Location { protocol, discovery, source } = Locator::new(settings).locate().await;
+        let Location { protocol, discovery, source } =
+            Locator::new(settings, &[0; 32]).locate().await;
         assert_eq!(format!("{protocol}, {discovery}"), "192.0.2.7:40000, 192.0.2.7:9301");
         assert_eq!(source, Source::Operator);
     }

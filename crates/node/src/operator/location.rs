@@ -2,9 +2,13 @@
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::time::Duration;
 
 use larkspur_protocol::Input;
-use tokio::time::{Instant, sleep};
+use tokio::runtime::Runtime;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::config::Config;
 use crate::discovery::Sockets;
@@ -12,6 +16,9 @@ use crate::error::InvalidSetting;
 use crate::nat::{LOOK_EVERY, LOOK_EVERY_IN_A_SLOT, Location, Locator, Port, Settings, Source};
 use crate::runtime::{InputSender, system_time};
 use crate::state::NodeState;
+
+/// How long a stop waits for the router.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// `address`, or else `0.0.0.0` for `[::]` on a system that has no IPv6 at all.
 pub(super) fn bindable(address: SocketAddr) -> SocketAddr {
@@ -40,21 +47,32 @@ pub(super) fn locator(
     bound: SocketAddr,
     discovery_port: Option<u16>,
     maps_ports: bool,
+    secret: &[u8; 32],
 ) -> Locator {
     let protocol = Port { local: bound.port(), public: config.link.public_port };
     let discovery =
         discovery_port.map(|local| Port { local, public: config.discovery.public_port });
     let ports = [protocol].into_iter().chain(discovery).collect();
-    Locator::new(Settings {
-        listen: bound.ip(),
-        public_ip: config.link.public_ip,
-        ports,
-        maps_ports,
-    })
+    let (listen, public_ip) = (bound.ip(), config.link.public_ip);
+    Locator::new(Settings { listen, public_ip, ports, maps_ports }, secret)
+}
+
+/// A locator that is shared between the task that [follows](follow) it and the end of the process.
+pub(super) type SharedLocator = Arc<Mutex<Locator>>;
+
+/// Gives the router its mappings back when it is dropped, however the member ends. Some routers
+/// grant only permanent ones.
+pub(super) struct Mappings(pub SharedLocator, pub &'static Runtime);
+
+impl Drop for Mappings {
+    fn drop(&mut self) {
+        let release = async { self.0.lock().await.release().await };
+        _ = self.1.block_on(async { timeout(RELEASE_TIMEOUT, release).await });
+    }
 }
 
 /// Looks for changes of address for as long as the machine runs, and passes them on.
-pub(super) async fn follow(mut locator: Locator, state: NodeState, send_input: InputSender) {
+pub(super) async fn follow(locator: SharedLocator, state: NodeState, send_input: InputSender) {
     let mut looked_at = Instant::now();
     loop {
         sleep(LOOK_EVERY_IN_A_SLOT).await;
@@ -63,7 +81,7 @@ pub(super) async fn follow(mut locator: Locator, state: NodeState, send_input: I
             continue;
         }
         looked_at = Instant::now();
-        let location = locator.locate().await;
+        let location = locator.lock().await.locate().await;
         if location != state.read(|snapshot| snapshot.location) {
             announce(&state, location);
             if send_input(Input::Addresses(location.protocol)).is_err() {

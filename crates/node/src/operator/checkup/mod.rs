@@ -9,6 +9,7 @@
 mod doctor;
 mod grounds;
 mod knock;
+mod mtu;
 mod watch;
 
 use std::net::IpAddr;
@@ -19,6 +20,7 @@ use larkspur_protocol::tuning::sampling::VERDICT_MARGIN_MIN;
 
 pub use self::doctor::examine;
 pub(super) use self::knock::is_shut;
+pub(super) use self::mtu::PathMtu;
 pub(super) use self::watch::Watch;
 use super::config::Link;
 use crate::discovery::{Direction, Service, Skew, record};
