@@ -1,0 +1,39 @@
+"""The marks of tests that show an open bug. A mark names the bug, and a piece of what the failure prints.
+
+    #[ignore = "known bug NAME: TEXT"]   on a Rust test
+    # known bug NAME: TEXT               in an operator case, a program in tests/ or a scenario
+    # known bug NAME in MODE: TEXT       in a scenario that shows it in one mode only
+
+A scenario that breaks an assumption of one mode is no bug there. It must fail in the same way, to show that it bites.
+
+    # must fail in MODE: TEXT
+"""
+
+import re
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+BUG = r"[a-z]+-\d+"
+IN_RUST = re.compile(rf'#\[ignore = "known bug ({BUG}): (.+)"\]\n(?:.*\n)*?.*\bfn (\w+)')
+IN_COMMENT = re.compile(rf"^# (?:known bug ({BUG})|must fail)(?: in (\w+))?: (.+)$", re.MULTILINE)
+
+
+@dataclass(frozen=True)
+class Mark:
+    # Nothing, if the failure is by design.
+    bug: str
+    text: str
+    # The one mode of a scenario to which it applies, or nothing for all.
+    mode: str = ""
+
+
+def in_comments(source: str) -> tuple[Mark, ...]:
+    return tuple(Mark(bug, text, mode) for bug, mode, text in IN_COMMENT.findall(source))
+
+
+def in_rust(folder: Path) -> Iterator[tuple[str, Mark]]:
+    """Yields the function and the mark of each marked test under `folder`."""
+    for path in sorted(folder.rglob("*.rs")):
+        for bug, text, function in IN_RUST.findall(path.read_text()):
+            yield function, Mark(bug, text.replace('\\"', '"'))

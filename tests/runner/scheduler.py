@@ -1,0 +1,171 @@
+"""Runs steps side by side: each as soon as what it needs has passed and its lane has room, longest first."""
+
+import contextlib
+import math
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from . import cores, costs
+from .costs import Cost
+from .step import THREADS, Lane, Outcome, Step
+
+# A computing step gets a thread for so many seconds of CPU, so that none is left running alone at the end.
+CPU_S_PER_THREAD = 200
+THREADS_MAX = 10
+# Computing steps seldom keep all their threads busy, so the lane starts this many for each processor.
+THREADS_PER_CORE = 1.4
+# A real-time step is given this many times the processors that it uses on average, since it works in bursts.
+REAL_TIME_SLACK = 2
+REAL_TIME_CORES_MIN, REAL_TIME_CORES_MAX = 0.4, 4
+# Their nodes have about 500 threads a test, and Linux may have only 32,768 thread IDs.
+REAL_TIME_STEPS_MAX = 32
+# The share of the machine's memory that the computing steps may be expected to use.
+MEMORY_SHARE = 0.6
+
+
+@dataclass(frozen=True)
+class Result:
+    step: Step
+    outcome: Outcome
+    remark: str
+    # Seconds from the start of the whole run.
+    began_s: float
+    cost: Cost
+    output: str
+
+
+@dataclass(frozen=True)
+class Running:
+    step: Step
+    process: subprocess.Popen[bytes]
+    began_s: float
+    log: Path
+
+
+class Scheduler:
+    """Runs `steps`, with each one's output in a file under `logs`, and tells `report` of each end."""
+
+    def __init__(self, steps: list[Step], logs: Path, report: Callable[[Result], None]) -> None:
+        self.logs, self.report = logs, report
+        recorded = costs.read()
+        self.costs = {step.name: recorded.get(step.name) or costs.guess(step) for step in steps}
+        # A step that is needed but not among these is taken to be done.
+        self.needed = {need for step in steps for need in step.needs} & self.costs.keys()
+        self.waiting = sorted(steps, key=self.urgency, reverse=True)
+        self.running: dict[int, Running] = {}
+        self.outcomes: dict[str, Outcome] = {}
+        self.cores = sorted(os.sched_getaffinity(0))
+        self.computing_cores = self.cores
+        self.memory_mb = MEMORY_SHARE * os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") / 2**20
+        self.began = time.monotonic()
+
+    def run(self) -> None:
+        try:
+            while self.waiting or self.running:
+                self.drop_hopeless()
+                self.start_what_fits()
+                if self.running:
+                    self.await_an_end()
+        finally:
+            for pid in cores.family(self.running):
+                with contextlib.suppress(OSError):
+                    os.kill(pid, signal.SIGINT)
+
+    def now_s(self) -> float:
+        return time.monotonic() - self.began
+
+    def urgency(self, step: Step) -> tuple[bool, float]:
+        cost = self.costs[step.name]
+        return step.name in self.needed, cost.cpu_s if step.lane is Lane.COMPUTING else cost.wall_s
+
+    def threads(self, step: Step) -> int:
+        wanted = math.ceil(self.costs[step.name].cpu_s / CPU_S_PER_THREAD)
+        return max(1, min(wanted, THREADS_MAX, len(self.cores)))
+
+    def weight(self, step: Step) -> float:
+        """How many of its lane's processors a step takes."""
+        if step.lane is Lane.COMPUTING:
+            return self.threads(step) / THREADS_PER_CORE
+        wall_s, cpu_s, _ = self.costs[step.name]
+        return min(max(REAL_TIME_SLACK * cpu_s / max(wall_s, 1), REAL_TIME_CORES_MIN), REAL_TIME_CORES_MAX)
+
+    def fits(self, step: Step, lane_cores: int) -> bool:
+        others = [running.step for running in self.running.values() if running.step.lane is step.lane]
+        if not others or step.lane is Lane.ALONE:
+            return not others
+        load = sum(map(self.weight, others))
+        if step.lane is Lane.REAL_TIME:
+            return load + self.weight(step) <= lane_cores and len(others) < REAL_TIME_STEPS_MAX
+        memory_mb = sum(self.costs[other.name].memory_mb for other in [*others, step])
+        return load < lane_cores and memory_mb <= self.memory_mb
+
+    def drop_hopeless(self) -> None:
+        for step in list(self.waiting):
+            if failed := [need for need in step.needs if self.outcomes.get(need) not in (None, Outcome.PASSED)]:
+                self.waiting.remove(step)
+                self.finish(Result(step, Outcome.FAILED, f"not run without {failed[0]}", 0, Cost(0, 0, 0), ""))
+
+    def start_what_fits(self) -> None:
+        passed = {name for name, outcome in self.outcomes.items() if outcome is Outcome.PASSED}
+        ready = [step for step in self.waiting if self.needed.intersection(step.needs) <= passed]
+        begun = [running.step for running in self.running.values()]
+        unfinished, active = ({step.lane for step in [*steps, *begun]} for steps in (self.waiting, ready))
+        shares = cores.divide(self.cores, unfinished, active)
+        if shares.get(Lane.COMPUTING, self.computing_cores) != self.computing_cores:
+            self.computing_cores = shares[Lane.COMPUTING]
+            computing = [pid for pid, running in self.running.items() if running.step.lane is Lane.COMPUTING]
+            cores.move(computing, self.computing_cores)
+        for lane, share in shares.items():
+            # Nothing overtakes, or a wide step would wait until all the narrow ones had run.
+            for step in (step for step in ready if step.lane is lane):
+                if not self.fits(step, len(share)):
+                    break
+                self.start(step, share)
+
+    def start(self, step: Step, share: list[int]) -> None:
+        threads, niceness, environment = self.threads(step), 0, {**os.environ, **step.environment}
+        # Others wait for a build, so it gets every processor that it can use. Next come the long steps.
+        if step.lane is Lane.COMPUTING and step.name not in self.needed:
+            niceness = 10 if threads > 1 else 15
+            limit = str(max(threads, min(4, len(share))))
+            environment |= {"RAYON_NUM_THREADS": limit, "RUST_TEST_THREADS": limit}
+
+        def confine() -> None:
+            os.sched_setaffinity(0, share)
+            os.nice(niceness)
+
+        command = [str(threads) if argument == THREADS else argument for argument in step.command]
+        log = self.logs / f"{step.name}.log"
+        log.parent.mkdir(parents=True, exist_ok=True)
+        with log.open("wb") as output:
+            # `env` makes a program that cannot be started the failure of one step, and not of the run.
+            process = subprocess.Popen(
+                ["env", *command],
+                env=environment,
+                stdin=subprocess.DEVNULL,
+                stdout=output,
+                stderr=output,
+                preexec_fn=confine,
+            )
+        self.waiting.remove(step)
+        self.running[process.pid] = Running(step, process, self.now_s(), log)
+
+    def await_an_end(self) -> None:
+        pid, status, usage = os.wait4(-1, 0)
+        # As a container's first process, this also inherits orphans.
+        if not (ended := self.running.pop(pid, None)):
+            return
+        ended.process.returncode = os.waitstatus_to_exitcode(status)
+        output = ended.log.read_text(errors="replace")
+        outcome, remark = ended.step.judge(ended.process.returncode, output)
+        cost = Cost(self.now_s() - ended.began_s, usage.ru_utime + usage.ru_stime, usage.ru_maxrss / 1024)
+        self.finish(Result(ended.step, outcome, remark, ended.began_s, cost, output))
+
+    def finish(self, result: Result) -> None:
+        self.outcomes[result.step.name] = result.outcome
+        self.report(result)
