@@ -34,6 +34,7 @@ since changed, which [Plain names](names.md) translates.
 - [Under a flood, the order of the queues decides](floods.md)
 - [The verdict log: a plain file, not `redb`](verdict-log.md)
 - [Three guards against a second verdict](deciding-once.md)
+- [A record says what was found, and the vote says when](records-and-votes.md)
 - [A node that cannot know abstains](abstaining.md)
 
 ## Who is heard

@@ -5,8 +5,8 @@
 **Cause.** By reading, a `Skew` is an offset from the wall clock as it was at the question, and is added to the clock as it is later. A step in between counts twice, and a new tenure then waits its whole minute.
 A gateway takes its boot nodes' time in the same way, so a step could put that off in either direction. That has not been shown.
 
-**Open.** No fix has been tried: it was found too late for one to be checked. A `Skew` could keep the other's time and the steady clock's.
+**Fix.** A `Skew` keeps the other's time with a reading of the steady clock, so the wall clock has no part in it.
 
-**Test.** `a_step_of_this_clock_after_a_reading_does_not_move_the_other`, which is marked. It shows only the arithmetic.
+**Test.** `a_step_of_this_clock_after_a_reading_does_not_move_the_other`.
 
 **Found by.** The promise check.

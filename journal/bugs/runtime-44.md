@@ -4,15 +4,11 @@
 
 **Cause.** The copy has the record, but neither the mark of [runtime-29](runtime-29.md), which is made at the deadline, nor the seal, which goes with no copy.
 
-**Open.** No fix has been built. The copy is the same, byte for byte, as the folder after a sync that was on time, voted, and followed by a power cut. So the run that finds it must tell it. Two ways are left, and each changes the specification:
+**Fix.** [A record is never struck out](../records-and-votes.md), so a copy has the same record or none. Two other ways lost: to drop a late record leaves a member with a slow disk no verdict,
+and a mark that counts only in a copy cannot tell an image of the disk from the disk after a reboot.
 
-- The node could drop such a record, and never say `late` of it. The copy would still tell a late "available", as in runtime-29, but would contradict nothing. A member with a slow disk would then have no verdict, which the lab counts as a fault.
-- A mark could be made before the record, and be removed before that is told. It would have to count only in a copy, and nothing tells an image of the disk from the disk after a reboot.
+**Test.** `no_backup_or_crash_in_a_sync_tells_another_verdict`, and `late_available` on real processes.
 
-It takes a backup within that very sync, and a restore of it.
-
-**Test.** `a_backup_that_is_taken_in_a_late_sync_tells_no_other_verdict`, which is marked as expected to fail.
-
-**Cost.** None.
+**Cost.** That of [runtime-29](runtime-29.md).
 
 **Found by.** Our own reading, as a lead.

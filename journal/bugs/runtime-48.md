@@ -6,11 +6,11 @@ the verdict and the vote of the slot that has yet to reach its deadline. No answ
 
 **Cause.** By reading: `RestartGuard::check_log` refuses a slot that the log has, and nothing reads the record back. A new stream starts from what this run has in memory.
 
-**Open.** No fix has been tried. One would tell the record and sign it before the deadline. It must not sign if the last run found proof against the builder, or if the record is of another chain.
+**Fix.** If its log ends at a slot that is still open, a run asks the log for that record, reports it, and signs a member's "available" (`recall.rs`). The record must name the slot's randomness, and
+the folder must be this key's. Proof against the builder that came after the write does not stop it, just as it does not stop a run that stays up.
 
-**Test.** `a_member_that_is_killed_between_its_sync_and_its_vote_votes_once_it_is_back`, which is marked (simulated). It shows the lost vote. No test shows the missing events on the stream itself.
+**Test.** The stories in `repeated_votes.rs`, and `vote_after_a_restart` on real processes.
 
-No test that we found asserts that loss on purpose, but two come close. `it_decides_no_slot_that_its_log_has_even_with_a_lagging_client_and_a_slow_clock` demands that no second verdict goes to the log, and a fix must keep that.
-`a_crash_at_every_write_and_sync_of_a_slot_changes_no_verdict_and_loses_no_custody` allows one vote at most over all runs, and expects some crashes to leave none. So it may fail if a fix repeats a vote.
+**Cost.** A client may get one vote twice.
 
 **Found by.** [The promise check](../promise-check.md).

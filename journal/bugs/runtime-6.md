@@ -9,7 +9,9 @@ an "available" that ended late with `late`, durably, before it answers. Meanwhil
 crash could undo. A record in two phases lost: it adds a sync to every vote, and the second can be as late as the first. A process that dies
 before the replacement is durable still finds the "available". It has then told nothing else, and `docs/limits.md` says so.
 
-**Test.** `late_available`, and `an_available_whose_sync_ends_late_is_struck_out_before_it_is_told`.
+The log [no longer does that](../records-and-votes.md): such a record stays, and has no event and no vote.
+
+**Test.** `late_available`, and `a_sync_that_ends_late_does_not_alter_its_record`.
 
 **Cost.** A late "available" takes two more syncs.
 

@@ -1,6 +1,6 @@
 """A member is killed before the deadline, while the sync of its "available" hangs, and is back after the deadline.
 
-It does not tell that verdict, and it decides the next slot, which was announced meanwhile.
+It does not vote that verdict, and it decides the next slot, which was announced meanwhile.
 """
 
 import time
@@ -12,12 +12,13 @@ from upsets import (
     members_of,
     next_announcement,
     note_syncs,
-    says_available,
     set_syncs,
     sleep_until,
     start_of,
     syncs_of,
+    topics_of,
     verdict_of,
+    watch_events,
 )
 
 allow_sync_faults()
@@ -41,13 +42,15 @@ for _ in range(3):
     later = fleet.chain.slots[-1]
     sleep_until(start_of(slot) + 4.1)
     member.start()
+    events = watch_events(member)
     fleet.join([member])
     if has_hung:
         break
 check(has_hung, "the sync of its verdict hangs")
 was_short = time.time() < start_of(slot) + 6.5
 wait_for("it has read its log", lambda: verdict_of(member, slot) != 503)
-check(not says_available(member, slot), 'it does not say "available"')
+check(verdict_of(member, slot)["vote"] is None, "it has the record, and no vote")
 if was_short:
     wait_for("after a short break it decides the next slot", lambda: isinstance(verdict_of(member, later), dict), 20)
+check(not topics_of(events, slot), "its stream has nothing on the slot that is over")
 passed()

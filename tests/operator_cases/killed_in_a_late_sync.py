@@ -1,4 +1,4 @@
-"""A member is killed after the deadline, while the sync of its "available" hangs. The next run says "late"."""
+"""A member is killed after the deadline, while the sync of its "available" hangs. No run votes on it."""
 
 import time
 
@@ -13,7 +13,9 @@ from upsets import (
     sleep_until,
     start_of,
     syncs_of,
+    topics_of,
     verdict_of,
+    watch_events,
 )
 
 allow_sync_faults()
@@ -38,8 +40,14 @@ check(has_hung, "the sync of its verdict hangs")
 member.kill()
 set_syncs(member)
 member.start()
+events = watch_events(member)
+fleet.join([member])
 wait_for("it has read its log", lambda: verdict_of(member, slot) != 503)
 after = verdict_of(member, slot)
 print(before, after, sep="\n")
-check(after == 404 or not after["available"], 'it does not say "available"')
+check(before == 503, "while the sync hung, it did not answer for the slot")
+check(after["vote"] is None and not topics_of(events, slot), "the next run has the record, and no vote or event")
+member.kill()
+member.start()
+check(verdict_of(member, slot) == after, "and the run after it has the same")
 passed()

@@ -1,5 +1,4 @@
-//! How the verdict log tells that its file is the one that a run left, how long ago that was, and
-//! whether that run was still waiting for the sync of an "available".
+//! How the verdict log tells that its file is the one that a run left, and how long ago that was.
 //!
 //! The seal is the folder's [note](Folder::note), so it is neither rolled back with the file system nor
 //! held up by the disk. It is written whenever the tenure is renewed, and after each change of the log,
@@ -8,7 +7,6 @@
 //!
 //! Invariants:
 //! - A seal that is lost or void ends the tenure, and changes no verdict.
-//! - A record is never told while a seal may say that it is still due.
 //! - Once a slot is [barred](Sealer::bar), no seal lets the tenure decide it.
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -18,7 +16,7 @@ use larkspur_wire::Time;
 
 use crate::Folder;
 
-/// What stands in the seal for an uptime that it does not have.
+/// What stands in the seal for each number of a renewal, if there has been none.
 const NEVER: u64 = u64::MAX;
 
 /// A run's word that its tenure was still going on.
@@ -41,38 +39,29 @@ pub(crate) struct Sealed {
     pub newest: Option<u64>,
 }
 
-/// What a run leaves for the next one on its log.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Seal {
-    /// The last renewal of a tenure whose verdicts are all in the log.
-    pub renewal: Option<Renewal>,
-    /// The uptime by which the newest record, an "available", has to be durable, until it is.
-    pub due: Option<Duration>,
-}
-
-impl Seal {
-    /// The folder's seal, which is empty unless it was made beside `log` as that is now.
-    pub fn read(folder: &dyn Folder, log: Sealed) -> Self {
-        let decode = |bytes: Vec<u8>| {
-            let numbers: &[[u8; 8]; 4] = bytes.as_chunks().0.first_chunk()?;
-            let [first_slot, uptime, at, due] = numbers.map(u64::from_le_bytes);
-            let span = |micros| (micros != NEVER).then(|| Duration::from_micros(micros));
-            let renewal = span(uptime).map(|uptime| Renewal { first_slot, uptime, at: Time(at) });
-            Some(Self { renewal, due: span(due) }).filter(|it| it.encode(log) == bytes)
-        };
-        folder.note().and_then(decode).unwrap_or_default()
+impl Sealed {
+    /// The renewal in the folder's seal, if that was made beside this log as it is now.
+    fn read(self, folder: &dyn Folder) -> Option<Renewal> {
+        let note = folder.note()?;
+        let (numbers, _hash) = note.split_last_chunk::<32>()?;
+        let [first_slot, uptime, at] = numbers.as_chunks().0.first_chunk()?.map(u64::from_le_bytes);
+        let renewal = Renewal { first_slot, uptime: Duration::from_micros(uptime), at: Time(at) };
+        (uptime != NEVER && self.with_hash(numbers) == note).then_some(renewal)
     }
 
-    /// Its numbers, and a hash of those and of `log`.
-    pub fn encode(self, log: Sealed) -> Vec<u8> {
-        let micros = |span: Duration| span.as_micros() as u64;
-        let [first_slot, uptime, at] =
-            self.renewal.map_or([NEVER; 3], |it| [it.first_slot, micros(it.uptime), it.at.0]);
-        let numbers =
-            [first_slot, uptime, at, self.due.map_or(NEVER, micros)].map(u64::to_le_bytes);
-        let newest = log.newest.map_or(Vec::new(), |slot| slot.to_le_bytes().to_vec());
-        let hash = blake3::hash(&[numbers.as_flattened(), &log.fingerprint, &newest].concat());
-        [numbers.as_flattened(), hash.as_bytes()].concat()
+    /// The seal of this log and of the last `renewal` of its tenure.
+    fn encode(self, renewal: Option<Renewal>) -> Vec<u8> {
+        let numbers = renewal.map_or([NEVER; 3], |Renewal { first_slot, uptime, at }| {
+            [first_slot, uptime.as_micros() as u64, at.0]
+        });
+        self.with_hash(numbers.map(u64::to_le_bytes).as_flattened())
+    }
+
+    /// `numbers`, followed by a hash of those and of this log.
+    fn with_hash(self, numbers: &[u8]) -> Vec<u8> {
+        let newest = self.newest.map_or(Vec::new(), |slot| slot.to_le_bytes().to_vec());
+        let hash = blake3::hash(&[numbers, &self.fingerprint, &newest].concat());
+        [numbers, hash.as_bytes()].concat()
     }
 }
 
@@ -86,8 +75,8 @@ pub struct Sealer {
 
 #[derive(Default)]
 struct State {
-    /// The seal that was last read or written, with its log.
-    last: Option<(Seal, Sealed)>,
+    /// What the seal had when it was last read or written.
+    last: Option<(Option<Renewal>, Sealed)>,
     /// The lowest slot that this run has not barred.
     unbarred: u64,
     /// Whether the last write has failed, which has then been logged.
@@ -104,31 +93,33 @@ impl Sealer {
     pub fn bar(&self, slot: u64) {
         let mut state = self.state();
         state.unbarred = state.unbarred.max(slot.saturating_add(1));
-        if !state.last.is_some_and(|(seal, log)| self.note(&mut state, seal, log)) {
+        if !state.last.is_some_and(|(renewal, log)| self.note(&mut state, renewal, log)) {
             cov_mark::hit!(tenure_ends_for_want_of_a_bar);
             _ = self.folder.set_note(&[]);
         }
     }
 
     /// Takes over the seal that the last run left beside `log`.
-    pub(crate) fn read(&self, log: Sealed) -> Seal {
-        let mut state = self.state();
-        state.last.insert((Seal::read(&*self.folder, log), log)).0
+    pub(crate) fn read(&self, log: Sealed) -> Option<Renewal> {
+        self.state().last.insert((log.read(&*self.folder), log)).0
     }
 
-    /// Makes `seal` that of `log`, and says whether that has worked.
-    pub(crate) fn write(&self, seal: Seal, log: Sealed) -> bool {
-        self.note(&mut self.state(), seal, log)
+    /// Seals `log` with the last `renewal`. If that fails, the seal before is void or older, so it only
+    /// shortens the tenure.
+    pub(crate) fn write(&self, renewal: Option<Renewal>, log: Sealed) {
+        self.note(&mut self.state(), renewal, log);
     }
 
-    fn note(&self, state: &mut State, mut seal: Seal, log: Sealed) -> bool {
-        seal.renewal.iter_mut().for_each(|it| it.first_slot = it.first_slot.max(state.unbarred));
-        let outcome = self.folder.set_note(&seal.encode(log));
+    fn note(&self, state: &mut State, mut renewal: Option<Renewal>, log: Sealed) -> bool {
+        if let Some(Renewal { first_slot, .. }) = &mut renewal {
+            *first_slot = state.unbarred.max(*first_slot);
+        }
+        let outcome = self.folder.set_note(&log.encode(renewal));
         let was_failing = std::mem::replace(&mut state.is_failing, outcome.is_err());
         if let (Err(error), false) = (&outcome, was_failing) {
             tracing::warn!(%error, "every restart will cost a slot; set RUNTIME_DIRECTORY to a tmpfs with room");
         }
-        outcome.map(|()| state.last = Some((seal, log))).is_ok()
+        outcome.map(|()| state.last = Some((renewal, log))).is_ok()
     }
 
     fn state(&self) -> MutexGuard<'_, State> {

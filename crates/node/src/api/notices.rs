@@ -81,7 +81,9 @@ async fn events(
         });
         open.map(|info| &info.slot).flat_map(of_slot).chain(outcomes).collect::<Vec<_>>()
     });
-    let events = stream::iter(so_far).chain(notices).filter_map(move |notice| {
+    let notices = stream::iter(so_far).chain(notices);
+    let timely = notices.filter(move |notice| std::future::ready(!is_too_late(&state, notice)));
+    let events = timely.filter_map(move |notice| {
         let (topic, data) = match notice {
             Notice::Verdict(verdict) => ("verdict", verdict_json(&verdict)),
             Notice::Vote(vote) => ("vote", vote_json(&vote)),
@@ -97,6 +99,19 @@ async fn events(
     // nginx and its kin heed the first header, and those that compress heed the second.
     let unbuffered = [("x-accel-buffering", "no"), ("cache-control", "no-cache, no-transform")];
     Ok((unbuffered, Sse::new(events).keep_alive(KeepAlive::default())))
+}
+
+/// Whether `notice` is an "available" or a vote whose deadline has passed. A client acts on those as
+/// it gets them, so the clock is read at the last moment, whether the disk or the stream was slow.
+fn is_too_late(state: &NodeState, notice: &Notice) -> bool {
+    let slot = match notice {
+        Notice::Verdict(verdict) if verdict.is_available() => verdict.slot,
+        Notice::Vote(vote) => vote.slot,
+        _ => return false,
+    };
+    state.read(|snapshot| {
+        snapshot.slots.get(&slot).is_none_or(|info| system_time() > info.deadline())
+    })
 }
 
 fn topics(query: &[(String, String)]) -> Result<Vec<&'static str>, Problem> {

@@ -19,6 +19,7 @@ mod mates;
 mod mischief;
 mod quota;
 mod readiness;
+mod repeated_votes;
 mod restarts;
 mod resuming;
 mod retimed_slot;

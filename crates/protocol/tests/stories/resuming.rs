@@ -344,38 +344,6 @@ fn nor_does_one_that_begins_a_new_tenure_with_a_lagging_client() {
     assert_eq!(votes(true), 0, "it votes although it had seen two headers");
 }
 
-/// It is back on its log 240 ms later. In the control it is killed just before it has a verdict.
-#[test]
-#[ignore = "known bug runtime-48: its vote is lost"]
-fn a_member_that_is_killed_between_its_sync_and_its_vote_votes_once_it_is_back() {
-    let votes = |is_synced: bool| {
-        let mut net = TestNet::running(40);
-        let (voter, info) = (net.population.committee(0)[0], net.population.chain.slot(0));
-        net.publish(0, blob(0));
-        // The log has a verdict at once, and the node hears of that so much later.
-        net.hosts[voter].disk.delay = ms(10);
-        while is_synced && net.verdict(voter, 0).is_none() && net.now < info.deadline() {
-            net.run_for(ms(1));
-        }
-        net.stop(voter);
-        let on_disk = net.verdict(voter, 0).map(|it| it.is_available());
-        assert_eq!(on_disk, is_synced.then_some(true), "set-up: what its log has");
-        assert!(net.hosts[voter].votes.is_empty(), "set-up: it has yet to vote");
-        let tenure = Some(Tenure { first_slot: 0, renewed_at: net.now });
-        let log = LogEnd { newest: is_synced.then_some(0), tenure };
-        net.run_for(ms(240));
-        assert!(net.now < info.start + ms(2000), "set-up: it is back in good time");
-        let node = Endpoint::new(net.population.setup(voter, |_| true), Node::new(<_>::default()));
-        net.hosts[voter].machine = Some(Box::new(node));
-        net.give(voter, Input::Disk(DiskReply::LogOpened(log)));
-        net.give(voter, Input::Joined(vec![info]));
-        net.finish();
-        net.hosts[voter].votes.len()
-    };
-    assert_eq!(votes(false), 1, "the control failed");
-    assert_eq!(votes(true), 1, "its vote is lost");
-}
-
 /// Whether a node that starts in a cut, which spares so many `neighbours`, hears from all other peers just after it.
 fn greets_its_peers_after_a_cut(neighbours: usize) -> bool {
     let mut net = TestNet::running(40);

@@ -4,7 +4,7 @@ use std::sync::{Arc, Barrier};
 use std::time::Duration;
 
 use larkspur_protocol::{DiskError, DiskReply, DiskRequest, DueVerdict, LogEnd};
-use larkspur_store::{FakeFolder, Fault, Folder, RandomnessMark, RealFolder, Store, VerdictLog};
+use larkspur_store::{FakeFolder, Fault, Folder, RandomnessMark, RealFolder, Store};
 use larkspur_wire::{Ground, HeaderId, Heard, Reason, Time, Verdict};
 
 use crate::open;
@@ -198,34 +198,60 @@ fn the_format_on_disk_is_pinned() {
 }
 
 #[test]
-fn an_available_whose_sync_ends_late_is_struck_out_before_it_is_told() {
-    cov_mark::check!(available_is_struck_out);
+fn a_sync_that_ends_late_does_not_alter_its_record() {
     for seed in 0..8 {
         let folder = FakeFolder::default();
         let mut store = open(&folder);
         assert_eq!(record_by((&mut store, &folder), yes(1), 1), Ok(yes(1)));
         assert_eq!(record_by((&mut store, &folder), no(2), 0), Ok(no(2)));
-        assert_eq!(record_by((&mut store, &folder), yes(3), 0), Ok(late(3)));
+        assert_eq!(record_by((&mut store, &folder), yes(3), 0), Ok(yes(3)));
         folder.lose_power(seed);
-        assert_eq!(all(&mut open(&folder)), Ok(vec![yes(1), no(2), late(3)]));
+        assert_eq!(all(&mut open(&folder)), Ok(vec![yes(1), no(2), yes(3)]));
     }
 }
 
 #[test]
-fn whatever_is_told_of_a_late_or_failed_available_is_unavailable_and_lasts() {
-    for (steps, deadline, seed) in boundaries(9, 4).filter(|it| it.1 < 2) {
+fn an_available_whose_turn_comes_after_the_deadline_is_written_as_late() {
+    let folder = FakeFolder::default();
+    let due = DueVerdict { verdict: yes(1), deadline: Time(9), randomness: [3; 32] };
+    open(&folder).verdicts.execute_by(DiskRequest::RecordVerdict(due), || Time(10));
+    assert_eq!(all(&mut open(&folder)), Ok(vec![late(1)]));
+}
+
+#[test]
+fn whatever_is_told_of_a_late_or_failed_available_is_durable_and_lasts() {
+    for (steps, deadline, seed) in boundaries(9, 4).filter(|case| case.1 < 2) {
         let folder = FakeFolder::default();
         let mut store = open(&folder);
         folder.fail_after(steps);
         let told = record_by((&mut store, &folder), yes(1), deadline as u64);
-        let expected = if steps >= 2 && deadline == 1 { yes(1) } else { late(1) };
-        assert!(told == Ok(expected.clone()) || all(&mut store).is_err());
+        assert!(told == Ok(yes(1)) || all(&mut store).is_err());
+        assert!(told.is_err() || all(&mut open(&folder.snapshot(seed))) == Ok(vec![yes(1)]));
 
         folder.set_fault(None);
-        assert_eq!(all(&mut store), Ok(vec![expected.clone()]));
+        assert_eq!(all(&mut store), Ok(vec![yes(1)]));
         folder.lose_power(seed);
-        assert_eq!(all(&mut open(&folder)), Ok(vec![expected]));
+        assert_eq!(all(&mut open(&folder)), Ok(vec![yes(1)]));
     }
+}
+
+#[test]
+fn a_verdict_is_recalled_only_if_it_is_durable_and_names_the_slots_randomness() {
+    let folder = FakeFolder::default();
+    let mut store = open(&folder);
+    record(&mut store, yes(1)).unwrap();
+    record_by((&mut store, &folder), yes(2), 1).unwrap();
+    drop(store);
+    let recall = |slot, randomness| match open(&folder)
+        .execute(DiskRequest::RecallVerdict { slot, randomness })
+    {
+        Some(DiskReply::VerdictRecalled(synced)) => Some(synced.verdict().clone()),
+        _ => None,
+    };
+    assert_eq!(recall(2, [3; 32]), Some(yes(2)));
+    assert_eq!([recall(1, [3; 32]), recall(2, [4; 32]), recall(3, [3; 32])], [None, None, None]);
+    folder.set_fault(Some(Fault::Full));
+    assert_eq!(recall(2, [3; 32]), None);
 }
 
 #[test]
@@ -311,48 +337,6 @@ fn a_pause_that_only_the_wall_clock_shows_counts_towards_a_break() {
     assert_eq!(tenure.renewed_at, Time::ZERO + s(100));
 }
 
-#[test]
-fn an_available_that_is_marked_as_overdue_is_late_whenever_the_process_then_dies() {
-    // Two steps write the record, two the mark, and the rest strike the record out.
-    for steps in 4..12 {
-        let folder = FakeFolder::default();
-        let mut log = open(&folder).verdicts;
-        let due = DueVerdict { verdict: yes(1), deadline: Time(9), randomness: [3; 32] };
-        let overdue = log.overdue();
-        folder.fail_after(steps);
-        log.execute_by(DiskRequest::RecordVerdict(due), || {
-            overdue.mark(1);
-            Time::ZERO
-        });
-        folder.lose_power(steps as u64);
-        assert_eq!(all(&mut open(&folder)), Ok(vec![late(1)]), "{steps}");
-        assert_eq!(all(&mut open(&folder)), Ok(vec![late(1)]), "{steps}");
-    }
-}
-
-#[test]
-fn an_available_whose_sync_has_failed_is_marked_at_its_deadline() {
-    let folder = FakeFolder::default();
-    let mut store = open(&folder);
-    folder.fail_after(1);
-    assert!(record_by((&mut store, &folder), yes(1), 9).is_err());
-    folder.set_fault(None);
-    store.verdicts.overdue().mark(1);
-    drop(store);
-    folder.reboot();
-    assert_eq!(all(&mut open(&folder)), Ok(vec![late(1)]));
-}
-
-#[test]
-fn an_available_that_was_on_time_cannot_be_marked_as_overdue() {
-    let folder = FakeFolder::default();
-    let mut store = open(&folder);
-    assert_eq!(record_by((&mut store, &folder), yes(1), 1), Ok(yes(1)));
-    store.verdicts.overdue().mark(1);
-    drop(store);
-    assert_eq!(all(&mut open(&folder)), Ok(vec![yes(1)]));
-}
-
 /// A store whose tenure has just been renewed, at an uptime of 0.
 fn renewed(folder: &FakeFolder) -> Store {
     folder.set_uptime(Duration::ZERO);
@@ -363,6 +347,17 @@ fn renewed(folder: &FakeFolder) -> Store {
 
 fn has_tenure(folder: &FakeFolder) -> bool {
     open(folder).verdicts.end(Time(u64::MAX)).tenure.is_some()
+}
+
+/// The note of 0cca2d5f had a fourth number, which said by when the newest record was due.
+#[test]
+fn a_tenure_goes_on_from_the_note_of_an_earlier_version() {
+    let folder = killed_in_the_sync_of(yes(1));
+    let numbers = [1_u64, 0, 0, 9].map(u64::to_le_bytes).concat();
+    let sealed = [&numbers[..], &folder.fingerprint("verdicts").unwrap(), &1_u64.to_le_bytes()];
+    folder.set_note(&[&numbers[..], blake3::hash(&sealed.concat()).as_bytes()].concat()).unwrap();
+    assert!(has_tenure(&folder));
+    assert_eq!(all(&mut open(&folder)), Ok(vec![yes(1)]));
 }
 
 #[test]
@@ -439,7 +434,7 @@ fn with_no_place_for_a_note_verdicts_are_recorded_and_every_run_is_a_new_tenure(
     assert_eq!(all(&mut open(&folder)), Ok(vec![yes(1)]));
 }
 
-/// A folder whose process was killed in the sync of `verdict`, which was due at an uptime of 9 µs.
+/// A folder whose process was killed in the sync of `verdict`.
 fn killed_in_the_sync_of(verdict: Verdict) -> FakeFolder {
     let folder = FakeFolder::default();
     let mut store = renewed(&folder);
@@ -455,91 +450,37 @@ fn a_kill_in_the_sync_of_a_verdict_does_not_end_the_tenure() {
 }
 
 #[test]
-fn after_a_kill_in_its_sync_an_available_stands_only_if_the_next_run_is_in_time() {
-    cov_mark::check!(untold_available_is_dropped);
-    for (back_at, kept) in [(9, vec![yes(1)]), (10, vec![])] {
+fn after_a_kill_in_its_sync_a_verdict_stands_whenever_the_next_run_comes() {
+    for verdict in [yes(1), no(1)] {
         // Each run but the last is killed at some step, or never.
-        for steps in 0..8 {
-            let folder = killed_in_the_sync_of(yes(1));
-            assert_eq!(VerdictLog::inspect(&folder), Ok(vec![]));
+        for (steps, back_at) in (0..8).flat_map(|steps| [(steps, 9), (steps, 10)]) {
+            let folder = killed_in_the_sync_of(verdict.clone());
             folder.set_uptime(Duration::from_micros(back_at));
             folder.fail_after(steps);
             let told = all(&mut open(&folder));
-            assert!(told.is_err() || told == Ok(kept.clone()), "{steps}");
+            assert!(told.is_err() || told == Ok(vec![verdict.clone()]), "{steps}");
             folder.set_fault(None);
             folder.set_uptime(Duration::from_secs(1));
-            assert_eq!(all(&mut open(&folder)), Ok(told.unwrap_or_default()), "{steps}");
+            assert_eq!(all(&mut open(&folder)), Ok(vec![verdict.clone()]), "{steps}");
         }
     }
-    let folder = killed_in_the_sync_of(no(1));
-    folder.set_uptime(Duration::from_secs(1));
-    assert_eq!(all(&mut open(&folder)), Ok(vec![no(1)]));
 }
 
+/// The disk is copied at every step of a timely or a late sync, and the power is then cut.
 #[test]
-fn a_run_whose_disk_still_fails_leaves_word_that_an_available_was_never_told() {
-    for steps in 0..8 {
-        let folder = killed_in_the_sync_of(yes(1));
-        folder.set_uptime(Duration::from_secs(1));
-        folder.fail_after(steps);
-        open(&folder).execute(DiskRequest::RenewTenure { first_slot: 1, at: Time::ZERO });
-        folder.set_fault(None);
-        assert_eq!(all(&mut open(&folder)), Ok(vec![]), "{steps}");
-    }
-}
-
-#[test]
-fn an_available_that_was_told_outlives_a_power_cut_with_no_reboot_whenever_notes_fail() {
-    for (readings, _, seed) in boundaries(4, 8).filter(|it| it.1 == 0) {
+fn no_backup_or_crash_in_a_sync_tells_another_verdict() {
+    for (steps, deadline, seed) in boundaries(9, 8).filter(|case| case.1 < 2) {
         let folder = FakeFolder::default();
-        let mut log = renewed(&folder).verdicts;
-        let due = DueVerdict { verdict: yes(1), deadline: Time(9), randomness: [3; 32] };
-        let mut read = 0;
-        log.execute_by(DiskRequest::RecordVerdict(due), || {
-            read += 1;
-            folder.refuse_notes(read > readings);
-            Time::ZERO
-        });
-        let told = log.get(1).unwrap().unwrap().verdict().clone();
-        // Only a note that was made and cannot be taken back costs the "available".
-        assert_eq!(told.is_available(), readings != 2);
+        let mut store = renewed(&folder);
+        folder.fail_after(steps);
+        _ = record_by((&mut store, &folder), yes(1), deadline as u64);
+        let backup = folder.snapshot(seed);
+        folder.set_fault(None);
+        let told = all(&mut store).unwrap();
         folder.lose_power(seed);
-        folder.set_uptime(Duration::from_secs(1));
-        assert_eq!(all(&mut open(&folder)), Ok(vec![told]));
+        folder.reboot();
+        assert_eq!(all(&mut open(&folder)).unwrap(), told, "{steps} {deadline} {seed}");
+        let restored = all(&mut open(&backup)).unwrap();
+        assert!(restored.is_empty() || restored == told, "{steps} {deadline} {seed}");
     }
-}
-
-#[test]
-#[ignore = "known bug runtime-29: the late verdict stands"]
-fn a_crash_just_after_a_late_sync_leaves_no_available() {
-    let folder = FakeFolder::default();
-    let mut store = renewed(&folder);
-    folder.fail_after(2);
-    assert!(record_by((&mut store, &folder), yes(1), 0).is_err());
-    folder.lose_power(0);
-    folder.reboot();
-    folder.set_uptime(Duration::from_secs(1));
-    assert_ne!(all(&mut open(&folder)), Ok(vec![yes(1)]), "the late verdict stands");
-}
-
-#[test]
-#[ignore = "known bug runtime-44: the backup tells another verdict"]
-fn a_backup_that_is_taken_in_a_late_sync_tells_no_other_verdict() {
-    let folder = FakeFolder::default();
-    let mut log = renewed(&folder).verdicts;
-    let due = DueVerdict { verdict: yes(1), deadline: Time(9), randomness: [3; 32] };
-    let mut backup = None;
-    folder.take_syncs();
-    log.execute_by(DiskRequest::RecordVerdict(due), || {
-        if folder.take_syncs() > 0 {
-            backup.get_or_insert_with(|| folder.snapshot(0));
-        }
-        Time(if backup.is_some() { 10 } else { 0 })
-    });
-    let told = log.get(1).unwrap().map(|it| it.verdict().clone());
-    let restored = all(&mut open(&backup.unwrap())).unwrap().pop();
-    assert!(
-        told.zip(restored).is_none_or(|(it, other)| it == other),
-        "the backup tells another verdict"
-    );
 }
