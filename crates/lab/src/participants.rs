@@ -14,7 +14,7 @@ use larkspur_wire::{
 };
 
 use crate::population::{Population, Who};
-use crate::sharing::{PooledColumns, SharedPieces};
+use crate::sharing::{Pooled, SharedPieces};
 
 /// Makes keys from their seed.
 pub type MakeKeys = fn(&[u8; 32]) -> Arc<dyn Keys>;
@@ -68,7 +68,7 @@ pub struct Participants {
     /// Keys that were made ahead of time.
     prepared: BTreeMap<Who, Arc<dyn Keys>>,
     shared_pieces: Option<Arc<SharedPieces>>,
-    pooled_columns: Arc<PooledColumns>,
+    pooled: Arc<Pooled>,
 }
 
 impl std::fmt::Debug for Participants {
@@ -119,7 +119,7 @@ impl Participants {
             make_keys,
             prepared: BTreeMap::new(),
             shared_pieces: None,
-            pooled_columns: Arc::default(),
+            pooled: Arc::default(),
         }
     }
 
@@ -138,8 +138,8 @@ impl Participants {
         self.shared_pieces.clone()
     }
 
-    pub(crate) fn pooled_columns(&self) -> Arc<PooledColumns> {
-        self.pooled_columns.clone()
+    pub(crate) fn pooled(&self) -> Arc<Pooled> {
+        self.pooled.clone()
     }
 
     /// The contacts of all members.

@@ -36,21 +36,15 @@ pub(super) struct BandSender {
 impl BandSender {
     /// Makes and signs the pieces of every band, on the current `rayon` pool.
     pub fn new(keys: &dyn Keys, grid: &Grid) -> Self {
-        let (context, used_rows) =
-            (grid.manifest().context(), grid.manifest().layout().used_rows());
-        let layout = seeding::layout(context, used_rows).expect("the blob fits");
-        let count = ((layout.needed() as f64 * SURPLUS) as usize + 4).div_ceil(BATCH_STRANDS);
-        // The batches before these hold the blob's rows, for which the honest builder within signs.
-        let first = layout.needed().div_ceil(BATCH_STRANDS);
-        let indexes = first * BATCH_STRANDS..(first + count) * BATCH_STRANDS;
-        let mut unsigned = code_columns(grid, layout, indexes).into_iter();
-        let sign = |batch| {
-            let strands = unsigned.by_ref().take(BATCH_STRANDS).collect();
-            let nobody = [Validator(u32::MAX); BATCH_STRANDS];
-            seeding::sign_batch(keys, context, layout, batch as u16, strands, &nobody)
-        };
-        let strands = (first..first + count).flat_map(sign).collect();
-        Self { strands, deliveries: VecDeque::new() }
+        Self { strands: sign_strands(keys, grid, Self::batches(grid)), deliveries: VecDeque::new() }
+    }
+
+    /// The batches of strands that it uses. Those before them hold the blob's rows, for which the
+    /// honest builder within signs.
+    pub fn batches(grid: &Grid) -> Range<usize> {
+        let needed = layout_of(grid).needed();
+        let first = needed.div_ceil(BATCH_STRANDS);
+        first..first + ((needed as f64 * SURPLUS) as usize + 4).div_ceil(BATCH_STRANDS)
     }
 
     /// Deals the pieces of `band` among `custodians`. Whether they pass them on depends on `hop`.
@@ -85,6 +79,28 @@ impl BandSender {
         }
         Some((Party::Peer(to), Message::Piece(piece)))
     }
+}
+
+fn layout_of(grid: &Grid) -> StrandLayout {
+    let used_rows = grid.manifest().layout().used_rows();
+    seeding::layout(grid.manifest().context(), used_rows).expect("the blob fits")
+}
+
+/// Makes the strands of these `batches` from the columns of `grid`, and signs them for nobody.
+pub(super) fn sign_strands(
+    keys: &dyn Keys,
+    grid: &Grid,
+    batches: Range<usize>,
+) -> Vec<ProvenStrand> {
+    let (context, layout) = (grid.manifest().context(), layout_of(grid));
+    let indexes = batches.start * BATCH_STRANDS..batches.end * BATCH_STRANDS;
+    let mut unsigned = code_columns(grid, layout, indexes).into_iter();
+    let sign = |batch| {
+        let strands = unsigned.by_ref().take(BATCH_STRANDS).collect();
+        let nobody = [Validator(u32::MAX); BATCH_STRANDS];
+        seeding::sign_batch(keys, context, layout, batch as u16, strands, &nobody)
+    };
+    batches.flat_map(sign).collect()
 }
 
 /// The strands with these `indexes`, with every column coded by itself.

@@ -5,6 +5,7 @@ mod decoy;
 mod equivocate;
 mod forge;
 mod late;
+mod pooled_strands;
 mod reserve;
 mod whole_blob;
 mod withhold;
@@ -15,6 +16,7 @@ use bytes::Bytes;
 use larkspur_protocol::{Builder, Computed, Env, Input, Party, Role};
 use larkspur_wire::{Message, SlotInfo, Time};
 
+pub use self::pooled_strands::PooledStrands;
 pub(super) use self::reserve::withheld_columns;
 use crate::population::Population;
 use crate::scenario::{BuilderBehaviour, Tactic};

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur_grid::{Axis, CELL_BYTES, Context, Grid, Line, LineId};
-use larkspur_protocol::{Builder, Computed, Env, Input, Job, Party, Role, Work};
+use larkspur_protocol::{Builder, Computed, Custodians, Env, Input, Job, Party, Role, Work};
 use larkspur_wire::{Band, Cells, Hop, Message, SPLIT, SlotInfo, Time, Validator};
 use rustc_hash::FxHashMap;
 
@@ -221,40 +221,55 @@ impl Withholding {
             && stock.reserve.has_released(LineId::new(Axis::Row, row));
         is_released_row || !self.guards_strands
     }
+}
 
-    /// Pads `blob` to fill the grid. Everybody knows that the rows after a short blob are zero, so
-    /// those could not be withheld.
-    fn lengthen(&self, context: &Context, blob: Bytes) -> Bytes {
-        let lacking = context.side.capacity_bytes() - blob.len();
-        [&blob, &self.population.blob_range(context.slot, blob.len(), lacking)[..]].concat().into()
+/// What the builder of the slot of `context` keeps back at first. A forger keeps nothing.
+pub(super) fn reserve_of(
+    population: &Population,
+    context: &Context,
+    custodians: &Custodians,
+) -> Reserve {
+    match population.scenario().builder_plan(context.slot).behaviour {
+        BuilderBehaviour::BadEncoding => Reserve::of(context.side, Vec::new()),
+        _ => Reserve::planned(population, context, custodians),
     }
 }
 
-impl BuilderStrategy for Withholding {
-    fn publish(&mut self, env: &mut Env, _: &mut Builder, slot: u64, blob: Bytes) {
-        let context = self.info.context(&env.network());
-        let reserve = match self.is_forging() {
-            true => Reserve::of(context.side, Vec::new()),
-            false => Reserve::planned(
-                &self.population,
-                &context,
-                &env.view().custodians(&context, &self.info.validators),
-            ),
-        };
-        let blob = if reserve.is_empty() { blob } else { self.lengthen(&context, blob) };
-        let cells = if self.is_forging() { self.plan.cells } else { 0 };
-        let plan = BuilderPlan { cells, ..self.plan.clone() };
-        let (keys, rng) = (env.keys_for_job(), self.population.rng("forged", slot));
-        let is_kept = |line: &LineId| !reserve.has_released(*line);
+/// The blob that the builder makes of `blob`, and the grid to which it commits.
+///
+/// Everybody knows that the rows after a short blob are zero, so those could not be withheld. If
+/// there is a `reserve`, the blob is therefore padded to fill the grid.
+pub(super) fn commit(
+    population: &Population,
+    context: Context,
+    blob: Bytes,
+    reserve: &Reserve,
+) -> (Bytes, Grid) {
+    let lacking = if reserve.is_empty() { 0 } else { context.side.capacity_bytes() - blob.len() };
+    let padding = population.blob_range(context.slot, blob.len(), lacking);
+    let blob = Bytes::from([&blob, &padding[..]].concat());
+    let plan = population.scenario().builder_plan(context.slot);
+    let grid = if plan.tactic == Tactic::Stall {
         let last_lines = Band::all(&context, Axis::Column).filter_map(|band| band.lines().last());
-        let spoilt: Vec<_> = last_lines.filter(is_kept).map(|line| line.index()).collect();
+        let kept = last_lines.filter(|&line| !reserve.has_released(line));
+        spoil(context, &blob, &kept.map(|line| line.index()).collect::<Vec<_>>())
+    } else {
+        let cells = if plan.behaviour == BuilderBehaviour::BadEncoding { plan.cells } else { 0 };
+        let rng = population.rng("forged", context.slot);
+        forge(context, &blob, &BuilderPlan { cells, ..plan.clone() }, rng)
+    };
+    (blob, grid)
+}
+
+impl BuilderStrategy for Withholding {
+    fn publish(&mut self, env: &mut Env, _: &mut Builder, _: u64, blob: Bytes) {
+        let (context, population) = (self.info.context(&env.network()), self.population.clone());
+        let custodians = env.view().custodians(&context, &self.info.validators);
+        let (reserve, keys) = (reserve_of(&population, &context, &custodians), env.keys_for_job());
         // An adversary has all the cores that it wants.
         env.compute(Job::new(Work::default(), move || {
-            let grid = Arc::new(match plan.tactic {
-                Tactic::Stall => spoil(context, &blob, &spoilt),
-                _ => forge(context, &blob, &plan, rng),
-            });
-            Stock { band_sender: BandSender::new(&*keys, &grid), blob, grid, reserve }
+            let (blob, grid) = commit(&population, context, blob, &reserve);
+            Stock { band_sender: BandSender::new(&*keys, &grid), blob, grid: grid.into(), reserve }
         }));
     }
 

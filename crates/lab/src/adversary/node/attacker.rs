@@ -8,14 +8,15 @@ use larkspur_grid::{Axis, Context};
 use larkspur_protocol::tuning::roll_call::schedule;
 use larkspur_protocol::{Custody, DiskReply, Env, Input, Party, roll_call};
 use larkspur_verdict::{Class, ROUND_TRIP_MAX};
-use larkspur_wire::{Band, Hop, Message, SlotInfo, Time, Validator};
+use larkspur_wire::{Band, Hop, Keys, Message, SlotInfo, Time, Validator};
 
+use super::lane_stock::LaneStock;
 use crate::adversary::targets::weakest_bands;
 use crate::participants::Participants;
 use crate::population::{Population, Who};
 use crate::rng::SeededRng;
-use crate::scenario::{Group, Target};
-use crate::sharing::PooledColumns;
+use crate::scenario::{Behaviour, Group, Target};
+use crate::sharing::Pooled;
 
 /// The most messages that may be scheduled for later: several seconds of a node's uplink.
 const WAITING_MAX: usize = 8192;
@@ -29,13 +30,15 @@ pub(super) struct SlotState {
     /// The node's columns, once they are on disk. From then on only `deny` may say that it lacks
     /// them.
     pub columns: Option<Custody>,
+    /// The pieces that it has been sent, if its group ever streams any.
+    pub stock: LaneStock,
 }
 
 impl SlotState {
     pub fn new(env: &Env, info: Arc<SlotInfo>) -> Self {
         let context = info.context(&env.network());
         let band = Band::assigned(&context, &env.me().key, Axis::Column);
-        Self { info, context, band, columns: None }
+        Self { info, context, band, columns: None, stock: LaneStock::default() }
     }
 
     pub fn observe(&mut self, input: &Input) {
@@ -51,8 +54,10 @@ impl SlotState {
 /// What a malicious node keeps from slot to slot.
 pub(super) struct Memory {
     pub population: Arc<Population>,
-    pub pooled: Arc<PooledColumns>,
+    pub pooled: Arc<Pooled>,
     pub group: Group,
+    /// The builders' keys, by number. A dishonest builder shares its own with its accomplices.
+    pub builder_keys: Vec<Arc<dyn Keys>>,
     pub rng: SeededRng,
     /// The strategy's own messages, by the time from which they may leave and then in order.
     waiting: BTreeMap<(Time, u64), (Party, Message)>,
@@ -61,10 +66,12 @@ pub(super) struct Memory {
 
 impl Memory {
     pub fn new(participants: &Participants, number: u32, group: Group) -> Self {
-        let (population, pooled) =
-            (participants.population().clone(), participants.pooled_columns());
+        let (population, pooled) = (participants.population().clone(), participants.pooled());
         let rng = population.rng("malice", number.into());
-        Self { population, pooled, group, rng, waiting: BTreeMap::new(), queued: 0 }
+        let builders = (0..population.builders()).filter(|_| group.behaviour == Behaviour::Victims);
+        let builder_keys =
+            builders.map(|builder| participants.keys(Who::Builder(builder))).collect();
+        Self { population, pooled, group, builder_keys, rng, waiting: BTreeMap::new(), queued: 0 }
     }
 
     pub fn next_due(&self) -> Option<Time> {
@@ -139,6 +146,12 @@ impl Attacker<'_> {
         Time(self.current.info.start.0.saturating_add_signed(ms * 1000))
     }
 
+    /// Whether its group still distributes and relays properly, to make the slot look healthy.
+    pub fn is_spreading(&self) -> bool {
+        let until_ms = self.memory.group.spreads_until_ms;
+        until_ms > 0 && self.env.now() < self.at(until_ms as i64)
+    }
+
     /// How long a packet takes to reach `peer`, which colluders can measure.
     pub fn flight_to(&self, peer: Validator) -> Duration {
         let (population, me) = (&self.memory.population, self.env.me().validator);
@@ -186,8 +199,8 @@ impl Attacker<'_> {
 
 /// Whether the honest answer to `message` is cells, pieces or pages.
 pub(super) fn is_request_for_data(message: &Message) -> bool {
-    use Message::{Ask, Fetch, FetchPages, Repair};
-    matches!(message, Ask { .. } | Repair { .. } | Fetch(_) | FetchPages { .. })
+    use Message::{Ask, Fetch, FetchPages, Repair, Want};
+    matches!(message, Ask { .. } | Repair { .. } | Fetch(_) | FetchPages { .. } | Want(_))
 }
 
 /// Whether `message` is a piece or a page that is being distributed or relayed.

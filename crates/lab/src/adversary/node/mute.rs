@@ -13,6 +13,7 @@ impl Mute {
     pub fn suits(group: &Group) -> bool {
         group.behaviour == Behaviour::Silent
             && (group.from_slot, group.from_ms, &group.slots) == (0, 0, &SlotSet::ALL)
+            && (group.streams, group.spreads_until_ms, group.yes_share) == (None, 0, 0.0)
             && group.addresses == AddressConduct::True
             && (group.target, group.serve_share) == (Target::All, 0.0)
     }

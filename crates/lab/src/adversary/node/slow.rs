@@ -19,7 +19,10 @@ impl Strategy for Slow {
     }
 
     fn say(&mut self, attacker: &mut Attacker, to: Party, message: Message) -> Option<Message> {
-        let is_data = matches!(message, Message::Piece(_) | Message::Page(_) | Message::Cells(_));
+        let is_data = matches!(
+            message,
+            Message::Piece(_) | Message::Page(_) | Message::Cells(_) | Message::Streamed(_)
+        );
         if attacker.memory.group.delays == Delays::Cells && !is_data {
             return Some(message);
         }
