@@ -86,12 +86,12 @@ groups:
 
       - alert: LarkspurGatewayFailing
         expr: |
-          sum by (instance) (rate(larkspur_gateway_calls_total{code="503"}[10m]))
+          sum by (instance) (rate(larkspur_gateway_calls_total{code=~"503|499"}[10m]))
             / sum by (instance) (rate(larkspur_gateway_calls_total[10m])) > 0.05
         for: 5m
         labels: { severity: warn }
         annotations:
-          summary: The gateway answers "not now" to more than 5% of its calls.
+          summary: More than 5% of the gateway's calls end in "not now", or with a client that has given up.
 
       - alert: LarkspurArchiveFailing
         expr: larkspur_gateway_archive_failing == 1 or larkspur_gateway_unarchived_slots > 25

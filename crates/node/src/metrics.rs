@@ -28,6 +28,9 @@ const VERDICT_BUCKETS_S: [f64; 11] = [0.5, 1.0, 1.5, 2.0, 2.5, 3.0, 3.25, 3.5, 3
 /// within: one slot plus the deadline.
 const CALL_BUCKETS_S: [f64; 10] = [0.25, 0.5, 1.0, 2.0, 4.0, 8.0, 12.0, 16.0, 28.0, 64.0];
 
+/// The code of a call whose connection closed before it was answered. It is nginx's.
+pub(crate) const CLIENT_GAVE_UP: &str = "499";
+
 /// The gauges' values, which are read afresh for each scrape.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Gauges {
@@ -147,6 +150,17 @@ impl Metrics {
             dropped: Dropped::ALL.map(|it| dropped.with_label_values(&[it.name()])),
             unsent: dropped.with_label_values(&["send_refused"]),
             registry: new.0,
+        }
+    }
+
+    /// Starts each series of a gateway's calls at zero, or its first increase would not be seen.
+    pub fn expect_gateway_calls(&self) {
+        for call in ["put", "get", "proof"] {
+            let own = if call == "put" { &["408", "413", "429"][..] } else { &["404"] };
+            for code in ["200", "400", "401", CLIENT_GAVE_UP, "503"].iter().chain(own) {
+                self.calls.with_label_values(&[call, code]);
+            }
+            self.call_seconds.with_label_values(&[call]);
         }
     }
 

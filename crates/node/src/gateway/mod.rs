@@ -9,6 +9,7 @@
 //!   back, and `admission` and `quota` say which
 //!   puts are taken on. `trails` remembers those that are yet to be confirmed, and `large` whose the
 //!   large ones were.
+//! - `order` confirms each client's puts in the order in which they came, and `frames` recognises a batcher's.
 //! - `retrieval` does that reading back, keeps the archive, and answers gets.
 //! - `notebook` has the little that a gateway keeps outside its archive.
 //! - A [`Commitment`] names a payload, and a [`Proof`] shows a third party that it was published.
@@ -16,9 +17,11 @@
 mod admission;
 mod backlogs;
 mod commitment;
+pub(crate) mod frames;
 mod large;
 pub(crate) mod notebook;
 pub(crate) mod offer;
+mod order;
 mod proof;
 mod put;
 mod quota;

@@ -81,6 +81,11 @@ impl Trails {
         }
     }
 
+    /// When the last offer of `digest` lapses, if its outcome is not known.
+    pub fn lapses(&self, digest: Digest) -> Option<Time> {
+        Some(self.trails().get(&digest)?.trail.lapses)
+    }
+
     pub fn forget(&self, digest: Digest) {
         self.trails().remove(&digest);
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use axum::extract::Request;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use futures_util::FutureExt;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
@@ -35,6 +35,10 @@ pub(crate) struct Problem {
     message: String,
     retry_after: Duration,
 }
+
+/// The message of a [`Problem`], among the extensions of its response.
+#[derive(Clone, Debug)]
+pub(crate) struct Message(pub String);
 
 impl Problem {
     pub fn new(status: StatusCode, message: impl Display) -> Self {
@@ -62,7 +66,7 @@ impl IntoResponse for Problem {
             StatusCode::UNAUTHORIZED => Some([(header::WWW_AUTHENTICATE, "Bearer".into())]),
             _ => None,
         };
-        (status, advice, body).into_response()
+        (status, advice, Extension(Message(message)), body).into_response()
     }
 }
 

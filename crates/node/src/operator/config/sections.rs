@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::alt_da::OP_NODE_INPUT_BYTES_MAX;
 use crate::error::InvalidSetting;
+use crate::gateway::frames::OP_NODE_FRAME_BYTES_MAX;
 use crate::json::Hex;
 
 const NO_ADDRESS: &str = "the record has no IP address or no UDP port; its node must know its own \
@@ -205,6 +206,8 @@ pub struct Gateway {
     pub patience_s: u64,
     /// The longest payload that is taken under a Keccak commitment.
     pub keccak_bytes_max: usize,
+    /// The most data in a frame that is taken from an OP Stack batcher. Other payloads have no such limit.
+    pub frame_bytes_max: usize,
     /// Whether to serve anybody, with no API key, though `http.listen` is not on loopback.
     ///
     /// Clients then need no secret. That gain was not measured. It is off because anybody who
@@ -223,6 +226,7 @@ impl Default for Gateway {
             read_mbit: 100.0,
             patience_s: 64,
             keccak_bytes_max: OP_NODE_INPUT_BYTES_MAX,
+            frame_bytes_max: OP_NODE_FRAME_BYTES_MAX,
             open: false,
             clients: Vec::new(),
         }
