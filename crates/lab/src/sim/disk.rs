@@ -165,7 +165,7 @@ impl Disk {
         let Some((at, request)) = requests.front() else { return };
         let written = match request {
             DiskRequest::SaveCustody(custody) => copying(custody),
-            DiskRequest::HoldColumns { columns, .. } => copying(columns),
+            DiskRequest::HoldColumns(columns) => copying(columns),
             _ => Duration::ZERO,
         };
         let (began, syncs) = (*free_at.max(at), syncs_for_sure(request).into());

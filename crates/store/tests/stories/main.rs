@@ -2,6 +2,7 @@
 
 mod blobs;
 mod custody;
+mod drafts;
 mod net;
 mod node;
 mod reader;

@@ -11,11 +11,12 @@ use larkspur_grid::{Axis, Manifest};
 use larkspur_wire::{Band, SLOT, Time};
 use rand::seq::SliceRandom;
 
+use super::drafts::Drafts;
 use crate::archive::fetcher::NodeFetcher;
 use crate::archive::inventory::Entry;
 use crate::endpoint::Env;
 use crate::fetch::Goal;
-use crate::machine::{Custody, DiskRequest};
+use crate::machine::Custody;
 use crate::tuning::blobs::{DOWNLINK_SHARE, FINISH_GRACE, OTHERS_HOLD_FROM, PIECE_OVERHEAD};
 use crate::tuning::fetch::STAKE_FOR_BLOB;
 
@@ -29,8 +30,8 @@ pub(super) fn outlasts_a_slot(env: &Env, manifest: &Manifest) -> bool {
 #[derive(Debug)]
 pub(super) struct Download {
     pub fetcher: NodeFetcher,
-    /// How many columns have gone to the disk.
-    written: usize,
+    /// How many columns the slot's draft has.
+    gathered: usize,
     /// Whether it began because a holder is sending the blob unasked.
     pub is_copy: bool,
     /// Whether the node's own columns have been sought on the disk for it.
@@ -40,20 +41,28 @@ pub(super) struct Download {
 }
 
 impl Download {
-    /// Begins to fetch the blob of `entry`. `known` is any custody of that slot, which saves
-    /// fetching the manifest and its columns.
-    pub fn new(env: &mut Env, entry: &Entry, known: Option<&Custody>) -> Self {
+    /// Begins to fetch what `drafts` lacks of the blob of `entry`. `known` is any custody of that slot,
+    /// which saves fetching the manifest and its columns.
+    pub fn new(env: &mut Env, entry: &Entry, known: Option<&Custody>, drafts: &Drafts) -> Self {
+        let taken = drafts.taken(entry.info.slot, entry.header);
         let mut fetcher = NodeFetcher::new(env, entry, known, DOWNLINK_SHARE);
         fetcher.set_stake(STAKE_FOR_BLOB);
         let mut bands: Vec<_> = Band::all(&entry.context(env), Axis::Column).collect();
         bands.shuffle(&mut env.rng);
-        for column in bands.into_iter().flat_map(Band::lines) {
+        bands.retain(|_| taken.len() < env.network().side.half());
+        for column in bands.into_iter().flat_map(Band::lines).filter(|id| !taken.contains(id)) {
             match known.and_then(|known| known.lines.iter().find(|own| own.id() == column)) {
                 Some(own) => fetcher.supply(own.clone()),
                 None => fetcher.want(env.now(), column, Goal::Line, &mut env.work),
             }
         }
-        Self { fetcher, written: 0, is_copy: false, has_sought_own: false, yields_at: None }
+        Self {
+            fetcher,
+            gathered: taken.len(),
+            is_copy: false,
+            has_sought_own: false,
+            yields_at: None,
+        }
     }
 
     pub fn of_a_copy(self) -> Self {
@@ -62,17 +71,17 @@ impl Download {
 
     /// Whether it may go on although another slot is waiting. It may once, briefly, if it is half done.
     pub fn may_finish(&mut self, env: &Env) -> bool {
-        2 * self.written >= env.network().side.half()
+        2 * self.gathered >= env.network().side.half()
             && env.now() < *self.yields_at.get_or_insert(env.now() + FINISH_GRACE)
     }
 
     pub fn has_columns(&self) -> bool {
-        self.written > 0
+        self.gathered > 0
     }
 
-    /// Whether all the columns that it takes have gone to the disk.
-    pub fn is_written(&self, env: &Env) -> bool {
-        self.written == env.network().side.half()
+    /// Whether all the columns that it takes have been gathered.
+    pub fn is_complete(&self, env: &Env) -> bool {
+        self.gathered == env.network().side.half()
     }
 
     pub fn had_grace(&self) -> bool {
@@ -85,17 +94,13 @@ impl Download {
         self.has_columns() && self.fetcher.manifest().is_some_and(|it| outlasts_a_slot(env, it.1))
     }
 
-    /// Hands the disk the columns that have passed since the last call, if there are any, and says
-    /// whether they are the last that it takes.
-    pub fn write(&mut self, env: &mut Env) -> Option<bool> {
-        let (half, earlier) = (env.network().side.half(), self.written);
-        let mut columns = self.fetcher.take_custody(Axis::Column)?;
-        columns.lines.truncate(half - earlier);
-        self.written += columns.lines.len();
-        env.use_disk(DiskRequest::HoldColumns { columns, earlier });
-        if self.written == half {
-            self.fetcher.cancel_all();
+    /// Adds to `drafts` the columns that have passed since the last call.
+    pub fn deliver(&mut self, env: &Env, drafts: &mut Drafts) {
+        if let Some(columns) = self.fetcher.take_custody(Axis::Column) {
+            self.gathered = drafts.add(columns);
+            if self.is_complete(env) {
+                self.fetcher.cancel_all();
+            }
         }
-        Some(self.written == half)
     }
 }

@@ -93,6 +93,13 @@ impl BlobFiles {
         }
     }
 
+    /// Whether a blob of `entry` may be gathered. That may claim the slot's header, and replaces its
+    /// blob, so it waits until the disk has shown what an earlier run left there.
+    pub fn may_replace(&self, entry: &Entry) -> bool {
+        entry.is_decided()
+            || !self.may_hide(entry) && (entry.header.is_some() || entry.may_be_written())
+    }
+
     /// Whether the file of `slot` may yet turn out to have its blob.
     pub fn is_doubted(&self, slot: u64) -> bool {
         self.doubted.contains(&slot)

@@ -1,0 +1,53 @@
+//! What the archive offers a member's stream: a place for its columns, and the downlink.
+//!
+//! A stream is the slot's confirmation for as long as it is on. Whoever asks for that blob joins it,
+//! and a download fetches only what it has left. By itself it reports nothing but a blob that is held.
+
+use crate::archive::Archive;
+use crate::endpoint::Env;
+use crate::machine::Custody;
+
+#[allow(dead_code, reason = "the stream has yet to call it")]
+impl Archive {
+    /// Notes that a stream gathers the blob of `slot`. No download runs beside it, from the slot's
+    /// start until [`Archive::end_stream`] or the slot's end. A stream that has ended may begin again.
+    pub fn begin_stream(&mut self, env: &mut Env, slot: u64) {
+        if self.held(slot).is_none() {
+            self.blobs.confirmer.streams.insert(slot);
+            self.tick_blobs(env);
+        }
+    }
+
+    /// Whether the stream of `slot` is still of use. It is not once the blob is held, a write has
+    /// failed, the node keeps another header, or the slot is over.
+    pub fn is_streaming(&self, slot: u64) -> bool {
+        self.blobs.confirmer.streams.contains(&slot)
+    }
+
+    /// Whether a confirmation waits for the blob of `slot`, so that a count should not end its stream.
+    pub fn wants_blob(&self, slot: u64) -> bool {
+        self.blobs.confirmer.is_pending(slot)
+    }
+
+    /// Takes `columns` that have passed their checks, and writes those that the blob still needs.
+    /// [`Archive::held`] has the blob once half of its columns are synced.
+    pub fn hand_columns(&mut self, env: &mut Env, columns: Custody) {
+        let (slot, header) = (columns.slot(), columns.header_id());
+        let entry = self.inventory.entries.get_mut(&slot);
+        if entry.is_some_and(|entry| entry.claim(header)) && self.held(slot).is_none() {
+            self.blobs.confirmer.drafts.add(columns);
+        } else {
+            self.blobs.confirmer.streams.remove(&slot);
+        }
+        self.tick_blobs(env);
+    }
+
+    /// Notes that the stream of `slot` has stopped. A download fetches the missing columns if it is to
+    /// `go_on`, or if a confirmation is asked for by the slot's end. Otherwise the rest are deleted then.
+    pub fn end_stream(&mut self, env: &mut Env, slot: u64, go_on: bool) {
+        if self.blobs.confirmer.streams.remove(&slot) && go_on {
+            self.confirm(env, slot);
+        }
+        self.tick_blobs(env);
+    }
+}
