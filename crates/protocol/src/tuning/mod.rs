@@ -15,6 +15,7 @@ pub mod sampling;
 pub mod serve;
 pub mod slot;
 pub mod spread;
+pub mod stream;
 
 use std::time::Duration;
 

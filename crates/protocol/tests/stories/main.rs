@@ -28,6 +28,7 @@ mod samples;
 mod serving;
 mod slot;
 mod slow_disk;
+mod streaming;
 mod support;
 mod validators;
 mod view;

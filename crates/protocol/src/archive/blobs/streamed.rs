@@ -7,7 +7,6 @@ use crate::archive::Archive;
 use crate::endpoint::Env;
 use crate::machine::Custody;
 
-#[allow(dead_code, reason = "the stream has yet to call it")]
 impl Archive {
     /// Notes that a stream gathers the blob of `slot`. No download runs beside it, from the slot's
     /// start until [`Archive::end_stream`] or the slot's end. A stream that has ended may begin again.

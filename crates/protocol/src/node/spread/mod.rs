@@ -86,6 +86,8 @@ pub(super) enum Priority {
     Redundant,
     /// Relayed copies for the mates that give nothing, and then repair.
     Spare,
+    /// Repair alone, which is all that a starved mate has while streams fill the uplink.
+    Repair,
 }
 
 /// This node's part in spreading one slot's data.
@@ -106,10 +108,17 @@ pub(super) struct Spread {
     /// The word to the builder that this node has all it needs, until it is sent.
     done: Option<Addressed>,
     milestones: VecDeque<Milestone>,
+    /// The pieces that the streams have yet to be given, if the slot has streams.
+    new_pieces: Option<Vec<Piece>>,
 }
 
 impl Spread {
-    pub fn new(env: &mut Env, slot: &SlotContext, check_column: ColumnCheck) -> Self {
+    pub fn new(
+        env: &mut Env,
+        slot: &SlotContext,
+        check_column: ColumnCheck,
+        has_streams: bool,
+    ) -> Self {
         Self {
             mates: Mates::new(env, slot),
             distributor: Distributor::default(),
@@ -117,7 +126,7 @@ impl Spread {
             pages: PageVerifier::default(),
             store: ChunkStore::new(slot.band),
             supply: SupplyMeter::default(),
-            relay: Relay::default(),
+            relay: Relay::new(has_streams),
             repair_client: RepairClient::new(slot),
             repair_server: RepairServer::default(),
             manifest: None,
@@ -125,6 +134,7 @@ impl Spread {
             is_decoded: false,
             done: None,
             milestones: VecDeque::new(),
+            new_pieces: has_streams.then(Vec::new),
         }
     }
 
@@ -195,7 +205,18 @@ impl Spread {
                 .or_else(|| relay.next_for_front(env, mates, store)),
             Priority::Redundant => distributor.next_message(env.now(), &slot.timers, usize::MAX),
             Priority::Spare => relay.next_for_back().or_else(|| self.repair_server.next_answer()),
+            Priority::Repair => self.repair_server.next_answer(),
         }
+    }
+
+    /// The pieces that have verified and been kept since the last call.
+    pub fn new_pieces(&mut self) -> impl Iterator<Item = Piece> {
+        self.new_pieces.iter_mut().flat_map(|pieces| pieces.drain(..))
+    }
+
+    /// See [`BandProgress::supply`].
+    pub fn supply(&self) -> Option<f64> {
+        self.supply.supply()
     }
 
     /// The oldest milestone that has not been handed over yet.
@@ -258,7 +279,12 @@ impl Spread {
         let layout = self.pieces.verify(env, slot, &piece).ok_or(Dropped::Unverifiable)?;
         let was_complete = self.store.band_completed_at().is_some();
         self.store.insert(env.now(), &chunk, layout.needed());
-        self.mates.delivered(from);
+        if self.mates.delivered(from) {
+            self.relay.promote(from);
+        }
+        let is_kept =
+            self.store.of(piece.lane()).is_some_and(|lane| lane.get(piece.strand()).is_some());
+        self.new_pieces.iter_mut().filter(|_| is_kept).for_each(|new| new.push(piece.clone()));
         let may_ask = [piece.proof().distributor, slot.info.builder.validator].contains(&from);
         if piece.hop() == Hop::ToRelay && may_ask {
             self.take_on(env, slot, from, chunk.id());

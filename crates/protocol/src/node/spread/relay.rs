@@ -14,6 +14,9 @@
 //! have brought it pieces, and the *back* is everybody else. The back gets its copies when
 //! the uplink has nothing better to send.
 //!
+//! Members' streams can starve the back for good. So where there are streams, pages and a relay's first
+//! pieces go to all mates at once, and a mate that brings its first piece gets what it has been waiting for.
+//!
 //! Invariant: a node relays a chunk once at most, and only a chunk that it has verified.
 
 use std::collections::BTreeMap;
@@ -26,6 +29,7 @@ use super::mates::{Mates, RelayOrder};
 use crate::endpoint::Env;
 use crate::node::context::Addressed;
 use crate::tuning::spread::RELAY_LINGER;
+use crate::tuning::stream::FIRST_RELAYS;
 
 /// A message, and the mates that are still to get it, next last.
 type Fanout = (Message, Vec<Validator>);
@@ -46,9 +50,26 @@ pub(super) struct Relay {
     front: Option<Fanout>,
     /// The chunks that have yet to go to the back of their [`RelayOrder`].
     backs: BTreeMap<Turn, Fanout>,
+    /// Whether streams may starve the back.
+    has_streams: bool,
+    pieces_begun: u32,
+    /// The copies that were in the back for mates who have since brought a piece.
+    promoted: Vec<Addressed>,
 }
 
 impl Relay {
+    pub fn new(has_streams: bool) -> Self {
+        Self { has_streams, ..Self::default() }
+    }
+
+    /// Moves the copies that wait for `mate` to the front, because it has brought its first piece.
+    pub fn promote(&mut self, mate: Validator) {
+        for (message, back) in self.backs.values_mut().filter(|_| self.has_streams) {
+            let waiting = back.extract_if(.., |other| *other == mate);
+            self.promoted.extend(waiting.map(|mate| (mate, message.clone())));
+        }
+    }
+
     /// Takes on a chunk that has just been stored, from this `round` of its distributor.
     pub fn enqueue(&mut self, id: ChunkId, round: usize) {
         debug_assert!(round < ROUNDS_ACCEPTED, "no honest distributor makes so many rounds");
@@ -70,7 +91,9 @@ impl Relay {
         store: &ChunkStore,
     ) -> Option<Addressed> {
         loop {
-            if let Some(addressed) = self.front.as_mut().and_then(next_of) {
+            if let Some(addressed) =
+                self.front.as_mut().and_then(next_of).or_else(|| self.promoted.pop())
+            {
                 return Some(addressed);
             }
             let (turn, id @ (lane, index)) = self.queue.pop_first()?;
@@ -95,7 +118,12 @@ impl Relay {
         }
     }
 
-    fn begin(&mut self, turn: Turn, chunk: &Chunk, RelayOrder { front, back }: RelayOrder) {
+    fn begin(&mut self, turn: Turn, chunk: &Chunk, RelayOrder { mut front, mut back }: RelayOrder) {
+        let is_piece = matches!(chunk, Chunk::Piece(_));
+        self.pieces_begun += u32::from(is_piece);
+        if self.has_streams && (!is_piece || self.pieces_begun <= FIRST_RELAYS) {
+            front.splice(..0, back.drain(..));
+        }
         let message = chunk.message(Hop::ToMate);
         self.backs.insert(turn, (message.clone(), back));
         self.front = Some((message, front));

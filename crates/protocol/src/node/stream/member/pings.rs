@@ -1,0 +1,89 @@
+//! Measuring the queue at a member's own end, by pinging a few custodians: its *landmarks*.
+//!
+//! A custodian answers a ping ahead of its data, so a pong that takes longer than the landmark's
+//! quickest has waited on the way. Colluders can delay their own pongs, but not those of the honest.
+//! So the queue is taken to be the least of the latest delays.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use larkspur_wire::{Message, Time, Validator, Want};
+use rand::seq::IteratorRandom;
+
+use super::lane::Lane;
+use crate::endpoint::Env;
+use crate::node::context::Addressed;
+use crate::node::stream::terms::PING_TURNS;
+use crate::tuning::stream::{DELAY_SPAN, LANDMARKS};
+
+/// The fewest pongs that show a queue. Fewer may all be colluders'.
+const PONGS_MIN: usize = 5;
+
+struct Landmark {
+    peer: Validator,
+    lane: u8,
+    /// The turn of its latest ping, and when that left if it has had no pong.
+    turn: Option<u8>,
+    pinged: Option<Time>,
+    round_trip: Option<Duration>,
+}
+
+#[derive(Default)]
+pub(super) struct Pings {
+    landmarks: Vec<Landmark>,
+    /// How many pings have left, and how many more are due.
+    sent: usize,
+    due: usize,
+    /// The latest pongs: when each came, and its delay.
+    delays: VecDeque<(Time, Duration)>,
+}
+
+impl Pings {
+    /// Draws the landmarks from the sources of `lanes`.
+    pub fn new(env: &mut Env, lanes: &[Lane]) -> Self {
+        let sources =
+            lanes.iter().flat_map(|lane| lane.sources.iter().map(|of| (of.peer, lane.index)));
+        let landmark =
+            |(peer, lane)| Landmark { peer, lane, turn: None, pinged: None, round_trip: None };
+        let landmarks = sources.sample(&mut env.rng, LANDMARKS).into_iter().map(landmark).collect();
+        Self { landmarks, ..Self::default() }
+    }
+
+    /// Has the next `count` landmarks pinged, or all of them if there are fewer.
+    pub fn ping(&mut self, count: usize) {
+        self.due = count.min(self.landmarks.len());
+    }
+
+    pub fn next_ping(&mut self, now: Time, slot: u64) -> Option<Addressed> {
+        self.due = self.due.checked_sub(1)?;
+        let place = self.sent % self.landmarks.len();
+        let landmark = &mut self.landmarks[place];
+        let turn = landmark.turn.map_or(Some(*PING_TURNS.start()), |turn| turn.checked_add(1))?;
+        (landmark.turn, landmark.pinged) = (Some(turn), Some(now));
+        self.sent += 1;
+        let (lane, strands) = (landmark.lane, Vec::new());
+        let ping = Want { slot, turn, lane, count: 0, ttl_ms: 0, wants_bitmap: false, strands };
+        Some((landmark.peer, Message::Want(ping)))
+    }
+
+    /// Takes a pong.
+    pub fn ponged(&mut self, now: Time, from: (Validator, u8), turn: u8) -> Option<()> {
+        let is_it =
+            |mark: &&mut Landmark| (mark.peer, mark.lane) == from && mark.turn == Some(turn);
+        let landmark = self.landmarks.iter_mut().find(is_it)?;
+        let took = now.since(landmark.pinged.take()?);
+        self.delays.extend(landmark.round_trip.map(|least| (now, took.saturating_sub(least))));
+        landmark.round_trip = Some(landmark.round_trip.map_or(took, |least| least.min(took)));
+        Some(())
+    }
+
+    /// The queue at this end, or zero if the pongs do not show one.
+    pub fn queue(&mut self, now: Time) -> Duration {
+        let is_old = |&(at, _): &(Time, Duration)| now.since(at) > DELAY_SPAN;
+        while self.delays.len() > PONGS_MIN && self.delays.front().is_some_and(is_old) {
+            self.delays.pop_front();
+        }
+        let is_shown = self.delays.len() >= PONGS_MIN && !self.delays.back().is_some_and(is_old);
+        self.delays.iter().map(|&(_, delay)| delay).min().filter(|_| is_shown).unwrap_or_default()
+    }
+}

@@ -1,0 +1,211 @@
+//! Sharing a member's rate among its lanes, and among each lane's custodians.
+//!
+//! The blob is whole when the weakest of the lanes that it needs is. So the lanes are ranked by what
+//! they have and by how many work for them, the best that make the blob are *chosen*, and each request
+//! goes to the chosen lane that is furthest behind. What the link has to spare goes to the next best,
+//! because colluders hide a weak lane by answering at first.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use larkspur_wire::seeding::HONEST_SHARE_MIN;
+use larkspur_wire::{Band, Message, Want};
+
+use super::lane::{Lane, Stage};
+use super::picker::Wish;
+use super::source::Source;
+use super::strands::Sightings;
+use super::trees::Trees;
+use crate::endpoint::Env;
+use crate::machine::Op;
+use crate::node::context::Addressed;
+use crate::node::stream::Terms;
+use crate::node::stream::terms::{lanes_needed, pieces_owed};
+use crate::tuning::ms;
+use crate::tuning::stream::{
+    LAST_PIECES, PIECE_LINK_BYTES, PROBING_SHARE, SPARE_LANES_ONE_IN, SPARE_SHARE, TICK, TTL,
+};
+
+/// The most pieces that a request asks for in a lane that is not behind the others.
+const STAKE: f32 = 6.0;
+
+/// What a round of requests is for. They are made in this order.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pass {
+    /// Custodians that have not been tried, in all lanes.
+    Probe,
+    /// What the chosen lanes lack.
+    Need,
+    /// More of that, against loss and overdue leases.
+    Haste,
+    /// What the spare lanes lack.
+    Spare,
+}
+
+/// One tick's planning.
+pub(super) struct Planner<'a> {
+    pub terms: &'a Terms,
+    pub lanes: &'a mut [Lane],
+    pub sightings: &'a Sightings,
+    pub trees: &'a Trees,
+    pub outbox: &'a mut VecDeque<Addressed>,
+    /// The pieces that rebuild a lane.
+    pub needed: usize,
+    /// Whether the builder's strands are still coming.
+    pub is_flowing: bool,
+    /// The bytes a second that may be asked for, and those that the open requests stand for.
+    pub rate: f32,
+    pub load: f32,
+}
+
+impl Planner<'_> {
+    /// Makes requests, and says whether the rate has kept it from making all that it needed.
+    pub fn plan(mut self, env: &mut Env) -> bool {
+        let ranked = self.ranked();
+        let half = lanes_needed(&self.terms.context).min(ranked.len());
+        let mean =
+            ranked[..half].iter().map(|&at| self.lanes[at].level()).sum::<f32>() / half as f32;
+        let open = |places: &[usize]| -> Vec<_> {
+            places.iter().copied().filter(|&at| self.lanes[at].stage == Stage::Gathering).collect()
+        };
+        let spares = (half + half.div_ceil(SPARE_LANES_ONE_IN)).min(ranked.len());
+        let (all, chosen, spare) =
+            (open(&ranked), open(&ranked[..half]), open(&ranked[half..spares]));
+        // Answers to requests that leave together must not overflow a short queue.
+        let mut burst = (2.0 * self.rate * TICK.as_secs_f32() / PIECE_LINK_BYTES).max(1.0);
+        let mut hasty = chosen.clone();
+        for pass in [Pass::Probe, Pass::Need, Pass::Haste, Pass::Spare] {
+            let (mut places, share) = match pass {
+                Pass::Probe => (all.clone(), PROBING_SHARE),
+                Pass::Need => (chosen.clone(), 1.0),
+                Pass::Haste => (hasty.clone(), 1.0),
+                Pass::Spare => (spare.clone(), SPARE_SHARE),
+            };
+            while let Some(next) = self.next_lane(pass, &places) {
+                if self.load >= share * self.rate || burst <= 0.0 {
+                    match pass {
+                        Pass::Probe => break,
+                        _ => return pass == Pass::Need,
+                    }
+                }
+                let lane = &self.lanes[places[next]];
+                let lacking = (self.needed - lane.count) as f32;
+                let extra = if pass == Pass::Haste { 4.0 + lacking.min(12.0) } else { 0.0 };
+                let room = lacking + extra - lane.expected;
+                // Only a lane that lags stakes much on one custodian.
+                let lag = if pass == Pass::Spare { 0.0 } else { (mean - lane.level()).max(0.0) };
+                let most = room.min(lag + STAKE).ceil() as usize;
+                if let Some(pieces) = self.ask(env, places[next], most, pass) {
+                    burst -= pieces;
+                    continue;
+                }
+                let place = places.remove(next);
+                // A lane that has run out of custodians or of strands gains nothing by haste, until its end.
+                if pass == Pass::Need && room > 0.0 && lacking >= LAST_PIECES as f32 {
+                    hasty.retain(|&other| other != place);
+                }
+            }
+        }
+        false
+    }
+
+    /// The places of the lanes that can still pass, best first.
+    fn ranked(&self) -> Vec<usize> {
+        let (needed, half) = (self.needed as f32, lanes_needed(&self.terms.context) as f32);
+        let progress =
+            (self.lanes.iter().map(|lane| lane.count as f32).sum::<f32>() / half).min(needed);
+        // A lane with the usual number of honest custodians has all that it could want of them. Each one
+        // fewer costs it a share of what is still to come.
+        let custodians =
+            self.terms.info.validators.len() as f32 / f32::from(self.terms.context.bands);
+        let enough = HONEST_SHARE_MIN as f32 * custodians;
+        let score = |lane: &Lane| {
+            let working = match self.terms.band.lanes().contains(&lane.index) {
+                true => enough,
+                false => {
+                    lane.sources.iter().map(|source| source.worth(HONEST_SHARE_MIN as f32)).sum()
+                }
+            };
+            match lane.stage {
+                Stage::Gathering => {
+                    lane.level() + (1.1 * needed - progress) * (working / enough).min(1.0)
+                }
+                _ => f32::MAX,
+            }
+        };
+        let mut places: Vec<_> =
+            (0..self.lanes.len()).filter(|&at| self.lanes[at].stage != Stage::Spoilt).collect();
+        places.sort_by_cached_key(|&at| -(score(&self.lanes[at]) as i32));
+        places
+    }
+
+    /// Which of the lanes at `places` gets the next request of this `pass`.
+    fn next_lane(&self, pass: Pass, places: &[usize]) -> Option<usize> {
+        (0..places.len()).min_by_key(|&at| match pass {
+            Pass::Probe => self.lanes[places[at]].probed,
+            Pass::Need | Pass::Haste => self.lanes[places[at]].level() as usize,
+            Pass::Spare => at,
+        })
+    }
+
+    /// Makes one request for `most` pieces at most, if the lane at `place` has a custodian and strands
+    /// for it. Gives the pieces that are expected of it.
+    fn ask(&mut self, env: &mut Env, place: usize, most: usize, pass: Pass) -> Option<f32> {
+        let (now, needed, lane) = (env.now(), self.needed, &mut self.lanes[place]);
+        let band = Band::of_lane(&self.terms.context, lane.index);
+        let owed = pieces_owed(needed, self.terms.custodians.all(band).len());
+        let is_ending = lane.count + LAST_PIECES > needed;
+        let rank = |source: &Source| {
+            // A lane's last pieces are found sooner in a bitmap than by trying.
+            let wait = if is_ending && source.has.is_none() { 200 } else { 100 };
+            (!source.is_live(), source.cost(ms(wait)))
+        };
+        let is_fit = |source: &Source| {
+            most > 0 && (pass != Pass::Probe || source.is_untried()) && source.room(now, owed) > 0
+        };
+        let fit = (0..lane.sources.len()).filter(|&at| is_fit(&lane.sources[at]));
+        let at = match pass {
+            // From a place of its own, so that members do not all try the same custodians first.
+            Pass::Probe => {
+                fit.min_by_key(|&at| (at + env.me().validator.0 as usize) % lane.sources.len())
+            }
+            _ => fit.min_by_key(|&at| rank(&lane.sources[at])),
+        }?;
+        let source = &lane.sources[at];
+        let is_probe = !source.is_live();
+        let unclaimed = self.sightings.count.saturating_sub(lane.count);
+        let most = if is_probe { most.min(1 + unclaimed / (3 * lane.sources.len())) } else { most };
+        let wish = Wish {
+            count: most.min(source.room(now, owed)),
+            has: source.has.as_deref(),
+            takes_stale: pass == Pass::Haste,
+            takes_leased: pass == Pass::Haste && is_ending,
+            guesses: self.is_flowing || self.sightings.count < needed,
+            is_probe,
+        };
+        let (mut list, found) = wish.pick(env, lane, self.sightings);
+        list.retain(|&strand| usize::from(strand) < self.trees.strand_count());
+        env.work.add(Op::DrawLot, 4 + list.len() / 4);
+        let is_late = 3 * lane.count > 2 * needed || found < 0.5;
+        let wants_bitmap = wish.has.is_none() && !self.is_flowing && is_late && !is_probe;
+        if found < 0.5 && (self.is_flowing || list.is_empty() && !wants_bitmap) {
+            return None;
+        }
+        let count = wish.count.min(found.max(1.0).ceil() as usize) as u8;
+        let ttl: Duration = if pass == Pass::Haste || is_ending { TTL / 2 } else { TTL };
+        let strands = list.iter().map(|&strand| self.trees.entry(strand, lane.index)).collect();
+        for &strand in list.iter().filter(|_| !is_probe) {
+            lane.leased.set(strand, true);
+            lane.stale.set(strand, false);
+        }
+        let source = &mut lane.sources[at];
+        let (turn, pieces) = source.ask(now, count, ttl, list);
+        let (slot, ttl_ms) = (self.terms.info.slot, ttl.as_millis() as u16);
+        let want = Want { slot, turn, lane: lane.index, count, ttl_ms, wants_bitmap, strands };
+        self.outbox.push_back((source.peer, Message::Want(want)));
+        self.load += pieces * source.weight();
+        lane.probed += usize::from(is_probe);
+        lane.expected += if is_probe { 0.0 } else { pieces };
+        Some(pieces)
+    }
+}

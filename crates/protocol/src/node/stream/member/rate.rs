@@ -1,0 +1,114 @@
+//! How fast a member asks for pieces. It finds that out anew in each slot.
+//!
+//! Missing or slow answers show nothing, since most custodians may collude. So it goes by two signs
+//! that they cannot give without filling its link:
+//!
+//! - A *plateau*: arrivals are as even as only a bottleneck makes them. That needs no queue, and so
+//!   works behind a router with a short one.
+//! - *Congestion*: even the quickest pongs are delayed, or the kernel drops datagrams. That also shows
+//!   a link or a host that the member shares with traffic which it does not see.
+//!
+//! The configured rate and the chain's are only a first guess.
+
+use std::collections::VecDeque;
+
+use larkspur_wire::Time;
+
+use crate::tuning::stream::{
+    PLATEAU_SHARE, PLATEAU_TICKS, RATE_AHEAD, RATE_DECAY, RATE_GROWTH, RATE_MIN,
+};
+
+/// A member's rate of asking. All rates are in bytes a second.
+pub(super) struct Rate {
+    rate: f32,
+    guess: f32,
+    /// When the latest datagram had arrived at the last tick, and all the bytes until then.
+    arrived: Option<(Time, u64)>,
+    /// The rates of arrival in the latest ticks, newest first.
+    arrivals: VecDeque<f32>,
+    /// The highest of all those.
+    fastest: f32,
+    /// The rate of arrival at which the link has last shown a limit, unless it has exceeded that since.
+    limit: Option<f32>,
+}
+
+impl Rate {
+    pub fn new(guess: f32) -> Self {
+        let arrivals = VecDeque::new();
+        Self { rate: guess, guess, arrived: None, arrivals, fastest: 0.0, limit: None }
+    }
+
+    pub fn get(&self) -> f32 {
+        self.rate
+    }
+
+    /// Adjusts the rate for one tick. `arrived` is when the latest datagram came off the link, and the
+    /// bytes of all so far. `was_limited` says whether the member would have asked for more.
+    pub fn tick(&mut self, arrived: (Time, u64), is_congested: bool, was_limited: bool) {
+        let (then, before) = self.arrived.replace(arrived).unwrap_or(arrived);
+        let latest = (arrived.1 - before) as f32 / arrived.0.since(then).as_secs_f32().max(1e-3);
+        self.arrivals.truncate(PLATEAU_TICKS[0] - 1);
+        self.arrivals.push_front(latest);
+        self.fastest = self.fastest.max(latest);
+        let peak = self.arrivals.iter().copied().fold(0.0, f32::max);
+        let mean =
+            self.arrivals.iter().take(PLATEAU_TICKS[1]).sum::<f32>() / PLATEAU_TICKS[1] as f32;
+        if is_congested {
+            self.limit = Some(self.fastest);
+            self.rate *= RATE_DECAY[1];
+        } else if mean > PLATEAU_SHARE * peak && peak > RATE_MIN {
+            // What it asks for beyond the link's rate only makes up for requests that bring nothing.
+            let most = if self.limit.is_none() { 1.1 } else { RATE_AHEAD };
+            self.limit = Some(peak);
+            self.rate = self.rate.min(most * peak) * RATE_DECAY[0];
+        } else if let Some(limit) = self.limit.take_if(|limit| mean > 1.15 * *limit) {
+            // That was no limit, but an even flood, or congestion that has passed.
+            self.rate = self.rate.max(self.guess.min(2.0 * limit));
+        } else if was_limited {
+            self.rate *= RATE_GROWTH[usize::from(self.limit.is_some())];
+        }
+        self.rate = self.rate.min(RATE_AHEAD * self.fastest.max(self.guess)).max(RATE_MIN);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+    use crate::tuning::stream::TICK;
+
+    const MBIT: f32 = 125_000.0;
+
+    /// The rate in Mbit/s after a second of asking from a `guess`, through a link of this `capacity`
+    /// that has no queue. Answers come unevenly, and 150 ms after they are asked for.
+    fn found(guess: f32, capacity: f32, is_congested: bool) -> f32 {
+        let (mut rate, mut rng) = (Rate::new(guess * MBIT), ChaCha8Rng::seed_from_u64(1));
+        let (mut asked, mut arrived) = (VecDeque::from([0.0; 30]), (Time::ZERO, 0));
+        for _ in 0..200 {
+            asked.push_back(rate.get());
+            let offered = asked.pop_front().unwrap() * rng.random_range(0.8..1.2);
+            let bytes = offered.min(capacity * MBIT) * TICK.as_secs_f32();
+            arrived = (arrived.0 + TICK, arrived.1 + bytes as u64);
+            rate.tick(arrived, is_congested, true);
+        }
+        rate.get() / MBIT
+    }
+
+    #[test]
+    fn the_rate_finds_the_link_from_a_guess_that_is_too_low_or_too_high() {
+        for (guess, capacity) in [(50.0, 250.0), (250.0, 250.0), (250.0, 50.0), (1000.0, 100.0)] {
+            let found = found(guess, capacity, false);
+            assert!(
+                (0.8..1.25).contains(&(found / capacity)),
+                "{found} of {capacity}, from {guess}"
+            );
+        }
+    }
+
+    #[test]
+    fn the_rate_falls_while_pongs_are_delayed() {
+        assert!(found(250.0, 1000.0, true) < 10.0);
+    }
+}

@@ -1,0 +1,44 @@
+//! The order of priority on the uplink, among the bulk that a live slot sends.
+//!
+//! Colluding members can claim enough of the streams to fill every honest uplink. So whatever gets the
+//! columns to honest custodians goes before the streams, and so does a share of the other nodes' samples.
+//! Only copies for mates that have given nothing wait behind them.
+
+use super::context::{Addressed, SlotContext};
+use super::decide::SampleServer;
+use super::share::Share;
+use super::spread::{Priority, Spread};
+use super::stream::Streams;
+use crate::endpoint::Env;
+use crate::tuning::stream::{BACK_UNTIL, REPAIR_SHARE, SAMPLES_FIRST_BEFORE, SAMPLES_SHARE};
+
+/// The shares of the uplink that streams cannot take.
+pub(super) struct Reserved {
+    repair: Share,
+    samples: Share,
+}
+
+impl Reserved {
+    pub fn new(env: &Env) -> Self {
+        Self { repair: Share::new(env, REPAIR_SHARE), samples: Share::new(env, SAMPLES_SHARE) }
+    }
+
+    /// The next piece for a member, or what goes before that.
+    pub fn next_message(
+        &mut self,
+        env: &mut Env,
+        slot: &SlotContext,
+        (spread, sample_server, streams): (&mut Spread, &mut SampleServer, &mut Streams),
+    ) -> Option<Addressed> {
+        let (now, info) = (env.now(), &slot.info);
+        let mut sample = || (now < info.deadline()).then(|| sample_server.next_owed(info.slot))?;
+        let is_early = now < info.start + BACK_UNTIL;
+        (is_early.then(|| spread.next_message(env, slot, Priority::Spare)).flatten())
+            .or_else(|| self.repair.take(now, || spread.next_message(env, slot, Priority::Repair)))
+            .or_else(|| match now < info.deadline() - SAMPLES_FIRST_BEFORE {
+                true => self.samples.take(now, &mut sample),
+                false => sample(),
+            })
+            .or_else(|| streams.next_answer(now))
+    }
+}

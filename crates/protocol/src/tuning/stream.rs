@@ -1,0 +1,107 @@
+//! Streaming the blob to members. `journal/streaming.md` has the trials behind these numbers.
+
+use std::time::Duration;
+
+use super::ms;
+
+// When a member streams.
+
+/// The most rows of a blob that a member downloads from finished columns instead: 4 MiB at the full
+/// grid. So few pieces a lane would not repay the search for working custodians.
+pub const DOWNLOADED_ROWS_MAX: usize = 33;
+/// The supply below which a member starts at once. A count then takes most of the slot, if it passes.
+pub const SUPPLY_HEALTHY: f64 = 0.85;
+/// When a member that no count has settled starts anyway. Colluders can make a slot look healthy until
+/// its count is due, so this is what they gain by that, and it must leave time for the whole blob.
+pub const STARTS_BY: Duration = ms(1300);
+/// How long after the deadline a stream may go without a new piece before an ordinary download takes over.
+pub const STALL: Duration = ms(1000);
+
+// Requests.
+
+/// The time between two rounds of planning.
+pub const TICK: Duration = ms(5);
+/// How long after a strand is first seen nearly every lane has its piece.
+pub const SETTLED: Duration = ms(500);
+/// When in a slot the builder has sent all that the worst tolerated adversary makes necessary.
+pub const FLOWS_UNTIL: Duration = ms(2600);
+/// How long a custodian may hold a request. It gets a piece or two through a full uplink, and is also how
+/// long a colluder can sit on a lease.
+pub const TTL: Duration = ms(200);
+/// The round trip that is assumed of a custodian until it has answered.
+pub const ROUND_TRIP_GUESS: Duration = ms(250);
+/// The longest round trip that is believed. Colluders would otherwise lengthen their leases at will.
+pub const ROUND_TRIP_MAX: Duration = ms(400);
+/// The time after its round trip at which a request is no longer counted on.
+pub const OVERDUE: Duration = ms(120);
+/// The time after its round trip and its `ttl` at which it has lapsed: a full queue, and jitter.
+pub const LAPSED: Duration = ms(130);
+/// How long after an answer's last datagram the others are waited for, which jitter may have put behind it.
+pub const REORDERING: Duration = ms(6);
+/// How long after a request has ended a piece for it counts as late, and not as reordered.
+pub const LATE: Duration = ms(60);
+/// The most pieces that one request asks for. A custodian earns that by delivering as many.
+pub const WINDOW_MAX: u8 = 32;
+/// The most strands that one request lists.
+pub const LIST_MAX: usize = 72;
+/// The pause before a custodian that is not working is tried again. It doubles with each failure.
+pub const RETRY_PAUSE: Duration = ms(200);
+/// The pieces from a lane's end at which haste is worth fetching some twice.
+pub const LAST_PIECES: usize = 24;
+/// The lanes beyond those that it needs in which a member asks, if its link has room: one in so many.
+pub const SPARE_LANES_ONE_IN: usize = 8;
+/// The share of the member's rate up to which it asks in those.
+pub const SPARE_SHARE: f32 = 0.7;
+/// The share of its rate up to which trying new custodians goes before all other requests.
+pub const PROBING_SHARE: f32 = 0.5;
+
+// The member's rate.
+
+/// The bytes that a piece takes on the link, with the siblings that it needs on average.
+pub const PIECE_LINK_BYTES: f32 = 1140.0;
+/// The time that an answer is expected to spend in queues, on top of the round trip.
+pub const QUEUEING: Duration = ms(40);
+/// The least rate, in bytes a second, from which a member that has backed off can still recover in a slot.
+pub const RATE_MIN: f32 = 500_000.0;
+/// The most that a member asks for, as a multiple of the fastest arrivals so far.
+pub const RATE_AHEAD: f32 = 1.6;
+/// What the rate is multiplied by in each tick: while no limit has shown, and once one has.
+pub const RATE_GROWTH: [f32; 2] = [1.03, 1.005];
+/// The same while the link is full, and while datagrams are delayed or dropped at this end.
+pub const RATE_DECAY: [f32; 2] = [0.997, 0.98];
+/// The ticks in which the fastest arrivals are sought, and those whose mean is compared with them.
+pub const PLATEAU_TICKS: [usize; 2] = [40, 12];
+/// The share of the fastest arrivals above which that mean shows a full link. Pieces from thousands of
+/// senders come in bursts, and only a bottleneck makes them so even.
+pub const PLATEAU_SHARE: f32 = 0.94;
+/// The custodians that a member pings, one in each tick, to see the queue at its own end.
+pub const LANDMARKS: usize = 128;
+/// How long before the slot it pings them all, twice, to learn their round trips on an idle link.
+pub const LANDMARKS_PINGED_BEFORE: [Duration; 2] = [ms(2000), ms(1000)];
+/// How long before [`STARTS_BY`] it begins to ping, so that it does not start at speed on a crowded host.
+pub const PINGS_LEAD: Duration = ms(400);
+/// The span of the pongs of which the least delayed shows the queue. It has about seven honest ones.
+pub const DELAY_SPAN: Duration = ms(100);
+/// The queue above which a member backs off.
+pub const DELAY_MAX: Duration = ms(25);
+
+// The custodian's uplink.
+
+/// How many pieces a member that has been away may take at once. That covers its round trips. With no limit,
+/// colluders could stay away for two seconds and then take the whole uplink.
+pub const BURST_PIECES: u64 = 16;
+/// How many of a relay's first pieces go to all its mates before any stream, which puts it in their fronts.
+pub const FIRST_RELAYS: u32 = 4;
+/// Until when in a slot the relay's back goes before the streams. A healthy slot has its columns by then.
+pub const BACK_UNTIL: Duration = ms(900);
+/// The share of the uplink in which pongs, bitmaps and notices go before relaying. Honest members cause
+/// less than that.
+pub const REPLY_SHARE: f64 = 0.05;
+/// The share in which repair goes before the streams.
+pub const REPAIR_SHARE: f64 = 0.06;
+/// The share in which other nodes' samples do, so that their rounds of asking get answers.
+pub const SAMPLES_SHARE: f64 = 0.15;
+/// How long before the deadline all samples do. A piece that leaves later seldom helps a member to vote.
+pub const SAMPLES_FIRST_BEFORE: Duration = ms(650);
+/// The share in which streams go before the archive's answers, once the live slot is over.
+pub const LATE_SHARE: f64 = 0.5;

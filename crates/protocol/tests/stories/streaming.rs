@@ -1,0 +1,254 @@
+//! Members that stream the blob, in a network that ignores silence and in which 60% collude.
+
+mod custodian;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use larkspur_grid::{Side, StrandEncoder};
+use larkspur_protocol::{Dropped, Endpoint, EventKind, LinkRates, Node, NodeSettings, Setup};
+use larkspur_wire::{
+    BATCH_STRANDS, Ground, Hop, Message, Network, Piece, Purpose, Reason, SLOT, Silence, Streamed,
+    Time, Validator, Want, seeding,
+};
+
+use crate::support::{Fixtures, Population, TestNet, Who, ms};
+
+const NODES: usize = 160;
+const SIDE: usize = 32;
+
+fn colludes(who: Who) -> bool {
+    who % 5 >= 2
+}
+
+fn full_blob(flavour: u8) -> Bytes {
+    let mut bytes = vec![0; Side::new(SIDE).unwrap().capacity_bytes()];
+    blake3::Hasher::new().update(&[flavour]).finalize_xof().fill(&mut bytes);
+    bytes.into()
+}
+
+/// Eight lanes, in bands that have so many custodians at least.
+fn population(band_custodians: u32, silence: Silence) -> Population {
+    let mut population = Population::new(NODES);
+    population.network = Network {
+        side: Side::new(SIDE).unwrap(),
+        committee: 20,
+        colluders_max: Network::COLLUDERS_MAX,
+        band_custodians,
+        silence,
+        ..population.network
+    };
+    population.chain.network = population.network;
+    population
+}
+
+/// Starts a node for which, as at full size, a full blob is too long to download.
+fn start(net: &mut TestNet, who: Who, link: LinkRates) {
+    let setup = Setup { link, ..net.population.setup(who, |_| true) };
+    let silence = net.population.network.silence;
+    let settings = NodeSettings { holdable_bytes: Some(1), silence, ..NodeSettings::default() };
+    net.start(who, Endpoint::new(setup, Node::new(settings)));
+}
+
+/// A slot that has just begun, with the nodes for which `runs` is true, and an honest builder.
+fn published(population: Population, runs: impl Fn(Who) -> bool) -> TestNet {
+    let mut net = TestNet::new(population);
+    (0..NODES).filter(|&who| runs(who)).for_each(|who| start(&mut net, who, crate::support::LINK));
+    net.start_builder();
+    net.publish(0, full_blob(0));
+    net
+}
+
+fn hostile() -> TestNet {
+    published(population(16, Silence::Ignore), |who| !colludes(who))
+}
+
+fn honest_members(net: &TestNet) -> Vec<Who> {
+    net.population.committee(0).into_iter().filter(|&who| !colludes(who)).collect()
+}
+
+fn assert_members_pass(net: &TestNet, ground: Ground) {
+    assert!(honest_members(net).len() >= 4);
+    for member in honest_members(net) {
+        assert_eq!(net.verdict(member, 0).unwrap().reason, Reason::Available(ground), "{member}");
+    }
+}
+
+/// Runs until the deadline. Each colluder `answer`s a member's request, given the pieces that it lists.
+fn run_with_colluders(
+    net: &mut TestNet,
+    mut answer: impl FnMut((Who, Who), &Want, Vec<&Piece>) -> Vec<Streamed>,
+) {
+    let mut pieces = BTreeMap::new();
+    while net.now < net.population.chain.slot(0).deadline() {
+        net.run_for(ms(5));
+        for sent in std::mem::take(&mut net.sent) {
+            match (sent.message(), net.population.at(sent.to).filter(|&to| colludes(to))) {
+                (Some(Message::Piece(piece)), _) => {
+                    pieces.insert((piece.lane(), piece.strand()), piece);
+                }
+                (Some(Message::Want(want)), Some(colluder)) if want.count > 0 => {
+                    let listed =
+                        want.strands.iter().filter_map(|at| pieces.get(&(want.lane, at.strand)));
+                    for piece in answer((colluder, sent.from), &want, listed.collect()) {
+                        net.say(colluder, sent.from, Message::Streamed(piece));
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+fn whole(piece: &Piece, want: &Want) -> Streamed {
+    Streamed::new(piece, larkspur_wire::Listed::WHOLE, want.turn, false)
+}
+
+fn count_sent(net: &TestNet, is_counted: impl Fn(Who, &Message) -> bool) -> usize {
+    net.sent
+        .iter()
+        .filter(|sent| sent.message().is_some_and(|said| is_counted(sent.from, &said)))
+        .count()
+}
+
+#[test]
+fn members_hold_the_blob_when_most_validators_are_silent() {
+    cov_mark::check!(member_begins_to_stream);
+    let mut net = hostile();
+    net.finish();
+    assert_members_pass(&net, Ground::Held);
+    assert_eq!(count_sent(&net, |_, message| matches!(message, Message::Fetch(_))), 0);
+}
+
+#[test]
+fn members_stream_from_bands_of_several_lanes() {
+    let mut net = published(population(32, Silence::Ignore), |who| !colludes(who));
+    assert_eq!(net.population.column_band(0, 0).lanes().len(), 2);
+    net.finish();
+    assert_members_pass(&net, Ground::Held);
+}
+
+#[test]
+fn a_healthy_slot_streams_no_piece() {
+    let mut net = published(population(16, Silence::Ignore), |_| true);
+    net.finish();
+    assert_members_pass(&net, Ground::Counted);
+    assert_eq!(count_sent(&net, |_, message| matches!(message, Message::Streamed(_))), 0);
+}
+
+#[test]
+fn members_stream_when_colluders_spread_the_blob_and_then_say_nothing() {
+    let mut net = published(population(16, Silence::Ignore), |_| true);
+    net.loses = Box::new(|sent| {
+        let is_spreading = matches!(sent.message(), Some(Message::Piece(_) | Message::Page(_)));
+        sent.from < NODES && colludes(sent.from) && !is_spreading
+    });
+    net.finish();
+    assert_members_pass(&net, Ground::Held);
+}
+
+#[test]
+fn a_network_that_trusts_silence_has_no_streams() {
+    let mut net = published(population(16, Silence::Trust), |who| !colludes(who));
+    net.finish();
+    assert_eq!(count_sent(&net, |_, message| message.purpose() == Purpose::Stream), 0);
+}
+
+#[test]
+fn copies_of_one_piece_earn_a_colluder_nothing() {
+    cov_mark::check!(streamed_piece_is_an_echo);
+    let (mut net, mut largest) = (hostile(), 0);
+    run_with_colluders(&mut net, |_, want, listed| {
+        largest = largest.max(want.count);
+        listed.first().map_or(vec![], |piece| vec![whole(piece, want); want.count.into()])
+    });
+    assert_members_pass(&net, Ground::Held);
+    assert!(largest <= 2, "a colluder was trusted with {largest} pieces");
+}
+
+#[test]
+fn a_colluder_that_sends_wrong_pieces_has_only_one_checked() {
+    cov_mark::check!(streamed_piece_is_wrong);
+    let (mut net, mut pairs) = (hostile(), BTreeSet::new());
+    run_with_colluders(&mut net, |pair, want, listed| {
+        let Some(piece) = listed.first().map(|piece| whole(piece, want)) else { return vec![] };
+        assert!(pairs.insert(pair), "a banned custodian was asked again");
+        vec![Streamed { proven: [&piece.proven[1..], &[0]].concat().into(), ..piece }; 10]
+    });
+    assert_members_pass(&net, Ground::Held);
+    for member in honest_members(&net) {
+        let senders = pairs.iter().filter(|(_, to)| *to == member).count() as u64;
+        assert!(net.dropped(member, Dropped::Unverifiable) <= senders);
+    }
+}
+
+/// A hostile slot in which the first honest member gets no piece of a stream until `outage_ends`.
+fn with_outage(outage_ends: std::time::Duration) -> (TestNet, Who) {
+    let mut net = hostile();
+    let member = honest_members(&net)[0];
+    let (address, ends): (_, Time) = (net.population.address(member), net.now + outage_ends);
+    net.loses = Box::new(move |sent| {
+        let is_stream = sent.message().is_some_and(|message| message.purpose() == Purpose::Stream);
+        sent.to == address && sent.at < ends && is_stream
+    });
+    (net, member)
+}
+
+#[test]
+fn custodians_whose_answers_were_lost_are_asked_again() {
+    let (mut net, _) = with_outage(ms(2500));
+    net.finish();
+    assert_members_pass(&net, Ground::Held);
+}
+
+#[test]
+fn a_stream_that_misses_the_deadline_goes_on_as_the_confirmation() {
+    let (mut net, member) = with_outage(ms(3900));
+    net.run_for(SLOT);
+    assert!(!net.verdict(member, 0).unwrap().is_available());
+    let events = &net.hosts[member].events;
+    assert!(events.iter().any(|event| matches!(event.kind, EventKind::Confirmed(_))));
+    let is_download = |from, message: &Message| {
+        from == member && matches!(message, Message::Fetch(fetch) if !fetch.bare)
+    };
+    assert_eq!(count_sent(&net, is_download), 0);
+}
+
+#[test]
+fn pieces_of_another_blob_than_the_manifest_names_are_not_held() {
+    let mut net = TestNet::new(population(16, Silence::Ignore));
+    let member = net.population.committee(0)[0];
+    let shown = Fixtures::new(&net.population, 0, &full_blob(0));
+    let (keys, context) = (net.population.keys[NODES].clone(), net.population.context(0));
+    let encoder = StrandEncoder::new(shown.layout, &full_blob(1));
+    let batch =
+        |at| seeding::make_batch(&*keys, &context, &encoder, at, &[Validator(1); BATCH_STRANDS]);
+    let strands: Vec<_> = (0..8).flat_map(batch).collect();
+    start(&mut net, member, crate::support::LINK);
+    net.begin(0);
+    shown.manifest().for_each(|page| net.say(NODES, member, page));
+    let mut streamed = 0;
+    while net.now < net.population.chain.slot(0).deadline() {
+        net.run_for(ms(5));
+        for sent in std::mem::take(&mut net.sent) {
+            let Some(from) = net.population.at(sent.to) else { continue };
+            match sent.message() {
+                Some(Message::Ask { position, .. }) => {
+                    net.say(from, member, shown.sample(position))
+                }
+                Some(Message::Want(want)) => {
+                    for entry in want.strands.iter().take(want.count.into()) {
+                        let piece =
+                            strands[usize::from(entry.strand)].piece(want.lane, Hop::ToMate);
+                        net.say(from, member, Message::Streamed(whole(&piece, &want)));
+                        streamed += 1;
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+    assert!(streamed >= 4 * shown.layout.needed(), "only {streamed} pieces were asked for");
+    assert!(!net.verdict(member, 0).unwrap().is_available());
+    assert!(net.hosts[member].disk.blobs.is_empty());
+}
