@@ -70,6 +70,8 @@ pub(crate) struct Pings {
     /// The share of the witnesses that may be all the deniers.
     denying: f64,
     sent: Vec<Sent>,
+    /// The times of all in `sent`, in order. A window is judged often, and counts the recent ones.
+    sent_times: Vec<Moment>,
     /// Each ping, by its witness and its nonce: its place in `sent`, and whether it has had a pong.
     places: FxHashMap<(Peer, u32), (usize, bool)>,
     /// For each place in `sent` that has had "astray" and no pong: who said so, and when it first did.
@@ -97,6 +99,7 @@ impl Pings {
             per_answer: gap * trains_per_answer,
             denying,
             sent: Vec::new(),
+            sent_times: Vec::new(),
             places: FxHashMap::default(),
             strays: FxHashMap::default(),
             origin: time.start,
@@ -110,6 +113,8 @@ impl Pings {
         self.places.extend(nonces.iter().map(|&it| ((witness, it), (self.sent.len(), false))));
         let lacks = (nonces.len() == self.train).then_some(self.train);
         self.sent.push(Sent { at, batch, lacks, first_pong_at: None, answered_in: None });
+        let (Ok(place) | Err(place)) = self.sent_times.binary_search(&at);
+        self.sent_times.insert(place, at);
     }
 
     /// Takes a pong that arrived `at`. If it is the first to some ping, this gives that ping's batch.
@@ -188,9 +193,9 @@ impl Pings {
         let heard = strays.clone().filter(|&(_, &(_, at))| at >= since).count() as u32;
         // Strays are heard only while pings are sent. If those stop, colluders can still fill a window
         // with late pongs, so every ping that could be answered in it must be judged with it.
-        let is_recent = |sent: &Sent| sent.at + ROUND_TRIP_MAX >= since;
-        let pinged = strays.filter(|&(&place, _)| is_recent(&self.sent[place])).count();
-        let sent = self.sent.iter().filter(|sent| is_recent(sent)).count();
+        let is_recent = |sent_at: Moment| sent_at + ROUND_TRIP_MAX >= since;
+        let pinged = strays.filter(|&(&place, _)| is_recent(self.sent[place].at)).count();
+        let sent = self.sent_times[self.sent_times.partition_point(|&at| !is_recent(at))..].len();
         (self.gap * heard).div_duration_f64(WINDOW).max(pinged as f64 / sent.max(1) as f64)
     }
 
