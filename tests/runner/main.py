@@ -70,7 +70,8 @@ def set_environment(is_prebuilt: bool) -> None:
 def main() -> int:
     asked = options()
     is_quick = asked.names == ["quick"]
-    steps = choose(plan.quick() if is_quick else plan.everything(), [] if is_quick else asked.names, asked.skip)
+    steps, names = (plan.quick(), []) if is_quick else (plan.everything(asked.prebuilt), asked.names)
+    steps = choose(steps, names, asked.skip)
     if asked.prebuilt:
         steps = [step for step in steps if step.name not in (plan.PACKAGES, plan.CARGO_TOOLS, plan.RELEASE)]
     if asked.list:

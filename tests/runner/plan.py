@@ -38,8 +38,8 @@ EXAMPLE_OPTIONS = "--locked --manifest-path examples/bft-chain/Cargo.toml"
 CLIPPY = "cargo clippy --workspace --all-targets -- -D warnings"
 
 
-def everything() -> list[Step]:
-    found = (preparations(), lints(), rust_suites(), rust_bugs(), programs(), cases(), scenarios())
+def everything(is_prebuilt: bool = False) -> list[Step]:
+    found = (preparations(), lints(), rust_suites(), rust_bugs(), programs(), cases(), scenarios(is_prebuilt))
     return [step for steps in found for step in steps]
 
 
@@ -143,7 +143,12 @@ def cases() -> Iterator[Step]:
         yield real_time_step(f"case/{path.stem}", ["python3", "-B", str(path)], path.read_text())
 
 
-def scenarios() -> Iterator[Step]:
+def scenarios(is_prebuilt: bool) -> Iterator[Step]:
+    """Each scenario in each mode.
+
+    The program of the test build has debug assertions and overflow checks, and is a quarter slower. It plays a
+    scenario in the modes that its line `# Checked in: MODE...` names.
+    """
     for path in sorted(Path("scenarios").rglob("*.toml")):
         source = path.read_text()
         scenario, marked = tomllib.loads(source), marks.in_comments(source)
@@ -157,7 +162,9 @@ def scenarios() -> Iterator[Step]:
         if unknown := {mark.mode for mark in marked} - {"", *MODES}:
             raise SystemExit(f"{path} has a mark for {unknown}, but the modes are {', '.join(MODES)}")
         for mode, flags in MODES.items():
-            script = 'out=$(mktemp -d); trap \'rm -rf "$out"\' EXIT; "$LARKSPUR" sim "$@" --out "$out"'
+            is_checked = mode in header(source, "Checked in").split() and not is_prebuilt
+            program, build = (f"'{suites.TARGET}/debug/larkspur'", SUITES) if is_checked else ('"$LARKSPUR"', RELEASE)
+            script = f'out=$(mktemp -d); trap \'rm -rf "$out"\' EXIT; {program} sim "$@" --out "$out"'
             command = ["bash", "-c", script, "sim", str(path), *scale, *flags, "--threads", THREADS]
             own = tuple(mark for mark in marked if mark.mode in ("", mode))
-            yield Step(f"scenario/{path.stem}/{mode}", command, needs=(RELEASE,), marks=own, guessed_cpu_s=guess)
+            yield Step(f"scenario/{path.stem}/{mode}", command, needs=(build,), marks=own, guessed_cpu_s=guess)
