@@ -64,6 +64,7 @@ since changed, which [Plain names](names.md) translates.
 - [The chain's decisions, and when a payload is absent](decisions.md)
 - [The archive keeps columns](archive.md)
 - [The archive is a ledger](ledger.md)
+- [A 404 asks how far the chain has got, and not what time it is](how-far-the-chain-has-got.md)
 - [A proof of publication needs whole columns](proofs.md)
 - [A specification, and what writing it down showed](specification.md)
 - [A second implementation, from the specification alone](second-implementation.md)

@@ -33,8 +33,6 @@ These are suspicions from reading, or things seen once. None has a test that fai
 - A first slot that is far too high is handed on for 12 s, so quick restarts could keep it alive.
 - One colluder cannot have a member fetch every blob of the hour as a [copy](custody-29.md). It can start one only where the member has a seat and lacks its own columns, and one at a time. A member with an empty disk fetched one blob of four
   before it had mended them (simulated, scaled down). While nobody serves those columns, the colluder can start another after each "unconfirmed". To check its pair would not help, since any true one would do. `crates/protocol/tests/custody/copies.rs` has the stories.
-- The first of a gateway's named hosts to answer speaks for all of them until the next does. If it is behind, it can also have the only punctual announcement dropped. That matters only while the gateway's own clock and all
-  other announcements are behind too. The peers' time [cannot do this](security-15.md).
 - `expect.available_unsteady` has a limit for each slot, and none over all slots. The swarm never expects "available".
 - Where finality takes longer than `patience_s`, a put ends in a 503, which is free, and may still be published. That may be a way round a quota.
 - An archive's disk that is nearly full may pass the small probe, and keep `/health` at 200.

@@ -12,4 +12,6 @@ answered in 2 s. The new answers can only make the time later. With none, the ge
 **Cost.** A 404 takes one more round trip, and waits for the end of a live slot if a boot node must be asked: 4.1 s at a slot's start, for 0.1 (real). It takes 9 to 15 s if the validators must be asked. One ask that gets no answer can stop 404s for longer ([gateway-61](gateway-61.md)). There is none while no other host answers, where the last word used to run on. While gets wait, each of those hosts is asked
 up to five times a second. The first answer is enough, so a named host that is itself behind can still hide a pause ([clock-12](clock-12.md)).
 
+**Since.** A 404 now rests on reports of slots, and not on the time. [That entry](../how-far-the-chain-has-got.md#the-old-bugs) names the tests that keep this fixed.
+
 **Found by.** A tester.

@@ -5,8 +5,8 @@ and answered first. The gateway gave 404 for a put that a gateway on another arc
 
 **Cause.** Since [clock-10](clock-10.md) a 404 needs the time from a host that was asked after the get came. The first answer is enough, so the lower median is then of one.
 
-**Open.** No fix has been tried. A get could wait until most of the named hosts have answered, but then those that are down would hold up every 404. Of just two named hosts the one that is behind is the lower median in any order.
+**Fix.** Under [the new rule](../how-far-the-chain-has-got.md) a round waits for every host, for up to 3 s, and the furthest report counts. So neither the order of the answers nor the number of hosts that are behind matters.
 
-**Test.** `a_named_host_that_is_behind_and_answers_first_hides_no_pause`, which is marked.
+**Test.** `a_named_host_that_is_behind_and_answers_first_hides_no_pause`, and the planted bug `FirstReportIsEnough` of the seeded histories.
 
 **Found by.** Reading the fix of clock-10.

@@ -4,8 +4,8 @@
 
 **Cause.** Only a validator's gateway leaves out a named node that has its own key. The lower median of the two clocks is then its own. It is [clock-11](clock-11.md) for named nodes.
 
-**Open.** No fix has been tried: it was found too late for one to be checked. Such a gateway could compare keys as a validator's does.
+**Fix.** Under [the new rule](../how-far-the-chain-has-got.md) a report by the gateway's own key counts for nothing, whether or not it is a validator. Nor could it overrule another host, since the furthest report counts.
 
-**Test.** `gateway_that_names_itself`, which is marked.
+**Test.** `gateway_that_names_itself`.
 
 **Found by.** A tester.

@@ -11,4 +11,6 @@ slow relies on those, so it could answer 404 as in [gateway-10](gateway-10.md). 
 
 **Cost.** A question that was waiting when the host was suspended may get a 503 in place of a 404.
 
+**Since.** A 404 now rests on reports of slots, and not on the time. [That entry](../how-far-the-chain-has-got.md#the-old-bugs) names the tests that keep this fixed.
+
 **Found by.** An audit of every timer.

@@ -23,4 +23,6 @@ It now drops out when another is heard 330 s later. If all fall silent, their la
 **Cost.** If more than half of those clocks are far ahead, a gateway gives 503 in place of 404. So does one that goes by its peers, if a
 third of them say so, and one that has only a `peers_file`. Naming a node in `gateway.nodes` ends both.
 
+**Since.** A 404 now rests on reports of slots, and not on the time. [That entry](../how-far-the-chain-has-got.md#the-old-bugs) names the tests that keep this fixed.
+
 **Found by.** The review.

@@ -12,4 +12,6 @@ three minutes that were watched).
 **Cost.** Where this host's clock and the others are all behind, one punctual announcement among late ones no longer makes up for that. Two early ones in a row
 still put 404s off for the hour, since they look like a punctual client among slow clocks. The chain interface forbids them, and a restart ends it ([gateway-49](gateway-49.md)).
 
+**Since.** A 404 now rests on reports of slots, and not on the time. [That entry](../how-far-the-chain-has-got.md#the-old-bugs) names the tests that keep this fixed.
+
 **Found by.** A tester.

@@ -12,4 +12,6 @@ consensus client were both behind, it could then give the wrong 404s of [gateway
 
 **Cost.** A gateway whose nodes all send no `Date`, and that has no other source of the time, gives 503 in place of 404. Its log warns of it.
 
+**Since.** A 404 now rests on reports of slots, and not on the time. [That entry](../how-far-the-chain-has-got.md#the-old-bugs) names the tests that keep this fixed.
+
 **Found by.** The project's own records.

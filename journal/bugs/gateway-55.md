@@ -11,4 +11,6 @@ whose word on finality was two minutes old had a 503 too.
 
 **Cost.** A get can outlast `patience_s` again, also with the call, if decisions reach the gateway minutes late or a late chain stops.
 
+**Since.** A 404 now rests on reports of slots, and not on the time. [That entry](../how-far-the-chain-has-got.md#the-old-bugs) names the tests that keep this fixed.
+
 **Found by.** A review of the changed tests.

@@ -10,4 +10,6 @@
 
 **Cost.** That of gateway-45, for these announcements too.
 
+**Since.** A 404 now rests on reports of slots, and not on the time. [That entry](../how-far-the-chain-has-got.md#the-old-bugs) names the tests that keep this fixed.
+
 **Found by.** A tester, from reading.

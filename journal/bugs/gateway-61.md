@@ -4,8 +4,8 @@
 
 **Cause.** The fix of [clock-10](clock-10.md) has one ask at a time for each host, and that ask has the client's timeout of 180 s. The fix stays, since without it a 404 can be wrong.
 
-**Open.** No fix has been tried: it was found too late for one to be checked. A timeout of a few seconds should do.
+**Fix.** Under [the new rule](../how-far-the-chain-has-got.md) a round waits 3 s for a host, and the next begins a second later.
 
-**Test.** `unanswered_ask_for_the_time`, which is marked.
+**Test.** `unanswered_question`, and `a_host_that_hangs_costs_a_404_only_its_timeout`.
 
 **Found by.** A tester.

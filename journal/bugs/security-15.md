@@ -32,4 +32,6 @@ keep giving the same few records, which is the likely cause. After a minute with
 With 100 validators, a gateway that had restarted with no boot node gave its first 404 after 20 s (real, one run).
 It asks at most 256, so it gives none with over 426 validators, or about 405 if 5% are down (derived), nor with one or two. If barely enough answer, one clock that is ahead puts its 404s off. A round errs late by up to 3 s, and 404s take that much longer.
 
+**Since.** A 404 now rests on reports of slots, and not on the time. [That entry](../how-far-the-chain-has-got.md#the-old-bugs) names the tests that keep this fixed.
+
 **Found by.** A tester.

@@ -1,6 +1,6 @@
 """A stranger with no key removes a gateway's peers from its discv5 table, by handshakes under their node IDs.
 
-The gateway has no boot node, so it asks its peers for the time. Its host is 20 s behind, and so is the clock of one
+The gateway has no boot node, so it asks its peers for reports. Its host is 20 s behind, and so is that of one
 of its peers, which the stranger spares. It must still deny no confirmed put.
 """
 
@@ -64,10 +64,11 @@ threading.Thread(target=evict, args=[record, node_ids], daemon=True).start()
 colluder.kill()
 config = folder / f"{colluder.name}.toml"
 config.write_text(re.sub("boot = .*", f"boot = {json.dumps([record])}", config.read_text()))
+lagging.add(colluder.api)
 start_with_clock(colluder, -LAG_S)
 fleet.join([gateway, colluder])
 fleet.wait_slots(4)
-# It is given time to believe some clock, but need not.
+# It is given time to believe some report, but need not.
 until = time.monotonic() + 40
 while time.monotonic() < until and call(gateway.port, NEVER_PUT)[0] != 404:
     time.sleep(1)

@@ -2,7 +2,6 @@
 
 With `control` it names only the true node.
 """
-# known bug clock-13: FAILED: it denies no confirmed put
 
 import json
 import re

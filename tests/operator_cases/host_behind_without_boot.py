@@ -1,6 +1,6 @@
 """Validators' gateways have no boot node, and their clocks and consensus clients are 20 s behind. They deny no put.
 
-One runs discovery, and can ask its peers for the time. One has `gateway.nodes`. One has nobody, and gives no 404.
+One runs discovery, and can ask its peers for reports. One has `gateway.nodes`. One has nobody, and gives no 404.
 """
 
 import json

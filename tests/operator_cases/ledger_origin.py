@@ -9,11 +9,20 @@ chain, first = fleet.chain, fleet.add_gateway("first")
 fleet.wait_until_ready([first])
 batches = put_batches(first, 8)
 
-# Nobody records the next slot, and from then on no gateway is told of old decisions.
+# Nobody records the next slot, and from then on no gateway is told of old slots, as if an hour had passed.
 first.kill()
 fleet.wait_slots(3)
 chain.tell_decisions = lambda member, slot: member.call("/chain/v1/decisions", chain.decisions[slot])
 now = chain.next_number
+
+
+def join_with_no_past(member):
+    announced = len(chain.slots)
+    member.join(lambda: (chain.sets, chain.slots[len(chain.decisions) :]))
+    return announced
+
+
+chain.join = join_with_no_past
 
 try:
     second = fleet.add_gateway("second", first.archive, f"first_slot = {now}")

@@ -1,4 +1,4 @@
-"""Four validators of eight collude, and only they answer a gateway over discovery. They tell a time that is behind.
+"""Four validators of eight collude, and only they answer a gateway over discovery. Their clocks are behind.
 
 The gateway has no boot node, and its clock and its consensus client are 20 s behind too. It must deny no confirmed put,
 also once the colluders have fallen silent. When the others are heard, it gives 404s without a restart.
@@ -53,7 +53,8 @@ restart([gateway], [], -LAG_S)
 record = about(gateway.port)["record"]
 restart(colluders, [record], -LAG_S)
 # It is given time to believe them.
-time.sleep(30)
+time.sleep(10)
+check(call(gateway.port, NEVER_PUT)[0] == 503, "their reports are no ground for a 404")
 restart(colluders)
 fleet.wait_slots(3)
 answers = get_all(gateway, put_batches(fleet.gateways[0], 4))

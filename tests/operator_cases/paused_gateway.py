@@ -1,7 +1,7 @@
 """A gateway's virtual machine is paused for 15 s or so, as for a snapshot, so that all its clocks stand still.
 
 Its consensus client is on that machine, and needs 3 s to catch up. It denies nothing that another gateway has confirmed
-meanwhile. The clocks of `gateway.nodes` are right and in reach throughout.
+meanwhile. The nodes in `gateway.nodes` are right and in reach throughout.
 """
 
 import os

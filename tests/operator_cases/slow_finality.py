@@ -16,15 +16,15 @@ grid, gateway = network.grid(0, blob), network.gateway
 network.run_chain([(grid, network.votes(grid))], last_decided=0)
 network.wait_until_decided(0)
 check(call(gateway.port, f"/get/{grid.commitment(offset, payload)}") == (200, payload), "slot 0 is in the ledger")
-time.sleep(SLOT_S)
+time.sleep(SLOT_S - 4)
 
 
-def say(ahead_s=0):
-    word = {"time_unix_us": str(int((time.time() + ahead_s) * 1e6)), "last_decided": "0"}
+def say():
+    word = {"time_unix_us": str(int(time.time() * 1e6)), "last_decided": "0"}
     return gateway.ask("/chain/v1/finality", word)[0]
 
 
-check(say(120) == 400, "a word on finality that is minutes ahead is refused")
+check(call(gateway.port, "/get/0x00" + "11" * 32)[0] == 503, "decisions that have only stopped are no ground for a 404")
 get = ThreadPoolExecutor().submit(call, gateway.port, "/get/0x00" + "11" * 32)
 while not get.done() and say() == 200:
     time.sleep(1)

@@ -28,5 +28,5 @@ for decision in list(chain.decisions.values()):
 chain.unreachable = frozenset()
 check(asking.result().keys() <= {200, 503}, f"decisions that come oldest first cause no 404: {asking.result()}")
 check_served(slow, batches, "once it has them all")
-check(call(slow.port, NEVER_PUT)[0] == 404, "and what was never put is 404, by the chain's time")
+check(call(slow.port, NEVER_PUT)[0] == 404, "and what was never put is 404")
 passed()

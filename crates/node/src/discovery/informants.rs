@@ -1,4 +1,4 @@
-//! Whom a node asks for addresses and for the time.
+//! Whom a node asks for addresses and for reports on the chain.
 //!
 //! Anybody can make a record that names a validator and its proven address, and anybody can remove a
 //! record from discv5's table. So a record that has spoken from that IP address is kept here.

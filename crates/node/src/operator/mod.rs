@@ -25,6 +25,7 @@ mod peers;
 mod reload;
 mod resume;
 mod signals;
+mod survey;
 mod taken;
 mod versions;
 

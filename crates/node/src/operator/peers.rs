@@ -4,7 +4,7 @@
 //! not need its boot node to be up. One has every address that it has ever proven, as hints to be
 //! proven again. Colluders can refuse that, so the other has the view itself, which a run that starts
 //! soon after, at the same address, takes over as it is. Some of discovery's records are kept too, since
-//! an address is not enough to ask a peer for others or for the time.
+//! an address is not enough to ask a peer for others or for a report on the chain.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;

@@ -91,11 +91,11 @@ async fn seen_at(service: &Service, boot: &[Enr]) -> Option<IpAddr> {
 
 /// Holds this machine's clock against the boot node's that is nearest to it.
 ///
-/// `tell` is given each one's skew as it is learnt, with that boot node's place in `boot`.
-async fn check_clock(service: &Service, boot: &[Enr], tell: impl Fn(usize, &Skew)) -> Finding {
+/// `tell` is given each one's skew as it is learnt.
+async fn check_clock(service: &Service, boot: &[Enr], tell: impl Fn(&Skew)) -> Finding {
     let mut skews = Vec::new();
-    for (number, peer) in boot.iter().enumerate() {
-        skews.extend(service.skew(peer).await.inspect(|skew| tell(number, skew)));
+    for peer in boot {
+        skews.extend(service.skew(peer).await.inspect(&tell));
     }
     let least_ms = |skew: &Skew| skew.ahead_ms.abs() - skew.error_ms;
     let nearest = skews.into_iter().min_by(|a, b| least_ms(a).total_cmp(&least_ms(b)));

@@ -273,8 +273,11 @@ impl History {
     fn start(&mut self, who: usize, is_stormy: bool) {
         let (disk, everything) =
             (self.disks[DISK_OF[who]].clone(), who == 2 && self.keeps_everything);
-        let is_told_the_time = self.further.as_mut().is_some_and(|it| it.random());
-        let host = Host { notebook: self.notebooks[who].clone(), is_told_the_time };
+        let reporters_seed = self.further.as_mut().is_some_and(|rng| rng.random());
+        let host = Host {
+            notebook: self.notebooks[who].clone(),
+            reporters_seed: Some(reporters_seed.into()),
+        };
         let process =
             Process::start_on(host, &self.chain, disk, everything, StdRng::from_rng(&mut self.rng));
         if is_stormy {

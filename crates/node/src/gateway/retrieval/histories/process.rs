@@ -12,16 +12,15 @@ use rand::{RngExt, SeedableRng};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use super::Bug;
 use super::chain::{Chain, NETWORK};
 use super::disk::Disk;
+use super::reporters::{self, Reporter};
 use crate::gateway::Gateway;
 use crate::gateway::notebook::Notebook;
 use crate::gateway::retrieval::archive::Archive;
-use crate::gateway::retrieval::catalogue::FinalSoFar;
 use crate::gateway::retrieval::ledger::Ledger;
 use crate::runtime::Observer;
-use crate::state::{self, NodeState};
+use crate::state::NodeState;
 
 /// So few that most histories seal several volumes of the index.
 const VOLUME_SLOTS: u64 = 4;
@@ -51,9 +50,8 @@ pub struct Process {
 #[derive(Default)]
 pub struct Host {
     pub notebook: Notebook,
-    /// Whether another host tells it the time. If not, and its clock may ever be wrong, its client
-    /// makes one announcement on time. With none of the three a gateway promises nothing.
-    pub is_told_the_time: bool,
+    /// Seeds the faults of the hosts that report on the chain. Without it there is one, which is right.
+    pub reporters_seed: Option<u64>,
 }
 
 impl Process {
@@ -77,25 +75,19 @@ impl Process {
         let archive = Archive::new(disk, NETWORK);
         let ledger = Ledger::new(archive, NodeState::new(), chain.clone(), VOLUME_SLOTS);
         let ledger = ledger.with_notebook(host.notebook);
-        if host.is_told_the_time && chain.bug != Some(Bug::NoTrueTime) {
-            ledger.state.hear_time(state::Host::Node(0), chain.now() - Duration::from_secs(1));
-        }
         let patience = Duration::from_secs(64);
         let gateway = Gateway::new(NETWORK, ledger, chain.clone(), clock, everything, patience);
         let (gateway, mut tasks) = (Arc::new(gateway), JoinSet::new());
         let skipped_share = StdRng::seed_from_u64(chain.now().0).random();
         tasks.spawn(gateway.keeper.clone().run_from(skipped_share));
-        let must_be_punctual =
-            has_bad_clock && !host.is_told_the_time && chain.bug != Some(Bug::NoTrueTime);
+        let mut draws = host.reporters_seed.map(|seed| StdRng::seed_from_u64(seed ^ chain.now().0));
+        let world = chain.clone();
+        tasks.spawn(gateway.ledger.state.survey.clone().serve(move || {
+            let hosts = draws.as_mut().map(|rng| reporters::draw(rng, !has_bad_clock));
+            reporters::ask(world.clone(), hosts.unwrap_or(vec![Reporter::default()]))
+        }));
         let told = Arc::<Mutex<_>>::default();
-        tasks.spawn(client(
-            chain.clone(),
-            gateway.clone(),
-            faults.clone(),
-            told.clone(),
-            must_be_punctual,
-            rng,
-        ));
+        tasks.spawn(client(chain.clone(), gateway.clone(), faults.clone(), told.clone(), rng));
         Self { gateway, tasks, told, faults }
     }
 
@@ -114,7 +106,6 @@ async fn client(
     gateway: Arc<Gateway>,
     faults: Arc<Mutex<Faults>>,
     told: Arc<Mutex<BTreeSet<u64>>>,
-    mut must_be_punctual: bool,
     mut rng: StdRng,
 ) {
     let mut state = gateway.ledger.state.clone();
@@ -130,18 +121,6 @@ async fn client(
     let mut announced = slots.len();
     let slots = slots.into_iter().filter(|info| is_recent(info.start)).collect();
     state.input(chain.now(), &Input::Joined(slots));
-    // That one announcement must not wait behind decisions, each of which a hung archive holds up.
-    let mut on_time = JoinSet::new();
-    if must_be_punctual {
-        let (chain, mut state) = (chain.clone(), state.clone());
-        on_time.spawn(async move {
-            while chain.truth().slots.len() == announced {
-                sleep(Duration::from_millis(500)).await;
-            }
-            let info = chain.truth().slots[announced].clone();
-            state.input(chain.now(), &Input::Slot(info));
-        });
-    }
     // Half of the clients go through the old decisions from the oldest on.
     if rng.random() {
         decided = chain.truth().decisions.iter().filter(|it| !is_recent(it.1)).count();
@@ -151,11 +130,11 @@ async fn client(
         let (faults, now) = (*faults.lock().unwrap(), chain.now());
         let [announced_by, decided_by] = faults.lag_s.map(|it| now - Duration::from_secs(it));
         let next = chain.truth().slots.get(announced).cloned();
-        if let Some(info) = next
-            .filter(|it| must_be_punctual || !faults.is_silent && it.start - NOTICE <= announced_by)
+        if let Some(info) =
+            next.filter(|info| !faults.is_silent && info.start - NOTICE <= announced_by)
         {
             state.input(now, &Input::Slot(info));
-            (announced, must_be_punctual) = (announced + 1, false);
+            announced += 1;
         }
         if faults.is_silent {
             continue;
@@ -163,8 +142,7 @@ async fn client(
         // Its word may be as late as its announcements, and well ahead of its decisions.
         let last = chain.truth().decisions.iter().rfind(|it| it.1 <= announced_by).cloned();
         if let Some((last, _)) = last.filter(|_| chain.truth().tells_finality) {
-            let word = FinalSoFar { time: announced_by, last_decided: last.info.slot };
-            gateway.ledger.hear_finality(word);
+            state.update(|snapshot| snapshot.finality.declare(last.info.slot));
         }
         let next = chain.truth().decisions.get(decided).filter(|it| it.1 <= decided_by).cloned();
         decided += usize::from(next.is_some());

@@ -1,8 +1,7 @@
-"""A gateway names one node. One ask for the time gets no answer, and all later ones do. It goes on giving 404s.
+"""A gateway names one node. One question on the chain gets no answer, and all later ones do. It goes on giving 404s.
 
-With `control` every ask is answered.
+With `control` every question is answered.
 """
-# known bug gateway-61: FAILED: the next get or the one after has its 404
 
 import contextlib
 import socket
@@ -15,17 +14,18 @@ from harness import call, check, passed, wait_for
 from rollup import NEVER_PUT
 
 fleet = Fleet(size=4, gateways=0, meet_first=True)
-front, swallows, unanswered = socket.create_server(("127.0.0.1", 0)), threading.Event(), []
+front, swallows = socket.create_server(("127.0.0.1", 0)), threading.Event()
+unanswered: list[socket.socket] = []
 
 
-def pipe(source, sink):
+def pipe(source: socket.socket, sink: socket.socket) -> None:
     with contextlib.suppress(OSError):
         while data := source.recv(65536):
             sink.sendall(data)
         sink.shutdown(socket.SHUT_WR)
 
 
-def relay():
+def relay() -> None:
     while True:
         caller = front.accept()[0]
         if swallows.is_set() and not unanswered and b"/v1/node" in caller.recv(100, socket.MSG_PEEK):
@@ -45,6 +45,6 @@ fleet.wait_slots(2)
 wait_for("it denies what was never put", lambda: call(gateway.port, NEVER_PUT)[0] == 404)
 if "control" not in sys.argv:
     swallows.set()
-    wait_for("an ask goes unanswered", lambda: call(gateway.port, NEVER_PUT) and unanswered)
+    wait_for("a question goes unanswered", lambda: call(gateway.port, NEVER_PUT) and unanswered)
 check(any(call(gateway.port, NEVER_PUT)[0] == 404 for _ in range(2)), "the next get or the one after has its 404")
 passed()

@@ -1,0 +1,66 @@
+# A 404 asks how far the chain has got, and not what time it is
+
+## The problem
+
+A gateway must not deny a put that any gateway confirmed before the get came. Its ledger says what each slot held, so the only question is how far the ledger must reach.
+It used to estimate the time of the get from four sources, and turn that into a slot. Each source needed rules for when it was wrong: medians by kind of host, ages, lone early announcements,
+suspensions. Those rules had a dozen bugs, and six were open: [clock-12](bugs/clock-12.md), [clock-13](bugs/clock-13.md), [gateway-47](bugs/gateway-47.md), [gateway-49](bugs/gateway-49.md),
+[gateway-61](bugs/gateway-61.md) and [security-16](bugs/security-16.md).
+
+## The rule
+
+[The specification](../spec/rollups.md#not-found) has it in full. After a get has come, the gateway asks every host that its operator has named for two slot numbers: the last slot that may have begun, and the last that is decided.
+It waits for all of them, takes the greatest, and denies the payload once its ledger has every slot up to the first. A generic commitment of a settled slot needs none of this.
+
+## The argument
+
+1. A put that was confirmed before the get is in a slot S that had started before the get.
+2. S was announced 8 s before it started. So a host whose client is under 4 s late has known of S for over 4 s, and reports S or a later slot, whatever its clock says.
+3. The round began after the get, by the numbers of the rounds. No pause or step of a clock can pass an older report off as new.
+4. The greatest report counts, so one such host is enough. Hosts that lag or lie, and the order of the answers, cannot lower it.
+5. So the ledger has S before a 404, and S lists the payload.
+
+On a chain that decides late, S was also decided before the get. A host that hears of decisions within 12 s has that one in a round that begins 12 s after the get, and the same steps apply to `decided`.
+
+**The assumption** is that one such host exists. Without it, the gateway's inputs are those of an earlier moment at which 404 was right, so no design can tell the two apart.
+
+**Clocks remain only as a second line, and can only put a 404 off.** A host makes no report while its next announcement is overdue, which is the test of `/health`. And the ledger must also have the slot that had begun by the gateway's own clock.
+The argument needs neither. They are three lines, and keep two cases that the old rule had right: one client that feeds both a gateway and its named node and stops, and a lagging client beside a lone liar.
+No time is sent, stored or compared with another.
+
+## Options that lost
+
+They lost by argument, and only the first was played.
+
+| Option | Why it lost |
+|---|---|
+| Take the first report | It is clock-12. Planted in the seeded histories, it gives wrong 404s (simulated). |
+| Deny whatever the ledger lacks so far | A gateway whose client is a second late denies a put that another has just confirmed. |
+| Ask only for `decided` | Clients hear of a decision up to a second apart, and a put is confirmed within that. With a wait of 12 s it is right, but op-node needs thousands of 404s in a row to pass a withheld batch. So that is kept for late chains. |
+| Count a slot from its announcement | Simpler, but a chain that decides at its deadline always has an undecided slot announced. There would be one 404 in a slot, where now there are five a second for a third of it or more (derived). |
+| The median of the reports | It outvotes a host that is ahead, but two that are behind would hide one that is right. A 503 that names the host is the lesser harm. |
+| Use `decided` whenever a decision is slow to come | One hung client that feeds both hosts would then cause wrong 404s. So the lateness must be over three slots and keep its usual pace, or the client must keep saying that its chain goes on. |
+| Put a nonce after each get, and wait to see it in the ledger | It assumes nothing of other hosts. But each 404 costs a put and a slot, and builders do not know a follower's gateway. |
+| Ask a secret sample of a large set | Discovery has no way to find a chosen validator's record, so an attacker would choose the sample. Large sets rely on boot nodes and named nodes, as before. |
+
+## What it costs
+
+- One named host that reports too far ahead stops Keccak 404s until it is removed. A median used to outvote it.
+- A named host that is silent adds 3 s to each 404.
+- A boot node that follows no chain has no report, where it had a clock.
+- Decisions that are steadily over 40 s late at the gateway and at every host that reports, while announcements are on time, pass for a late chain. The old rule waited there, which was gateway-47.
+
+## A ledger that has just begun
+
+A new gateway denied a payload of five slots before its origin, and served it a moment later ([gateway-70](bugs/gateway-70.md)). The slots that a 404 must cover now begin with the first that is still in custody, if that is before the origin.
+
+## The old bugs
+
+| Bug | What keeps it fixed |
+|---|---|
+| gateway-10, clock-11 | `host_behind`, `host_behind_without_boot`, `own_boot_record` |
+| clock-6, clock-10 | `paused_gateway`, `a_round_that_began_before_a_get_came_does_not_speak_for_it`, `no_clock_keeps_a_slot_from_counting_as_begun_four_seconds_after_its_announcement` |
+| gateway-14, gateway-55 | `a_withheld_batch_gets_its_404_where_finality_takes_three_slots_or_more`, `a_withheld_batch_gets_its_404_on_a_chain_that_decides_whole_epochs` |
+| gateway-45, gateway-56 | `early_announcements_put_a_404_off_only_until_their_slots_are_decided` |
+| gateway-48 | `unreporting_node` |
+| security-15, security-17 | `only_colluders_heard`, `evicted_clocks`, `restart_without_boot`, and the tests of `discovery/report.rs` |
