@@ -71,6 +71,12 @@ impl Commitment {
         }
     }
 
+    /// Whether `text` is a generic commitment that names another layer than Larkspur.
+    pub(crate) fn is_of_another_layer(text: &str) -> bool {
+        let bytes = text.strip_prefix("0x").and_then(|digits| hex::decode(digits).ok());
+        matches!(bytes.as_deref(), Some(&[kind, layer, _, ..]) if kind == GENERIC[0] && layer != GENERIC[1])
+    }
+
     /// Reads the encoding.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, NotACommitment> {
         if let Some(digest) = bytes.strip_prefix(&[KECCAK]) {

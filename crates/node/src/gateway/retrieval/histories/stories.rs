@@ -69,6 +69,7 @@ async fn a_copy_of_a_payload_that_has_no_proof_is_kept_but_displaces_none_that_h
 async fn a_ledger_that_is_to_begin_in_the_future_denies_nothing_until_then() {
     let (chain, payload) = (Chain::new(None), Payload::new("a batch".into()));
     publish(&chain, 0, &payload).await;
+    sleep(larkspur_wire::RETENTION).await;
     chain.truth().custody.clear();
     let process = Process::start(&chain, Disk::new(rng(), None), false, rng());
     process.gateway.ledger.archive.begin(10).await.unwrap();
