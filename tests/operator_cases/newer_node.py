@@ -33,6 +33,10 @@ check(run("get", "--slot", 0, "--node", network.url).stdout == grid.blob, "contr
 ended = run("get", "--slot", 0, "--node", f"127.0.0.1:{serve_http(newer)}")
 check(ended.stdout == grid.blob, f"and so it can through a newer node: {ended.stderr.decode()}")
 url = f"http://127.0.0.1:{serve_http(older)}"
-check(run("get", "--slot", 0, "--node", url).stdout == grid.blob, "and through an older one")
+ended = run("get", "--slot", 0, "--node", url)
+is_refused = ended.returncode == 1 and not ended.stdout and b"--any-header" in ended.stderr
+check(is_refused, "an older one has no decision, so by default nothing is read")
+for option in ["--any-header"], ["--header", "0x" + grid.id.hex()]:
+    check(run("get", "--slot", 0, *option, "--node", url).stdout == grid.blob, f"but it is with {option[0]}")
 check(light("get", grid.commitment(48, grid.blob[48:]), "--node", url).returncode == 0, "also by the light client")
 passed()

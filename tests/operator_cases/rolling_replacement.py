@@ -11,7 +11,7 @@ fleet = Fleet()
 
 
 def blob(slot):
-    read = run("get", "--node", f"127.0.0.1:{fleet.builder.port}", "--slot", slot, "--timeout", 20)
+    read = run("get", "--node", f"127.0.0.1:{fleet.builder.port}", "--slot", slot, "--any-header", "--timeout", 20)
     return read.stdout if read.returncode == 0 else None
 
 

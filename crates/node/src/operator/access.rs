@@ -1,7 +1,8 @@
 //! Turns a configuration into who may use each TCP port.
 //!
 //! A port with no keys serves anybody. That is allowed on loopback, and elsewhere only with
-//! `open = true`, so that nobody gives the blobs away by forgetting a line.
+//! `open = true`, so that nobody gives the blobs away by forgetting a line. In the same way, keys are
+//! taken without TLS only on loopback, or with `plaintext = true`.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -40,6 +41,15 @@ pub(super) fn tls(config: &Config) -> Result<Option<TlsAcceptor>, InvalidSetting
 pub(super) fn api_keys(gateway: &Gateway, http: &Http) -> Result<ApiKeys, InvalidSetting> {
     if gateway.enabled && gateway.clients.is_empty() {
         may_be_open("gateway.clients", http.listen, gateway.open)?;
+    }
+    let is_private = http.tls.is_some() || http.listen.ip().is_loopback();
+    if gateway.enabled && !gateway.clients.is_empty() && !is_private && !http.plaintext {
+        let problem = format!(
+            "is missing, so API keys would reach {} in the clear; give a certificate, or listen on \
+             loopback, or set `http.plaintext = true` if a proxy ends TLS or the network is private",
+            http.listen
+        );
+        return Err(InvalidSetting::new("http.tls", problem));
     }
     let mut keys = ApiKeys::default();
     for (index, client) in gateway.clients.iter().enumerate() {

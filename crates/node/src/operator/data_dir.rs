@@ -50,6 +50,22 @@ pub(super) fn claim_for_builder(
     Ok((folder, lock))
 }
 
+/// Locks `data_dir` for a gateway that is no validator, or fails if another process has it. Any other
+/// trouble with the folder is no reason to keep the archive from being served.
+pub(super) fn claim_for_gateway(config: &Config) -> Result<Option<Lock>, InvalidSetting> {
+    match RealFolder::open(&config.data_dir).and_then(|folder| folder.lock()) {
+        Ok(lock) => Ok(Some(lock)),
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+            let advice = "stop that, or give this gateway a `data_dir` of its own";
+            Err(unusable(config, format_args!("{}; {advice}", DiskError::Locked)))
+        }
+        Err(error) => {
+            tracing::warn!(%error, "`data_dir` cannot be locked");
+            Ok(None)
+        }
+    }
+}
+
 /// Opens `data_dir` for a node's `key`, and tells `state` which of its verdicts may be another's. The
 /// store then takes a lock of its own.
 pub(super) fn claim_for_node(

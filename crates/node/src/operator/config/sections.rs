@@ -170,6 +170,12 @@ pub struct Http {
     pub listen: SocketAddr,
     /// The port's certificate. With one, the port speaks only TLS.
     pub tls: Option<Tls>,
+    /// Whether to take API keys without TLS, though `listen` is not on loopback.
+    ///
+    /// The gateway then needs no certificate. It is off because anybody on the path can read a key and
+    /// spend its quota. Turn it on behind a proxy that ends TLS, or on a network that you trust. See
+    /// `journal/safe-defaults.md`.
+    pub plaintext: bool,
 }
 
 /// The table `[http.tls]`: the HTTP port's certificate.
@@ -184,7 +190,7 @@ pub struct Tls {
 
 impl Default for Http {
     fn default() -> Self {
-        Self { listen: ([127, 0, 0, 1], HTTP_PORT).into(), tls: None }
+        Self { listen: ([127, 0, 0, 1], HTTP_PORT).into(), tls: None, plaintext: false }
     }
 }
 
