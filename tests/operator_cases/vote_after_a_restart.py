@@ -6,6 +6,7 @@ The last gets a folder that nothing shows to be its own, and must not sign what 
 
 import shutil
 import time
+from typing import Any
 
 from fleet import Fleet, Member, each
 from harness import check, folder, passed, wait_for
@@ -28,7 +29,7 @@ fleet = Fleet(size=8, gateways=0, meet_first=True)
 fleet.wait_slots()
 
 
-def has_voted(member: Member, slot: dict) -> bool:
+def has_voted(member: Member, slot: dict[str, Any]) -> bool:
     return isinstance(answer := verdict_of(member, slot), dict) and bool(answer["vote"])
 
 
