@@ -5,13 +5,15 @@
 //! mixes meet the same network, and a search replays exactly. The winner may owe a little to that
 //! seed, and a small grid can hide an attack, so confirm it at full scale with fresh seeds.
 //!
-//! The choices stop short of false denial and of filling a downlink, which win by definition.
+//! The choices stop short of filling a downlink, which wins by definition. So does false denial where
+//! silence is trusted, and where it is not, nobody listens to it.
 
 use std::ops::ControlFlow;
 use std::path::Path;
 use std::time::Duration;
 
-use toml::Table;
+use larkspur_wire::Silence;
+use toml::{Table, Value};
 
 use crate::check::{Scope, Summary, judge};
 use crate::population::{DEADLINE, Population, slot_start};
@@ -58,6 +60,62 @@ const CHOICES: &[&[&str]] = &[
     ],
 ];
 
+/// The choices that aim at members' streams, which only a network that ignores silence has.
+const STREAM_CHOICES: &[&[&str]] = &[
+    &[
+        "streams.answers = 'nothing'",
+        "streams.answers = 'busy'",
+        "streams.answers = 'lacking'",
+        "streams.answers = 'stall'",
+        "streams.answers = 'drip'",
+        "streams.answers = 'one'",
+        "streams.answers = 'half'",
+        "streams.answers = 'late'",
+        "streams.answers = 'burst'",
+        "streams.answers = 'wrong'",
+        "streams.answers = 'echo'",
+        "streams.answers = 'unlisted'",
+        "streams.answers = 'mixed'",
+    ],
+    &[
+        "streams.bait = 0",
+        "streams.bait = 1",
+        "streams.bait = 4",
+        "streams.bait = 9",
+        "streams.bait = 17",
+    ],
+    &[
+        "streams.turns_ms = [0, 0]",
+        "streams.turns_ms = [1000, 2000]",
+        "streams.turns_ms = [1500, 3000]",
+    ],
+    &["streams.bait_share = 1.0", "streams.bait_share = 0.5", "streams.bait_share = 0.2"],
+    &[
+        "streams.lag_ms = -40",
+        "streams.lag_ms = 60",
+        "streams.lag_ms = 110",
+        "streams.lag_ms = 700",
+    ],
+    &[
+        "streams.pings = 'never'",
+        "streams.pings = 'prompt'",
+        "streams.pings = 'early'",
+        "streams.pings = 'swelling'",
+        "streams.pings = 'shrinking'",
+    ],
+    &["streams.bitmaps = 'never'", "streams.bitmaps = 'full'", "streams.bitmaps = 'inverted'"],
+    &["streams.strays = false", "streams.strays = true"],
+    &["streams.hoards_ms = 0", "streams.hoards_ms = 300", "streams.hoards_ms = 1500"],
+    &["streams.empty_wants = 0", "streams.empty_wants = 1", "streams.empty_wants = 6"],
+    &[
+        "spreads_until_ms = 0",
+        "spreads_until_ms = 350",
+        "spreads_until_ms = 600",
+        "spreads_until_ms = 1200",
+    ],
+    &["yes_share = 0.0", "yes_share = 0.3", "yes_share = 0.6"],
+];
+
 /// The chance that a trial changes one more choice.
 const ONE_MORE: f64 = 0.55;
 
@@ -85,7 +143,10 @@ impl Search {
         let mut is_enough = self.tried.is_empty();
         while !is_enough {
             let index = self.rng.below(next.malicious.len() as u64) as usize;
-            let choice = *self.rng.pick(CHOICES);
+            let has_streams = next.network.silence == Silence::Ignore;
+            let choices =
+                if has_streams && self.rng.chance(0.5) { STREAM_CHOICES } else { CHOICES };
+            let choice = *self.rng.pick(choices);
             next.malicious[index] = with(&next.malicious[index], self.rng.pick::<&str>(choice));
             is_enough = !self.tried.contains(&next.malicious) && !self.rng.chance(ONE_MORE);
         }
@@ -135,7 +196,13 @@ pub fn describe(group: &Group) -> String {
 
 fn with(group: &Group, option: &str) -> Group {
     let mut keys = table(group);
-    keys.extend(option.parse::<Table>().expect("every option is TOML"));
+    let mut changes: Table = option.parse().expect("every option is TOML");
+    if let Some(Value::Table(changed)) = changes.get_mut("streams") {
+        let mut streams = Table::try_from(group.streams()).expect("they have a TOML form");
+        streams.extend(std::mem::take(changed));
+        *changed = streams;
+    }
+    keys.extend(changes);
     keys.try_into().expect("every option sets keys of a group")
 }
 
@@ -153,7 +220,7 @@ mod tests {
 
     #[test]
     fn every_option_makes_a_valid_scenario() {
-        for option in CHOICES.concat() {
+        for option in [CHOICES, STREAM_CHOICES].concat().concat() {
             let malicious = vec![with(&Group::default(), option)];
             Scenario { malicious, ..Scenario::default() }.validate().unwrap();
         }
@@ -170,7 +237,7 @@ mod tests {
     fn tricks_that_each_help_end_up_together() {
         let merit = |it: &Group| i64::from(it.bribes) + i64::from(it.drains) + i64::from(it.storm);
         let mut search = search(0);
-        for _ in 0..300 {
+        for _ in 0..600 {
             let scenario = search.propose();
             let score = merit(&scenario.malicious[0]);
             search.record(scenario, score);

@@ -14,6 +14,10 @@ pub struct Streams {
     pub bait: u16,
     /// The span of the slot in which it turns on each member, if the bait is spent by then.
     pub turns_ms: [u64; 2],
+    /// The share of the bands, weakest first, in which it serves well until it turns. Members then
+    /// choose weak lanes, and pass over strong ones.
+    #[default(1.0)]
+    pub bait_share: f64,
     /// How long after a request's `ttl` a stalled, dripped or late answer leaves. It may be negative.
     #[default(60)]
     pub lag_ms: i64,
@@ -26,16 +30,17 @@ pub struct Streams {
     pub strays: bool,
     /// From when its members claim all that honest custodians owe them; 0 for never.
     pub hoards_ms: u64,
-    /// The requests for nothing that its members send each honest custodian that owes them pieces,
-    /// in each round of hoarding.
+    /// The requests for nothing that its members send each honest custodian in focus, in each
+    /// round of hoarding.
     pub empty_wants: u8,
 }
 
 impl Streams {
-    /// Whether it ever sends a member a piece.
-    pub fn sends_pieces(&self) -> bool {
+    /// Whether it needs pieces of its own, to send or to know which strands exist.
+    pub fn needs_pieces(&self) -> bool {
         use Answer::{Busy, Lacking, Nothing, Stall};
         self.bait > 0
+            || self.hoards_ms > 0
             || self.turns_ms[1] > 0
             || !matches!(self.answers, Nothing | Busy | Lacking | Stall)
     }
@@ -68,9 +73,9 @@ pub enum Answer {
     Burst,
     /// Every piece, with a wrong bit.
     Wrong,
-    /// Copies of the first piece that it sent that member.
+    /// Copies of one piece.
     Echo,
-    /// Valid pieces that were not asked for.
+    /// Valid pieces that were not asked for, strays first, as if for an earlier request.
     Unlisted,
     /// One of the answers that break no rule, drawn for each request.
     Mixed,
@@ -85,7 +90,7 @@ pub enum Pings {
     /// At once.
     #[default]
     Prompt,
-    /// Ahead of the next request, so as to seem near.
+    /// Ahead of the next ping or request, so as to seem near.
     Early,
     /// At once before the slot and late within it, as if the member's downlink had a queue.
     Swelling,

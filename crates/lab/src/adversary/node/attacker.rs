@@ -56,6 +56,8 @@ pub(super) struct Memory {
     pub population: Arc<Population>,
     pub pooled: Arc<Pooled>,
     pub group: Group,
+    /// Whether members stream in this network.
+    pub has_streams: bool,
     /// The builders' keys, by number. A dishonest builder shares its own with its accomplices.
     pub builder_keys: Vec<Arc<dyn Keys>>,
     pub rng: SeededRng,
@@ -71,7 +73,17 @@ impl Memory {
         let builders = (0..population.builders()).filter(|_| group.behaviour == Behaviour::Victims);
         let builder_keys =
             builders.map(|builder| participants.keys(Who::Builder(builder))).collect();
-        Self { population, pooled, group, builder_keys, rng, waiting: BTreeMap::new(), queued: 0 }
+        let has_streams = !participants.chain().network.trusts_silence();
+        Self {
+            population,
+            pooled,
+            group,
+            has_streams,
+            builder_keys,
+            rng,
+            waiting: BTreeMap::new(),
+            queued: 0,
+        }
     }
 
     pub fn next_due(&self) -> Option<Time> {

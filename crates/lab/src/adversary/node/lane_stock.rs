@@ -32,10 +32,14 @@ impl LaneStock {
         found.take(want.count.into()).collect()
     }
 
-    /// As many pieces of its lane as `want` asks for, newest first, but none that it lists.
+    /// As many pieces of its lane as `want` asks for, but none that it lists. Strays go first, and new
+    /// pieces before old ones.
     pub fn unlisted(&self, want: &Want) -> Vec<(Piece, u8)> {
-        let is_listed = |piece: &Piece| want.strands.iter().any(|it| it.strand == piece.strand());
-        let pieces = self.pieces.iter().rev().map(|(piece, _)| piece);
+        let is_listed =
+            |piece: &Piece| want.strands.iter().any(|entry| entry.strand == piece.strand());
+        let of_kind =
+            |kind| self.pieces.iter().rev().filter(move |(_, is_stray)| *is_stray == kind);
+        let pieces = of_kind(true).chain(of_kind(false)).map(|(piece, _)| piece);
         let pieces = pieces.filter(|piece| piece.lane() == want.lane && !is_listed(piece));
         pieces.take(want.count.into()).map(|piece| (piece.clone(), Listed::WHOLE)).collect()
     }

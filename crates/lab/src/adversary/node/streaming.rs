@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use larkspur_protocol::Party;
-use larkspur_wire::{Listed, Message, Piece, Streamed, Time, Validator, Want};
+use larkspur_wire::{Message, Piece, Streamed, Time, Validator, Want};
 use rustc_hash::FxHashMap;
 
 use super::attacker::Attacker;
@@ -23,10 +23,17 @@ const BURST_GAP_US: u64 = 250_000;
 const FORGED_DELAY: Duration = Duration::from_millis(150);
 /// The size of a bitmap with a bit for every strand.
 const BITMAP_BYTES: usize = 512;
+/// The time between a member's two pings before the slot.
+const PING_GAP: Duration = Duration::from_secs(1);
+/// How long after a good answer it answers the next request unseen. The first of these that arrives after
+/// that request has left passes for its round trip.
+const UNSEEN_ANSWERS_MS: [u64; 4] = [8, 20, 50, 110];
 
 /// One colluder's answers in one slot.
 #[derive(Default)]
 pub(super) struct Streamer {
+    /// Whether its band is one of those in which it serves well at first.
+    baits: bool,
     members: FxHashMap<Validator, Member>,
 }
 
@@ -35,98 +42,105 @@ struct Member {
     turns_at: Time,
     /// The good pieces that it has been sent.
     baited: u16,
-    first: Option<Piece>,
-    /// When its last ping came.
-    pinged_at: Option<Time>,
 }
 
 impl Streamer {
+    pub fn plan(attacker: &Attacker) -> Self {
+        let (share, own) = (attacker.memory.group.streams().bait_share, attacker.current.band);
+        let baits =
+            share == 1.0 || attacker.weakest_bands(share).iter().any(|(band, _)| *band == own);
+        Self { baits, ..Self::default() }
+    }
+
     /// Answers `want`, or does not.
     pub fn hear(&mut self, attacker: &mut Attacker, peer: Validator, want: &Want) {
         if !attacker.is_honest(peer) {
             // That sends a colluding member's stream to the honest custodians.
             return;
         }
-        let tricks = attacker.memory.group.streams();
-        let member = self.members.entry(peer).or_insert_with(|| {
-            let [first, last] = tricks.turns_ms;
-            let turns_ms = first + attacker.memory.rng.below(last - first + 1);
-            Member {
-                turns_at: attacker.at(turns_ms as i64),
-                baited: 0,
-                first: None,
-                pinged_at: None,
-            }
-        });
         if want.count == 0 {
-            return member.answer_ping(attacker, peer, want);
+            return answer_ping(attacker, peer, want);
         }
         if want.wants_bitmap {
             send_bitmap(attacker, peer, want);
         }
+        let tricks = attacker.memory.group.streams();
+        let member = self.members.entry(peer).or_insert_with(|| {
+            let [first, last] = tricks.turns_ms;
+            let turns_ms = first + attacker.memory.rng.below(last - first + 1);
+            Member { turns_at: attacker.at(turns_ms as i64), baited: 0 }
+        });
         let has_turned = member.baited >= tricks.bait && attacker.env.now() >= member.turns_at;
-        let answer = match tricks.answers {
-            _ if !has_turned => Answer::Good,
-            Answer::Mixed => *attacker.memory.rng.pick(&LAWFUL),
-            answer => answer,
-        };
-        member.answer(attacker, peer, want, answer);
+        if has_turned || !self.baits {
+            let drawn =
+                (tricks.answers == Answer::Mixed).then(|| *attacker.memory.rng.pick(&LAWFUL));
+            answer(attacker, peer, want, drawn.unwrap_or(tricks.answers));
+            return;
+        }
+        let sent = answer(attacker, peer, want, Answer::Good);
+        if tricks.pings == Pings::Early && member.baited == 0 && sent > 0 {
+            for at in UNSEEN_ANSWERS_MS.map(|ms| attacker.env.now() + Duration::from_millis(ms)) {
+                attacker.send_at(at, Party::Peer(peer), spent(&next_turn(want), false));
+            }
+        }
+        member.baited = member.baited.saturating_add(sent as u16);
     }
 }
 
-impl Member {
-    fn answer(&mut self, attacker: &mut Attacker, peer: Validator, want: &Want, answer: Answer) {
-        let stock = &attacker.current.stock;
-        let mut pieces = match (answer, &self.first) {
-            (Answer::Nothing, _) => return,
-            (Answer::Busy | Answer::Lacking | Answer::Stall, _) => Vec::new(),
-            (Answer::Unlisted, _) => stock.unlisted(want),
-            (Answer::Echo, Some(first)) => vec![(first.clone(), Listed::WHOLE); want.count.into()],
-            _ => stock.listed(want),
-        };
-        if matches!(answer, Answer::Drip | Answer::One) {
-            pieces.truncate(1);
-        }
-        if answer == Answer::Good {
-            self.baited = self.baited.saturating_add(pieces.len() as u16);
-        }
-        self.first = self.first.take().or_else(|| Some(pieces.first()?.0.clone()));
-        let at = leaves_at(attacker, peer, want, answer);
-        for mut message in stream(want, &pieces, answer == Answer::Busy).into_iter().enumerate() {
-            match (&mut message, answer) {
-                ((place, _), Answer::Half) if *place % 2 == 1 => continue,
-                ((_, Message::Streamed(piece)), Answer::Wrong) => {
-                    piece.proven = [&[!piece.proven[0]], &piece.proven[1..]].concat().into();
-                }
-                _ => {}
-            }
-            attacker.send_at(at, Party::Peer(peer), message.1);
-        }
+/// Sends `answer`, and says how many pieces that has.
+fn answer(attacker: &mut Attacker, peer: Validator, want: &Want, answer: Answer) -> usize {
+    let stock = &attacker.current.stock;
+    let mut pieces = match answer {
+        Answer::Nothing => return 0,
+        Answer::Busy | Answer::Lacking | Answer::Stall => Vec::new(),
+        Answer::Unlisted => stock.unlisted(want),
+        _ => stock.listed(want),
+    };
+    match (answer, pieces.first()) {
+        (Answer::Drip | Answer::One, _) => pieces.truncate(1),
+        (Answer::Echo, Some(first)) => pieces = vec![first.clone(); want.count.into()],
+        _ => {}
     }
+    let at = leaves_at(attacker, peer, want, answer);
+    for (place, mut message) in
+        stream(want, &pieces, answer == Answer::Busy).into_iter().enumerate()
+    {
+        match (&mut message, answer) {
+            (_, Answer::Half) if place % 2 == 1 => continue,
+            (Message::Streamed(piece), Answer::Unlisted) => piece.turn = piece.turn.wrapping_sub(1),
+            (Message::Streamed(piece), Answer::Wrong) => {
+                piece.proven = [&[!piece.proven[0]], &piece.proven[1..]].concat().into();
+            }
+            _ => {}
+        }
+        attacker.send_at(at, Party::Peer(peer), message);
+    }
+    pieces.len()
+}
 
-    fn answer_ping(&mut self, attacker: &mut Attacker, peer: Validator, want: &Want) {
-        let (now, to) = (attacker.env.now(), Party::Peer(peer));
-        let has_begun = now >= attacker.current.info.start;
-        let previous = self.pinged_at.replace(now);
-        let delay = match attacker.memory.group.streams().pings {
-            Pings::Never => return,
-            Pings::Swelling if has_begun => FORGED_DELAY,
-            Pings::Shrinking if !has_begun => FORGED_DELAY,
-            Pings::Early => {
-                // It guesses that pings are evenly spaced and numbered in turn, and has the answer to
-                // the next arrive just after that leaves.
-                let next = Want { turn: want.turn.wrapping_add(1), ..want.clone() };
-                let lead = 2 * attacker.flight_to(peer)
-                    - Duration::from_millis(5).min(attacker.flight_to(peer));
-                if let Some(previous) = previous {
-                    attacker.send_at(now + now.since(previous) - lead, to, spent(&next, true));
-                }
-                Duration::ZERO
-            }
-            _ => Duration::ZERO,
-        };
-        attacker.send_at(now + delay, to, spent(want, true));
-    }
+fn answer_ping(attacker: &mut Attacker, peer: Validator, want: &Want) {
+    let (now, to) = (attacker.env.now(), Party::Peer(peer));
+    let has_begun = now >= attacker.current.info.start;
+    let delay = match attacker.memory.group.streams().pings {
+        Pings::Never => return,
+        Pings::Swelling if has_begun => FORGED_DELAY,
+        Pings::Shrinking if !has_begun => FORGED_DELAY,
+        Pings::Early if !has_begun => {
+            let arrives = now - attacker.flight_to(peer) + PING_GAP + Duration::from_millis(10);
+            attacker.send_at(
+                arrives - attacker.flight_to(peer),
+                to,
+                spent(&next_turn(want), false),
+            );
+            Duration::ZERO
+        }
+        _ => Duration::ZERO,
+    };
+    attacker.send_at(now + delay, to, spent(want, false));
+}
+
+fn next_turn(want: &Want) -> Want {
+    Want { turn: want.turn.wrapping_add(1), ..want.clone() }
 }
 
 /// When the answer to `want`, which has just come, is to leave.
