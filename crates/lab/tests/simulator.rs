@@ -1,6 +1,7 @@
 //! Whole runs in the simulator, judged by the checks.
 
 mod common;
+mod streamed;
 
 use std::ops::ControlFlow;
 
