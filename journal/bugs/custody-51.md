@@ -6,10 +6,8 @@
 
 **Fix.** A load that finds such damage leaves an empty file `SLOT.damaged`, and syncs its name. A blob that has one is listed with no label, so it is `pending` until it has been read back, as one with a damaged label is.
 The blob's file stays as it is. The mark goes when a load succeeds, when the blob has been fetched again, or with the slot's custody.
+[custody-53](custody-53.md) has since replaced the mark, which a failing disk could not write: every blob is now `pending` until it has been read back.
 
-**Test.** `restart_after_damage`, and `a_blob_that_was_found_damaged_is_kept_and_is_not_confirmed_until_it_is_whole_again`.
-
-**Cost.** A new kind of file, which earlier versions ignore and do not delete. By reading, there is no mark if the disk cannot make a file, if reads merely fail, or if both copies of the header's signature are damaged and nothing else.
-A restart then says "confirmed" until the file is read back, as before ([custody-53](custody-53.md)).
+**Test.** `restart_after_damage`, and `a_damaged_blob_is_kept_and_is_confirmed_once_it_is_whole_again`.
 
 **Found by.** A tester.

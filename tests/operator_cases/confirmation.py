@@ -26,7 +26,11 @@ check(fleet.builder.ask(f"/chain/v1/confirmations/{slot}", {})[0] == 503, "a bui
 
 node.kill()
 node.start()
+check(status(slot) == (200, {**confirmed, "status": "pending", "header": None}), "after SIGKILL its blob is pending")
+fleet.join([node])
+wait_for("it reads the blob back", lambda: status(slot)[1]["status"] != "pending")
 check(status(slot) == (200, confirmed), "the confirmation has survived SIGKILL")
+check(not outcomes("unconfirmed"), "and was never denied")
 
 node.kill(wipe=True)
 node.start()

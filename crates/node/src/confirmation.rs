@@ -10,7 +10,7 @@ use larkspur_wire::{Ground, HeaderId};
 /// How far a node has come with fetching one slot's whole blob.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Confirmation {
-    /// It is fetching the blob or is about to, or has yet to read back a file that is damaged.
+    /// It is fetching the blob or is about to, or has yet to read back an earlier run's file.
     Pending,
     /// It has the blob of this header on its disk.
     Confirmed(HeaderId),

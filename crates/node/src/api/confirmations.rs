@@ -27,7 +27,25 @@ async fn status(
     slot: Result<Path<u64>, PathRejection>,
 ) -> Result<Json<Value>, Problem> {
     let Path(slot) = slot.map_err(Problem::bad_request)?;
-    Ok(Json(confirmation_json(slot, look_up(&session, slot)?)))
+    let confirmation = look_up(&session, slot)?;
+    // An earlier run's blob is read back now, and not only in its turn.
+    if confirmation == Confirmation::Pending
+        && !session.api.state.read(|snapshot| snapshot.confirmations.contains_key(&slot))
+    {
+        ask(&session, slot)?;
+    }
+    Ok(Json(confirmation_json(slot, confirmation)))
+}
+
+/// Has the machine confirm `slot`. An earlier run's blob cannot be checked until the client has
+/// announced its slot again, and stays pending until then.
+fn ask(session: &Session, slot: u64) -> Result<(), Problem> {
+    if !session.is_announced(slot) {
+        return Ok(());
+    }
+    session.api.state.expect_confirmation(slot);
+    (session.api.send_input)(Input::Confirm { slot })
+        .map_err(|stopped| Problem::new(StatusCode::SERVICE_UNAVAILABLE, stopped))
 }
 
 async fn confirm(
@@ -41,9 +59,7 @@ async fn confirm(
                 "no validator set has this node, so no peer serves it; read the blob with `get`";
             return Err(Problem::new(StatusCode::CONFLICT, why));
         }
-        session.api.state.expect_confirmation(slot);
-        (session.api.send_input)(Input::Confirm { slot })
-            .map_err(|stopped| Problem::new(StatusCode::SERVICE_UNAVAILABLE, stopped))?;
+        ask(&session, slot)?;
     }
     Ok(Json(confirmation_json(slot, look_up(&session, slot)?)))
 }
@@ -52,11 +68,11 @@ fn look_up(session: &Session, slot: u64) -> Result<Confirmation, Problem> {
     let is_announced = session.is_announced(slot);
     session.api.state.read(|snapshot| match snapshot.confirmations.get(&slot) {
         Some(&confirmation) => Ok(confirmation),
+        None if snapshot.listed_blobs.contains(&slot) => Ok(Confirmation::Pending),
         None if !is_announced => {
             let unknown = format!("slot {slot} is not among those announced in the last hour");
             Err(Problem::new(StatusCode::NOT_FOUND, unknown))
         }
-        None if snapshot.unlabelled_blobs.contains(&slot) => Ok(Confirmation::Pending),
         None if snapshot.has_earlier_confirmations => Ok(Confirmation::Unconfirmed),
         None => {
             let why = "the disk is failing, or this process is not a node and keeps no blobs";

@@ -45,7 +45,9 @@ pub(super) async fn resume_confirmation(
             Confirm::Always => verdict.is_available(),
         };
         let is_lacking = |it: &Snapshot| {
-            !it.confirmations.contains_key(&slot) && !is_custody_over(it, slot, retention)
+            !it.confirmations.contains_key(&slot)
+                && !it.listed_blobs.contains(&slot)
+                && !is_custody_over(it, slot, retention)
         };
         if was_due && state.read(is_lacking) {
             _ = send_input(Input::Confirm { slot });

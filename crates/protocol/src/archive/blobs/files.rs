@@ -3,7 +3,10 @@
 //! A blob is one of its slot's files, like the bands. It is listed once a slot and read back in its
 //! turn, so no single failure or late announcement hides it, and no damage stays unseen.
 //!
-//! Invariant: the blob that counts as held is under the slot's one header.
+//! Invariants:
+//! - The blob that counts as held is under the slot's one header.
+//! - This run has written it or read it back. An earlier one may have found it damaged, on a disk that
+//!   took no note of that.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -27,6 +30,8 @@ enum BlobFile {
     /// It has the blob of `header`, as far as is known.
     Sound {
         header: HeaderId,
+        /// Whether this run has written or read all of it, and not only its label.
+        is_checked: bool,
         /// The reads that have failed since it was last read whole.
         failed_reads: u8,
         /// Whether the disk has got ready to read its bands singly, which is quick from then on.
@@ -42,13 +47,12 @@ pub(in crate::archive) struct BlobFiles {
     files: BTreeMap<u64, BlobFile>,
     /// Whether the disk has yet to list its blobs, in this run.
     pub is_unlisted: bool,
-    /// Whether a listing has failed, so that the client may have been told that it has none.
-    has_failed_to_list: bool,
     /// Whether a listing is with the disk.
     is_listing: bool,
     /// What each listed blob commits to, until its slot is known. It may be of an earlier chain.
     unmatched: BTreeMap<u64, Commitment>,
-    /// The blobs whose labels are damaged or foreign, until a load has shown what they are.
+    /// The blobs that are read before all others: those whose labels are damaged or foreign, and
+    /// unchecked ones that somebody waits for.
     doubted: BTreeSet<u64>,
     /// When the node last set out to fetch each blob again.
     mended_at: BTreeMap<u64, Time>,
@@ -61,7 +65,9 @@ impl BlobFiles {
     /// The header of the blob of `slot`, if the node can vouch that it is on the disk.
     pub fn held(&self, slot: u64) -> Option<HeaderId> {
         match *self.files.get(&slot)? {
-            BlobFile::Sound { header, failed_reads: ..FAILED_READS_MAX, .. } => Some(header),
+            BlobFile::Sound {
+                header, is_checked: true, failed_reads: ..FAILED_READS_MAX, ..
+            } => Some(header),
             _ => None,
         }
     }
@@ -72,6 +78,21 @@ impl BlobFiles {
         match *self.files.get(&slot)? {
             BlobFile::Sound { header, .. } => Some(header),
             _ => None,
+        }
+    }
+
+    /// Whether an earlier run has left a blob of `slot` that has yet to be read back.
+    pub fn is_unchecked(&self, slot: u64) -> bool {
+        matches!(
+            self.files.get(&slot),
+            Some(BlobFile::Sound { is_checked: false, failed_reads: ..FAILED_READS_MAX, .. })
+        )
+    }
+
+    /// Has the blob of `slot` read back ahead of its turn, if it is unchecked.
+    pub fn check_soon(&mut self, slot: u64) {
+        if self.is_unchecked(slot) {
+            self.doubted.insert(slot);
         }
     }
 
@@ -96,8 +117,8 @@ impl BlobFiles {
     /// Whether a blob of `entry` may be gathered. That may claim the slot's header, and replaces its
     /// blob, so it waits until the disk has shown what an earlier run left there.
     pub fn may_replace(&self, entry: &Entry) -> bool {
-        entry.is_decided()
-            || !self.may_hide(entry) && (entry.header.is_some() || entry.may_be_written())
+        let is_known = !self.may_hide(entry) && (entry.header.is_some() || entry.may_be_written());
+        (is_known || entry.is_decided()) && !self.is_unchecked(entry.info.slot)
     }
 
     /// Whether the file of `slot` may yet turn out to have its blob.
@@ -146,7 +167,6 @@ impl Archive {
         listed: &Result<Vec<(u64, Option<BlobLabel>)>, DiskError>,
     ) {
         self.blobs.files.is_listing = false;
-        self.blobs.files.has_failed_to_list |= listed.is_err();
         self.blobs.files.take_turns();
         let Ok(listed) = listed else { return };
         let is_gone = |slot: &u64| listed.binary_search_by_key(slot, |it| it.0).is_err();
@@ -159,11 +179,15 @@ impl Archive {
                 files.unmatched.insert(slot, label.commitment);
             }
             match (files.files.get(&slot), header) {
-                (None, Some(header)) if files.is_unlisted && !files.has_failed_to_list => {
-                    self.blob_is_sound(env, slot, header);
-                }
                 (None | Some(BlobFile::Unread), Some(header)) => {
-                    self.blob_is_back(env, slot, header);
+                    let is_checked = false;
+                    let file =
+                        BlobFile::Sound { header, is_checked, failed_reads: 0, is_spread: false };
+                    files.files.insert(slot, file);
+                    if self.blobs.confirmer.is_pending(slot) {
+                        files.check_soon(slot);
+                    }
+                    self.keep_blob_to_header(env, slot);
                 }
                 (None, None) => {
                     files.files.insert(slot, BlobFile::Unread);
@@ -173,25 +197,21 @@ impl Archive {
                 _ => {}
             }
         }
-        self.blobs.files.is_unlisted = false;
+        if std::mem::take(&mut self.blobs.files.is_unlisted) {
+            self.blobs.files.take_turns();
+        }
         self.review_soon(env);
     }
 
-    /// Notes that the blob of `header` is durably on disk, and says whether that has ended a
-    /// confirmation.
-    fn blob_is_sound(&mut self, env: &mut Env, slot: u64, header: HeaderId) -> bool {
-        let file = BlobFile::Sound { header, failed_reads: 0, is_spread: false };
+    /// Notes that the blob of `header` has been written or read whole, and tells the client.
+    pub(super) fn blob_is_sound(&mut self, env: &mut Env, slot: u64, header: HeaderId) {
+        let file = BlobFile::Sound { header, is_checked: true, failed_reads: 0, is_spread: false };
         self.blobs.files.files.insert(slot, file);
         self.blobs.files.doubted.remove(&slot);
         self.keep_blob_to_header(env, slot);
-        self.held(slot).is_some()
-            && self.blobs.confirmer.end(env, slot, EventKind::Confirmed(header))
-    }
-
-    /// Notes a sound blob that the node had not counted as held, and tells its client.
-    pub(super) fn blob_is_back(&mut self, env: &mut Env, slot: u64, header: HeaderId) {
-        if !self.blob_is_sound(env, slot, header) && self.held(slot).is_some() {
-            env.note(slot, EventKind::Confirmed(header));
+        let outcome = || EventKind::Confirmed(header);
+        if self.held(slot).is_some() && !self.blobs.confirmer.end(env, slot, outcome()) {
+            env.note(slot, outcome());
         }
     }
 
@@ -255,12 +275,13 @@ impl Archive {
         match self.blobs.files.files.get_mut(&slot) {
             Some(BlobFile::Sound {
                 header: known,
+                is_checked: true,
                 failed_reads: failed @ ..FAILED_READS_MAX,
                 ..
             }) if *known == header => {
                 *failed = 0;
             }
-            _ => self.blob_is_back(env, slot, header),
+            _ => self.blob_is_sound(env, slot, header),
         }
         (self.held(slot) == Some(header)).then_some(blob)
     }
