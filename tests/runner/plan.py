@@ -50,7 +50,7 @@ def quick() -> list[Step]:
         shell(PACKAGES, ".ci/install quick"),
         shell("lint/rustfmt", "cargo fmt --all --check", PACKAGES),
         shell("lint/clippy", CLIPPY, PACKAGES),
-        Step("rust/quick", tests, Lane.ALONE),
+        Step("rust/quick", tests, guessed_cpu_s=800),
         *(step for step in programs() if header(Path(step.name).read_text(), "Kind") == "quick"),
     ]
 
@@ -76,7 +76,7 @@ def preparations() -> list[Step]:
 
 
 def lints() -> list[Step]:
-    # Checks have a build folder of their own, so that no test waits for them to release Cargo's lock.
+    # Real-time tests call Cargo in the example's own build folder, and must not wait for its lock.
     apart = f"CARGO_TARGET_DIR='{suites.TARGET / 'lint'}'"
     return [
         shell("lint/rustfmt", "cargo fmt --all --check", PACKAGES),
@@ -115,10 +115,10 @@ def rust_bugs() -> Iterator[Step]:
         yield Step(f"bug/{mark.bug}/example/{function}", command, Lane.REAL_TIME, (EXAMPLE,), marks=(mark,))
 
 
-def real_time_step(name: str, command: list[str], source: str) -> Step:
+def real_time_step(name: str, command: list[str], source: str, **environment: str) -> Step:
     lane = Lane.ALONE if "\n# Runs alone" in source else Lane.REAL_TIME
     needs = (PACKAGES, RELEASE, *([EXAMPLE] if "bft-chain" in source else []))
-    return Step(name, command, lane, needs, {"PYTHONPATH": "tests/support:examples"}, marks.in_comments(source))
+    return Step(name, command, lane, needs, environment, marks.in_comments(source))
 
 
 def programs() -> Iterator[Step]:
@@ -140,7 +140,8 @@ def programs() -> Iterator[Step]:
 
 def cases() -> Iterator[Step]:
     for path in sorted(Path("tests/operator_cases").glob("*.py")):
-        yield real_time_step(f"case/{path.stem}", ["python3", "-B", str(path)], path.read_text())
+        command = ["python3", "-B", str(path)]
+        yield real_time_step(f"case/{path.stem}", command, path.read_text(), PYTHONPATH="tests/support:examples")
 
 
 def scenarios(is_prebuilt: bool) -> Iterator[Step]:
