@@ -37,7 +37,7 @@ fn no_finding_comes_back() {
 #[test]
 fn the_state_machines_seeds_reach_their_goals() {
     let reasons: Vec<_> = node::scripts().iter().map(|it| node::play(it)[0].reason).collect();
-    let (passed, failed) = (Reason::Available(Ground::Counted), Reason::RollCallFailed);
+    let (passed, failed) = (Reason::Available(Ground::Counted), Reason::Unproven);
     let downloaded = Reason::Available(Ground::Held);
     assert_eq!(reasons[..4], [passed, downloaded, failed, downloaded]);
     // The second script's node knows 16 validators, of whom withholding need not leave any a

@@ -131,6 +131,7 @@ fn verdict_json(verdict: &Verdict) -> Value {
         "ground": verdict.ground().map(Ground::name),
         "header": verdict.header.map(|header| Hex(header.0)),
         "reason": reason_name(verdict.reason),
+        "sampled": verdict.has_sampled(),
         "explanation": verdict.to_string(),
         "missing_samples": missing.collect::<Vec<_>>(),
         "roll_call": {

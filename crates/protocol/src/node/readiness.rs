@@ -18,7 +18,7 @@
 
 use std::fmt;
 
-use larkspur_verdict::{Class, DOWN_MAX, Ground, Premises, Reach, Silence, reach};
+use larkspur_verdict::{Class, DOWN_MAX, Ground, Premises, Reach, reach};
 use larkspur_wire::{Network, Reason, Time, VERSION, ValidatorSet};
 use strum::VariantNames;
 
@@ -135,7 +135,7 @@ impl Readiness {
             validators: validators.len() as u32,
             known: if is_reached { met } else { settled } as u32,
             network: env.network(),
-            may_use_silence: settings.silence == Silence::Trust
+            may_use_silence: settings.trusts_silence(&env.network())
                 && env.own_address().given().are_sure(),
         }
     }
@@ -180,7 +180,7 @@ impl Readiness {
     /// builder, and the reason becomes [`Reason::ThinView`].
     pub(super) fn qualify(&self, reason: Reason) -> Reason {
         let is_for_want =
-            matches!(reason, Reason::NoHeader | Reason::SamplesMissing | Reason::RollCallFailed);
+            matches!(reason, Reason::NoHeader | Reason::SamplesMissing | Reason::Unproven);
         if is_for_want && self.abstention().is_some() { Reason::ThinView } else { reason }
     }
 }

@@ -27,21 +27,24 @@ pub enum Reason {
     BadEncoding,
     /// Some samples did not arrive.
     SamplesMissing,
-    /// The roll call heard too many noes, or too few peers.
+    /// Every sample verified, but no ground showed in time that the blob can be rebuilt. That is no
+    /// evidence against the builder: colluders who keep quiet cause it too.
+    Unproven,
+    /// What earlier versions recorded in place of [`Reason::Unproven`]. It is only read.
     RollCallFailed,
     /// Everything came, but too late for "available" to be on disk by the deadline.
     Late,
     /// Something did not arrive, but the node knew too few peers to blame the builder for it. The
     /// node abstains.
     ThinView,
-    /// The node, which is outside the committee, could not tell. It had its samples, but many peers
-    /// denied the blob, truthfully or not, and it could not fetch all of it in time.
+    /// What earlier versions recorded in place of [`Reason::Unproven`] outside the committee, if
+    /// many peers had denied the blob. It is only read.
     Denied,
 }
 
 impl Reason {
     /// Every reason, in the order of their codes.
-    pub const ALL: [Reason; 11] = [
+    pub const ALL: [Reason; 12] = [
         Self::Available(Ground::Silence),
         Self::Available(Ground::Held),
         Self::NoHeader,
@@ -53,6 +56,7 @@ impl Reason {
         Self::Available(Ground::Counted),
         Self::ThinView,
         Self::Denied,
+        Self::Unproven,
     ];
 
     fn code(self) -> u8 {
@@ -103,6 +107,17 @@ impl Verdict {
     /// What its "available" rests on, or `None` if it says "unavailable".
     pub fn ground(&self) -> Option<Ground> {
         if let Reason::Available(ground) = self.reason { Some(ground) } else { None }
+    }
+
+    /// Whether all its samples had verified, and nothing had refuted their header. Without a ground
+    /// that proves nothing, because colluders can answer one node's requests and nobody else's.
+    pub fn has_sampled(&self) -> bool {
+        use Reason::*;
+        match self.reason {
+            Available(_) | Unproven | RollCallFailed | Denied | Late => true,
+            ThinView => self.header.is_some() && self.missing.is_empty(),
+            NoHeader | Equivocation | BadEncoding | SamplesMissing => false,
+        }
     }
 
     /// The encoding on disk.
@@ -160,6 +175,9 @@ impl fmt::Display for Verdict {
             Reason::BadEncoding => write!(f, "unavailable: a column failed the encoding check"),
             Reason::SamplesMissing => {
                 write!(f, "unavailable: {} samples did not arrive", self.missing.len())
+            }
+            Reason::Unproven => {
+                write!(f, "unavailable (unproven): all samples verified, but {heard}")
             }
             Reason::RollCallFailed => write!(f, "unavailable: {heard}"),
             Reason::Denied => {

@@ -13,7 +13,7 @@ const SKEW: std::time::Duration = std::time::Duration::from_secs(3);
 #[test]
 fn a_victim_whose_samples_are_all_served_hears_the_honest_noes() {
     let verdict = Stage::new().play_out(withholding);
-    assert_eq!((verdict.reason, verdict.missing.len()), (Reason::RollCallFailed, 0));
+    assert_eq!((verdict.reason, verdict.missing.len()), (Reason::Unproven, 0));
     assert!(verdict.heard.noes > verdict.heard.noes_allowed);
 }
 
@@ -26,7 +26,7 @@ fn a_victim_is_not_fooled_whenever_its_deniers_get_another_blob() {
     for before in [0, 500, 800, 1100, 2000].map(ms) {
         let mut stage = Stage::new();
         stage.play(before, withholding);
-        assert_eq!(stage.play_out(with_rival).reason, Reason::RollCallFailed, "after {before:?}");
+        assert_eq!(stage.play_out(with_rival).reason, Reason::Unproven, "after {before:?}");
     }
 }
 
@@ -45,7 +45,7 @@ fn a_victim_whose_clock_is_behind_stops_listening_before_the_deniers_stop_speaki
             net.begin(0);
         },
     );
-    assert_eq!(stage.play_out(withholding).reason, Reason::RollCallFailed);
+    assert_eq!(stage.play_out(withholding).reason, Reason::Unproven);
 }
 
 /// A voter that knows only the colluders, until it meets the others at the time `met_at` gives.
@@ -107,7 +107,7 @@ fn a_victim_whose_clock_has_stepped_takes_nothing_from_silence() {
     cov_mark::check!(silence_is_given_up);
     let mut stage = Stage::new();
     stage.net.give(stage.voter, Input::ClockStepped);
-    assert_eq!(stage.play_out(only_colluders).reason, Reason::RollCallFailed);
+    assert_eq!(stage.play_out(only_colluders).reason, Reason::Unproven);
 }
 
 #[test]
@@ -115,7 +115,7 @@ fn a_victim_whose_clock_is_ahead_hears_the_deniers_all_the_same() {
     // To the voter this is a late announcement. The slot starts three seconds later than it thinks.
     let mut stage = Stage::with(|_| true, |net, _| announce_late(net, ms(3000)));
     stage.start = stage.start + ms(3000);
-    assert_eq!(stage.play_out(withholding).reason, Reason::RollCallFailed);
+    assert_eq!(stage.play_out(withholding).reason, Reason::Unproven);
 }
 
 #[test]
@@ -124,7 +124,7 @@ fn a_victim_that_has_moved_takes_nothing_from_silence() {
     let mut stage = Stage::new();
     let moved: std::net::SocketAddr = ([10, 0, 9, 9], 9).into();
     stage.net.give(stage.voter, Input::Addresses(moved.into()));
-    assert_eq!(stage.play_out(only_colluders).reason, Reason::RollCallFailed);
+    assert_eq!(stage.play_out(only_colluders).reason, Reason::Unproven);
 }
 
 #[test]
@@ -137,7 +137,7 @@ fn a_victim_that_is_told_of_a_later_slot_too_soon_still_hears_its_deniers() {
     stage.net.give(voter, Input::Slot(next.into()));
     stage.epoch = |who| if who % 5 < 3 { 2 } else { 0 };
     let verdict = stage.play_out(withholding);
-    assert_eq!(verdict.reason, Reason::RollCallFailed);
+    assert_eq!(verdict.reason, Reason::Unproven);
     assert!(verdict.heard.noes > verdict.heard.noes_allowed);
 }
 

@@ -27,7 +27,7 @@ fn a_node_outside_the_committee_is_not_fooled_by_a_withheld_blob() {
         other => other,
     };
     for verdict in [outsider().play_out(withholding), outsider().play_out(with_rival)] {
-        assert_eq!((verdict.reason, verdict.missing.len()), (Reason::Denied, 0));
+        assert_eq!((verdict.reason, verdict.missing.len()), (Reason::Unproven, 0));
         assert!(verdict.heard.noes > verdict.heard.noes_allowed);
     }
     assert!(outsider().play_out(only_colluders).is_available(), "only the noes saved it");

@@ -12,12 +12,12 @@ use crate::support::{LINK, ms};
 #[test]
 #[ignore = "known bug verdict-11: left: Available(Silence)"]
 fn a_victim_is_not_fooled_if_no_honest_node_can_reach_it() {
-    assert_eq!(Stage::new().play_out(only_colluders).reason, Reason::RollCallFailed);
+    assert_eq!(Stage::new().play_out(only_colluders).reason, Reason::Unproven);
 }
 
 #[test]
 fn a_victim_that_hears_nobody_does_not_take_that_for_consent() {
-    assert_eq!(Stage::new().play_out(|_| Peer::Silent).reason, Reason::RollCallFailed);
+    assert_eq!(Stage::new().play_out(|_| Peer::Silent).reason, Reason::Unproven);
 }
 
 #[test]
@@ -26,7 +26,7 @@ fn a_victim_that_is_paused_at_any_moment_is_not_fooled() {
         let mut stage = Stage::new();
         stage.play(before, withholding);
         stage.net.hosts[stage.voter].paused_until = stage.net.now + ms(600);
-        assert_eq!(stage.play_out(withholding).reason, Reason::RollCallFailed);
+        assert_eq!(stage.play_out(withholding).reason, Reason::Unproven);
     }
 }
 
@@ -67,7 +67,7 @@ fn a_victim_that_is_cut_off_at_any_moment_is_not_fooled() {
         let mut stage = Stage::new();
         stage.play(ms(from), withholding);
         stage.cut_until = stage.net.now + ms(length);
-        assert_eq!(stage.play_out(withholding).reason, Reason::RollCallFailed, "{from} {length}");
+        assert_eq!(stage.play_out(withholding).reason, Reason::Unproven, "{from} {length}");
     }
 }
 
@@ -78,7 +78,7 @@ fn a_victim_that_is_cut_off_is_not_fooled_by_answers_that_were_saved_up() {
     // No honest word comes for 1.2 s. Colluders time their answers for the last 600 ms of that.
     stage.flying.clear();
     stage.play(ms(900), |who| if who % 5 < 3 { Peer::Holds(ms(600)) } else { Peer::Silent });
-    assert_eq!(stage.play_out(withholding).reason, Reason::RollCallFailed);
+    assert_eq!(stage.play_out(withholding).reason, Reason::Unproven);
 }
 
 #[test]
@@ -88,7 +88,7 @@ fn a_victim_whose_socket_overflows_is_not_fooled_by_what_gets_through() {
         stage.net.give(stage.voter, Input::Overrun);
         stage.play(STEP, only_colluders);
     }
-    assert_eq!(stage.net.verdict(stage.voter, 0).unwrap().reason, Reason::RollCallFailed);
+    assert_eq!(stage.net.verdict(stage.voter, 0).unwrap().reason, Reason::Unproven);
 }
 
 /// The time that 64 B of junk take on the voter's link, if that adds `framing` bytes to each packet.
@@ -101,7 +101,7 @@ fn a_victim_whose_link_is_full_of_small_junk_is_not_fooled_whatever_its_framing(
     for framing in [0, 18, 38, 100] {
         let mut stage = Stage::new();
         stage.junk_gaps = vec![junk_takes(framing)];
-        assert_eq!(stage.play_out(only_colluders).reason, Reason::RollCallFailed, "{framing} B");
+        assert_eq!(stage.play_out(only_colluders).reason, Reason::Unproven, "{framing} B");
     }
 }
 
@@ -116,7 +116,7 @@ fn small_junk_that_takes_half_of_its_link_does_not_keep_a_member_from_passing_by
 fn a_victim_that_is_kept_behind_with_its_socket_is_not_fooled() {
     for backlog in [150, 250, 350].map(ms) {
         let verdict = Stage { backlog, ..Stage::new() }.play_out(withholding);
-        assert_eq!(verdict.reason, Reason::RollCallFailed, "{backlog:?} behind");
+        assert_eq!(verdict.reason, Reason::Unproven, "{backlog:?} behind");
     }
 }
 
@@ -126,6 +126,6 @@ fn a_victim_is_not_fooled_by_a_stall_that_loses_nothing() {
         let mut stage = Stage::new();
         stage.play(ms(from), withholding);
         stage.stalled_until = stage.net.now + ms(length);
-        assert_eq!(stage.play_out(withholding).reason, Reason::RollCallFailed);
+        assert_eq!(stage.play_out(withholding).reason, Reason::Unproven);
     }
 }

@@ -1,4 +1,4 @@
-//! Sending what a [`Witness`] must say: going round its listeners, and answering their pings.
+//! Sending what a [`Witness`] must say, by going round its listeners.
 
 use std::collections::VecDeque;
 
@@ -6,11 +6,12 @@ use larkspur_verdict::{Class, Standing, Start, Timetable, WINDOW, Witness};
 use larkspur_wire::{HeaderTag, Message, SlotInfo, Time, Validator};
 use rand::seq::SliceRandom;
 
-use super::pace::Pace;
-use super::{class_of, lot};
+use super::is_listener;
 use crate::endpoint::Env;
 use crate::machine::Op;
 use crate::node::context::Addressed;
+use crate::node::roll_call::class_of;
+use crate::node::roll_call::pace::Pace;
 use crate::node::timers::{Timer, Timers};
 use crate::tuning::roll_call::STEP;
 
@@ -30,12 +31,6 @@ impl Speaker {
         let witness = Witness::new(Timetable::new(class, info.validators.len() as u32), start);
         let turns = if class == Class::Member { Timer::NextMember } else { Timer::NextOther };
         Self { class, turns, witness, round: None }
-    }
-
-    /// Whether this node is a witness of `peer`, which is of this class.
-    pub fn is_listener(&self, env: &Env, info: &SlotInfo, peer: Validator) -> bool {
-        let lot = lot(env, info, env.me().validator, peer);
-        lot.is_some_and(|lot| self.witness.timetable().pairs(lot))
     }
 
     /// What it says to the listener whose turn it is, if it has anything to say and one is due.
@@ -77,7 +72,7 @@ impl Speaker {
         let mut listeners = info.validators.numbers().to_vec();
         listeners.retain(|&peer| peer != env.me().validator && class_of(info, peer) == self.class);
         env.work.add(Op::DrawLot, listeners.len());
-        listeners.retain(|&peer| self.is_listener(env, info, peer));
+        listeners.retain(|&peer| is_listener(env, info, peer));
         let mut turns: Vec<_> = listeners.into_iter().map(Some).collect();
         turns.resize(turns.len().max(WINDOW.div_duration_f64(STEP) as usize), None);
         turns.shuffle(&mut env.rng);

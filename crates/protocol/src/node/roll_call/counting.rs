@@ -1,0 +1,88 @@
+//! Sending the polls of a [`Count`].
+//!
+//! A node polls for yeses from when it has the header until the count passes, on a [`Schedule`]. A
+//! member of a large network polls faster while yeses come.
+
+use std::time::Duration;
+
+use larkspur_grid::Axis;
+use larkspur_verdict::{Count, Premises, Question};
+use larkspur_wire::{Band, HeaderTag, Message, Poll, Validator};
+use rand::RngExt;
+
+use super::class_of;
+use super::pace::Pace;
+use crate::endpoint::Env;
+use crate::node::context::{Addressed, SlotContext};
+use crate::node::timers::{Timer, Timers};
+use crate::tuning::roll_call::{MEMBERS_POLLED_FIRST, Schedule};
+
+/// The polls of one count.
+pub(super) struct Counting {
+    /// What it sends to every peer.
+    poll: Poll,
+    premises: Premises,
+    pace: Pace,
+    /// The time between two polls, and the same while the count is not failing.
+    gap: Duration,
+    hasty_gap: Duration,
+}
+
+impl Counting {
+    /// Begins a count about `header`, and draws the order of its peers.
+    pub fn new(
+        env: &mut Env,
+        slot: &SlotContext,
+        header: HeaderTag,
+        (premises, schedule): (Premises, &Schedule),
+    ) -> (Self, Count) {
+        let class = class_of(&slot.info, env.me().validator);
+        let numbers = |peers: &[Validator]| peers.iter().map(|peer| peer.0).collect();
+        let question = class.counts(premises.committee);
+        let count = if question == Question::Member {
+            Count::of_members(&mut env.rng, &premises, numbers(&slot.info.committee))
+        } else {
+            let bands = Band::all(&slot.context, Axis::Column);
+            let bands = bands.map(|band| numbers(slot.custodians.all(band))).collect();
+            Count::of_custodians(&mut env.rng, &premises, bands)
+                .outlasting(premises.crashes_outlasted(class))
+        };
+        let counting = Self {
+            poll: Poll { slot: slot.info.slot, question, header, nonce: env.rng.random() },
+            premises,
+            pace: Pace::new(Timer::Poll, schedule.poll_gap, env.now()),
+            gap: schedule.poll_gap,
+            hasty_gap: schedule.hasty_poll_gap.unwrap_or(schedule.poll_gap),
+        };
+        (counting, count)
+    }
+
+    /// The next poll of `count`, if one is due.
+    pub fn next_poll(
+        &mut self,
+        env: &Env,
+        timers: &Timers,
+        count: &mut Count,
+    ) -> Option<Addressed> {
+        let (polled, yeses) = count.progress();
+        if self.poll.question == Question::Member && polled >= MEMBERS_POLLED_FIRST + 2 * yeses {
+            return None;
+        }
+        self.pace.set_gap(if self.is_failing(count) { self.gap } else { self.hasty_gap });
+        let mut turns = std::iter::from_fn(|| count.next_to_poll());
+        let is_known = |&peer: &u32| env.view().is_validated(Validator(peer));
+        let peer = self.pace.take_turn(env.now(), timers).then(|| turns.find(is_known))??;
+        Some((Validator(peer), Message::Poll(self.poll)))
+    }
+
+    /// Whether a "yes" with this `nonce` answers its polls.
+    pub fn is_ours(&self, nonce: u32) -> bool {
+        nonce == self.poll.nonce
+    }
+
+    /// Whether `count` has had fewer yeses than colluders alone could have given.
+    pub fn is_failing(&self, count: &Count) -> bool {
+        let (polled, yeses) = count.progress();
+        yeses * (self.premises.validators as usize) < polled * self.premises.colluders as usize
+    }
+}
