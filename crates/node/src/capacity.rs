@@ -83,7 +83,7 @@ pub fn check_builder(network: &Network, validators: u32, link: LinkRates) -> Res
 }
 
 /// The share of the validators that neither collude nor are down, at the least.
-fn honest_share(network: &Network) -> f64 {
+pub(crate) fn honest_share(network: &Network) -> f64 {
     1.0 - network.colluders_max.get() - DOWN_MAX
 }
 
@@ -106,7 +106,7 @@ fn check_honest_share(network: &Network, validators: u32) -> Result<(), Shortfal
 fn check_roll_call(network: &Network, validators: u32) -> Result<(), Shortfall> {
     let is_in_time = |colluders_max: Share| {
         let (network, all) = (Network { colluders_max, ..*network }, validators as usize);
-        let reach = reach(&network.premises(all, all - 1), Class::Member);
+        let reach = reach(&network.premises(all, all - 1), Class::Member, network.silence);
         reach.held || reach.silence
     };
     if is_in_time(network.colluders_max) {
@@ -150,22 +150,13 @@ fn check_rate(
 
 #[cfg(test)]
 mod tests {
-    use larkspur_wire::BAND_CUSTODIANS;
+    use larkspur_wire::Silence;
 
     use super::*;
 
     const HOME: LinkRates = LinkRates::new(25_000_000, 50_000_000);
     const DATA_CENTRE: LinkRates = LinkRates::new(1_000_000_000, 1_000_000_000);
-    const NETWORK: Network = Network {
-        chain: [0; 32],
-        side: Side::MAX,
-        band_custodians: BAND_CUSTODIANS,
-        committee: 400,
-        samples: 75,
-        colluders_max: Network::COLLUDERS_MAX,
-        silence: larkspur_wire::Silence::Trust,
-        member_down_mbit: Network::MEMBER_DOWN_MBIT,
-    };
+    const NETWORK: Network = Network { silence: Silence::Trust, ..Network::full_size([0; 32]) };
 
     #[test]
     fn home_links_need_thousands_of_validators_and_data_centres_a_handful() {
@@ -186,6 +177,8 @@ mod tests {
         }
         let network = Network { colluders_max: Share::at_least(0.8).unwrap(), ..NETWORK };
         assert_eq!(check_custodian(&network, 1024, DATA_CENTRE), Ok(()));
+        let streaming = Network { silence: Silence::Ignore, ..network };
+        assert_eq!(check_custodian(&streaming, 256, LinkRates::new(1 << 31, 1 << 31)), Ok(()));
         let advice = check_custodian(&network, 256, DATA_CENTRE).unwrap_err().advice;
         assert!(advice.contains("lower `colluders_max` to 0.68"), "{advice}");
     }

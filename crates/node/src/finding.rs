@@ -19,6 +19,10 @@ pub enum Check {
     Disk,
     /// That long packets get in.
     Mtu,
+    /// That its socket can hold a stream while the process is busy.
+    Buffers,
+    /// That its link can hold the blob to which builders fall back. It also says how long a one it can.
+    Blob,
     /// That its view can reach every ground for "available" that its network needs.
     Grounds,
 }
@@ -48,13 +52,15 @@ pub struct Finding {
 
 impl Check {
     /// Every check, in the order in which they are shown.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 9] = [
         Self::Reachable,
         Self::Clock,
         Self::Uplink,
         Self::Downlink,
         Self::Disk,
         Self::Mtu,
+        Self::Buffers,
+        Self::Blob,
         Self::Grounds,
     ];
 
@@ -67,6 +73,8 @@ impl Check {
             Self::Downlink => "downlink",
             Self::Disk => "disk",
             Self::Mtu => "mtu",
+            Self::Buffers => "buffers",
+            Self::Blob => "blob",
             Self::Grounds => "grounds",
         }
     }

@@ -1,5 +1,6 @@
 //! Which grounds a view is wide enough for. This informs operators, and no verdict rests on it.
 
+use crate::ground::Silence;
 use crate::limit::{Exposure, Limit};
 use crate::odds;
 use crate::premises::{DOWN_MAX, Premises, ln_budget};
@@ -13,7 +14,8 @@ const POORER_BANDS: f64 = 0.97;
 /// The grounds on which a node could pass a slot of any size, with the peers that it knows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Reach {
-    /// Whether its own columns are the whole blob, so that it needs no roll call.
+    /// Whether it can have the whole blob by the deadline: because its own columns are the blob, or
+    /// because it is a member and streams it. Neither asks more of its view than custodians to fetch from.
     pub held: bool,
     /// Whether a count passes when all the validators that are up say "yes".
     pub counted: bool,
@@ -22,12 +24,18 @@ pub struct Reach {
 }
 
 /// The grounds that a listener of this `class` can reach, if the peers that it knows are spread
-/// evenly over the bands and the committee.
-pub fn reach(premises: &Premises, class: Class) -> Reach {
+/// evenly over the bands and the committee. Members stream a blob only where their network ignores
+/// `silence`, since a full downlink would keep them from hearing it.
+pub fn reach(premises: &Premises, class: Class, silence: Silence) -> Reach {
     if !Premises::has_roll_call(premises.bands) {
         return Reach { held: true, counted: false, silence: false };
     }
-    Reach { held: false, counted: can_count(premises, class), silence: can_listen(premises, class) }
+    let is_trusted = silence == Silence::Trust;
+    Reach {
+        held: !is_trusted && class == Class::Member,
+        counted: can_count(premises, class),
+        silence: is_trusted && can_listen(premises, class),
+    }
 }
 
 fn can_count(premises: &Premises, class: Class) -> bool {

@@ -1,7 +1,7 @@
 //! The limit and the grounds at the edges: networks of every size, views that hold next to nobody,
 //! and any share of colluders.
 
-use larkspur_verdict::{Class, Exposure, Limit, Premises, Reach, reach};
+use larkspur_verdict::{Class, Exposure, Limit, Premises, Reach, Silence, reach};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -28,7 +28,7 @@ fn assert_nothing_passes(premises: &Premises) {
     assert_eq!(Limit::new(premises).allowed(perfect(premises)), None, "{premises:?}");
     for class in CLASSES {
         let nothing = Reach { held: false, counted: false, silence: false };
-        assert_eq!(reach(premises, class), nothing, "{premises:?}, {class:?}");
+        assert_eq!(reach(premises, class, Silence::Trust), nothing, "{premises:?}, {class:?}");
     }
 }
 
@@ -41,7 +41,7 @@ fn no_network_or_view_however_odd_lets_a_no_from_every_denier_pass() {
         let sent = rng.random_range(0..=premises.known);
         let odd = Exposure { working: rng.random(), subscribed: rng.random_range(0..=sent), sent };
         // It may say anything, but must not panic.
-        _ = CLASSES.map(|class| reach(&premises, class));
+        _ = CLASSES.map(|class| reach(&premises, class, Silence::Trust));
         for exposure in [perfect(&premises), odd] {
             let Some(allowed) = Limit::new(&premises).allowed(exposure) else { continue };
             assert!(allowed < premises.deniers(), "{premises:?}, {exposure:?}");
@@ -78,7 +78,7 @@ fn silence_can_pass_at_every_size_with_a_full_view() {
     for validators in (256..3000).step_by(17).chain((3000..=40_000).step_by(997)) {
         for class in CLASSES {
             assert!(
-                reach(&premises(validators, 0.6, 1.0), class).silence,
+                reach(&premises(validators, 0.6, 1.0), class, Silence::Trust).silence,
                 "{validators}, {class:?}"
             );
         }

@@ -10,9 +10,10 @@ use larkspur_daemon::exit::{Failure, Outcome};
 use larkspur_daemon::remote::Remote;
 use larkspur_devchain::ChainClient;
 use larkspur_lab::devnet::UNSHAPED_MBIT;
+use larkspur_node::holdable::Holdable;
 use larkspur_node::operator::config::{Chain, Config, HTTP_PORT};
 use larkspur_node::operator::key;
-use larkspur_wire::{Contact, Keys, SecretKey};
+use larkspur_wire::{Contact, Keys, Network, SecretKey};
 
 #[derive(Debug, Args)]
 pub struct Arguments {
@@ -68,6 +69,8 @@ fn configure(arguments: &Arguments) -> Outcome<Config> {
     };
     let mut config = Config::new(key_file, None, about.network.into(), Chain::Dev(chain));
     config.key_password_file = password_file;
+    // A devnet stands for a chain that takes a slot's randomness from the block before.
+    config.randomness_lead_s = Network::from(about.network).trusts_silence().then_some(4);
     config.data_dir = PathBuf::from(arguments.config.file_stem().unwrap_or_default());
     config.data_dir.add_extension("data");
     config.archive.location = config.data_dir.with_extension("archive").display().to_string();
@@ -80,6 +83,11 @@ fn configure(arguments: &Arguments) -> Outcome<Config> {
     }
     let unreachable = |error| Failure::failed(format!("cannot enrol at {chain}: {error}"));
     config.validator = Some(ChainClient(chain).enrol(key).map_err(unreachable)?.0);
+    let validators = arguments.remote.client()?.peers()?.len() as u32 + 1;
+    let held = Holdable::as_published(&about.network.into(), validators);
+    if !held.is_full() {
+        eprintln!("note: under attack, this network's committee holds about {held}");
+    }
     let any_port = SocketAddr::new(route_to(Contact::from(contact).address)?.ip(), 0);
     config.link.listen = any_port;
     (config.link.up_mbit, config.link.down_mbit) = (UNSHAPED_MBIT, UNSHAPED_MBIT);

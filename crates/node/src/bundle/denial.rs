@@ -14,7 +14,9 @@
 
 use std::collections::BTreeMap;
 
-use larkspur_wire::PublicKey;
+use larkspur_wire::{Network, PublicKey};
+
+use crate::holdable::Holdable;
 
 /// The length of a pause, in slots, after a lone failure. Most of those are a builder's mishap.
 const SHORT_PAUSE: usize = 1;
@@ -26,6 +28,31 @@ const LONG_PAUSE: usize = 6;
 const FOLLOWS_WITHIN: usize = LONG_PAUSE + 2;
 /// How many decisions are remembered: an hour's.
 const OUTCOMES_KEPT: usize = 300;
+
+/// The size to which a builder keeps its blobs after a failure.
+#[derive(Clone, Copy, Debug)]
+pub enum Fallback {
+    /// What the committee holds on the links that this network asks for.
+    AsPublished(Network),
+    /// So many bytes, which its operator has chosen.
+    Fixed(usize),
+}
+
+impl Fallback {
+    /// The size among so many `validators`.
+    pub(super) fn bytes(self, validators: u32) -> usize {
+        match self {
+            Self::AsPublished(network) => Holdable::as_published(&network, validators).bytes,
+            Self::Fixed(bytes) => bytes,
+        }
+    }
+}
+
+impl From<usize> for Fallback {
+    fn from(bytes: usize) -> Self {
+        Self::Fixed(bytes)
+    }
+}
 
 /// Who was to build a slot, and whether the chain accepted a blob in it.
 #[derive(Clone, Copy, Debug)]

@@ -9,6 +9,7 @@ mod format;
 mod offer_server;
 mod queue;
 
+pub use self::denial::Fallback;
 #[cfg(test)]
 pub(crate) use self::format::pack;
 pub use self::format::{Digest, Table, is_bundle, payload_bytes_max};

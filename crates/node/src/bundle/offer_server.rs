@@ -29,7 +29,7 @@ use axum::{Extension, Router};
 use larkspur_grid::Side;
 use larkspur_wire::{Decision, Keys, PublicKey, SecretKey, Time};
 
-use super::denial::{Outcome, Outcomes};
+use super::denial::{Fallback, Outcome, Outcomes};
 use super::format::{Digest, Payload, Table, pack, payload_bytes_max};
 use super::queue::{LastLarge, Queue, Refusal, Sender, Standing};
 use crate::json::Hex;
@@ -61,24 +61,25 @@ pub struct OfferServer {
     gateways: Gateways,
     uploads: Uploads,
     queue: Mutex<Queue>,
-    holdable_bytes: usize,
+    fallback: Fallback,
     outcomes: Mutex<Outcomes>,
 }
 
 impl OfferServer {
     /// Starts to take offers at `address`, on a thread of its own. `seed` is the builder's key,
-    /// and `holdable_bytes` is the largest blob that members can fetch whole before the deadline.
+    /// and `fallback` is the largest blob that members can fetch whole before the deadline.
     pub fn start(
         address: SocketAddr,
         side: Side,
         seed: &[u8; 32],
         gateways: Gateways,
-        holdable_bytes: usize,
+        fallback: impl Into<Fallback>,
     ) -> io::Result<Arc<Self>> {
         let uploads = Uploads::new(payload_bytes_max(side));
         let queue = Mutex::new(Queue::new(side));
         let outcomes = Mutex::new(Outcomes::new(SecretKey::from_seed(seed).public()));
-        let server = Arc::new(Self { gateways, uploads, queue, holdable_bytes, outcomes });
+        let server =
+            Arc::new(Self { gateways, uploads, queue, fallback: fallback.into(), outcomes });
         let routes = Router::new().route("/offers/{client}/{digest}", put(offer));
         let (listener, tls) = (TcpListener::bind(address)?, SelfSigned::new(seed).acceptor());
         let serving =
@@ -100,7 +101,10 @@ impl OfferServer {
         }
         let mut queue = self.queue();
         let before = queue.blob_bytes_max();
-        queue.keep_small(outcomes.small_blobs(), self.holdable_bytes);
+        queue.keep_small(
+            outcomes.small_blobs(),
+            self.fallback.bytes(decision.info.validators.len() as u32),
+        );
         match queue.blob_bytes_max() {
             bytes if bytes < before => {
                 tracing::warn!(slot, bytes, "a slot may have been denied, so blobs are kept small");

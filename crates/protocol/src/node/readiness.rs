@@ -41,7 +41,7 @@ pub enum Abstention {
     /// The log has a verdict on this later slot, and only moves forwards.
     #[error("the log has a verdict on slot {0}; if that was a mistake, see docs/operating.md")]
     LogAhead(u64),
-    /// The node knows too few peers to pass a roll call on any ground, so to it a healthy slot may
+    /// The node knows too few peers for any ground, so to it a healthy slot may
     /// look no different from a withheld blob.
     #[error("too few of the validators are in the view: {known} of {validators}")]
     ThinView {
@@ -62,19 +62,27 @@ impl Abstention {
     }
 }
 
-/// The grounds on which a node could say "available" of a full blob in a healthy slot. A blob that is
-/// small enough for its link can be held in any view.
+/// The grounds on which a member could say "available" of a long blob in a healthy slot. A blob that is
+/// short enough for a plain download can be held in any view.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Grounds(Reach);
+pub struct Grounds {
+    reach: Reach,
+    has_roll_call: bool,
+}
 
 impl Grounds {
     /// Whether `ground` is one of them.
     pub fn contains(self, ground: Ground) -> bool {
         match ground {
-            Ground::Held => self.0.held,
-            Ground::Counted => self.0.counted,
-            Ground::Silence => self.0.silence,
+            Ground::Held => self.reach.held,
+            Ground::Counted => self.reach.counted,
+            Ground::Silence => self.reach.silence,
         }
+    }
+
+    /// Whether the slot has a roll call. If not, every node holds the blob, and needs no other ground.
+    pub fn has_roll_call(self) -> bool {
+        self.has_roll_call
     }
 
     /// Each of them, the strongest first.
@@ -108,11 +116,13 @@ pub struct Readiness {
     network: Network,
     /// Whether the node trusts silence, and is sure enough of its own address to hear it.
     may_use_silence: bool,
+    /// Whether its operator lets it fetch a whole blob before the deadline.
+    may_hold: bool,
 }
 
 impl Readiness {
-    /// The node's readiness for `slot`, which has these `validators`, if it were announced now. Only
-    /// the peers that it `knew_by` that time count towards a roll call.
+    /// The node's readiness for `slot`, which has these `validators`, if it were announced now. Where
+    /// silence is trusted, only the peers that it `knew_by` that time count towards a roll call.
     pub(super) fn new(
         env: &Env,
         settings: NodeSettings,
@@ -121,7 +131,8 @@ impl Readiness {
         admission: Result<(), Abstention>,
     ) -> Self {
         let bands = env.network().premises(validators.len(), 0).bands;
-        let knew_by = if Premises::has_roll_call(bands) { knew_by } else { Time(u64::MAX) };
+        let needs_old_peers = Premises::has_roll_call(bands) && env.network().trusts_silence();
+        let knew_by = if needs_old_peers { knew_by } else { Time(u64::MAX) };
         let (met, settled) = (
             env.met_peers(validators, knew_by).count(),
             env.settled_peers(validators, knew_by).count(),
@@ -137,6 +148,7 @@ impl Readiness {
             network: env.network(),
             may_use_silence: settings.trusts_silence(&env.network())
                 && env.own_address().given().are_sure(),
+            may_hold: settings.holdable_bytes != Some(0),
         }
     }
 
@@ -166,13 +178,14 @@ impl Readiness {
         // know.
         let known = self.known.min(self.validators - 1);
         let premises = self.network.premises(self.validators as usize, known as usize);
-        let Reach { held, counted, silence } = reach(&premises, Class::Member);
+        let Reach { held, counted, silence } =
+            reach(&premises, Class::Member, self.network.silence);
+        let has_roll_call = Premises::has_roll_call(premises.bands);
         let share = f64::from(known + 1) / f64::from(self.validators);
-        Grounds(Reach {
-            held: held && can_reach_custodians(&self.network, share),
-            counted,
-            silence: silence && self.may_use_silence,
-        })
+        let can_fetch = can_reach_custodians(&self.network, share);
+        let held = held && can_fetch && (self.may_hold || !has_roll_call);
+        let reach = Reach { held, counted, silence: silence && self.may_use_silence };
+        Grounds { reach, has_roll_call }
     }
 
     /// The reason to record for a verdict that was reached for `reason`. If something did not

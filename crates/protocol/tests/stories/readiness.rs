@@ -93,12 +93,12 @@ fn nobody_takes_part_in_a_slot_of_an_unknown_version_and_all_do_in_the_next() {
 }
 
 /// The grounds of a node that knows `known` of so many `validators`, on the full grid.
-fn grounds(validators: usize, known: usize, silence: Silence) -> String {
+fn grounds(validators: usize, known: usize, silence: Silence, settings: NodeSettings) -> String {
     let mut population = Population::new(validators);
     let (side, band_custodians) = (Side::MAX, BAND_CUSTODIANS);
-    population.network = Network { side, band_custodians, committee: 400, ..population.network };
+    population.network =
+        Network { side, band_custodians, committee: 400, silence, ..population.network };
     population.network.colluders_max = Network::COLLUDERS_MAX;
-    let settings = NodeSettings { silence, ..NodeSettings::default() };
     let mut node = Endpoint::new(population.setup(0, |peer| peer < known), Node::new(settings));
     let now = population.chain.start_of(0) - SLOT;
     node.handle(now, Input::Validators(population.chain.sets[0].clone()));
@@ -110,6 +110,12 @@ fn grounds(validators: usize, known: usize, silence: Silence) -> String {
 
 #[test]
 fn a_node_knows_which_grounds_its_view_and_its_settings_reach() {
+    // Here `silence` is the operator's choice, on a network that trusts it.
+    let grounds = |validators, known, silence| {
+        let settings =
+            NodeSettings { ignores_silence: silence == Silence::Ignore, ..<_>::default() };
+        grounds(validators, known, Silence::Trust, settings)
+    };
     assert_eq!(grounds(2000, 2000, Silence::Trust), "counted, silence");
     assert_eq!(grounds(2000, 2000, Silence::Ignore), "counted");
     // All of these may collude.
@@ -117,4 +123,12 @@ fn a_node_knows_which_grounds_its_view_and_its_settings_reach() {
     // With one band, a node's own columns are the blob, if it has anybody to get them from.
     assert_eq!(grounds(100, 50, Silence::Trust), "held");
     assert_eq!(grounds(100, 5, Silence::Trust), "none");
+}
+
+#[test]
+fn a_member_that_can_stream_is_ready_in_a_partial_view() {
+    let usual = |known| grounds(2000, known, Silence::Ignore, NodeSettings::default());
+    assert_eq!([2000, 1200, 100].map(usual), ["held, counted", "held", "none"]);
+    let holds_none = NodeSettings { holdable_bytes: Some(0), ..<_>::default() };
+    assert_eq!(grounds(2000, 1200, Silence::Ignore, holds_none), "none");
 }

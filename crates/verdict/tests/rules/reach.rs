@@ -1,6 +1,6 @@
 //! Which grounds a node tells its operator that it can reach.
 
-use larkspur_verdict::{Class, Count, Exposure, Limit, Premises, Reach, Timetable, reach};
+use larkspur_verdict::{Class, Count, Exposure, Limit, Premises, Reach, Silence, Timetable, reach};
 use rand::RngExt;
 
 use crate::{PREMISES, poll_all, rng};
@@ -8,14 +8,26 @@ use crate::{PREMISES, poll_all, rng};
 /// The narrowest view that is said to reach a ground.
 fn narrowest(premises: Premises, class: Class, reaches: fn(Reach) -> bool) -> u32 {
     let views = Vec::from_iter(0..premises.validators);
-    views.partition_point(|&known| !reaches(reach(&Premises { known, ..premises }, class))) as u32
+    views.partition_point(|&known| {
+        !reaches(reach(&Premises { known, ..premises }, class, Silence::Trust))
+    }) as u32
 }
 
 #[test]
 fn with_two_bands_or_fewer_a_node_holds_every_blob() {
     for (bands, held) in [(1, true), (2, true), (4, false)] {
         let expected = Reach { held, counted: !held, silence: !held };
-        assert_eq!(reach(&Premises { bands, ..PREMISES }, Class::Member), expected);
+        assert_eq!(reach(&Premises { bands, ..PREMISES }, Class::Member, Silence::Trust), expected);
+    }
+}
+
+#[test]
+fn without_silence_a_member_can_hold_in_any_view_and_other_nodes_can_only_count() {
+    for (known, counted) in [(PREMISES.known, true), (3000, false)] {
+        for (class, held) in [(Class::Member, true), (Class::Other, false)] {
+            let reached = reach(&Premises { known, ..PREMISES }, class, Silence::Ignore);
+            assert_eq!(reached, Reach { held, counted, silence: false });
+        }
     }
 }
 

@@ -12,10 +12,10 @@ use crate::state::Outlook;
 /// Judges the `outlook` of a node that is at `location`, and does or does not trust `silence`.
 ///
 /// A node that holds every blob needs nothing else. Any other needs the count for a healthy slot,
-/// and silence for one in which most validators keep quiet.
+/// and a stream or silence for one in which most validators keep quiet.
 pub(super) fn judge_grounds(outlook: Outlook, location: &Location, silence: Silence) -> Finding {
     let (grounds, widen) = (outlook.grounds, how_to_widen(location.protocol));
-    let lacks = |ground| !grounds.contains(Ground::Held) && !grounds.contains(ground);
+    let lacks = |ground| grounds.has_roll_call() && !grounds.contains(ground);
     let lacks_silence = silence == Silence::Trust && lacks(Ground::Silence);
     Check::Grounds.failed(match outlook.abstention {
         Some(why @ Abstention::ThinView { .. }) => format!("{why}; {widen}"),

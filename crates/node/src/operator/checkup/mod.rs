@@ -8,6 +8,7 @@
 
 mod doctor;
 mod grounds;
+mod holding;
 mod knock;
 mod mtu;
 mod watch;
@@ -19,6 +20,7 @@ use discv5::Enr;
 use larkspur_protocol::tuning::sampling::VERDICT_MARGIN_MIN;
 
 pub use self::doctor::examine;
+pub(super) use self::holding::judge_blob;
 pub(super) use self::knock::is_shut;
 pub(super) use self::mtu::PathMtu;
 pub(super) use self::watch::Watch;

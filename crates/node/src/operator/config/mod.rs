@@ -4,7 +4,9 @@
 mod sections;
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
+use larkspur_protocol::NodeSettings;
 use larkspur_wire::{Network, RETENTION, Validator};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +19,10 @@ use crate::json::NetworkJson;
 const ON_DENIAL_ADVICE: &str = "has been removed, so delete this line. A member that is denied now \
     always fetches the whole blob, and a builder makes its blobs small enough for that: see \
     `holdable_bytes` in deploy/node.toml";
+
+const LEAD_ADVICE: &str = "is needed where `network.silence` is \"trust\": set it to the seconds by \
+    which anybody can know a slot's randomness before its announcement is due. That is 4 if the chain \
+    takes it from the block before, and more if from an earlier epoch";
 
 /// Why a configuration file was refused.
 #[derive(Debug, thiserror::Error)]
@@ -57,12 +63,11 @@ pub struct Config {
     /// A key that has been removed. It is still read, so that the error can say what to do.
     #[serde(default, skip_serializing)]
     pub on_denial: Option<String>,
-    /// Whether a node may say "available" because few peers have said "not yet".
-    #[serde(default)]
-    pub silence: Silence,
-    /// For how many seconds before a slot's announcement is due anybody can know its randomness.
-    #[serde(default = "default_randomness_lead_s")]
-    pub randomness_lead_s: u32,
+    /// Whether a node takes part in `network.silence` as a listener. By default it does.
+    pub silence: Option<Silence>,
+    /// For how many seconds before a slot's announcement is due anybody can know its randomness. Only
+    /// silence rests on it, and no default would be safe on every chain.
+    pub randomness_lead_s: Option<u32>,
     /// In which slots a node fetches the whole blob after its verdict, without being asked.
     #[serde(default)]
     pub confirm: Confirm,
@@ -100,11 +105,6 @@ fn default_data_dir() -> PathBuf {
     "data".into()
 }
 
-/// Enough for a chain that takes a slot's randomness from the block of the slot before.
-fn default_randomness_lead_s() -> u32 {
-    4
-}
-
 fn default_custody_s() -> u32 {
     RETENTION.as_secs() as u32
 }
@@ -127,8 +127,8 @@ impl Config {
             data_dir,
             custody_s: default_custody_s(),
             on_denial: None,
-            silence: Silence::default(),
-            randomness_lead_s: default_randomness_lead_s(),
+            silence: None,
+            randomness_lead_s: None,
             confirm: Confirm::default(),
             holdable_bytes: None,
             network,
@@ -171,6 +171,32 @@ impl Config {
         })
     }
 
+    /// Whether a node may pass by silence: its network trusts that, and its operator has not declined.
+    pub fn silence(&self) -> larkspur_wire::Silence {
+        match self.silence {
+            Some(Silence::Ignore) => larkspur_wire::Silence::Ignore,
+            Some(Silence::Trust) | None => Network::from(self.network).silence,
+        }
+    }
+
+    /// What a node is set to.
+    pub fn node_settings(&self) -> Result<NodeSettings, InvalidSetting> {
+        let lead_s = match (self.randomness_lead_s, self.silence()) {
+            (None, larkspur_wire::Silence::Trust) => {
+                return Err(InvalidSetting::new("randomness_lead_s", LEAD_ADVICE));
+            }
+            (lead_s, _) => lead_s.unwrap_or(0),
+        };
+        Ok(NodeSettings {
+            retention: Duration::from_secs(self.custody_s.into()),
+            ignores_silence: self.silence == Some(Silence::Ignore),
+            randomness_lead: Duration::from_secs(lead_s.into()),
+            confirm: self.confirm.into(),
+            holdable_bytes: self.holdable_bytes,
+            ..NodeSettings::default()
+        })
+    }
+
     /// Writes the configuration as the text of a file.
     pub fn to_toml(&self) -> Result<String, toml::ser::Error> {
         toml::to_string(self)
@@ -198,7 +224,7 @@ impl Config {
         let rules = [
             (self.on_denial.is_none(), "on_denial", ON_DENIAL_ADVICE),
             (self.custody_s <= 3600, "custody_s", "must be at most 3600: no older slot is served"),
-            (self.randomness_lead_s <= 1800, "randomness_lead_s", "must be at most 1800"),
+            (self.randomness_lead_s <= Some(1800), "randomness_lead_s", "must be at most 1800"),
             (is_rate(link.up_mbit), "link.up_mbit", rate),
             (is_rate(link.down_mbit), "link.down_mbit", rate),
             (is_rate(gateway.read_mbit), "gateway.read_mbit", rate),

@@ -18,30 +18,14 @@ const NO_ADDRESS: &str = "the record has no IP address or no UDP port; its node 
 /// The port that rollups expect a gateway on.
 pub const HTTP_PORT: u16 = 3100;
 
-/// The values of `silence`, which [`larkspur_protocol::Silence`] explains.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+/// The values of a node's own `silence`, which can only decline what `network.silence` allows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Silence {
-    /// Say "available" on any of the three grounds.
-    #[default]
+    /// Say "available" by silence if the network trusts it.
     Trust,
-    /// Say "available" only if the blob is held or counted.
-    ///
-    /// No fault of its link can then fool the node: in `closed-port` it took the fooled members
-    /// from about a hundred to none (simulated, on an earlier roll call). It is off because the
-    /// node then says "unavailable" of a full blob whenever about a fifth of the validators keep
-    /// quiet. Turn it on where a wrong "available" costs more than a lost vote. See
-    /// `journal/three-grounds.md`.
+    /// Never do so. [`larkspur_protocol::NodeSettings::ignores_silence`] says what that gains and costs.
     Ignore,
-}
-
-impl From<Silence> for larkspur_protocol::Silence {
-    fn from(silence: Silence) -> Self {
-        match silence {
-            Silence::Trust => Self::Trust,
-            Silence::Ignore => Self::Ignore,
-        }
-    }
 }
 
 /// The values of `confirm`, which [`larkspur_protocol::Confirm`] explains.

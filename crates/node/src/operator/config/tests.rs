@@ -17,8 +17,10 @@ fn every_mistake_is_refused_with_its_key() {
         ("up_mbit = 25", "up_mbits = 25", "link.up_mbits"),
         ("up_mbit = 25", "up_mbit = -1", "link.up_mbit"),
         ("grid = 512", "grid = 500", "network.grid"),
-        ("\nsilence = ", "\non_denial = \"download\"\nsilence = ", "`on_denial`: has been removed"),
-        ("silence = \"trust\"", "silence = \"golden\"", "silence"),
+        ("\nconfirm = ", "\non_denial = \"download\"\nconfirm = ", "`on_denial`: has been removed"),
+        ("\nconfirm = ", "\nsilence = \"golden\"\nconfirm = ", "silence"),
+        ("\nsilence = \"ignore\"", "\nsilence = \"golden\"", "network.silence"),
+        ("member_down_mbit = 50", "member_down_mbit = 0", "network.member_down_mbit"),
         ("custody_s = 3600", "custody_s = 7200", "custody_s"),
         ("validator = 7", "validator = -7", "validator"),
         ("\nkey_file = ", "\n# ", "key_file"),
@@ -29,4 +31,32 @@ fn every_mistake_is_refused_with_its_key() {
         let error = Config::parse(&EXAMPLE.replace(right, wrong)).unwrap_err().to_string();
         assert!(error.contains(key), "{wrong} gave {error}");
     }
+}
+
+/// The documented file with these lines at its top, and this `silence` in its network, if any.
+fn with_silence(own_lines: &str, of_network: Option<&str>) -> Config {
+    let line = of_network.map_or(String::new(), |value| format!("\nsilence = {value:?}"));
+    let text = EXAMPLE.replace("\nsilence = \"ignore\"", &line);
+    Config::parse(&format!("{own_lines}\n{text}")).unwrap()
+}
+
+#[test]
+fn a_node_trusts_silence_only_if_its_network_does_and_its_operator_has_not_declined() {
+    for own in ["", "silence = 'trust'", "silence = 'ignore'"] {
+        for of_network in [None, Some("ignore"), Some("trust")] {
+            let config = with_silence(&format!("{own}\nrandomness_lead_s = 4"), of_network);
+            let has_declined = own.contains("ignore");
+            let trusts = config.silence() == larkspur_wire::Silence::Trust;
+            assert_eq!(trusts, of_network == Some("trust") && !has_declined);
+            assert_eq!(config.node_settings().unwrap().ignores_silence, has_declined);
+        }
+    }
+}
+
+#[test]
+fn a_node_that_trusts_silence_must_be_told_how_early_the_randomness_is_out() {
+    let refusal = with_silence("", Some("trust")).node_settings().unwrap_err().to_string();
+    assert!(refusal.contains("randomness_lead_s"), "{refusal}");
+    assert!(with_silence("silence = 'ignore'", Some("trust")).node_settings().is_ok());
+    assert!(with_silence("", None).node_settings().is_ok());
 }

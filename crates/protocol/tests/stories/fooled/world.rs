@@ -10,89 +10,21 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use larkspur_grid::{Axis, Hash, LineId, Side};
+use larkspur_grid::LineId;
 use larkspur_protocol::{AddressBook, Endpoint, Input, Machine, Node, NodeSettings, Output, View};
 use larkspur_verdict::Class;
-use larkspur_wire::{
-    BAND_CUSTODIANS, Band, Datagram, HEADERS_BYTES, Keys, Message, PublicKey, SecretKey, Signature,
-    SlotInfo, Time, Verdict,
-};
+use larkspur_wire::{Datagram, HEADERS_BYTES, Message, Silence, SlotInfo, Time, Verdict};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::support::{Disk, Fixtures, LINK, Population, Who, answer_to, blob, ms};
+pub use super::setting::Setting;
+use super::setting::{colludes, is_up};
+use crate::support::{Disk, Fixtures, LINK, Who, answer_to, ms};
 
-/// The default of `randomness_lead_s`, and the truth about this chain.
+/// The truth about this chain's `randomness_lead_s`.
 pub const LEAD_MS: i64 = 4000;
 /// How many listeners play each story.
 pub const SEEDS: usize = 3;
-
-/// Real signatures, and shared secrets that are cheap to make.
-struct Cheap(SecretKey, PublicKey);
-
-impl Keys for Cheap {
-    fn public(&self) -> PublicKey {
-        self.1
-    }
-    fn sign(&self, digest: &Hash) -> Signature {
-        self.0.sign(digest)
-    }
-    fn verify(&self, signer: &PublicKey, digest: &Hash, signature: &Signature) -> bool {
-        self.0.verify(signer, digest, signature)
-    }
-    fn shared(&self, peer: &PublicKey) -> Option<Hash> {
-        Some(std::array::from_fn(|at| self.1.0[at] ^ peer.0[at]))
-    }
-}
-
-/// A network, the slot under test, and two blobs that its builder can sign for it.
-pub struct Setting {
-    pub population: Population,
-    pub info: Arc<SlotInfo>,
-    pub withheld: Fixtures,
-    pub rival: Fixtures,
-    /// Whether each validator keeps a withheld band. Those are the ones with the fewest honest custodians.
-    is_starved: Vec<bool>,
-}
-
-impl Setting {
-    pub fn new(nodes: usize, side: usize, slot: u64) -> Self {
-        let addresses = (0..=nodes).map(|who| ([10, 0, 0, 1], 1000 + who as u16).into());
-        let mut population = Population::with(addresses.collect(), |seed| {
-            let key = SecretKey::from_seed(&seed);
-            let public = key.public();
-            Arc::new(Cheap(key, public))
-        });
-        population.network.committee = 400;
-        population.network.samples = 75;
-        population.network.side = Side::new(side).unwrap();
-        population.network.band_custodians = BAND_CUSTODIANS;
-        population.chain.network = population.network;
-        let [withheld, rival] = [0, 1].map(|it| Fixtures::new(&population, slot, &blob(it)));
-        let context = population.context(slot);
-        let band =
-            |who: Who| Band::assigned(&context, &population.keys[who].public(), Axis::Column);
-        let kept: Vec<_> = population.nodes().map(|who| band(who).index).collect();
-        let mut bands: Vec<_> = (0..context.bands).collect();
-        bands.sort_by_cached_key(|&band| {
-            (0..nodes).filter(|&it| is_up(it) && kept[it] == band).count()
-        });
-        let is_starved = kept.iter().map(|band| bands[..=bands.len() / 2].contains(band)).collect();
-        Self { info: population.chain.slot(slot), withheld, rival, is_starved, population }
-    }
-
-    /// 10,000 validators and the full grid.
-    pub fn full() -> &'static Self {
-        static FULL: OnceLock<Setting> = OnceLock::new();
-        FULL.get_or_init(|| Self::new(10_000, 512, 0))
-    }
-
-    /// 1,200 validators and a grid of 64.
-    pub fn small() -> &'static Self {
-        static SMALL: OnceLock<Setting> = OnceLock::new();
-        SMALL.get_or_init(|| Self::new(1200, 64, 0))
-    }
-}
 
 struct Host {
     node: Endpoint<Node>,
@@ -157,6 +89,8 @@ pub struct World {
     pub copies: fn(i64) -> usize,
     /// The honest custodians of withheld bands whom the builder serves all the same. Colluders then say "yes" too.
     pub served: BTreeSet<Who>,
+    /// Who is started with the default configuration, which has silence off. All others trust it.
+    pub has_silence_off: fn(&Self, Who) -> bool,
     hosts: BTreeMap<Who, Host>,
     events: BTreeMap<(Time, u64), Event>,
     events_made: u64,
@@ -166,14 +100,6 @@ pub struct World {
     busy_until: Time,
     one_way: Vec<Duration>,
     rng: ChaCha8Rng,
-}
-
-pub fn colludes(who: Who) -> bool {
-    who % 5 < 3
-}
-
-fn is_up(who: Who) -> bool {
-    !colludes(who) && !(who / 5).is_multiple_of(8)
 }
 
 fn shift(time: Time, by_ms: i64) -> Time {
@@ -202,6 +128,7 @@ impl World {
             have_peers_files: true,
             copies: |_| 1,
             served: BTreeSet::new(),
+            has_silence_off: |_, _| false,
             hosts: BTreeMap::new(),
             events: BTreeMap::new(),
             events_made: 0,
@@ -258,6 +185,8 @@ impl World {
         let settings = NodeSettings { randomness_lead, holdable_bytes: Some(0), ..<_>::default() };
         let mut setup = population.setup(who, knows);
         setup.secret = self.rng.random();
+        let is_off = (self.has_silence_off)(self, who);
+        setup.network.silence = if is_off { Silence::default() } else { Silence::Trust };
         if who != self.listener && !self.have_peers_files {
             static EMPTY: OnceLock<Arc<AddressBook>> = OnceLock::new();
             setup.view = View::new(EMPTY.get_or_init(Arc::default).clone(), |_| false);

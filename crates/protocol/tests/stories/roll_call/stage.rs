@@ -7,7 +7,7 @@ use bytes::Bytes;
 use larkspur_grid::{LineId, Position};
 use larkspur_protocol::Input;
 use larkspur_verdict::{Class, Timetable, WINDOW};
-use larkspur_wire::{Band, Message, NOTICE, Poll, Time, Verdict};
+use larkspur_wire::{Band, Message, NOTICE, Poll, Silence, Time, Verdict};
 
 use crate::support::{Fixtures, Population, TestNet, Who, blob, ms};
 
@@ -73,7 +73,21 @@ impl Stage {
 
     /// The same for a listener of either `class`.
     pub fn of(class: Class, knows: fn(Who) -> bool, begun: impl FnOnce(&mut TestNet, Who)) -> Self {
-        let mut net = TestNet::new(Population::new(NODES));
+        Self::in_network(Silence::Trust, class, knows, begun)
+    }
+
+    /// A listener that knows everybody, in a network that has silence off, as it is by default.
+    pub fn without_silence(class: Class) -> Self {
+        Self::in_network(Silence::default(), class, |_| true, |net, _| net.begin(0))
+    }
+
+    fn in_network(
+        silence: Silence,
+        class: Class,
+        knows: fn(Who) -> bool,
+        begun: impl FnOnce(&mut TestNet, Who),
+    ) -> Self {
+        let mut net = TestNet::new(Population::new(NODES).with_silence(silence));
         let committee = net.population.committee(0);
         let voter = match class {
             Class::Member => committee[0],

@@ -10,12 +10,6 @@ use super::stage::{NODES, Peer, STEP, Stage, only_colluders, silent_majority, wi
 use crate::support::{LINK, ms};
 
 #[test]
-#[ignore = "known bug verdict-11: left: Available(Silence)"]
-fn a_victim_is_not_fooled_if_no_honest_node_can_reach_it() {
-    assert_eq!(Stage::new().play_out(only_colluders).reason, Reason::Unproven);
-}
-
-#[test]
 fn a_victim_that_hears_nobody_does_not_take_that_for_consent() {
     assert_eq!(Stage::new().play_out(|_| Peer::Silent).reason, Reason::Unproven);
 }

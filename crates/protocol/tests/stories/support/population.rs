@@ -67,6 +67,12 @@ impl Population {
             .with_set(0, 0..builder)
     }
 
+    /// The same network, with this setting of `silence`.
+    pub fn with_silence(mut self, silence: larkspur_wire::Silence) -> Self {
+        (self.network.silence, self.chain.network.silence) = (silence, silence);
+        self
+    }
+
     /// The same network, whose validators are `members` from `first_slot` on.
     pub fn with_set(mut self, first_slot: u64, members: impl IntoIterator<Item = Who>) -> Self {
         let set = ValidatorSet::new(first_slot, members.into_iter().map(|who| self.identity(who)));

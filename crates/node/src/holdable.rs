@@ -1,0 +1,157 @@
+//! How long a blob the committee can hold by the deadline, whatever colluders do.
+//!
+//! Where no count passes, a member must have the whole blob. Its own downlink limits that, and so do
+//! the honest uplinks, which carry a copy to every member. A builder falls back to this size after a
+//! slot without a blob. The runs behind the numbers are in `journal/silence-off.md`.
+
+use std::fmt;
+
+use larkspur_protocol::{LinkRates, holdable_bytes};
+use larkspur_verdict::Premises;
+use larkspur_wire::{Network, column_bands};
+
+use crate::capacity::{custodian_link, honest_share};
+
+const MIB: f64 = (1 << 20) as f64;
+/// What a downlink of so many Mbit/s streams by the deadline, in bytes. A faster link gains less than
+/// in proportion, because the seeding and the round trips take their time whatever its rate.
+const NARROW: (f64, f64) = (50.0, 11.0 * MIB);
+const WIDE: (f64, f64) = (250.0, 32.0 * MIB);
+/// The seconds of a slot in which a custodian's uplink can serve the committee.
+const SENDING_S: f64 = 2.6;
+/// The bytes on the honest uplinks for each byte that a member holds, with what comes late or twice.
+const STREAM_OVERHEAD: f64 = 1.6;
+/// The same for each byte of a band's share of the blob that is relayed to one of its custodians.
+const RELAY_OVERHEAD: f64 = 2.6;
+/// The uplink that a builder takes validators to have, unless their number demands more.
+const MODEST_UP_BITS_PER_S: u64 = 25_000_000;
+
+/// The longest blob that a committee holds by the deadline, and what keeps it from a longer one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Holdable {
+    /// Its length.
+    pub bytes: usize,
+    limit: Limit,
+    full_bytes: usize,
+    validators: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Limit {
+    Grid,
+    Downlink,
+    Uplinks,
+}
+
+impl Holdable {
+    /// What the committee holds among so many `validators`, if each has this `link`.
+    pub fn new(network: &Network, validators: u32, link: LinkRates) -> Self {
+        let full_bytes = network.side.capacity_bytes();
+        let bands = column_bands(network.side, validators, network.band_custodians);
+        let (by_downlink, by_uplinks) = if network.trusts_silence() {
+            // Members do not stream there: a full downlink would keep them from hearing silence.
+            (holdable_bytes(link.down_bits_per_s), usize::MAX)
+        } else if Premises::has_roll_call(bands) {
+            let members = f64::from(network.committee.min(validators)) / f64::from(validators);
+            let copies = RELAY_OVERHEAD / f64::from(bands) + STREAM_OVERHEAD * members;
+            let sent = link.up_bits_per_s as f64 / 8.0 * SENDING_S * honest_share(network);
+            (streamed_bytes(link.down_bits_per_s as f64 / 1e6), (sent / copies) as usize)
+        } else {
+            // A node's own columns are the blob, and `check_custodian` sees that they come in time.
+            (usize::MAX, usize::MAX)
+        };
+        let limits = [
+            (full_bytes, Limit::Grid),
+            (by_downlink, Limit::Downlink),
+            (by_uplinks, Limit::Uplinks),
+        ];
+        let least = limits.into_iter().min_by_key(|&(bytes, _)| bytes);
+        let (bytes, limit) = least.expect("there are three limits");
+        Self { bytes, limit, full_bytes, validators }
+    }
+
+    /// The same for the links that the chain asks of so many `validators`. A builder goes by this.
+    pub fn as_published(network: &Network, validators: u32) -> Self {
+        let up = custodian_link(network, validators).up_bits_per_s.max(MODEST_UP_BITS_PER_S);
+        let down = u64::from(network.member_down_mbit) * 1_000_000;
+        Self::new(network, validators, LinkRates::new(up, down))
+    }
+
+    /// Whether that is a full blob.
+    pub fn is_full(&self) -> bool {
+        self.limit == Limit::Grid
+    }
+}
+
+impl fmt::Display for Holdable {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let cause = match self.limit {
+            Limit::Grid => return write!(f, "a full blob among {} validators", self.validators),
+            Limit::Downlink => "the downlink",
+            Limit::Uplinks => "the uplinks",
+        };
+        let [held, full] = [self.bytes, self.full_bytes].map(|bytes| bytes as f64 / MIB);
+        write!(
+            f,
+            "{held:.1} of {full} MiB among {} validators (limited by {cause})",
+            self.validators
+        )
+    }
+}
+
+fn streamed_bytes(down_mbit: f64) -> usize {
+    let in_proportion = NARROW.1 * down_mbit / NARROW.0;
+    let on_the_line = NARROW.1 + (WIDE.1 - NARROW.1) * (down_mbit - NARROW.0) / (WIDE.0 - NARROW.0);
+    in_proportion.min(on_the_line) as usize
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_wire::Silence;
+
+    use super::*;
+
+    const NETWORK: Network = Network::full_size([0; 32]);
+
+    fn fallback_mib(network: Network, member_down_mbit: u32, validators: u32) -> usize {
+        Holdable::as_published(&Network { member_down_mbit, ..network }, validators).bytes >> 20
+    }
+
+    #[test]
+    fn the_fallback_follows_the_published_downlink() {
+        let sizes = [25, 50, 150, 250, 1000].map(|down| fallback_mib(NETWORK, down, 20_000));
+        assert_eq!(sizes, [5, 11, 21, 32, 32]);
+    }
+
+    #[test]
+    fn the_fallback_is_smaller_where_few_uplinks_must_serve_the_committee() {
+        let sizes = [1000, 5000, 10_000].map(|validators| fallback_mib(NETWORK, 250, validators));
+        assert_eq!(sizes, [7, 16, 32]);
+        assert_eq!(fallback_mib(Network { committee: 100, ..NETWORK }, 250, 5000), 32);
+    }
+
+    #[test]
+    fn the_fallback_is_the_plain_download_where_silence_is_trusted() {
+        let trusting = Network { silence: Silence::Trust, ..NETWORK };
+        for validators in [64, 1000, 10_000] {
+            let fallback = Holdable::as_published(&trusting, validators).bytes;
+            assert_eq!(fallback, holdable_bytes(50_000_000));
+        }
+    }
+
+    #[test]
+    fn an_operator_is_told_which_link_limits_the_blob() {
+        let told = |validators, down| {
+            Holdable::new(&NETWORK, validators, LinkRates::new(25_000_000, down)).to_string()
+        };
+        assert_eq!(told(10_000, 250_000_000), "a full blob among 10000 validators");
+        assert_eq!(
+            told(10_000, 50_000_000),
+            "11.0 of 32 MiB among 10000 validators (limited by the downlink)"
+        );
+        assert_eq!(
+            told(5000, 250_000_000),
+            "16.1 of 32 MiB among 5000 validators (limited by the uplinks)"
+        );
+    }
+}

@@ -1,0 +1,103 @@
+//! Whether this node is equipped to hold a blob as a member, and how long a one.
+
+use std::io;
+use std::net::{Ipv4Addr, UdpSocket};
+
+use larkspur_wire::Network;
+use socket2::SockRef;
+
+use crate::finding::{Check, Finding};
+use crate::holdable::Holdable;
+use crate::operator::config::Link;
+use crate::runtime::SOCKET_BUFFER_BYTES;
+
+/// The downlink above which a stream of a blob of 32 MiB comes no faster.
+const STREAM_MBIT_MAX: f64 = 250.0;
+/// For how long the socket must hold a stream while the process does not read it.
+const PAUSE_MS: f64 = 50.0;
+/// The bytes of a buffer that the kernel charges for each byte of a long datagram.
+const BOOKKEEPING: f64 = 2.0;
+
+/// Says how long a blob members with this node's `link` hold under attack, among each of these numbers
+/// of `validators`. It fails if the link is narrower than the chain asks.
+pub(in crate::operator) fn judge_blob(
+    network: &Network,
+    link: &Link,
+    validators: &[u32],
+) -> Finding {
+    let held = |&count: &u32| Holdable::new(network, count, link.rates()).to_string();
+    let sizes: Vec<_> = validators.iter().map(held).collect();
+    let outlook = format!("under attack, members with this link hold {}", sizes.join(", or "));
+    let falls_short = |&count: &u32| {
+        Holdable::new(network, count, link.rates()).bytes
+            < Holdable::as_published(network, count).bytes
+    };
+    let asked = network.member_down_mbit;
+    if link.down_mbit < f64::from(asked) && validators.iter().any(falls_short) {
+        return Check::Blob.failed(format!(
+            "the chain asks members for {asked} Mbit/s down, and `link.down_mbit` is {}: {outlook}",
+            link.down_mbit
+        ));
+    }
+    Check::Blob.passed(outlook)
+}
+
+/// Judges the receive buffer that the kernel grants to a socket that asks as the node's does.
+pub(super) fn check_buffers(network: &Network, link: &Link) -> Finding {
+    let granted = || -> io::Result<usize> {
+        let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?;
+        SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
+        SockRef::from(&socket).recv_buffer_size()
+    };
+    match granted() {
+        Ok(bytes) => judge_buffer(network, link, bytes),
+        Err(error) => Check::Buffers.unknown(format!("cannot open a socket: {error}")),
+    }
+}
+
+fn judge_buffer(network: &Network, link: &Link, bytes: usize) -> Finding {
+    let share_of_full_size = network.side.capacity_bytes() as f64 / f64::from(32 << 20);
+    let down_mbit = link.down_mbit.max(network.member_down_mbit.into());
+    let mbit = down_mbit.min(STREAM_MBIT_MAX * share_of_full_size);
+    let lasts_ms = 8.0 * bytes as f64 / BOOKKEEPING / mbit / 1e3;
+    let seen = format!(
+        "a socket's buffer holds {lasts_ms:.0} ms of a blob that comes at {mbit:.1} Mbit/s"
+    );
+    if lasts_ms >= PAUSE_MS {
+        return Check::Buffers.passed(seen);
+    }
+    Check::Buffers.failed(format!(
+        "{seen}: set the sysctl `net.core.rmem_max` to {SOCKET_BUFFER_BYTES}, on the host if this is a container"
+    ))
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_grid::Side;
+
+    use super::*;
+    use crate::finding::Outcome;
+
+    const NETWORK: Network = Network { member_down_mbit: 250, ..Network::full_size([0; 32]) };
+    /// What Linux grants if nobody has raised `net.core.rmem_max`.
+    const STOCK_BYTES: usize = 2 * 212_992;
+
+    #[test]
+    fn a_stock_buffer_is_too_small_only_for_a_large_grid() {
+        let outcome = |side, bytes| {
+            judge_buffer(&Network { side, ..NETWORK }, &Link::default(), bytes).outcome
+        };
+        assert_eq!(outcome(Side::MAX, STOCK_BYTES), Outcome::Failed);
+        assert_eq!(outcome(Side::MAX, 2 * SOCKET_BUFFER_BYTES), Outcome::Passed);
+        assert_eq!(outcome(Side::new(64).unwrap(), STOCK_BYTES), Outcome::Passed);
+    }
+
+    #[test]
+    fn a_downlink_that_cannot_hold_the_builders_fallback_fails() {
+        let finding =
+            |down_mbit| judge_blob(&NETWORK, &Link { down_mbit, ..Link::default() }, &[10_000]);
+        assert_eq!(finding(250.0).outcome, Outcome::Passed);
+        assert_eq!(finding(50.0).outcome, Outcome::Failed);
+        assert!(finding(50.0).message.contains("hold 11.0 of 32 MiB"));
+    }
+}
