@@ -5,9 +5,11 @@
 import signal
 import time
 
+import by_hand
 from fleet import Fleet, each
 from harness import check, passed, wait_for
 
+by_hand.TRUSTS_SILENCE = True
 fleet = Fleet(size=256, gateways=0)
 fleet.wait_slots()
 restarted = {number: fleet.nodes[number] for number in range(0, 256, 16)}

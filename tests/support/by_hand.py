@@ -7,18 +7,21 @@ from harness import folder, free_port, output
 
 CHAIN = "0x" + os.urandom(32).hex()
 GRID = 16
+# Whether the files that are written from now on are those of a network that trusts silence.
+TRUSTS_SILENCE = False
 secret = os.urandom(32)
 (folder / "jwt.hex").write_text(secret.hex())
 
 
 def network(nodes):
-    return f"""
+    lead, silence = ("randomness_lead_s = 4", 'silence = "trust"') if TRUSTS_SILENCE else ("", "")
+    return f"""{lead}
 [network]
 chain = "{CHAIN}"
 grid = {GRID}
 committee = {nodes // 2}
 samples = 75
-
+{silence}
 [chain]
 jwt_secret_file = "jwt.hex"
 """

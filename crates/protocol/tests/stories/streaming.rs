@@ -45,8 +45,7 @@ fn population(band_custodians: u32, silence: Silence) -> Population {
 /// Starts a node for which, as at full size, a full blob is too long to download.
 fn start(net: &mut TestNet, who: Who, link: LinkRates) {
     let setup = Setup { link, ..net.population.setup(who, |_| true) };
-    let silence = net.population.network.silence;
-    let settings = NodeSettings { holdable_bytes: Some(1), silence, ..NodeSettings::default() };
+    let settings = NodeSettings { holdable_bytes: Some(1), ..NodeSettings::default() };
     net.start(who, Endpoint::new(setup, Node::new(settings)));
 }
 

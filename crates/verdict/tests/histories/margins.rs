@@ -1,6 +1,6 @@
 //! How far outside its assumptions silence still holds for a member. The journal has the figures.
 
-use larkspur_verdict::Class;
+use larkspur_verdict::{Class, Silence};
 
 use crate::link::{Link, Trouble};
 use crate::passes_in_100;
@@ -76,19 +76,19 @@ fn at_what_error_of_its_clock_and_its_chain_a_member_is_fooled() {
 
 /// How many of 100 members are fooled if honest peers are 20 to 150 ms away, until their words alone begin
 /// to take longer by this `delay`.
-fn fooled_by_a_detour(delay: f64) -> usize {
+fn fooled_by_a_detour(delay: f64, silence: Silence) -> usize {
     let down = vec![Trouble::Detour { from: 3000.0, delay }];
     let link = Link { down, round_trips: 20.0..150.0, ..Link::SOUND };
-    passes_in_100(&World { link, ..member(10_000) }, None)
+    passes_in_100(&World { link, silence, ..member(10_000) }, None)
 }
 
 #[test]
 fn a_detour_that_spares_colluders_fools_nobody() {
-    assert_eq!(fooled_by_a_detour(300.0), 0, "members were fooled");
+    assert_eq!(fooled_by_a_detour(300.0, Silence::Trust), 0, "members were fooled");
 }
 
 #[test]
-#[ignore = "known bug admitted-2: members were fooled"]
-fn nor_does_a_detour_as_long_as_a_window() {
-    assert_eq!(fooled_by_a_detour(400.0), 0, "members were fooled");
+fn a_detour_as_long_as_a_window_fools_nobody_by_default() {
+    assert_eq!(fooled_by_a_detour(400.0, Silence::default()), 0, "members were fooled");
+    assert!(fooled_by_a_detour(400.0, Silence::Trust) > 0, "it is outside what silence assumes");
 }

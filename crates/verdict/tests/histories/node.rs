@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use larkspur_verdict::{
-    Count, DEADLINE, Ground, Listener, Moment, Peer, Premises, Question, ROUND_TRIP_MAX, Silence,
-    Timetable, WINDOW, Window,
+    Count, DEADLINE, Ground, Listener, Moment, Peer, Premises, Question, ROUND_TRIP_MAX, Timetable,
+    WINDOW, Window,
 };
 use rand::seq::index::sample;
 use rand_chacha::ChaCha8Rng;
@@ -36,10 +36,11 @@ pub fn play(rng: &mut ChaCha8Rng, world: &World, bug: Option<Bug>) -> Option<(Gr
         let crashes = peers.premises.crashes_outlasted(world.class);
         Count::of_custodians(rng, &peers.premises, peers.bands()).outlasting(crashes)
     };
-    let listener = Listener::new(count, Silence::Trust);
+    let listener = Listener::new(count, world.silence);
     let last_noes = vec![f64::NEG_INFINITY; validators as usize];
     let mut node = Node { world, bug, peers, listener, last_noes, pings: Vec::new() };
-    node.listen(rng).or_else(|| node.count(question))
+    let by_silence = if node.listener.wants_window() { node.listen(rng) } else { None };
+    by_silence.or_else(|| node.count(question))
 }
 
 struct Node<'a> {

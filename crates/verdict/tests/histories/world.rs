@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use larkspur_verdict::{Class, Premises, Timetable, WINDOW};
+use larkspur_verdict::{Class, Premises, Silence, Timetable, WINDOW};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
@@ -76,6 +76,8 @@ pub struct World {
     /// For how long before a window the listener counts noes too. The limit must hold without that, so
     /// it is zero where a withheld blob keeps the assumptions.
     pub look_back: Duration,
+    /// The setting of its network. These histories are about one that trusts silence.
+    pub silence: Silence,
 }
 
 impl World {
@@ -98,6 +100,7 @@ impl World {
             stop: 0.0,
             is_down_astray: false,
             look_back: Duration::ZERO,
+            silence: Silence::Trust,
         }
     }
 
@@ -144,6 +147,7 @@ impl World {
             stop: 0.0,
             is_down_astray: false,
             look_back: Duration::ZERO,
+            silence: Silence::Trust,
         }
     }
 
