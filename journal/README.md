@@ -24,6 +24,7 @@ since changed, which [Plain names](names.md) translates.
 - [Sample requests are held, not retried](held-requests.md)
 - [A verdict on three grounds](three-grounds.md), and [when the windows open](the-timetable.md)
 - [Silence by subscription](subscriptions.md), which replaced most of that timetable, and [two headers drawn by polls or spread by gossip](two-headers.md)
+- [Silence is a setting of the network, and is off](silence-off.md)
 - [Testing the verdict: exact sums, a million histories and mutants](testing-the-verdict.md)
 - [Members hold the blob, and confirm it](holding.md)
 - [A holder hands its blob on](handing-on.md)

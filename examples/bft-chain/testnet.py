@@ -54,6 +54,8 @@ class Member:
 key_file = "node.key"
 validator = {self.number}
 data_dir = "data/larkspur"
+# Every vote waits for the whole blob, so a member that has begun to stream one must not stop at a count.
+confirm = "always"
 network = {{ chain = "{self.net.chain}", grid = {GRID}, committee = {self.net.committee}, \
 samples = 75, colluders_max = 0.33 }}
 chain.jwt_secret_file = "jwt.hex"

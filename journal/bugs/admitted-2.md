@@ -4,9 +4,11 @@
 
 **Cause.** For 300 ms of a window of 400 the member hears only colluders, whose pongs show a working link. Trains measure only what colluders suffer too. An unnoticed move is the same for one round trip, until the first `Astray` comes.
 
-**Fix.** In part. A member counts the noes of the 100 ms before a window too, against the same limit. That can only fail a window which would have passed, and takes no datagram. In the model it bears a detour of 300 ms, for 200.
+**Fix.** [Silence is off by default](../silence-off.md). The rest of this page is about a network that turns it on, and so takes this as [its assumption](../../docs/promises.md#a-network-that-trusts-silence).
 
-**Open.** A detour of 400 ms still fools 100 of 100 members, and the other nodes have no time to spare for looking back. Nor does it help if the honest words are dropped and not delayed: a cut of 280 ms
+There a member counts the noes of the 100 ms before a window too, against the same limit. That can only fail a window which would have passed, and takes no datagram. In the model it bears a detour of 300 ms, for 200.
+
+A detour of 400 ms still fools 100 of 100 members, and the other nodes have no time to spare for looking back. Nor does it help if the honest words are dropped and not delayed: a cut of 280 ms
 that spared colluders fooled 3 of 3 members (a story), since the same witnesses speak just before it and just after.
 
 Witnesses that speak to a member twice in a window were built, and not kept. In the model they bore 300 ms too, or 400 together with looking back, and the loss of 70% of the words, where 55% had fooled 23 members. The whole
@@ -30,7 +32,7 @@ the rest of those in the 65 bands deny. As for verdict-14, this holds while what
 An independent check attacked this by reading: it shows that every rule has some detour that fools it, and not that one of 400 ms must, since `hostile-worst` leaves 650 ms between its last word and giving up.
 To give up later was not built: a member whose next sync took 400 ms would then be late, which breaks promise 2.
 
-**Test.** `a_detour_that_spares_colluders_fools_nobody` and `a_member_is_not_fooled_if_honest_peers_alone_begin_to_take_280_ms_longer`. `nor_does_a_detour_as_long_as_a_window` is marked.
+**Test.** On default settings, `a_detour_as_long_as_a_window_fools_nobody_by_default` and `a_member_is_not_fooled_by_a_long_detour_that_spares_colluders`. With silence trusted, `a_detour_that_spares_colluders_fools_nobody` and `a_member_is_not_fooled_if_honest_peers_alone_begin_to_take_280_ms_longer`.
 
 **Cost.** A member that has heard noes passes by silence up to 100 ms later, and colluders who deny falsely may stop that much sooner. [The costs](../cost-of-the-fixes.md) has the runs.
 

@@ -4,8 +4,12 @@
 
 **Cause.** It sees exactly what it would see of an honest slot.
 
-**Open.** No fix is possible that keeps promise 4 for a full blob, if a downlink has under 67 Mbit/s and no data is sent before the slot. By 4 s a member can then receive too little to rebuild the blob. In one world the builder is honest and 60% send nothing, so the member must say "available". In another, the builder and those 35% who did speak collude, and act the same towards it, while nothing of the honest rest reaches it. It must say the same in both. An independent check attacked this argument, and it stood. It covers only a member that no honest word reaches. `silence = "ignore"` avoids it, and a fooled member does not confirm.
+**Fix.** [Silence is off by default](../silence-off.md), and members stream the blob in its place. A network that turns silence on takes this as [its assumption](../../docs/promises.md#a-network-that-trusts-silence).
 
-**Test.** `a_member_that_hears_no_honest_peer_is_not_fooled`, which is marked.
+**Cost.** Under attack a full blob takes members with 250 Mbit/s down, and nodes outside the committee say `unproven`.
+
+**On a narrow link** no fix is possible that keeps promise 4 for a full blob, if a downlink has under 67 Mbit/s and no data is sent before the slot. By 4 s a member can then receive too little to rebuild the blob. In one world the builder is honest and 60% send nothing, so the member must say "available". In another, the builder and those 35% who did speak collude, and act the same towards it, while nothing of the honest rest reaches it. It must say the same in both. An independent check attacked this argument, and it stood. It covers only a member that no honest word reaches. A fooled member does not confirm.
+
+**Test.** `a_member_that_hears_no_honest_peer_is_not_fooled` and `a_victim_is_not_fooled_if_no_honest_node_can_reach_it`. The control of each trusts silence, and is fooled.
 
 **Found by.** The review, and the promise check.

@@ -125,8 +125,8 @@ mod tests {
 
     #[test]
     fn the_fallback_is_smaller_where_few_uplinks_must_serve_the_committee() {
-        let sizes = [1000, 5000, 10_000].map(|validators| fallback_mib(NETWORK, 250, validators));
-        assert_eq!(sizes, [7, 16, 32]);
+        let sizes = [1024, 5000, 10_000].map(|validators| fallback_mib(NETWORK, 250, validators));
+        assert_eq!(sizes, [8, 16, 32]);
         assert_eq!(fallback_mib(Network { committee: 100, ..NETWORK }, 250, 5000), 32);
     }
 

@@ -1,0 +1,53 @@
+# Silence is a setting of the network, and is off
+
+## The problem
+
+By default a node said "available" of a withheld blob if it heard colluders and no honest peer ([verdict-11](bugs/verdict-11.md), [admitted-2](bugs/admitted-2.md)).
+That trust did not even buy promise 4, since 8% of false deniers stopped a full blob ([verdict-14](bugs/verdict-14.md)). We had argued that neither has a fix. The argument holds only
+for a downlink of under 67 Mbit/s, and the brief asks only for a modest uplink. Once members stream the blob, they need no silence.
+
+## What to do with silence
+
+| Option | Gains | Why not |
+|---|---|---|
+| Delete it | About 1,600 lines, and six messages | A chain on links of 25/50 then has no full blob under attack, and no node outside the committee has a ground. |
+| Each operator chooses, and the default is off | No new parameter | Every node stays a witness for the few who trust it. A stream fills a member's downlink, and a witness with a full downlink speaks to all its listeners: 7,600 datagrams in a healthy slot (simulated). |
+| Members ignore it, and the others trust it | 99.9% of the others are on time against `silent` | None is against `worst`, once streams take the uplinks (simulated, a prototype). The wrong answer also stays the default for 96% of the nodes. |
+| **The network chooses, and the default is off** | No wrong answer by default, and no witness's traffic | It was chosen. Under attack, nodes outside the committee have no ground. |
+
+That cost has no cure that we know. Of 400 members 140 are honest and up, which is fewer than may collude, so no count of them passes. The honest uplinks carry about 650 kB to each of 10,000 nodes in time (derived).
+Those nodes say `unproven`, with `sampled` true. The reason replaces `roll_call_failed` and `denied`, which meant the same to a client. It has a new code in the log, so that an old record reads as it always did.
+
+`Listening` had 22 fields, of counting and of silence. It is now a count and an optional `Subscriber`, and all of silence is in `roll_call/silence`. With silence trusted, `hostile-worst` and `victims` kept their trace hashes
+through that change (scaled down, grid 64).
+
+## A peer that has it off must not seem to consent
+
+A listener takes a quiet witness for one that holds its columns, and 60% of colluders answer enough pings to show a working link. So to ignore subscriptions and pings would fool every node that still trusts silence, as all do during an upgrade.
+
+| Option | Result |
+|---|---|
+| A flag in the hello, or a new refusal | The released version reads neither. |
+| A new version of the protocol | Old nodes would abstain, but only once the consensus client names that version, and clients must work unchanged. |
+| Go on saying "not yet" to subscribers | It is within the bound. But colluders could then draw 1 Mbit/s from every node ahead of all else (derived), and no code would be switched off. |
+| Let the endpoint answer "astray", as for an unknown slot | That queue takes anybody's pings, and has a tenth of the uplink. 6,000 colluders can hold an answer up for over a second (derived), which is longer than a window. |
+| **Answer "astray" in place of each pong** | It was chosen. It goes first, as a pong does, and only to the node's own listeners, within their budgets. |
+
+The released listener already takes each stray for a denier that cannot be heard. If a share `x` of the honest nodes have silence off, it takes `3.2 x` off the time for which its link is seen to work, where `0.65 x` would
+make up for the missing noes (derived, 10,000 validators). Strays are a sample, so that is a margin, and not within the 1e-9. It is thinnest when honest peers are 400 ms away and colluders next door, and the story plays that.
+
+## The published downlink
+
+A builder fell back to 4 MiB, which is what a plain download brings at 50 Mbit/s. It now falls back to what members stream, so the chain must say what downlink they have.
+
+**The default is 50, and not the lab's 250.** The two mistakes differ. With too low a figure a builder still tries full blobs, and only its fallback is smaller than it need be. With too high a one the fallback fails too, and an attack stalls the chain.
+Every validator that followed the released guide has 50.
+
+**The size is not in proportion to the downlink.** 11 MiB at 50 Mbit/s would make a full blob at 145, where the prototype missed against `worst` (137 of 142, simulated). So it follows the line from 11 MiB at 50 to 32 MiB at 250.
+
+**The uplinks limit it too.** With 5,000 validators at 25 Mbit/s they carry 16 MiB to 400 members (derived), and a fallback that went by the downlink alone would be a full blob. The builder knows the number of validators, and takes their
+uplinks for 25 Mbit/s, or for the least that a node of that set accepts.
+
+## A lead of the randomness has no default
+
+`randomness_lead_s` was 4 by default, which is wrong for a chain that takes its randomness from an earlier epoch. Only silence rests on it, and a network must now ask for silence, so a node that trusts it refuses to start without that key.
