@@ -1,5 +1,6 @@
 //! Members that stream the blob, in a network that ignores silence and in which 60% collude.
 
+mod confirming;
 mod custodian;
 
 use std::collections::{BTreeMap, BTreeSet};

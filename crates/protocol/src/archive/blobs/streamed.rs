@@ -12,6 +12,7 @@ impl Archive {
     /// start until [`Archive::end_stream`] or the slot's end. A stream that has ended may begin again.
     pub fn begin_stream(&mut self, env: &mut Env, slot: u64) {
         if self.held(slot).is_none() {
+            self.inventory.entries.entry(slot).and_modify(|entry| entry.is_streamed = true);
             self.blobs.confirmer.streams.insert(slot);
             self.tick_blobs(env);
         }

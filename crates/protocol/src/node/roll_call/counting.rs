@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use larkspur_grid::Axis;
-use larkspur_verdict::{Count, Premises, Question};
+use larkspur_verdict::{Count, DOWN_MAX, Premises, Question};
 use larkspur_wire::{Band, HeaderTag, Message, Poll, Validator};
 use rand::RngExt;
 
@@ -15,7 +15,7 @@ use super::pace::Pace;
 use crate::endpoint::Env;
 use crate::node::context::{Addressed, SlotContext};
 use crate::node::timers::{Timer, Timers};
-use crate::tuning::roll_call::{MEMBERS_POLLED_FIRST, Schedule};
+use crate::tuning::roll_call::{MEMBERS_POLLED_FIRST, QUIET_SHARE, QUIET_YESES_MIN, Schedule};
 
 /// The polls of one count.
 pub(super) struct Counting {
@@ -78,6 +78,13 @@ impl Counting {
     /// Whether a "yes" with this `nonce` answers its polls.
     pub fn is_ours(&self, nonce: u32) -> bool {
         nonce == self.poll.nonce
+    }
+
+    /// Whether `count` has had about the yeses that the validators who are honest and up would give.
+    pub fn is_quiet(&self, count: &Count) -> bool {
+        let ((polled, yeses), all) = (count.progress(), f64::from(self.premises.validators));
+        let honest = 1.0 - f64::from(self.premises.colluders) / all - DOWN_MAX;
+        yeses >= QUIET_YESES_MIN && yeses as f64 >= QUIET_SHARE * honest * polled as f64
     }
 
     /// Whether `count` has had fewer yeses than colluders alone could have given.
