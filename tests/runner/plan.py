@@ -158,8 +158,8 @@ def scenarios(is_prebuilt: bool) -> Iterator[Step]:
         scale = []
         if nodes > NODES_MAX:
             nodes, grid, scale = nodes * GRID / grid, GRID, ["--grid", str(GRID)]
-        # A node's slot takes about 20 ms, and 600 ms if the node fetches a whole blob of the full size.
-        guess = nodes * (scenario.get("slots", 5) + 1) * (0.02 + 0.6 * (grid / 512) ** 2)
+        # A node's slot takes about 12 ms, and 360 ms if the node fetches a whole blob of the full size.
+        guess = nodes * (scenario.get("slots", 5) + 1) * (0.012 + 0.35 * (grid / 512) ** 2)
         if unknown := {mark.mode for mark in marked} - {"", *MODES}:
             raise SystemExit(f"{path} has a mark for {unknown}, but the modes are {', '.join(MODES)}")
         for mode, flags in MODES.items():

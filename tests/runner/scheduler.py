@@ -21,7 +21,7 @@ THREADS_MAX = 10
 THREADS_PER_CORE = 1.4
 # A real-time step is given this many times the processors that it uses on average, since it works in bursts.
 REAL_TIME_SLACK = 2
-REAL_TIME_CORES_MIN, REAL_TIME_CORES_MAX = 0.4, 4
+REAL_TIME_CORES_MIN, REAL_TIME_CORES_MAX = 0.25, 4
 # Their nodes have about 500 threads a test, and Linux may have only 32,768 thread IDs.
 REAL_TIME_STEPS_MAX = 32
 # The share of the machine's memory that the computing steps may be expected to use.
