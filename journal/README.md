@@ -36,6 +36,7 @@ since changed, which [Plain names](names.md) translates.
 - [The verdict log: a plain file, not `redb`](verdict-log.md)
 - [Three guards against a second verdict](deciding-once.md)
 - [A record says what was found, and the vote says when](records-and-votes.md)
+- [Two runs of a key: what can be noticed, and what cannot](two-runs-of-a-key.md)
 - [Defaults that refuse](safe-defaults.md)
 - [A node that cannot know abstains](abstaining.md)
 

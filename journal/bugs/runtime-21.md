@@ -15,16 +15,17 @@ and a slow host that other hosts can tell the time. The first and the third then
   To fall back on a seal in the folder lost: a container is just where the note goes missing, and its volume may be rolled back.
 - *A slow host.* A new tenure adds to its 6 s whatever its boot nodes say that it is behind, up to a minute. Peers are not asked, since a node with no folder finds them only through a boot node, and most may lie.
   The model then found that a restart with a step back could undo this, so a clock that is back before the last renewal ends the tenure too.
+- *Two processes at once.* [They find each other](../two-runs-of-a-key.md) through a boot node, and the later one ends before it has a verdict (real: `twin_gives_way`).
 
 **Tried.** We let a pause of 8 s end the tenure, as a break does, and let a clock that is put forward by as much bar the slots that it may have hidden. `paused_beside_a_standby` then passed.
 But a member that was merely paused, with no standby, then recorded nothing. That breaks promise 2 for an ordinary fault, and the fault test `borrowed_folder` failed.
 It closed only one case of two processes on a key, which stays open anyway, and in which no key votes both ways. So it was undone.
 
-**Open** for the rest, which has no fix.
+**Open** for the rest, which [no design can close](../two-runs-of-a-key.md#what-no-design-can-close). It is the assumption of promise 3.
 
 - *A pause beside a standby.* The process that wakes gets the same inputs whether or not a standby has run, and with none it owes a verdict.
 - *No host answers.* A new validator's first run has an empty folder, a punctual client and no peer. Promise 2 obliges it to record "unavailable". The second run gets exactly the same inputs.
-  The same holds for two processes that run at once, and for a virtual machine whose clocks all stood still.
+  The same holds for two processes that cannot reach each other, and for a virtual machine whose clocks all stood still.
 - *Over a minute behind.* The run cannot tell that from a boot node whose clock is ahead, and colluders can make its peers say either. With no limit, one wrong boot node would silence every newcomer for good.
 
 **Test.** `lost_log_far_behind` (real), which fails on c5ff08ec. `a_file_system_that_is_rolled_back_in_place_ends_the_tenure` is on the fake disk: no real file system was rolled back.
@@ -32,6 +33,6 @@ It closed only one case of two processes on a key, which stays open anyway, and 
 `a_lost_log_a_lagging_client_and_a_clock_that_is_a_slot_behind_bring_no_second_verdict`, in which no host answers, and `paused_beside_a_standby` (real) are marked as expected to fail.
 
 **Cost.** A restart within 10 s of a pause of 7.5 to 8 s or more costs the open slot. So does each restart in a container with no shared tmpfs. A boot node whose clock is ahead costs a
-new tenure up to five more slots. Each folder leaves a file of 64 bytes on the tmpfs until the next reboot. Renewals no longer write to the disk.
+new tenure up to five more slots. Each folder leaves a file of 56 bytes on the tmpfs until the next reboot. Renewals no longer write to the disk.
 
 **Found by.** The review, as what runtime-3 leaves.

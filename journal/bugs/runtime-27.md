@@ -32,6 +32,8 @@ That only moves the miss, so it was undone.
 
 **Narrowed again.** A kill during a verdict's sync ended the tenure, since the log was sealed only afterwards. It is now sealed before the sync too. The time for which a sync has hung still counts towards the break.
 
+A member whose log already has the open slot now [repeats that verdict and its vote](runtime-48.md), after a reboot too. To let it *decide* the slot after a reboot is as unsafe as before, since a restored image may lack a verdict that was given.
+
 **Test.** `restart_over_a_deadline`, `a_kill_in_the_sync_of_a_verdict_does_not_end_the_tenure` and `a_member_whose_breaks_are_short_has_a_verdict_on_every_slot_for_whose_deadline_it_is_back` for what is fixed.
 `a_member_that_is_back_from_a_reboot_before_the_deadline_has_a_verdict` is marked as expected to fail.
 

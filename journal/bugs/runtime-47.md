@@ -5,8 +5,10 @@ If the join listed the slot, it cast no vote (simulated). The blob was there, an
 
 **Cause.** The word that bars such a slot ([runtime-42](runtime-42.md)) goes only to a run of the same tenure. A new tenure sits a slot out if its join lists it, or if it starts within 6 s ([restarts](../../spec/verdict.md#restarts)). Here neither holds.
 
-**Open.** No fix has been tried. On an empty folder this run gets the same inputs as a newcomer, who owes a verdict. A run that still has its folder could read the evidence back, if that was synced in time.
+**Narrowed.** A run that still has its folder finds the evidence there, if that was written in time, and sits the slot out whatever its tenure.
 
-**Test.** `nor_does_one_that_begins_a_new_tenure_with_a_lagging_client`, which is marked.
+**Open** on an empty folder. That run gets the same inputs as a newcomer, who owes a verdict, so [no design can close it](../two-runs-of-a-key.md#what-no-design-can-close). It is part of the assumption of promise 3.
+
+**Test.** `a_new_tenure_does_not_vote_in_a_slot_of_which_its_folder_has_two_headers` and `a_log_says_of_which_slot_its_folder_has_two_headers`. `nor_does_one_that_begins_a_new_tenure_with_a_lagging_client` is marked.
 
 **Found by.** Reading the fix of runtime-42.

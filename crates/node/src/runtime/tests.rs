@@ -293,7 +293,7 @@ fn a_step_back_while_the_process_starts_does_not_shorten_its_break() {
     }
     let tenure = Some(larkspur_protocol::Tenure { first_slot: 0, renewed_at: system_time() });
     let disks = Disks { verdicts: Box::new(|_| None), custody: Box::new(|_| None) };
-    let log = OpenedLog::new(|_| LogEnd { newest: None, tenure });
+    let log = OpenedLog::new(|_| LogEnd { newest: None, tenure, refuted: None });
     // Before the runtime is made and after, half a minute passes, and the wall clock is put back by as much.
     FEIGNED_SUSPENSION.set(Duration::from_secs(30));
     let runtime = Runtime::with_log(disks, log).unwrap();

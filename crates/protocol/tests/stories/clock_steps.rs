@@ -140,7 +140,8 @@ fn goes_on_with_its_tenure(age_ms: u64, ahead_ms: [i64; 2]) -> bool {
     net.hosts[voter].machine = Some(Box::new(node));
     net.set_clock(voter, ahead_ms[0]);
     let renewed_at = net.hosts[voter].clock(net.now) - ms(age_ms);
-    let log = LogEnd { newest: None, tenure: Some(Tenure { first_slot: 0, renewed_at }) };
+    let log =
+        LogEnd { newest: None, tenure: Some(Tenure { first_slot: 0, renewed_at }), refuted: None };
     net.give(voter, Input::Disk(DiskReply::LogOpened(log)));
     net.set_clock(voter, ahead_ms[1]);
     net.give(voter, Input::Joined(vec![info]));

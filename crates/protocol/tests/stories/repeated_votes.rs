@@ -29,7 +29,10 @@ fn come_back(net: &mut TestNet, who: usize, renewed_at: Option<Time>, lags: bool
     net.hosts[who].machine = Some(Box::new(node));
     let tenure = renewed_at.map(|renewed_at| Tenure { first_slot: 0, renewed_at });
     let info = net.population.chain.slot(0);
-    net.give(who, Input::Disk(DiskReply::LogOpened(LogEnd { newest: Some(0), tenure })));
+    net.give(
+        who,
+        Input::Disk(DiskReply::LogOpened(LogEnd { newest: Some(0), tenure, refuted: None })),
+    );
     net.give(who, Input::Joined(Vec::from_iter((!lags).then(|| info.clone()))));
     net.give(who, Input::Slot(info));
 }

@@ -39,7 +39,7 @@ fn after_announcement(span: Duration) -> Time {
 /// A log whose run died so long after the announcement.
 fn left(newest: u64, after: Duration) -> LogEnd {
     let tenure = Tenure { first_slot: 0, renewed_at: after_announcement(after) };
-    LogEnd { newest: Some(newest), tenure: Some(tenure) }
+    LogEnd { newest: Some(newest), tenure: Some(tenure), refuted: None }
 }
 
 fn original(newest: u64) -> LogEnd {
@@ -80,7 +80,7 @@ fn it_decides_no_slot_that_its_log_has_even_with_a_lagging_client_and_a_slow_clo
 #[test]
 fn a_copy_or_an_empty_log_lets_it_decide_no_slot_that_was_announced() {
     for newest in [None, Some(0), Some(1)] {
-        let log = LogEnd { newest, tenure: None };
+        let log = LogEnd { newest, tenure: None, refuted: None };
         assert!(!decides(log, ms(1000), 3));
         assert!(decides(log, ms(1000), 2));
         // A clock that has stepped back by 6 s shows this, or later, to a run that follows a verdict.
@@ -162,7 +162,10 @@ fn a_run_that_wakes_from_a_long_pause_does_not_hand_its_tenure_on_for_ten_second
 fn a_slot_that_the_last_run_has_barred_stays_barred_whatever_the_join_lists() {
     let tenure = original(0).tenure.map(|it| Tenure { first_slot: 3, ..it });
     for listed in 0..=3 {
-        assert!(!decides(LogEnd { tenure, newest: None }, ms(1000), listed), "{listed}");
+        assert!(
+            !decides(LogEnd { tenure, newest: None, refuted: None }, ms(1000), listed),
+            "{listed}"
+        );
     }
 }
 
@@ -266,7 +269,10 @@ fn a_member_that_has_seen_two_headers_does_not_say_available_after_a_short_break
             net.hosts[voter].machine =
                 Some(Box::new(Endpoint::new(setup, Node::new(<_>::default()))));
             let tenure = Some(Tenure { first_slot, renewed_at: net.now });
-            net.give(voter, Input::Disk(DiskReply::LogOpened(LogEnd { newest: None, tenure })));
+            net.give(
+                voter,
+                Input::Disk(DiskReply::LogOpened(LogEnd { newest: None, tenure, refuted: None })),
+            );
             net.give(voter, Input::Joined(listed));
         };
         net.run_for(ms(1));
@@ -297,7 +303,10 @@ fn nor_does_one_that_was_not_renewing_its_tenure_when_it_saw_them() {
     let node = Endpoint::new(net.population.setup(voter, |_| true), Node::new(<_>::default()));
     net.hosts[voter].machine = Some(Box::new(node));
     let tenure = Some(Tenure { first_slot: 0, renewed_at: net.now });
-    net.give(voter, Input::Disk(DiskReply::LogOpened(LogEnd { newest: None, tenure })));
+    net.give(
+        voter,
+        Input::Disk(DiskReply::LogOpened(LogEnd { newest: None, tenure, refuted: None })),
+    );
     net.give(voter, Input::Joined(Vec::new()));
     net.announce(0);
     net.run_for(ms(4100));
@@ -314,32 +323,42 @@ fn nor_does_one_that_was_not_renewing_its_tenure_when_it_saw_them() {
     assert_eq!(net.hosts[voter].disk.renewed, Some(1));
 }
 
-/// The new run has another folder, and joins 6.5 s before the start. In the control its join lists the slot.
+/// The votes of a member that has seen two headers, and 6.5 s before the start begins a new tenure on `log`.
+fn votes_after_two_headers(log: LogEnd, is_lagging: bool) -> usize {
+    let mut net = TestNet::running(40);
+    let (voter, builder) = (net.population.committee(0)[0], net.population.builder);
+    let info = net.population.chain.slot(0);
+    net.announce(0);
+    net.run_until(info.start - ms(7000));
+    for flavour in 0..2 {
+        let fixtures = Fixtures::new(&net.population, 0, &blob(flavour));
+        fixtures.manifest().take(1).for_each(|page| net.say(builder, voter, page));
+    }
+    net.run_for(ms(500));
+    assert!(net.hosts[voter].disk.evidence.contains_key(&0), "set-up: it has the proof");
+    let node = Endpoint::new(net.population.setup(voter, |_| true), Node::new(<_>::default()));
+    net.hosts[voter].machine = Some(Box::new(node));
+    net.give(voter, Input::Disk(DiskReply::LogOpened(log)));
+    net.give(voter, Input::Joined(Vec::from_iter((!is_lagging).then(|| info.clone()))));
+    net.give(voter, Input::Slot(info.clone()));
+    net.run_until(info.start);
+    net.give(builder, Input::Blob { slot: 0, bytes: blob(0) });
+    net.finish();
+    net.hosts[voter].votes.len()
+}
+
+#[test]
+fn a_new_tenure_does_not_vote_in_a_slot_of_which_its_folder_has_two_headers() {
+    let votes =
+        |slot| votes_after_two_headers(LogEnd { refuted: Some(slot), ..LogEnd::default() }, true);
+    assert_eq!([votes(0), votes(1)], [0, 1]);
+}
+
+/// The new run has another folder. In the control its join lists the slot.
 #[test]
 #[ignore = "known bug runtime-47: it votes although it had seen two headers"]
 fn nor_does_one_that_begins_a_new_tenure_with_a_lagging_client() {
-    let votes = |is_lagging: bool| {
-        let mut net = TestNet::running(40);
-        let (voter, builder) = (net.population.committee(0)[0], net.population.builder);
-        let info = net.population.chain.slot(0);
-        net.announce(0);
-        net.run_until(info.start - ms(7000));
-        for flavour in 0..2 {
-            let fixtures = Fixtures::new(&net.population, 0, &blob(flavour));
-            fixtures.manifest().take(1).for_each(|page| net.say(builder, voter, page));
-        }
-        net.run_for(ms(500));
-        assert!(net.hosts[voter].disk.evidence.contains_key(&0), "set-up: it has the proof");
-        let node = Endpoint::new(net.population.setup(voter, |_| true), Node::new(<_>::default()));
-        net.hosts[voter].machine = Some(Box::new(node));
-        net.give(voter, Input::Disk(DiskReply::LogOpened(LogEnd::default())));
-        net.give(voter, Input::Joined(Vec::from_iter((!is_lagging).then(|| info.clone()))));
-        net.give(voter, Input::Slot(info.clone()));
-        net.run_until(info.start);
-        net.give(builder, Input::Blob { slot: 0, bytes: blob(0) });
-        net.finish();
-        net.hosts[voter].votes.len()
-    };
+    let votes = |is_lagging| votes_after_two_headers(LogEnd::default(), is_lagging);
     assert_eq!(votes(false), 0, "the control failed");
     assert_eq!(votes(true), 0, "it votes although it had seen two headers");
 }
@@ -412,6 +431,6 @@ fn a_member_that_is_back_from_a_reboot_before_the_deadline_has_a_verdict() {
 #[ignore = "known bug runtime-27: it has no verdict"]
 fn a_member_that_missed_the_announcement_and_is_back_before_the_start_has_a_verdict() {
     let tenure = Tenure { first_slot: 0, renewed_at: after_announcement(ms(0)) - ms(1000) };
-    let log = LogEnd { newest: Some(1), tenure: Some(tenure) };
+    let log = LogEnd { newest: Some(1), tenure: Some(tenure), refuted: None };
     assert!(decides(log, ms(7900), 3), "it has no verdict");
 }

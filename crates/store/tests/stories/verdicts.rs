@@ -273,7 +273,7 @@ fn only_the_very_file_that_a_node_left_is_taken_for_the_original() {
     let path = |name: &str| directory.path().join(name);
     let open = |name| Store::open(Arc::new(RealFolder::open(path(name)).unwrap())).unwrap();
     let end = |name| {
-        let LogEnd { newest, tenure } = open(name).verdicts.end(Time(u64::MAX));
+        let LogEnd { newest, tenure, .. } = open(name).verdicts.end(Time(u64::MAX));
         (newest, tenure.map(|it| it.first_slot))
     };
     let decide = |slot| {
@@ -358,6 +358,16 @@ fn a_tenure_goes_on_from_the_note_of_an_earlier_version() {
     folder.set_note(&[&numbers[..], blake3::hash(&sealed.concat()).as_bytes()].concat()).unwrap();
     assert!(has_tenure(&folder));
     assert_eq!(all(&mut open(&folder)), Ok(vec![yes(1)]));
+}
+
+#[test]
+fn a_log_says_of_which_slot_its_folder_has_two_headers() {
+    let folder = FakeFolder::default();
+    assert_eq!(open(&folder).verdicts.end(Time::ZERO).refuted, None);
+    for name in ["0000000007.evidence", "0000000005.evidence", "0000000009.rows"] {
+        folder.create(name).unwrap();
+    }
+    assert_eq!(open(&folder).verdicts.end(Time::ZERO).refuted, Some(7));
 }
 
 #[test]
