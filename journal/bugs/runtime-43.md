@@ -4,10 +4,14 @@
 
 **Cause.** Another chain's rows look just like damaged ones. So a folder is refused if a row that the chain has named fails, and none has passed.
 
-**Open.** We let damage refuse a folder only after nine rows had failed, or all that it had and at least three. The marked test then passed. But a tester gave a node another chain's folder, and it wrote over
-three of five rows before it refused it (real). A refusal loses nothing, and its error says what to do, so the change was undone. Damage no longer refuses a folder of which a row has passed.
-Left to try is to move a slot's files aside while the folder is in doubt.
+**Tried.** We let damage refuse a folder only after nine rows had failed, or all that it had and at least three. But a tester gave a node another chain's folder, and it wrote over
+three of five rows before it refused it (real). So that was undone.
 
-**Test.** `unmarked_folder_with_a_damaged_row`, which is marked. `unmarked_folder_of_an_older_chain` fails with the change that was undone.
+**Fix.** The harm came from running while in doubt. Now, while every row that has been examined is damaged, the slots are held back from the machine, which so writes nothing. A sound row
+lets them through. Three damaged ones, or having no row of a later slot, refuse the folder.
+
+**Test.** `unmarked_folder_with_a_damaged_row` and `unmarked_folder_of_an_older_chain`.
+
+**Cost.** Another chain's folder is refused up to two slots later. An owner is still refused if the first three rows to be named, or all, are damaged, which is just how another chain's look. The error says what to do.
 
 **Found by.** A tester.

@@ -3,8 +3,6 @@
 With `control` the join lists every slot.
 """
 
-# known bug runtime-43: FAILED: its own node runs on
-
 import contextlib
 import sys
 import time
@@ -32,4 +30,5 @@ with contextlib.suppress(Refused, *UNREACHABLE):
 time.sleep(3)
 print((folder / f"{owner.name}.log").read_text().splitlines()[-1])
 check(owner.process.poll() is None, "its own node runs on")
+check(owner.ask("/chain/v1/status")[1]["latest_slot"] == slots[-1]["slot"], "and has heard of every slot")
 passed()

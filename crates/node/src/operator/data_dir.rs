@@ -9,6 +9,8 @@
 //! So such a folder is judged as the chain names the slots of its rows, each before the machine hears of
 //! it. If the join names too few, it is adopted meanwhile. Only a sound row shows a key: one that is
 //! another's refuses the folder, and so many of this key's as no other would have by chance prove it.
+//! Another chain's rows look damaged. So while all that have been examined are, the machine hears nothing,
+//! and writes over nothing, until a sound row or a few more damaged ones settle it.
 //!
 //! Invariant: the verdicts that a folder had before its mark are told only once its rows have shown
 //! whose they are, or its operator has said so. Until then a second empty file names the newest of them.
@@ -33,6 +35,8 @@ const MARK: &str = "owner-";
 const UNPROVEN: &str = "unproven-";
 /// The rows that prove a folder are another key's too with a chance of 1 in 2 to this power, which is under 1e-9.
 const PROOF_BITS: u32 = 30;
+/// So many damaged rows, with no sound one, are taken for another chain's.
+const DAMAGED_MAX: usize = 3;
 
 /// Opens and locks `data_dir` for a builder's `key` on `chain`.
 pub(super) fn claim_for_builder(
@@ -180,30 +184,40 @@ impl Adoption {
         send_input: InputSender,
         refuse: impl Fn(InvalidSetting) + Send + Sync + 'static,
     ) -> InputSender {
-        let progress = Mutex::new(Ok(Some(self)));
+        let progress = Mutex::new((Ok(Some(self)), Vec::new()));
         Arc::new(move |input| {
             let slots = match &input {
-                Input::Joined(slots) if !slots.is_empty() => &slots[..],
+                Input::Joined(slots) => &slots[..],
                 Input::Slot(info) => std::slice::from_ref(info),
                 _ => return send_input(input),
             };
             let mut progress = progress.lock().unwrap_or_else(PoisonError::into_inner);
-            if let Some(mut it) = progress.as_mut().map_err(|()| Stopped)?.take() {
-                match it.is_own(slots) {
-                    Some(true) => it.adopt(),
+            let (progress, held) = &mut *progress;
+            let judging = progress.as_mut().map_err(|()| Stopped)?;
+            if let Some(mut adoption) = judging.take_if(|_| !slots.is_empty()) {
+                match adoption.is_own(slots) {
+                    Some(true) => adoption.adopt(),
                     Some(false) => {
                         *progress = Err(());
-                        it.give_back();
-                        refuse(it.refusal);
+                        adoption.give_back();
+                        refuse(adoption.refusal);
                         return Err(Stopped);
                     }
+                    None if adoption.has_only_damage() => {
+                        tracing::warn!(
+                            "a row in `data_dir` is damaged or another chain's; waiting for a later slot"
+                        );
+                        *progress = Ok(Some(adoption));
+                        held.push(input);
+                        return Ok(());
+                    }
                     None => {
-                        it.adopt_unproven();
-                        *progress = Ok(Some(it));
+                        adoption.adopt_unproven();
+                        *progress = Ok(Some(adoption));
                     }
                 }
             }
-            send_input(input)
+            held.drain(..).chain([input]).try_for_each(&*send_input)
         })
     }
 
@@ -231,8 +245,13 @@ impl Adoption {
                 return Some(true);
             }
         }
-        // Another chain's rows look damaged, and the machine would write its own over them.
-        (self.own == 0 && self.damaged > 0).then_some(false)
+        // Only the rows of later slots are sure to be named.
+        let has_later = self.rows.last() > slots.iter().map(|info| &info.slot).max();
+        (self.has_only_damage() && (self.damaged >= DAMAGED_MAX || !has_later)).then_some(false)
+    }
+
+    fn has_only_damage(&self) -> bool {
+        self.own == 0 && self.damaged > 0
     }
 
     fn unproven_mark(&self) -> Option<String> {
