@@ -156,6 +156,36 @@ impl StrandLayout {
         };
         Ok((0..self.lane_width).map(column).collect())
     }
+
+    /// A lane's pieces of these `strands`, from the `halves` of its columns that [`Self::decode_lane`] gives.
+    ///
+    /// # Panics
+    /// If a half is shorter than the used rows.
+    pub fn encode_lane(&self, halves: &[Vec<u8>], strands: &[u16]) -> Vec<Vec<u8>> {
+        let (shard_bytes, piece_bytes) = (self.shard_bytes(), self.piece_bytes());
+        let mut data = Vec::with_capacity(self.needed() * piece_bytes);
+        for at in (0..self.needed()).map(|shard| shard * shard_bytes) {
+            halves.iter().for_each(|half| data.extend_from_slice(&half[at..at + shard_bytes]));
+        }
+        let end = strands.iter().max().map_or(0, |&last| usize::from(last) + 1);
+        let all = code::encode(self.needed(), piece_bytes, &data, 0..end);
+        let piece =
+            |&strand: &u16| all[usize::from(strand) * piece_bytes..][..piece_bytes].to_vec();
+        strands.iter().map(piece).collect()
+    }
+
+    /// Every lane's piece of one strand, end to end, from its pieces in half of the lanes or more, each
+    /// with its lane. The outcome is right only if the builder has extended that strand properly.
+    pub fn decode_strand<'a>(
+        &self,
+        pieces: impl IntoIterator<Item = (u8, &'a [u8])>,
+    ) -> Result<Vec<u8>> {
+        let shards = pieces.into_iter().flat_map(|(lane, piece)| {
+            (usize::from(lane) * self.lane_width..).zip(piece.chunks(self.shard_bytes()))
+        });
+        let data = code::decode(self.side.half(), self.shard_bytes(), shards)?;
+        Ok(code::encode(self.side.half(), self.shard_bytes(), &data, 0..self.side.get()))
+    }
 }
 
 /// The short hashes of a piece's parts, padded with zeros.

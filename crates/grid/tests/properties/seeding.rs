@@ -18,7 +18,8 @@ fn strand(encoder: &StrandEncoder, index: u16) -> Strand {
     Strand::extend(encoder.layout(), index, &data)
 }
 
-/// Sends a band one piece from each of some random strands, and checks the columns it gets.
+/// Sends a band one piece from each of some random strands, and checks the columns it gets. Those
+/// give its piece of any other strand, as do that strand's pieces in half of the lanes.
 fn seed_a_band(case: Case, shape: (usize, usize)) {
     let (layout, grid) = (layout(case, shape), case.grid());
     let encoder = StrandEncoder::new(layout, &case.blob());
@@ -38,6 +39,14 @@ fn seed_a_band(case: Case, shape: (usize, usize)) {
     assert!(matches!(layout.decode_lane(pieces.clone().skip(1)), Err(Error::TooFewShards { .. })));
     let columns = layout.decode_lane(pieces).unwrap();
     assert_eq!(columns.len(), layout.lane_width());
+    let other = choose(case.seed ^ 1, 1, layout.strand_count())[0];
+    let other_strand = strand(&encoder, other);
+    let piece = |lane| other_strand.proven_piece(lane)[..layout.piece_bytes()].to_vec();
+    assert_eq!(layout.encode_lane(&columns, &[other]), [piece(band)]);
+    let half = choose(case.seed, layout.lanes() / 2, layout.lanes());
+    let half: Vec<_> = half.into_iter().map(|lane| (lane as u8, piece(lane))).collect();
+    let all = layout.decode_strand(half.iter().map(|(lane, piece)| (*lane, &piece[..])));
+    assert_eq!(all, Ok((0..layout.lanes() as u16).flat_map(piece).collect()));
     for (id, data) in (band * layout.lane_width() as u16..).map(column).zip(columns) {
         assert_eq!(Line::from_data(grid.manifest(), id, &data), Ok(grid.line(id)));
     }

@@ -5,12 +5,12 @@ use larkspur_wire::{HEADERS_BYTES, Message, Time};
 use super::context::Addressed;
 use crate::endpoint::{Env, Pacer};
 
-/// About what a peer's datagram has besides its data: the envelope, the MAC and the small fields.
-const ENVELOPE_BYTES: usize = 32;
+/// About what a peer's datagram takes on the link besides its data: headers, MAC and small fields.
+pub(super) const DATAGRAM_OVERHEAD_BYTES: usize = HEADERS_BYTES + 32;
 
 /// About the bytes that `message` takes on the link.
 pub(super) fn link_bytes(message: &Message) -> usize {
-    HEADERS_BYTES + ENVELOPE_BYTES + message.data_len()
+    DATAGRAM_OVERHEAD_BYTES + message.data_len()
 }
 
 /// Keeps a class of messages from being starved. Beyond its share, the class has its usual turn.

@@ -6,21 +6,29 @@
 
 use super::context::{Addressed, SlotContext};
 use super::decide::SampleServer;
-use super::share::Share;
+use super::share::{DATAGRAM_OVERHEAD_BYTES, Share};
 use super::spread::{Priority, Spread};
 use super::stream::Streams;
 use crate::endpoint::Env;
-use crate::tuning::stream::{BACK_UNTIL, REPAIR_SHARE, SAMPLES_FIRST_BEFORE, SAMPLES_SHARE};
+use crate::tuning::stream::{
+    BACK_UNTIL, REPAIR_SHARE, SAMPLES_LEAVE_BEFORE, SAMPLES_RUSH_SHARE, SAMPLES_SHARE,
+};
 
 /// The shares of the uplink that streams cannot take.
 pub(super) struct Reserved {
     repair: Share,
     samples: Share,
+    /// What samples get once they would otherwise be late.
+    rushed_samples: Share,
 }
 
 impl Reserved {
     pub fn new(env: &Env) -> Self {
-        Self { repair: Share::new(env, REPAIR_SHARE), samples: Share::new(env, SAMPLES_SHARE) }
+        Self {
+            repair: Share::new(env, REPAIR_SHARE),
+            samples: Share::new(env, SAMPLES_SHARE),
+            rushed_samples: Share::new(env, SAMPLES_RUSH_SHARE),
+        }
     }
 
     /// The next piece for a member, or what goes before that.
@@ -31,14 +39,16 @@ impl Reserved {
         (spread, sample_server, streams): (&mut Spread, &mut SampleServer, &mut Streams),
     ) -> Option<Addressed> {
         let (now, info) = (env.now(), &slot.info);
-        let mut sample = || (now < info.deadline()).then(|| sample_server.next_owed(info.slot))?;
+        let cell_bits = 8 * (env.network().side.proven_cells_bytes(1) + DATAGRAM_OVERHEAD_BYTES);
+        let rate = SAMPLES_RUSH_SHARE * env.link().up_bits_per_s as f64;
+        let left = (info.deadline() - SAMPLES_LEAVE_BEFORE).since(now).as_secs_f64();
+        let is_rush = (sample_server.owed() * cell_bits) as f64 >= left * rate;
+        let samples = if is_rush { &mut self.rushed_samples } else { &mut self.samples };
+        let sample = || (now < info.deadline()).then(|| sample_server.next_owed(info.slot))?;
         let is_early = now < info.start + BACK_UNTIL;
         (is_early.then(|| spread.next_message(env, slot, Priority::Spare)).flatten())
             .or_else(|| self.repair.take(now, || spread.next_message(env, slot, Priority::Repair)))
-            .or_else(|| match now < info.deadline() - SAMPLES_FIRST_BEFORE {
-                true => self.samples.take(now, &mut sample),
-                false => sample(),
-            })
+            .or_else(|| samples.take(now, sample))
             .or_else(|| streams.next_answer(now))
     }
 }

@@ -1,5 +1,6 @@
 //! Streaming the blob to members. `journal/streaming.md` has the trials behind these numbers.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::ms;
@@ -9,8 +10,9 @@ use super::ms;
 /// The most rows of a blob that a member downloads from finished columns instead: 4 MiB at the full
 /// grid. So few pieces a lane would not repay the search for working custodians.
 pub const DOWNLOADED_ROWS_MAX: usize = 33;
-/// The supply below which a member starts at once. A count then takes most of the slot, if it passes.
-pub const SUPPLY_HEALTHY: f64 = 0.85;
+/// From each of these times, the supply below which a member starts. A count then takes most of the slot, if
+/// it passes. The first readings are rough: one member in ten sees less than 0.85 in a healthy slot.
+pub const SUPPLY_POOR: [(Duration, f64); 2] = [(ms(0), 0.6), (ms(700), 0.85)];
 /// When a member that no count has settled starts anyway. Colluders can make a slot look healthy until
 /// its count is due, so this is what they gain by that, and it must leave time for the whole blob.
 pub const STARTS_BY: Duration = ms(1300);
@@ -40,6 +42,8 @@ pub const LAPSED: Duration = ms(130);
 pub const REORDERING: Duration = ms(6);
 /// How long after a request has ended a piece for it counts as late, and not as reordered.
 pub const LATE: Duration = ms(60);
+/// How long a member must hear no custodian at all before it blames its own link for what lapses.
+pub const DEAF_AFTER: Duration = ms(150);
 /// The most pieces that one request asks for. A custodian earns that by delivering as many.
 pub const WINDOW_MAX: u8 = 32;
 /// The most strands that one request lists.
@@ -48,10 +52,10 @@ pub const LIST_MAX: usize = 72;
 pub const RETRY_PAUSE: Duration = ms(200);
 /// The pieces from a lane's end at which haste is worth fetching some twice.
 pub const LAST_PIECES: usize = 24;
-/// The lanes beyond those that it needs in which a member asks, if its link has room: one in so many.
-pub const SPARE_LANES_ONE_IN: usize = 8;
-/// The share of the member's rate up to which it asks in those.
-pub const SPARE_SHARE: f32 = 0.7;
+/// The strands whose missing pieces one job computes: about 3 ms of work.
+pub const STRANDS_IN_JOB: usize = 16;
+/// The share of the member's rate up to which it asks in the lanes beyond those that it needs.
+pub const SPARE_SHARE: f32 = 0.9;
 /// The share of its rate up to which trying new custodians goes before all other requests.
 pub const PROBING_SHARE: f32 = 0.5;
 
@@ -64,8 +68,8 @@ pub const QUEUEING: Duration = ms(40);
 /// The least rate, in bytes a second, from which a member that has backed off can still recover in a slot.
 pub const RATE_MIN: f32 = 500_000.0;
 /// The most that a member asks for, as a multiple of the fastest arrivals so far.
-pub const RATE_AHEAD: f32 = 1.6;
-/// What the rate is multiplied by in each tick: while no limit has shown, and once one has.
+pub const RATE_AHEAD: f32 = 2.2;
+/// What the rate is multiplied by in each tick: while the link is idle or has shown no limit, and near its limit.
 pub const RATE_GROWTH: [f32; 2] = [1.03, 1.005];
 /// The same while the link is full, and while datagrams are delayed or dropped at this end.
 pub const RATE_DECAY: [f32; 2] = [0.997, 0.98];
@@ -82,8 +86,8 @@ pub const LANDMARKS_PINGED_BEFORE: [Duration; 2] = [ms(2000), ms(1000)];
 pub const PINGS_LEAD: Duration = ms(400);
 /// The span of the pongs of which the least delayed shows the queue. It has about seven honest ones.
 pub const DELAY_SPAN: Duration = ms(100);
-/// The queue above which a member backs off.
-pub const DELAY_MAX: Duration = ms(25);
+/// The queue from which a member backs off, and that at which it does so at its fastest.
+pub const DELAYS: Range<Duration> = ms(25)..ms(100);
 
 // The custodian's uplink.
 
@@ -100,8 +104,11 @@ pub const REPLY_SHARE: f64 = 0.05;
 /// The share in which repair goes before the streams.
 pub const REPAIR_SHARE: f64 = 0.06;
 /// The share in which other nodes' samples do, so that their rounds of asking get answers.
-pub const SAMPLES_SHARE: f64 = 0.15;
-/// How long before the deadline all samples do. A piece that leaves later seldom helps a member to vote.
-pub const SAMPLES_FIRST_BEFORE: Duration = ms(650);
+pub const SAMPLES_SHARE: f64 = 0.12;
+/// How long before the deadline all the samples that are owed must have left: the longest flight, and the
+/// asker's own margin. They go before the streams as soon as they would otherwise miss that.
+pub const SAMPLES_LEAVE_BEFORE: Duration = ms(280);
+/// The share of the uplink that they count on from then. The rest is for a member's last pieces.
+pub const SAMPLES_RUSH_SHARE: f64 = 0.85;
 /// The share in which streams go before the archive's answers, once the live slot is over.
 pub const LATE_SHARE: f64 = 0.5;

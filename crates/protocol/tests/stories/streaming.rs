@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use larkspur_grid::{Side, StrandEncoder};
-use larkspur_protocol::{Dropped, Endpoint, EventKind, LinkRates, Node, NodeSettings, Setup};
+use larkspur_protocol::{
+    Dropped, Endpoint, EventKind, Input, LinkRates, Node, NodeSettings, Setup,
+};
 use larkspur_wire::{
     BATCH_STRANDS, Ground, Hop, Message, Network, Piece, Purpose, Reason, SLOT, Silence, Streamed,
     Time, Validator, Want, seeding,
@@ -206,12 +208,60 @@ fn a_stream_that_misses_the_deadline_goes_on_as_the_confirmation() {
     let (mut net, member) = with_outage(ms(3900));
     net.run_for(SLOT);
     assert!(!net.verdict(member, 0).unwrap().is_available());
+    assert_confirmed_without_a_download(&net, member);
+}
+
+fn assert_confirmed_without_a_download(net: &TestNet, member: Who) {
     let events = &net.hosts[member].events;
     assert!(events.iter().any(|event| matches!(event.kind, EventKind::Confirmed(_))));
     let is_download = |from, message: &Message| {
         from == member && matches!(message, Message::Fetch(fetch) if !fetch.bare)
     };
-    assert_eq!(count_sent(&net, is_download), 0);
+    assert_eq!(count_sent(net, is_download), 0);
+}
+
+#[test]
+fn a_stream_that_a_count_has_paused_goes_on_when_the_client_asks_for_the_blob() {
+    cov_mark::check!(paused_stream_is_resumed);
+    let mut net = published(population(16, Silence::Ignore), |_| true);
+    let member = net.population.committee(0)[0];
+    let (address, start) = (net.population.address(member), net.now);
+    // Its count passes only once it has begun to stream, and no piece reaches it before that.
+    net.hosts[member].paused_until = start + ms(1310);
+    net.loses = Box::new(move |sent| {
+        let is_piece = matches!(sent.message(), Some(Message::Streamed(_)));
+        sent.to == address && sent.at < start + ms(2500) && is_piece
+    });
+    net.run_for(ms(2500));
+    assert_eq!(net.verdict(member, 0).unwrap().reason, Reason::Available(Ground::Counted));
+    net.give(member, Input::Confirm { slot: 0 });
+    net.run_for(ms(3000));
+    assert_confirmed_without_a_download(&net, member);
+}
+
+#[test]
+fn spare_lanes_make_up_for_pieces_that_no_custodian_streams() {
+    let mut net = hostile();
+    // A member needs three lanes besides its own, and is owed four. Two of those stop one piece short.
+    let (population, mut lanes) =
+        (net.population.clone(), BTreeMap::<_, Vec<(u8, BTreeSet<u16>)>>::new());
+    net.loses = Box::new(move |sent| {
+        let Some(Message::Streamed(piece)) = sent.message() else { return false };
+        let lanes = lanes.entry(sent.to).or_default();
+        if lanes.iter().all(|(lane, _)| *lane != piece.lane) {
+            lanes.push((piece.lane, BTreeSet::new()));
+        }
+        let Some((_, strands)) = lanes.iter_mut().take(2).find(|(lane, _)| *lane == piece.lane)
+        else {
+            return false;
+        };
+        if strands.len() + 1 < population.network.side.get() {
+            strands.insert(piece.strand);
+        }
+        !strands.contains(&piece.strand)
+    });
+    net.finish();
+    assert_members_pass(&net, Ground::Held);
 }
 
 #[test]

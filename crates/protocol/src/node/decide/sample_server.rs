@@ -117,6 +117,11 @@ impl SampleServer {
         answer(&mut self.owed, slot, &self.columns)
     }
 
+    /// How many cells [`Self::next_owed`] has yet to give.
+    pub fn owed(&self) -> usize {
+        self.owed.len()
+    }
+
     /// A cell that is not owed, if this node still serves those.
     pub fn next_extra(&mut self, slot: u64) -> Option<Addressed> {
         if self.extras_served >= EXTRAS_SERVED && !self.has_needed_rows {

@@ -39,7 +39,7 @@ use crate::machine::{Custody, Dropped};
 use crate::peers::Custodians;
 use crate::tuning::stream::{
     DOWNLOADED_ROWS_MAX, LANDMARKS, LANDMARKS_PINGED_BEFORE, LATE_SHARE, PINGS_LEAD, REPLY_SHARE,
-    STALL, STARTS_BY, SUPPLY_HEALTHY, TICK,
+    STALL, STARTS_BY, SUPPLY_POOR, TICK,
 };
 
 /// What is fixed about a slot's streams for this node.
@@ -60,6 +60,8 @@ enum Phase {
     /// It waits to see whether a count will settle the slot.
     Waiting,
     Streaming,
+    /// A count has settled the slot. It keeps its pieces, in case its client asks for the blob after all.
+    Paused,
 }
 
 /// This node's part in one slot's streams, as a custodian and perhaps as a member.
@@ -74,8 +76,6 @@ pub(super) struct Streams {
     step_at: Time,
     /// Whether members stream a blob of this size, once that is known. They download a small one.
     is_streamed: Option<bool>,
-    /// This node's own columns, until its stream begins.
-    own_columns: Option<Custody>,
     /// The shares of the uplink in which its replies go first, and its pieces after the live slot.
     reply_share: Share,
     late_share: Share,
@@ -99,7 +99,6 @@ impl Streams {
             phase: Phase::Preparing(0),
             step_at: slot.info.start - LANDMARKS_PINGED_BEFORE[0],
             is_streamed: None,
-            own_columns: None,
             reply_share: Share::new(env, REPLY_SHARE),
             late_share: Share::new(env, LATE_SHARE),
             terms,
@@ -113,7 +112,7 @@ impl Streams {
     /// Follows the slot's start, which `placed` has anew.
     pub fn place_anew(&mut self, placed: &Arc<SlotInfo>) {
         let before = std::mem::replace(&mut self.terms.info, placed.clone());
-        if self.phase != Phase::Streaming {
+        if matches!(self.phase, Phase::Preparing(_) | Phase::Waiting) {
             self.step_at = self.step_at.moved(before.start, placed.start);
         }
     }
@@ -153,64 +152,65 @@ impl Streams {
         self.server.add(piece);
     }
 
-    /// Takes the header and the manifest, and later this node's columns, which have passed.
-    pub fn learn(&mut self, env: &mut Env, archive: &mut Archive, custody: &Custody) {
-        let is_small = custody.manifest.layout().used_rows() <= DOWNLOADED_ROWS_MAX
-            && self.settings.members_can_hold(env.link(), &custody.manifest);
+    /// Takes the header and the manifest.
+    pub fn manifest_known(&mut self, env: &Env, known: &Custody) {
+        let is_small = known.manifest.layout().used_rows() <= DOWNLOADED_ROWS_MAX
+            && self.settings.members_can_hold(env.link(), &known.manifest);
         if !*self.is_streamed.get_or_insert(!is_small) {
-            self.member = None;
+            self.serve_only();
         }
-        let Some(member) = &mut self.member else { return };
-        if custody.lines.is_empty() {
-            return member.manifest_known(env, &self.terms, custody);
-        }
-        self.terms.band.lanes().for_each(|lane| member.checked(lane, true));
-        match self.phase {
-            Phase::Streaming => archive.hand_columns(env, custody.clone()),
-            _ => self.own_columns = Some(custody.clone()),
-        }
+        self.member.iter_mut().for_each(|member| member.manifest_known(&self.terms, known));
     }
 
-    /// Takes a lane that the workers have rebuilt.
+    /// Takes what the workers have computed for the member.
     pub fn decoded(&mut self, env: &mut Env, archive: &mut Archive, decoded: Decoded) {
         let Some(member) = &mut self.member else { return };
-        member.checked(decoded.lane, decoded.columns.is_some());
-        decoded.columns.into_iter().for_each(|columns| archive.hand_columns(env, columns));
+        if let Some(columns) = member.decoded(&self.terms, decoded) {
+            archive.hand_columns(env, columns);
+        }
+        member.compute(env, &self.terms);
     }
 
     /// Begins the member's stream if it is time, or if the `supply` shows that a count is unlikely.
     pub fn consider(&mut self, env: &mut Env, archive: &mut Archive, supply: Option<f64>) {
-        let is_due = supply.is_some_and(|supply| supply < SUPPLY_HEALTHY)
-            || env.now() >= self.terms.info.start + STARTS_BY;
+        let age = env.now().since(self.terms.info.start);
+        let is_poor =
+            |&(from, least): &(_, f64)| age >= from && supply.is_some_and(|now| now < least);
+        let is_due = age >= STARTS_BY || SUPPLY_POOR.iter().any(is_poor);
         if let (true, Phase::Waiting, Some(true), Some(member)) =
             (is_due, self.phase, self.is_streamed, &mut self.member)
         {
             cov_mark::hit!(member_begins_to_stream);
             (self.phase, self.step_at) = (Phase::Streaming, self.step_at.min(env.now() + TICK));
-            member.progressed_at = env.now();
+            member.begin(env.now());
             archive.begin_stream(env, self.number());
-            self.own_columns.take().into_iter().for_each(|own| archive.hand_columns(env, own));
         }
     }
 
     /// Notes the verdict. A stream that has begun goes on only while a confirmation waits for it, or if
     /// the verdict has left the matter open (`is_open`) and the node confirms such slots.
     pub fn decided(&mut self, env: &mut Env, archive: &mut Archive, is_open: bool) {
-        if self.phase != Phase::Streaming || !(is_open || archive.wants_blob(self.number())) {
-            self.stop(env, archive);
-        }
-    }
-
-    /// Keeps this node from streaming, because it reaches no verdict in the slot.
-    pub fn serve_only(&mut self) {
-        self.member = None;
-    }
-
-    fn stop(&mut self, env: &mut Env, archive: &mut Archive) {
-        if self.member.take().is_some() && self.phase == Phase::Streaming {
+        if self.phase != Phase::Streaming {
+            self.serve_only();
+        } else if !is_open && !archive.wants_blob(self.number()) {
+            self.phase = Phase::Paused;
             archive.end_stream(env, self.number(), false);
         }
-        self.own_columns = None;
+    }
+
+    /// Goes on with a stream that was paused, because the client asks for the blob.
+    pub fn resume(&mut self, env: &mut Env, archive: &mut Archive) {
+        if let (Phase::Paused, Some(member)) = (self.phase, &mut self.member) {
+            member.begin(env.now());
+            cov_mark::hit!(paused_stream_is_resumed);
+            (self.phase, self.step_at) = (Phase::Streaming, env.now());
+            archive.begin_stream(env, self.number());
+        }
+    }
+
+    /// Gives up this node's own stream, for which it has no use. It still serves the others'.
+    pub fn serve_only(&mut self) {
+        self.member = None;
     }
 
     /// Takes the member's next step, if it is due.
@@ -236,10 +236,12 @@ impl Streams {
                 member.gauge(env);
                 self.consider(env, archive, None);
             }
+            Phase::Paused => {}
             Phase::Streaming => {
                 let has_stalled = now >= member.progressed_at.max(info.deadline()) + STALL;
                 if has_stalled || !archive.is_streaming(info.slot) {
-                    return self.stop(env, archive);
+                    archive.end_stream(env, info.slot, false);
+                    return self.serve_only();
                 }
                 member.gauge(env);
                 member.plan(env, &self.terms);
@@ -249,12 +251,13 @@ impl Streams {
 
     /// When [`Self::tick`] next has something to do.
     pub fn wake_at(&self) -> Option<Time> {
-        self.member.as_ref().map(|_| self.step_at)
+        (self.member.is_some() && self.phase != Phase::Paused).then_some(self.step_at)
     }
 
     /// When the streams are over for everybody, if any is running here after the live slot.
     pub fn outlive_slot_until(&self) -> Option<Time> {
-        (self.member.is_some() || self.server.has_served()).then(|| self.terms.info.start + SLOT)
+        (self.member.is_some() && self.phase != Phase::Waiting || self.server.has_served())
+            .then(|| self.terms.info.start + SLOT)
     }
 
     /// The next request, or ping, or within a small share an answer that is not a piece.

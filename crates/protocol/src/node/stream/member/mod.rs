@@ -5,7 +5,8 @@
 //! | `strands` | knows which strands exist |
 //! | `trees` | checks pieces, and says how much proof each still needs |
 //! | `source` | keeps one custodian's request, and what it has earned |
-//! | `lane` | keeps a lane's pieces and leases, and decodes it |
+//! | `lane` | keeps a lane's pieces and leases |
+//! | `mending` | rebuilds lanes, and computes missing pieces from the others |
 //! | `picker` | chooses the strands of one request |
 //! | `planner` | chooses the lanes and the custodians to ask |
 //! | `pings`, `rate` | find how fast to ask |
@@ -14,6 +15,7 @@
 //! against the manifest. All else here can cost only time.
 
 mod lane;
+mod mending;
 mod picker;
 mod pings;
 mod planner;
@@ -24,11 +26,12 @@ mod trees;
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use larkspur_grid::{PIECE_BYTES_MAX, StrandLayout};
 use larkspur_wire::{Band, Message, Origin, Piece, Streamed, Time, Validator};
 
-pub(in crate::node) use self::lane::Decoded;
 use self::lane::{Lane, Stage};
+pub(in crate::node) use self::mending::Decoded;
 use self::pings::Pings;
 use self::planner::Planner;
 use self::rate::Rate;
@@ -42,7 +45,9 @@ use crate::machine::{Custody, Dropped, Op};
 use crate::node::context::Addressed;
 use crate::node::settings::ColumnCheck;
 use crate::tuning::spread::THIN_VIEW;
-use crate::tuning::stream::{DELAY_MAX, DELAY_SPAN, FLOWS_UNTIL, TICK};
+use crate::tuning::stream::{
+    DEAF_AFTER, DELAYS, FLOWS_UNTIL, ROUND_TRIP_MAX, STRANDS_IN_JOB, TICK,
+};
 
 /// One member's stream of one slot's blob.
 pub(super) struct Member {
@@ -54,12 +59,16 @@ pub(super) struct Member {
     /// The header and the manifest.
     known: Option<Custody>,
     check_column: ColumnCheck,
+    /// The strands that have just got pieces in half of the lanes.
+    mendable: Vec<u16>,
     pings: Pings,
     rate: Rate,
     was_limited: bool,
     outbox: VecDeque<Addressed>,
-    /// When a custodian last answered, and when a piece was last of use.
+    /// When a custodian last answered, and when none last had for a while.
     heard_at: Time,
+    deaf_at: Time,
+    /// When a piece was last of use.
     pub progressed_at: Time,
 }
 
@@ -73,11 +82,13 @@ impl Member {
             blob: None,
             known: None,
             check_column,
+            mendable: Vec::new(),
             pings: Pings::default(),
             rate: Rate::new(env.link().down_bits_per_s.max(asked_of_members) as f32 / 8.0),
             was_limited: false,
             outbox: VecDeque::new(),
             heard_at: Time::ZERO,
+            deaf_at: Time::ZERO,
             progressed_at: Time::ZERO,
         }
     }
@@ -120,36 +131,87 @@ impl Member {
     pub fn own_piece(&mut self, env: &mut Env, terms: &Terms, piece: &Piece) {
         self.learn_rows(terms, piece.used_rows().into());
         let Some((layout, trees)) = &mut self.blob else { return };
-        let lane = &mut self.lanes[usize::from(piece.lane() - terms.band.lanes().start)];
-        lane.count = layout.needed().min(lane.count + 1);
-        let (id, used_rows) = ((piece.strand(), piece.lane()), piece.used_rows());
-        let origin = Origin { used_rows, proof: piece.proof() };
-        if !self.sightings.own.contains(piece.strand())
-            && trees.verify(env, terms, id, piece.proven(), Some(&origin)).is_some()
+        let (strand, place) =
+            (piece.strand(), usize::from(piece.lane() - terms.band.lanes().start));
+        let origin = Origin { used_rows: piece.used_rows(), proof: piece.proof() };
+        // Mates soon stop relaying, so a strand that comes much after the last that is needed reaches few.
+        let is_relayed = self.sightings.count < layout.needed() + layout.needed() / 32;
+        if is_relayed
+            && !self.sightings.own.contains(strand)
+            && trees
+                .verify(env, terms, (strand, piece.lane()), piece.proven(), Some(&origin))
+                .is_some()
         {
-            self.sightings.see_own(env.now(), piece.strand());
+            self.sightings.see_own(env.now(), strand);
         }
+        let data = Streamed::new(piece, 0, 0, false).proven;
+        self.keep(terms, place, strand, data);
     }
 
     /// Takes the manifest, against which full lanes can now be checked.
-    pub fn manifest_known(&mut self, env: &mut Env, terms: &Terms, known: &Custody) {
+    pub fn manifest_known(&mut self, terms: &Terms, known: &Custody) {
         self.learn_rows(terms, known.manifest.layout().used_rows());
         self.known = Some(known.clone());
-        (0..self.lanes.len()).for_each(|place| self.decode(env, place));
     }
 
-    /// Notes whether the columns of `lane` have passed.
-    pub fn checked(&mut self, lane: u8, has_passed: bool) {
-        let lanes = self.lanes.iter_mut().filter(|other| other.index == lane);
-        lanes.for_each(|lane| lane.stage = if has_passed { Stage::Passed } else { Stage::Spoilt });
-    }
-
-    fn decode(&mut self, env: &mut Env, place: usize) {
-        if let Some((layout, known)) = self.layout().zip(self.known.as_ref())
-            && let Some(job) = self.lanes[place].job(layout, known, self.check_column)
-        {
-            env.compute(job);
+    /// Keeps a piece for the lane at `place`, and says whether that was waiting for it.
+    fn keep(&mut self, terms: &Terms, place: usize, strand: u16, piece: Bytes) -> bool {
+        let (needed, lane) =
+            (self.layout().map_or(0, |layout| layout.needed()), &mut self.lanes[place]);
+        let was_gathering = lane.stage == Stage::Gathering;
+        let is_new = lane.keep(strand, piece, needed);
+        let lanes = &mut self.sightings.lanes[usize::from(strand)];
+        *lanes += u8::from(is_new);
+        if is_new && usize::from(*lanes) == lanes_needed(&terms.context) {
+            self.mendable.push(strand);
         }
+        is_new && was_gathering
+    }
+
+    /// Takes what a job has found, and gives the columns that have passed, if it has any.
+    pub fn decoded(&mut self, terms: &Terms, decoded: Decoded) -> Option<Custody> {
+        for (lane, strand, piece) in decoded.pieces {
+            if let Some(place) = self.lanes.iter().position(|other| other.index == lane) {
+                self.keep(terms, place, strand, piece);
+            }
+        }
+        let (index, columns) = decoded.lane?;
+        let spoilt = self.lanes.iter_mut().filter(|lane| lane.index == index && columns.is_none());
+        spoilt.for_each(|lane| lane.stage = Stage::Spoilt);
+        columns
+    }
+
+    /// Starts the jobs that have become possible, and says whether the finished lanes make the blob.
+    pub fn compute(&mut self, env: &mut Env, terms: &Terms) -> bool {
+        let Some((layout, known)) = self.layout().zip(self.known.as_ref()) else { return false };
+        let half = lanes_needed(&terms.context);
+        let count = |lanes: &[Lane], stage| lanes.iter().filter(|lane| lane.stage == stage).count();
+        let lacking = half.saturating_sub(count(&self.lanes, Stage::Finished));
+        let is_whole = count(&self.lanes, Stage::Full) >= lacking;
+        for lane in self.lanes.iter_mut().filter(|lane| lane.stage == Stage::Full).take(lacking) {
+            // A strand that few lanes have will not be completed in time to help.
+            let is_wanted = |&strand: &u16| {
+                let lanes = usize::from(self.sightings.lanes[usize::from(strand)]);
+                !is_whole
+                    && (half.div_ceil(4)..half).contains(&lanes)
+                    && !lane.have.contains(strand)
+            };
+            let wanted = (0..layout.strand_count() as u16).filter(is_wanted).collect();
+            env.compute(mending::lane_job(
+                layout,
+                lane,
+                wanted,
+                (known.clone(), self.check_column),
+            ));
+            lane.stage = Stage::Finished;
+        }
+        if !is_whole {
+            for strands in std::mem::take(&mut self.mendable).chunks(STRANDS_IN_JOB) {
+                let job = mending::strands_job(terms.info.slot, layout, &self.lanes, strands);
+                job.into_iter().for_each(|job| env.compute(job));
+            }
+        }
+        is_whole
     }
 
     /// Where `peer` is among the sources: its lane's place, and its own in that lane.
@@ -169,7 +231,7 @@ impl Member {
         let Streamed { turn, lane: index, strand, is_last, origin, proven, .. } = piece;
         let ((at, place), now) = (self.place(from, index)?, env.now());
         let (lane, blob) = (&mut self.lanes[at], self.blob.as_mut());
-        let (layout, trees) =
+        let (_, trees) =
             blob.filter(|_| lane.sources[place].admits_piece()).ok_or(Dropped::OverBudget)?;
         if trees.verify(env, terms, (strand, index), &proven, origin.as_deref()).is_none() {
             cov_mark::hit!(streamed_piece_is_wrong);
@@ -177,9 +239,10 @@ impl Member {
             return Err(Dropped::Unverifiable);
         }
         self.heard_at = now;
-        if lane.keep(strand, proven.slice(..PIECE_BYTES_MAX), layout.needed()) {
+        if self.keep(terms, at, strand, proven.slice(..PIECE_BYTES_MAX)) {
             self.progressed_at = now;
         }
+        let lane = &mut self.lanes[at];
         match lane.sources[place].piece(now, turn, strand, is_last) {
             Arrival::Stray => {}
             Arrival::Listed { is_filled } => {
@@ -194,7 +257,6 @@ impl Member {
             }
             Arrival::Unlisted => self.ban(now, from),
         }
-        self.decode(env, at);
         Ok(())
     }
 
@@ -234,6 +296,11 @@ impl Member {
         Ok(())
     }
 
+    /// Notes that it begins, or goes on after a pause.
+    pub fn begin(&mut self, now: Time) {
+        (self.heard_at, self.progressed_at) = (now + ROUND_TRIP_MAX, now);
+    }
+
     /// Has so many landmarks pinged.
     pub fn ping(&mut self, count: usize) {
         self.pings.ping(count);
@@ -243,9 +310,9 @@ impl Member {
     pub fn gauge(&mut self, env: &Env) {
         let (now, downlink) = (env.now(), env.downlink());
         let is_overrun = downlink.overrun_at().is_some_and(|at| now.since(at) < 4 * TICK);
-        let is_congested = is_overrun || self.pings.queue(now) > DELAY_MAX;
+        let queue = if is_overrun { DELAYS.end } else { self.pings.queue(now) };
         let was_limited = std::mem::take(&mut self.was_limited);
-        self.rate.tick((downlink.arrived_at(), downlink.bytes()), is_congested, was_limited);
+        self.rate.tick((downlink.arrived_at(), downlink.bytes()), queue, was_limited);
         self.pings.ping(1);
     }
 
@@ -255,13 +322,15 @@ impl Member {
         while let Some(strand) = self.sightings.settle(now) {
             self.lanes.iter_mut().for_each(|lane| lane.cold.set(strand, false));
         }
-        let timeout = if now.since(self.heard_at) > DELAY_SPAN { End::Outage } else { End::Lapsed };
-        let load = self.lanes.iter_mut().map(|lane| lane.review(now, timeout, &mut self.sightings));
+        if now.since(self.heard_at) > DEAF_AFTER {
+            self.deaf_at = now;
+        }
+        let load =
+            self.lanes.iter_mut().map(|lane| lane.review(now, self.deaf_at, &mut self.sightings));
         let load = load.sum();
         env.work
             .add(Op::DrawLot, self.lanes.iter().map(|lane| lane.sources.len()).sum::<usize>() / 20);
-        let has = |lane: &&Lane| matches!(lane.stage, Stage::Full | Stage::Passed);
-        let is_whole = self.lanes.iter().filter(has).count() >= lanes_needed(&terms.context);
+        let is_whole = self.compute(env, terms);
         // While the uplink is behind with the last tick's requests, more would only go stale.
         let Some((layout, trees)) =
             self.blob.as_ref().filter(|_| !is_whole && self.outbox.is_empty())

@@ -67,9 +67,9 @@ impl Wish<'_> {
             None => [
                 Some((Kind::Settled, 0.9)),
                 Some((Kind::Fresh, 0.55)),
-                self.takes_stale.then_some((Kind::Stale, 0.5)),
                 Some((Kind::Rumoured, 0.35)),
-                Some((Kind::Cold, 0.2)),
+                Some((Kind::Cold, 0.35)),
+                self.takes_stale.then_some((Kind::Stale, 0.6)),
                 self.guesses.then_some((Kind::Unseen, 0.12)),
             ],
         };
@@ -109,6 +109,8 @@ impl Wish<'_> {
         // Lanes that begin at different places ask for a strand at different times, and the later ones
         // then need less of its proof.
         let own_place = env.rng.random_range(0..=usize::from(sightings.frontier));
+        // Colluders can make every strand look unlikely, and must not lengthen the leases by that.
+        let longest = if self.is_probe { 16 } else { LIST_MAX.min(2 * self.count + 3) };
         let (mut list, mut expected) = (Vec::new(), 0.0);
         for (kind, usual) in self.kinds() {
             let is_in_order = matches!(kind, Kind::Fresh | Kind::Unseen) && !self.is_probe;
@@ -126,7 +128,7 @@ impl Wish<'_> {
                         }
                         _ => usual,
                     };
-                    if expected >= enough || list.len() == LIST_MAX {
+                    if expected >= enough || list.len() == longest {
                         return (list, expected);
                     }
                 }

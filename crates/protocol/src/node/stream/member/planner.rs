@@ -2,8 +2,8 @@
 //!
 //! The blob is whole when the weakest of the lanes that it needs is. So the lanes are ranked by what
 //! they have and by how many work for them, the best that make the blob are *chosen*, and each request
-//! goes to the chosen lane that is furthest behind. What the link has to spare goes to the next best,
-//! because colluders hide a weak lane by answering at first.
+//! goes to the chosen lane that is furthest behind. What the link has to spare goes to the others,
+//! whose pieces [make up](super::mending) for those that weak lanes lack.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -22,9 +22,7 @@ use crate::node::context::Addressed;
 use crate::node::stream::Terms;
 use crate::node::stream::terms::{lanes_needed, pieces_owed};
 use crate::tuning::ms;
-use crate::tuning::stream::{
-    LAST_PIECES, PIECE_LINK_BYTES, PROBING_SHARE, SPARE_LANES_ONE_IN, SPARE_SHARE, TICK, TTL,
-};
+use crate::tuning::stream::{LAST_PIECES, PIECE_LINK_BYTES, PROBING_SHARE, SPARE_SHARE, TICK, TTL};
 
 /// The most pieces that a request asks for in a lane that is not behind the others.
 const STAKE: f32 = 6.0;
@@ -40,6 +38,8 @@ enum Pass {
     Haste,
     /// What the spare lanes lack.
     Spare,
+    /// Custodians that are not trusted, in all lanes.
+    Retry,
 }
 
 /// One tick's planning.
@@ -59,7 +59,7 @@ pub(super) struct Planner<'a> {
 }
 
 impl Planner<'_> {
-    /// Makes requests, and says whether the rate has kept it from making all that it needed.
+    /// Makes requests, and says whether the rate has kept it from making all that were promising.
     pub fn plan(mut self, env: &mut Env) -> bool {
         let ranked = self.ranked();
         let half = lanes_needed(&self.terms.context).min(ranked.len());
@@ -68,33 +68,35 @@ impl Planner<'_> {
         let open = |places: &[usize]| -> Vec<_> {
             places.iter().copied().filter(|&at| self.lanes[at].stage == Stage::Gathering).collect()
         };
-        let spares = (half + half.div_ceil(SPARE_LANES_ONE_IN)).min(ranked.len());
-        let (all, chosen, spare) =
-            (open(&ranked), open(&ranked[..half]), open(&ranked[half..spares]));
+        let (all, chosen, spare) = (open(&ranked), open(&ranked[..half]), open(&ranked[half..]));
         // Answers to requests that leave together must not overflow a short queue.
         let mut burst = (2.0 * self.rate * TICK.as_secs_f32() / PIECE_LINK_BYTES).max(1.0);
-        let mut hasty = chosen.clone();
-        for pass in [Pass::Probe, Pass::Need, Pass::Haste, Pass::Spare] {
+        let (mut hasty, mut is_limited) = (chosen.clone(), false);
+        for pass in [Pass::Probe, Pass::Need, Pass::Haste, Pass::Spare, Pass::Retry] {
             let (mut places, share) = match pass {
                 Pass::Probe => (all.clone(), PROBING_SHARE),
                 Pass::Need => (chosen.clone(), 1.0),
                 Pass::Haste => (hasty.clone(), 1.0),
                 Pass::Spare => (spare.clone(), SPARE_SHARE),
+                Pass::Retry => (all.clone(), 1.0),
             };
             while let Some(next) = self.next_lane(pass, &places) {
                 if self.load >= share * self.rate || burst <= 0.0 {
                     match pass {
-                        Pass::Probe => break,
-                        _ => return pass == Pass::Need,
+                        Pass::Probe => {}
+                        Pass::Spare if burst > 0.0 => is_limited = true,
+                        _ => return is_limited || pass != Pass::Retry,
                     }
+                    break;
                 }
                 let lane = &self.lanes[places[next]];
                 let lacking = (self.needed - lane.count) as f32;
-                let extra = if pass == Pass::Haste { 4.0 + lacking.min(12.0) } else { 0.0 };
+                let extra =
+                    if pass == Pass::Haste { 4.0 + lacking.min(LAST_PIECES as f32) } else { 0.0 };
                 let room = lacking + extra - lane.expected;
-                // Only a lane that lags stakes much on one custodian.
+                // Only a lane that lags, and is far from its end, stakes much on one custodian.
                 let lag = if pass == Pass::Spare { 0.0 } else { (mean - lane.level()).max(0.0) };
-                let most = room.min(lag + STAKE).ceil() as usize;
+                let most = room.min(lag + STAKE).min(1.0 + lacking / STAKE).ceil() as usize;
                 if let Some(pieces) = self.ask(env, places[next], most, pass) {
                     burst -= pieces;
                     continue;
@@ -106,7 +108,7 @@ impl Planner<'_> {
                 }
             }
         }
-        false
+        is_limited
     }
 
     /// The places of the lanes that can still pass, best first.
@@ -142,7 +144,7 @@ impl Planner<'_> {
     /// Which of the lanes at `places` gets the next request of this `pass`.
     fn next_lane(&self, pass: Pass, places: &[usize]) -> Option<usize> {
         (0..places.len()).min_by_key(|&at| match pass {
-            Pass::Probe => self.lanes[places[at]].probed,
+            Pass::Probe | Pass::Retry => self.lanes[places[at]].probed,
             Pass::Need | Pass::Haste => self.lanes[places[at]].level() as usize,
             Pass::Spare => at,
         })
@@ -158,10 +160,14 @@ impl Planner<'_> {
         let rank = |source: &Source| {
             // A lane's last pieces are found sooner in a bitmap than by trying.
             let wait = if is_ending && source.has.is_none() { 200 } else { 100 };
-            (!source.is_live(), source.cost(ms(wait)))
+            source.cost(ms(wait))
         };
         let is_fit = |source: &Source| {
-            most > 0 && (pass != Pass::Probe || source.is_untried()) && source.room(now, owed) > 0
+            let is_in_pass = match pass {
+                Pass::Probe => source.is_untried(),
+                _ => source.is_trusted() != (pass == Pass::Retry),
+            };
+            most > 0 && is_in_pass && source.room(now, owed) > 0
         };
         let fit = (0..lane.sources.len()).filter(|&at| is_fit(&lane.sources[at]));
         let at = match pass {
@@ -172,13 +178,13 @@ impl Planner<'_> {
             _ => fit.min_by_key(|&at| rank(&lane.sources[at])),
         }?;
         let source = &lane.sources[at];
-        let is_probe = !source.is_live();
+        let is_probe = !source.is_trusted();
         let unclaimed = self.sightings.count.saturating_sub(lane.count);
         let most = if is_probe { most.min(1 + unclaimed / (3 * lane.sources.len())) } else { most };
         let wish = Wish {
             count: most.min(source.room(now, owed)),
             has: source.has.as_deref(),
-            takes_stale: pass == Pass::Haste,
+            takes_stale: pass != Pass::Spare && !is_probe,
             takes_leased: pass == Pass::Haste && is_ending,
             guesses: self.is_flowing || self.sightings.count < needed,
             is_probe,
@@ -187,7 +193,7 @@ impl Planner<'_> {
         list.retain(|&strand| usize::from(strand) < self.trees.strand_count());
         env.work.add(Op::DrawLot, 4 + list.len() / 4);
         let is_late = 3 * lane.count > 2 * needed || found < 0.5;
-        let wants_bitmap = wish.has.is_none() && !self.is_flowing && is_late && !is_probe;
+        let wants_bitmap = wish.has.is_none() && !self.is_flowing && is_late && source.is_live();
         if found < 0.5 && (self.is_flowing || list.is_empty() && !wants_bitmap) {
             return None;
         }

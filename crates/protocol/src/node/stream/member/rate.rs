@@ -11,11 +11,12 @@
 //! The configured rate and the chain's are only a first guess.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use larkspur_wire::Time;
 
 use crate::tuning::stream::{
-    PLATEAU_SHARE, PLATEAU_TICKS, RATE_AHEAD, RATE_DECAY, RATE_GROWTH, RATE_MIN,
+    DELAYS, PLATEAU_SHARE, PLATEAU_TICKS, RATE_AHEAD, RATE_DECAY, RATE_GROWTH, RATE_MIN,
 };
 
 /// A member's rate of asking. All rates are in bytes a second.
@@ -44,7 +45,7 @@ impl Rate {
 
     /// Adjusts the rate for one tick. `arrived` is when the latest datagram came off the link, and the
     /// bytes of all so far. `was_limited` says whether the member would have asked for more.
-    pub fn tick(&mut self, arrived: (Time, u64), is_congested: bool, was_limited: bool) {
+    pub fn tick(&mut self, arrived: (Time, u64), queue: Duration, was_limited: bool) {
         let (then, before) = self.arrived.replace(arrived).unwrap_or(arrived);
         let latest = (arrived.1 - before) as f32 / arrived.0.since(then).as_secs_f32().max(1e-3);
         self.arrivals.truncate(PLATEAU_TICKS[0] - 1);
@@ -53,9 +54,10 @@ impl Rate {
         let peak = self.arrivals.iter().copied().fold(0.0, f32::max);
         let mean =
             self.arrivals.iter().take(PLATEAU_TICKS[1]).sum::<f32>() / PLATEAU_TICKS[1] as f32;
-        if is_congested {
+        if queue > DELAYS.start {
+            let severity = (queue - DELAYS.start).div_duration_f32(DELAYS.end - DELAYS.start);
             self.limit = Some(self.fastest);
-            self.rate *= RATE_DECAY[1];
+            self.rate *= RATE_DECAY[0].min(RATE_DECAY[1].powf(severity.min(1.0)));
         } else if mean > PLATEAU_SHARE * peak && peak > RATE_MIN {
             // What it asks for beyond the link's rate only makes up for requests that bring nothing.
             let most = if self.limit.is_none() { 1.1 } else { RATE_AHEAD };
@@ -65,7 +67,9 @@ impl Rate {
             // That was no limit, but an even flood, or congestion that has passed.
             self.rate = self.rate.max(self.guess.min(2.0 * limit));
         } else if was_limited {
-            self.rate *= RATE_GROWTH[usize::from(self.limit.is_some())];
+            // Colluders leave much of the link idle whenever they stop answering, and that is soon made up.
+            let idle = self.limit.map_or(1.0, |limit| (1.0 - mean / limit).max(0.0));
+            self.rate *= RATE_GROWTH[1].max(RATE_GROWTH[0].powf(idle));
         }
         self.rate = self.rate.min(RATE_AHEAD * self.fastest.max(self.guess)).max(RATE_MIN);
     }
@@ -83,7 +87,7 @@ mod tests {
 
     /// The rate in Mbit/s after a second of asking from a `guess`, through a link of this `capacity`
     /// that has no queue. Answers come unevenly, and 150 ms after they are asked for.
-    fn found(guess: f32, capacity: f32, is_congested: bool) -> f32 {
+    fn found(guess: f32, capacity: f32, queue: Duration) -> f32 {
         let (mut rate, mut rng) = (Rate::new(guess * MBIT), ChaCha8Rng::seed_from_u64(1));
         let (mut asked, mut arrived) = (VecDeque::from([0.0; 30]), (Time::ZERO, 0));
         for _ in 0..200 {
@@ -91,7 +95,7 @@ mod tests {
             let offered = asked.pop_front().unwrap() * rng.random_range(0.8..1.2);
             let bytes = offered.min(capacity * MBIT) * TICK.as_secs_f32();
             arrived = (arrived.0 + TICK, arrived.1 + bytes as u64);
-            rate.tick(arrived, is_congested, true);
+            rate.tick(arrived, queue, true);
         }
         rate.get() / MBIT
     }
@@ -99,7 +103,7 @@ mod tests {
     #[test]
     fn the_rate_finds_the_link_from_a_guess_that_is_too_low_or_too_high() {
         for (guess, capacity) in [(50.0, 250.0), (250.0, 250.0), (250.0, 50.0), (1000.0, 100.0)] {
-            let found = found(guess, capacity, false);
+            let found = found(guess, capacity, Duration::ZERO);
             assert!(
                 (0.8..1.25).contains(&(found / capacity)),
                 "{found} of {capacity}, from {guess}"
@@ -109,6 +113,6 @@ mod tests {
 
     #[test]
     fn the_rate_falls_while_pongs_are_delayed() {
-        assert!(found(250.0, 1000.0, true) < 10.0);
+        assert!(found(250.0, 1000.0, DELAYS.end) < 10.0);
     }
 }

@@ -19,6 +19,7 @@ use crate::tuning::stream::{
 };
 
 /// A request that is open.
+#[derive(Default)]
 pub(super) struct Request {
     sent: Time,
     count: u8,
@@ -33,11 +34,22 @@ pub(super) struct Request {
     /// When it ends, if its last datagram has come before some of the others.
     closes: Option<Time>,
     is_overdue: bool,
+    /// Whether a piece came before it was overdue.
+    was_prompt: bool,
 }
 
 impl Request {
     pub fn got(&self) -> u8 {
         self.came.count_ones() as u8
+    }
+
+    /// How well it went, from 0 to 1. A colluder must not stay trusted by a piece at the last moment.
+    fn merit(&self) -> f32 {
+        match (self.was_prompt, self.got()) {
+            (true, _) => 1.0,
+            (false, 0) => 0.0,
+            (false, _) => 0.4,
+        }
     }
 }
 
@@ -50,7 +62,7 @@ pub(super) enum End {
     Busy,
     /// It has said nothing in time.
     Lapsed,
-    /// Nor has anybody else, so the fault is at this end.
+    /// Nor had anybody else for a while, so the fault is at this end.
     Outage,
 }
 
@@ -83,6 +95,8 @@ pub(super) struct Source {
     pub is_banned: bool,
     /// The quickest answer so far.
     round_trip: Option<Duration>,
+    /// How long its requests have lately been open.
+    latency: Duration,
     /// The turn of its latest request, and of the latest that an outage has ended.
     turn: u8,
     excused_turn: u8,
@@ -91,7 +105,7 @@ pub(super) struct Source {
     delivered: u16,
     /// The share of what it was asked for that it has lately delivered.
     odds: f32,
-    /// The share of its latest requests that have brought anything.
+    /// The share of its latest requests that have brought anything in good time.
     works: f32,
     /// How many pieces it may be asked for at once.
     window: u8,
@@ -110,6 +124,7 @@ impl Source {
             has: None,
             is_banned: false,
             round_trip: None,
+            latency: ROUND_TRIP_GUESS,
             turn: 0,
             excused_turn: 0,
             unanswered: 0,
@@ -133,9 +148,14 @@ impl Source {
         PIECE_LINK_BYTES / (self.round_trip() + QUEUEING).as_secs_f32()
     }
 
-    /// Whether it is trusted with leases. One that has delivered much is forgiven another lapse.
+    /// Whether it has delivered, and still answers. One that has delivered much is forgiven another lapse.
     pub fn is_live(&self) -> bool {
         self.delivered > 0 && !self.is_banned && self.lapses < 2 + u8::from(self.delivered > 16)
+    }
+
+    /// Whether it is trusted with leases. A colluder that sits on one keeps those strands from the honest.
+    pub fn is_trusted(&self) -> bool {
+        self.is_live() && self.works >= 0.55 && self.odds >= 0.3
     }
 
     pub fn is_untried(&self) -> bool {
@@ -151,7 +171,7 @@ impl Source {
 
     /// About the time that a piece takes by way of it, if every attempt also costs this `wait`.
     pub fn cost(&self, wait: Duration) -> u32 {
-        ((self.round_trip() + wait).as_millis() as f32 / (self.odds * self.odds)) as u32
+        ((self.latency + wait).as_millis() as f32 / (self.odds * self.odds)) as u32
     }
 
     /// What it is worth to its lane, where 1 is a custodian that works and is at the usual distance.
@@ -168,9 +188,8 @@ impl Source {
     /// Opens a request. Gives its turn, and how many pieces are expected of it.
     pub fn ask(&mut self, now: Time, count: u8, ttl: Duration, list: Vec<u16>) -> (u8, f32) {
         debug_assert!(self.request.is_none() && list.len() <= u128::BITS as usize);
-        let (is_leased, came, reached, closes, is_overdue) = (self.is_live(), 0, 0, None, false);
-        let request =
-            Request { sent: now, count, ttl, list, is_leased, came, reached, closes, is_overdue };
+        let is_leased = self.is_trusted();
+        let request = Request { sent: now, count, ttl, list, is_leased, ..Request::default() };
         self.request = Some(Box::new(request));
         self.turn += 1;
         self.unanswered += u16::from(count);
@@ -209,6 +228,7 @@ impl Source {
             return Arrival::Stray;
         }
         request.came |= 1 << place;
+        request.was_prompt |= !request.is_overdue;
         request.reached = request.reached.max(place + 1);
         let is_filled = request.got() >= request.count;
         if is_last && !is_filled {
@@ -231,15 +251,17 @@ impl Source {
         Some(End::Served)
     }
 
-    /// Where the open request stands, if there is one.
-    pub fn review(&mut self, now: Time) -> Option<Standing> {
+    /// Where the open request stands, if there is one. `deaf_at` is when the member last heard nobody.
+    pub fn review(&mut self, now: Time, deaf_at: Time) -> Option<Standing> {
         let round_trip = self.round_trip();
         let request = self.request.as_mut()?;
         let age = now.since(request.sent);
         Some(match request.closes {
             Some(at) if at <= now => Standing::Over(End::Served),
             Some(_) => Standing::Expected(0.0),
-            None if age > round_trip + request.ttl + LAPSED => Standing::Over(End::Lapsed),
+            None if age > round_trip + request.ttl + LAPSED => {
+                Standing::Over(if request.sent <= deaf_at { End::Outage } else { End::Lapsed })
+            }
             None if age <= round_trip + OVERDUE => {
                 Standing::Expected(f32::from(request.count - request.got()) * self.odds)
             }
@@ -257,12 +279,13 @@ impl Source {
             return Some(request);
         }
         let got = request.got();
+        self.latency = (self.latency + now.since(request.sent)) / 2;
         self.odds = (0.6 * self.odds + 0.4 * f32::from(got) / f32::from(request.count)).max(0.1);
-        self.works = 0.65 * self.works + 0.35 * f32::from(got.min(1));
+        self.works = 0.65 * self.works + 0.35 * request.merit();
         self.empties = if got == 0 { self.empties + 1 } else { 0 };
         self.lapses = match end {
             End::Lapsed => self.lapses.saturating_add(1),
-            _ if got == 0 && !request.is_leased => self.lapses,
+            _ if got == 0 && !self.is_live() => self.lapses,
             _ => 0,
         };
         let earned = (2 + self.delivered).min(WINDOW_MAX.into()) as u8;
@@ -286,7 +309,6 @@ impl Source {
             return RETRY_PAUSE * (1 << self.lapses.max(self.empties.saturating_sub(1)).min(5));
         }
         // An honest custodian lacks the newest pieces now and then, and is soon worth asking again.
-        let most_ms = if self.delivered > 8 { 60 } else { 300 };
-        ms((15 * u64::from(self.empties).pow(2)).min(most_ms))
+        (ms(10) * u32::from(self.empties).pow(2)).min(2 * RETRY_PAUSE)
     }
 }

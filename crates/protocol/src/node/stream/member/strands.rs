@@ -56,12 +56,23 @@ pub(super) struct Sightings {
     /// For each strand, how often working custodians have had its piece and how often they have not.
     /// A colluding distributor can give a strand to only a few lanes.
     luck: Vec<[u8; 2]>,
+    /// For each strand, in how many lanes the member has its piece.
+    pub lanes: Vec<u8>,
 }
 
 impl Default for Sightings {
     fn default() -> Self {
         let (seen, own, settled, settling) = Default::default();
-        Self { seen, own, count: 0, settled, settling, frontier: 0, luck: vec![[0; 2]; 64 * WORDS] }
+        Self {
+            seen,
+            own,
+            count: 0,
+            settled,
+            settling,
+            frontier: 0,
+            luck: vec![[0; 2]; 64 * WORDS],
+            lanes: vec![0; 64 * WORDS],
+        }
     }
 }
 
