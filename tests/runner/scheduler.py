@@ -14,6 +14,8 @@ from . import cores, costs
 from .costs import Cost
 from .step import THREADS, Lane, Outcome, Step
 
+# Steps this brief go before the longest, since they delay nothing and a lint should not fail at the very end.
+BRIEF_S = 10
 # A computing step gets a thread for so many seconds of CPU, so that none is left running alone at the end.
 CPU_S_PER_THREAD = 200
 THREADS_MAX = 10
@@ -79,9 +81,10 @@ class Scheduler:
     def now_s(self) -> float:
         return time.monotonic() - self.began
 
-    def urgency(self, step: Step) -> tuple[bool, float]:
+    def urgency(self, step: Step) -> tuple[bool, bool, float]:
         cost = self.costs[step.name]
-        return step.name in self.needed, cost.cpu_s if step.lane is Lane.COMPUTING else cost.wall_s
+        length_s = cost.cpu_s if step.lane is Lane.COMPUTING else cost.wall_s
+        return step.name in self.needed, length_s <= BRIEF_S, length_s
 
     def threads(self, step: Step) -> int:
         wanted = math.ceil(self.costs[step.name].cpu_s / CPU_S_PER_THREAD)
