@@ -26,8 +26,8 @@ REAL_TIME_SLACK = 2
 REAL_TIME_CORES_MIN, REAL_TIME_CORES_MAX = 0.25, 4
 # Their nodes have about 500 threads a test, and Linux may have only 32,768 thread IDs.
 REAL_TIME_STEPS_MAX = 32
-# The share of the machine's memory that the computing steps may be expected to use.
-MEMORY_SHARE = 0.6
+# The share of the machine's memory that a lane's steps may be expected to use.
+MEMORY_SHARE = 0.7
 
 
 @dataclass(frozen=True)
@@ -97,15 +97,21 @@ class Scheduler:
         wall_s, cpu_s, _ = self.costs[step.name]
         return min(max(REAL_TIME_SLACK * cpu_s / max(wall_s, 1), REAL_TIME_CORES_MIN), REAL_TIME_CORES_MAX)
 
-    def fits(self, step: Step, lane_cores: int) -> bool:
-        others = [running.step for running in self.running.values() if running.step.lane is step.lane]
+    def running_in(self, lane: Lane) -> list[Step]:
+        return [running.step for running in self.running.values() if running.step.lane is lane]
+
+    def has_cores_for(self, step: Step, lane_cores: int) -> bool:
+        others = self.running_in(step.lane)
         if not others or step.lane is Lane.ALONE:
             return not others
         load = sum(map(self.weight, others))
         if step.lane is Lane.REAL_TIME:
             return load + self.weight(step) <= lane_cores and len(others) < REAL_TIME_STEPS_MAX
-        memory_mb = sum(self.costs[other.name].memory_mb for other in [*others, step])
-        return load < lane_cores and memory_mb <= self.memory_mb
+        return load < lane_cores
+
+    def has_memory_for(self, step: Step) -> bool:
+        others = self.running_in(step.lane)
+        return not others or sum(self.costs[each.name].memory_mb for each in [*others, step]) <= self.memory_mb
 
     def drop_hopeless(self) -> None:
         for step in list(self.waiting):
@@ -124,11 +130,13 @@ class Scheduler:
             computing = [pid for pid, running in self.running.items() if running.step.lane is Lane.COMPUTING]
             cores.move(computing, self.computing_cores)
         for lane, share in shares.items():
-            # Nothing overtakes, or a wide step would wait until all the narrow ones had run.
+            # A step that waits for cores is not overtaken, or it would wait until all narrower ones had run.
+            # One that waits for memory is, or the cores would idle.
             for step in (step for step in ready if step.lane is lane):
-                if not self.fits(step, len(share)):
+                if not self.has_cores_for(step, len(share)):
                     break
-                self.start(step, share)
+                if self.has_memory_for(step):
+                    self.start(step, share)
 
     def start(self, step: Step, share: list[int]) -> None:
         threads, niceness, environment = self.threads(step), 0, {**os.environ, **step.environment}
