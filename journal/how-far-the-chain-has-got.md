@@ -25,7 +25,7 @@ On a chain that decides late, S was also decided before the get. A host that hea
 **The assumption** is that one such host exists. Without it, the gateway's inputs are those of an earlier moment at which 404 was right, so no design can tell the two apart.
 
 **Clocks remain only as a second line, and can only put a 404 off.** A host makes no report while its next announcement is overdue, which is the test of `/health`. And the ledger must also have the slot that had begun by the gateway's own clock.
-The argument needs neither. They are three lines, and keep two cases that the old rule had right: one client that feeds both a gateway and its named node and stops, and a lagging client beside a lone liar.
+The argument needs neither. They keep two cases that the old rule had right: one client that feeds both a gateway and its named node and stops, and a lagging client beside a lone liar.
 No time is sent, stored or compared with another.
 
 ## Options that lost
@@ -49,6 +49,11 @@ They lost by argument, and only the first was played.
 - A named host that is silent adds 3 s to each 404.
 - A boot node that follows no chain has no report, where it had a clock.
 - Decisions that are steadily over 40 s late at the gateway and at every host that reports, while announcements are on time, pass for a late chain. The old rule waited there, which was gateway-47.
+
+## The size of the code
+
+Leaving out tests, 646 lines about the time went. About 20 that read a clock remain: `Snapshot::progress`, `reported_progress`, `Catalogue::current_at` and `Horizon::own_time`.
+The reports took 692 lines, so the whole is no shorter. Most of that is the three ways to ask a host, which both rules need. What went is the state: no report is kept, aged or compared with an earlier one.
 
 ## A ledger that has just begun
 
