@@ -61,6 +61,9 @@ since changed, which [Plain names](names.md) translates.
 - [Confirming a put, and sharing a blob](confirming-a-put.md)
 - [One listener for every TCP port](listener.md)
 - [Keys, fair shares and overload](overload.md)
+- [One ration, and work that is never dropped when it is nearly done](rationing.md)
+- [The order of puts, and what op-node drops](order-of-puts.md)
+- [A gateway's memory](gateway-memory.md)
 - [A builder outlasts denial by the chain's decisions alone](outlasting-denial.md)
 - [Telling the chain of confirmation, and what a chain does with it](telling-of-confirmation.md)
 - [Finding a Keccak commitment](finding-a-keccak-commitment.md)

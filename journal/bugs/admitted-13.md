@@ -13,7 +13,7 @@ without goes first, and each leaves one blob to every rival that has a backlog o
 One that falsely named an old slot could shut out another's large payloads, so gateways now take turns by the clock ([gateway-51](gateway-51.md)).
 At first a large payload also gave way to a backlog that fitted beside it, and an older gateway, which names no slot, always went first. A tester showed both (real), and both are mended.
 
-**Open.** Where decisions come after the next slot has started, a gateway learns too late that its client has had a blob, and a put has only two or
+**Late decisions.** Where those come after the next slot has started, a gateway learns too late that its client has had a blob, and a put has only two or
 three tries. With decisions one slot late, a sender of whole blobs made 670 of 1,011 modest puts lapse. Not counting undecided slots as waited has brought
 that down to 72 of 1,037, and with two slots to 452 of 1,026 (simulated). Four more fixes were built, and taken out again (all simulated, over 100 slots):
 
@@ -25,14 +25,13 @@ that down to 72 of 1,037, and with two slots to 452 of 1,026 (simulated). Four m
 | A put that was left out does not wait for the next slot's decision, if another built that | 116 | Whole blobs come round sooner too. |
 | The same, and builders take no such payload in two slots of each four | 0 | Beside three busy keys the sender has 18 blobs of its 25. Two slots late, and beside a sender within its share, 250 modest puts lapse in place of 136. |
 
-The last is the one to go on with. Two slots late, though, a put has one try within the default patience, so every whole blob makes some lapse, whoever goes first. It is worse with more senders: one slot late, 631 of 1,014 lapse if
-whole blobs come through three gateways.
-`whole_blobs_cost_modest_clients_no_put_among_many_builders_where_decisions_are_late` shows it, and is marked.
+The last was taken up with [the simpler queue](../rationing.md#the-builders-queue), for a builder that does not know the blob before its own. No modest put then lapses one slot late. Two slots late, though, a put has one try within the default patience, so every whole blob makes some lapse, whoever goes first. Such a chain needs a longer `patience_s`.
+`whole_blobs_cost_modest_clients_no_put_among_many_builders_where_decisions_are_late` tests the fix.
 
 **Test.** The tests in `histories/overload.rs` that have "many builders" in their names, on the real queue and gateways, and
 `a_builder_takes_the_large_payload_whose_sender_has_been_longest_without` on the real port. No test of real processes asserts that the table is read.
 
-**Cost.** A builder reads a table before each turn that follows another's. Offers have two more headers, which older builders ignore. Senders of large payloads
+**Cost.** A builder reads a table before each turn that follows another's. Offers have one more header, which older builders ignore. Senders of large payloads
 wait for each other's, which with four of them can outlast a put's patience. A gateway that restarts forgets whose the last ones were.
 
 **Found by.** The project's own records.

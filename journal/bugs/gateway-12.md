@@ -16,4 +16,6 @@ they retried (real).
 
 **Cost.** A copy of each answer. At most 16 full payloads are being sent at once, and one that has waited 30 s for that gets a 503.
 
+**Now.** [One ration and a simpler queue](../rationing.md) have replaced this fix. Its tests are in `listener/answers/tests.rs`.
+
 **Found by.** The review.

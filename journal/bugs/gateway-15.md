@@ -13,4 +13,6 @@ of a blob, and go first if the last blob left them out. A gateway admits light k
 
 **Cost.** A whole blob may wait one more slot. A gateway may hold one more blob's worth of puts in memory.
 
+**Now.** [One ration and a simpler queue](../rationing.md) have replaced this fix.
+
 **Found by.** The review.

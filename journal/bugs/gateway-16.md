@@ -11,4 +11,6 @@ index are waited for, and one key can hold or queue for half of each at most.
 
 **Cost.** A gateway's only key has 16 reads from custodians at once, where it had 32, and 128 from the archive, where it had 256.
 
+**Now.** [One ration and a simpler queue](../rationing.md) have replaced this fix.
+
 **Found by.** The review.

@@ -17,4 +17,6 @@ queue. The tester's put is now confirmed after 8 s (real, scaled down).
 
 **Cost.** A large payload may wait a slot although it would fit.
 
+**Now.** [One ration and a simpler queue](../rationing.md) have replaced this fix. The first test is `the_largest_payload_is_not_starved_by_smaller_large_ones_where_builders_take_turns`.
+
 **Found by.** A tester.

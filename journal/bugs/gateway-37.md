@@ -14,4 +14,6 @@ covers the second read. Both run in virtual time. The tester's small gets now ta
 
 **Cost.** When the memory for answers is full, a payload is read twice, or a proof made twice, and again if its place goes to a key that holds less.
 
+**Now.** [One ration and a simpler queue](../rationing.md) have replaced this fix. The tests are `answers_that_wait_for_memory_keep_no_small_one_from_being_made` and `an_answer_that_is_slow_to_make_keeps_its_memory`.
+
 **Found by.** A tester.

@@ -12,4 +12,6 @@ looked first, and nearly all calls were those keys'.
 **Cost.** A get still waits up to 10 s beside such keys, and 10 s more for each 16 of them that have yet to be found out (derived). Keys that do read,
 however slowly, kept their memory ([gateway-50](gateway-50.md)).
 
+**Now.** [One ration and a simpler queue](../rationing.md) have replaced this fix.
+
 **Found by.** A tester.

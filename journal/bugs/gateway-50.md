@@ -17,4 +17,6 @@ over 0.2 s for a byte, and the gateway read 2.6 and 4.4 GB from its archive, whe
 **Cost.** A get still waits 10 to 20 s beside new slow readers. While memory is short, a slow reader's payload is read from the archive up to 64 times, and its answer is cut off if such a read fails or its proof has
 other votes by then. About a thousand slow readers at once, each with its own key, would still fill the memory (derived).
 
+**Now.** [One ration and a simpler queue](../rationing.md) have replaced this fix. The second and the last test remain. The second covers the others.
+
 **Found by.** The project's own records.

@@ -17,4 +17,6 @@ Turns that could not be given up made three of 17 large puts lapse at three hone
 **Cost.** A rare sender of large payloads looks just like a liar, so it no longer goes first. It may wait two slots for each other gateway that has one waiting, also where those are smaller. With a sender of whole blobs at
 each of three gateways, 6 of 11 puts of 90% of a blob lapsed, and 3 of 11 when turns went by word alone (simulated).
 
+**Now.** [One ration and a simpler queue](../rationing.md) have replaced this fix. The second test is `a_lying_gateway_does_not_shut_out_whole_blobs_whatever_it_offers_and_when`.
+
 **Found by.** The project's own records.

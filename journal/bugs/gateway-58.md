@@ -13,4 +13,6 @@ The whole blob is now in the next slot. To narrow the lane would make modest put
 
 **Cost.** A gateway that fills the lane and sends whole blobs gets 52% of the bytes beside one rival, in place of 50%. It still pays for each whole blob, and slowly: in the first case above it has one in 16 slots (simulated).
 
+**Now.** [One ration and a simpler queue](../rationing.md) have replaced this fix.
+
 **Found by.** A lead from reading.

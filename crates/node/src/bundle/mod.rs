@@ -6,6 +6,7 @@
 
 mod denial;
 mod format;
+mod offer;
 mod offer_server;
 mod queue;
 
@@ -14,8 +15,10 @@ pub use self::denial::Fallback;
 pub(crate) use self::format::pack;
 pub use self::format::{Digest, Table, is_bundle, payload_bytes_max};
 pub(crate) use self::format::{Payload, charged_bytes};
-pub use self::offer_server::{Gateways, OfferServer};
-pub(crate) use self::offer_server::{LAST_LARGE_HEADERS, SLOT_START_HEADER, offer_url};
-pub(crate) use self::queue::{LastLarge, OFFER_STANDS, Standing, is_large};
+pub(crate) use self::offer::{OFFER_STANDS, Standing};
 #[cfg(test)]
-pub(crate) use self::queue::{Queue, Sender};
+pub(crate) use self::offer::{Offer, Sender};
+pub use self::offer_server::{Gateways, OfferServer};
+pub(crate) use self::offer_server::{LAST_LARGE_HEADER, SLOT_START_HEADER, offer_url};
+#[cfg(test)]
+pub(crate) use self::queue::Queue;

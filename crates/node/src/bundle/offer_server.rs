@@ -7,11 +7,10 @@
 //! `PUT /offers/{client}/{digest}` queues the body. With no body it renews an earlier offer, so a
 //! payload that has to wait is uploaded only once. The answer is 202, or 404 for a renewal of
 //! something that is not here, 400 for a wrong digest, 401 for an unknown gateway, 413 if it is too
-//! large for the next blobs, or 503 if too much comes before it. `?urgent` puts the payload ahead of
-//! that gateway's busy clients. The header `Larkspur-Slot-Start` names the slot that the offer is for,
+//! large for the next blobs, or 503 if too much comes before it. `?urgent` puts a modest client's payload ahead of
+//! that gateway's others. The header `Larkspur-Slot-Start` names the slot that the offer is for,
 //! by its start in microseconds. Only a blob of that slot, or of one that starts within 24 s, takes it.
-//! `Larkspur-Gateway-Large` and `Larkspur-Client-Large` name in the same way the last slots in which that
-//! gateway and that client had a payload of over half a blob.
+//! `Larkspur-Client-Large` names in the same way the last slot in which that client had a payload of over half a blob.
 //!
 //! A 202 promises nothing. The queue is in memory, and gateways go by what they find in blobs.
 
@@ -19,7 +18,7 @@ use std::collections::HashSet;
 use std::future::pending;
 use std::io;
 use std::net::{SocketAddr, TcpListener};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::{Path, RawQuery, State};
@@ -28,10 +27,12 @@ use axum::routing::put;
 use axum::{Extension, Router};
 use larkspur_grid::Side;
 use larkspur_wire::{Decision, Keys, PublicKey, SecretKey, Time};
+use parking_lot::{Mutex, MutexGuard};
 
 use super::denial::{Fallback, Outcome, Outcomes};
 use super::format::{Digest, Payload, Table, pack, payload_bytes_max};
-use super::queue::{LastLarge, Queue, Refusal, Sender, Standing};
+use super::offer::{Offer, Refusal, Sender, Standing};
+use super::queue::Queue;
 use crate::json::Hex;
 use crate::listener::Party;
 use crate::listener::http::{self, Caller, Problem};
@@ -42,9 +43,8 @@ use crate::tasks;
 
 /// The header by which an offer names its slot.
 pub(crate) const SLOT_START_HEADER: &str = "larkspur-slot-start";
-/// The headers that give an offer's [`LastLarge`].
-pub(crate) const LAST_LARGE_HEADERS: [&str; 2] =
-    ["larkspur-gateway-large", "larkspur-client-large"];
+/// The header that gives an offer's [`Standing::last_large`].
+pub(crate) const LAST_LARGE_HEADER: &str = "larkspur-client-large";
 
 /// The gateways from which a builder takes offers.
 #[derive(Clone, Debug)]
@@ -58,7 +58,7 @@ pub enum Gateways {
 /// A builder's offer port, and the queue of payloads behind it.
 #[derive(Debug)]
 pub struct OfferServer {
-    gateways: Gateways,
+    gateways: Mutex<Gateways>,
     uploads: Uploads,
     queue: Mutex<Queue>,
     fallback: Fallback,
@@ -75,7 +75,8 @@ impl OfferServer {
         gateways: Gateways,
         fallback: impl Into<Fallback>,
     ) -> io::Result<Arc<Self>> {
-        let uploads = Uploads::new(payload_bytes_max(side));
+        let uploads = Uploads::new(payload_bytes_max(side), 8);
+        let gateways = Mutex::new(gateways);
         let queue = Mutex::new(Queue::new(side));
         let outcomes = Mutex::new(Outcomes::new(SecretKey::from_seed(seed).public()));
         let server =
@@ -95,7 +96,7 @@ impl OfferServer {
     pub fn heed(&self, decision: &Decision) {
         let (slot, builder) = (decision.info.slot, decision.info.builder.key);
         let outcome = Outcome { builder, is_accepted: decision.accepted.is_some() };
-        let mut outcomes = self.outcomes.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut outcomes = self.outcomes.lock();
         if !outcomes.add(slot, outcome) {
             return;
         }
@@ -114,9 +115,15 @@ impl OfferServer {
         }
     }
 
-    /// Takes in the `table` of another builder's blob, which this builder's next one follows.
-    pub(crate) fn follow(&self, table: &Table) {
-        self.queue().follow(table.entries().map(|(_, bytes)| bytes.len()).max().unwrap_or(0));
+    /// Takes in the `table` of another builder's blob, which this builder's slot at `start` follows.
+    pub(crate) fn follow(&self, start: Time, table: &Table) {
+        self.queue()
+            .follow(start, table.entries().map(|(_, bytes)| bytes.len()).max().unwrap_or(0));
+    }
+
+    /// Takes offers from these `gateways` from now on, also on connections that are open.
+    pub fn set_gateways(&self, gateways: Gateways) {
+        *self.gateways.lock() = gateways;
     }
 
     /// The most bytes that the next blob may have.
@@ -127,10 +134,7 @@ impl OfferServer {
     /// The blob of the slot that begins at `start`: a bundle of the payloads whose turn it is, laid
     /// over the start of `filler`. With no payloads, a filler is left as it is.
     pub fn next_blob(&self, start: Time, mut filler: Vec<u8>) -> Vec<u8> {
-        let mut queue = self.queue();
-        queue.begin_slot(start);
-        let payloads = queue.take(steady_now());
-        drop(queue);
+        let payloads = self.queue().take(start, steady_now());
         if !payloads.is_empty() || filler.is_empty() {
             pack(&payloads, &mut filler);
         }
@@ -143,12 +147,12 @@ impl OfferServer {
     }
 
     fn queue(&self) -> MutexGuard<'_, Queue> {
-        self.queue.lock().unwrap_or_else(PoisonError::into_inner)
+        self.queue.lock()
     }
 
     /// The gateway that `caller` is, if this builder takes its offers.
     fn gateway(&self, caller: &Caller) -> Option<Party> {
-        let key = caller.key.filter(|key| match &self.gateways {
+        let key = caller.key.filter(|key| match &*self.gateways.lock() {
             Gateways::Any => true,
             Gateways::Only(keys) => keys.contains(key),
         });
@@ -190,34 +194,19 @@ async fn offer(
         upload = Some(payload);
     }
     let time = |name| headers.get(name).and_then(|it| it.to_str().ok()?.parse().ok().map(Time));
-    let (start, last) =
-        (time(SLOT_START_HEADER), LAST_LARGE_HEADERS.map(|it| time(it).unwrap_or_default()));
-    let last_large = LastLarge { gateway: last[0], client: last[1] };
-    let mut queue = server.queue();
-    if start.is_some_and(|start| queue.has_met(digest, start)) {
+    let (is_urgent, last_large) =
+        (query.as_deref() == Some("urgent"), time(LAST_LARGE_HEADER).unwrap_or_default());
+    let (sender, standing) = (Sender { gateway, client }, Standing { is_urgent, last_large });
+    let offer = Offer { sender, start: time(SLOT_START_HEADER), standing };
+    let Err(refusal) = server.queue().offer(digest, upload, offer, steady_now()) else {
         return Ok(StatusCode::ACCEPTED);
-    }
-    if let Some(payload) = upload {
-        let queued =
-            queue.push_after(last_large, payload, Sender { gateway, client }, steady_now());
-        queued.map_err(|refusal| match refusal {
-            Refusal::Full => Problem::new(StatusCode::SERVICE_UNAVAILABLE, "the queue is full"),
-            Refusal::TooLarge => {
-                Problem::new(StatusCode::PAYLOAD_TOO_LARGE, "blobs are kept small for now")
-            }
-        })?;
-    } else if !queue.renew(digest, steady_now()) {
-        return Err(Problem::new(StatusCode::NOT_FOUND, "no such payload is waiting"));
-    }
-    if let Some(start) = start {
-        queue.name_slot(digest, start);
-    }
-    queue.heed(
-        gateway,
-        digest,
-        Standing { is_urgent: query.as_deref() == Some("urgent"), last_large },
-    );
-    Ok(StatusCode::ACCEPTED)
+    };
+    let status = match refusal {
+        Refusal::Unknown => StatusCode::NOT_FOUND,
+        Refusal::Full => StatusCode::SERVICE_UNAVAILABLE,
+        Refusal::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+    };
+    Err(Problem::new(status, refusal))
 }
 
 #[cfg(test)]
@@ -232,7 +221,8 @@ mod tests {
         let server = OfferServer::start(address, Side::MIN, &[1; 32], Gateways::Any, 0).unwrap();
         let sender = Sender { gateway: Party::Key([2; 32]), client: 0 };
         let payload = Payload::new(vec![7; 100].into());
-        server.queue().push(payload, sender, steady_now()).unwrap();
+        let offer = Offer { sender, start: None, standing: Standing::default() };
+        server.queue().offer(payload.digest, Some(payload), offer, steady_now()).unwrap();
         FEIGNED_SUSPENSION.set(OFFER_STANDS);
         assert!(server.next_blob(Time(0), Vec::new()).len() < 100);
     }

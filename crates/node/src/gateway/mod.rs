@@ -7,8 +7,7 @@
 //! - `put` offers a payload to one builder after another, until it has been read back out of a blob
 //!   that the chain accepted. `offer` talks to the builders, `backlogs` holds a busy client's uploads
 //!   back, and `admission` and `quota` say which
-//!   puts are taken on. `trails` remembers those that are yet to be confirmed, and `large` whose the
-//!   large ones were.
+//!   puts are taken on. `trails` remembers those that are yet to be confirmed.
 //! - `order` confirms each client's puts in the order in which they came, and `frames` recognises a batcher's.
 //! - `retrieval` does that reading back, keeps the archive, and answers gets.
 //! - `notebook` has the little that a gateway keeps outside its archive.
@@ -18,22 +17,24 @@ mod admission;
 mod backlogs;
 mod commitment;
 pub(crate) mod frames;
-mod large;
 pub(crate) mod notebook;
 pub(crate) mod offer;
 mod order;
 mod proof;
 mod put;
 mod quota;
+mod refusal;
 pub(crate) mod retrieval;
+mod shared_work;
 mod trails;
 
-pub(crate) use self::admission::{Client, PutRefusal};
+pub(crate) use self::admission::Client;
 pub use self::commitment::{Commitment, NotACommitment, Place};
 pub(crate) use self::offer::root_cause;
 pub use self::proof::{Proof, ProofError, Trusted};
 pub(crate) use self::put::Gateway;
 pub(crate) use self::quota::Quota;
+pub(crate) use self::refusal::PutRefusal;
 pub use self::retrieval::custodians::read_from_custodians;
 pub use self::retrieval::store::ArchiveConfig;
 

@@ -6,8 +6,9 @@
 //! | `disputes/SLOT` | a record that the consensus client's decision on that slot has contradicted |
 //! | `damaged/SLOT` | none: the archive has lost something of that slot, which could not be mended |
 //! | `quotas/KEY` | a time, and the bytes that the quota of the key with that hash then lacked |
+//! | `probe` | nothing of use: it is written in each slot, to find out whether that works |
 //!
-//! No payload depends on these. A gateway that cannot write them warns, and goes on.
+//! No payload depends on these. A gateway that cannot write them warns, says so at `/health`, and goes on.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};

@@ -18,7 +18,8 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use super::admission::PutRefusal;
+use super::refusal::PutRefusal;
+use crate::listener::Party;
 
 /// The pause between two confirmations, in which a client can act on the first.
 const PAUSE: Duration = Duration::from_millis(20);
@@ -67,6 +68,11 @@ impl Lines {
 }
 
 impl InLine<'_> {
+    /// Whose line it is.
+    pub fn party(&self) -> Party {
+        Party::Client(self.client)
+    }
+
     /// Waits for the put's `upload`. One that takes over a slot leaves the line and joins it again
     /// when it ends, so that it holds up nobody who shares its key or its address.
     pub async fn during<T>(self, upload: impl Future<Output = T>) -> (Self, T) {

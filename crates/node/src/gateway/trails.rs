@@ -4,16 +4,16 @@
 //! publish the payload again, and be no nearer to its confirmation.
 
 use std::collections::HashMap;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use larkspur_wire::Time;
+use larkspur_wire::{PublicKey, Time};
+use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
 
 use super::FINALITY_MAX;
 use crate::bundle::Digest;
 use crate::listener::Party;
-use crate::listener::places::{Place, Places};
+use crate::listener::ration::{Claim, Ration};
 
 /// How many trails are kept. Beyond that, the party with most loses its oldest.
 const TRAILS_MAX: usize = 50_000;
@@ -25,11 +25,13 @@ pub(super) struct Trail {
     pub unseen: u64,
     /// When the last offer lapses. No slot that starts later can have it.
     pub lapses: Time,
+    /// The builder that had the last offer. No other's slot from `unseen` on can have it.
+    pub builder: PublicKey,
 }
 
 /// The trails of one gateway, by digest.
 pub(super) struct Trails {
-    places: Arc<Places>,
+    places: Ration,
     trails: Mutex<HashMap<Digest, Entry>>,
 }
 
@@ -38,13 +40,12 @@ struct Entry {
     noted: Instant,
     /// When a repeat first found that the chain had decided the trail's next slot.
     resumed: Option<Instant>,
-    place: Place,
+    place: Option<Claim>,
 }
 
 impl Trails {
     pub fn new() -> Self {
-        let places =
-            Places::new("puts whose outcome is not known".into(), TRAILS_MAX, FINALITY_MAX);
+        let places = Ration::new("puts whose outcome is not known", TRAILS_MAX, f64::INFINITY);
         Self { places, trails: Mutex::default() }
     }
 
@@ -73,11 +74,11 @@ impl Trails {
                 trail,
                 noted: Instant::now(),
                 resumed: None,
-                place: self.places.take(party, 1),
+                place: self.places.seize(party, FINALITY_MAX),
             },
         );
         if trails.len() > 2 * TRAILS_MAX {
-            trails.retain(|_, entry| !entry.place.is_lost());
+            trails.retain(|_, entry| entry.place.as_ref().is_some_and(|place| !place.is_revoked()));
         }
     }
 
@@ -91,6 +92,6 @@ impl Trails {
     }
 
     fn trails(&self) -> MutexGuard<'_, HashMap<Digest, Entry>> {
-        self.trails.lock().unwrap_or_else(PoisonError::into_inner)
+        self.trails.lock()
     }
 }

@@ -10,8 +10,10 @@ use std::time::Duration;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
-use super::places::{Party, Place, Places};
+use super::Party;
+use super::ration::{Claim, Ration};
 use super::turns::Turns;
 
 /// Connections of strangers on one port.
@@ -20,6 +22,8 @@ const STRANGERS_MAX: usize = 2048;
 const STRANGER_GRACE: Duration = Duration::from_secs(2);
 /// Identified connections on one port: one for each put that can wait, or each node of a host.
 const IDENTIFIED_MAX: usize = 16_384;
+/// How long an identified connection may be idle and not be the first to go, whoever has most.
+const IDENTIFIED_GRACE: Duration = Duration::from_hours(24 * 365);
 /// Connections that the kernel keeps until they are accepted.
 const BACKLOG: i32 = 4096;
 /// How long to wait after the system has refused to accept a connection.
@@ -30,14 +34,42 @@ const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(10);
 pub struct Connection {
     /// The address of the other end.
     pub peer: SocketAddr,
-    owner: Arc<OnceLock<Party>>,
+    identified: Arc<Ration>,
+    /// Its place among those, or `None` if every one of them had a call in progress.
+    place: Arc<OnceLock<Option<Claim>>>,
 }
 
 impl Connection {
     /// Records that `party` has a right to use this port. The first call counts.
     pub fn identify(&self, party: Party) {
-        _ = self.owner.set(party);
+        self.place.get_or_init(|| self.identified.seize(party, IDENTIFIED_GRACE));
     }
+
+    /// Does `work` for this connection, which meanwhile cannot be closed to make room. All such
+    /// calls on one port must together stay within [`calls_max`].
+    pub(crate) async fn kept_open<T>(&self, work: impl Future<Output = T>) -> T {
+        let place = self.place.get().and_then(Option::as_ref);
+        place.inspect(|place| place.set_due(None));
+        // If `work` is dropped before its end, so is the connection.
+        let done = work.await;
+        place.inspect(|place| place.set_due(Some(Instant::now() + IDENTIFIED_GRACE)));
+        done
+    }
+}
+
+/// The files that this process may open.
+fn files_max() -> usize {
+    getrlimit(Resource::Nofile).maximum.map_or(usize::MAX, |files| files as usize)
+}
+
+/// The identified connections on one port, so that a process with two cannot run out of file descriptors.
+fn identified_max() -> usize {
+    IDENTIFIED_MAX.min(files_max() / 3)
+}
+
+/// The calls that may be in progress on one port. The other connections are idle, or being refused.
+pub(crate) fn calls_max() -> usize {
+    identified_max() / 16 * 15
 }
 
 /// Listens at `address`, or takes over standard input if that is a socket which already does.
@@ -74,8 +106,9 @@ pub async fn serve<F: Future + Send + 'static>(
         };
         // A vote must not wait for the acknowledgement of the verdict just before it.
         _ = stream.set_nodelay(true);
-        let connection = Connection { peer, owner: Arc::default() };
-        let place = port.strangers.take(Party::at(peer), 1);
+        let connection =
+            Connection { peer, identified: port.identified.clone(), place: Arc::default() };
+        let Some(place) = port.strangers.seize(Party::at(peer), STRANGER_GRACE) else { continue };
         open.spawn(port.clone().attend(place, connection.clone(), handle(stream, connection)));
     }
     drop(listener);
@@ -85,38 +118,36 @@ pub async fn serve<F: Future + Send + 'static>(
 
 /// What the connections to one port share.
 struct Port {
-    strangers: Arc<Places>,
-    identified: Arc<Places>,
+    strangers: Ration,
+    identified: Arc<Ration>,
     turns: Turns,
 }
 
 impl Port {
-    /// Sizes the places so that a process with two ports cannot run out of file descriptors.
     fn new(address: SocketAddr) -> Self {
-        let files_max = getrlimit(Resource::Nofile).maximum;
-        _ = setrlimit(Resource::Nofile, Rlimit { current: files_max, maximum: files_max });
-        let files = files_max.map_or(usize::MAX, |files| files as usize);
-        let name = |whose| format!("connections of {whose} to {address}");
-        let (strangers, identified) = (STRANGERS_MAX.min(files / 8), IDENTIFIED_MAX.min(files / 3));
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+        let connections = |whose, count| {
+            Ration::new(format!("connections of {whose} to {address}"), count, f64::INFINITY)
+        };
         Self {
-            strangers: Places::new(name("strangers"), strangers, STRANGER_GRACE),
-            identified: Places::new(name("known clients"), identified, Duration::MAX),
+            strangers: connections("strangers", STRANGERS_MAX.min(files_max() / 8)),
+            identified: Arc::new(connections("known clients", identified_max())),
             turns: Turns::new(),
         }
     }
 
     /// Runs `handler` until it ends, or until its connection loses its place.
-    async fn attend(self: Arc<Self>, mut place: Place, it: Connection, handler: impl Future) {
+    async fn attend(self: Arc<Self>, place: Claim, connection: Connection, handler: impl Future) {
         let mut handler = pin!(handler);
-        let identified = || it.owner.get().copied();
-        let owner = tokio::select! {
-            owner = self.turns.run_until(Party::at(it.peer), handler.as_mut(), identified) => owner,
-            () = place.lost() => None,
-        };
+        let as_stranger =
+            self.turns
+                .run_until(Party::at(connection.peer), handler.as_mut(), || connection.place.get());
+        let identified =
+            tokio::select! { identified = as_stranger => identified, () = place.revoked() => None };
         drop(place);
-        if let Some(owner) = owner {
-            let mut place = self.identified.take(owner, 1);
-            tokio::select! { _ = handler => (), () = place.lost() => () }
+        if let Some(Some(place)) = identified {
+            tokio::select! { _ = handler => (), () = place.revoked() => () }
         }
     }
 }

@@ -15,7 +15,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{Mutex, Notify};
 use tokio::time::{Instant, sleep_until};
 
-use super::places::Party;
+use super::Party;
 
 const LANES: usize = 1024;
 /// Strangers have one part in this many of a core.

@@ -1,9 +1,8 @@
 //! Receiving request bodies within a bound on memory.
 //!
-//! An upload holds only the bytes that have arrived. What it declares reserves nothing, so an idle
-//! connection costs no memory, and one that stalls is the first to be cut off when memory is short.
+//! An upload waits until its whole length is [rationed](super::ration) to it, and its sender is held
+//! back by TCP meanwhile. So uploads that have begun can end. One that stalls or drips gives way.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, BodyDataStream, Bytes, HttpBody};
@@ -11,13 +10,12 @@ use axum::http::StatusCode;
 use futures_util::StreamExt;
 use tokio::time::timeout;
 
+use super::Party;
 use super::http::Problem;
-use super::places::{Party, Places};
+use super::ration::{Pace, Ration};
 
-/// How many of the longest bodies may be on their way in at once.
-const LONGEST_BODIES_MAX: usize = 8;
-/// How long an upload may stall and keep its share.
-const STALL_GRACE: Duration = Duration::from_secs(2);
+/// The least memory for uploads, however small blobs are.
+const MEMORY_BYTES_MIN: usize = 32 << 20;
 /// How long a client may take to send a body.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a body that is refused may stall, and still be read so that its sender sees the answer.
@@ -27,14 +25,15 @@ const DRAIN_STALL_MAX: Duration = Duration::from_secs(5);
 #[derive(Debug)]
 pub(crate) struct Uploads {
     bytes_max: usize,
-    memory: Arc<Places>,
+    memory: Ration,
 }
 
 impl Uploads {
-    /// Takes bodies of 1 to `bytes_max` bytes.
-    pub fn new(bytes_max: usize) -> Self {
-        let name = "bytes of unfinished uploads".into();
-        Self { bytes_max, memory: Places::new(name, LONGEST_BODIES_MAX * bytes_max, STALL_GRACE) }
+    /// Takes bodies of 1 to `bytes_max` bytes, and `longest_at_once` of the longest side by side.
+    pub fn new(bytes_max: usize, longest_at_once: usize) -> Self {
+        // The half is for short ones, which would otherwise displace a long one.
+        let capacity = MEMORY_BYTES_MIN.max(longest_at_once * bytes_max + bytes_max / 2);
+        Self { bytes_max, memory: Ration::new("bytes of unfinished uploads", capacity, 2.0) }
     }
 
     /// The least that `body` will hold, unless that is too much already.
@@ -44,8 +43,8 @@ impl Uploads {
 
     /// Reads all of `body`, on the account of `party`.
     pub async fn receive(&self, party: Party, body: Body) -> Result<Bytes, Problem> {
-        let mut chunks = body.into_data_stream();
-        match timeout(UPLOAD_TIMEOUT, self.read(party, &mut chunks)).await {
+        let (declared, mut chunks) = (body.size_hint().exact(), body.into_data_stream());
+        match timeout(UPLOAD_TIMEOUT, self.read(party, declared, &mut chunks)).await {
             Ok(Ok(bytes)) if bytes.is_empty() => Err(Problem::bad_request("the payload is empty")),
             Ok(Ok(bytes)) => Ok(bytes.into()),
             Ok(Err(problem)) => Err(drain(Body::from_stream(chunks), problem).await),
@@ -53,23 +52,32 @@ impl Uploads {
         }
     }
 
-    async fn read(&self, party: Party, chunks: &mut BodyDataStream) -> Result<Vec<u8>, Problem> {
-        let (mut place, mut bytes) = (self.memory.take(party, 0), Vec::new());
-        loop {
-            let chunk = tokio::select! {
-                biased;
-                () = place.lost() => {
-                    let message = "too many payloads are on their way in";
-                    return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, message));
-                }
-                chunk = chunks.next() => chunk,
-            };
-            let Some(chunk) = chunk else { return Ok(bytes) };
+    async fn read(
+        &self,
+        party: Party,
+        declared: Option<u64>,
+        chunks: &mut BodyDataStream,
+    ) -> Result<Vec<u8>, Problem> {
+        let crowded = || {
+            Problem::new(StatusCode::SERVICE_UNAVAILABLE, "too many payloads are on their way in")
+        };
+        let declared = declared.map(|bytes| self.within_limit(bytes as usize)).transpose()?;
+        let length = declared.unwrap_or(self.bytes_max);
+        if self.memory.is_backlogged(party) {
+            return Err(crowded());
+        }
+        let claim = timeout(UPLOAD_TIMEOUT / 2, self.memory.claim(party, length))
+            .await
+            .map_err(|_| crowded())?;
+        let (mut pace, mut bytes) =
+            (Pace::new(claim, length, UPLOAD_TIMEOUT), Vec::with_capacity(declared.unwrap_or(0)));
+        let count = |chunk: &Option<Result<Bytes, _>>| chunk.iter().flatten().map(Bytes::len).sum();
+        while let Some(chunk) = pace.step(chunks.next(), count).await.ok_or_else(crowded)? {
             let chunk = chunk.map_err(Problem::bad_request)?;
             self.within_limit(bytes.len() + chunk.len())?;
-            place.grow(chunk.len());
             bytes.extend_from_slice(&chunk);
         }
+        Ok(bytes)
     }
 
     fn within_limit(&self, bytes: usize) -> Result<usize, Problem> {

@@ -14,7 +14,7 @@ use tokio_rustls::TlsAcceptor;
 use super::config::{Builder, Config, Gateway, Http, Tls};
 use super::{files, reload};
 use crate::api::access::ApiKeys;
-use crate::bundle::Gateways;
+use crate::bundle::{Gateways, OfferServer};
 use crate::error::InvalidSetting;
 use crate::gateway::Quota;
 use crate::listener::tls::Certificate;
@@ -74,6 +74,15 @@ pub(super) fn gateways(builder: &Builder, address: SocketAddr) -> Result<Gateway
         return may_be_open("builder.gateways", address, builder.open).map(|()| Gateways::Any);
     }
     Ok(Gateways::Only(builder.gateways.iter().map(|key| PublicKey(key.0)).collect()))
+}
+
+/// Has SIGHUP give `offers` the gateways that the configuration then lists.
+pub(super) fn reload_gateways(config: &Config, offers: Arc<OfferServer>) {
+    // The port stays where it is, and so does the rule on whether it may be open.
+    let address = config.link.listen;
+    reload::register(config, "builder.gateways", move |new| {
+        gateways(&new.builder, address).map(|listed| offers.set_gateways(listed))
+    });
 }
 
 fn may_be_open(list: &str, address: SocketAddr, is_open: bool) -> Result<(), InvalidSetting> {

@@ -17,12 +17,27 @@ pub(super) fn trim_now_and_then(request: &DiskRequest) {
     }
 }
 
+/// Has every block of 128 KiB or more go back to the system when it is freed, from now on.
+///
+/// A gateway needs that. Its payloads pass through hundreds of threads, and glibc would otherwise raise
+/// the threshold to 32 MiB and keep twice that in each thread's arena, where no trim reaches it.
+pub(crate) fn map_long_blocks() {
+    #[cfg(target_env = "gnu")]
+    #[expect(unsafe_code, reason = "the call has no safe wrapper")]
+    // SAFETY: it takes no pointer, and changes only where later blocks come from.
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 128 << 10);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 128 << 10);
+    }
+}
+
+/// Gives back the free pages of every arena.
 #[cfg(target_env = "gnu")]
 #[expect(unsafe_code, reason = "the call has no safe wrapper")]
-fn trim() {
+pub(crate) fn trim() {
     // SAFETY: it takes no pointer, and locks each arena as any allocation does.
     unsafe { libc::malloc_trim(0) };
 }
 
 #[cfg(not(target_env = "gnu"))]
-fn trim() {}
+pub(crate) fn trim() {}

@@ -1,29 +1,53 @@
 use super::*;
-use crate::bundle::payload_bytes_max;
+use crate::bundle::Standing;
+
+const LARGEST: usize = Side::MIN.capacity_bytes() - HEAD_BYTES - ENTRY_BYTES;
 
 /// Offers payloads that begin with their gateway's number, to a builder of 32 KiB blobs.
 struct Bench {
     queue: Queue,
     now: Instant,
     serial: u32,
+    /// The next slot, and what offers say of themselves.
+    slot: u32,
+    standing: Standing,
+}
+
+fn start(slot: u32) -> Time {
+    Time(0) + SLOT * slot
 }
 
 impl Bench {
+    /// A builder that has never built, whose `slot` follows a blob whose longest payload had `before` bytes.
+    fn following(slot: u32, before: usize) -> Self {
+        let mut queue = Queue::new(Side::MIN);
+        queue.follow(start(slot), before);
+        Self { queue, now: Instant::now(), serial: 0, slot, standing: Standing::default() }
+    }
+
     fn new() -> Self {
-        Self { queue: Queue::new(Side::MIN), now: Instant::now(), serial: 0 }
+        Self::following(100, 0)
     }
 
     fn offer(&mut self, gateway: u8, client: u64, length: usize) -> Result<(), Refusal> {
         self.serial += 1;
         let mut bytes = [&[gateway][..], &self.serial.to_le_bytes()].concat();
         bytes.resize(length, 0);
-        let sender = Sender { gateway: Party::Key([gateway; 32]), client };
-        self.queue.push(Payload::new(bytes.into()), sender, self.now)
+        let (sender, payload) =
+            (Sender { gateway: Party::Key([gateway; 32]), client }, Payload::new(bytes.into()));
+        self.queue.offer(
+            payload.digest,
+            Some(payload),
+            Offer { sender, start: None, standing: self.standing },
+            self.now,
+        )
     }
 
     /// The gateway and the length of each payload of the next blob.
     fn next_blob(&mut self) -> Vec<(u8, usize)> {
-        self.queue.take(self.now).iter().map(|it| (it.bytes[0], it.bytes.len())).collect()
+        self.slot += 1;
+        let payloads = self.queue.take(start(self.slot - 1), self.now);
+        payloads.iter().map(|payload| (payload.bytes[0], payload.bytes.len())).collect()
     }
 
     fn next_blob_has_from(&mut self, gateway: u8) -> usize {
@@ -63,7 +87,7 @@ fn a_gateway_that_invents_a_client_for_each_payload_still_gets_only_half() {
 #[test]
 fn a_payload_as_large_as_a_blob_is_not_starved_by_small_ones() {
     let mut bench = Bench::new();
-    bench.offer(1, 0, payload_bytes_max(Side::MIN)).unwrap();
+    bench.offer(1, 0, LARGEST).unwrap();
     let waited = (0..10).position(|_| {
         bench.offer(2, 0, 100).unwrap();
         bench.next_blob_has_from(1) == 1
@@ -72,8 +96,8 @@ fn a_payload_as_large_as_a_blob_is_not_starved_by_small_ones() {
 }
 
 #[test]
-fn nor_by_busy_clients_at_its_own_gateway_and_at_four_others() {
-    let (mut bench, largest) = (Bench::new(), payload_bytes_max(Side::MIN));
+fn the_largest_payload_is_not_starved_by_busy_clients_at_its_own_gateway_and_at_four_others() {
+    let (mut bench, largest) = (Bench::new(), LARGEST);
     for slot in 0..8 {
         (0..100).for_each(|it| _ = bench.offer(it % 5, (it % 4).into(), 500 + it as usize * 20));
         if slot == 7 {
@@ -86,21 +110,22 @@ fn nor_by_busy_clients_at_its_own_gateway_and_at_four_others() {
 /// How many slots the largest payload waits at two builders that take turns, while in each slot
 /// another gateway offers payloads of the `lengths` for that slot. The first are for the slot before.
 fn wait_of_the_largest(lengths: impl Fn(usize) -> [usize; 2]) -> Option<usize> {
-    let (mut builders, largest) = ([Bench::new(), Bench::new()], payload_bytes_max(Side::MIN));
+    let (mut builders, largest) = ([Bench::new(), Bench::new()], LARGEST);
     let mut before = lengths(0)[0];
     builders.iter_mut().for_each(|it| it.offer(1, 0, largest).unwrap());
     (1..20).position(|slot| {
         let bench = &mut builders[slot % 2];
         lengths(slot).into_iter().for_each(|length| _ = bench.offer(2, 0, length));
-        bench.queue.follow(before);
+        bench.slot = slot as u32 + 99;
+        bench.queue.follow(start(bench.slot), before);
         before = bench.next_blob().iter().map(|it| it.1).max().unwrap_or(0);
         before == largest
     })
 }
 
 #[test]
-fn nor_by_smaller_large_ones_where_builders_take_turns() {
-    let largest = payload_bytes_max(Side::MIN);
+fn the_largest_payload_is_not_starved_by_smaller_large_ones_where_builders_take_turns() {
+    let largest = LARGEST;
     for percent in [52, 76, 98] {
         assert_eq!(wait_of_the_largest(|_| [largest * percent / 100, 200]), Some(0));
     }
@@ -111,7 +136,7 @@ fn nor_by_smaller_large_ones_where_builders_take_turns() {
 
 #[test]
 fn the_largest_payload_waits_one_slot_at_most_whatever_sizes_others_choose() {
-    let largest = payload_bytes_max(Side::MIN);
+    let largest = LARGEST;
     let wait = wait_of_the_largest(|slot| [largest - ENTRY_BYTES - 200 - slot, 200 + slot]);
     assert!(matches!(wait, Some(0 | 1)), "the largest payload waits for longer: {wait:?}");
 }
@@ -120,7 +145,7 @@ fn the_largest_payload_waits_one_slot_at_most_whatever_sizes_others_choose() {
 fn whole_blobs_get_their_share_of_the_bytes_and_no_more() {
     let (mut bench, mut bytes) = (Bench::new(), [0; 4]);
     for _ in 0..100 {
-        _ = bench.offer(0, 0, payload_bytes_max(Side::MIN));
+        _ = bench.offer(0, 0, LARGEST);
         _ = bench.offer(1, 0, 30_000);
         (0..40).for_each(|it| _ = bench.offer(2 + it % 2, 0, 1000));
         bench.next_blob().into_iter().for_each(|(from, length)| bytes[from as usize] += length);
@@ -130,20 +155,20 @@ fn whole_blobs_get_their_share_of_the_bytes_and_no_more() {
 }
 
 #[test]
-fn urgent_payloads_pass_their_own_gateways_others_and_nobody_elses() {
+fn urgent_payloads_pass_their_equals_at_their_own_gateway_and_nobody_elses() {
     let mut bench = Bench::new();
-    (0..8).for_each(|_| bench.offer(1, 0, 3999).unwrap());
-    for digest in bench.queue.waiting.iter().map(|it| it.payload.digest).collect::<Vec<_>>() {
-        bench.queue.make_urgent(Party::Key([1; 32]), digest);
-    }
-    (1..9).for_each(|client| bench.offer(1, client, 3998).unwrap());
+    (0..8).for_each(|client| bench.offer(1, client, 3998).unwrap());
+    bench.standing.is_urgent = true;
+    (8..16).for_each(|client| bench.offer(1, client, 3999).unwrap());
+    bench.standing.is_urgent = false;
     (0..8).for_each(|_| bench.offer(2, 0, 4000).unwrap());
     assert_eq!(bench.next_blob(), [[(1, 3999); 4], [(2, 4000); 4]].concat());
 }
 
 #[test]
 fn a_payload_that_a_small_blob_cannot_take_waits_and_holds_up_nobody() {
-    let mut bench = Bench::new();
+    // The third slot from this one is the turn of gateway 1.
+    let mut bench = Bench::following(102, 0);
     bench.offer(1, 0, 30_000).unwrap();
     bench.queue.keep_small(6, 4096);
     assert_eq!(bench.offer(1, 0, 20_000), Err(Refusal::TooLarge));
@@ -164,23 +189,23 @@ fn an_offer_counts_once_and_lapses_unless_it_is_renewed() {
     let (mut queue, now) = (Queue::new(Side::MIN), Instant::now());
     let sender = Sender { gateway: Party::Key([1; 32]), client: 0 };
     let [kept, left] = ["kept", "left"].map(|text| Payload::new(text.into()));
+    let offer = Offer { sender, start: None, standing: Standing::default() };
     for payload in [&kept, &kept, &left] {
-        queue.push(payload.clone(), sender, now).unwrap();
+        queue.offer(payload.digest, Some(payload.clone()), offer, now).unwrap();
     }
-    assert!(queue.renew(kept.digest, now + SLOT));
-    assert_eq!(queue.take(now + OFFER_STANDS), [kept]);
+    assert_eq!(queue.offer(kept.digest, None, offer, now + SLOT), Ok(()));
+    assert_eq!(queue.take(start(1), now + OFFER_STANDS), [kept]);
     assert_eq!(queue.bytes(), 0);
 }
 
 /// The next blob of a builder that follows one with a payload of 18,000 bytes. The first of the
 /// `lengths` is offered by a gateway that had a large one so many `slots_ago`, and the second by another.
 fn blob_after(slots_ago: u32, lengths: [usize; 2]) -> Vec<(u8, usize)> {
-    let (mut bench, start) = (Bench::new(), Time(0) + 100 * SLOT);
-    (1..).zip(lengths).for_each(|(gateway, length)| bench.offer(gateway, 0, length).unwrap());
-    let last = start - SLOT * slots_ago;
-    bench.queue.waiting[0].last_large = LastLarge { gateway: last, client: last };
-    bench.queue.follow(18_000);
-    bench.queue.begin_slot(start);
+    let mut bench = Bench::following(100, 18_000);
+    bench.standing.last_large = start(100 - slots_ago);
+    bench.offer(1, 0, lengths[0]).unwrap();
+    bench.standing.last_large = Time(0);
+    bench.offer(2, 0, lengths[1]).unwrap();
     bench.next_blob()
 }
 
@@ -200,16 +225,13 @@ fn honest_blobs_beside(says: impl Fn(Time) -> Time) -> usize {
     const LENGTH: usize = 20_000;
     let (mut had, mut honest_blobs) = ([Time(0); 2], 0);
     for slot in 100..200 {
-        let (mut bench, start) = (Bench::new(), Time(0) + SLOT * slot);
-        // A gateway remembers 32 slots.
-        let [honest, rival] = had.map(|it| if start.since(it) > SLOT * 32 { Time(0) } else { it });
-        for (gateway, last) in [(0, honest), (1, says(rival))] {
+        let start = start(slot);
+        let mut bench =
+            Bench::following(slot, if had.contains(&(start - SLOT)) { LENGTH } else { 0 });
+        for (gateway, last_large) in [(0, had[0]), (1, says(had[1]))] {
+            bench.standing.last_large = last_large;
             bench.offer(gateway, 0, LENGTH).unwrap();
-            bench.queue.waiting[usize::from(gateway)].last_large =
-                LastLarge { gateway: last, client: last };
         }
-        bench.queue.follow(if had.contains(&(start - SLOT)) { LENGTH } else { 0 });
-        bench.queue.begin_slot(start);
         for (gateway, _) in bench.next_blob() {
             had[usize::from(gateway)] = start;
             honest_blobs += usize::from(gateway == 0);
@@ -232,16 +254,13 @@ fn a_gateway_that_falsely_names_an_old_slot_does_not_pass_others_large_payloads(
 /// A liar has the `lengths` waiting that it likes, given the slot. How long
 /// an honest gateway with the key `own` goes without one of its whole blobs, at most.
 fn longest_wait_beside(own: u8, lengths: impl Fn(u32) -> Vec<usize>) -> u32 {
-    let (largest, mut before, mut had, mut longest) = (payload_bytes_max(Side::MIN), 0, 99, 0);
+    let (largest, mut before, mut had, mut longest) = (LARGEST, 0, 99, 0);
     for slot in 100..200 {
-        let (mut bench, last) = (Bench::new(), Time(0) + SLOT * had);
+        let mut bench = Bench::following(slot, before);
+        bench.standing.last_large = start(had);
         bench.offer(own, 0, largest).unwrap();
-        bench.queue.waiting[0].last_large = LastLarge { gateway: last, client: last };
+        bench.standing.last_large = Time(1);
         lengths(slot).into_iter().for_each(|length| _ = bench.offer(1, 0, length));
-        let old = LastLarge { gateway: Time(1), client: Time(1) };
-        bench.queue.waiting[1..].iter_mut().for_each(|it| it.last_large = old);
-        bench.queue.follow(before);
-        bench.queue.begin_slot(Time(0) + SLOT * slot);
         let blob = bench.next_blob();
         before = blob.iter().map(|it| it.1).max().unwrap_or(0);
         longest = longest.max(slot - had);
@@ -251,8 +270,8 @@ fn longest_wait_beside(own: u8, lengths: impl Fn(u32) -> Vec<usize>) -> u32 {
 }
 
 #[test]
-fn nor_does_it_whatever_else_it_offers_and_when() {
-    let largest = payload_bytes_max(Side::MIN);
+fn a_lying_gateway_does_not_shut_out_whole_blobs_whatever_it_offers_and_when() {
+    let largest = LARGEST;
     let offers =
         [vec![largest], vec![largest, 200], vec![17_000, 200], vec![17_000, 16_000], vec![200]];
     // Every way to go round four of those.
@@ -267,14 +286,14 @@ fn nor_does_it_whatever_else_it_offers_and_when() {
 /// each of the `rivals` has a busy one. From slot 20 on, a ninth always has the largest payload waiting.
 /// Gives the slots of 100 that have one, the modest payloads that are left, and the gateway's percent of all bytes.
 fn beside_the_express_lane(rivals: u8, modest: u64) -> (Vec<u64>, usize, usize) {
-    let (mut bench, largest) = (Bench::new(), payload_bytes_max(Side::MIN));
+    let (mut bench, largest) = (Bench::new(), LARGEST);
     let (mut slots, mut left, mut own, mut all) = (Vec::new(), 0, 0, 0);
     for slot in 0..100 {
         for gateway in 1..=rivals {
             (0..40).for_each(|_| _ = bench.offer(gateway, 0, 1000));
         }
         (0..modest).for_each(|it| _ = bench.offer(0, (slot * modest + it) % 8, 1000));
-        if slot >= 20 && bench.queue.waiting.iter().all(|it| it.payload.bytes.len() < largest) {
+        if slot >= 20 && bench.queue.waiting.values().all(|it| it.payload.bytes.len() < largest) {
             _ = bench.offer(0, 8, largest);
         }
         let blob = bench.next_blob();

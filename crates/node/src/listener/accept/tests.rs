@@ -2,7 +2,6 @@ use std::future::pending;
 use std::net::IpAddr;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use futures_util::FutureExt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, sleep};
 
@@ -11,28 +10,6 @@ use super::*;
 fn party(host: u16) -> Party {
     let [high, low] = host.to_be_bytes();
     Party::Address(IpAddr::from([10, 0, high, low]))
-}
-
-fn is_lost(place: &mut Place) -> bool {
-    place.lost().now_or_never().is_some()
-}
-
-#[tokio::test(start_paused = true)]
-async fn whoever_holds_most_loses_its_idlest_place() {
-    let places = Places::new("bytes".into(), 100, STRANGER_GRACE);
-    let mut modest = places.take(party(1), 10);
-    let [mut moving, mut stalled] = [40, 40].map(|weight| places.take(party(2), weight));
-    moving.grow(11);
-    assert_eq!([&mut modest, &mut moving, &mut stalled].map(is_lost), [false, false, true]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_burst_from_one_address_displaces_idlers_at_many() {
-    let places = Places::new("connections".into(), 100, STRANGER_GRACE);
-    let _idlers: Vec<_> = (0..100).map(|host| places.take(party(host), 1)).collect();
-    sleep(2 * STRANGER_GRACE).await;
-    let mut burst: Vec<_> = (0..64).map(|_| places.take(party(1000), 1)).collect();
-    assert!(!burst.iter_mut().any(is_lost));
 }
 
 #[test]

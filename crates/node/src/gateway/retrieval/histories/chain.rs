@@ -9,13 +9,13 @@ use async_trait::async_trait;
 use larkspur_grid::{Grid, Side};
 use larkspur_protocol::Retrieved;
 use larkspur_wire::{
-    BAND_CUSTODIANS, Certificate, Decision, Header, NOTICE, Network, Signature, SlotBuilder,
+    BAND_CUSTODIANS, Certificate, Decision, Header, NOTICE, Network, SLOT, Signature, SlotBuilder,
     SlotInfo, Time,
 };
 use tokio::time::{Instant, sleep};
 
 use super::Bug;
-use crate::bundle::{Digest, Payload, Queue, Sender, Standing, pack};
+use crate::bundle::{Digest, Offer, Payload, Queue, Sender, Standing, pack};
 use crate::gateway::offer::{Answer, Builders};
 use crate::gateway::retrieval::custodians::{Custodians, ReadClass, Unread};
 use crate::listener::Party;
@@ -99,37 +99,32 @@ impl Chain {
     }
 
     /// Hands the builder an offer that is made at the time `offered`.
-    pub fn queue(
-        &self,
-        payload: &Payload,
-        sender: Sender,
-        standing: Standing,
-        offered: Instant,
-    ) -> Answer {
-        let queue = &mut self.truth().queue;
-        if queue
-            .push_after(standing.last_large, payload.clone(), sender, offered.into_std())
-            .is_err()
-        {
-            return Answer::Full;
-        }
-        queue.heed(sender.gateway, payload.digest, standing);
-        Answer::Queued
+    pub fn queue(&self, payload: &Payload, offer: Offer, offered: Instant) -> Answer {
+        let queued = self.truth().queue.offer(
+            payload.digest,
+            Some(payload.clone()),
+            offer,
+            offered.into_std(),
+        );
+        queued.map_or(Answer::Full, |()| Answer::Queued)
     }
 
     /// What the builder has waiting, which it then forgets.
     pub fn take_offers(&self) -> Vec<Payload> {
         let mut truth = self.truth();
         let start = truth.slots.last().map_or(Time(0), |info| info.start);
-        truth.queue.begin_slot(start);
-        truth.queue.take(Instant::now().into_std())
+        truth.queue.take(start, Instant::now().into_std())
     }
 
-    /// Hands over to a builder that has never built, and that has read the table of `blob`.
-    pub fn change_builder(&self, blob: &[Payload]) {
-        let mut queue = Queue::new(self.network.side);
-        queue.follow(blob.iter().map(|it| it.bytes.len()).max().unwrap_or(0));
-        let mut truth = self.truth();
+    /// Hands over to a builder that has never built, and that has read the table of `blob` if it is given.
+    pub fn change_builder(&self, blob: Option<&[Payload]>) {
+        let (mut queue, mut truth) = (Queue::new(self.network.side), self.truth());
+        if let Some((blob, last)) = blob.zip(truth.slots.last()) {
+            queue.follow(
+                last.start + SLOT,
+                blob.iter().map(|payload| payload.bytes.len()).max().unwrap_or(0),
+            );
+        }
         truth.queue = queue;
         truth.builder.key.0[0] += 1;
     }
@@ -193,15 +188,10 @@ impl Builders for Chain {
             offered += Duration::from_secs(60);
         }
         let sender = Sender { gateway: Party::Key([0; 32]), client };
-        if matches!(self.bug, Some(Bug::OffersOutliveTheirWatch | Bug::LateOffersAreNew)) {
-            return self.queue(payload, sender, Standing::default(), offered);
-        }
-        if self.truth().queue.has_met(payload.digest, info.start) {
-            return Answer::Queued;
-        }
-        let answer = self.queue(payload, sender, Standing::default(), offered);
-        self.truth().queue.name_slot(payload.digest, info.start);
-        answer
+        let is_unnamed =
+            matches!(self.bug, Some(Bug::OffersOutliveTheirWatch | Bug::LateOffersAreNew));
+        let start = (!is_unnamed).then_some(info.start);
+        self.queue(payload, Offer { sender, start, standing: Standing::default() }, offered)
     }
 
     fn are_out_of_reach(&self) -> bool {

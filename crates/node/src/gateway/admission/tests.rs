@@ -1,0 +1,55 @@
+use std::future::{pending, ready};
+
+use tokio::time::timeout;
+
+use super::*;
+
+const BLOB: usize = Side::MIN.capacity_bytes();
+
+fn admission() -> Admission {
+    Admission::new(Side::MIN, Duration::from_secs(64))
+}
+
+fn client(key: u8) -> Client {
+    Client { party: Party::Key([key; 32]), name: String::new(), quota: None }
+}
+
+#[test]
+fn hogs_are_refused_while_another_client_still_fits_a_whole_blob() {
+    let admission = admission();
+    let hog = |key| admission.admit(&client(key), 1000).ok();
+    let claims: Vec<_> = (0..1000).filter_map(|turn| hog((turn % 8) as u8)).collect();
+    assert!(claims.len() * 1000 > 3 * BLOB && claims.len() * 1000 < 5 * BLOB);
+    assert!(admission.admit(&client(9), BLOB).is_ok());
+}
+
+#[test]
+fn a_hog_and_a_whole_blob_together_leave_room_for_a_modest_client() {
+    let admission = admission();
+    let _hog: Vec<_> = std::iter::from_fn(|| admission.admit(&client(1), BLOB / 4).ok()).collect();
+    let _whale = admission.admit(&client(2), BLOB).unwrap();
+    let modest: Vec<_> = (0..6).map(|_| admission.admit(&client(3), BLOB / 32)).collect();
+    assert!(modest.iter().all(Result::is_ok));
+}
+
+#[test]
+fn no_more_is_taken_on_than_the_blob_being_confirmed_and_those_within_the_patience_hold() {
+    let admission = admission();
+    let claims: Vec<_> = (0..64).map(|key| admission.admit(&client(key), BLOB * 2 / 3)).collect();
+    assert_eq!(claims.iter().flatten().count(), 6);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_queue_that_is_stuck_takes_one_put_of_each_client_until_one_is_served() {
+    cov_mark::check!(gateway_is_stuck);
+    let admission = admission();
+    let check = |key| admission.admit(&client(key), 1).map(drop);
+    let first = admission.admit(&client(1), 1).unwrap();
+    _ = timeout(admission.patience, admission.watch::<()>(pending(), Duration::default)).await;
+    assert_eq!(check(1), Err(PutRefusal::Stuck));
+    drop(first);
+    let _probe = admission.admit(&client(2), 1).unwrap();
+    assert_eq!((check(2), check(3)), (Err(PutRefusal::Stuck), Ok(())));
+    admission.watch(ready(Ok(())), Duration::default).await.unwrap();
+    assert_eq!(check(2), Ok(()));
+}

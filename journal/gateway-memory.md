@@ -1,0 +1,22 @@
+# A gateway's memory
+
+**Problem.** With full blobs a gateway grew to 2 GB and kept it (real). There were two causes. Its bounds allowed 16 blobs of answers, 8 of uploads and 8 of reads at once. And glibc raises its
+threshold for mapping a block to 32 MiB after the first such block is freed, and then keeps payloads in the arena of whichever of hundreds of threads had them.
+
+| Option | Verdict |
+|---|---|
+| mimalloc in `larkspurd` | Not measured. It would change every validator and builder too, and the devnet's nodes use glibc because it [needs least](../crates/cli/src/allocator.rs). |
+| Trimming alone | A trim does not reach the top of a thread's arena, which the raised threshold lets grow to 64 MiB. |
+| **A fixed threshold of 128 KiB in any process with a gateway, and a trim in each slot if it is no validator** | Payloads and segments go back when they are freed, and the trim takes what connections leave. |
+
+So `runtime/heap.rs` stays. The [ration](rationing.md) bounds the rest: 144 MiB of payloads that are being read or sent, two and a half blobs of uploads, and six of waiting puts.
+
+## Measured
+
+*Real*, with blobs of 32 MiB, three validators and two gateways on loopback, on a busy machine on which about one slot in five failed. One gateway takes puts of 1 KiB to 16 MB from six keys, at 120% of the capacity for
+six slots. The other keeps everything, and serves a get of each. The burst is 80 gets and 40 proofs of a whole blob and 12 puts of one, all at once at the first. Figures are resident megabytes.
+
+| | Peak under load: first, second | Peak in the burst | 20 s later: first, second |
+|---|---|---|---|
+| 0cca2d5f | 478, 552 | 2,597 | 1,477, 691 |
+| With a blob more for uploads, and proofs counted threefold | 239, 159 | 501 | 101, 79 |

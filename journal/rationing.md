@@ -1,0 +1,39 @@
+# One ration, and work that is never dropped when it is nearly done
+
+**Problem.** An independent check overloaded a gateway (real). At 1,600 puts of 200 bytes a second, where blobs take 170, confirmations fell to zero. At 130 gets a second, where it could
+serve 85, it served none. Both had one cause. A newcomer always got a place, and the busiest key lost its *oldest*, which was the call nearest to its end. Nine files shared
+things out among clients by five different rules, and about 16 bugs had each added another.
+
+## The ration
+
+`listener/ration.rs` now shares out connections, calls, the memory of uploads and answers, the bytes of waiting puts, reads, and the lanes to a builder. It has three rules.
+
+| Rule | What it replaces |
+|---|---|
+| A party gets more only while it would hold at most `alpha` times what is free. | The halves of `shares`, the threshold and the *light* clients of `admission`, and dropping the oldest call |
+| The waiting claim of the party that would hold least is granted first. | First come, first served, and the race for memory in `answers` |
+| A claim is revoked only while it depends on its client: if that is behind its pace, or holds over twice what the newcomer would. | Longest queue drop in `places`, and the stalls, idlers and parts of `answers` |
+
+Room is claimed *before* work begins, and a refusal costs nothing. An upload claims its declared length, where it used to grow until something was cut off. A get claims its memory
+before it reads, and keeps that claim while it is sent, where it used to be read, dropped, and read again. A connection whose call has been taken on cannot be closed, and calls are limited to what the files allow.
+A party whose claim has waited 5 s is refused more at once, so a queue stays short in time whatever each call costs.
+
+An answer that loses its memory is made again when its client reads on. That makes revoking harmless, so the grace could fall from 10 s to 2 s, and the memory from 16 whole blobs to four.
+
+| Option | Why not |
+|---|---|
+| `tower`'s limits, with one for each key | They know no weights, and a fixed limit either starves a lone key or lets a few fill the gateway. |
+| `governor` for quotas | It has no refund, and no state that can be saved, which are most of that file. |
+| Dropping the newest call in place of the oldest | It ends the collapse, but keeps the other four rules. |
+| Spooling unread answers to disk | It only moves the bound, to a disk that verdicts need. |
+
+## The builder's queue
+
+Blobs are filled a slot at a time, and not claimed, so the queue cannot be a ration. It had debts at two levels, light and modest clients, waivers for the express lane, and turns that could be given up. Most of that
+mended what debts did to a gateway's other clients (gateway-15, gateway-58), and debts are unknown to the next builder in any case. So **each blob is now shared out anew,** and only large payloads have a memory: a sender's next
+one waits as many slots as its fair share takes to add up to a blob. The price is that one builder no longer evens out, over many slots, a sender whose payloads are each a bit more than its share.
+
+Where decisions come late, a builder does not know the blob before its own, and large payloads get two slots in four by the clock. A put no longer waits for the decision on a slot whose builder never had it. Together
+those close [admitted-13](bugs/admitted-13.md).
+
+Two of the nine files stay as they were, because they share out things that are not held: `turns` a processor's time, and `backlogs` the share of a link that TCP gives each connection.
