@@ -117,3 +117,4 @@ since changed, which [Plain names](names.md) translates.
 - [What the live slot needs, rule by rule, and what went](deletions.md)
 - [A smaller lab: the tricks that went, coverage marks, and the time of CI](a-smaller-lab.md)
 - [A test suite that sets itself up, and a quick form of it](a-suite-that-sets-itself-up.md)
+- [One scheduler for the tests, and where their time goes](one-scheduler-for-the-tests.md)

@@ -1,0 +1,51 @@
+# One scheduler for the tests, and where their time goes
+
+**Problem.** `.ci/run` took 50 to 67 minutes on 32 cores, so it was seldom run to its end before a commit landed. The aim is 25 minutes, which is
+800 core-minutes. Meanwhile its work grew: every scenario must now run on default settings and with `--silence trust --down-mbit 50`.
+
+The old script had three stages in series, and four pools inside them that knew nothing of each other. Its real-time stage began when all computing had
+ended, and used an eighth of a core for each case. Six cases then ran one after the other for 11 minutes, with nothing beside them.
+
+## The budget
+
+These are minutes of CPU on a 32-core virtual machine whose load was 50 to 300, so they are on the high side. *Real* figures are of whole steps, and *derived*
+ones are scaled from a sample.
+
+| Work | Core-minutes | How it is known |
+|---|---|---|
+| Scenarios under trust | 190 | Real for 58 files, with a mean of 85 s. Derived for the rest, from their nodes and slots. `few-1000` is 32. |
+| Scenarios on default settings | 260 | Derived: 1.4 times the above, which is the worst of four files (0.7 to 1.4). One slot of `few-300` took 395 s and 16.5 GB, and `few-1000` is taken to be 60. |
+| Rust suites that compute | 150 | Real for the small ones. The gateway's histories are 23 (real), the simulator's suite over 30, the protocol's stories over 20, and `attacks.rs` about 50 (derived). |
+| Three million histories of the verdict | 57 | Derived from 6,000. |
+| Mutants | 45 | Derived from 65 of 583. |
+| Builds | 56 | Real: 29 for the suites, 22 for the release and 5 for the example chain. |
+| Lints, fuzz seeds, NEON, custody's histories, known bugs | 45 | Real, but for the last two. |
+| Real-time tests | 57 | Real. They wait for 215 minutes in all, and hold about 165 core-minutes of reserved cores. |
+| **All** | **about 860** | |
+
+That is 27 minutes with no core ever idle. A model of the scheduler with these costs gives 31, of which 3.4 are reserved cores that wait. So the
+length is set by the sum of the computing, and by no chain of steps. **The 25 minutes are not reached by these figures.** `./test` ends with the table that replaces them.
+
+## What was changed
+
+| Change | Gain |
+|---|---|
+| One queue of about 520 steps, longest first, with real-time tests beside the computing | The whole real-time stage: over 11 minutes for the lone cases, and about 7 for the others (derived). |
+| `attacks.rs` no longer plays 38 files that the runner plays on the same grid | About 27 core-minutes (derived). The runner gives those files the build with debug assertions, which costs 10 of them back. |
+| Fuzz seeds optimise only coding and hashing | 18 core-minutes to 7 (real). |
+| A window counts its recent pings by binary search | 22% of the verdict's histories (real, on 6,000), or 16 core-minutes. |
+| Three slow rules meet only the mutants that the other 101 miss | Four fifths of a mutant's test time (real), or about 20 core-minutes. |
+| Rust suites and their known bugs run from one build, without Cargo | 35 calls of Cargo. Custody's histories no longer compile the store again with other features. |
+| Outside tools are kept for each user | The building of `cargo-deny` and `cargo-mutants` in every clone. |
+
+The real-time lanes have cores to themselves: 8 for up to 32 tests, and 6 for one lone case. There is slack in that. Each of the six lone cases passed on 6 cores that
+compilers were using too, and the others passed 24 at a time at a load of 50 to 300.
+
+## What lost
+
+- **Every scenario with debug assertions.** That build took 33 s where the release took 26 s, which would add 120 core-minutes.
+- **The allocator's settings.** A quarter of `few-64` is the kernel clearing pages. Keeping freed memory changed nothing (78 s to 75 s), and small pages were no faster.
+- **A hot spot in the simulator.** There is none. The datagrams' MACs are a fifth of a run, and nothing else is over 5%. A stand-in for them would no longer test the real code.
+- **Computing on the reserved cores at idle priority.** It could gain 3 minutes. It was not tried, because a real-time test would then share caches and kernel locks with it.
+- **Reusing a pass while a binary's hash is unchanged.** A run of CI should show that the tests pass, and not that they once did.
+- **More blocks of ports.** 32 cases and one of 256 nodes take about 100 of the 178.
