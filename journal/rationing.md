@@ -18,6 +18,9 @@ Room is claimed *before* work begins, and a refusal costs nothing. An upload cla
 before it reads, and keeps that claim while it is sent, where it used to be read, dropped, and read again. A connection whose call has been taken on cannot be closed, and calls are limited to what the files allow.
 A party whose claim has waited 5 s is refused more at once, so a queue stays short in time whatever each call costs.
 
+Gets of one payload share a read. A first form shared it among all payloads in the same columns, and with it an audit's word that one of them was listed falsely. The gateway's histories
+found the wrong 404, in 16 of 10,000.
+
 An answer that loses its memory is made again when its client reads on. That makes revoking harmless, so the grace could fall from 10 s to 2 s, and the memory from 16 whole blobs to four.
 
 | Option | Why not |
