@@ -40,6 +40,7 @@ fn the_state_machines_seeds_reach_their_goals() {
     let (passed, failed) = (Reason::Available(Ground::Counted), Reason::Unproven);
     let downloaded = Reason::Available(Ground::Held);
     assert_eq!(reasons[..4], [passed, downloaded, failed, downloaded]);
+    assert_eq!(reasons[5], downloaded, "a member that may download nothing has streamed the blob");
     // The second script's node knows 16 validators, of whom withholding need not leave any a
     // denier. No roll call may pass on so few, so it downloads, and fails if it may hold no blob.
     let mut refusing = node::scripts().swap_remove(1);

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use larkspur_grid::{Axis, LineId};
 use larkspur_wire::{
-    Band, Channel, Cookie, Datagram, Ground, Heard, Hop, Message, Reason, Verdict,
+    Band, Channel, Cookie, Datagram, Ground, Heard, Hop, Listed, Message, Reason, Streamed,
+    Verdict, Want,
 };
 
 use crate::fixture::{honest, population};
@@ -30,14 +31,27 @@ pub fn datagram(input: &[u8]) {
 pub fn datagrams() -> Vec<Vec<u8>> {
     let (population, fixtures) = (population(), honest());
     let request = Message::FetchPages { slot: 0, first: 0, count: 1 };
+    let band = Band::new(fixtures.grid.manifest().context(), Axis::Column, 0);
+    let Message::Piece(piece) = fixtures.piece(band, 0, Hop::ToMate) else { unreachable!() };
+    let strands =
+        vec![Listed { strand: 0, siblings: 1 }, Listed { strand: 9, siblings: Listed::WHOLE }];
     let messages = [
+        Message::Want(Want {
+            slot: 0,
+            turn: 1,
+            lane: 0,
+            count: 2,
+            ttl_ms: 200,
+            wants_bitmap: true,
+            strands,
+        }),
+        Message::Streamed(Streamed::new(&piece, 1, 1, false)),
+        Message::Streamed(Streamed::new(&piece, Listed::WHOLE, 1, true)),
+        Message::Spent { slot: 0, turn: 1, lane: 0, is_busy: true },
+        Message::Has { slot: 0, lane: 0, strands: vec![0xff, 3].into() },
         fixtures.page(0, Hop::ToDistributor),
         fixtures.page(0, Hop::ToMate),
-        fixtures.piece(
-            Band::new(fixtures.grid.manifest().context(), Axis::Column, 0),
-            0,
-            Hop::ToMate,
-        ),
+        Message::Piece(piece),
         fixtures.cells(LineId::new(Axis::Row, 0), 0, 2),
         Message::Seed(fixtures.strands[0].seeds().remove(0)),
         Message::Greet { slot: 0 },

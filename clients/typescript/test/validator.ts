@@ -3,7 +3,21 @@
 
 import { ed25519, x25519 } from "@noble/curves/ed25519.js";
 import { sha512 } from "@noble/hashes/sha2.js";
-import { ascii, type Bytes, concat, cut, equal, hex, range, u16, u32, u64, u8 } from "../src/core/bytes.js";
+import {
+  ascii,
+  type Bytes,
+  concat,
+  cut,
+  equal,
+  hex,
+  littleEndian,
+  range,
+  u16,
+  u32,
+  u64,
+  u8,
+} from "../src/core/bytes.js";
+import { assignment } from "../src/core/chain.js";
 import { encode } from "../src/core/code.js";
 import { decodePoint, domainKey, hash, keyed, short } from "../src/core/crypto.js";
 import { decodeDatagram } from "../src/core/datagram.js";
@@ -93,6 +107,36 @@ export function seedStrand(
   return {
     piece: { kind: "Piece", hop: 1, slot: grid.slot, usedRows, strand, lane, strandProof, proven },
     seeds,
+  };
+}
+
+/** A piece as a member is streamed it, with so many siblings of its path (spec/streaming.md). */
+export function streamed(piece: ReturnType<typeof seedStrand>["piece"], siblings: number) {
+  const { slot, lane, strand, usedRows, strandProof } = piece;
+  const origin = siblings === 15 ? { usedRows, strandProof } : null;
+  const proven = piece.proven.subarray(0, 1024 + 16 * siblings);
+  return { kind: "Streamed", slot, turn: 0, lane, strand, last: true, origin, proven };
+}
+
+/** The lanes that a member is owed, and the pieces that each of their custodians owes it (spec/streaming.md). */
+export function streamOwed(grid: Grid, member: number, key: Bytes, custodians: number[], usedRows: number) {
+  const lanesInBand = grid.side / 4 / custodians.length;
+  const bandOf = (lane: number) => Math.floor(lane / lanesInBand);
+  const size = (lane: number) => Math.max(1, custodians[bandOf(lane)]!);
+  const weight = (lane: number) => {
+    const lots = hash("larkspur stream lot v1", grid.randomness, u32(member), u8(lane >> 4));
+    return Math.floor((littleEndian(cut(lots, 2)[lane % 16]!) * 65536) / size(lane));
+  };
+  const own = assignment(grid, custodians.length, key).columnBand;
+  const lacking = grid.half / 4 - lanesInBand;
+  const lanes = range(0, grid.side / 4)
+    .filter((lane) => bandOf(lane) !== own)
+    .sort((a, b) => weight(a) - weight(b) || a - b)
+    .slice(0, lacking + Math.ceil(lacking / 5));
+  const needed = 2 * usedRows;
+  return {
+    lanes,
+    pieces: lanes.map((lane) => Math.min(Math.ceil((10 * needed) / size(lane)), 2 * needed) + 4),
   };
 }
 

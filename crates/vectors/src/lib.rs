@@ -48,6 +48,7 @@ pub const SUITES: &[Suite] = &[
     Suite { name: "commitment", plan: rollups::commitment, check: run::commitment },
     Suite { name: "proof", plan: rollups::proof, check: run::proof },
     Suite { name: "strand", plan: seeding::strand, check: run::strand },
+    Suite { name: "stream", plan: seeding::stream, check: run::stream },
     Suite { name: "timetable", plan: chain::timetable, check: run::timetable },
 ];
 

@@ -3,11 +3,11 @@
 
 use larkspur_grid::Axis;
 use larkspur_protocol::{Endpoint, EventKind, Node, NodeSettings};
-use larkspur_wire::{Ground, Message, Verdict};
+use larkspur_wire::{Ground, Message, Silence, Verdict};
 
 use super::peers::bare_pair;
 use super::{Play, Step, script};
-use crate::fixture::{FIXTURES, NODES};
+use crate::fixture::{self, FIXTURES, NODES};
 use crate::support::{Sent, TestNet, Who, ms};
 use crate::tape::Tape;
 
@@ -30,7 +30,12 @@ pub fn play(input: &[u8]) -> Vec<Verdict> {
 }
 
 fn start(net: &mut TestNet, settings: u8) {
-    let holdable_bytes = (settings & 1 == 0).then_some(0);
+    // Such a member streams even a short blob.
+    let streams = settings & 4 != 0;
+    if streams {
+        net.population = fixture::population().with_silence(Silence::Ignore).into();
+    }
+    let holdable_bytes = (settings & 1 == 0).then_some(streams.into());
     let setup = net.population.setup(NODE, |who| settings & 2 == 0 || who % 3 != 0);
     net.start(
         NODE,
@@ -96,5 +101,7 @@ pub fn scripts() -> Vec<Vec<u8>> {
         }
         seed
     };
-    vec![seed(0, 0, 0), seed(3, 0, 0), seed(0, 0, 12), seed(1, 0, 12), seed(0, 2, 0)]
+    let streams = [seed(4, 0, 12), seed(4, 2, 12)];
+    [&[seed(0, 0, 0), seed(3, 0, 0), seed(0, 0, 12), seed(1, 0, 12), seed(0, 2, 0)][..], &streams]
+        .concat()
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use larkspur_grid::LineId;
-use larkspur_wire::{Cells, Cookie, Datagram, Fetch, Hop, Message, Poll};
+use larkspur_wire::{Cells, Cookie, Datagram, Fetch, Hop, Listed, Message, Poll, Streamed, Want};
 
 use crate::fixture::NODES;
 use crate::support::{Fixtures, Sent, TestNet, Who, answer_to};
@@ -89,6 +89,17 @@ fn reply(net: &TestNet, fixtures: &Fixtures, subject: Who, request: Message) -> 
         Message::Repair { wanted, .. } => {
             let band = net.population.column_band(subject, fixtures.slot);
             (0..wanted.min(3).into()).map(|at| fixtures.piece(band, at, Hop::ToAsker)).collect()
+        }
+        Message::Want(Want { slot, turn, lane, count: 0, .. }) => {
+            vec![Message::Spent { slot, turn, lane, is_busy: false }]
+        }
+        Message::Want(Want { turn, lane, count, strands, .. }) => {
+            let piece = |entry: &Listed| {
+                let piece =
+                    fixtures.strands.get(usize::from(entry.strand))?.piece(lane, Hop::ToMate);
+                Some(Message::Streamed(Streamed::new(&piece, entry.siblings, turn, false)))
+            };
+            strands.iter().filter_map(piece).take(count.into()).collect()
         }
         Message::Ask { position, .. } => vec![fixtures.sample(position)],
         Message::FetchPages { first, count, .. } => {

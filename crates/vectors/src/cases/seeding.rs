@@ -1,8 +1,8 @@
-//! Cases for strands, seeds and pieces.
+//! Cases for strands, seeds, pieces and streams.
 
 use serde_json::json;
 
-use super::{BUILDER, context_json, seed_of};
+use super::{BUILDER, context_json, public_of, seed_of};
 use crate::file::Plan;
 use crate::input::hex;
 
@@ -14,9 +14,32 @@ pub fn strand() -> Plan {
         "distributors": (100..132).collect::<Vec<_>>(),
         "strand": 1,
         "lane": 0,
+        "siblings": 15,
     }));
     plan.valid("a data strand in a data lane", json!({}));
     let parity = json!({"/context/side": 128, "/length": 70_000, "/strand": 70, "/lane": 29});
     plan.valid("a parity strand in a parity lane, with a parity seed", parity);
+    plan.valid("streamed with one sibling", json!({"/siblings": 1}));
+    plan.valid("streamed with none", json!({"/siblings": 0}));
+    plan.valid("more siblings than the path has", json!({"/siblings": 14}));
+    plan
+}
+
+pub fn stream() -> Plan {
+    let mut plan = Plan::new(json!({
+        "context": context_json(),
+        "member": 5,
+        "key": public_of(5),
+        "custodians": [70, 61, 80, 66],
+        "used_rows": 8,
+    }));
+    plan.valid("four lanes", json!({}));
+    let sizes = |bands: u32| Vec::from_iter((0..bands).map(|band| 60 + band * band % 37));
+    let full =
+        |bands| json!({"/context/side": 512, "/custodians": sizes(bands), "/used_rows": 256});
+    plan.valid("the full grid", full(128));
+    plan.valid("bands of sixteen lanes", full(8));
+    plan.valid("another member", json!({"/context/side": 64, "/member": 8, "/key": public_of(8)}));
+    plan.valid("bands with few custodians or none", json!({"/custodians": [0, 1, 4, 5]}));
     plan
 }
