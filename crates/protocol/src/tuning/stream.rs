@@ -10,12 +10,20 @@ use super::ms;
 /// The most rows of a blob that a member downloads from finished columns instead: 4 MiB at the full
 /// grid. So few pieces a lane would not repay the search for working custodians.
 pub const DOWNLOADED_ROWS_MAX: usize = 33;
-/// From each of these times, the supply below which a member starts. A count then takes most of the slot, if
-/// it passes. The first readings are rough: one member in ten sees less than 0.85 in a healthy slot.
-pub const SUPPLY_POOR: [(Duration, f64); 2] = [(ms(0), 0.6), (ms(700), 0.85)];
+/// How many more of the validators than could collude must work, for a count to pass in good time.
+pub const COUNT_MARGIN: f64 = 0.25;
+/// From when in a slot the supply is held to that margin. The first readings are rough: one member in ten sees
+/// less than 0.85 in a healthy slot.
+pub const SUPPLY_SETTLED: Duration = ms(700);
 /// When a member that no count has settled starts anyway. Colluders can make a slot look healthy until
 /// its count is due, so this is what they gain by that, and it must leave time for the whole blob.
 pub const STARTS_BY: Duration = ms(1300);
+/// The same on a crowded host, and on a network with so few colluders that the honest validators alone make a
+/// count. In either case a count that is going to pass has done so by then.
+pub const STARTS_AT_LATEST: Duration = ms(2000);
+/// A host counts as crowded while it has a queue, and once that has cut the member's rate to this share. To feign
+/// that, a flood must fill the link for a quarter of a second.
+pub const CROWDED_SHARE: f32 = 0.5;
 /// How long after the deadline a stream may go without a new piece before an ordinary download takes over.
 pub const STALL: Duration = ms(1000);
 
@@ -56,8 +64,6 @@ pub const LAST_PIECES: usize = 24;
 pub const STRANDS_IN_JOB: usize = 16;
 /// The share of the member's rate up to which it asks in the lanes beyond those that it needs.
 pub const SPARE_SHARE: f32 = 0.9;
-/// The share of its rate up to which trying new custodians goes before all other requests.
-pub const PROBING_SHARE: f32 = 0.5;
 
 // The member's rate.
 
@@ -82,8 +88,8 @@ pub const PLATEAU_SHARE: f32 = 0.94;
 pub const LANDMARKS: usize = 128;
 /// How long before the slot it pings them all, twice, to learn their round trips on an idle link.
 pub const LANDMARKS_PINGED_BEFORE: [Duration; 2] = [ms(2000), ms(1000)];
-/// How long before [`STARTS_BY`] it begins to ping, so that it does not start at speed on a crowded host.
-pub const PINGS_LEAD: Duration = ms(400);
+/// How often it looks whether a slot has a blob. It pings from then on, so that it knows a crowded host in time.
+pub const BLOB_SOUGHT_EVERY: Duration = ms(50);
 /// The span of the pongs of which the least delayed shows the queue. It has about seven honest ones.
 pub const DELAY_SPAN: Duration = ms(100);
 /// The queue from which a member backs off, and that at which it does so at its fastest.

@@ -8,9 +8,10 @@
 //! |---|---|
 //! | `terms` | says what each custodian owes each member |
 //! | `server` | serves this node's pieces to the members, fairly |
+//! | `start` | says when a member begins |
 //! | `member` | gathers the lanes, if this node is a member |
 //!
-//! This module says when a member streams. A stream outlives its live slot: after a verdict that has
+//! A stream outlives its live slot: after a verdict that has
 //! missed the blob, it goes on as the confirmation. A network that trusts silence has no streams,
 //! because a full downlink would keep a member from passing on that ground.
 //!
@@ -18,6 +19,7 @@
 
 mod member;
 mod server;
+mod start;
 mod terms;
 
 use std::sync::Arc;
@@ -38,8 +40,8 @@ use crate::endpoint::Env;
 use crate::machine::{Custody, Dropped};
 use crate::peers::Custodians;
 use crate::tuning::stream::{
-    DOWNLOADED_ROWS_MAX, LANDMARKS, LANDMARKS_PINGED_BEFORE, LATE_SHARE, PINGS_LEAD, REPLY_SHARE,
-    STALL, STARTS_BY, SUPPLY_POOR, TICK,
+    BLOB_SOUGHT_EVERY, DOWNLOADED_ROWS_MAX, LANDMARKS, LANDMARKS_PINGED_BEFORE, LATE_SHARE,
+    REPLY_SHARE, STALL, TICK,
 };
 
 /// What is fixed about a slot's streams for this node.
@@ -174,11 +176,9 @@ impl Streams {
     /// Begins the member's stream if it is time, or if the `supply` shows that a count is unlikely.
     pub fn consider(&mut self, env: &mut Env, archive: &mut Archive, supply: Option<f64>) {
         let age = env.now().since(self.terms.info.start);
-        let is_poor =
-            |&(from, least): &(_, f64)| age >= from && supply.is_some_and(|now| now < least);
-        let is_due = age >= STARTS_BY || SUPPLY_POOR.iter().any(is_poor);
-        if let (true, Phase::Waiting, Some(true), Some(member)) =
-            (is_due, self.phase, self.is_streamed, &mut self.member)
+        if let (Phase::Waiting, Some(true), Some(member)) =
+            (self.phase, self.is_streamed, &mut self.member)
+            && start::is_due(&env.network(), age, supply, member.is_crowded())
         {
             cov_mark::hit!(member_begins_to_stream);
             (self.phase, self.step_at) = (Phase::Streaming, self.step_at.min(env.now() + TICK));
@@ -226,12 +226,12 @@ impl Streams {
                 member.ping(LANDMARKS);
                 let (phase, at) = match LANDMARKS_PINGED_BEFORE.get(round + 1) {
                     Some(&before) => (Phase::Preparing(round + 1), info.start - before),
-                    None => (Phase::Waiting, info.start + (STARTS_BY - PINGS_LEAD)),
+                    None => (Phase::Waiting, info.start),
                 };
                 (self.phase, self.step_at) = (phase, self.step_at.max(at));
             }
             // A slot that shows no sign of a blob is not worth pinging for.
-            Phase::Waiting if self.is_streamed.is_none() => self.step_at = now + PINGS_LEAD / 4,
+            Phase::Waiting if self.is_streamed.is_none() => self.step_at = now + BLOB_SOUGHT_EVERY,
             Phase::Waiting => {
                 member.gauge(env);
                 self.consider(env, archive, None);

@@ -80,12 +80,12 @@ impl Lane {
     pub fn end_request(&mut self, now: Time, place: usize, end: End, sightings: &mut Sightings) {
         let Some(request) = self.sources[place].end(now, end) else { return };
         for (at, &strand) in request.list.iter().enumerate() {
-            if request.is_leased {
+            if at < request.leases {
                 self.leased.set(strand, false);
                 self.stale.set(strand, false);
             }
             // A custodian that has never delivered is not believed.
-            if at < request.reached && (request.is_leased || request.got() > 0) {
+            if at < request.reached && (request.leases == request.list.len() || request.got() > 0) {
                 self.cold.set(strand, !self.have.contains(strand));
             }
             if at < request.reached && request.got() > 0 {
@@ -95,7 +95,7 @@ impl Lane {
     }
 
     /// Ends the requests whose time is over, and gives the bytes a second that the others stand for.
-    /// `deaf_at` is when the member last heard nobody at all.
+    /// `deaf_at` is when the member last had trouble with its own link.
     pub fn review(&mut self, now: Time, deaf_at: Time, sightings: &mut Sightings) -> f32 {
         let mut load = 0.0;
         self.expected = 0.0;
@@ -105,15 +105,15 @@ impl Lane {
                 None => {}
                 Some(Standing::Expected(pieces)) => {
                     load += pieces * source.weight();
-                    self.expected += if source.request.as_ref().is_some_and(|open| open.is_leased) {
+                    self.expected += if source.request.as_ref().is_some_and(|open| open.leases > 0)
+                    {
                         pieces
                     } else {
                         0.0
                     };
                 }
                 Some(Standing::Overdue) => {
-                    let leases = source.request.iter().filter(|request| request.is_leased);
-                    let strands = leases.flat_map(|request| &request.list);
+                    let strands = source.request.iter().flat_map(|open| &open.list[..open.leases]);
                     strands.for_each(|&strand| self.stale.set(strand, true));
                 }
                 Some(Standing::Over(end)) => self.end_request(now, place, end, sightings),

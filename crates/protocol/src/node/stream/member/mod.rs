@@ -46,7 +46,7 @@ use crate::node::context::Addressed;
 use crate::node::settings::ColumnCheck;
 use crate::tuning::spread::THIN_VIEW;
 use crate::tuning::stream::{
-    DEAF_AFTER, DELAYS, FLOWS_UNTIL, ROUND_TRIP_MAX, STRANDS_IN_JOB, TICK,
+    CROWDED_SHARE, DEAF_AFTER, DELAYS, FLOWS_UNTIL, ROUND_TRIP_MAX, STRANDS_IN_JOB, TICK,
 };
 
 /// One member's stream of one slot's blob.
@@ -64,8 +64,9 @@ pub(super) struct Member {
     pings: Pings,
     rate: Rate,
     was_limited: bool,
+    is_congested: bool,
     outbox: VecDeque<Addressed>,
-    /// When a custodian last answered, and when none last had for a while.
+    /// When a custodian last answered, and when its own link was last congested or silent.
     heard_at: Time,
     deaf_at: Time,
     /// When a piece was last of use.
@@ -86,6 +87,7 @@ impl Member {
             pings: Pings::default(),
             rate: Rate::new(env.link().down_bits_per_s.max(asked_of_members) as f32 / 8.0),
             was_limited: false,
+            is_congested: false,
             outbox: VecDeque::new(),
             heard_at: Time::ZERO,
             deaf_at: Time::ZERO,
@@ -314,6 +316,12 @@ impl Member {
         let was_limited = std::mem::take(&mut self.was_limited);
         self.rate.tick((downlink.arrived_at(), downlink.bytes()), queue, was_limited);
         self.pings.ping(1);
+        self.is_congested = queue > DELAYS.start;
+    }
+
+    /// Whether its own link or host is congested, or has been for a good while.
+    pub fn is_crowded(&self) -> bool {
+        self.is_congested || self.rate.share_of_guess() < CROWDED_SHARE
     }
 
     /// Ends the requests whose time is over, and makes new ones, once in each tick.
@@ -322,7 +330,7 @@ impl Member {
         while let Some(strand) = self.sightings.settle(now) {
             self.lanes.iter_mut().for_each(|lane| lane.cold.set(strand, false));
         }
-        if now.since(self.heard_at) > DEAF_AFTER {
+        if self.is_congested || now.since(self.heard_at) > DEAF_AFTER {
             self.deaf_at = now;
         }
         let load =

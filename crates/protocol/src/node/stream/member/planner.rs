@@ -22,7 +22,7 @@ use crate::node::context::Addressed;
 use crate::node::stream::Terms;
 use crate::node::stream::terms::{lanes_needed, pieces_owed};
 use crate::tuning::ms;
-use crate::tuning::stream::{LAST_PIECES, PIECE_LINK_BYTES, PROBING_SHARE, SPARE_SHARE, TICK, TTL};
+use crate::tuning::stream::{LAST_PIECES, PIECE_LINK_BYTES, SPARE_SHARE, TICK, TTL};
 
 /// The most pieces that a request asks for in a lane that is not behind the others.
 const STAKE: f32 = 6.0;
@@ -30,15 +30,13 @@ const STAKE: f32 = 6.0;
 /// What a round of requests is for. They are made in this order.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Pass {
-    /// Custodians that have not been tried, in all lanes.
-    Probe,
     /// What the chosen lanes lack.
     Need,
     /// More of that, against loss and overdue leases.
     Haste,
     /// What the spare lanes lack.
     Spare,
-    /// Custodians that are not trusted, in all lanes.
+    /// Custodians that are not trusted, or not yet tried, in all lanes.
     Retry,
 }
 
@@ -72,9 +70,8 @@ impl Planner<'_> {
         // Answers to requests that leave together must not overflow a short queue.
         let mut burst = (2.0 * self.rate * TICK.as_secs_f32() / PIECE_LINK_BYTES).max(1.0);
         let (mut hasty, mut is_limited) = (chosen.clone(), false);
-        for pass in [Pass::Probe, Pass::Need, Pass::Haste, Pass::Spare, Pass::Retry] {
+        for pass in [Pass::Need, Pass::Haste, Pass::Spare, Pass::Retry] {
             let (mut places, share) = match pass {
-                Pass::Probe => (all.clone(), PROBING_SHARE),
                 Pass::Need => (chosen.clone(), 1.0),
                 Pass::Haste => (hasty.clone(), 1.0),
                 Pass::Spare => (spare.clone(), SPARE_SHARE),
@@ -83,7 +80,6 @@ impl Planner<'_> {
             while let Some(next) = self.next_lane(pass, &places) {
                 if self.load >= share * self.rate || burst <= 0.0 {
                     match pass {
-                        Pass::Probe => {}
                         Pass::Spare if burst > 0.0 => is_limited = true,
                         _ => return is_limited || pass != Pass::Retry,
                     }
@@ -144,7 +140,7 @@ impl Planner<'_> {
     /// Which of the lanes at `places` gets the next request of this `pass`.
     fn next_lane(&self, pass: Pass, places: &[usize]) -> Option<usize> {
         (0..places.len()).min_by_key(|&at| match pass {
-            Pass::Probe | Pass::Retry => self.lanes[places[at]].probed,
+            Pass::Retry => self.lanes[places[at]].probed,
             Pass::Need | Pass::Haste => self.lanes[places[at]].level() as usize,
             Pass::Spare => at,
         })
@@ -157,26 +153,23 @@ impl Planner<'_> {
         let band = Band::of_lane(&self.terms.context, lane.index);
         let owed = pieces_owed(needed, self.terms.custodians.all(band).len());
         let is_ending = lane.count + LAST_PIECES > needed;
-        let rank = |source: &Source| {
+        // Only a lane that has run out of trusted custodians tries a new one, so a narrow link tries few. It
+        // begins at a place of its own, so that members do not all try the same ones.
+        let own_place = env.me().validator.0 as usize;
+        let rank = |at: usize, source: &Source| match source.is_untried() {
+            true => (pass != Pass::Retry, ((at + own_place) % lane.sources.len()) as u32),
             // A lane's last pieces are found sooner in a bitmap than by trying.
-            let wait = if is_ending && source.has.is_none() { 200 } else { 100 };
-            source.cost(ms(wait))
+            false if is_ending && source.has.is_none() => {
+                (pass == Pass::Retry, source.cost(ms(200)))
+            }
+            false => (pass == Pass::Retry, source.cost(ms(100))),
         };
         let is_fit = |source: &Source| {
-            let is_in_pass = match pass {
-                Pass::Probe => source.is_untried(),
-                _ => source.is_trusted() != (pass == Pass::Retry),
-            };
+            let is_in_pass = source.is_untried() || source.is_trusted() != (pass == Pass::Retry);
             most > 0 && is_in_pass && source.room(now, owed) > 0
         };
-        let fit = (0..lane.sources.len()).filter(|&at| is_fit(&lane.sources[at]));
-        let at = match pass {
-            // From a place of its own, so that members do not all try the same custodians first.
-            Pass::Probe => {
-                fit.min_by_key(|&at| (at + env.me().validator.0 as usize) % lane.sources.len())
-            }
-            _ => fit.min_by_key(|&at| rank(&lane.sources[at])),
-        }?;
+        let fit = lane.sources.iter().enumerate().filter(|(_, source)| is_fit(source));
+        let (at, _) = fit.min_by_key(|&(at, source)| rank(at, source))?;
         let source = &lane.sources[at];
         let is_probe = !source.is_trusted();
         let unclaimed = self.sightings.count.saturating_sub(lane.count);
@@ -200,18 +193,19 @@ impl Planner<'_> {
         let count = wish.count.min(found.max(1.0).ceil() as usize) as u8;
         let ttl: Duration = if pass == Pass::Haste || is_ending { TTL / 2 } else { TTL };
         let strands = list.iter().map(|&strand| self.trees.entry(strand, lane.index)).collect();
-        for &strand in list.iter().filter(|_| !is_probe) {
+        let source = &mut lane.sources[at];
+        let (turn, pieces) = source.ask(now, count, ttl, list);
+        let leases = source.request.as_ref().map_or(&[][..], |open| &open.list[..open.leases]);
+        for &strand in leases {
             lane.leased.set(strand, true);
             lane.stale.set(strand, false);
         }
-        let source = &mut lane.sources[at];
-        let (turn, pieces) = source.ask(now, count, ttl, list);
+        lane.expected += if leases.is_empty() { 0.0 } else { pieces };
         let (slot, ttl_ms) = (self.terms.info.slot, ttl.as_millis() as u16);
         let want = Want { slot, turn, lane: lane.index, count, ttl_ms, wants_bitmap, strands };
         self.outbox.push_back((source.peer, Message::Want(want)));
         self.load += pieces * source.weight();
         lane.probed += usize::from(is_probe);
-        lane.expected += if is_probe { 0.0 } else { pieces };
         Some(pieces)
     }
 }

@@ -43,6 +43,10 @@ impl Rate {
         self.rate
     }
 
+    pub fn share_of_guess(&self) -> f32 {
+        self.rate / self.guess
+    }
+
     /// Adjusts the rate for one tick. `arrived` is when the latest datagram came off the link, and the
     /// bytes of all so far. `was_limited` says whether the member would have asked for more.
     pub fn tick(&mut self, arrived: (Time, u64), queue: Duration, was_limited: bool) {
@@ -58,7 +62,7 @@ impl Rate {
             let severity = (queue - DELAYS.start).div_duration_f32(DELAYS.end - DELAYS.start);
             self.limit = Some(self.fastest);
             self.rate *= RATE_DECAY[0].min(RATE_DECAY[1].powf(severity.min(1.0)));
-        } else if mean > PLATEAU_SHARE * peak && peak > RATE_MIN {
+        } else if mean > PLATEAU_SHARE * peak && peak > RATE_MIN && was_limited {
             // What it asks for beyond the link's rate only makes up for requests that bring nothing.
             let most = if self.limit.is_none() { 1.1 } else { RATE_AHEAD };
             self.limit = Some(peak);
@@ -71,7 +75,7 @@ impl Rate {
             let idle = self.limit.map_or(1.0, |limit| (1.0 - mean / limit).max(0.0));
             self.rate *= RATE_GROWTH[1].max(RATE_GROWTH[0].powf(idle));
         }
-        self.rate = self.rate.min(RATE_AHEAD * self.fastest.max(self.guess)).max(RATE_MIN);
+        self.rate = self.rate.min(self.guess.max(RATE_AHEAD * self.fastest)).max(RATE_MIN);
     }
 }
 

@@ -1,7 +1,7 @@
 //! One custodian of one lane, as a member's stream sees it: its request, and what it has earned.
 //!
 //! Nothing but verified pieces earns anything. A custodian that has delivered none is only *probed*: it
-//! is asked for a piece or two that are not leased to it. One that stops delivering goes back to that,
+//! is asked for a piece or two, which are leased to it only the first time. One that stops delivering goes back to that,
 //! after a pause that doubles. So an outage is not for good, and a colluder soon costs little.
 //!
 //! Invariant: a piece earns credit only if it was listed in the open request, and only once.
@@ -25,8 +25,8 @@ pub(super) struct Request {
     count: u8,
     ttl: Duration,
     pub list: Vec<u16>,
-    /// Whether the listed strands are asked of nobody else meanwhile.
-    pub is_leased: bool,
+    /// How many strands at the head of the list are asked of nobody else meanwhile.
+    pub leases: usize,
     /// A bit for each place in the list whose piece has come.
     came: u128,
     /// How far down the list the custodian has got.
@@ -62,7 +62,7 @@ pub(super) enum End {
     Busy,
     /// It has said nothing in time.
     Lapsed,
-    /// Nor had anybody else for a while, so the fault is at this end.
+    /// The same, while the member's own link was congested or silent.
     Outage,
 }
 
@@ -188,8 +188,12 @@ impl Source {
     /// Opens a request. Gives its turn, and how many pieces are expected of it.
     pub fn ask(&mut self, now: Time, count: u8, ttl: Duration, list: Vec<u16>) -> (u8, f32) {
         debug_assert!(self.request.is_none() && list.len() <= u128::BITS as usize);
-        let is_leased = self.is_trusted();
-        let request = Request { sent: now, count, ttl, list, is_leased, ..Request::default() };
+        let leases = match self.is_trusted() {
+            true => list.len(),
+            false if self.is_untried() => list.len().min(count.into()),
+            false => 0,
+        };
+        let request = Request { sent: now, count, ttl, list, leases, ..Request::default() };
         self.request = Some(Box::new(request));
         self.turn += 1;
         self.unanswered += u16::from(count);
@@ -251,7 +255,7 @@ impl Source {
         Some(End::Served)
     }
 
-    /// Where the open request stands, if there is one. `deaf_at` is when the member last heard nobody.
+    /// Where the open request stands, if there is one. `deaf_at` is when the member last had trouble with its own link.
     pub fn review(&mut self, now: Time, deaf_at: Time) -> Option<Standing> {
         let round_trip = self.round_trip();
         let request = self.request.as_mut()?;
