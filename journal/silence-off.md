@@ -36,6 +36,14 @@ A listener takes a quiet witness for one that holds its columns, and 60% of coll
 The released listener already takes each stray for a denier that cannot be heard. If a share `x` of the honest nodes have silence off, it takes `3.2 x` off the time for which its link is seen to work, where `0.65 x` would
 make up for the missing noes (derived, 10,000 validators). Strays are a sample, so that is a margin, and not within the 1e-9. It is thinnest when honest peers are 400 ms away and colluders next door, and the story plays that.
 
+It was also tried on 256 real processes on one busy machine, with every "yes" dropped so that no count could pass, and an honest blob. Eight nodes of the released version listened, and 153 more of it answered every ping throughout.
+
+| Of the other 95, with silence off | Verdicts of the eight, in three slots |
+|---|---|
+| none | 10 of the 12 that were given were `silence`, and all 8 in the last slot |
+| 26 | 24 of 24 were `roll_call_failed`, with all samples and no noes |
+| all | 19 of the 19 that were given were the same |
+
 ## The published downlink
 
 A builder fell back to 4 MiB, which is what a plain download brings at 50 Mbit/s. It now falls back to what members stream, so the chain must say what downlink they have.

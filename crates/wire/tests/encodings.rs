@@ -71,6 +71,34 @@ fn a_verdict_has_its_pinned_bytes() {
 }
 
 #[test]
+fn every_reason_keeps_its_code_in_the_log() {
+    use Reason::*;
+    let of_code = |code| {
+        let mut bytes = verdict().to_bytes();
+        bytes[41] = code;
+        Verdict::from_bytes(&bytes).ok().map(|verdict| verdict.reason)
+    };
+    let [silence, held, counted] = [Ground::Silence, Ground::Held, Ground::Counted].map(Available);
+    let first =
+        [silence, held, NoHeader, Equivocation, BadEncoding, SamplesMissing, RollCallFailed];
+    let pinned = first.into_iter().chain([Late, counted, ThinView, Denied, Unproven]);
+    assert!((0..=u8::MAX).filter_map(of_code).eq(pinned));
+}
+
+#[test]
+fn a_verdict_has_sampled_only_if_all_its_samples_came() {
+    let has_sampled = |reason, verdict| Verdict { reason, ..verdict }.has_sampled();
+    let whole = || Verdict { missing: Vec::new(), ..verdict() };
+    for reason in [Reason::Unproven, Reason::RollCallFailed, Reason::Denied, Reason::ThinView] {
+        assert!(has_sampled(reason, whole()), "{reason:?}");
+    }
+    assert!(!has_sampled(Reason::SamplesMissing, verdict()));
+    assert!(!has_sampled(Reason::ThinView, verdict()));
+    assert!(!has_sampled(Reason::ThinView, Verdict { header: None, ..whole() }));
+    assert!(!has_sampled(Reason::Equivocation, whole()));
+}
+
+#[test]
 fn available_without_a_header_is_not_a_verdict() {
     let nameless =
         Verdict { header: None, reason: Reason::Available(Ground::Counted), ..verdict() };

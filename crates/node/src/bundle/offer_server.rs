@@ -211,9 +211,31 @@ async fn offer(
 
 #[cfg(test)]
 mod tests {
+    use larkspur_wire::{Identity, Network, SlotInfo, Validator, ValidatorSet};
+
     use super::*;
     use crate::bundle::OFFER_STANDS;
     use crate::runtime::FEIGNED_SUSPENSION;
+    use crate::testing;
+
+    #[test]
+    fn after_a_slot_without_a_blob_the_builder_keeps_to_the_published_downlink() {
+        let key = |number: u32| PublicKey(*blake3::hash(&number.to_le_bytes()).as_bytes());
+        let identity = |number| Identity { validator: Validator(number), key: key(number) };
+        let validators = Arc::new(ValidatorSet::new(0, (0..10_000).map(identity)).unwrap());
+        let info = Arc::new(SlotInfo { validators, ..testing::slot(0, Time(0)) });
+        let fallback_mib = |member_down_mbit| {
+            let network = Network { member_down_mbit, ..Network::full_size([0; 32]) };
+            let (address, fallback) = (([127, 0, 0, 1], 0).into(), Fallback::AsPublished(network));
+            let server =
+                OfferServer::start(address, network.side, &[1; 32], Gateways::Any, fallback)
+                    .unwrap();
+            assert_eq!(server.blob_bytes_max(), 32 << 20);
+            server.heed(&Decision { info: info.clone(), previous: None, accepted: None });
+            server.blob_bytes_max() >> 20
+        };
+        assert_eq!([50, 150, 250].map(fallback_mib), [11, 21, 32]);
+    }
 
     #[test]
     fn an_offer_lapses_while_the_builder_is_suspended() {

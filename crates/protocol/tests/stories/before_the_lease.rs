@@ -252,7 +252,8 @@ fn fooled(world: World) -> usize {
             let key = SecretKey::from_seed(&seed);
             let public = key.public();
             Arc::new(Cheap(key, public))
-        });
+        })
+        .trusting_silence();
         population.network.committee = 400;
         population.network.samples = 75;
         population.network.side = larkspur_grid::Side::new(side).unwrap();

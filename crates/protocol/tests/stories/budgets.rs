@@ -15,7 +15,7 @@ const BUILDER: Who = NODES;
 
 /// One node among scripted peers, at the start of slot 0.
 fn lone_node() -> (TestNet, Fixtures) {
-    let mut net = TestNet::new(Population::new(NODES));
+    let mut net = TestNet::new(Population::new(NODES).trusting_silence());
     let fixtures = Fixtures::new(&net.population, 0, &blob(0));
     net.start_node(NODE, |_| true);
     net.begin(0);
@@ -94,7 +94,7 @@ fn a_peer_is_answered_for_only_as_many_questions_of_the_roll_call_as_an_honest_o
 #[test]
 fn a_poll_is_kept_only_once_and_only_if_it_asks_what_the_pollers_class_counts() {
     // Other nodes count members only where the committee is large enough.
-    let mut net = TestNet::new(Population::new(320));
+    let mut net = TestNet::new(Population::new(320).trusting_silence());
     net.start_node(NODE, |_| true);
     net.begin(0);
     let committee = net.population.committee(0);

@@ -82,7 +82,7 @@ fn a_member_whose_clock_is_put_back_in_a_slot_asks_again_in_time() {
 
 /// How many seeds a builder has sent by 1 s, if its clock was `ahead_ms` and is put right at 50 ms.
 fn seeds_in_a_second(ahead_ms: i64) -> usize {
-    let mut net = TestNet::new(Population::new(NODES));
+    let mut net = TestNet::new(Population::new(NODES).trusting_silence());
     let builder = net.population.builder;
     net.start(builder, Endpoint::new(net.population.setup(builder, |_| true), Builder::new()));
     net.set_clock(builder, ahead_ms);
@@ -133,7 +133,7 @@ fn a_clock_that_is_set_over_and_over_costs_a_member_no_vote() {
 /// Whether a member decides the open slot, whose tenure was renewed so long before it opened its log,
 /// and whose clock goes from the first of `ahead_ms` to the second before it joins.
 fn goes_on_with_its_tenure(age_ms: u64, ahead_ms: [i64; 2]) -> bool {
-    let mut net = TestNet::new(Population::new(NODES));
+    let mut net = TestNet::new(Population::new(NODES).trusting_silence());
     let (voter, info) = (net.population.committee(0)[0], net.population.chain.slot(0));
     net.run_until(info.start);
     let node = Endpoint::new(net.population.setup(voter, |_| true), Node::new(<_>::default()));

@@ -220,7 +220,7 @@ fn fooled(population: &Population, world: World) -> usize {
 }
 
 fn population() -> Population {
-    let mut population = Population::new(NODES);
+    let mut population = Population::new(NODES).trusting_silence();
     population.network.committee = 400;
     population.network.samples = 75;
     population.network.side = larkspur_grid::Side::new(512).unwrap();

@@ -20,7 +20,7 @@ fn abstention(node: &Endpoint<Node>, now: Time) -> (u64, Option<Abstention>) {
 #[test]
 fn a_member_whose_view_is_too_thin_records_why_in_time_and_casts_no_vote() {
     let outcome = |known: usize| {
-        let mut net = TestNet::new(Population::new(NODES));
+        let mut net = TestNet::new(Population::new(NODES).trusting_silence());
         let voter = net.population.committee(0)[0];
         net.start_node(voter, |peer| peer < known);
         net.begin(0);

@@ -396,7 +396,7 @@ fn so_does_one_that_a_neighbour_has_answered_in_the_cut() {
 /// In how many of 12 slots a node that has restarted greets a peer that never answers, if so many of
 /// 40 validators are such, and 24 may collude.
 fn slots_with_a_greeting(silent: usize) -> usize {
-    let mut population = Population::new(40);
+    let mut population = Population::new(40).trusting_silence();
     population.network.colluders_max = Network::COLLUDERS_MAX;
     population.chain.network = population.network;
     let mut net = TestNet::new(population);

@@ -290,7 +290,7 @@ fn slots_whose_start_times_are_out_of_order_each_get_a_verdict() {
 
 #[test]
 fn a_custodian_of_a_wide_band_goes_on_saying_not_yet_while_it_decodes() {
-    let mut population = Population::new(NODES);
+    let mut population = Population::new(NODES).trusting_silence();
     (population.network.side, population.network.band_custodians) = (Side::new(64).unwrap(), 10);
     population.chain.network = population.network;
     let mut net = TestNet::new(population);

@@ -12,7 +12,7 @@ use crate::support::{Fixtures, Population, TestNet, Who, blob, ms};
 
 /// A custodian among scripted peers whose clock is `behind`, and one of the members that listen to it.
 fn custodian(behind: Duration) -> (TestNet, Who, Who) {
-    let mut net = TestNet::new(Population::new(NODES));
+    let mut net = TestNet::new(Population::new(NODES).trusting_silence());
     let [custodian, member] = [0, 1].map(|seat| net.population.committee(0)[seat]);
     net.hosts[custodian].clock_lag = behind;
     net.start_node(custodian, |_| true);

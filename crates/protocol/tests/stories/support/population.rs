@@ -8,7 +8,7 @@ use bytes::Bytes;
 use larkspur_grid::{Axis, Context, Side};
 use larkspur_protocol::{AddressBook, LinkRates, Setup, View};
 use larkspur_wire::{
-    Band, Channel, Contact, DevChain, Identity, Keys, Message, Network, SecretKey, Share,
+    Band, Channel, Contact, DevChain, Identity, Keys, Message, Network, SecretKey, Share, Silence,
     SlotBuilder, Time, Validator, ValidatorSet,
 };
 
@@ -53,7 +53,7 @@ impl Population {
             } else {
                 Network::COLLUDERS_MAX
             },
-            silence: larkspur_wire::Silence::Trust,
+            silence: Silence::default(),
             member_down_mbit: Network::MEMBER_DOWN_MBIT,
         };
         let keys: Vec<_> = (0..=builder).map(|who| make_keys(seed("key", who))).collect();
@@ -68,9 +68,14 @@ impl Population {
     }
 
     /// The same network, with this setting of `silence`.
-    pub fn with_silence(mut self, silence: larkspur_wire::Silence) -> Self {
+    pub fn with_silence(mut self, silence: Silence) -> Self {
         (self.network.silence, self.chain.network.silence) = (silence, silence);
         self
+    }
+
+    /// The same network, for a story about the ground `silence`, which is otherwise off.
+    pub fn trusting_silence(self) -> Self {
+        self.with_silence(Silence::Trust)
     }
 
     /// The same network, whose validators are `members` from `first_slot` on.
