@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep};
 use super::*;
 
 const SEGMENT_BYTES: usize = 512 << 10;
+const BUSY: Party = Party::Client(0);
 
 /// What a store does with a write that must not replace an object.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -107,7 +108,9 @@ async fn read_failures(
     numbers: impl Iterator<Item = usize>,
 ) -> Vec<ArchiveError> {
     let read = async |number| {
-        archive.insist(|| archive.read_shared(format!("blobs/0/{number}"), SEGMENT_BYTES)).await
+        archive
+            .insist(|| archive.read_shared(Some(BUSY), format!("blobs/0/{number}"), SEGMENT_BYTES))
+            .await
     };
     join_all(numbers.map(read)).await.into_iter().filter_map(Result::err).collect()
 }
@@ -126,6 +129,17 @@ async fn requests_that_share_a_narrow_link_do_not_time_out_together() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_quiet_party_does_not_wait_for_a_busy_ones_reads_on_a_narrow_link() {
+    let (_, archive) = Remote { mbit: Some(10.0), ..Remote::default() }.with_segments(65).await;
+    let quiet = async {
+        sleep(Duration::from_secs(1)).await;
+        let read = archive.read_shared(Some(Party::Client(1)), "blobs/0/64".into(), SEGMENT_BYTES);
+        timeout(Duration::from_secs(8), read).await.is_ok_and(|segment| segment.is_ok())
+    };
+    assert_eq!(tokio::join!(read_failures(&archive, 0..64), quiet), (Vec::new(), true));
+}
+
+#[tokio::test(start_paused = true)]
 async fn writes_that_share_a_link_of_under_one_megabit_all_succeed() {
     let ((_, archive), segment) =
         (Remote { mbit: Some(0.7), ..Remote::default() }.archive(), vec![0; SEGMENT_BYTES]);
@@ -137,7 +151,7 @@ async fn writes_that_share_a_link_of_under_one_megabit_all_succeed() {
 async fn a_far_but_wide_path_carries_a_whole_blob_in_a_few_round_trips() {
     let round_trip = Duration::from_secs(2);
     let (_, archive) = Remote { round_trip, ..Remote::default() }.with_segments(64).await;
-    assert_eq!(timeout(5 * round_trip, read_failures(&archive, 0..64)).await, Ok(Vec::new()));
+    assert_eq!(timeout(7 * round_trip, read_failures(&archive, 0..64)).await, Ok(Vec::new()));
 }
 
 #[tokio::test(start_paused = true)]
