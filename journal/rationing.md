@@ -40,3 +40,19 @@ Where decisions come late, a builder does not know the blob before its own, and 
 those close [admitted-13](bugs/admitted-13.md).
 
 Two of the nine files stay as they were, because they share out things that are not held: `turns` a processor's time, and `backlogs` the share of a link that TCP gives each connection.
+
+## Size
+
+The nine files had 1,965 lines, of which about 320 were tests. Seven remain, with 1,155 lines and no tests, and 101 more lines of their types are in three small files. The aim was half, and was missed.
+What is left is the queue (343), the ration (320), and 492 lines of quotas, admission, answers and those two.
+
+## Measured
+
+*Real*, on loopback with blobs of 32 MiB, on a busy machine. The earlier figures are the independent check's, with the same scripts.
+
+| Load | Before | After |
+|---|---|---|
+| 1,600 puts of 200 bytes a second from eight uneven keys, with 16,384 files | 906, 24 and then no confirmations a slot; 84% got no answer | Every blob has 2,048, and 16,372 were confirmed from eight blobs. All others got 503, with a median of 30 ms and a p99 of 1.1 s. |
+| Gets of one payload of 50 KB, from custodians | None served at 130 a second | 820 served a second at 850 |
+
+A busy key's confirmed puts then take up to 58 s, since they wait behind quieter keys'.

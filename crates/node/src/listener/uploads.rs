@@ -101,10 +101,37 @@ pub(crate) async fn drain(body: Body, problem: Problem) -> Problem {
 mod tests {
     use std::convert::Infallible;
 
+    use futures_util::future::join_all;
     use futures_util::stream;
     use tokio::time::{Instant, sleep};
 
     use super::*;
+
+    const LONGEST: usize = 16 << 20;
+
+    /// Whether a body of no declared length arrives from `client`, in 16 chunks of `bytes` that are `pause` apart.
+    async fn arrives(uploads: &Uploads, client: u64, bytes: usize, pause: Duration) -> bool {
+        let chunks = stream::iter(0..16).then(move |_| async move {
+            sleep(pause).await;
+            Ok::<_, Infallible>(vec![0; bytes])
+        });
+        uploads.receive(Party::Client(client), Body::from_stream(chunks)).await.is_ok()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn more_uploads_than_the_memory_holds_wait_for_each_other_and_none_is_cut_off() {
+        let (uploads, pause) = (Uploads::new(LONGEST, 2), Duration::from_millis(200));
+        let all = (0..12).map(|client| arrives(&uploads, client, LONGEST / 16, pause));
+        assert_eq!(join_all(all).await, [true; 12]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn uploads_that_drip_give_way_to_one_that_waits() {
+        let (uploads, second) = (Uploads::new(LONGEST, 2), Duration::from_secs(1));
+        let drips = join_all((0..4).map(|client| arrives(&uploads, client, 1, second)));
+        let honest = timeout(8 * second, arrives(&uploads, 9, LONGEST / 16, second / 16));
+        assert_eq!(tokio::join!(biased; drips, honest).1, Ok(true));
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_refused_body_is_read_for_as_long_as_any_other_unless_it_stalls() {
