@@ -20,17 +20,17 @@ It waits for all of them, takes the greatest, and denies the payload once its le
 4. The greatest report counts, so one such host is enough. Hosts that lag or lie, and the order of the answers, cannot lower it.
 5. So the ledger has S before a 404, and S lists the payload.
 
-On a chain that decides late, S was also decided before the get. A host that hears of decisions within 12 s has that one in a round that begins 12 s after the get, and the same steps apply to `decided`.
+On a chain that decides late, the client may declare its last decided slot, as of a block after the get. S was decided before the get, so a true call covers it. Should the call be false, a host that hears of decisions within 12 s has that one in a round that begins 12 s after the get, and the same steps apply to `decided`.
 
 **The assumption** is that one such host exists. Without it, the gateway's inputs are those of an earlier moment at which 404 was right, so no design can tell the two apart.
 
 **Clocks remain only as a second line, and can only put a 404 off.** A host makes no report while its next announcement is overdue, which is the test of `/health`. And the ledger must also have the slot that had begun by the gateway's own clock.
 The argument needs neither. They keep two cases that the old rule had right: one client that feeds both a gateway and its named node and stops, and a lagging client beside a lone liar.
-No time is sent, stored or compared with another.
+No host sends another its time. Only the time in a call on finality is compared with the gateway's clock.
 
 ## Options that lost
 
-They lost by argument, and only the first was played.
+They lost by argument, but for the two that say otherwise.
 
 | Option | Why it lost |
 |---|---|
@@ -39,7 +39,7 @@ They lost by argument, and only the first was played.
 | Ask only for `decided` | Clients hear of a decision up to a second apart, and a put is confirmed within that. With a wait of 12 s it is right, but op-node needs thousands of 404s in a row to pass a withheld batch. So that is kept for late chains. |
 | Count a slot from its announcement | Simpler, but a chain that decides at its deadline always has an undecided slot announced. There would be one 404 in a slot, where now there are five a second for a third of it or more (derived). |
 | The median of the reports | It outvotes a host that is ahead, but two that are behind would hide one that is right. A 503 that names the host is the lesser harm. |
-| Use `decided` whenever a decision is slow to come | One hung client that feeds both hosts would then cause wrong 404s. So the lateness must be over three slots and keep its usual pace, or the client must keep saying that its chain goes on. |
+| Infer a late chain from the pace of its decisions, and then use `decided` | It was built, and closed gateway-47. An independent check then got a wrong 404 from one client that fed both hosts and was late with decisions (real). It was taken out, and [gateway-47](bugs/gateway-47.md) stays open. The time in `/chain/v1/finality` had been ignored too, and counts again: a client that is catching up speaks of old blocks. |
 | Put a nonce after each get, and wait to see it in the ledger | It assumes nothing of other hosts. But each 404 costs a put and a slot, and builders do not know a follower's gateway. |
 | Ask a secret sample of a large set | Discovery has no way to find a chosen validator's record, so an attacker would choose the sample. Large sets rely on boot nodes and named nodes, as before. |
 
@@ -48,11 +48,10 @@ They lost by argument, and only the first was played.
 - One named host that reports too far ahead stops Keccak 404s until it is removed. A median used to outvote it.
 - A named host that is silent adds 3 s to each 404.
 - A boot node that follows no chain has no report, where it had a clock.
-- Decisions that are steadily over 40 s late at the gateway and at every host that reports, while announcements are on time, pass for a late chain. The old rule waited there, which was gateway-47.
 
 ## The size of the code
 
-Leaving out tests, 646 lines about the time went. About 20 that read a clock remain: `Snapshot::progress`, `reported_progress`, `Catalogue::current_at` and `Horizon::own_time`.
+As the rule was first built, and leaving out tests, 646 lines about the time went. About 30 that read a clock remain: `Snapshot::progress`, `reported_progress`, `Catalogue::current_at`, `Finality::declared_since` and `Horizon::own_time`.
 The reports took 692 lines, so the whole is no shorter. Most of that is the three ways to ask a host, which both rules need. What went is the state: no report is kept, aged or compared with an earlier one.
 
 ## A ledger that has just begun

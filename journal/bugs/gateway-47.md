@@ -4,9 +4,19 @@
 
 **Cause.** A 404 must cover every slot that had started when the question came, so the get waits for the decision on the last of them ([gateway-14](gateway-14.md)).
 
-**Fix.** From its own decisions a gateway cannot tell a late chain from a late client, but other hosts can tell it. Under [the new rule](../how-far-the-chain-has-got.md), a get on a chain that decides late waits 12 s, and then only for what some host has seen decided.
-Two earlier fixes lost: a 503 after `patience_s` left such a chain with no 404 ([gateway-55](gateway-55.md)), and a time in `/chain/v1/finality` helped only clients that made the call.
+**Open.** It is fixed only for a client that makes a new call. From decisions alone a gateway cannot tell a late chain from a late client, and in the second case another gateway may have confirmed the payload.
+So a client can now say which slot was the last that was decided as of its latest block. A 404 then needs such a word that came after the question and names a time 4 s past it, and the ledger up to that slot.
 
-**Test.** `what_was_never_put_gets_its_404_soon_where_finality_takes_minutes`, `a_404_takes_under_two_slots_on_a_late_chain_whether_or_not_its_client_says_so` and `a_client_that_passes_for_a_late_chain_denies_no_confirmed_put`.
+Without the call the wait stays. We tried to end it with a 503, and took that out, since such a chain then had no 404 at all ([gateway-55](gateway-55.md)). To answer a
+repeat as of the first question would deny a payload that was confirmed between the two.
+
+Asking [other hosts](../how-far-the-chain-has-got.md) does not close it either. We let a gateway infer a late chain from the pace of its decisions, and then go by what any host had decided. An independent check
+got a wrong 404 from that, with right clocks and no liar: one client fed the gateway and its named nodes, and was 50 s late with decisions (real). A longer look at the pace would only need a longer lag, since such
+a gateway sees just what one on a late chain sees. So no design closes this without the chain's word, and the inference was taken out.
+
+**Test.** `what_was_never_put_gets_its_404_soon_where_finality_takes_minutes`, which is marked, and its twin `decisions_that_are_late_at_every_host_deny_no_confirmed_put`, which has the same inputs. With the call:
+`a_404_takes_under_two_slots_on_a_late_chain_whose_client_says_how_far_it_has_got`, `a_call_on_finality_that_speaks_of_the_past_denies_no_confirmed_put_and_costs_no_404` and the case `slow_finality`.
+
+**Cost.** A false call makes a wrong 404 if the hosts that report lack the decision too.
 
 **Found by.** The promise check.

@@ -19,12 +19,13 @@ check(call(gateway.port, f"/get/{grid.commitment(offset, payload)}") == (200, pa
 time.sleep(SLOT_S - 4)
 
 
-def say():
-    word = {"time_unix_us": str(int(time.time() * 1e6)), "last_decided": "0"}
+def say(ahead_s=0):
+    word = {"time_unix_us": str(int((time.time() + ahead_s) * 1e6)), "last_decided": "0"}
     return gateway.ask("/chain/v1/finality", word)[0]
 
 
 check(call(gateway.port, "/get/0x00" + "11" * 32)[0] == 503, "decisions that have only stopped are no ground for a 404")
+check(say(120) == 400, "a word on finality that is minutes ahead is refused")
 get = ThreadPoolExecutor().submit(call, gateway.port, "/get/0x00" + "11" * 32)
 while not get.done() and say() == 200:
     time.sleep(1)

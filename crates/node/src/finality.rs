@@ -5,15 +5,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use larkspur_wire::SLOT;
+use larkspur_wire::{SLOT, Time};
 use tokio::time::Instant;
 
 /// How many pauses are kept. With three, one outage does not pass for the chain's habit.
 const PAUSES_KEPT: usize = 3;
-
-/// A chain whose decisions lag over three slots behind its announcements *decides late*. The extra
-/// half of a slot is for jitter.
-const PROMPT_DELAY_MAX: Duration = Duration::from_secs(42);
 
 /// What has been seen of the chain's finality.
 #[derive(Debug, Default)]
@@ -22,8 +18,8 @@ pub(crate) struct Finality {
     latest: Option<(Duration, Instant)>,
     /// The times between the last few batches of decisions.
     pauses: VecDeque<Duration>,
-    /// The last slot that the client has said to be decided, and when it said so.
-    declared: Option<(u64, Instant)>,
+    /// The last slot that the client has said to be decided, as of which time, and when it said so.
+    declared: Option<(u64, Time, Instant)>,
 }
 
 impl Finality {
@@ -34,33 +30,23 @@ impl Finality {
         self.pauses.drain(..self.pauses.len().saturating_sub(PAUSES_KEPT));
     }
 
-    /// Notes that the client says that the chain has decided no slot after `last_decided`.
-    pub fn declare(&mut self, last_decided: u64) {
-        self.declared = Some((last_decided, Instant::now()));
+    /// Notes that the client says that at `time` the chain had decided no slot after `last_decided`.
+    pub fn declare(&mut self, last_decided: u64, time: Time) {
+        self.declared = Some((last_decided, time, Instant::now()));
+    }
+
+    /// The last decided slot, if the client has declared one after the instant `asked`, as of a later `time`.
+    /// Nothing else shows that the chain is late: from their pace, late decisions may be the client's fault.
+    pub fn declared_since(&self, asked: Instant, time: Time) -> Option<u64> {
+        let (slot, as_of, heard) = self.declared?;
+        (heard > asked && as_of > time).then_some(slot)
     }
 
     /// How much longer a slot may wait for its decision than on a chain that decides at once.
     pub fn delay(&self) -> Duration {
-        let lag = self.latest.map_or(Duration::ZERO, |(lag, _)| lag);
-        lag + self.usual_pause().saturating_sub(SLOT)
-    }
-
-    /// Whether the chain decides late: its decisions have long been late and keep their usual pace, or
-    /// its client keeps saying how far it has got.
-    pub fn is_late(&self) -> bool {
-        let keeps_pace = |(_, at): (_, Instant)| at.elapsed() < self.usual_pause().max(SLOT) + SLOT;
-        self.declared.is_some_and(|(_, at)| at.elapsed() < 2 * SLOT)
-            || (self.delay() > PROMPT_DELAY_MAX && self.latest.is_some_and(keeps_pace))
-    }
-
-    /// The last slot that the client has said to be decided, which it may have yet to pass on.
-    pub fn declared(&self) -> Option<u64> {
-        Some(self.declared?.0)
-    }
-
-    fn usual_pause(&self) -> Duration {
         let mut pauses = Vec::from_iter(self.pauses.iter().copied());
         pauses.sort_unstable();
-        pauses.get(pauses.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+        let usual = pauses.get(pauses.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+        self.latest.map_or(Duration::ZERO, |(lag, _)| lag) + usual.saturating_sub(SLOT)
     }
 }

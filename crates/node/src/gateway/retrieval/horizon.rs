@@ -2,8 +2,9 @@
 //! The ledger must reach it before a 404. `journal/how-far-the-chain-has-got.md` has the argument.
 //!
 //! It is the last slot that had begun, by the furthest of the reports that hosts make after the get
-//! came. A chain that decides minutes late would put every 404 off by as much. There it is the last
-//! slot that any host has seen decided, once each has had a slot's length to hear of that.
+//! came. A chain that decides minutes late would put every 404 off by as much. If its client says that
+//! it is late, the horizon is the last slot that any host has seen decided, once each has had a slot's
+//! length to hear of that.
 //!
 //! Invariant: a horizon rests on another host's report. This host can only put it further off.
 
@@ -101,11 +102,9 @@ impl<'a> Horizon<'a> {
         }
         sleep_until(self.asked + DECISION_LAG_MAX).await;
         loop {
-            // Decisions that have only stopped coming, or come late with their announcements, show
-            // a fault of the client. The other hosts may share that client.
             let own = self.state.read(|snapshot| {
-                let own = snapshot.reported_progress((self.clock)())?;
-                snapshot.finality.is_late().then(|| own.decided.max(snapshot.finality.declared()))
+                let declared = snapshot.finality.declared_since(self.asked, self.own_time)?;
+                Some(snapshot.reported_progress((self.clock)())?.decided.max(Some(declared)))
             });
             if let Some(own) = own
                 && let theirs @ Some(_) = self.report().await.decided

@@ -142,7 +142,7 @@ async fn client(
         // Its word may be as late as its announcements, and well ahead of its decisions.
         let last = chain.truth().decisions.iter().rfind(|it| it.1 <= announced_by).cloned();
         if let Some((last, _)) = last.filter(|_| chain.truth().tells_finality) {
-            state.update(|snapshot| snapshot.finality.declare(last.info.slot));
+            state.update(|snapshot| snapshot.finality.declare(last.info.slot, announced_by));
         }
         let next = chain.truth().decisions.get(decided).filter(|it| it.1 <= decided_by).cloned();
         decided += usize::from(next.is_some());
