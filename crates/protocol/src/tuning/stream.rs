@@ -76,7 +76,7 @@ pub const RATE_MIN: f32 = 500_000.0;
 /// The most that a member asks for, as a multiple of the fastest arrivals so far.
 pub const RATE_AHEAD: f32 = 2.2;
 /// What the rate is multiplied by in each tick: while the link is idle or has shown no limit, and near its limit.
-pub const RATE_GROWTH: [f32; 2] = [1.03, 1.005];
+pub const RATE_GROWTH: [f32; 2] = [1.03, 1.003];
 /// The same while the link is full, and while datagrams are delayed or dropped at this end.
 pub const RATE_DECAY: [f32; 2] = [0.997, 0.98];
 /// The ticks in which the fastest arrivals are sought, and those whose mean is compared with them.

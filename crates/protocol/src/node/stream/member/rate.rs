@@ -58,21 +58,25 @@ impl Rate {
         let peak = self.arrivals.iter().copied().fold(0.0, f32::max);
         let mean =
             self.arrivals.iter().take(PLATEAU_TICKS[1]).sum::<f32>() / PLATEAU_TICKS[1] as f32;
-        if queue > DELAYS.start {
-            let severity = (queue - DELAYS.start).div_duration_f32(DELAYS.end - DELAYS.start);
+        let severity =
+            queue.saturating_sub(DELAYS.start).div_duration_f32(DELAYS.end - DELAYS.start);
+        let is_full = mean > PLATEAU_SHARE * peak && peak > RATE_MIN;
+        if is_full && (was_limited || severity > 0.0) {
+            // What it asks for beyond the link's rate only makes up for requests that bring nothing. Answers
+            // lag by a round trip or more, so it backs off gently, and never far below that rate.
+            let most = if self.limit.is_none() { 1.1 } else { RATE_AHEAD };
+            let gently = RATE_DECAY[0].powf(1.0 + 2.0 * severity.min(1.0));
+            self.limit = Some(peak);
+            self.rate = (self.rate.min(most * peak) * gently).max(self.rate.min(0.9 * peak));
+        } else if severity > 0.0 {
             self.limit = Some(self.fastest);
             self.rate *= RATE_DECAY[0].min(RATE_DECAY[1].powf(severity.min(1.0)));
-        } else if mean > PLATEAU_SHARE * peak && peak > RATE_MIN && was_limited {
-            // What it asks for beyond the link's rate only makes up for requests that bring nothing.
-            let most = if self.limit.is_none() { 1.1 } else { RATE_AHEAD };
-            self.limit = Some(peak);
-            self.rate = self.rate.min(most * peak) * RATE_DECAY[0];
         } else if let Some(limit) = self.limit.take_if(|limit| mean > 1.15 * *limit) {
             // That was no limit, but an even flood, or congestion that has passed.
             self.rate = self.rate.max(self.guess.min(2.0 * limit));
         } else if was_limited {
             // Colluders leave much of the link idle whenever they stop answering, and that is soon made up.
-            let idle = self.limit.map_or(1.0, |limit| (1.0 - mean / limit).max(0.0));
+            let idle = self.limit.map_or(1.0, |limit| 0.6 * (1.0 - mean / limit));
             self.rate *= RATE_GROWTH[1].max(RATE_GROWTH[0].powf(idle));
         }
         self.rate = self.rate.min(self.guess.max(RATE_AHEAD * self.fastest)).max(RATE_MIN);
