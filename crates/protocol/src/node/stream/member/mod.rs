@@ -132,7 +132,10 @@ impl Member {
     /// Takes a new piece of its own band, which shows that its strand exists.
     pub fn own_piece(&mut self, env: &mut Env, terms: &Terms, piece: &Piece) {
         self.learn_rows(terms, piece.used_rows().into());
-        let Some((layout, trees)) = &mut self.blob else { return };
+        // The builder can sign pieces of another length than its manifest says.
+        let is_ours =
+            |(layout, _): &&mut (StrandLayout, _)| layout.used_rows() == piece.used_rows().into();
+        let Some((layout, trees)) = self.blob.as_mut().filter(is_ours) else { return };
         let (strand, place) =
             (piece.strand(), usize::from(piece.lane() - terms.band.lanes().start));
         let origin = Origin { used_rows: piece.used_rows(), proof: piece.proof() };

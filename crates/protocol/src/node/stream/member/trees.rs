@@ -54,6 +54,9 @@ impl Trees {
         proven: &[u8],
         origin: Option<&Origin>,
     ) -> Option<()> {
+        if usize::from(strand) >= self.strand_count() {
+            return None;
+        }
         let (piece, path) = proven.split_at_checked(PIECE_BYTES_MAX)?;
         env.work.add(Op::CheckProof, 1);
         let mut hash = self.layout.leaf(strand, piece)?;
