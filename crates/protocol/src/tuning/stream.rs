@@ -35,6 +35,11 @@ pub const TICK: Duration = ms(5);
 pub const SETTLED: Duration = ms(500);
 /// When in a slot the builder has sent all that the worst tolerated adversary makes necessary.
 pub const FLOWS_UNTIL: Duration = ms(2600);
+/// How long after the last new strand was relayed to a member it takes the flow to have ended before that.
+pub const FLOW_PAUSE: Duration = ms(200);
+/// How often working custodians must have lacked a strand, and four times as often as they had it, before it is
+/// asked for last. Colluding distributors can show a member strands that no honest custodian has.
+pub const MISSES_DOUBTED: u8 = 8;
 /// How long a custodian may hold a request. It gets a piece or two through a full uplink, and is also how
 /// long a colluder can sit on a lease.
 pub const TTL: Duration = ms(200);
@@ -97,6 +102,8 @@ pub const DELAYS: Range<Duration> = ms(25)..ms(100);
 
 // The custodian's uplink.
 
+/// How many times the pieces that rebuild a lane a node keeps for the streams. An honest builder makes fewer.
+pub const LANES_WORTH_KEPT: usize = 4;
 /// How many pieces a member that has been away may take at once. That covers its round trips. With no limit,
 /// colluders could stay away for two seconds and then take the whole uplink.
 pub const BURST_PIECES: u64 = 16;

@@ -1,5 +1,6 @@
 //! Members that stream the blob, in a network that ignores silence and in which 60% collude.
 
+mod builder;
 mod confirming;
 mod custodian;
 
@@ -261,6 +262,34 @@ fn spare_lanes_make_up_for_pieces_that_no_custodian_streams() {
         !strands.contains(&piece.strand)
     });
     net.finish();
+    assert_members_pass(&net, Ground::Held);
+}
+
+#[test]
+fn strands_that_colluding_distributors_show_only_to_members_do_not_stop_them() {
+    let mut net = hostile();
+    let (members, mut seeds) = (honest_members(&net), BTreeMap::<u16, Vec<_>>::new());
+    let layout = seeding::layout(&net.population.context(0), SIDE / 2).unwrap();
+    let shape = seeding::SeedShape::of(&layout);
+    while net.now < net.population.chain.slot(0).deadline() {
+        net.run_for(ms(5));
+        for sent in std::mem::take(&mut net.sent) {
+            let to = net.population.at(sent.to).filter(|&to| colludes(to));
+            let (Some(Message::Seed(seed)), Some(distributor)) = (sent.message(), to) else {
+                continue;
+            };
+            let shards = seeds.entry(seed.strand).or_default();
+            shards.push((seed.index, seed.shard));
+            let whole = shape.join(&layout, shards).filter(|_| shards.len() == shape.needed);
+            let Some((proof, data)) = whole else { continue };
+            let strand = seeding::ProvenStrand::extend(0, layout, seed.strand, proof, &data);
+            for &member in &members {
+                let lane = net.population.column_band(member, 0).lanes().start;
+                net.say(distributor, member, Message::Piece(strand.piece(lane, Hop::ToMate)));
+            }
+        }
+    }
+    assert!(seeds.len() > layout.needed(), "the decoys did not fill the members' own lanes");
     assert_members_pass(&net, Ground::Held);
 }
 

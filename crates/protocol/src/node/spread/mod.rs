@@ -209,7 +209,7 @@ impl Spread {
         }
     }
 
-    /// The pieces that have verified and been kept since the last call.
+    /// The pieces that have verified since the last call.
     pub fn new_pieces(&mut self) -> impl Iterator<Item = Piece> {
         self.new_pieces.iter_mut().flat_map(|pieces| pieces.drain(..))
     }
@@ -282,9 +282,7 @@ impl Spread {
         if self.mates.delivered(from) {
             self.relay.promote(from);
         }
-        let is_kept =
-            self.store.of(piece.lane()).is_some_and(|lane| lane.get(piece.strand()).is_some());
-        self.new_pieces.iter_mut().filter(|_| is_kept).for_each(|new| new.push(piece.clone()));
+        self.new_pieces.iter_mut().for_each(|new| new.push(piece.clone()));
         let may_ask = [piece.proof().distributor, slot.info.builder.validator].contains(&from);
         if piece.hop() == Hop::ToRelay && may_ask {
             self.take_on(env, slot, from, chunk.id());

@@ -19,7 +19,7 @@ use crate::endpoint::Env;
 use crate::machine::{Dropped, Op};
 use crate::node::context::Addressed;
 use crate::node::share::link_bytes;
-use crate::tuning::stream::{BURST_PIECES, LIST_MAX, PIECE_LINK_BYTES};
+use crate::tuning::stream::{BURST_PIECES, LANES_WORTH_KEPT, LIST_MAX, PIECE_LINK_BYTES};
 
 /// A member, and one of this node's lanes.
 type AccountId = (Validator, u8);
@@ -67,8 +67,11 @@ pub(super) struct Server {
 impl Server {
     /// Keeps a piece of one of this node's lanes, which has verified.
     pub fn add(&mut self, piece: Piece) {
-        self.needed = Some(SPLIT * usize::from(piece.used_rows()));
-        self.pieces.entry(piece.lane()).or_default().insert(piece.strand(), piece);
+        let needed = *self.needed.insert(SPLIT * usize::from(piece.used_rows()));
+        let pieces = self.pieces.entry(piece.lane()).or_default();
+        if pieces.len() < LANES_WORTH_KEPT * needed {
+            pieces.insert(piece.strand(), piece);
+        }
     }
 
     /// Whether any member has been sent a piece.

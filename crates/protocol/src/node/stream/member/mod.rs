@@ -28,7 +28,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use larkspur_grid::{PIECE_BYTES_MAX, StrandLayout};
-use larkspur_wire::{Band, Message, Origin, Piece, Streamed, Time, Validator};
+use larkspur_wire::{Band, Hop, Message, Origin, Piece, Streamed, Time, Validator};
 
 use self::lane::{Lane, Stage};
 pub(in crate::node) use self::mending::Decoded;
@@ -46,7 +46,8 @@ use crate::node::context::Addressed;
 use crate::node::settings::ColumnCheck;
 use crate::tuning::spread::THIN_VIEW;
 use crate::tuning::stream::{
-    CROWDED_SHARE, DEAF_AFTER, DELAYS, FLOWS_UNTIL, ROUND_TRIP_MAX, STRANDS_IN_JOB, TICK,
+    CROWDED_SHARE, DEAF_AFTER, DELAYS, FLOW_PAUSE, FLOWS_UNTIL, LANES_WORTH_KEPT, ROUND_TRIP_MAX,
+    STRANDS_IN_JOB, TICK,
 };
 
 /// One member's stream of one slot's blob.
@@ -139,8 +140,9 @@ impl Member {
         let (strand, place) =
             (piece.strand(), usize::from(piece.lane() - terms.band.lanes().start));
         let origin = Origin { used_rows: piece.used_rows(), proof: piece.proof() };
-        // Mates soon stop relaying, so a strand that comes much after the last that is needed reaches few.
-        let is_relayed = self.sightings.count < layout.needed() + layout.needed() / 32;
+        // A lane that is complete stops relaying, so what its distributors still send reaches few.
+        let is_relayed = self.sightings.count < layout.needed() || piece.hop() != Hop::ToRelay;
+        let has_room = self.lanes[place].pieces.len() < LANES_WORTH_KEPT * layout.needed();
         if is_relayed
             && !self.sightings.own.contains(strand)
             && trees
@@ -149,8 +151,9 @@ impl Member {
         {
             self.sightings.see_own(env.now(), strand);
         }
-        let data = Streamed::new(piece, 0, 0, false).proven;
-        self.keep(terms, place, strand, data);
+        if has_room {
+            self.keep(terms, place, strand, Streamed::new(piece, 0, 0, false).proven);
+        }
     }
 
     /// Takes the manifest, against which full lanes can now be checked.
@@ -348,8 +351,10 @@ impl Member {
         else {
             return;
         };
-        let is_flowing =
-            self.lanes[0].count < layout.needed() && now < terms.info.start + FLOWS_UNTIL;
+        // Colluding distributors can fill its own lane early, with strands that no other has.
+        let is_short = self.lanes[0].count < layout.needed();
+        let is_flowing = (is_short || now.since(self.sightings.grew_at) < FLOW_PAUSE)
+            && now < terms.info.start + FLOWS_UNTIL;
         let planner = Planner {
             terms,
             lanes: &mut self.lanes,

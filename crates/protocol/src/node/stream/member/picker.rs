@@ -26,6 +26,8 @@ enum Kind {
     Rumoured,
     /// Lately lacked by another custodian.
     Cold,
+    /// Lacked by most custodians that were asked, in whichever lane.
+    Doubted,
     /// Not seen in any lane, and near the builder's latest.
     Unseen,
     /// In the custodian's bitmap, and seen, so that its piece needs little proof.
@@ -63,6 +65,7 @@ impl Wish<'_> {
                 self.takes_leased.then_some((Kind::HeldLeased, 1.0)),
                 None,
                 None,
+                None,
             ],
             None => [
                 Some((Kind::Settled, 0.9)),
@@ -70,6 +73,7 @@ impl Wish<'_> {
                 Some((Kind::Rumoured, 0.35)),
                 Some((Kind::Cold, 0.35)),
                 self.takes_stale.then_some((Kind::Stale, 0.6)),
+                Some((Kind::Doubted, 0.15)),
                 self.guesses.then_some((Kind::Unseen, 0.12)),
             ],
         };
@@ -82,14 +86,16 @@ impl Wish<'_> {
             (sightings.seen.0[at], sightings.settled.0[at], lane.cold.0[at]);
         let (lacking, has) = (!lane.have.0[at], self.has.map_or(0, |has| has.0[at]));
         let (free, leased) = (lacking & !lane.leased.0[at], lacking & lane.leased.0[at]);
+        let (doubted, likely) = (free & sightings.doubted.0[at], free & !sightings.doubted.0[at]);
         let stale = leased & lane.stale.0[at];
         let is_recent = 64 * (at + 1) + GUESSED[0] > sightings.frontier.into();
         match kind {
-            Kind::Settled => free & settled & !cold,
-            Kind::Fresh => free & sightings.own.0[at] & !settled & !cold,
-            Kind::Rumoured => free & seen & !sightings.own.0[at] & !cold,
+            Kind::Settled => likely & settled & !cold,
+            Kind::Fresh => likely & sightings.own.0[at] & !settled & !cold,
+            Kind::Rumoured => likely & seen & !sightings.own.0[at] & !cold,
             Kind::Stale => stale & seen,
-            Kind::Cold => free & seen & cold,
+            Kind::Cold => likely & seen & cold,
+            Kind::Doubted => doubted & seen,
             Kind::Unseen if is_recent => free & !seen,
             Kind::Unseen => 0,
             Kind::HeldSeen => free & has & seen,

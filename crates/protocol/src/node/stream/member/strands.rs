@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use larkspur_wire::Time;
 
-use crate::tuning::stream::SETTLED;
+use crate::tuning::stream::{MISSES_DOUBTED, SETTLED};
 
 /// The words of a set. The largest blob has 4,096 strands.
 pub(super) const WORDS: usize = 64;
@@ -51,6 +51,10 @@ pub(super) struct Sightings {
     /// Those of its own that came long enough ago for every lane to have its piece.
     pub settled: StrandSet,
     settling: VecDeque<(Time, u16)>,
+    /// When the latest of its own came.
+    pub grew_at: Time,
+    /// Those that few working custodians have had.
+    pub doubted: StrandSet,
     /// The highest. The builder sends them in order.
     pub frontier: u16,
     /// For each strand, how often working custodians have had its piece and how often they have not.
@@ -62,13 +66,15 @@ pub(super) struct Sightings {
 
 impl Default for Sightings {
     fn default() -> Self {
-        let (seen, own, settled, settling) = Default::default();
+        let (seen, own, settled, settling, grew_at, doubted) = Default::default();
         Self {
             seen,
             own,
             count: 0,
             settled,
             settling,
+            grew_at,
+            doubted,
             frontier: 0,
             luck: vec![[0; 2]; 64 * WORDS],
             lanes: vec![0; 64 * WORDS],
@@ -87,7 +93,7 @@ impl Sightings {
     pub fn see_own(&mut self, now: Time, strand: u16) {
         self.see(strand);
         self.own.set(strand, true);
-        self.count += 1;
+        (self.count, self.grew_at) = (self.count + 1, now);
         self.settling.push_back((now + SETTLED, strand));
     }
 
@@ -96,6 +102,7 @@ impl Sightings {
         let (_, strand) = self.settling.pop_front_if(|(at, _)| *at <= now)?;
         self.settled.set(strand, true);
         self.luck[usize::from(strand)][1] /= 3;
+        self.judge(strand);
         Some(strand)
     }
 
@@ -103,6 +110,12 @@ impl Sightings {
     pub fn tried(&mut self, strand: u16, was_there: bool) {
         let count = &mut self.luck[usize::from(strand)][usize::from(!was_there)];
         *count = count.saturating_add(1);
+        self.judge(strand);
+    }
+
+    fn judge(&mut self, strand: u16) {
+        let [hits, misses] = self.luck[usize::from(strand)];
+        self.doubted.set(strand, misses >= MISSES_DOUBTED && hits < misses / 4);
     }
 
     /// The chance that a custodian has `strand`, if that is `usual` for its kind. Colluders can lie
