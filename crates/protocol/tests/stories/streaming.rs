@@ -3,6 +3,7 @@
 mod builder;
 mod confirming;
 mod custodian;
+mod declining;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -71,7 +71,7 @@ pub(super) struct Streams {
     terms: Terms,
     settings: NodeSettings,
     server: Server,
-    /// Its own stream, unless it is no member or has no more use for one.
+    /// Its own stream, unless it is no member, is set to hold no blob, or has no more use for one.
     member: Option<Box<Member>>,
     phase: Phase,
     /// When the member's next step is due.
@@ -97,7 +97,7 @@ impl Streams {
         Some(Self {
             settings,
             server: Server::default(),
-            member: slot.in_committee.then(member),
+            member: (slot.in_committee && settings.holdable_bytes != Some(0)).then(member),
             phase: Phase::Preparing(0),
             step_at: slot.info.start - LANDMARKS_PINGED_BEFORE[0],
             is_streamed: None,
