@@ -106,14 +106,29 @@ impl<'a> Horizon<'a> {
                 let declared = snapshot.finality.declared_since(self.asked, self.own_time)?;
                 Some(snapshot.reported_progress((self.clock)())?.decided.max(Some(declared)))
             });
-            if let Some(own) = own
-                && let theirs @ Some(_) = self.report().await.decided
-            {
-                self.last_decided = theirs.max(first.decided).max(own);
-                return;
+            if let Some(own) = own {
+                let theirs = self.report().await.decided;
+                if theirs.is_some() || self.is_declared_past_the_reports() {
+                    let declared = self.declared(self.own_time);
+                    self.last_decided = theirs.max(first.decided).max(own).max(declared);
+                    return;
+                }
             }
             sleep(Duration::from_secs(1)).await;
         }
+    }
+
+    fn declared(&self, time: Time) -> Option<u64> {
+        self.state.read(|snapshot| snapshot.finality.declared_since(self.asked, time))
+    }
+
+    /// Whether the client's latest call speaks of a time after the start of a slot that, by the reports,
+    /// had not begun when the get came. It then needs no host that is told of decisions to bear it out.
+    fn is_declared_past_the_reports(&self) -> bool {
+        let next_start = self.state.read(|snapshot| {
+            Some(snapshot.slots.range(self.begun()?.checked_add(1)?..).next()?.1.start)
+        });
+        next_start.and_then(|start| self.declared(start.max(self.own_time))).is_some()
     }
 
     /// The outcome of the first round from now on in which a host reports.

@@ -102,8 +102,7 @@ async fn a_call_on_finality_that_speaks_of_the_past_denies_no_confirmed_put_and_
 #[tokio::test(start_paused = true)]
 async fn a_client_that_passes_for_a_late_chain_denies_no_confirmed_put() {
     const SLOW: Reporter = Reporter { decisions_lag: Duration::from_secs(11), ..RIGHT };
-    const UNTOLD: Reporter = Reporter { decisions_lag: RETENTION, ..RIGHT };
-    for hosts in [&[RIGHT][..], &[BEHIND, RIGHT], &[SLOW], &[UNTOLD]] {
+    for hosts in [&[RIGHT][..], &[BEHIND, RIGHT], &[SLOW]] {
         for tells_finality in [true, false] {
             let (decisions_late, reporters) = (10 * SLOT, Some(hosts));
             let setup = Setup { decisions_late, tells_finality, reporters, ..USUAL };
@@ -111,6 +110,18 @@ async fn a_client_that_passes_for_a_late_chain_denies_no_confirmed_put() {
             assert_eq!(answer, Ok(batch().bytes), "{hosts:?}, {tells_finality}");
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_true_call_on_finality_brings_a_404_though_no_other_host_is_told_of_decisions() {
+    const UNTOLD: Reporter = Reporter { decisions_lag: RETENTION, ..RIGHT };
+    let (world, reporters) = (World::new().await, Some(&[UNTOLD][..]));
+    let setup = Setup { decisions_late: 15 * SLOT, tells_finality: true, reporters, ..USUAL };
+    let running = world.start(&Shelf::new(), setup);
+    sleep(20 * SLOT).await;
+    assert_eq!(timeout(3 * SLOT, running.get(NEVER_PUT)).await, Ok(Err(GetRefusal::Unknown)));
+    let untrusted = Setup { tells_finality: false, ..setup };
+    assert_eq!(get_of_anothers_put(untrusted, NONE).await, Ok(batch().bytes));
 }
 
 /// One consensus client may serve both.
