@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - There is no ground while a sample is missing, or once the header has been refuted.
-//! - A member vouches to other nodes only on a ground that assumes nothing about its link.
+//! - A member vouches to other nodes only on its count, which assumes nothing about its link or its life.
 
 use crate::Moment;
 use crate::count::Count;
@@ -104,9 +104,10 @@ impl Findings {
         best.filter(|_| self.has_samples && !self.is_refuted)
     }
 
-    /// Whether a member may say "yes" to other nodes. Silence will not do, for then everybody would
-    /// inherit its trust in its link. Its own samples are nothing to them.
+    /// Whether a member may say "yes" to other nodes, which takes its count. Silence will not do, for
+    /// everybody would inherit its trust in its link. Nor will the blob, which a builder can give to the
+    /// members alone, who are few enough to crash. Its own samples are nothing to the others.
     pub fn vouches(self) -> bool {
-        Self { has_samples: true, ..self }.ground().is_some_and(|it| it != Ground::Silence)
+        self.roll_call == Some(Ground::Counted) && !self.is_refuted
     }
 }

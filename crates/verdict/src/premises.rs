@@ -9,8 +9,8 @@ use crate::timetable::Class;
 
 /// The chance, for one node and slot, that it passes a blob that cannot be rebuilt.
 pub const ERROR_MAX: f64 = 1e-9;
-/// The largest share of the validators that is honest and down. Silence assumes it, and a member's
-/// count [allows for](Premises::crashes_outlasted) so many to crash after they have said "yes".
+/// The largest share of the validators that is honest and down. Silence assumes it, and a
+/// count [allows for](crate::Count::allowing_for_crashes) so many to crash after they have said "yes".
 pub const DOWN_MAX: f64 = 0.05;
 /// A count must be able to pass if those who say "yes" outnumber the colluders by this share of the
 /// validators. It is all that passes a full blob which many falsely deny. If a third may collude and
@@ -73,7 +73,13 @@ impl Premises {
         ln_budget(f64::from(self.committee + 1)) - self.ln_choices()
     }
 
-    /// How many crashes the count of a listener of this `class` must [outlast](crate::Count::outlasting).
+    /// How many honest validators may crash.
+    pub fn down(&self) -> u32 {
+        (DOWN_MAX * f64::from(self.validators)) as u32
+    }
+
+    /// How many crashes the count of a listener of this `class` must [outlast](crate::Count::outlasting),
+    /// in a network that trusts silence.
     ///
     /// For a member that is all who may be down, or as many as a lead of a quarter leaves room for.
     /// In a small network chance takes up most of that lead. Other nodes inherit the members' margin.
@@ -96,7 +102,7 @@ impl Premises {
             let lasting = yeses.saturating_sub(crashes);
             odds::ln_at_least(lasting, turns as u32, self.colluders, self.validators) <= ln_budget
         };
-        Vec::from_iter(1..=(DOWN_MAX * all) as u32).partition_point(passes) as u32
+        Vec::from_iter(1..=self.down()).partition_point(passes) as u32
     }
 
     /// The fewest of the known validators that are honest and stay up. Those that are down are taken

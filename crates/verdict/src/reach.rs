@@ -33,12 +33,12 @@ pub fn reach(premises: &Premises, class: Class, silence: Silence) -> Reach {
     let is_trusted = silence == Silence::Trust;
     Reach {
         held: !is_trusted && class == Class::Member,
-        counted: can_count(premises, class),
+        counted: can_count(premises, class, silence),
         silence: is_trusted && can_listen(premises, class),
     }
 }
 
-fn can_count(premises: &Premises, class: Class) -> bool {
+fn can_count(premises: &Premises, class: Class, silence: Silence) -> bool {
     let Premises { validators, colluders, committee, known, .. } = *premises;
     let (turns, yes_share, ln_budget) = match class.counts(committee) {
         Question::Member => (committee, 1.0, ln_budget(committee.into())),
@@ -50,7 +50,11 @@ fn can_count(premises: &Premises, class: Class) -> bool {
     };
     let yeses =
         f64::from(turns) * yes_share * (1.0 - DOWN_MAX) * f64::from(known) / f64::from(validators);
-    let lasting = (yeses as u32).saturating_sub(premises.crashes_outlasted(class));
+    let crashes = match (silence, class.counts(committee)) {
+        (Silence::Ignore, Question::Custodian) => premises.down(),
+        _ => premises.crashes_outlasted(class),
+    };
+    let lasting = (yeses as u32).saturating_sub(crashes);
     odds::ln_at_least(lasting, turns, colluders, validators) <= ln_budget
 }
 
