@@ -12,8 +12,7 @@
 //!   It is the same rule with one group, and takes a tenth of the polls.
 //!
 //! Those who have said "yes" may crash, and a builder can serve just the ones that will. So a count of
-//! custodians [takes all of those off](Count::surviving) the yeses of the poorer bands. A network that
-//! trusts silence has no polls to spare for that, and its members take off [a share](Count::outlasting).
+//! custodians [takes off](Count::outlasting) as many yeses as they would have given, if all kept the poorer bands.
 //!
 //! Invariant: the order is drawn once, and never depends on what has been heard. So each prefix of it
 //! is a fair sample.
@@ -22,9 +21,7 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 use rustc_hash::FxHashMap;
 
-use crate::ground::Silence;
 use crate::premises::{Premises, ln_budget};
-use crate::timetable::Class;
 use crate::{Peer, odds};
 
 /// The yeses that one listener has had from the custodians of every band, or from the committee.
@@ -38,8 +35,6 @@ pub struct Count {
     unheld: u32,
     /// How many honest peers may crash after they have said "yes".
     crashes: u32,
-    /// How many of them all come off the yeses, however few peers have been polled.
-    crashed: u32,
     ln_budget: f64,
     order: Vec<Peer>,
     /// The round and the group of each peer that has been polled, and has not said "yes".
@@ -77,23 +72,6 @@ impl Count {
         Self { crashes, ..self }
     }
 
-    /// The same count, which passes only if the blob would survive any so many `crashes`. That is a
-    /// bound, also against an adversary who sees the order, and takes about twice the polls.
-    #[must_use]
-    pub fn surviving(self, crashes: u32) -> Self {
-        Self { crashed: crashes, ..self }
-    }
-
-    /// The same count of custodians, with the allowance for crashes that a listener of this `class`
-    /// makes in a network with that setting for `silence`.
-    #[must_use]
-    pub fn allowing_for_crashes(self, premises: &Premises, class: Class, silence: Silence) -> Self {
-        match silence {
-            Silence::Ignore => self.surviving(premises.down()),
-            Silence::Trust => self.outlasting(premises.crashes_outlasted(class)),
-        }
-    }
-
     fn new(
         rng: &mut impl Rng,
         premises: &Premises,
@@ -116,7 +94,6 @@ impl Count {
             sizes: groups.iter().map(|group| group.len() as u32).collect(),
             unheld,
             crashes: 0,
-            crashed: 0,
             // Every round is a further try.
             ln_budget: ln_budget - (rounds.max(1) as f64).ln(),
             order,
@@ -150,7 +127,7 @@ impl Count {
 
     /// Whether the yeses so far show that honest nodes hold the blob.
     pub fn passes(&self) -> bool {
-        self.passes_without(self.crashed)
+        self.passes_without(0)
     }
 
     /// Whether they show that even after so many of those who said "yes" have `crashed`, whichever.

@@ -4,13 +4,14 @@
 //! 2. Who colludes, who is down and whom the listener knows do not depend on the slot's randomness.
 //!    So the bands and the committee are uniform draws among them.
 
+use crate::ground::Silence;
 use crate::odds;
 use crate::timetable::Class;
 
 /// The chance, for one node and slot, that it passes a blob that cannot be rebuilt.
 pub const ERROR_MAX: f64 = 1e-9;
 /// The largest share of the validators that is honest and down. Silence assumes it, and a
-/// count [allows for](crate::Count::allowing_for_crashes) so many to crash after they have said "yes".
+/// count [allows for](Premises::crashes_outlasted) so many to crash after they have said "yes".
 pub const DOWN_MAX: f64 = 0.05;
 /// A count must be able to pass if those who say "yes" outnumber the colluders by this share of the
 /// validators. It is all that passes a full blob which many falsely deny. If a third may collude and
@@ -73,18 +74,16 @@ impl Premises {
         ln_budget(f64::from(self.committee + 1)) - self.ln_choices()
     }
 
-    /// How many honest validators may crash.
-    pub fn down(&self) -> u32 {
-        (DOWN_MAX * f64::from(self.validators)) as u32
-    }
-
-    /// How many crashes the count of a listener of this `class` must [outlast](crate::Count::outlasting),
-    /// in a network that trusts silence.
+    /// How many crashes the count of custodians of a listener of this `class` must [outlast](crate::Count::outlasting).
     ///
-    /// For a member that is all who may be down, or as many as a lead of a quarter leaves room for.
-    /// In a small network chance takes up most of that lead. Other nodes inherit the members' margin.
-    /// Where they count custodians themselves, they are too many to poll for one.
-    pub fn crashes_outlasted(&self, class: Class) -> u32 {
+    /// That is all who may be down, unless the network trusts `silence`. Its members cannot stream a blob
+    /// whose count fails, so they allow for only as many as a lead of a quarter leaves room for, which
+    /// in a small network is few. Its other nodes have no polls to spare for any.
+    pub fn crashes_outlasted(&self, class: Class, silence: Silence) -> u32 {
+        let down = (DOWN_MAX * f64::from(self.validators)) as u32;
+        if silence == Silence::Ignore {
+            return down;
+        }
         if class == Class::Other {
             return 0;
         }
@@ -102,7 +101,7 @@ impl Premises {
             let lasting = yeses.saturating_sub(crashes);
             odds::ln_at_least(lasting, turns as u32, self.colluders, self.validators) <= ln_budget
         };
-        Vec::from_iter(1..=self.down()).partition_point(passes) as u32
+        Vec::from_iter(1..=down).partition_point(passes) as u32
     }
 
     /// The fewest of the known validators that are honest and stay up. Those that are down are taken

@@ -50,10 +50,9 @@ fn can_count(premises: &Premises, class: Class, silence: Silence) -> bool {
     };
     let yeses =
         f64::from(turns) * yes_share * (1.0 - DOWN_MAX) * f64::from(known) / f64::from(validators);
-    let crashes = match (silence, class.counts(committee)) {
-        (Silence::Ignore, Question::Custodian) => premises.down(),
-        _ => premises.crashes_outlasted(class),
-    };
+    // A count of members inherits their margin.
+    let counts_custodians = class.counts(committee) == Question::Custodian;
+    let crashes = if counts_custodians { premises.crashes_outlasted(class, silence) } else { 0 };
     let lasting = (yeses as u32).saturating_sub(crashes);
     odds::ln_at_least(lasting, turns, colluders, validators) <= ln_budget
 }

@@ -33,7 +33,7 @@ pub fn play(rng: &mut ChaCha8Rng, world: &World, bug: Option<Bug>) -> Option<(Gr
         let members = sample(rng, validators as usize, committee as usize);
         Count::of_members(rng, &peers.premises, members.iter().map(|it| it as u32).collect())
     } else {
-        let crashes = peers.premises.crashes_outlasted(world.class);
+        let crashes = peers.premises.crashes_outlasted(world.class, world.silence);
         Count::of_custodians(rng, &peers.premises, peers.bands()).outlasting(crashes)
     };
     let listener = Listener::new(count, world.silence);

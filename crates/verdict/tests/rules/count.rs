@@ -1,6 +1,6 @@
 //! The order of a count's polls, and which yeses are enough.
 
-use larkspur_verdict::{Class, Count, ERROR_MAX, Peer, Premises, odds};
+use larkspur_verdict::{Class, Count, ERROR_MAX, Peer, Premises, Silence, odds};
 use rand::RngExt;
 
 use crate::{PREMISES, poll_all, rng};
@@ -159,9 +159,14 @@ fn draw_bands(premises: &Premises, seed: u64) -> Vec<Vec<Peer>> {
     bands
 }
 
-/// The count of custodians that a listener of this `class` takes.
-fn count_of(class: Class, premises: &Premises, bands: Vec<Vec<Peer>>) -> Count {
-    Count::of_custodians(&mut rng(1), premises, bands).outlasting(premises.crashes_outlasted(class))
+/// The count of custodians that a listener of this `class` takes, with this setting for `silence`.
+fn count_of(
+    (class, silence): (Class, Silence),
+    premises: &Premises,
+    bands: Vec<Vec<Peer>>,
+) -> Count {
+    Count::of_custodians(&mut rng(1), premises, bands)
+        .outlasting(premises.crashes_outlasted(class, silence))
 }
 
 /// Which honest custodians of the withheld bands a builder serves.
@@ -187,7 +192,7 @@ fn passes_on_holders_that_then_crash(
     let lead =
         |&peer: &Peer| i64::from(peer < colluders) * i64::from(validators) - i64::from(colluders);
     bands.sort_by_cached_key(|band| band.iter().map(lead).sum::<i64>());
-    let mut count = count_of(class, &premises, bands.clone());
+    let mut count = count_of((class, Silence::Ignore), &premises, bands.clone());
     let mut turn_of = vec![0; validators as usize];
     poll_all(&mut count).into_iter().enumerate().for_each(|(turn, it)| turn_of[it as usize] = turn);
 
@@ -209,7 +214,7 @@ fn passes_on_holders_that_then_crash(
 
 #[test]
 fn a_count_does_not_pass_on_holders_that_are_few_enough_to_crash() {
-    let crashes = PREMISES.crashes_outlasted(Class::Member);
+    let crashes = PREMISES.crashes_outlasted(Class::Member, Silence::Ignore);
     assert!(!count_of_holders_that_then_crash(500).outlasting(crashes).passes());
     for (validators, percent) in [(5000, 60), (10_000, 60), (10_000, 34), (20_000, 60)] {
         for served in [Served::Evenly, Served::InSmallBands] {
@@ -240,25 +245,22 @@ fn how_often_a_member_passes_on_holders_that_then_crash() {
     }
 }
 
-/// Its margin is less than all who may crash, so a builder wins if the draw of the bands favours it.
 #[test]
-#[ignore = "known bug admitted-1: passes_on_holders_that_then_crash"]
-fn nor_does_the_count_of_a_member_of_a_small_network() {
+fn a_member_of_a_small_network_does_not_count_on_holders_that_are_few_enough_to_crash() {
     let (listener, plan) = ((Class::Member, sized(625, 34)), (31, Served::InSmallBands));
     assert!(!(0..2000).any(|seed| passes_on_holders_that_then_crash(listener, plan, seed)));
 }
 
 /// It counts custodians only where the committee has under 100 seats.
 #[test]
-#[ignore = "known bug admitted-1: passes_on_holders_that_then_crash"]
-fn nor_does_a_count_outside_a_small_committee() {
+fn a_node_outside_a_small_committee_does_not_count_on_holders_that_are_few_enough_to_crash() {
     let listener = (Class::Other, sized(2400, 60));
     assert!(!passes_on_holders_that_then_crash(listener, (120, Served::Evenly), 1));
 }
 
 #[test]
 #[ignore = "known bug admitted-1: passes_on_holders_that_then_crash"]
-fn nor_does_a_count_whose_polls_the_builder_sees() {
+fn a_count_whose_polls_the_builder_sees_does_not_pass_on_holders_that_then_crash() {
     let listener = (Class::Member, PREMISES);
     assert!(!passes_on_holders_that_then_crash(listener, (500, Served::AsPolled), 1));
 }
@@ -282,11 +284,18 @@ fn no_more_yeses_come_off_than_there_are_crashes() {
 #[test]
 fn the_crashes_that_a_count_outlasts_are_pinned() {
     let sizes = [300, 625, 1250, 2500, 4096, 5000, 8192, 10_000, 20_000];
-    let crashes = |class, percent| sizes.map(|it| sized(it, percent).crashes_outlasted(class));
+    let crashes = |class, percent| {
+        sizes.map(|it| sized(it, percent).crashes_outlasted(class, Silence::Trust))
+    };
     assert_eq!(crashes(Class::Member, 60), [2, 11, 42, 114, 192, 250, 409, 500, 1000]);
     assert_eq!(crashes(Class::Member, 34), [0, 4, 29, 93, 159, 237, 383, 500, 1000]);
     assert_eq!(crashes(Class::Member, 80), [0, 0, 8, 41, 74, 119, 191, 282, 843]);
     assert_eq!(crashes(Class::Other, 60), [0; 9]);
+    for class in [Class::Member, Class::Other] {
+        let by_default =
+            sizes.map(|size| sized(size, 34).crashes_outlasted(class, Silence::Ignore));
+        assert_eq!(by_default, sizes.map(|size| size / 20));
+    }
 }
 
 /// These are the shares that say "yes" under the most false denial that a count is meant to bear.
@@ -296,7 +305,11 @@ fn the_margin_for_crashes_leaves_a_count_room_to_pass_at_every_size() {
         for (percent, yes) in [(60, 85), (34, 61)] {
             let premises = sized(validators, percent);
             let passes = |&seed: &u64| {
-                let mut count = count_of(Class::Member, &premises, draw_bands(&premises, seed));
+                let mut count = count_of(
+                    (Class::Member, Silence::Trust),
+                    &premises,
+                    draw_bands(&premises, seed),
+                );
                 let yeses = poll_all(&mut count).into_iter();
                 yeses
                     .filter(|&it| it < validators * yes / 100)
@@ -342,4 +355,19 @@ fn a_count_with_uneven_bands_passes_only_if_every_choice_of_them_has_too_many_ye
         missed += u32::from(may_pass && !count.passes());
     }
     assert_eq!((passed, missed), (259, 3), "it gives away little");
+}
+
+#[test]
+fn the_whole_margin_lets_a_healthy_slot_pass_at_every_size() {
+    for validators in [256, 300, 625, 1250, 2500] {
+        let premises = sized(validators, 60);
+        let passes = |seed| {
+            let mut count =
+                count_of((Class::Other, Silence::Ignore), &premises, draw_bands(&premises, seed));
+            let up = poll_all(&mut count).into_iter().filter(|&peer| peer < validators * 9 / 10);
+            up.for_each(|peer| _ = count.said_yes(peer));
+            count.passes()
+        };
+        assert!((0..20).all(passes), "{validators}");
+    }
 }

@@ -130,8 +130,11 @@ fn samples_alone_are_no_ground_and_the_whole_blob_is_the_best() {
 }
 
 #[test]
-fn a_member_never_vouches_on_silence() {
-    assert!(HELD.vouches() && Findings { has_samples: false, ..COUNTED }.vouches());
+fn a_member_vouches_only_on_its_count() {
+    assert!(Findings { has_samples: false, ..COUNTED }.vouches());
+    assert!(Findings { holds_blob: true, ..COUNTED }.vouches());
+    assert!(!Findings { roll_call: None, ..HELD }.vouches());
+    assert!(!Findings { holds_blob: true, ..SILENT }.vouches());
     assert!(!SILENT.vouches());
 }
 

@@ -39,12 +39,23 @@ fn the_views_that_a_count_needs_are_pinned() {
 }
 
 #[test]
+fn the_margin_for_crashes_widens_the_view_that_a_count_of_custodians_needs_and_no_other() {
+    let is_reached = |premises, silence| reach(&premises, Class::Other, silence).counted;
+    for (committee, is_the_same) in [(400, true), (99, false)] {
+        let premises = Premises { committee, ..PREMISES };
+        let known = narrowest(premises, Class::Other, |reached| reached.counted);
+        assert_eq!(is_reached(Premises { known, ..premises }, Silence::Ignore), is_the_same);
+        assert!(is_reached(premises, Silence::Ignore));
+    }
+}
+
+#[test]
 fn a_real_count_passes_in_about_the_view_that_is_said_to_reach_it() {
     let known = f64::from(narrowest(PREMISES, Class::Member, |it| it.counted));
     let passes = |known: f64| {
         let (mut rng, mut bands) = (rng(1), vec![Vec::new(); 128]);
         (0..10_000).for_each(|peer| bands[rng.random_range(0..128)].push(peer));
-        let crashes = PREMISES.crashes_outlasted(Class::Member);
+        let crashes = PREMISES.crashes_outlasted(Class::Member, Silence::Trust);
         let mut count = Count::of_custodians(&mut rng, &PREMISES, bands).outlasting(crashes);
         for peer in poll_all(&mut count) {
             if rng.random_bool(0.95 * known / 10_000.0) {

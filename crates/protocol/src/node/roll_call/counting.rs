@@ -26,8 +26,6 @@ pub(super) struct Counting {
     /// The time between two polls, and the same while the count is not failing.
     gap: Duration,
     hasty_gap: Duration,
-    /// How many polls go at the hasty pace before any is answered.
-    eager: usize,
 }
 
 impl Counting {
@@ -46,11 +44,8 @@ impl Counting {
         } else {
             let bands = Band::all(&slot.context, Axis::Column);
             let bands = bands.map(|band| numbers(slot.custodians.all(band))).collect();
-            Count::of_custodians(&mut env.rng, &premises, bands).allowing_for_crashes(
-                &premises,
-                class,
-                env.network().silence,
-            )
+            Count::of_custodians(&mut env.rng, &premises, bands)
+                .outlasting(premises.crashes_outlasted(class, env.network().silence))
         };
         let counting = Self {
             poll: Poll { slot: slot.info.slot, question, header, nonce: env.rng.random() },
@@ -58,7 +53,6 @@ impl Counting {
             pace: Pace::new(Timer::Poll, schedule.poll_gap, env.now()),
             gap: schedule.poll_gap,
             hasty_gap: schedule.hasty_poll_gap.unwrap_or(schedule.poll_gap),
-            eager: schedule.eager_polls,
         };
         (counting, count)
     }
@@ -74,8 +68,7 @@ impl Counting {
         if self.poll.question == Question::Member && polled >= MEMBERS_POLLED_FIRST + 2 * yeses {
             return None;
         }
-        let is_hasty = polled < self.eager || !self.is_failing(count);
-        self.pace.set_gap(if is_hasty { self.hasty_gap } else { self.gap });
+        self.pace.set_gap(if self.is_failing(count) { self.gap } else { self.hasty_gap });
         let mut turns = std::iter::from_fn(|| count.next_to_poll());
         let is_known = |&peer: &u32| env.view().is_validated(Validator(peer));
         let peer = self.pace.take_turn(env.now(), timers).then(|| turns.find(is_known))??;
