@@ -28,6 +28,7 @@ since changed, which [Plain names](names.md) translates.
 - [Testing the verdict: exact sums, a million histories and mutants](testing-the-verdict.md)
 - [Members hold the blob, and confirm it](holding.md)
 - [A holder hands its blob on](handing-on.md)
+- [One writer for a blob, and what follows a stream](one-writer-for-a-blob.md)
 - [A sample in a dead band is rebuilt from its row](sampling-by-rows.md)
 - [The assignment says what a custodian owes](quotas.md)
 - [On a crowded host, answers set the pace of asking](asking-under-congestion.md), and [a good sample steers nothing](dripped-samples.md)
