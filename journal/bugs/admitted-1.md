@@ -20,7 +20,7 @@ Streams had opened a second way. A builder could stream a full blob to the 140 h
 A member now vouches only on its own count, and goes on counting after it has passed as `held`. That holds where silence is trusted too.
 
 **Open.** A builder who sees whom a node polls can serve just those, and pass its count. To fool a node that counts members, it must do that for dozens of members with the same 500 crashes (derived).
-The strict rule takes all 500 off the yeses however few have been polled, and is a bound. It was built again, in STRICT. It passes on the same 85% of yeses, but takes 4,000 polls where all are up and 5,200 where 5% are down, for about 2,400.
+The strict rule takes all 500 off the yeses however few have been polled, and is a bound. It was built again, in 624124cc. It passes on the same 85% of yeses, but takes 4,000 polls where all are up and 5,200 where 5% are down, for about 2,400.
 Custodians keep a poll, so it can send those before any is answered. All figures are simulated, one slot and one seed each.
 
 | Rule, and the pace of its first 5,000 polls | `calm`: the members' p99 in ms | Crowded hosts without streams: members and others on time |
