@@ -15,6 +15,7 @@ Silence needed no change. With 500 served in the withheld bands, and another 500
 
 **Fix, where silence is ignored.** A member whose count fails now streams the blob, so a count need no longer pass against as many deniers as possible. Every count of custodians takes the whole margin, at every size, and outside a small
 committee too. The builder then wins none of 2,000 draws in any cell of the table below (a test of the rules). Nodes outside a small committee poll at a member's pace, since they send no subscriptions.
+At `colluders_max` = 0.34, with a third quiet and 5% down, the count still passes in 494 to 500 of 500 draws from 256 to 4,096 validators (a test of the rules). In the rest a member begins to stream only at 2 s, and may miss.
 
 Streams had opened a second way. A builder could stream a full blob to the 140 honest members and to no custodian. They vouched because they held it, and every other node said `counted` on 1.4% of the validators.
 A member now vouches only on its own count, and goes on counting after it has passed as `held`. That holds where silence is trusted too.
