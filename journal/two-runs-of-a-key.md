@@ -11,15 +11,23 @@ Whatever stops a member must be evidence that only its key's holder can make, an
 | Give way to a newer signed record of the key | An earlier run's record looks newer if its clock was ahead, and colluders can replay it for ever. It also does not show that its maker still runs. |
 | Look for the key's vote before recording "unavailable" | Only members sign, votes go to the chain and not to peers, and the "unavailable" may be the first. |
 | Sign a claim for each slot, which peers keep and show to a second claimant | Sound, but every node signs and sends in every slot, on the path of the deadline, and the process that matters is the one that hears no peer. |
-| **Ask the other process itself, in a session under the key. Boot nodes only say where to ask.** | Chosen. |
+| **Ask the other process itself, for a signed claim. Boot nodes only say where to ask.** | Chosen. |
 
-A node gives its boot nodes its discovery address at the start and every five minutes, and hears where else its key has been. While it follows the chain it asks each such address, in a discv5 session with its own
-public key. The answer names the chain, the run, and since when it has followed without a break. The later of the two ends with status 2. A lying boot node can hide a twin, but an impostor cannot open the session, and a
-mirror returns the node's own run. A request proves nothing, since it can be replayed, so a node acts only on an answer. A process that is not joined, or has been paused for 8 s, has no claim, so a standby may wait, and keeps its place once it has taken over.
+A node gives its boot nodes its discovery address at the start and every five minutes, and hears where else its key has been. While it follows the chain it asks each such address, with a random token.
+The answer names the chain, the run, since when it has followed without a break, and its latest slot, and is signed with the token by the validator's key. The later of the two ends with status 2, once the earlier knows a slot that the later would decide.
+A lying boot node can hide a twin, but an impostor cannot sign, and a mirror returns the node's own run. A process that is not joined, or has been paused for 8 s, has no claim, so a standby may wait, and keeps its place once it has taken over.
+
+An independent check broke the first version in three ways (real, on loopback):
+
+| The first version | What happened | Now |
+|---|---|---|
+| Trusted a discv5 session under the node's own ID | discv5 0.12 checks a handshake against the record that it carries, and not against the ID that it names. A stranger with no key ended a validator in 0.6 s. | The claim is signed (`feigned_twin`). A stranger can still write to a key's list at a boot node, and so hide a twin. |
+| Gave way to any elder that was current | A process stays current for 20 s after its client has left it, so a quick failover ended the standby, and nobody voted. | The elder must know a slot from after the join (`failover_keeps_the_standby`). |
+| Left out boot records with the node's own key | A twin whose boot node was the first process went unnoticed. | Their addresses are asked too (`twin_of_a_boot_node`). |
 
 To end is better than to abstain, because a process that stays takes the address from the other.
 
-**What it gains.** The second process ends within a second of its join (real, on loopback: `twin_gives_way`), and a new tenure records nothing for 8 s, so it never has a verdict.
+**What it gains.** The second process ends just after the first announcement that follows its join, which is 8 s before that slot starts, so it never has a verdict (`twin_gives_way`).
 **What it costs.** One request to each boot node in five minutes. After a move, one request a slot to the old address, for ten minutes. A boot node keeps up to 8 MB of addresses, and a stranger with 16,384 keys can flush them, which only hides a twin.
 
 ## What no design can close

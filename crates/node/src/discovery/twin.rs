@@ -1,16 +1,17 @@
 //! Noticing a *twin*: a second process that follows the same chain with this node's key.
 //!
 //! Each would keep its own log, so the two could report different verdicts. The one that began to follow
-//! the chain later gives way. Boot nodes bring the two together, in discv5's `TALKREQ`. A request lists the
-//! asker's own discovery addresses, and the answer depends on whose key its session has:
+//! the chain later gives way, once both have been told of the same slot. Boot nodes bring the two together,
+//! in discv5's `TALKREQ`. A request has a random token and the asker's own discovery addresses, and the
+//! answer depends on whose key its session names:
 //!
 //! | The asker's key | The answer |
 //! |---|---|
 //! | another | the addresses that holders of that key have lately given |
-//! | the answerer's own | the answerer's [`Claim`], or nothing if it is not following a chain |
+//! | the answerer's own | the answerer's [`Claim`], signed with the token, or nothing if it is not following a chain |
 //!
-//! Invariant: a node gives way only on a fresh answer to its own request, in a session that its own key
-//! has authenticated, from another run. Only the key's holder can make that. So whatever boot nodes and
+//! Invariant: a node gives way only on a claim of another run, which its validator's key has signed since
+//! the node asked. discv5 lets a session name any key, so that proves nothing. Whatever boot nodes and
 //! peers say, replay or relay, they can hide a twin, but not feign one.
 
 use std::net::SocketAddr;
@@ -22,7 +23,7 @@ use enr::NodeId;
 use futures_util::future::join_all;
 use hashlink::LruCache;
 use larkspur_grid::Hash;
-use larkspur_wire::{Cursor, NOTICE, SLOT, Time, put_address};
+use larkspur_wire::{Cursor, Keys, NOTICE, SLOT, SecretKey, Signature, Time, digest, put_address};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -42,6 +43,9 @@ const ADDRESSES_MAX: usize = 4;
 /// The keys whose addresses a boot node keeps, in under 8 MB.
 const KEYS_MAX: usize = 1 << 14;
 
+/// What makes a request unlike any other.
+type Token = [u8; 16];
+
 /// A process's statement that it is following a chain. Of two on one chain, the lesser goes on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Claim {
@@ -51,22 +55,39 @@ struct Claim {
     since: Time,
     /// A random number that tells one process from another.
     run: u64,
+    /// The latest slot that its client has announced.
+    latest_slot: u64,
 }
 
 impl Claim {
-    fn encode(self) -> Vec<u8> {
-        [&self.chain[..], &self.since.0.to_le_bytes(), &self.run.to_le_bytes()].concat()
+    fn sign(self, key: &SecretKey, token: &Token) -> Vec<u8> {
+        let numbers = [self.since.0, self.run, self.latest_slot].map(u64::to_le_bytes);
+        let claim = [&self.chain[..], numbers.as_flattened()].concat();
+        [&claim[..], &key.sign(&signed(token, &claim)).0].concat()
     }
 
-    fn decode(bytes: &[u8]) -> Option<Self> {
-        let mut input = Cursor::new(bytes);
+    /// The claim in `answer`, if `key` has signed it for `token`.
+    fn checked(answer: &[u8], key: &SecretKey, token: &Token) -> Option<Self> {
+        let (claim, signature) = answer.split_last_chunk()?;
+        key.verify(&key.public(), &signed(token, claim), &Signature(*signature)).then_some(())?;
+        let mut input = Cursor::new(claim);
         let (chain, since) = (input.array().ok()?, Time(input.u64().ok()?));
-        Some(Self { chain, since, run: input.u64().ok()? })
+        Some(Self { chain, since, run: input.u64().ok()?, latest_slot: input.u64().ok()? })
     }
 
-    fn gives_way_to(self, other: Self) -> bool {
+    fn is_junior_to(self, other: Self) -> bool {
         other.chain == self.chain && other.run != self.run && other < self
     }
+
+    /// Whether a process that decides no slot before `first_slot` must end. An elder that has not heard
+    /// of such a slot may be one that its client has just left, and then nobody would be left to vote.
+    fn gives_way_to(self, other: Self, first_slot: u64) -> bool {
+        self.is_junior_to(other) && other.latest_slot >= self.latest_slot.max(first_slot)
+    }
+}
+
+fn signed(token: &Token, claim: &[u8]) -> Hash {
+    digest("larkspur twin v1", &[token, claim])
 }
 
 /// What a process knows of twins, its own and those of the nodes that it is a boot node to.
@@ -83,12 +104,12 @@ impl Twins {
         Self { own, addresses: Mutex::new(LruCache::new(KEYS_MAX)), claim: Mutex::default() }
     }
 
-    /// The answer to a `request` that came in a session with the key of `asker`.
-    pub fn answer(&self, asker: NodeId, request: &[u8]) -> Option<Vec<u8>> {
-        let given = decode(request);
-        self.note(asker, &given);
+    /// The answer to a `request` that came in a session which names `asker`, by the holder of `key`.
+    pub fn answer(&self, key: &SecretKey, asker: NodeId, request: &[u8]) -> Option<Vec<u8>> {
+        let (token, given) = request.split_first_chunk()?;
+        self.note(asker, &decode(given));
         if asker == self.own {
-            return self.claim().map(Claim::encode);
+            return self.claim().map(|claim| claim.sign(key, token));
         }
         Some(encode(&self.addresses_of(asker)))
     }
@@ -120,9 +141,12 @@ impl Twins {
         let run = rand::random();
         loop {
             let now = system_time();
-            let claim = self.claim().unwrap_or(Claim { chain, since: now, run });
-            let is_following = state.read(|snapshot| snapshot.is_current(now));
-            *self.claim.lock() = is_following.then(|| (claim, Instant::now()));
+            let since = self.claim().map_or(now, |claim| claim.since);
+            let latest = state.read(|snapshot| {
+                snapshot.slots.keys().next_back().copied().filter(|_| snapshot.is_current(now))
+            });
+            let claim = latest.map(|latest_slot| Claim { chain, since, run, latest_slot });
+            *self.claim.lock() = claim.map(|claim| (claim, Instant::now()));
             sleep(LOOK_EVERY).await;
         }
     }
@@ -137,8 +161,9 @@ pub(crate) async fn find_elder(
 ) -> SocketAddr {
     let registering = join_all(boot.iter().map(|boot| register(&service, boot)));
     let upkeep = async { tokio::join!(registering, service.twins.follow(chain, &state)) };
+    let first_slot = || state.read(|snapshot| snapshot.first_slot_after_join.unwrap_or(u64::MAX));
     tokio::select! {
-        elder = challenge(&service) => elder,
+        elder = challenge(&service, first_slot) => elder,
         _ = upkeep => unreachable!("a claim is kept for ever"),
     }
 }
@@ -148,8 +173,11 @@ async fn register(service: &Service, boot: &Enr) {
     let (mut told, mut due, mut retry) = (Vec::new(), Instant::now(), LOOK_EVERY);
     loop {
         let own = own_addresses(service);
-        if own != told || Instant::now() >= due {
-            let answer = service.talk(boot, PROTOCOL, encode(&own)).await;
+        if boot.node_id() == service.twins.own {
+            // A fleet may share one list of boot nodes, so the twin can be on it.
+            service.twins.note(service.twins.own, &addresses_in(boot));
+        } else if own != told || Instant::now() >= due {
+            let answer = service.talk(boot, PROTOCOL, request(&rand::random(), &own)).await;
             let seen = answer.as_deref().map(decode);
             retry = if seen.is_some() { REGISTER_EVERY } else { (2 * retry).min(REGISTER_EVERY) };
             service.twins.note(service.twins.own, &seen.unwrap_or_default());
@@ -160,8 +188,9 @@ async fn register(service: &Service, boot: &Enr) {
 }
 
 /// While this process follows the chain, asks each other address of its key for a claim: at once, and then
-/// in every slot. The request also tells a twin where this process is, so that it can ask in turn.
-async fn challenge(service: &Service) -> SocketAddr {
+/// in every slot, or all the time while an elder answers. The request also tells a twin where this process
+/// is, so that it can ask in turn.
+async fn challenge(service: &Service, first_slot: impl Fn() -> u64) -> SocketAddr {
     let (twins, mut asked, mut due) = (&service.twins, Vec::new(), Instant::now());
     loop {
         sleep(LOOK_EVERY).await;
@@ -171,25 +200,36 @@ async fn challenge(service: &Service) -> SocketAddr {
         if !is_due || twins.claim().is_none() {
             continue;
         }
-        let asks =
-            others.iter().map(|&other| service.talk_to_own_key(other, PROTOCOL, encode(&own)));
-        for (&address, answer) in others.iter().zip(join_all(asks).await) {
-            match twins.claim().zip(answer.as_deref().and_then(Claim::decode)) {
-                Some((ours, theirs)) if ours.gives_way_to(theirs) => return address,
-                Some((ours, theirs)) if theirs.gives_way_to(ours) => {
-                    tracing::warn!(%address, "a second process has this key, and is to give way");
+        let token = rand::random();
+        let ask = |&other| service.talk_to_own_key(other, PROTOCOL, request(&token, &own));
+        let answers = join_all(others.iter().map(ask)).await;
+        due = Instant::now() + SLOT;
+        for (&address, answer) in others.iter().zip(answers) {
+            let theirs = answer.and_then(|answer| Claim::checked(&answer, &service.key, &token));
+            match twins.claim().zip(theirs) {
+                Some((ours, theirs)) if ours.gives_way_to(theirs, first_slot()) => return address,
+                Some((ours, theirs)) if ours.is_junior_to(theirs) => due = Instant::now(),
+                Some((ours, theirs)) if theirs.is_junior_to(ours) => {
+                    tracing::warn!(%address, "a second process follows the chain with this key");
                 }
                 _ => {}
             }
         }
-        (asked, due) = (others, Instant::now() + SLOT);
+        asked = others;
     }
 }
 
 fn own_addresses(service: &Service) -> Vec<SocketAddr> {
-    let record = service.discv5().local_enr();
+    addresses_in(&service.discv5().local_enr())
+}
+
+fn addresses_in(record: &Enr) -> Vec<SocketAddr> {
     let (ipv4, ipv6) = (record.udp4_socket().map(Into::into), record.udp6_socket().map(Into::into));
     [ipv4, ipv6].into_iter().flatten().collect()
+}
+
+fn request(token: &Token, own: &[SocketAddr]) -> Vec<u8> {
+    [&token[..], &encode(own)].concat()
 }
 
 fn encode(addresses: &[SocketAddr]) -> Vec<u8> {
@@ -212,7 +252,12 @@ mod tests {
     use super::super::service::tests::service;
     use super::*;
 
-    const CLAIM: Claim = Claim { chain: [1; 32], since: Time(5), run: 5 };
+    const CLAIM: Claim = Claim { chain: [1; 32], since: Time(5), run: 5, latest_slot: 9 };
+    const TOKEN: Token = [3; 16];
+
+    fn key(seed: u8) -> SecretKey {
+        SecretKey::from_seed(&[seed; 32])
+    }
 
     /// A service with the key of `seed`, which makes this `claim`, or gives it to anybody if it `lies`.
     async fn claimant(seed: u8, claim: Claim, lies: bool) -> Arc<Service> {
@@ -223,8 +268,10 @@ mod tests {
         crate::tasks::errand(async move {
             while let Some(event) = events.recv().await {
                 let Event::TalkRequest(request) = event else { continue };
-                let honest = answering.twins.answer(*request.node_id(), request.body());
-                _ = request.respond(if lies { claim.encode() } else { honest.unwrap_or_default() });
+                let Service { twins, key, .. } = &*answering;
+                let asker = if lies { twins.own } else { *request.node_id() };
+                let answer = twins.answer(key, asker, request.body());
+                _ = request.respond(answer.unwrap_or_default());
             }
         });
         service
@@ -246,11 +293,29 @@ mod tests {
     #[test]
     fn of_two_processes_on_one_chain_just_the_later_gives_way() {
         for later in [Claim { since: Time(6), run: 1, ..CLAIM }, Claim { run: 6, ..CLAIM }] {
-            assert!(later.gives_way_to(CLAIM) && !CLAIM.gives_way_to(later));
+            assert!(later.gives_way_to(CLAIM, 9) && !CLAIM.gives_way_to(later, 9));
         }
         let own_earlier = Claim { since: Time(1), ..CLAIM };
-        let on_another_chain = Claim { chain: [0; 32], since: Time(1), run: 1 };
-        assert!(!CLAIM.gives_way_to(own_earlier) && !CLAIM.gives_way_to(on_another_chain));
+        let on_another_chain = Claim { chain: [0; 32], since: Time(1), run: 1, ..CLAIM };
+        assert!(!CLAIM.gives_way_to(own_earlier, 9) && !CLAIM.gives_way_to(on_another_chain, 9));
+    }
+
+    #[test]
+    fn a_standby_does_not_give_way_to_a_process_that_its_client_has_left() {
+        let standby = Claim { since: Time(6), run: 1, ..CLAIM };
+        assert!(!standby.gives_way_to(CLAIM, 10), "neither has heard of a slot since the join");
+        assert!(!Claim { latest_slot: 10, ..standby }.gives_way_to(CLAIM, 10));
+    }
+
+    #[test]
+    fn a_claim_counts_only_under_the_own_key_and_for_this_token() {
+        let checked = |answer: &[u8]| Claim::checked(answer, &key(1), &TOKEN);
+        let mut answer = CLAIM.sign(&key(1), &TOKEN);
+        assert_eq!(checked(&answer), Some(CLAIM));
+        assert_eq!(checked(&CLAIM.sign(&key(2), &TOKEN)), None);
+        assert_eq!(checked(&CLAIM.sign(&key(1), &[4; 16])), None);
+        answer[32] ^= 1;
+        assert_eq!([checked(&answer), checked(&[])], [None; 2]);
     }
 
     #[tokio::test(start_paused = true)]
@@ -258,7 +323,8 @@ mod tests {
         let (boot, [holder, stranger]) =
             (Twins::new(NodeId::random()), [(); 2].map(|()| NodeId::random()));
         let at = |port| SocketAddr::from(([192, 0, 2, 1], port));
-        let ask = |who, port| decode(&boot.answer(who, &encode(&[at(port)])).unwrap());
+        let ask =
+            |who, port| decode(&boot.answer(&key(1), who, &request(&TOKEN, &[at(port)])).unwrap());
         assert_eq!([ask(holder, 1), ask(stranger, 2)], [[at(1)], [at(2)]]);
         assert_eq!(ask(holder, 3), [at(3), at(1)]);
         sleep(KEPT).await;
@@ -269,9 +335,9 @@ mod tests {
     async fn a_pause_ends_a_claim() {
         let twins = Twins::new(NodeId::random());
         *twins.claim.lock() = Some((CLAIM, Instant::now()));
-        assert_eq!(twins.answer(twins.own, &[]), Some(CLAIM.encode()));
+        assert_eq!(twins.answer(&key(1), twins.own, &TOKEN), Some(CLAIM.sign(&key(1), &TOKEN)));
         sleep(NOTICE).await;
-        assert_eq!(twins.answer(twins.own, &[]), None);
+        assert_eq!(twins.answer(&key(1), twins.own, &TOKEN), None);
     }
 
     /// A lying boot node has named a colluder with the same claim as the true twin's, and a mirror.
@@ -281,10 +347,10 @@ mod tests {
         let (victim, colluder) = (claimant(1, CLAIM, false).await, claimant(2, elder, true).await);
         let feigned = [own_addresses(&colluder)[0], mirror(own_addresses(&victim)[0]).await];
         victim.twins.note(victim.twins.own, &feigned);
-        assert!(timeout(Duration::from_secs(5), challenge(&victim)).await.is_err());
+        assert!(timeout(Duration::from_secs(5), challenge(&victim, || 9)).await.is_err());
 
         let twin = own_addresses(&*claimant(1, elder, false).await);
         victim.twins.note(victim.twins.own, &twin);
-        assert_eq!(timeout(5 * SLOT, challenge(&victim)).await, Ok(twin[0]));
+        assert_eq!(timeout(5 * SLOT, challenge(&victim, || 9)).await, Ok(twin[0]));
     }
 }
