@@ -12,6 +12,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -48,9 +49,11 @@ impl Notebook {
         Self(Some(Arc::new(Mutex::new(files))))
     }
 
-    /// The notebook in `folder`, which is made when it is first written to.
-    pub fn in_folder(folder: PathBuf) -> Self {
-        Self::new(Arc::new(Folder(folder)))
+    /// The notebook in `folder`, two levels below the `data_dir` that this process has locked. It is
+    /// made when it is first written to.
+    pub fn in_folder(folder: PathBuf) -> io::Result<Self> {
+        let locked = File::open(data_dir_of(&folder))?;
+        Ok(Self::new(Arc::new(Folder(folder, locked))))
     }
 
     /// Does `job` again and again until it has worked. With no files it gives the default.
@@ -84,12 +87,24 @@ impl Notebook {
     }
 }
 
-struct Folder(PathBuf);
+/// The notebook's folder, and `data_dir` as it was when this process locked it.
+struct Folder(PathBuf, File);
+
+fn data_dir_of(folder: &Path) -> &Path {
+    folder.ancestors().nth(2).unwrap_or(folder)
+}
 
 impl Folder {
+    /// Where to write `name`, unless `data_dir` has been removed or replaced, and so has no lock.
+    fn writable(&self, name: &str) -> io::Result<PathBuf> {
+        let (now, locked) = (fs::metadata(data_dir_of(&self.0))?, self.1.metadata()?);
+        let is_locked = (now.dev(), now.ino()) == (locked.dev(), locked.ino());
+        is_locked.then(|| self.0.join(name)).ok_or_else(|| io::Error::other("it has been replaced"))
+    }
+
     /// Syncs the folders that lead to `file`, from `data_dir` on.
     fn sync_above(&self, file: &Path) -> io::Result<()> {
-        let data_dir = self.0.ancestors().nth(2).unwrap_or(&self.0);
+        let data_dir = data_dir_of(&self.0);
         let mut above = file.ancestors().skip(1).take_while(|it| it.starts_with(data_dir));
         above.try_for_each(|folder| File::open(folder)?.sync_all())
     }
@@ -108,7 +123,7 @@ impl Files for Folder {
     }
 
     fn append(&self, name: &str, text: &str) -> io::Result<()> {
-        let path = self.0.join(name);
+        let path = self.writable(name)?;
         fs::create_dir_all(path.parent().unwrap_or(&self.0))?;
         let mut file = File::options().create(true).append(true).open(&path)?;
         file.write_all(text.as_bytes())?;
@@ -125,7 +140,7 @@ impl Files for Folder {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        let path = self.0.join(name);
+        let path = self.writable(name)?;
         or_nothing(fs::remove_file(&path).and_then(|()| self.sync_above(&path)))
     }
 }
