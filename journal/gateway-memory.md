@@ -13,10 +13,17 @@ So `runtime/heap.rs` stays. The [ration](rationing.md) bounds the rest: 144 MiB 
 
 ## Measured
 
-*Real*, with blobs of 32 MiB, three validators and two gateways on loopback, on a busy machine on which about one slot in five failed. One gateway takes puts of 1 KiB to 16 MB from six keys, at 120% of the capacity for
+*Real*, with blobs of 32 MiB, three validators and two gateways on loopback, on a busy machine on which some slots failed. One gateway takes puts of 1 KiB to 16 MB from six keys, at 120% of the capacity for
 six slots. The other keeps everything, and serves a get of each. The burst is 80 gets and 40 proofs of a whole blob and 12 puts of one, all at once at the first. Figures are resident megabytes.
 
 | | Peak under load: first, second | Peak in the burst | 20 s later: first, second |
 |---|---|---|---|
 | 0cca2d5f | 478, 552 | 2,597 | 1,477, 691 |
 | With a blob more for uploads, and proofs counted threefold | 239, 159 | 501 | 101, 79 |
+| **As it is,** in the one run in which no slot failed | 224, 158 | 493 | 48, 70 |
+| The same, with six slots failing from the burst on | 213, 175 | 468 | 48, 45 |
+
+In the run in which no slot failed, all 120 gets and proofs of the burst were served. The bounds would allow about 620 MB if all were reached in one moment (derived).
+
+With 1,600 small puts a second and 4,000 connections, a gateway first took 600 MB. Bounding the copies of columns that confirmations make changed nothing by itself. The cause was each put's future, which was stored again at every level
+that it was passed through. With it boxed the figure is 270 MB (real).
