@@ -23,7 +23,11 @@ An independent check broke the first version in three ways (real, on loopback):
 |---|---|---|
 | Trusted a discv5 session under the node's own ID | discv5 0.12 checks a handshake against the record that it carries, and not against the ID that it names. A stranger with no key ended a validator in 0.6 s. | The claim is signed (`feigned_twin`). A stranger can still write to a key's list at a boot node, and so hide a twin. |
 | Gave way to any elder that was current | A process stays current for 20 s after its client has left it, so a quick failover ended the standby, and nobody voted. | The elder must know a slot from after the join (`failover_keeps_the_standby`). |
+| (The first mend) began a claim at the first announcement | Two processes that were joined before it began at the same moment, and the original gave way in 2 runs of 10. | A claim begins at the join. |
 | Left out boot records with the node's own key | A twin whose boot node was the first process went unnoticed. | Their addresses are asked too (`twin_of_a_boot_node`). |
+
+A twin still goes unnoticed without a shared boot node of this version, and for up to five minutes after that node has restarted (real). That is a limit of this design, and not of every design: asking
+the validators for the key's address would find more.
 
 To end is better than to abstain, because a process that stays takes the address from the other.
 

@@ -55,13 +55,13 @@ struct Claim {
     since: Time,
     /// A random number that tells one process from another.
     run: u64,
-    /// The latest slot that its client has announced.
-    latest_slot: u64,
+    /// The number after the latest slot that its client has announced, or 0 before the first.
+    next_slot: u64,
 }
 
 impl Claim {
     fn sign(self, key: &SecretKey, token: &Token) -> Vec<u8> {
-        let numbers = [self.since.0, self.run, self.latest_slot].map(u64::to_le_bytes);
+        let numbers = [self.since.0, self.run, self.next_slot].map(u64::to_le_bytes);
         let claim = [&self.chain[..], numbers.as_flattened()].concat();
         [&claim[..], &key.sign(&signed(token, &claim)).0].concat()
     }
@@ -72,7 +72,7 @@ impl Claim {
         key.verify(&key.public(), &signed(token, claim), &Signature(*signature)).then_some(())?;
         let mut input = Cursor::new(claim);
         let (chain, since) = (input.array().ok()?, Time(input.u64().ok()?));
-        Some(Self { chain, since, run: input.u64().ok()?, latest_slot: input.u64().ok()? })
+        Some(Self { chain, since, run: input.u64().ok()?, next_slot: input.u64().ok()? })
     }
 
     fn is_junior_to(self, other: Self) -> bool {
@@ -82,7 +82,9 @@ impl Claim {
     /// Whether a process that decides no slot before `first_slot` must end. An elder that has not heard
     /// of such a slot may be one that its client has just left, and then nobody would be left to vote.
     fn gives_way_to(self, other: Self, first_slot: u64) -> bool {
-        self.is_junior_to(other) && other.latest_slot >= self.latest_slot.max(first_slot)
+        self.is_junior_to(other)
+            && other.next_slot >= self.next_slot
+            && other.next_slot > first_slot
     }
 }
 
@@ -142,10 +144,11 @@ impl Twins {
         loop {
             let now = system_time();
             let since = self.claim().map_or(now, |claim| claim.since);
-            let latest = state.read(|snapshot| {
-                snapshot.slots.keys().next_back().copied().filter(|_| snapshot.is_current(now))
+            let next = state.read(|snapshot| {
+                let next = snapshot.slots.keys().next_back().map_or(0, |latest| latest + 1);
+                snapshot.is_current(now).then_some(next)
             });
-            let claim = latest.map(|latest_slot| Claim { chain, since, run, latest_slot });
+            let claim = next.map(|next_slot| Claim { chain, since, run, next_slot });
             *self.claim.lock() = claim.map(|claim| (claim, Instant::now()));
             sleep(LOOK_EVERY).await;
         }
@@ -252,7 +255,7 @@ mod tests {
     use super::super::service::tests::service;
     use super::*;
 
-    const CLAIM: Claim = Claim { chain: [1; 32], since: Time(5), run: 5, latest_slot: 9 };
+    const CLAIM: Claim = Claim { chain: [1; 32], since: Time(5), run: 5, next_slot: 10 };
     const TOKEN: Token = [3; 16];
 
     fn key(seed: u8) -> SecretKey {
@@ -304,7 +307,7 @@ mod tests {
     fn a_standby_does_not_give_way_to_a_process_that_its_client_has_left() {
         let standby = Claim { since: Time(6), run: 1, ..CLAIM };
         assert!(!standby.gives_way_to(CLAIM, 10), "neither has heard of a slot since the join");
-        assert!(!Claim { latest_slot: 10, ..standby }.gives_way_to(CLAIM, 10));
+        assert!(!Claim { next_slot: 11, ..standby }.gives_way_to(CLAIM, 10));
     }
 
     #[test]
