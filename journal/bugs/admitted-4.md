@@ -6,6 +6,8 @@
 
 **Open.** No node can mend its own full link, so nothing was tried there. It takes wider links, filtering upstream, or a chain that keeps its committee secret until it votes. Members would then have to prove their seats to get their larger quotas, which shows them to colluders as soon as they ask.
 
+**On the default link** the same flood fills under two thirds of a downlink, and all 13 members passed (simulated, scaled down). A larger flood fills any link, so the bug stays open.
+
 **Test.** `the_deadline_holds_when_colluders_flood_the_committee`, which is marked.
 
 **Found by.** The project's own records.

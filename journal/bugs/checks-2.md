@@ -21,6 +21,8 @@ But where colluders keep silent a remote node has no such pong, and in `hostile-
 The margin of [admitted-1](admitted-1.md) has made this worse again, since members pass by count about 270 ms later. On one seed 95% of the committee and 22% of the honest nodes were on time, where 100% and 51% had been (simulated, full scale,
 with the two changes to members, and before members looked back). It is kept, since the old bug lost data.
 
+**With silence off,** on the default link and the narrower racks, every member was on time, and 49, 6 and 16 of 219 honest nodes lacked samples in three slots (simulated, scaled down, with the first streams).
+
 **Test.** `crowded_liar_keeps_its_own_expectations_on_narrower_racks` is marked. `crowded_liar_keeps_its_own_expectations`: one honest node misses in its three slots. At a grid of 64 two of 1,314 do (scaled down).
 
 **Cost.** Colluders who say "yes" and then stop can delay a node's subscriptions by a round trip, in a network whose committee has under 100 seats.

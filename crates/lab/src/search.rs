@@ -104,6 +104,7 @@ const STREAM_CHOICES: &[&[&str]] = &[
         "streams.pings = 'shrinking'",
     ],
     &["streams.bitmaps = 'never'", "streams.bitmaps = 'full'", "streams.bitmaps = 'inverted'"],
+    &["streams.decoys = false", "streams.decoys = true"],
     &["streams.strays = false", "streams.strays = true"],
     &["streams.hoards_ms = 0", "streams.hoards_ms = 300", "streams.hoards_ms = 1500"],
     &["streams.empty_wants = 0", "streams.empty_wants = 1", "streams.empty_wants = 6"],
@@ -111,9 +112,9 @@ const STREAM_CHOICES: &[&[&str]] = &[
         "spreads_until_ms = 0",
         "spreads_until_ms = 350",
         "spreads_until_ms = 600",
-        "spreads_until_ms = 1200",
+        "spreads_until_ms = 4000",
     ],
-    &["yes_share = 0.0", "yes_share = 0.3", "yes_share = 0.6"],
+    &["yes_share = 0.0", "yes_share = 0.2", "yes_share = 0.6"],
 ];
 
 /// The chance that a trial changes one more choice.

@@ -28,6 +28,9 @@ pub struct Streams {
     /// Whether colluders pass the pieces of their own strands to each other, and serve those first.
     /// A member then learns of strands that no honest custodian has.
     pub strays: bool,
+    /// Whether it gives the pieces of its own strands to honest members, and to nobody else. Their own
+    /// lanes then fill early, with strands that no honest custodian has.
+    pub decoys: bool,
     /// From when its members claim all that honest custodians owe them; 0 for never.
     pub hoards_ms: u64,
     /// The requests for nothing that its members send each honest custodian in focus, in each
