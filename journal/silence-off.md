@@ -51,7 +51,7 @@ A builder fell back to 4 MiB, which is what a plain download brings at 50 Mbit/s
 **The default is 50, and not the lab's 250.** The two mistakes differ. With too low a figure a builder still tries full blobs, and only its fallback is smaller than it need be. With too high a one the fallback fails too, and an attack stalls the chain.
 Every validator that followed the released guide has 50.
 
-**The size is not in proportion to the downlink.** 11 MiB at 50 Mbit/s would make a full blob at 145, where the prototype missed against `worst` (137 of 142, simulated). So it follows the line from 11 MiB at 50 to 32 MiB at 250.
+**The size is not in proportion to the downlink.** 11 MiB at 50 Mbit/s would make a full blob at 145, where the prototype missed against `worst` (137 of 142, simulated). Runs of [the finished streams](streaming.md#narrow-links) then missed 11 MiB at 50 too. So it follows the line from 7 MiB at 50 to 32 MiB at 250.
 
 **The uplinks limit it too.** With 5,000 validators at 25 Mbit/s they carry 16 MiB to 400 members (derived), and a fallback that went by the downlink alone would be a full blob. The builder knows the number of validators, and takes their
 uplinks for 25 Mbit/s, or for the least that a node of that set accepts.

@@ -13,9 +13,9 @@ use larkspur_wire::{Network, column_bands};
 use crate::capacity::{custodian_link, honest_share};
 
 const MIB: f64 = (1 << 20) as f64;
-/// What a downlink of so many Mbit/s streams by the deadline, in bytes. A faster link gains less than
-/// in proportion, because the seeding and the round trips take their time whatever its rate.
-const NARROW: (f64, f64) = (50.0, 11.0 * MIB);
+/// What a downlink of so many Mbit/s streams by the deadline, in bytes. Under attack a member's own
+/// columns, polls and pieces that come twice take half of the narrow one (`journal/streaming.md`).
+const NARROW: (f64, f64) = (50.0, 7.0 * MIB);
 const WIDE: (f64, f64) = (250.0, 32.0 * MIB);
 /// The seconds of a slot in which a custodian's uplink can serve the committee.
 const SENDING_S: f64 = 2.6;
@@ -120,7 +120,7 @@ mod tests {
     #[test]
     fn the_fallback_follows_the_published_downlink() {
         let sizes = [25, 50, 150, 250, 1000].map(|down| fallback_mib(NETWORK, down, 20_000));
-        assert_eq!(sizes, [5, 11, 21, 32, 32]);
+        assert_eq!(sizes, [3, 7, 19, 32, 32]);
     }
 
     #[test]
@@ -147,7 +147,7 @@ mod tests {
         assert_eq!(told(10_000, 250_000_000), "a full blob among 10000 validators");
         assert_eq!(
             told(10_000, 50_000_000),
-            "11.0 of 32 MiB among 10000 validators (limited by the downlink)"
+            "7.0 of 32 MiB among 10000 validators (limited by the downlink)"
         );
         assert_eq!(
             told(5000, 250_000_000),

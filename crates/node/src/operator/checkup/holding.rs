@@ -98,6 +98,6 @@ mod tests {
             |down_mbit| judge_blob(&NETWORK, &Link { down_mbit, ..Link::default() }, &[10_000]);
         assert_eq!(finding(250.0).outcome, Outcome::Passed);
         assert_eq!(finding(50.0).outcome, Outcome::Failed);
-        assert!(finding(50.0).message.contains("hold 11.0 of 32 MiB"));
+        assert!(finding(50.0).message.contains("hold 7.0 of 32 MiB"));
     }
 }
