@@ -31,6 +31,7 @@ use larkspur_wire::{Band, Message, Piece, SLOT, SlotInfo, Time, Validator};
 pub(super) use self::member::Decoded;
 use self::member::Member;
 use self::server::Server;
+use self::start::Start;
 pub use self::terms::lanes_owed;
 use super::context::{Addressed, SlotContext};
 use super::settings::NodeSettings;
@@ -73,6 +74,7 @@ pub(super) struct Streams {
     server: Server,
     /// Its own stream, unless it is no member, is set to hold no blob, or has no more use for one.
     member: Option<Box<Member>>,
+    start: Start,
     phase: Phase,
     /// When the member's next step is due.
     step_at: Time,
@@ -98,6 +100,7 @@ impl Streams {
             settings,
             server: Server::default(),
             member: (slot.in_committee && settings.holdable_bytes != Some(0)).then(member),
+            start: Start::new(&env.network(), slot.info.validators.len()),
             phase: Phase::Preparing(0),
             step_at: slot.info.start - LANDMARKS_PINGED_BEFORE[0],
             is_streamed: None,
@@ -178,7 +181,7 @@ impl Streams {
         let age = env.now().since(self.terms.info.start);
         if let (Phase::Waiting, Some(true), Some(member)) =
             (self.phase, self.is_streamed, &mut self.member)
-            && start::is_due(&env.network(), age, supply, member.is_crowded())
+            && self.start.is_due(age, supply, member.is_crowded())
         {
             cov_mark::hit!(member_begins_to_stream);
             (self.phase, self.step_at) = (Phase::Streaming, self.step_at.min(env.now() + TICK));

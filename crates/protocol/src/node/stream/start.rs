@@ -9,22 +9,63 @@
 
 use std::time::Duration;
 
-use larkspur_verdict::DOWN_MAX;
+use larkspur_verdict::{Class, DOWN_MAX, reach};
 use larkspur_wire::Network;
 
 use crate::tuning::stream::{COUNT_MARGIN, STARTS_AT_LATEST, STARTS_BY, SUPPLY_SETTLED};
 
-/// Whether a member that no count has settled begins, at this `age` of the slot.
-pub(super) fn is_due(
-    network: &Network,
-    age: Duration,
-    supply: Option<f64>,
-    is_crowded: bool,
-) -> bool {
-    let colluders = network.colluders_max.get();
-    let is_below = |least| supply.is_some_and(|supply| supply < least);
-    let honest_make_a_count = 1.0 - colluders - DOWN_MAX >= colluders + COUNT_MARGIN;
-    let is_unlikely = age >= SUPPLY_SETTLED && is_below(colluders + COUNT_MARGIN);
-    let is_overdue = age >= STARTS_BY && !honest_make_a_count;
-    age >= STARTS_AT_LATEST || !is_crowded && (is_below(colluders) || is_unlikely || is_overdue)
+/// What decides when the members of one slot begin.
+#[derive(Clone, Copy)]
+pub(super) struct Start {
+    colluders: f64,
+    /// Whether the yeses of the validators that are honest and up make a count by themselves.
+    honest_make_a_count: bool,
+}
+
+impl Start {
+    /// The rule for a slot with so many `validators`.
+    pub fn new(network: &Network, validators: usize) -> Self {
+        let colluders = network.colluders_max.get();
+        // `reach` takes the share that may be down off those whom a node knows.
+        let honest = validators as f64 * (1.0 - colluders - DOWN_MAX).max(0.0) / (1.0 - DOWN_MAX);
+        let premises = network.premises(validators, (honest as usize).min(validators - 1));
+        let honest_make_a_count = reach(&premises, Class::Member, network.silence).counted;
+        Self { colluders, honest_make_a_count }
+    }
+
+    /// Whether a member that no count has settled begins, at this `age` of the slot.
+    pub fn is_due(self, age: Duration, supply: Option<f64>, is_crowded: bool) -> bool {
+        let is_below = |least| supply.is_some_and(|supply| supply < least);
+        let is_hopeless = is_below(self.colluders);
+        let is_unlikely = age >= SUPPLY_SETTLED && is_below(self.colluders + COUNT_MARGIN);
+        let is_overdue = age >= STARTS_BY && !self.honest_make_a_count;
+        age >= STARTS_AT_LATEST || !is_crowded && (is_hopeless || is_unlikely || is_overdue)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_wire::Share;
+
+    use super::*;
+
+    #[test]
+    fn a_member_waits_long_for_a_count_only_where_the_honest_alone_make_one() {
+        let waits = |colluders, validators| {
+            let colluders_max = Share::at_least(colluders).unwrap();
+            let network = Network { colluders_max, ..Network::full_size([0; 32]) };
+            !Start::new(&network, validators).is_due(STARTS_BY, Some(1.0), false)
+        };
+        assert_eq!(
+            [waits(0.34, 10_000), waits(0.45, 300), waits(0.6, 10_000)],
+            [true, false, false]
+        );
+    }
+
+    #[test]
+    fn a_crowded_host_puts_the_start_off_but_not_for_good() {
+        let start = Start::new(&Network::full_size([0; 32]), 10_000);
+        assert!(!start.is_due(STARTS_BY, Some(0.5), true));
+        assert!(start.is_due(STARTS_AT_LATEST, Some(1.0), true));
+    }
 }
