@@ -89,6 +89,8 @@ pub const PLATEAU_TICKS: [usize; 2] = [40, 12];
 /// The share of the fastest arrivals above which that mean shows a full link. Pieces from thousands of
 /// senders come in bursts, and only a bottleneck makes them so even.
 pub const PLATEAU_SHARE: f32 = 0.94;
+/// The share of the fastest arrivals above which a member asks for nothing that may well come twice.
+pub const BUSY_SHARE: f32 = 0.75;
 /// The custodians that a member pings, one in each tick, to see the queue at its own end.
 pub const LANDMARKS: usize = 128;
 /// How long before the slot it pings them all, twice, to learn their round trips on an idle link.

@@ -363,6 +363,7 @@ impl Member {
             outbox: &mut self.outbox,
             needed: layout.needed(),
             is_flowing,
+            is_busy: self.rate.is_busy(),
             rate: self.rate.get(),
             load,
         };

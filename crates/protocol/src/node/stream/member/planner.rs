@@ -51,6 +51,8 @@ pub(super) struct Planner<'a> {
     pub needed: usize,
     /// Whether the builder's strands are still coming.
     pub is_flowing: bool,
+    /// Whether the link is too busy for pieces that may well come twice.
+    pub is_busy: bool,
     /// The bytes a second that may be asked for, and those that the open requests stand for.
     pub rate: f32,
     pub load: f32,
@@ -75,6 +77,7 @@ impl Planner<'_> {
                 Pass::Need => (chosen.clone(), 1.0),
                 Pass::Haste => (hasty.clone(), 1.0),
                 Pass::Spare => (spare.clone(), SPARE_SHARE),
+                Pass::Retry if self.is_busy => break,
                 Pass::Retry => (all.clone(), 1.0),
             };
             while let Some(next) = self.next_lane(pass, &places) {
@@ -177,7 +180,7 @@ impl Planner<'_> {
         let wish = Wish {
             count: most.min(source.room(now, owed)),
             has: source.has.as_deref(),
-            takes_stale: pass != Pass::Spare && !is_probe,
+            takes_stale: !is_probe && (pass == Pass::Haste || pass == Pass::Need && !self.is_busy),
             takes_leased: pass == Pass::Haste && is_ending,
             guesses: self.is_flowing || self.sightings.count < needed,
             is_probe,

@@ -16,7 +16,7 @@ use std::time::Duration;
 use larkspur_wire::Time;
 
 use crate::tuning::stream::{
-    DELAYS, PLATEAU_SHARE, PLATEAU_TICKS, RATE_AHEAD, RATE_DECAY, RATE_GROWTH, RATE_MIN,
+    BUSY_SHARE, DELAYS, PLATEAU_SHARE, PLATEAU_TICKS, RATE_AHEAD, RATE_DECAY, RATE_GROWTH, RATE_MIN,
 };
 
 /// A member's rate of asking. All rates are in bytes a second.
@@ -43,6 +43,15 @@ impl Rate {
         self.rate
     }
 
+    /// Whether datagrams are arriving nearly as fast as they ever have.
+    pub fn is_busy(&self) -> bool {
+        self.mean() > BUSY_SHARE * self.fastest
+    }
+
+    fn mean(&self) -> f32 {
+        self.arrivals.iter().take(PLATEAU_TICKS[1]).sum::<f32>() / PLATEAU_TICKS[1] as f32
+    }
+
     pub fn share_of_guess(&self) -> f32 {
         self.rate / self.guess
     }
@@ -56,8 +65,7 @@ impl Rate {
         self.arrivals.push_front(latest);
         self.fastest = self.fastest.max(latest);
         let peak = self.arrivals.iter().copied().fold(0.0, f32::max);
-        let mean =
-            self.arrivals.iter().take(PLATEAU_TICKS[1]).sum::<f32>() / PLATEAU_TICKS[1] as f32;
+        let mean = self.mean();
         let severity =
             queue.saturating_sub(DELAYS.start).div_duration_f32(DELAYS.end - DELAYS.start);
         let is_full = mean > PLATEAU_SHARE * peak && peak > RATE_MIN;

@@ -18,6 +18,9 @@ use crate::tuning::stream::{
     ROUND_TRIP_MAX, WINDOW_MAX,
 };
 
+/// The pieces beyond those asked for that a custodian may send, since a network can duplicate a datagram.
+const COPIES_BORNE: u16 = 4;
+
 /// A request that is open.
 #[derive(Default)]
 pub(super) struct Request {
@@ -48,7 +51,7 @@ impl Request {
         match (self.was_prompt, self.got()) {
             (true, _) => 1.0,
             (false, 0) => 0.0,
-            (false, _) => 0.4,
+            (false, _) => 0.2,
         }
     }
 }
@@ -112,6 +115,8 @@ pub(super) struct Source {
     /// How many requests in a row have brought nothing, and how many have lapsed.
     empties: u8,
     lapses: u8,
+    /// How many in a row have brought their pieces only once they were overdue.
+    delays: u8,
     ended_at: Time,
     idle_until: Time,
 }
@@ -127,13 +132,14 @@ impl Source {
             latency: ROUND_TRIP_GUESS,
             turn: 0,
             excused_turn: 0,
-            unanswered: 0,
+            unanswered: COPIES_BORNE,
             delivered: 0,
             odds: 0.6,
             works: 0.8,
             window: 2,
             empties: 0,
             lapses: 0,
+            delays: 0,
             ended_at: Time::ZERO,
             idle_until: Time::ZERO,
         }
@@ -286,6 +292,7 @@ impl Source {
         self.latency = (self.latency + now.since(request.sent)) / 2;
         self.odds = (0.6 * self.odds + 0.4 * f32::from(got) / f32::from(request.count)).max(0.1);
         self.works = 0.65 * self.works + 0.35 * request.merit();
+        self.delays = if request.was_prompt { 0 } else { self.delays + u8::from(got > 0) };
         self.empties = if got == 0 { self.empties + 1 } else { 0 };
         self.lapses = match end {
             End::Lapsed => self.lapses.saturating_add(1),
@@ -311,6 +318,10 @@ impl Source {
     fn pause(&self) -> Duration {
         if !self.is_live() {
             return RETRY_PAUSE * (1 << self.lapses.max(self.empties.saturating_sub(1)).min(5));
+        }
+        // Overdue pieces mostly come twice. An honest custodian whose uplink is full saves up meanwhile.
+        if !self.is_trusted() && self.delays > 0 {
+            return RETRY_PAUSE / 2 * (1 << (self.delays - 1).min(5));
         }
         // An honest custodian lacks the newest pieces now and then, and is soon worth asking again.
         (ms(10) * u32::from(self.empties).pow(2)).min(2 * RETRY_PAUSE)
