@@ -1,0 +1,86 @@
+# Members stream the blob while it is seeded
+
+With 35% honest no count passes, and only a member that has the whole blob may say "available" without trusting silence. Custodians have
+their columns at about 2.2 s, and a download from then ended at 4.8 to 5.1 s even on a gigabit link. A member gives up at 3.55 s. So it
+takes the *pieces* of half of the lanes from their custodians as those get them. [The specification](../spec/streaming.md) has the rules.
+
+Figures are **simulated** at full scale unless labelled: one slot and one seed each, the measured world, links of 25/250 Mbit/s, silence
+ignored, 60% colluding and 5% down. Runs were cut at about 4 s, so they have no audit. A time is the honest members' p99 in ms to a durable
+verdict, and a fraction is how many were on time. None is real.
+
+## The floors (derived)
+
+| Limit | Figure |
+|---|---|
+| The 512th honest strand reaches a lane | 2.15 s, and a member a round trip later |
+| 32,768 pieces of 1,140 B on the downlink | 1.2 s at 250 Mbit/s, and 6 s at 50 |
+| Each honest uplink, if all 380 members ask and the load is even | 4.0 MB, or 1.3 s |
+| The same in the weakest of 64 lanes chosen from 76, which has 22 honest custodians | 5.9 MB, or 1.9 s |
+| Relaying, and all the samples that colluders can claim | 2.1 and 1.9 MB more, of the 9.5 that leave between 0.5 and 3.55 s |
+| Rebuilding the last lanes, and two syncs | about 0.12 s (simulated) |
+
+So under attack the honest uplinks are full for the whole slot, and the best possible verdict is at about 2.7 s.
+
+## Where it stands
+
+@@STANDS@@
+
+## What each change gained
+
+A prototype came first. It gave up at 3,900 ms, served no other node's samples, and was paced by its configured rate.
+
+| Change in the prototype | Gain |
+|---|---|
+| Starting at 0.5 s, and not at 2 s | 1.5 s at 100 Mbit/s |
+| Sending only the siblings that the member lacks | 0.35 s for the strand's proof, and 0.16 s for known siblings, at 100 Mbit/s |
+| Bitmaps, for a lane's last pieces | 61/147 to 141/147 at 100 Mbit/s |
+| A relay's first pieces go to all its mates | 0/142 to 142/142 against colluders who get into relays' fronts and then hoard |
+| Credit only for listed pieces, once each | 0/131 to 131/131 against copies of one valid piece |
+
+The finished streams keep the 450 ms for a sync, and serve the other nodes' samples. These steps were not measured apart where a row has several.
+
+| Change | Against | Before | After |
+|---|---|---|---|
+| Mending weak lanes from spare ones; short leases, for prompt custodians only; a rate that regrows quickly | Colluders who spread properly, stall and hoard from 1.2 s | 30/128 | 128/128, 3,351 |
+| No start on a crowded host | `crowded-calm`, by 2.6 s | 333/400 members, 2/9,600 others | all; 1,792 |
+| Backing off gently on a full link | `ruthless` at 50 Mbit/s, pieces by 3.5 s | 8,464 | 9,220 |
+| Doubting strands that custodians lack | Strands shown only to members (**scaled down**, grid 64; two seeds) | 3,064 and 2,517 | 2,309 and 2,023 |
+@@LAST@@
+
+**Mending removes the tail.** Without it a member had 99% of its pieces at 3.0 s, and spent 200 to 1,000 ms on the rest: the last pieces of
+its weakest lane, whose few honest custodians also serve every hoarder. The pieces are a product code, so once a strand has pieces in 64
+lanes the member computes the others, and each lane that this finishes completes more strands. The lanes then end together, within about
+100 ms. That costs up to 0.2 s of CPU on the workers (derived), and the lanes reach the disk later than if they were finished in turn.
+
+**The start is by the clock.** Colluders see the polls, and can say "yes" until just before a count would pass, so no sign of health can be
+believed. A healthy count passes at 1.25 s in the median, so a member starts at 1.3 s at the latest, and in `calm` the median member streams
+nothing and one in ten up to 9 MB. The prototype started every member at once: 25 MB each.
+
+**The rate goes by signs that colluders cannot give.** Loss and slow answers are theirs to choose. Arrivals that are as even as only a
+bottleneck makes them are not, and nor is the least delay among the pongs of 128 custodians. They can hide a queue, by answering late before
+the slot, and then only the first sign is left. That one does not see a shared host.
+
+**Samples go just in time.** Serving other nodes first from a fixed time cost members their last pieces, and still left 0.8% of the others
+without their samples. They now have 12% of the uplink, which keeps their rounds of asking going, and 85% once their queue would otherwise
+miss the deadline. That leaves 0.2%, which is about those who have no honest custodian among the 28 that owe them a sample.
+
+## Narrow links
+
+The prototype held 11.5 MiB at 50 Mbit/s, by 3,719 ms and with its numbers set for that link. The finished streams do not: against `ruthless`
+0/135 held 11 MiB, and the median member had about 8.5 MiB by 3.4 s. A member's own columns, the attack's chatter and pieces that come twice take
+nearly half of such a link. 7 MiB passes (135/135, 3,384), so that is the builder's fallback. The sizes between 50 and 250 are derived.
+
+## What failed
+
+- **Long lists.** A request listed strands until it was likely to be filled, and all were leased. Colluders made every strand look unlikely,
+  and then sat on most of a lane. Lists are now at most twice the count, and three.
+- **Trying every custodian at once.** Half of the first pieces came twice, and on a narrow link they were a third of all.
+- **Backing off by 2% in every tick** while pongs were delayed. Answers lag the requests, so the rate swung between half and twice the link's.
+- **Believing the first reading of the supply.** One member in ten started in a healthy slot.
+- **Counting only the strands that its own lane needs.** Colluding distributors could fill that with strands that nobody else had.
+- **Relaying that gives way to streams** while a lane is ahead of its schedule. It gained the prototype nothing at 250 Mbit/s, and was dropped.
+
+## What a small grid hides
+
+`--grid` scales the blob by the square and the links by far less, so at grid 64 a member has 27 times the slack. Such runs show that streams
+work and are safe, and cannot show that they are slow.
