@@ -79,13 +79,16 @@ impl Lane {
     /// Ends the request of the source at `place`, frees its leases, and notes what the source lacked.
     pub fn end_request(&mut self, now: Time, place: usize, end: End, sightings: &mut Sightings) {
         let Some(request) = self.sources[place].end(now, end) else { return };
+        // What a custodian lacks is believed if it is trusted, or has delivered and has not stalled.
+        let is_believed = request.leases == request.list.len()
+            || request.got() > 0
+            || self.sources[place].is_live() && !request.is_overdue;
         for (at, &strand) in request.list.iter().enumerate() {
             if at < request.leases {
                 self.leased.set(strand, false);
                 self.stale.set(strand, false);
             }
-            // A custodian that has never delivered is not believed.
-            if at < request.reached && (request.leases == request.list.len() || request.got() > 0) {
+            if at < request.reached && is_believed {
                 self.cold.set(strand, !self.have.contains(strand));
             }
             if at < request.reached && request.got() > 0 {

@@ -189,8 +189,9 @@ impl Planner<'_> {
         list.retain(|&strand| usize::from(strand) < self.trees.strand_count());
         env.work.add(Op::DrawLot, 4 + list.len() / 4);
         let may_be_complete = !self.is_flowing || self.sightings.count >= needed;
-        let is_late = 3 * lane.count > 2 * needed || found < 0.5;
-        let wants_bitmap = wish.has.is_none() && may_be_complete && is_late && source.is_live();
+        // Colluding distributors can fill the lists with strands that no honest custodian has.
+        let is_guessing = 3 * lane.count > 2 * needed || found < 0.5 || source.has_missed();
+        let wants_bitmap = wish.has.is_none() && may_be_complete && is_guessing && source.is_live();
         if found < 0.5 && (self.is_flowing || list.is_empty() && !wants_bitmap) {
             return None;
         }

@@ -36,7 +36,7 @@ pub(super) struct Request {
     pub reached: usize,
     /// When it ends, if its last datagram has come before some of the others.
     closes: Option<Time>,
-    is_overdue: bool,
+    pub is_overdue: bool,
     /// Whether a piece came before it was overdue.
     was_prompt: bool,
 }
@@ -162,6 +162,11 @@ impl Source {
     /// Whether it is trusted with leases. A colluder that sits on one keeps those strands from the honest.
     pub fn is_trusted(&self) -> bool {
         self.is_live() && self.works >= 0.55 && self.odds >= 0.3
+    }
+
+    /// Whether its last request brought nothing.
+    pub fn has_missed(&self) -> bool {
+        self.empties > 0
     }
 
     pub fn is_untried(&self) -> bool {
