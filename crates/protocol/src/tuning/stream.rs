@@ -120,9 +120,9 @@ pub const REPLY_SHARE: f64 = 0.05;
 pub const REPAIR_SHARE: f64 = 0.06;
 /// The share in which other nodes' samples do, so that their rounds of asking get answers.
 pub const SAMPLES_SHARE: f64 = 0.12;
-/// How long before the deadline all the samples that are owed must have left: the longest flight, and the
-/// asker's own margin. They go before the streams as soon as they would otherwise miss that.
-pub const SAMPLES_LEAVE_BEFORE: Duration = ms(280);
+/// How long before the deadline all the samples that are owed must have left. The last of them are
+/// nearly all colluders' claims. They go before the streams as soon as they would otherwise miss that.
+pub const SAMPLES_LEAVE_BEFORE: Duration = ms(150);
 /// The share of the uplink that they count on from then. The rest is for a member's last pieces.
 pub const SAMPLES_RUSH_SHARE: f64 = 0.85;
 /// The share in which streams go before the archive's answers, once the live slot is over.
