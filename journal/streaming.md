@@ -23,7 +23,20 @@ So under attack the honest uplinks are full for the whole slot, and the best pos
 
 ## Where it stands
 
-@@STANDS@@
+The runs were made while the code was changing, so each names the commit that it is nearest to.
+
+| Scenario | Seed | Commit | Members | Others with their samples |
+|---|---|---|---|---|
+| `hostile-ruthless` | 7101 | last but one | 147/149 | 99.8% |
+| `ruthless`, one piece of each request at the last moment | 902 | a2ecf2fe | 127/127, 3,193 | 99.9% |
+| `deny`, healthy until the count is due, then stalling and hoarding | 903 | a2ecf2fe | 128/128, 3,351 | 99.8% |
+| `deny`, with `rough`'s loss, jitter, clocks and views, a queue of 15 ms and 38 B of framing | 913 | a2ecf2fe | 139/139, 3,500 | **95.5%** |
+| `deny`, with strands shown only to members | 7102 | 8c46c574 | **140/144** | 99.8% |
+| `ruthless`, and 6.9 Gbit/s of junk at the honest members | 914 | after 8c46c574 | **92/132** | cut too soon |
+| `crowded-calm` | 51 | a2ecf2fe | 400/400, 1,792, `counted` | all |
+
+Not run at full scale: `hostile-silent`, `-slow`, `-liar`, `-flood` and `-worst`, `deny-most` with colluders who play the streams, links of 100 and 150 Mbit/s,
+and networks under 10,000 validators. Those scenarios pass **scaled down**, which says little of their speed. Nothing ran on real processes with the full grid.
 
 ## What each change gained
 
@@ -45,7 +58,7 @@ The finished streams keep the 450 ms for a sync, and serve the other nodes' samp
 | No start on a crowded host | `crowded-calm`, by 2.6 s | 333/400 members, 2/9,600 others | all; 1,792 |
 | Backing off gently on a full link | `ruthless` at 50 Mbit/s, pieces by 3.5 s | 8,464 | 9,220 |
 | Doubting strands that custodians lack | Strands shown only to members (**scaled down**, grid 64; two seeds) | 3,064 and 2,517 | 2,309 and 2,023 |
-@@LAST@@
+| Asking for what may come twice only while the link has room | `ruthless`; pieces that came twice by 2.75 s | 145/149; 13,200 | 147/149; 8,700 |
 
 **Mending removes the tail.** Without it a member had 99% of its pieces at 3.0 s, and spent 200 to 1,000 ms on the rest: the last pieces of
 its weakest lane, whose few honest custodians also serve every hoarder. The pieces are a product code, so once a strand has pieces in 64
