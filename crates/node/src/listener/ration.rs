@@ -94,8 +94,16 @@ impl Ration {
 
     /// Gives `party` a claim of `weight`, if it can have that now.
     pub fn try_claim(&self, party: Party, weight: usize) -> Option<Claim> {
+        self.try_claim_sparing(party, weight, 0)
+    }
+
+    /// The same, but the threshold holds even for a party's only claim if that would leave less than
+    /// `reserve`. Otherwise a few parties, with one large claim each, could leave nothing for a quiet one.
+    pub fn try_claim_sparing(&self, party: Party, weight: usize, reserve: usize) -> Option<Claim> {
         let mut state = self.0.lock();
-        let (claim, entry) = (weight <= state.free && state.is_within_threshold(party, weight))
+        let left = state.free.checked_sub(weight)?;
+        let held = state.held(party);
+        let (claim, entry) = ((held == 0 && left >= reserve) || state.allows(held + weight))
             .then(|| self.open(&mut state, party, weight))?;
         state.grant(party, claim.serial, entry);
         Some(claim)
@@ -144,6 +152,10 @@ impl Ration {
 }
 
 impl Claim {
+    pub fn party(&self) -> Party {
+        self.party
+    }
+
     /// Makes this claim paced, and overdue from `due` on. With `None` it cannot be revoked.
     pub fn set_due(&self, due: Option<Instant>) {
         let mut state = self.state.lock();
@@ -189,7 +201,11 @@ impl State {
     /// The threshold never bars a party's only claim, or a large one could not be had at all.
     fn is_within_threshold(&self, party: Party, weight: usize) -> bool {
         let held = self.held(party);
-        held == 0 || (held + weight) as f64 <= self.alpha * self.free as f64
+        held == 0 || self.allows(held + weight)
+    }
+
+    fn allows(&self, holding: usize) -> bool {
+        holding as f64 <= self.alpha * self.free as f64
     }
 
     /// Grants the waiting claims in turn, and revokes those that must give way to them.

@@ -1,5 +1,6 @@
 use std::future::{pending, ready};
 
+use futures_util::future::join_all;
 use tokio::time::timeout;
 
 use super::*;
@@ -37,6 +38,31 @@ fn no_more_is_taken_on_than_the_blob_being_confirmed_and_those_within_the_patien
     let admission = admission();
     let claims: Vec<_> = (0..64).map(|key| admission.admit(&client(key), BLOB * 2 / 3)).collect();
     assert_eq!(claims.iter().flatten().count(), 6);
+}
+
+#[tokio::test(start_paused = true)]
+async fn clients_with_one_large_put_each_cost_a_quiet_client_no_put() {
+    for large in [BLOB, BLOB / 2 + 1, BLOB / 3, BLOB / 8, BLOB / 20] {
+        let admission = admission();
+        let put = async |key, bytes| {
+            let _room = admission.admit(&client(key), bytes)?;
+            sleep(SLOT).await;
+            Ok::<_, PutRefusal>(())
+        };
+        let busy = async |key| loop {
+            if put(key, large).await.is_err() {
+                sleep(SLOT / 12).await;
+            }
+        };
+        let quiet = async |turn| {
+            sleep(SLOT / 4 * turn).await;
+            put(255, BLOB / 200).await
+        };
+        tokio::select! {
+            _ = join_all((0..200).map(busy)) => {}
+            puts = join_all((1..=30).map(quiet)) => assert_eq!(puts, vec![Ok(()); 30], "beside {large}"),
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
