@@ -30,6 +30,14 @@ An answer that loses its memory is made again when its client reads on. That mak
 | Dropping the newest call in place of the oldest | It ends the collapse, but keeps the other four rules. |
 | Spooling unread answers to disk | It only moves the bound, to a disk that verdicts need. |
 
+### What an independent check found in the first form
+
+| Fault | Cause | Fix |
+|---|---|---|
+| Eight clients with one put of over half a blob each shut out a quiet one: 30 of its 30 puts were refused, where none had been (real). | A party's only claim was exempt from the threshold, so six took everything. | The exemption ends at a reserve of an eighth of a blob. None of 30 is refused beside 200 such clients (simulated). |
+| Beside 24 keys that each read an answer in 26 s, another would wait about 130 s (derived). | A download could keep its memory for 30 s, and equals take turns. | It is 10 s. The other key has its answer within 36 s (simulated). Many keys that each read in just under 10 s still make a queue. |
+| A slow reader's answer was made up to 64 times. | It kept a 64th. | It keeps an eighth, from a ration of four blobs. 24 slow readers cost under ten makes each (simulated). |
+
 ## The builder's queue
 
 Blobs are filled a slot at a time, and not claimed, so the queue cannot be a ration. It had debts at two levels, light and modest clients, waivers for the express lane, and turns that could be given up. Most of that

@@ -1,4 +1,3 @@
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use futures_util::StreamExt;
@@ -7,7 +6,6 @@ use tokio::time::{Instant, sleep};
 
 use super::*;
 use crate::listener::Party;
-use crate::listener::ration::Ration;
 
 const LENGTH: usize = 4 << 20;
 const SECOND: Duration = Duration::from_secs(1);
@@ -18,6 +16,7 @@ const BRISK: Duration = Duration::from_millis(50);
 #[derive(Clone)]
 struct Port {
     memory: Arc<Ration>,
+    parts: Arc<Ration>,
     bytes: Bytes,
     makes: Arc<AtomicUsize>,
     make_time: Duration,
@@ -27,7 +26,8 @@ impl Port {
     fn new() -> Self {
         let bytes = Bytes::from_iter((0..LENGTH).map(|index| (index % 251) as u8));
         let memory = Arc::new(Ration::new("bytes", LENGTH * 9 / 2, 2.0));
-        Self { memory, bytes, makes: Arc::default(), make_time: Duration::ZERO }
+        let parts = Arc::new(parts_ration(LENGTH));
+        Self { memory, parts, bytes, makes: Arc::default(), make_time: Duration::ZERO }
     }
 
     /// Answers the holder of `key` with what `content` gives, given the count of answers made so far.
@@ -45,7 +45,7 @@ impl Port {
                 Ok::<_, Infallible>((bytes, claim))
             }
         };
-        send("x", make).await.unwrap()
+        send("x", self.parts.clone(), make).await.unwrap()
     }
 
     async fn send(&self, key: u8) -> Response {
@@ -121,12 +121,10 @@ async fn slow_readers_at_any_pace_get_all_their_bytes_and_cost_another_key_no_an
     cov_mark::check!(answer_is_made_again);
     for pause in [200, 400, 1000, 8000].map(Duration::from_millis) {
         let port = Port::new();
-        let slow = join_all(
-            (0..if pause < SECOND / 4 { 4 } else { 24 }).map(|key| port.serves(key, pause)),
-        );
+        let slow = join_all((0..24).map(|key| port.serves(key, pause)));
         let reader = async {
             for _ in 0..10 {
-                sleep(3 * SECOND).await;
+                sleep(10 * SECOND / 3).await;
                 assert_eq!(
                     timeout(36 * SECOND, port.serves(99, BRISK)).await,
                     Ok(true),
@@ -135,8 +133,16 @@ async fn slow_readers_at_any_pace_get_all_their_bytes_and_cost_another_key_no_an
             }
         };
         assert!(!tokio::join!(slow, reader).0.contains(&false), "at {pause:?}");
-        assert!(port.makes.load(Ordering::Relaxed) <= 24 * PARTS, "{:?}, at {pause:?}", port.makes);
+        assert!(port.makes.load(Ordering::Relaxed) <= 24 * 10, "{:?}, at {pause:?}", port.makes);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_readers_get_all_their_bytes_when_there_is_no_room_for_long_parts() {
+    let port = Port::new();
+    let _all = port.parts.claim(Party::Client(0), usize::MAX).await;
+    assert_eq!(join_all((0..24).map(|key| port.serves(key, SECOND))).await, [true; 24]);
+    assert!(port.makes.load(Ordering::Relaxed) > 24 * PARTS);
 }
 
 #[tokio::test(start_paused = true)]
