@@ -102,7 +102,10 @@ fn a_builder_whose_clock_is_put_right_goes_on_seeding() {
 
 #[test]
 fn a_witness_whose_clock_was_far_ahead_for_a_moment_leaves_its_duty_on_time() {
-    let (mut net, witness) = announced_to_a_member(0);
+    // Only a network that trusts silence has witnesses.
+    let mut net = TestNet::running_in(Population::new(NODES).trusting_silence());
+    let witness = net.population.committee(0)[0];
+    net.announce(0);
     net.run_for(NOTICE + DEADLINE + ms(1000));
     net.set_clock(witness, DAY_MS);
     net.run_for(ms(100));

@@ -33,7 +33,16 @@ fn a_member_whose_view_is_too_thin_records_why_in_time_and_casts_no_vote() {
 
 #[test]
 fn a_member_that_finds_its_peers_only_after_the_announcement_does_not_vote_against_the_blob() {
-    let mut net = TestNet::running(40);
+    find_peers_after_the_announcement(Population::new(40));
+}
+
+#[test]
+fn a_member_that_finds_its_peers_late_does_not_vote_against_the_blob_where_silence_is_trusted() {
+    find_peers_after_the_announcement(Population::new(40).trusting_silence());
+}
+
+fn find_peers_after_the_announcement(population: Population) {
+    let mut net = TestNet::running_in(population);
     let voter = net.population.committee(0)[0];
     net.start_node(voter, |_| false);
     net.announce(0);

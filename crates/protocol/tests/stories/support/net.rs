@@ -113,8 +113,13 @@ impl TestNet {
 
     /// A network in which the builder and all nodes run, and know each other.
     pub fn running(nodes: usize) -> Self {
-        let mut net = Self::new(Population::new(nodes));
-        (0..nodes).for_each(|who| net.start_node(who, |_| true));
+        Self::running_in(Population::new(nodes))
+    }
+
+    /// The same as [`Self::running`], for a `population` whose settings are not the default.
+    pub fn running_in(population: Population) -> Self {
+        let mut net = Self::new(population);
+        net.population.nodes().for_each(|who| net.start_node(who, |_| true));
         net.start_builder();
         net
     }
