@@ -183,7 +183,7 @@ enum Served {
 /// The builder withholds the bands in which colluders have the greatest lead. There it serves them, and as
 /// many honest custodians as `crashes` can take away after the deadline. Everybody else says "yes".
 fn passes_on_holders_that_then_crash(
-    (class, premises): (Class, Premises),
+    (class, silence, premises): (Class, Silence, Premises),
     (crashes, served): (u32, Served),
     seed: u64,
 ) -> bool {
@@ -192,7 +192,7 @@ fn passes_on_holders_that_then_crash(
     let lead =
         |&peer: &Peer| i64::from(peer < colluders) * i64::from(validators) - i64::from(colluders);
     bands.sort_by_cached_key(|band| band.iter().map(lead).sum::<i64>());
-    let mut count = count_of((class, Silence::Ignore), &premises, bands.clone());
+    let mut count = count_of((class, silence), &premises, bands.clone());
     let mut turn_of = vec![0; validators as usize];
     poll_all(&mut count).into_iter().enumerate().for_each(|(turn, it)| turn_of[it as usize] = turn);
 
@@ -217,8 +217,11 @@ fn a_count_does_not_pass_on_holders_that_are_few_enough_to_crash() {
     let crashes = PREMISES.crashes_outlasted(Class::Member, Silence::Ignore);
     assert!(!count_of_holders_that_then_crash(500).outlasting(crashes).passes());
     for (validators, percent) in [(5000, 60), (10_000, 60), (10_000, 34), (20_000, 60)] {
-        for served in [Served::Evenly, Served::InSmallBands] {
-            let listener = (Class::Member, sized(validators, percent));
+        for (silence, served) in [Silence::Ignore, Silence::Trust]
+            .into_iter()
+            .flat_map(|silence| [(silence, Served::Evenly), (silence, Served::InSmallBands)])
+        {
+            let listener = (Class::Member, silence, sized(validators, percent));
             let passes = |crashes, seed| {
                 passes_on_holders_that_then_crash(listener, (crashes, served), seed)
             };
@@ -234,34 +237,47 @@ fn how_often_a_member_passes_on_holders_that_then_crash() {
     for (percent, served) in
         [60, 34].map(|it| [(it, Served::Evenly), (it, Served::InSmallBands)]).concat()
     {
-        let passed = [300, 625, 1250, 2500, 5000, 10_000].map(|validators| {
-            let (listener, plan) =
-                ((Class::Member, sized(validators, percent)), (validators / 20, served));
-            (0..2000)
-                .filter(|&seed| passes_on_holders_that_then_crash(listener, plan, seed))
-                .count()
-        });
-        println!("{percent}% collude, {served:?}: {passed:?} of 2,000");
+        for silence in [Silence::Ignore, Silence::Trust] {
+            let passed = [300, 625, 1250, 2500, 5000, 10_000].map(|validators| {
+                let (listener, plan) = (
+                    (Class::Member, silence, sized(validators, percent)),
+                    (validators / 20, served),
+                );
+                (0..2000)
+                    .filter(|&seed| passes_on_holders_that_then_crash(listener, plan, seed))
+                    .count()
+            });
+            println!("{percent}% collude, {served:?}, {silence:?}: {passed:?} of 2,000");
+        }
     }
 }
 
 #[test]
 fn a_member_of_a_small_network_does_not_count_on_holders_that_are_few_enough_to_crash() {
-    let (listener, plan) = ((Class::Member, sized(625, 34)), (31, Served::InSmallBands));
-    assert!(!(0..2000).any(|seed| passes_on_holders_that_then_crash(listener, plan, seed)));
+    let is_fooled = |silence| {
+        let (listener, plan) =
+            ((Class::Member, silence, sized(625, 34)), (31, Served::InSmallBands));
+        (0..2000).any(|seed| passes_on_holders_that_then_crash(listener, plan, seed))
+    };
+    assert!(!is_fooled(Silence::Ignore));
+    assert!(is_fooled(Silence::Trust), "the attack works on the smaller margin (admitted-1)");
 }
 
 /// It counts custodians only where the committee has under 100 seats.
 #[test]
 fn a_node_outside_a_small_committee_does_not_count_on_holders_that_are_few_enough_to_crash() {
-    let listener = (Class::Other, sized(2400, 60));
-    assert!(!passes_on_holders_that_then_crash(listener, (120, Served::Evenly), 1));
+    let is_fooled = |silence| {
+        let listener = (Class::Other, silence, sized(2400, 60));
+        passes_on_holders_that_then_crash(listener, (120, Served::Evenly), 1)
+    };
+    assert!(!is_fooled(Silence::Ignore));
+    assert!(is_fooled(Silence::Trust), "the attack works without a margin (admitted-1)");
 }
 
 #[test]
 #[ignore = "known bug admitted-1: passes_on_holders_that_then_crash"]
 fn a_count_whose_polls_the_builder_sees_does_not_pass_on_holders_that_then_crash() {
-    let listener = (Class::Member, PREMISES);
+    let listener = (Class::Member, Silence::Ignore, PREMISES);
     assert!(!passes_on_holders_that_then_crash(listener, (500, Served::AsPolled), 1));
 }
 
