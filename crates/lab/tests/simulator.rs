@@ -84,10 +84,20 @@ fn simulate(scenario: Scenario) -> Outcome {
 
 #[test]
 fn a_seed_gives_the_same_run_on_any_number_of_threads() {
+    runs_are_the_same_on_any_number_of_threads(Silence::Ignore);
+}
+
+#[test]
+fn a_seed_gives_the_same_run_on_any_number_of_threads_where_silence_is_trusted() {
+    runs_are_the_same_on_any_number_of_threads(Silence::Trust);
+}
+
+fn runs_are_the_same_on_any_number_of_threads(silence: Silence) {
     let run = |seed, threads| {
         let overrides =
             Overrides { seed: Some(seed), slots: Some(2), grid: Some(16), silence: None };
-        let outcome = simulate_until(public("faults", overrides), threads, |_| false);
+        let scenario = common::parse(&common::text("faults"), silence).with(overrides).unwrap();
+        let outcome = simulate_until(scenario, threads, |_| false);
         (outcome.entries(0), outcome.entries(1), outcome.finished)
     };
     let alone = run(1, 1);
