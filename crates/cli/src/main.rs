@@ -15,7 +15,7 @@ use larkspur_daemon::exit::{self, Failure};
 
 /// Larkspur's data-availability layer, and the lab that tests it.
 #[derive(Debug, Parser)]
-#[command(name = "larkspur", version)]
+#[command(name = "larkspur", version = larkspur_daemon::VERSION)]
 struct Arguments {
     #[command(subcommand)]
     command: commands::Command,

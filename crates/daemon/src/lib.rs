@@ -5,3 +5,6 @@ pub mod exit;
 pub mod remote;
 
 pub use commands::Command;
+
+/// The version of this program, and the commit that it is built from.
+pub const VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), "+", env!("LARKSPUR_COMMIT"));

@@ -7,7 +7,7 @@ use larkspur_daemon::{Command, exit};
 
 /// A node, a builder or a gateway of Larkspur's data-availability layer.
 #[derive(Debug, Parser)]
-#[command(name = "larkspurd", version)]
+#[command(name = "larkspurd", version = larkspur_daemon::VERSION)]
 struct Arguments {
     #[command(subcommand)]
     command: Command,

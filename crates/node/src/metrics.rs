@@ -188,6 +188,8 @@ impl Metrics {
         );
         let help = "Whether the chain has named a version of the protocol that this program lacks.";
         now.gauge("upgrade_needed", gauges.upgrade_by_slot.is_some().into(), help);
+        let version = crate::VERSION.get().copied().unwrap_or(env!("CARGO_PKG_VERSION"));
+        now.flags("build_info", "version", &[(version, true)], "The version, and its commit.");
         now.flags("check_failing", "check", &gauges.failing, "What `doctor` would say to change.");
         now.gauge("disk_failing", gauges.disk_failing.into(), "Whether the disk is failing.");
         now.gauge("latest_slot", gauges.slot.unwrap_or(0) as usize, "The last slot announced.");

@@ -22,6 +22,7 @@ pub type DevChainConnector = fn(SocketAddr) -> Option<Box<dyn ChainFeed>>;
 type Process = fn(&Config, Option<&dyn ChainFeed>) -> Result<(), RunError>;
 
 pub fn run(arguments: Arguments, run: Process, connect: DevChainConnector) -> Outcome {
+    larkspur_node::VERSION.get_or_init(|| crate::VERSION);
     let path = arguments.config;
     let refuse = |problem: String| Failure::bad_input(format!("{}: {problem}", path.display()));
     let config = Config::load(&path).map_err(|error| refuse(error.to_string()))?;
