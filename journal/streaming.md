@@ -19,7 +19,7 @@ verdict, and a fraction is how many were on time. None is real.
 | Relaying, and all the samples that colluders can claim | 2.1 and 1.9 MB more, of the 9.5 that leave between 0.5 and 3.55 s |
 | Rebuilding the last lanes, and two syncs | about 0.12 s (simulated) |
 
-So under attack the honest uplinks are full for the whole slot, and the best possible verdict is at about 2.7 s.
+So under attack the honest uplinks are full for the whole slot, and the best possible verdict is at about 2.7 s. The slowest member is within 150 ms of giving up.
 
 ## Where it stands
 
@@ -27,11 +27,11 @@ The runs were made while the code was changing, so each names the commit that it
 
 | Scenario | Seed | Commit | Members | Others with their samples |
 |---|---|---|---|---|
-| `hostile-ruthless` | 7101 | last but one | 147/149 | 99.8% |
+| `hostile-ruthless` | 7101 | 3e10df88 | 149/149, 3,403 | 99.8% |
 | `ruthless`, one piece of each request at the last moment | 902 | a2ecf2fe | 127/127, 3,193 | 99.9% |
 | `deny`, healthy until the count is due, then stalling and hoarding | 903 | a2ecf2fe | 128/128, 3,351 | 99.8% |
 | `deny`, with `rough`'s loss, jitter, clocks and views, a queue of 15 ms and 38 B of framing | 913 | a2ecf2fe | 139/139, 3,500 | **95.5%** |
-| `deny`, with strands shown only to members | 7102 | 8c46c574 | **140/144** | 99.8% |
+| `deny`, with strands shown only to members | 7102 | 3e10df88 | **142/144** | 99.8% |
 | `ruthless`, and 6.9 Gbit/s of junk at the honest members | 914 | after 8c46c574 | **92/132** | cut too soon |
 | `crowded-calm` | 51 | a2ecf2fe | 400/400, 1,792, `counted` | all |
 
@@ -59,6 +59,8 @@ The finished streams keep the 450 ms for a sync, and serve the other nodes' samp
 | Backing off gently on a full link | `ruthless` at 50 Mbit/s, pieces by 3.5 s | 8,464 | 9,220 |
 | Doubting strands that custodians lack | Strands shown only to members (**scaled down**, grid 64; two seeds) | 3,064 and 2,517 | 2,309 and 2,023 |
 | Asking for what may come twice only while the link has room | `ruthless`; pieces that came twice by 2.75 s | 145/149; 13,200 | 147/149; 8,700 |
+| The rush of samples begins 130 ms later | `ruthless`; the others' p99 to their samples | 147/149; 3,709 | 149/149, 3,403; 3,819 |
+| A bitmap is asked for after an empty answer | Strands shown only to members | 140/144 | 142/144 |
 
 **Mending removes the tail.** Without it a member had 99% of its pieces at 3.0 s, and spent 200 to 1,000 ms on the rest: the last pieces of
 its weakest lane, whose few honest custodians also serve every hoarder. The pieces are a product code, so once a strand has pieces in 64
