@@ -19,7 +19,7 @@ verdict, and a fraction is how many were on time. None is real.
 | Relaying, and all the samples that colluders can claim | 2.1 and 1.9 MB more, of the 9.5 that leave between 0.5 and 3.55 s |
 | Rebuilding the last lanes, and two syncs | about 0.12 s (simulated) |
 
-So under attack the honest uplinks are full for the whole slot, and the best possible verdict is at about 2.7 s. The slowest member is within 150 ms of giving up.
+So under attack the honest uplinks are full for the whole slot, and the best possible verdict is then at about 2.7 s. The slowest member is within 150 ms of giving up.
 
 ## Where it stands
 
@@ -28,6 +28,7 @@ The runs were made while the code was changing, so each names the commit that it
 | Scenario | Seed | Commit | Members | Others with their samples |
 |---|---|---|---|---|
 | `hostile-ruthless` | 7101 | 3e10df88 | 149/149, 3,403 | 99.8% |
+| `hostile-silent` | 7103 | 3e10df88 | 137/137, 2,618 | all |
 | `ruthless`, one piece of each request at the last moment | 902 | a2ecf2fe | 127/127, 3,193 | 99.9% |
 | `deny`, healthy until the count is due, then stalling and hoarding | 903 | a2ecf2fe | 128/128, 3,351 | 99.8% |
 | `deny`, with `rough`'s loss, jitter, clocks and views, a queue of 15 ms and 38 B of framing | 913 | a2ecf2fe | 139/139, 3,500 | **95.5%** |
@@ -35,7 +36,7 @@ The runs were made while the code was changing, so each names the commit that it
 | `ruthless`, and 6.9 Gbit/s of junk at the honest members | 914 | after 8c46c574 | **92/132** | cut too soon |
 | `crowded-calm` | 51 | a2ecf2fe | 400/400, 1,792, `counted` | all |
 
-Not run at full scale: `hostile-silent`, `-slow`, `-liar`, `-flood` and `-worst`, `deny-most` with colluders who play the streams, links of 100 and 150 Mbit/s,
+Not run at full scale: `hostile-slow`, `-liar`, `-flood` and `-worst`, `deny-most` with colluders who play the streams, links of 100 and 150 Mbit/s,
 and networks under 10,000 validators. Those scenarios pass **scaled down**, which says little of their speed. Nothing ran on real processes with the full grid.
 
 ## What each change gained
