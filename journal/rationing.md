@@ -36,6 +36,7 @@ An answer that loses its memory is made again when its client reads on. That mak
 |---|---|---|
 | Eight clients with one put of over half a blob each shut out a quiet one: 30 of its 30 puts were refused, where none had been (real). | A party's only claim was exempt from the threshold, so six took everything. | The exemption ends at a reserve of an eighth of a blob. None of 30 is refused beside 200 such clients (simulated). |
 | Beside 24 keys that each read an answer in 26 s, another would wait about 130 s (derived). | A download could keep its memory for 30 s, and equals take turns. | It is 10 s. The other key has its answer within 36 s (simulated). Many keys that each read in just under 10 s still make a queue. |
+| A proof of a whole blob got 503 after 30 s beside two downloads of one other key (real). | The claim that would hold least went first, so smaller ones passed it for ever. | Claims of over a 32nd of the capacity rank alike. It is granted within 15 s beside eight busy keys (simulated). |
 | A slow reader's answer was made up to 64 times. | It kept a 64th. | It keeps an eighth, from a ration of four blobs. 24 slow readers cost under ten makes each (simulated). |
 
 ## The builder's queue

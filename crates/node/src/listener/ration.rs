@@ -23,6 +23,9 @@ const LAGGARD_FOR: Duration = Duration::from_secs(300);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A party whose claim has waited so long has a standing queue, which more would only lengthen.
 const BACKLOGGED_AFTER: Duration = Duration::from_secs(5);
+/// Claims of over one in so many parts of the capacity rank alike, and so take turns. Otherwise a
+/// stream of large ones would pass a larger one for ever.
+const LARGE_ONE_IN: usize = 32;
 /// How often the log says that claims are being revoked.
 const WARN_EVERY: Duration = Duration::from_secs(60);
 
@@ -214,7 +217,8 @@ impl State {
             let firsts = self.waiting.iter().filter_map(|(&party, claims)| {
                 let (&serial, &Entry { weight, turn, .. }) = claims.first_key_value()?;
                 let lags = self.laggards.get(&party).is_some_and(|at| at.elapsed() < LAGGARD_FOR);
-                let rank = (lags, self.held(party) + weight, turn);
+                let counted = weight.min(self.capacity.div_ceil(LARGE_ONE_IN));
+                let rank = (lags, self.held(party) + counted, turn);
                 self.is_within_threshold(party, weight).then_some((rank, party, serial, weight))
             });
             let next = firsts.min();
@@ -229,8 +233,12 @@ impl State {
             }
             // Near equals must not displace each other, or none would finish. The newest has least to lose.
             let newest = |account: &Account| account.paced().map(|(_, serial, _)| serial).max();
-            let displaced =
-                || self.of_largest(next.map(|((_, would_hold, _), ..)| 2 * would_hold)?, newest);
+            let displaced = || {
+                self.of_largest(
+                    next.map(|(_, party, _, weight)| 2 * (self.held(party) + weight))?,
+                    newest,
+                )
+            };
             let Some((loser, serial)) = self.overdue().or_else(displaced) else { return };
             self.revoke(loser, serial);
         }

@@ -54,6 +54,28 @@ async fn a_paced_claim_gives_way_only_to_a_far_smaller_party_or_when_it_is_overd
     assert_eq!(began.elapsed().as_secs(), 10);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_claim_of_nearly_everything_is_not_passed_for_ever_by_smaller_ones() {
+    for (parties, each) in [(1, 2), (4, 1), (8, 2)] {
+        let ration = Ration::new("bytes", 144, 2.0);
+        let busy = async |index: u32| {
+            sleep(SECOND * index).await;
+            loop {
+                let _claim = ration.claim(party((index % parties).into()), 32).await;
+                sleep(5 * SECOND).await;
+            }
+        };
+        let large = async {
+            sleep(20 * SECOND).await;
+            timeout(15 * SECOND, ration.claim(party(99), 126)).await
+        };
+        tokio::select! {
+            _ = join_all((0..parties * each).map(busy)) => {}
+            claim = large => assert!(claim.is_ok(), "beside {parties} parties"),
+        }
+    }
+}
+
 /// What is served in 100 s, how much of that is a quiet party's 100 calls, and how many calls begin and are cut off, if
 /// `hogs` together make `rate` calls a second. There is room for 16 of a quarter of a second, so for up to 64 a second.
 async fn served(hogs: u64, rate: u32) -> (u32, u32, u32) {
