@@ -21,6 +21,13 @@ impl Archive {
         self.is_unreadable() || self.writes.has_just_failed() || self.refusal.lock().is_some()
     }
 
+    /// The same, but reads count only if a probe's failed too. One object may be refused by itself.
+    pub fn is_down(&self) -> bool {
+        (self.is_unreadable() && self.is_probe_unreadable.load(Ordering::Relaxed))
+            || self.writes.has_just_failed()
+            || self.refusal.lock().is_some()
+    }
+
     /// Whether the last listing failed. Puts and gets need none, but the checks are then incomplete.
     pub fn is_unlistable(&self) -> bool {
         self.listing_failure.lock().is_some()
@@ -29,7 +36,7 @@ impl Archive {
     /// Whether an operator should look at the store. A write that has failed counts for a while, even
     /// if others succeed. An object that cannot be read does not, since that is reported as damage.
     pub fn has_failed_lately(&self) -> bool {
-        self.is_failing() || self.writes.recent_failure().is_some()
+        self.is_down() || self.writes.recent_failure().is_some()
     }
 
     /// Why the store cannot hold a ledger, if its [test](Self::test_store) has shown that.
@@ -42,7 +49,9 @@ impl Archive {
     pub async fn probe(&self) -> Result<()> {
         let name = format!("probes/{}", self.probes.fetch_add(1, Ordering::Relaxed) % REQUESTS_MAX);
         let written = self.write(&name, &[]).await;
-        self.read(&name).await.and(written)
+        let read = self.read(&name).await;
+        self.is_probe_unreadable.store(read == Err(ArchiveError::Unreachable), Ordering::Relaxed);
+        read.and(written)
     }
 
     /// Succeeds once the store has refused to replace an object. A store that replaces it, or that

@@ -203,6 +203,16 @@ async fn a_store_that_is_down_is_not_refused_and_its_own_words_are_passed_on() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn one_object_that_cannot_be_read_does_not_make_a_store_count_as_down() {
+    let (store, archive) = Remote::default().archive();
+    *store.broken.lock() = Some("blobs/");
+    assert_eq!(archive.read("blobs/0/0").await, Err(ArchiveError::Unreachable));
+    assert!(archive.is_failing() && !archive.is_down() && !archive.has_failed_lately());
+    *store.broken.lock() = Some("");
+    assert!(archive.probe().await.is_err() && archive.is_down());
+}
+
+#[tokio::test(start_paused = true)]
 async fn writes_that_fail_for_some_names_show_without_a_break_until_they_have_stopped() {
     let (store, archive) = Remote::default().archive();
     *store.broken.lock() = Some("kept/");
