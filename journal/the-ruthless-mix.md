@@ -70,3 +70,33 @@ At grid 64, with four times the committee and `--down-mbit 25`:
 
 `larkspur search` itself had time for only six trials, at grid 32, from the first of those. It went from 2,031 to 2,144 ms by costly junk at ten members, and three mixes tied to the
 millisecond. So that grid ranks nothing, and a long search at grid 256 is still to be done.
+
+## At full scale
+
+These have the measured world and the default link, and were cut short near the deadline. The streams changed between the runs, so the order is rough.
+
+| Mix | Seed | Members on time | Their p99 |
+|---|---|---|---|
+| **`ruthless`:** the tricks of `worst` with denial, `late` after two pieces, full bitmaps, hoarding from 300 ms | 62, with the first streams | 137 of 144 | a miss |
+| The same | 7101 | 145 of 149 | a miss |
+| The same without herding | 7101 | 149 of 149 | 3,126 ms |
+| The same with herding, `drip` and strays | 902 | 127 of 127 | 3,193 ms |
+| `deny` with decoys, and no answers | 7102 | 140 of 144 | a miss |
+| The turncoat | 903 | 128 of 128 | 3,351 ms |
+| The turncoat with the tricks of `worst`, and `drip` | 8105 | 154 of 154 | 2,897 ms |
+
+The small grid misled us twice: it put `drip` above `late`, and no herding above herding. The first mix stays `ruthless`, since it made the most members miss. Its tricks do not add up
+with the turncoat's. Decoys together with it were not run at full scale.
+
+## Safety
+
+With silence off, at full scale and on fresh seeds, nobody was fooled.
+
+| Scenario | Seed | Victims that got all their samples | Streamed by colluders |
+|---|---|---|---|
+| `eclipse`, slot 0 | 8101 | 69 of 70 | 1.1 GB |
+| `closed-port` | 8102 | 205 of 225 | 5.3 GB |
+| `detour` | 8103 | 148 of 166 | 5.2 GB |
+
+Two attacks were wrong at first. An eclipse fooled nobody even where silence is trusted, because accomplices sent each pong four times, which made the victim wary. And in
+`attack-late-keepers` seven members said "available", rightly: the keepers made up the one piece that was kept back, and the blob was rebuilt from those members.
