@@ -28,7 +28,8 @@ pub fn honest() -> &'static Fixtures {
 pub fn population() -> Population {
     let address = |who| SocketAddr::from(([10, 0, 0, 1], 1000 + who as u16));
     let addresses = (0..=NODES).map(address).collect();
-    let mut population = Population::with(addresses, |seed| Arc::new(QuickKeys(seed))).trusting_silence();
+    let mut population =
+        Population::with(addresses, |seed| Arc::new(QuickKeys(seed))).trusting_silence();
     // If nobody could collude, one "yes" from each of two bands would rightly pass a count.
     population.network.colluders_max = Share::from_thousandths(380).expect("a share");
     population.chain.network = population.network;
