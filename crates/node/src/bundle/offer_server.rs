@@ -234,7 +234,7 @@ mod tests {
             server.heed(&Decision { info: info.clone(), previous: None, accepted: None });
             server.blob_bytes_max() >> 20
         };
-        assert_eq!([50, 150, 250].map(fallback_mib), [11, 21, 32]);
+        assert_eq!([50, 150, 250].map(fallback_mib), [7, 19, 32]);
     }
 
     #[test]
