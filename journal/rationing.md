@@ -39,6 +39,9 @@ An answer that loses its memory is made again when its client reads on. That mak
 | A proof of a whole blob got 503 after 30 s beside two downloads of one other key (real). | The claim that would hold least went first, so smaller ones passed it for ever. | Claims of over a 32nd of the capacity rank alike. It is granted within 15 s beside eight busy keys (simulated). |
 | A slow reader's answer was made up to 64 times. | It kept a 64th. | It keeps an eighth, from a ration of four blobs. 24 slow readers cost under ten makes each (simulated). |
 
+**Still open.** Beside five keys with 40 small gets each, all from custodians, a quiet key's get of 33 MB now has its memory, but got 503 after 60 s, where it takes 3 s alone (real, once).
+By reading, the link to custodians is shared equally among up to 32 gets' reads, whatever their lengths and keys. Shares by length were not tried: four whole gets would then slow the read that confirms a put of 4 MiB from 1.7 s to 11 s (derived).
+
 ## The builder's queue
 
 Blobs are filled a slot at a time, and not claimed, so the queue cannot be a ration. It had debts at two levels, light and modest clients, waivers for the express lane, and turns that could be given up. Most of that
