@@ -409,3 +409,44 @@ Somebody who made none of the changes compared the tests and their support at 34
 | The tests of `resume.rs` | They pass the default retention, which their few slots do not reach, and assert the same. |
 | The stories' fake disk | It takes the new request to bar a slot as the store does, and is unchanged where none is barred. Its bar cannot fail, so only the store's stories cover that. |
 | The other tests that lost their marks | Nothing else in them has changed. `unmarked_folder_with_a_damaged_row` is as it was, and marked. |
+
+## Silence off, 404s without clocks, one ration and the new runner: an independent check
+
+Somebody who made none of the changes compared the tests, their support, the lab's checks, the promise check and the runner at c7532d72 with those at 0cca2d5f.
+It was done by reading, and no test was run. Tests that are new were read only where they succeed an old one.
+
+### Weaker than before
+
+| Test | What is less | Judgement |
+|---|---|---|
+| `a_client_that_was_punctual_for_a_moment_prevents_a_wrong_404_...` | It is gone. A gateway whose clock and client are two slots behind, and all of whose reporters are too, denies a confirmed put. One punctual announcement used to prevent that, and `only_a_gateway_that_is_behind_together_with_...` now asserts the wrong 404. | **Weaker.** It demanded the opposite of [gateway-49](bugs/gateway-49.md) on the same inputs. It is a stated assumption, and the histories never draw it. |
+| The tests and cases of a late "available" | They demanded that no record says it. Now the record may, and only the event and the vote must be absent. | **Weaker, by [design](records-and-votes.md).** A client that reads `/verdicts` must go by `vote`. That no crash or backup changes a record is stricter than before. |
+| The older tests of `lab`, `store`'s stories and `keeping`, `flood` and `real_link` | They are as they were, and so trust silence. Most no longer test the default, and nor do the new tests of [custody-53](bugs/custody-53.md). Of the older safety scenarios, none has a control by default that shows that its attack bites. | **A gap.** The default has every scenario, the swarm, `hostile`, the test of determinism and `streamed`. |
+| The other protocol stories, the operator cases and the devnet's tests | They now run with silence off, and a devnet's default downlink is 250 Mbit/s, for 50. Only those that were seen to be about silence still trust it. | **A gap** the other way. Three had been missed (below), and there may be more. |
+| `rough`, and any scenario that names narrow links | By default `available` is waived, and the run ends with `checks=safety-only` and status 0. Where no count is owed, nodes outside the committee need only samples and a verdict. | Meant, and printed. With silence trusted nothing is waived. |
+| `a_wrong_clock_is_outvoted_...` | One named host that is far ahead now turns every Keccak 404 into a 503. | **Weaker,** and never a wrong answer. |
+| `the_peers_that_are_left_tell_the_time_...` ([security-16](bugs/security-16.md)) | Its mark is gone, and four of seven still do not count. That is now asserted. | The old demand was unsafe. The limit is stated, and not fixed. |
+| The tests of `admission` | Hogs may hold under 5 blobs, for 4, and 6 large puts are taken, for 4. | **Looser.** The total is the same, and `overload.rs` has its old limits. |
+| `urgent_payloads_pass_...`, `a_slow_readers_answer_goes_on_...` | Urgency is tried with one payload for each client, and not eight. No reader changes its pace in mid-answer. | Slightly less. Their mechanisms are gone. |
+| `ledger_origin`, `a_ledger_that_is_to_begin_in_the_future_...` | They get their 404 only once the unread slots are out of the hour. | The old forms demanded [gateway-70](bugs/gateway-70.md). |
+
+### Weaker, and now restored
+
+| Test | What had changed | Now |
+|---|---|---|
+| `slow_readers_at_any_pace_...` | At one pace it had 4 readers for 24, and allowed 64 makes for 10. That hid a return of [gateway-50](bugs/gateway-50.md): another key would have waited about two minutes (derived). | The gateway is fixed, and the test has its workload and its limits. |
+| `a_witness_whose_clock_was_far_ahead_...` | With silence off nobody is a witness, so the only test of [clock-4](bugs/clock-4.md) could not fail. | It trusts silence. |
+| `a_member_that_finds_its_peers_only_after_...`, `thin_view` | Their rules about silence no longer ran. | Both run in both modes. |
+| Two marked tests of [admitted-1](bugs/admitted-1.md) | They lost their marks by moving to the default. Where silence is trusted the wrong answer remains, and had no test. | Each shows it as its control, and the known issues name it. |
+| The judge's V17 | It excused `pending` for ever, after any fault. | Only for 30 s after a restart. No storm has run with this. |
+
+### As strict, or stricter
+
+| Test | Judgement |
+|---|---|
+| The runner | It finds every suite, program, case, scenario and mark that the old one did, and runs each once. Seeds and histories are as many. A missing tool fails in CI, and a step whose build failed counts as failed. A `must fail` mark looks only for its text, so it would hide a second failure in `deny-most` or `hostile-ruthless` where silence is trusted. |
+| The runs that left `attacks.rs` | Each is a scenario's step, with the same grid, seed and debug assertions. |
+| `tests/verdict-mutants` | Every mutant that the first pass misses meets all the old tests. |
+| The scenarios | Older files have only gained comments. |
+| The tests of verdict-11, verdict-14, admitted-2, clock-12 to 14, custody-53, runtime-43, 44 and 48, gateway-59 to 61 and admitted-13 | Each has the same attack or a harder one, and no mark. The first three pass only by default, and keep trust as their control. |
+| The deleted tests of clocks, overdue marks and places | Their mechanisms are gone. Each fixed bug that named one of them still has a test. |
