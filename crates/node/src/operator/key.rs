@@ -36,7 +36,7 @@ pub enum KeyError {
     #[error("{}: {}", .0.display(), .1)]
     Io(PathBuf, io::Error),
     /// A file's permissions are too wide.
-    #[error("other users have access to {path}; run `chmod 600 {path}`, or mount it with mode 0440", path = .0.display())]
+    #[error("other users have access to {path}; run `chmod 600 {path}`, or have root own it with mode 0440 and run as another user", path = .0.display())]
     Exposed(PathBuf),
     /// The file holds no key.
     #[error("{}: expected 64 hex digits, or an encrypted PKCS #8 key in PEM", .0.display())]
