@@ -26,6 +26,9 @@ ones are scaled from a sample.
 That is 27 minutes with no core ever idle. A model of the scheduler with these costs gives 31, of which 3.4 are reserved cores that wait. So the
 length is set by the sum of the computing, and by no chain of steps. **The 25 minutes are not reached by these figures.** `./test` ends with the table that replaces them.
 
+The first whole run shared the machine with other simulations, so only its CPU times count (real). They were higher than these for `attacks.rs`, the simulator's suite,
+the protocol's stories and the small networks under trust. `tests/runner/costs.tsv` has them.
+
 ## What was changed
 
 | Change | Gain |

@@ -36,8 +36,28 @@ The runs were made while the code was changing, so each names the commit that it
 | `ruthless`, and 6.9 Gbit/s of junk at the honest members | 914 | after 8c46c574 | **92/132** | cut too soon |
 | `crowded-calm` | 51 | a2ecf2fe | 400/400, 1,792, `counted` | all |
 
-Not run at full scale: `hostile-slow`, `-liar`, `-flood` and `-worst`, `deny-most` with colluders who play the streams, links of 100 and 150 Mbit/s,
-and networks under 10,000 validators. Those scenarios pass **scaled down**, which says little of their speed. Nothing ran on real processes with the full grid.
+Not run at full scale: links of 100 and 150 Mbit/s, networks under 10,000 validators, junk without an attack, and `victims` to its end. Nothing ran on real processes with the full grid.
+
+## Whole runs on fresh seeds
+
+These are of 06546123, with `larkspur sim SCENARIO --slots 1 --seed SEED` on the measured world, and none was repeated. Every check passed, the audit too.
+Those that are marked were cut 4.1 s into their last slot, and fail only `retrievable` and `audit`, which need the rest of the run.
+
+| Scenario | Seed | Members | Honest nodes with their samples |
+|---|---|---|---|
+| `calm` | 8104 | 400/400, 1,437, `counted` | all |
+| `hostile-silent` | 8106 | 130/130, 2,660 | all |
+| `hostile-slow` | 8107 | 138/138, 3,075 | all |
+| `hostile-ruthless` | 8101 | 139/139, 3,262 | 99.8% |
+| `deny-most` | 8102 | 145/145, 3,272 | 99.9% |
+| `hostile-liar` | 8105 | 154/154, 3,306 | 99.8% |
+| `hostile-worst` | 8103 | **147/148**, 3,511 | 99.7% |
+| `hostile-ruthless`, cut | 8112 | 118/118, 3,336 | 99.8% |
+| `hostile-flood`, cut | 8108 | 153/153, 3,527 | 99.7% |
+| `slow-disks`, two slots, cut | 8109 | all 400 have a verdict on time in both | all |
+
+`worst` and `flood` were slower than `ruthless`, on other seeds and so with more honest members. So `ruthless` has not been shown to be the strongest mix, and [decoys](bugs/verdict-22.md) are stronger.
+Two of these runs are within 40 ms of giving up, so some seeds will miss.
 
 ## What each change gained
 
