@@ -450,3 +450,11 @@ It was done by reading, and no test was run. Tests that are new were read only w
 | The scenarios | Older files have only gained comments. |
 | The tests of verdict-11, verdict-14, admitted-2, clock-12 to 14, custody-53, runtime-43, 44 and 48, gateway-59 to 61 and admitted-13 | Each has the same attack or a harder one, and no mark. The first three pass only by default, and keep trust as their control. |
 | The deleted tests of clocks, overdue marks and places | Their mechanisms are gone. Each fixed bug that named one of them still has a test. |
+
+## Two steps that failed in the first whole runs
+
+- **`attack-stall` on default settings.** Its builder gives honest custodians all pieces of the bands that it withholds, with one column of each spoilt. Under trust they refuse those bands, and the blob is lost.
+  By default they stream the pieces, as the colluders do, so the 20 victims held the blob and `retrievable` passed (simulated). `none_available` is therefore wrong in that mode, which the file was not written for.
+  It is marked to fail there with every standing check passed. Under trust it is unchanged. An independent check read both of these changes, and had this mark tightened.
+- **`tests/outlasting-denial`** had one denied slot of eight accepted, on eight cores that it shared with two other large networks. That is the likely cause, and is not proven: it had passed there once, with six where it needs five (real).
+  The runner had taken it for 3 s of CPU, since it counts only processes that are waited for. It now has cores of its own, and is otherwise unchanged.
