@@ -83,6 +83,11 @@ impl Certificate {
     }
 }
 
+// What the first byte of an encoded slot says of its validator set.
+const SAME_SET: u8 = 0;
+const NEW_SET: u8 = 1;
+const NEW_STAKED_SET: u8 = 2;
+
 /// Encodes or decodes the slots of one stream. A validator set is large, so it is written only
 /// when it differs from that of the slot before.
 #[derive(Debug, Default)]
@@ -95,10 +100,15 @@ impl SlotCodec {
     pub fn encode(&mut self, out: &mut Vec<u8>, info: &SlotInfo) {
         let set = &info.validators;
         let is_new = self.set.replace(set.clone()).as_ref() != Some(set);
-        out.put_u8(is_new.into());
+        out.put_u8(match (is_new, set.is_staked()) {
+            (false, _) => SAME_SET,
+            (true, false) => NEW_SET,
+            (true, true) => NEW_STAKED_SET,
+        });
         if is_new {
             out.put_u64_le(set.first_slot());
             put_identities(out, &set.iter().collect::<Vec<_>>());
+            set.stakes().filter(|_| set.is_staked()).for_each(|stake| out.put_u64_le(stake));
             put_identities(out, set.builders());
             out.put_u8(set.version());
         }
@@ -113,8 +123,18 @@ impl SlotCodec {
 
     /// Reads the stream's next slot.
     pub fn decode(&mut self, input: &mut Cursor) -> Result<SlotInfo, Malformed> {
-        if input.bool()? {
-            let set = ValidatorSet::new(input.u64()?, identities(input)?).map_err(|_| Malformed)?;
+        let kind = input.u8()?;
+        if kind != SAME_SET {
+            let (first_slot, members) = (input.u64()?, identities(input)?);
+            let set = match kind {
+                NEW_SET => ValidatorSet::new(first_slot, members),
+                NEW_STAKED_SET => {
+                    let staked = members.into_iter().map(|member| Ok((member, input.u64()?)));
+                    ValidatorSet::staked(first_slot, staked.collect::<Result<Vec<_>, Malformed>>()?)
+                }
+                _ => return Err(Malformed),
+            };
+            let set = set.map_err(|_| Malformed)?;
             let set = set.with_builders(identities(input)?).map_err(|_| Malformed)?;
             self.set = Some(set.with_version(input.u8()?).into());
         }

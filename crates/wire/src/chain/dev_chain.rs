@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use larkspur_grid::Hash;
 
-use crate::chain::slot::{Network, SlotBuilder, SlotInfo, draw_committee};
+use crate::chain::slot::{Network, SlotBuilder, SlotInfo};
 use crate::chain::validators::ValidatorSet;
 use crate::identity::digest;
 use crate::time::{NOTICE, SLOT, Time};
@@ -52,7 +52,7 @@ impl DevChain {
             start: self.start_of(slot),
             randomness,
             validators: validators.clone(),
-            committee: draw_committee(randomness, validators.numbers(), self.network.committee),
+            committee: validators.draw_committee(randomness, self.network.committee),
             builder: self.builders[slot as usize % self.builders.len()],
         })
     }

@@ -1,4 +1,4 @@
-//! A share of the validators, in a form on which all nodes can agree exactly.
+//! A share of the validators or of their stake, in a form on which all nodes can agree exactly.
 
 use std::fmt;
 
@@ -27,6 +27,11 @@ impl Share {
     /// This share of so many validators, rounded down.
     pub const fn of(self, validators: u32) -> u32 {
         (validators as u64 * self.0 as u64 / 1000) as u32
+    }
+
+    /// This share of so much `stake`, rounded down.
+    pub const fn of_stake(self, stake: u64) -> u64 {
+        (stake as u128 * self.0 as u128 / 1000) as u64
     }
 
     /// The share as a number from 0 to 1.

@@ -3,13 +3,18 @@
 //! The chain names a [`ValidatorSet`] for each epoch, and a builder for each slot. No other party
 //! can add a key.
 //!
-//! Invariant: a set is never empty, and no two of its members share a number or a key.
+//! Invariants:
+//! - A set is never empty, and no two of its members share a number or a key.
+//! - Either every member has a stake or none has. No stake is zero, and their sum fits 64 bits.
 //!
 //! A set does not say where a validator is, or whether it is up. Each node finds that out for
 //! itself, and no two nodes need agree on it.
 
 use std::fmt;
 
+use larkspur_grid::Hash;
+
+use crate::chain::committee::{draw_committee, draw_seats};
 use crate::identity::{Identity, PublicKey, Validator};
 use crate::limits::VERSION;
 
@@ -28,12 +33,21 @@ pub enum Contradiction {
     /// This slot was given another set before.
     #[error("slot {0} has another validator set")]
     OtherSet(u64),
+    /// This validator has a stake of zero, or none although others of its set have one.
+    #[error("validator {} needs a stake above 0, since its set has stakes", .0.0)]
+    NoStake(Validator),
+    /// A set's stakes add up to 2^64 or more.
+    #[error("the sum of the stakes does not fit 64 bits: give them in a larger unit")]
+    TooMuchStake,
 }
 
 /// The validators of every slot from [`ValidatorSet::first_slot`] until the next set's.
 ///
 /// They are the slot's custodians, the only nodes that are given strands or are heard in its roll
 /// call, and those from whom its committee is drawn.
+///
+/// A set may give each of them a [stake](ValidatorSet::staked). Every share of the set is then a share
+/// of its stake. Without stakes, each validator counts as one.
 ///
 /// A set also names the version of the protocol that its slots have. Sets are named well ahead, so
 /// a node learns in good time that it must be upgraded.
@@ -45,6 +59,8 @@ pub struct ValidatorSet {
     /// touches little memory.
     numbers: Vec<Validator>,
     keys: Vec<PublicKey>,
+    /// The stake of each member and of all before it together. It is empty in a set without stakes.
+    running_stakes: Vec<u64>,
     builders: Vec<Identity>,
 }
 
@@ -67,7 +83,27 @@ impl ValidatorSet {
         }
         debug_assert!(members.is_sorted_by(|a, b| a.validator < b.validator));
         let (numbers, keys) = members.iter().map(|it| (it.validator, it.key)).unzip();
-        Ok(Self { first_slot, version: VERSION, numbers, keys, builders: Vec::new() })
+        let (running_stakes, builders) = Default::default();
+        Ok(Self { first_slot, version: VERSION, numbers, keys, running_stakes, builders })
+    }
+
+    /// The set of `members` and their stakes, given in any order, that takes over at `first_slot`.
+    pub fn staked(
+        first_slot: u64,
+        members: impl IntoIterator<Item = (Identity, u64)>,
+    ) -> Result<Self, Contradiction> {
+        let mut members: Vec<_> = members.into_iter().collect();
+        members.sort_unstable_by_key(|(member, _)| member.validator);
+        let mut set = Self::new(first_slot, members.iter().map(|&(member, _)| member))?;
+        let mut sum = 0_u64;
+        for (member, stake) in members {
+            if stake == 0 {
+                return Err(Contradiction::NoStake(member.validator));
+            }
+            sum = sum.checked_add(stake).ok_or(Contradiction::TooMuchStake)?;
+            set.running_stakes.push(sum);
+        }
+        Ok(set)
     }
 
     /// The same set, with a list of the builders who are not validators and may build its slots.
@@ -147,6 +183,59 @@ impl ValidatorSet {
     /// The key of `validator`, if it is a member.
     pub fn key(&self, validator: Validator) -> Option<&PublicKey> {
         Some(&self.keys[self.index_of(validator)?])
+    }
+
+    /// Whether the chain has given its members stakes.
+    pub fn is_staked(&self) -> bool {
+        !self.running_stakes.is_empty()
+    }
+
+    /// The members' stakes, in the order of [`ValidatorSet::numbers`]. Each is 1 in a set without stakes.
+    pub fn stakes(&self) -> impl Iterator<Item = u64> + Clone {
+        (0..self.len()).map(|index| self.stake_at(index))
+    }
+
+    /// The stake of `validator`, which is 0 if it is no member.
+    pub fn stake(&self, validator: Validator) -> u64 {
+        self.index_of(validator).map_or(0, |index| self.stake_at(index))
+    }
+
+    /// The stake of these `validators` together. None may be given twice.
+    pub fn stake_of(&self, validators: impl IntoIterator<Item = Validator>) -> u64 {
+        validators.into_iter().map(|validator| self.stake(validator)).sum()
+    }
+
+    /// The stake of all members.
+    pub fn total_stake(&self) -> u64 {
+        self.running_stakes.last().copied().unwrap_or(self.len() as u64)
+    }
+
+    /// The member that owns this `unit` of the stake, which must be below the total. The units are
+    /// numbered through the members in ascending order, so a random one draws a member by its stake.
+    pub fn owner_of(&self, unit: u64) -> Validator {
+        match self.is_staked() {
+            true => self.numbers[self.running_stakes.partition_point(|&sum| sum <= unit)],
+            false => self.numbers[unit as usize],
+        }
+    }
+
+    /// How many seats its committee has, on a network whose committees have `size`.
+    pub fn seats(&self, size: u32) -> usize {
+        if self.is_staked() { size as usize } else { self.len().min(size as usize) }
+    }
+
+    /// The committee that `randomness` draws from it, in ascending order, with an entry for each seat.
+    /// Only in a set with stakes can a validator have several.
+    pub fn draw_committee(&self, randomness: Hash, size: u32) -> Vec<Validator> {
+        match self.is_staked() {
+            true => draw_seats(randomness, &self.numbers, &self.running_stakes, size),
+            false => draw_committee(randomness, &self.numbers, size),
+        }
+    }
+
+    fn stake_at(&self, index: usize) -> u64 {
+        let before = || index.checked_sub(1).map_or(0, |before| self.running_stakes[before]);
+        self.running_stakes.get(index).map_or(1, |sum| sum - before())
     }
 
     /// The key of a member, or of a builder that the set names.

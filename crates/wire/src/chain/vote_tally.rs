@@ -1,6 +1,6 @@
 //! Counting one slot's votes, as a chain or a gateway does.
 //!
-//! Invariant: a tally counts each member once, by the first valid vote that it sees from it.
+//! Invariant: a tally counts each member once for each of its seats, by the first valid vote that it sees from it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -62,9 +62,9 @@ impl VoteTally {
         if first == header { Ok(()) } else { Err(VoteError::Contradicts) }
     }
 
-    /// How many members have voted "available".
+    /// How many seats have voted "available".
     pub fn available(&self) -> usize {
-        self.votes.len()
+        self.votes.keys().map(|&voter| self.info.seats(voter)).sum()
     }
 
     /// The slot that the votes are for.
@@ -72,13 +72,16 @@ impl VoteTally {
         &self.info
     }
 
-    /// The header with the most votes, and those votes, if there are at least `quorum` of them.
+    /// The header that the most seats have voted for, and those votes, if they have at least `quorum` seats.
     pub fn certificate(&self, quorum: usize) -> Option<Certificate> {
         let mut by_header = BTreeMap::<_, Vec<_>>::new();
         for (&voter, &(header, signature)) in &self.votes {
             by_header.entry(header).or_default().push((voter, signature));
         }
-        let (header, votes) = by_header.into_iter().max_by_key(|(_, votes)| votes.len())?;
-        (votes.len() >= quorum).then_some(Certificate { header, votes })
+        let seats = |votes: &[(Validator, Signature)]| -> usize {
+            votes.iter().map(|&(voter, _)| self.info.seats(voter)).sum()
+        };
+        let (header, votes) = by_header.into_iter().max_by_key(|(_, votes)| seats(votes))?;
+        (seats(&votes) >= quorum).then_some(Certificate { header, votes })
     }
 }
