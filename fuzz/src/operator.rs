@@ -9,14 +9,14 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use enr::{CombinedKey, Enr};
+use larkspur_discovery::{record, referral};
 use larkspur_lab::population::{Population, slot_start};
 use larkspur_lab::scenario::{Overrides, Scenario};
 use larkspur_lab::world::World;
 use larkspur_node::api::jwt;
-use larkspur_node::bundle::{Digest, Table};
-use larkspur_node::discovery::{record, referral};
-use larkspur_node::gateway::Commitment;
 use larkspur_node::operator::Config;
+use larkspur_rollup::bundle::{Digest, Table};
+use larkspur_rollup::commitment::Commitment;
 use larkspur_wire::{Cursor, SlotCodec};
 
 use crate::fixture;

@@ -16,8 +16,8 @@ NODES_MAX, GRID = 2000, 64
 
 # The Rust suites that use real sockets and clocks. So do the unit tests, but for those of the crates without I/O.
 REAL_TIME_SUITES = {"devnet", "flood", "real_link"}
-CRATES_WITHOUT_IO = {"grid", "protocol", "vectors", "verdict", "wire"}
-# The unit tests of `node` that fill every core.
+CRATES_WITHOUT_IO = {"grid", "protocol", "rollup", "sizing", "text", "vectors", "verdict", "wire"}
+# The unit tests of `gateway` that fill every core.
 UNIT_HISTORIES = "retrieval::histories::"
 # The Rust suites that `quick` runs besides the unit tests. The others simulate or run whole networks.
 QUICK_SUITES = ["bounds", "encodings", "histories", "properties", "rules", "stories", "vectors"]
@@ -97,8 +97,8 @@ def rust_suites() -> Iterator[Step]:
         is_unit = suite == "lib" or suite.startswith("bin-")
         is_real_time = suite in REAL_TIME_SUITES or (is_unit and crate not in CRATES_WITHOUT_IO)
         lane, run = Lane.REAL_TIME if is_real_time else Lane.COMPUTING, ["run", crate, suite]
-        if (crate, suite) == ("node", "lib"):
-            yield suite_step("rust/node/lib-histories", Lane.COMPUTING, *run, UNIT_HISTORIES)
+        if (crate, suite) == ("gateway", "lib"):
+            yield suite_step("rust/gateway/lib-histories", Lane.COMPUTING, *run, UNIT_HISTORIES)
             run += ["--skip", UNIT_HISTORIES]
         yield suite_step(f"rust/{crate}/{suite}", lane, *run)
 

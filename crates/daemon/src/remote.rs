@@ -4,8 +4,8 @@ use std::path::PathBuf;
 
 use clap::Args;
 use larkspur_node::api::{Client, ClientError};
-use larkspur_node::json::Hex;
 use larkspur_node::operator::files::read_secret;
+use larkspur_text::json::Hex;
 
 use crate::exit::{Failure, Outcome};
 

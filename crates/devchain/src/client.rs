@@ -6,8 +6,8 @@ use std::time::Duration;
 use std::{io, thread};
 
 use larkspur_node::operator::ChainFeed;
-use larkspur_node::runtime::{InputSender, Stopped};
 use larkspur_protocol::Input;
+use larkspur_runtime::{InputSender, Stopped};
 use larkspur_wire::{
     Contact, Cursor, Decision, Malformed, Network, PublicKey, SlotCodec, Validator, Vote,
 };

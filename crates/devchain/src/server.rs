@@ -12,7 +12,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use larkspur_node::listener::{self, Connection, Party};
+use larkspur_http::{Connection, Party};
 use larkspur_protocol::AddressBook;
 use larkspur_wire::{
     Cursor, DevChain, NOTICE, PublicKey, SecretKey, SlotCodec, SlotInfo, Time, Validator, Vote,
@@ -94,7 +94,7 @@ impl ChainServer {
             let service = service.clone();
             let serve =
                 move |stream, connection| service.clone().serve(stream, connection, callers);
-            runtime.spawn(listener::serve(listener, pending::<()>(), serve));
+            runtime.spawn(larkspur_http::serve(listener, pending::<()>(), serve));
         }
         if let Deciding::Elsewhere(finaliser) = service.setup.deciding {
             runtime.spawn(service.clone().follow_enrolments(finaliser));

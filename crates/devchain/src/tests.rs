@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 
 use larkspur_grid::Side;
-use larkspur_node::runtime::Stopped;
 use larkspur_protocol::{AddressBook, Input};
+use larkspur_runtime::Stopped;
 use larkspur_wire::{
     DevChain, Ground, HeaderId, Heard, Keys, NOTICE, Network, Reason, SecretKey, SlotBuilder,
     SyncedVerdict, Time, Validator, ValidatorSet, Verdict, Vote,

@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 use std::time::Instant;
 
 use bytes::Bytes;
-use larkspur_node::runtime::Socket;
+use larkspur_runtime::Socket;
 
 const BURSTS: usize = 3000;
 /// A name, a datagram's length, and the datagrams of a burst as so many runs of so many.

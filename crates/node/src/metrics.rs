@@ -5,21 +5,21 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use larkspur_chain_view::confirmation::Confirmation;
+use larkspur_chain_view::finding::Check;
+use larkspur_chain_view::snapshot::Outlook;
+use larkspur_chain_view::state::NodeState;
+use larkspur_gateway::retrieval::keeper::ArchiveStatus;
 use larkspur_protocol::readiness::Abstention;
 use larkspur_protocol::{Backlog, Counters, DiskReply, Dropped, Event, EventKind, Input, Output};
+use larkspur_runtime::Observer;
+use larkspur_text::json::reason_name;
 use larkspur_wire::{Ground, HEADERS_BYTES, Purpose, Reason, Time, Verdict};
 use prometheus::core::Collector;
 use prometheus::{
     Gauge, HistogramOpts, HistogramVec, IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts,
     Registry, TextEncoder,
 };
-
-use crate::confirmation::Confirmation;
-use crate::finding::Check;
-use crate::gateway::retrieval::keeper::ArchiveStatus;
-use crate::json::reason_name;
-use crate::runtime::Observer;
-use crate::state::{NodeState, Outlook};
 
 /// The buckets of the time to a verdict. One ends at exactly 4 s, which makes "on time" a count and
 /// not an estimate.
@@ -234,7 +234,9 @@ impl Meter {
     fn decided(&self, now: Time, verdict: &Verdict) {
         let Self(metrics, state) = self;
         metrics.verdicts.with_label_values(&[reason_name(verdict.reason)]).inc();
-        if let Some(start) = state.read(|snapshot| Some(snapshot.slots.get(&verdict.slot)?.start)) {
+        if let Some(start) =
+            state.read(|snapshot| Some(snapshot.schedule.slots.get(&verdict.slot)?.start))
+        {
             let label = if verdict.is_available() { "available" } else { "unavailable" };
             let histogram = metrics.verdict_seconds.with_label_values(&[label]);
             histogram.observe(now.since(start).as_secs_f64());
@@ -244,7 +246,7 @@ impl Meter {
     fn count_confirmation(&self, slot: u64, outcome: Confirmation) {
         let Self(metrics, state) = self;
         if outcome != Confirmation::Pending {
-            let ground = ground_label(state.read(|snapshot| snapshot.ground_of(slot)));
+            let ground = ground_label(state.read(|snapshot| snapshot.log.ground_of(slot)));
             metrics.confirmations.with_label_values(&[ground, outcome.name()]).inc();
         }
     }

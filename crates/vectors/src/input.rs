@@ -2,7 +2,7 @@
 //! in the file, so these functions panic on one.
 
 use larkspur_grid::{Axis, Commitment, Context, LineId, Manifest, Side};
-use larkspur_node::json::ValidatorSetJson;
+use larkspur_text::json::ValidatorSetJson;
 use larkspur_wire::{PublicKey, SecretKey, ValidatorSet};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};

@@ -7,15 +7,15 @@ use std::time::Duration;
 
 use clap::Args;
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
+use larkspur_daemon::exit::{Failure, Outcome};
 use larkspur_lab::check::Histogram;
 use larkspur_lab::devnet::{self, DevnetError, GatewayAddress, Hosts, Options, Part, Progress};
 use larkspur_lab::scenario::Scenario;
-use larkspur_node::bundle::payload_bytes_max;
+use larkspur_rollup::bundle::payload_bytes_max;
 
 use super::check::conclude;
 use super::sim::stop_on_signal;
 use crate::run_options::RunOptions;
-use larkspur_daemon::exit::{Failure, Outcome};
 
 /// What runs when no scenario is named.
 const DEFAULT_SCENARIO: &str = include_str!("../../../../scenarios/real/devnet.toml");

@@ -10,9 +10,9 @@ use larkspur_daemon::exit::{Failure, Outcome};
 use larkspur_daemon::remote::Remote;
 use larkspur_devchain::ChainClient;
 use larkspur_lab::devnet::UNSHAPED_MBIT;
-use larkspur_node::holdable::Holdable;
 use larkspur_node::operator::config::{Chain, Config, HTTP_PORT};
 use larkspur_node::operator::key;
+use larkspur_sizing::holdable::Holdable;
 use larkspur_wire::{Contact, Keys, Network, SecretKey};
 
 #[derive(Debug, Args)]

@@ -3,7 +3,8 @@
 use std::path::PathBuf;
 
 use clap::Args;
-use larkspur_node::finding::{self, Finding};
+use larkspur_chain_view::finding;
+use larkspur_chain_view::finding::Finding;
 use larkspur_node::operator::{Config, RunError, examine};
 
 use crate::exit::{self, Failure, Outcome};

@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 
 use clap::Args;
-use larkspur_node::json::Hex;
 use larkspur_node::operator::key::{self, KeyError};
+use larkspur_text::json::Hex;
 use larkspur_wire::{Keys, SecretKey};
 
 use crate::exit::{self, Failure, Outcome};

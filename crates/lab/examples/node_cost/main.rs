@@ -31,7 +31,7 @@ use larkspur_lab::participants::{Directory, Participants, real_keys};
 use larkspur_lab::population::{Population, Who, slot_start};
 use larkspur_lab::scenario::{Overrides, Scenario};
 use larkspur_lab::world::World;
-use larkspur_node::runtime::system_time;
+use larkspur_runtime::system_time;
 use larkspur_wire::{DEADLINE, Time};
 
 use self::node::{Process, Usage};

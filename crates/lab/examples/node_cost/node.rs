@@ -7,8 +7,8 @@ use std::{fs, thread};
 
 use larkspur_lab::participants::Participants;
 use larkspur_lab::population::{NOTICE, Who};
-use larkspur_node::runtime::{Disks, KeyAgreement, Runtime, Udp, system_time};
 use larkspur_protocol::{Endpoint, Input, Node, NodeSettings};
+use larkspur_runtime::{Disks, KeyAgreement, Runtime, Udp, system_time};
 use larkspur_store::{RealFolder, Store, VerdictLog};
 use larkspur_wire::Time;
 use tempfile::TempDir;

@@ -7,7 +7,7 @@
 use std::thread;
 use std::time::Duration;
 
-use larkspur_node::runtime::system_time;
+use larkspur_runtime::system_time;
 use larkspur_wire::Time;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};

@@ -22,8 +22,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use larkspur_node::runtime::{Received, Socket, Transport, Waker, system_time};
 use larkspur_protocol::Input;
+use larkspur_runtime::{Received, Socket, Transport, Waker, system_time};
 use larkspur_wire::Time;
 use rustc_hash::FxHashMap;
 use rustix::thread::set_current_timer_slack;

@@ -1,8 +1,9 @@
 //! The protocol's parameters in a run, and whether its links can carry them.
 
 use larkspur_grid::Side;
-use larkspur_node::capacity::{self, Shortfall};
 use larkspur_protocol::LinkRates;
+use larkspur_sizing::capacity;
+use larkspur_sizing::capacity::Shortfall;
 use larkspur_wire::{BAND_CUSTODIANS, Network, Share};
 
 use super::Population;

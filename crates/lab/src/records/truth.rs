@@ -1,8 +1,8 @@
 //! Converts the protocol's values to their form in the records.
 
 use larkspur_grid::{CELL_BYTES, Column, Grid, Position, Row, Side};
-use larkspur_node::bundle::is_bundle;
 use larkspur_protocol::Publication;
+use larkspur_rollup::bundle::is_bundle;
 use larkspur_wire::{HeaderId, Vote};
 
 use super::{Answer, Committed, Digest, Ground, Tag, Verdict};

@@ -13,12 +13,11 @@ use axum::middleware::Next;
 use axum::response::Response;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
-
-use crate::gateway::{Client, Quota};
-use crate::json::Hex;
-use crate::listener::Party;
-use crate::listener::http::{Caller, Problem};
-use crate::listener::uploads::drain;
+use larkspur_gateway::{Client, Quota};
+use larkspur_http::Party;
+use larkspur_http::http::{Caller, Problem};
+use larkspur_http::uploads::drain;
+use larkspur_text::json::Hex;
 
 /// Tells apart clients that share an address on an open gateway.
 const CLIENT_HEADER: &str = "larkspur-client";

@@ -14,18 +14,18 @@ use axum::middleware::{self, Next};
 use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
+use larkspur_chain_view::snapshot::Snapshot;
+use larkspur_http::Party;
+use larkspur_http::http::{Caller, Problem, parse_json};
 use larkspur_protocol::readiness::Abstention;
+use larkspur_runtime::system_time;
+use larkspur_text::json::{Decimal, Hex, SlotJson, ValidatorSetJson};
 use larkspur_wire::ValidatorSet;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::session::{ChainApi, Session, must_join};
 use super::{confirmations, decisions, jwt, notices};
-use crate::json::{Decimal, Hex, SlotJson, ValidatorSetJson};
-use crate::listener::Party;
-use crate::listener::http::{Caller, Problem, parse_json};
-use crate::runtime::system_time;
-use crate::state::Snapshot;
 
 /// The longest request body. It has room for an hour of slots, and for a dozen sets of fifty
 /// thousand validators.

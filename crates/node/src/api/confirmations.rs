@@ -8,13 +8,13 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::routing::get;
 use axum::{Json, Router};
+use larkspur_chain_view::confirmation::Confirmation;
+use larkspur_http::http::Problem;
 use larkspur_protocol::Input;
+use larkspur_text::json::{Decimal, Hex};
 use serde_json::{Value, json};
 
 use super::session::Session;
-use crate::confirmation::Confirmation;
-use crate::json::{Decimal, Hex};
-use crate::listener::http::Problem;
 
 pub(super) fn routes(session: Arc<Session>) -> Router {
     Router::new()

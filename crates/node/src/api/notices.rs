@@ -11,15 +11,16 @@ use axum::response::sse::{Event, KeepAlive, Sse};
 use axum::routing::get;
 use axum::{Json, Router};
 use futures_util::{StreamExt, stream};
+use larkspur_chain_view::confirmation::Confirmation;
+use larkspur_chain_view::log_copy::{Unproven, Untellable};
+use larkspur_chain_view::state::{NodeState, Notice};
+use larkspur_http::http::Problem;
+use larkspur_runtime::system_time;
+use larkspur_text::json::{Decimal, Hex, reason_name};
 use larkspur_wire::{Ground, Heard, Verdict, Vote};
 use serde_json::{Value, json};
 
 use super::confirmations::confirmation_json;
-use crate::confirmation::Confirmation;
-use crate::json::{Decimal, Hex, reason_name};
-use crate::listener::http::Problem;
-use crate::runtime::system_time;
-use crate::state::{NodeState, Notice, Unproven, Untellable};
 
 const TOPICS: [&str; 4] = ["verdict", "vote", "confirmation", "handover"];
 /// A new stream starts with the confirmations of this many of the latest slots. The next slot is
@@ -68,13 +69,18 @@ async fn events(
         Some((notices.recv().await.ok()?, notices))
     });
     let so_far = state.read(|snapshot| {
-        let open = snapshot.slots.values().rev().take_while(|info| system_time() < info.deadline());
+        let open = snapshot
+            .schedule
+            .slots
+            .values()
+            .rev()
+            .take_while(|info| system_time() < info.deadline());
         let of_slot = |slot: &u64| {
             let verdict = snapshot.verdict(*slot, system_time()).ok().flatten();
             let verdict = verdict.cloned().map(Notice::Verdict);
             verdict.into_iter().chain(snapshot.votes.get(slot).copied().map(Notice::Vote))
         };
-        let latest = snapshot.slots.keys().rev().take(CONFIRMATIONS_REPLAYED);
+        let latest = snapshot.schedule.slots.keys().rev().take(CONFIRMATIONS_REPLAYED);
         let outcomes = latest.filter_map(|&slot| match snapshot.confirmations.get(&slot)? {
             Confirmation::Pending => None,
             &outcome => Some(Notice::Confirmation(slot, outcome)),
@@ -110,7 +116,7 @@ fn is_too_late(state: &NodeState, notice: &Notice) -> bool {
         _ => return false,
     };
     state.read(|snapshot| {
-        snapshot.slots.get(&slot).is_none_or(|info| system_time() > info.deadline())
+        snapshot.schedule.slots.get(&slot).is_none_or(|info| system_time() > info.deadline())
     })
 }
 
@@ -156,16 +162,16 @@ fn vote_json(vote: &Vote) -> Value {
 #[cfg(test)]
 mod tests {
     use larkspur_protocol::{self as protocol, EventKind, Output};
+    use larkspur_runtime::Observer;
     use larkspur_wire::{HeaderId, Time};
     use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
     use tokio::net::{TcpListener, TcpStream};
 
     use super::*;
-    use crate::runtime::Observer;
 
     /// The first event that a client of `topic` reads, if a blob is handed on and then one is unconfirmed.
     async fn first_event(topic: &str) -> (String, Value) {
-        let mut state = NodeState::new();
+        let mut state = NodeState::default();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let serving = axum::serve(listener, routes(state.clone())).into_future();

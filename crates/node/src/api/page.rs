@@ -9,12 +9,12 @@ use axum::extract::State;
 use axum::response::Html;
 use axum::routing::get;
 use axum::{Json, Router};
+use larkspur_chain_view::snapshot::Snapshot;
+use larkspur_chain_view::state::NodeState;
+use larkspur_gateway::Gateway;
+use larkspur_text::json::{Decimal, Hex};
 use larkspur_wire::{Ground, SlotInfo, Time};
 use serde::Serialize;
-
-use crate::gateway::Gateway;
-use crate::json::{Decimal, Hex};
-use crate::state::{NodeState, Snapshot};
 
 /// How many slots are listed. They are copied under a lock that the machine needs, so they are few.
 const SLOTS_LISTED: usize = 32;
@@ -56,7 +56,7 @@ async fn recent_slots(
     State((gateway, state)): State<(Arc<Gateway>, NodeState)>,
 ) -> Json<Vec<SlotOutcome>> {
     let mut slots: Vec<_> = state.read(|snapshot| {
-        let latest = snapshot.slots.values().rev().take(SLOTS_LISTED);
+        let latest = snapshot.schedule.slots.values().rev().take(SLOTS_LISTED);
         latest.map(|info| outcome(snapshot, info)).collect()
     });
     // The lengths are under another lock, which must not be waited for while the snapshot is held.
@@ -71,7 +71,7 @@ async fn recent_slots(
 fn outcome(snapshot: &Snapshot, info: &SlotInfo) -> SlotOutcome {
     let slot = info.slot;
     let after_ms = |time: &Time| Decimal(time.since(info.start).as_millis() as u64);
-    let verdict = snapshot.verdicts.get(&slot).zip(snapshot.synced_at.get(&slot));
+    let verdict = snapshot.log.verdicts.get(&slot).zip(snapshot.log.synced_at.get(&slot));
     let decision = snapshot.decisions.get(slot).zip(snapshot.decided_at.get(&slot));
     SlotOutcome {
         slot: Decimal(slot),

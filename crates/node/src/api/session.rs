@@ -5,16 +5,15 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use axum::http::StatusCode;
+use larkspur_chain_view::state::NodeState;
+use larkspur_gateway::Gateway;
+use larkspur_http::http::Problem;
 use larkspur_protocol::{Input, Registry};
+use larkspur_runtime::{InputSender, system_time};
+use larkspur_text::json::{Hex, SlotJson};
 use larkspur_wire::{
     Contradiction, Identity, Network, SLOT, SLOT_NUMBER_MAX, SlotInfo, ValidatorSet,
 };
-
-use crate::gateway::Gateway;
-use crate::json::{Hex, SlotJson};
-use crate::listener::http::Problem;
-use crate::runtime::{InputSender, system_time};
-use crate::state::NodeState;
 
 /// How many slots are kept to compare later input with: somewhat more than an hour's.
 const SLOTS_KEPT: usize = 320;
@@ -240,10 +239,10 @@ impl Announcements {
 
 #[cfg(test)]
 mod tests {
+    use larkspur_chain_view::testing;
     use larkspur_wire::Time;
 
     use super::*;
-    use crate::testing;
 
     fn slot(slot: u64, randomness: u8) -> Arc<SlotInfo> {
         let info = testing::slot(slot, Time(0) + SLOT * slot as u32);

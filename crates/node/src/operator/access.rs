@@ -8,16 +8,16 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use larkspur_builder::{Gateways, OfferServer};
+use larkspur_gateway::Quota;
+use larkspur_http::tls::Certificate;
 use larkspur_wire::PublicKey;
 use tokio_rustls::TlsAcceptor;
 
 use super::config::{Builder, Config, Gateway, Http, Tls};
 use super::{files, reload};
 use crate::api::access::ApiKeys;
-use crate::bundle::{Gateways, OfferServer};
 use crate::error::InvalidSetting;
-use crate::gateway::Quota;
-use crate::listener::tls::Certificate;
 
 /// The TLS of the HTTP port, if it has any. A reload takes up a renewed certificate.
 pub(super) fn tls(config: &Config) -> Result<Option<TlsAcceptor>, InvalidSetting> {

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
+use larkspur_gateway::retrieval::archive::Archive;
+use larkspur_gateway::retrieval::store;
 use tokio::runtime::Handle;
 use tokio::task::block_in_place;
 use tokio::time::timeout;
 
 use super::config::Config;
 use crate::error::{InvalidSetting, RunError};
-use crate::gateway::retrieval::archive::Archive;
-use crate::gateway::retrieval::store;
 
 /// How long a start waits for the test of a store.
 const TEST_TIMEOUT: Duration = Duration::from_secs(5);

@@ -7,9 +7,8 @@ use std::io;
 use std::sync::Arc;
 
 use larkspur_protocol::Output;
+use larkspur_runtime::{InputSender, Observer};
 use larkspur_wire::{Decision, Time, Vote};
-
-use crate::runtime::{InputSender, Observer};
 
 /// The client of a chain.
 pub trait ChainFeed {

@@ -20,15 +20,16 @@ use std::fmt::Display;
 use std::io;
 use std::sync::{Arc, Mutex, PoisonError};
 
+use larkspur_chain_view::log_copy::Unproven;
+use larkspur_chain_view::state::NodeState;
 use larkspur_grid::{Axis, Hash};
 use larkspur_protocol::{DiskError, Input};
+use larkspur_runtime::{InputSender, Stopped};
 use larkspur_store::{CustodyStore, Folder, Lock, RealFolder, VerdictLog};
 use larkspur_wire::{Band, Network, PublicKey, SlotInfo};
 
 use super::config::Config;
 use crate::error::InvalidSetting;
-use crate::runtime::{InputSender, Stopped};
-use crate::state::{NodeState, Unproven};
 
 const MARK: &str = "owner-";
 /// With a slot's number it names a file, which says that the verdicts up to that may be another's.
@@ -84,7 +85,7 @@ pub(super) fn claim_for_node(
     if let Some(slot) = noted.take_if(|_| newest_verdict(&folder) == Ok(None)) {
         _ = folder.remove(&format!("{UNPROVEN}{slot}"));
     }
-    state.update(|it| it.unproven = noted.map(Unproven::Adopted));
+    state.update(|it| it.log.unproven = noted.map(Unproven::Adopted));
     let Some(mark) = mark else { return Ok((folder, None)) };
     let newest = newest_verdict(&folder).map_err(|it| unusable(config, it))?;
     let rows = rows_in(config, &folder)?.into_iter().collect();
@@ -112,7 +113,7 @@ pub(super) fn claim_for_node(
         it.adopt_unproven();
         return Ok((folder, None));
     }
-    it.state.update(|snapshot| snapshot.unproven = newest.map(Unproven::Unjudged));
+    it.state.update(|snapshot| snapshot.log.unproven = newest.map(Unproven::Unjudged));
     Ok((folder, Some(it)))
 }
 
@@ -261,7 +262,7 @@ impl Adoption {
     fn adopt(&self) {
         self.unproven_mark().iter().for_each(|name| _ = self.folder.remove(name));
         make_marks(&self.folder, [self.mark.clone()]);
-        self.state.update(|snapshot| snapshot.unproven = None);
+        self.state.update(|snapshot| snapshot.log.unproven = None);
     }
 
     /// Takes the folder for what this key does from now on, and leaves open whose its verdicts are.
@@ -270,7 +271,7 @@ impl Adoption {
             return;
         }
         make_marks(&self.folder, self.unproven_mark().into_iter().chain([self.mark.clone()]));
-        self.state.update(|snapshot| snapshot.unproven = self.newest.map(Unproven::Adopted));
+        self.state.update(|snapshot| snapshot.log.unproven = self.newest.map(Unproven::Adopted));
         if let Some(slot) = self.newest {
             tracing::warn!("{}", Unproven::Adopted(slot));
         }

@@ -11,6 +11,8 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use ed25519::pkcs8::KeypairBytes;
+use larkspur_text::file;
+use larkspur_text::json::Hex;
 use pkcs8::der::pem::PemLabel;
 use pkcs8::der::zeroize::Zeroizing;
 use pkcs8::pkcs5::{pbes2, scrypt};
@@ -20,8 +22,6 @@ use pkcs8::{
 };
 
 use super::files;
-use crate::json::Hex;
-use crate::text;
 
 /// The systemd credential that holds the password, if no file is named for it.
 const PASSWORD_CREDENTIAL: &str = "key-password";
@@ -58,8 +58,8 @@ pub enum KeyError {
 /// Reads the key at `path`. If that is encrypted, the password is the first line of
 /// `password_file`, or else of the systemd credential `key-password`.
 pub fn read(path: &Path, password_file: Option<&Path>) -> Result<[u8; 32], KeyError> {
-    let text = text::decode(&read_private(path)?).map_err(|_| KeyError::Malformed(path.into()))?;
-    let text = Zeroizing::new(text::tidy_pem(&Zeroizing::new(text)));
+    let text = file::decode(&read_private(path)?).map_err(|_| KeyError::Malformed(path.into()))?;
+    let text = Zeroizing::new(file::tidy_pem(&Zeroizing::new(text)));
     if !text.contains("-----BEGIN ENCRYPTED PRIVATE KEY-----") {
         return files::parse_secret(&text).ok_or_else(|| KeyError::Malformed(path.into()));
     }

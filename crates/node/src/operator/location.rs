@@ -5,17 +5,18 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 
+use larkspur_chain_view::location::{Location, Source};
+use larkspur_chain_view::state::NodeState;
+use larkspur_discovery::Sockets;
+use larkspur_discovery::nat::{LOOK_EVERY, LOOK_EVERY_IN_A_SLOT, Locator, Port, Settings};
 use larkspur_protocol::Input;
+use larkspur_runtime::{InputSender, system_time};
 use tokio::runtime::Runtime;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::config::Config;
-use crate::discovery::Sockets;
 use crate::error::InvalidSetting;
-use crate::nat::{LOOK_EVERY, LOOK_EVERY_IN_A_SLOT, Location, Locator, Port, Settings, Source};
-use crate::runtime::{InputSender, system_time};
-use crate::state::NodeState;
 
 /// How long a stop waits for the router.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -76,7 +77,7 @@ pub(super) async fn follow(locator: SharedLocator, state: NodeState, send_input:
     let mut looked_at = Instant::now();
     loop {
         sleep(LOOK_EVERY_IN_A_SLOT).await;
-        let is_deciding = state.read(|snapshot| snapshot.is_deciding(system_time()));
+        let is_deciding = state.read(|snapshot| snapshot.schedule.is_deciding(system_time()));
         if !is_deciding && looked_at.elapsed() < LOOK_EVERY {
             continue;
         }

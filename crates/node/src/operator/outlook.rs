@@ -6,12 +6,11 @@
 use std::time::Duration;
 use std::{io, thread};
 
+use larkspur_chain_view::snapshot::Outlook;
+use larkspur_chain_view::state::NodeState;
 use larkspur_protocol::readiness::{Abstention, Readiness};
 use larkspur_protocol::{Endpoint, Node};
-
-use crate::runtime::Handle;
-use crate::state::{NodeState, Outlook};
-use crate::tasks;
+use larkspur_runtime::{Handle, tasks};
 
 /// How often the machine is asked. It bounds how far `/health` lags behind the test.
 const ASK_EVERY: Duration = Duration::from_millis(200);

@@ -12,7 +12,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use discv5::Enr;
+use larkspur_chain_view::snapshot::Standing;
+use larkspur_chain_view::state::NodeState;
+use larkspur_discovery::Service;
 use larkspur_protocol::{AddressBook, Endpoint, Machine, Role};
+use larkspur_runtime::{Handle, system_time};
 use larkspur_store::RealFolder;
 use larkspur_wire::{Contact, SLOT, Time};
 use tokio::task::{block_in_place, spawn_blocking};
@@ -20,10 +24,7 @@ use tokio::time::sleep;
 
 use super::config::Config;
 use super::files::{self, Place};
-use crate::discovery::Service;
 use crate::error::InvalidSetting;
-use crate::runtime::{Handle, system_time};
-use crate::state::{NodeState, Standing};
 
 /// How often the node state's copy of the view is brought up to date, and how often the list is.
 const COPY_EVERY: Duration = Duration::from_millis(500);
@@ -124,7 +125,8 @@ pub(super) async fn save(folder: RealFolder, remembered: Arc<AddressBook>, state
     loop {
         sleep(SAVE_EVERY).await;
         state.wait_until_idle().await;
-        let (peers, sets) = state.read(|snapshot| (snapshot.peers.clone(), snapshot.sets.clone()));
+        let (peers, sets) =
+            state.read(|snapshot| (snapshot.peers.clone(), snapshot.schedule.sets.clone()));
         if Arc::ptr_eq(&peers, &saved) || sets.is_empty() {
             continue;
         }

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use larkspur_chain_view::snapshot::Snapshot;
+use larkspur_chain_view::state::NodeState;
 use larkspur_protocol::{Confirm, Input};
+use larkspur_runtime::InputSender;
 use larkspur_wire::{Ground, SLOT, Validator, Verdict};
-
-use crate::runtime::InputSender;
-use crate::state::{NodeState, Snapshot};
 
 /// How many of the newest verdicts may have had a confirmation pending. One that is still coming at its
 /// slot's end can take three minutes more.
@@ -17,7 +17,7 @@ const VERDICTS_RESUMED: usize = 20;
 /// Whether more slots have followed `slot` than `retention` has room for. A blob is deleted only two
 /// slots after that. The verdicts count too, since a client that lags has yet to name their slots.
 fn is_custody_over(snapshot: &Snapshot, slot: u64, retention: Duration) -> bool {
-    let known = snapshot.slots.keys().chain(snapshot.verdicts.keys());
+    let known = snapshot.schedule.slots.keys().chain(snapshot.log.verdicts.keys());
     let later: BTreeSet<_> = known.filter(|&&it| it > slot).collect();
     later.len() as u64 > retention.as_secs().div_ceil(SLOT.as_secs())
 }
@@ -33,12 +33,12 @@ pub(super) async fn resume_confirmation(
     state: NodeState,
     send_input: InputSender,
 ) {
-    state.wait_for(|snapshot| snapshot.first_slot_after_join).await;
+    state.wait_for(|snapshot| snapshot.schedule.first_slot_after_join).await;
     let resume = async |verdict: Verdict| {
         // A client that lags names the slot only after the join, or never.
         let slot = verdict.slot;
         let is_member =
-            state.wait_for(|it| Some(it.slots.get(&slot)?.committee.contains(&me))).await;
+            state.wait_for(|it| Some(it.schedule.slots.get(&slot)?.committee.contains(&me))).await;
         let was_due = match when {
             Confirm::Never => false,
             Confirm::AsNeeded => is_member && verdict.ground() == Some(Ground::Silence),
@@ -54,7 +54,7 @@ pub(super) async fn resume_confirmation(
         }
     };
     let newest: Vec<_> =
-        state.read(|it| it.verdicts.values().rev().take(VERDICTS_RESUMED).cloned().collect());
+        state.read(|it| it.log.verdicts.values().rev().take(VERDICTS_RESUMED).cloned().collect());
     join_all(newest.into_iter().map(resume)).await;
 }
 
@@ -63,13 +63,13 @@ mod tests {
     use std::sync::{Arc, mpsc};
 
     use futures_util::FutureExt;
+    use larkspur_chain_view::testing;
     use larkspur_grid::Commitment;
     use larkspur_protocol::BlobLabel;
+    use larkspur_runtime::Observer;
     use larkspur_wire::{HeaderId, Heard, RETENTION, Reason, SlotInfo, SyncedVerdict, Time};
 
     use super::*;
-    use crate::runtime::Observer;
-    use crate::testing;
 
     const HEADER: HeaderId = HeaderId([7; 32]);
     const MEMBER: Validator = Validator(1);
@@ -87,7 +87,7 @@ mod tests {
         ground: Ground,
         is_held: bool,
     ) -> bool {
-        let (mut state, reason) = (NodeState::new(), Reason::Available(ground));
+        let (mut state, reason) = (NodeState::default(), Reason::Available(ground));
         let (header, missing, heard) = (Some(HEADER), Vec::new(), Heard::default());
         let verdict = Verdict { slot: 5, header, reason, missing, heard };
         state.restore_verdicts(Ok(vec![SyncedVerdict::after_sync(verdict)]));
@@ -115,7 +115,7 @@ mod tests {
     #[test]
     #[expect(clippy::disallowed_methods, reason = "this stands in for the verdict log")]
     fn a_confirmation_is_resumed_although_later_slots_have_verdicts() {
-        let mut state = NodeState::new();
+        let mut state = NodeState::default();
         let verdicts = (5..20).map(|slot| {
             let ground = if [5, 7].contains(&slot) { Ground::Silence } else { Ground::Counted };
             let (header, missing, heard) = (Some(HEADER), Vec::new(), Heard::default());
@@ -140,7 +140,7 @@ mod tests {
     #[expect(clippy::disallowed_methods, reason = "this stands in for the verdict log")]
     fn no_confirmation_is_resumed_once_its_custody_is_over() {
         for (named, due) in [(5..8, &[][..]), (5..15, &[14, 13, 12]), (5..17, &[14])] {
-            let mut state = NodeState::new();
+            let mut state = NodeState::default();
             let verdicts = (5..15).map(|slot| {
                 let (header, missing, heard) = (Some(HEADER), Vec::new(), Heard::default());
                 let reason = Reason::Available(Ground::Counted);

@@ -6,11 +6,11 @@
 
 use std::io;
 
+use larkspur_runtime::tasks;
 use parking_lot::Mutex;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::reload;
-use crate::tasks;
 
 /// What stops the process in good order, once it has something to finish.
 static STOP: Mutex<Option<Box<dyn FnOnce() + Send>>> = Mutex::new(None);

@@ -6,17 +6,16 @@ use std::time::Duration;
 
 use discv5::Enr;
 use futures_util::FutureExt;
+use larkspur_chain_view::progress::{Progress, furthest};
+use larkspur_chain_view::state::NodeState;
+use larkspur_discovery::Service;
+use larkspur_runtime::{system_time, tasks};
 use larkspur_wire::{Identity, Network};
 use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 
 use super::config::{Chain, Config};
 use crate::api::Client;
-use crate::discovery::Service;
-use crate::progress::{Progress, furthest};
-use crate::runtime::system_time;
-use crate::state::NodeState;
-use crate::tasks;
 
 /// How often a trouble that lasts is logged again.
 const WARN_EVERY: Duration = Duration::from_secs(60);
@@ -81,15 +80,16 @@ impl Hosts {
     async fn ask_validators(&self) -> Option<Progress> {
         let (service, _) = self.discovery.as_ref()?;
         self.state.wait_until_idle().await;
-        let (set, peers) =
-            self.state.read(|snapshot| (snapshot.latest_set().cloned(), snapshot.peers.clone()));
+        let (set, peers) = self
+            .state
+            .read(|snapshot| (snapshot.schedule.latest_set().cloned(), snapshot.peers.clone()));
         service.report_of_set(&self.network, (&*set?, self.me.validator), &peers).await
     }
 
     /// Passes `report` on. If it is well ahead of this gateway, the log says whose it is, since that
     /// host may be wrong and would then hold up every 404.
     fn compare(&self, setting: &str, number: usize, report: Progress) -> Option<Progress> {
-        let own = self.state.read(|snapshot| snapshot.slots.keys().next_back().copied());
+        let own = self.state.read(|snapshot| snapshot.schedule.slots.keys().next_back().copied());
         let theirs = report.begun.max(report.decided.unwrap_or(0));
         if let Some(own) = own.filter(|own| own + 1 < theirs) {
             self.warn(|| {

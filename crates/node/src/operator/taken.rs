@@ -61,7 +61,7 @@ mod tests {
         let open = || Taken::open(RealFolder::open(directory.path()).unwrap()).unwrap();
         let slot = |number, it| SlotInfo {
             randomness: [it; 32],
-            ..crate::testing::slot(number, <_>::default())
+            ..larkspur_chain_view::testing::slot(number, <_>::default())
         };
         let mut taken = open();
         assert!((0..1000).chain([1_000_000]).all(|it| taken.add(&slot(it, 0))));

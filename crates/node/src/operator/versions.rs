@@ -6,11 +6,10 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use larkspur_chain_view::state::NodeState;
 use larkspur_protocol::{Counters, Dropped, Input};
+use larkspur_runtime::Observer;
 use larkspur_wire::{Datagram, Time, VERSION, Validator};
-
-use crate::runtime::Observer;
-use crate::state::NodeState;
 
 /// How often each warning is repeated while its cause lasts.
 const WARN_EVERY: Duration = Duration::from_secs(300);
@@ -18,7 +17,7 @@ const WARN_EVERY: Duration = Duration::from_secs(300);
 /// Logs an error as soon as the chain names an unknown version, and again until the process ends.
 pub(super) async fn warn_of_upgrade(state: NodeState) {
     loop {
-        let set = state.wait_for(|snapshot| snapshot.unknown_set().cloned()).await;
+        let set = state.wait_for(|snapshot| snapshot.schedule.unknown_set().cloned()).await;
         let (first_slot, version) = (set.first_slot(), set.version());
         tracing::error!(
             first_slot,

@@ -13,8 +13,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use larkspur_node::runtime::{Disks, Runtime, Transport, Udp, Waker};
 use larkspur_protocol::{Dropped, Endpoint, Input, Machine, Node, NodeSettings};
+use larkspur_runtime::{Disks, Runtime, Transport, Udp, Waker};
 use larkspur_store::{RealFolder, Store, VerdictLog};
 use larkspur_wire::{DevChain, Time, Verdict};
 use tempfile::TempDir;

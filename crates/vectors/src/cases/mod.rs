@@ -7,7 +7,7 @@ pub mod seeding;
 pub mod wire;
 
 use larkspur_grid::{Context, Grid, Hash, Manifest, Side};
-use larkspur_node::bundle::Digest;
+use larkspur_rollup::bundle::Digest;
 use larkspur_wire::{Header, Keys, SecretKey};
 use serde_json::{Value, json};
 

@@ -129,7 +129,7 @@ impl File for VolatileFile {
 
 #[cfg(test)]
 mod tests {
-    use larkspur_node::runtime::system_time;
+    use larkspur_runtime::system_time;
 
     use super::*;
 

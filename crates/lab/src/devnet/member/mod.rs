@@ -13,12 +13,10 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
+use larkspur_builder::{Gateways, OfferServer};
 use larkspur_devchain::ChainClient;
-use larkspur_node::bundle::{Gateways, OfferServer};
-use larkspur_node::runtime::{
-    Disks, Handle, KeyAgreement, OpenedLog, Runtime, Stopped, system_time,
-};
 use larkspur_protocol::{Input, Machine, NodeSettings};
+use larkspur_runtime::{Disks, Handle, KeyAgreement, OpenedLog, Runtime, Stopped, system_time};
 use larkspur_store::{RealFolder, Store};
 use larkspur_wire::Time;
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use larkspur_devchain::ChainClient;
 use larkspur_node::operator::ChainFeed;
-use larkspur_node::runtime::Observer;
 use larkspur_protocol::{Counters, DiskReply, Event, EventKind, Input, Output};
+use larkspur_runtime::Observer;
 use larkspur_wire::{Time, Verdict, Vote};
 use signal_hook::consts::SIGTERM;
 

@@ -5,12 +5,11 @@
 //! junk, under the same attackers' keys and at the same total rate, into the same shaped downlink.
 //! As in the simulator, the attackers' uplinks then stay free, which errs in their favour.
 
-use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::thread;
 use std::time::Duration;
+use std::{io, thread};
 
-use larkspur_node::runtime::Socket;
+use larkspur_runtime::Socket;
 
 use crate::adversary::{Flood, JunkSource, time_to_send};
 use crate::devnet::clock::Clock;

@@ -9,8 +9,8 @@ use std::sync::mpsc::SyncSender;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use larkspur_node::runtime::{Observer, Runtime, Udp};
 use larkspur_protocol::{Counters, Input, Machine, Output, Reader, Work};
+use larkspur_runtime::{Observer, Runtime, Udp};
 use larkspur_wire::{Purpose, Time};
 
 use super::{News, Rank, local_flood};

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use larkspur_node::runtime::SOCKET_BUFFER_BYTES;
+use larkspur_runtime::SOCKET_BUFFER_BYTES;
 
 use crate::timer_queue::NEVER;
 

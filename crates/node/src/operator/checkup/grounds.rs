@@ -1,13 +1,13 @@
 //! Which grounds for "available" a running node's view can reach, and how to reach more.
 
+use larkspur_chain_view::finding::{Check, Finding};
+use larkspur_chain_view::location::Location;
+use larkspur_chain_view::snapshot::Outlook;
 use larkspur_protocol::Silence;
 use larkspur_protocol::readiness::Abstention;
 use larkspur_wire::{Addresses, Ground};
 
 use super::advice;
-use crate::finding::{Check, Finding};
-use crate::nat::Location;
-use crate::state::Outlook;
 
 /// Judges the `outlook` of a node that is at `location`, and does or does not trust `silence`.
 ///

@@ -3,13 +3,13 @@
 use std::io;
 use std::net::{Ipv4Addr, UdpSocket};
 
+use larkspur_chain_view::finding::{Check, Finding};
+use larkspur_runtime::SOCKET_BUFFER_BYTES;
+use larkspur_sizing::holdable::Holdable;
 use larkspur_wire::Network;
 use socket2::SockRef;
 
-use crate::finding::{Check, Finding};
-use crate::holdable::Holdable;
 use crate::operator::config::Link;
-use crate::runtime::SOCKET_BUFFER_BYTES;
 
 /// The downlink above which a stream of a blob of 32 MiB comes no faster.
 const STREAM_MBIT_MAX: f64 = 250.0;
@@ -73,10 +73,10 @@ fn judge_buffer(network: &Network, link: &Link, bytes: usize) -> Finding {
 
 #[cfg(test)]
 mod tests {
+    use larkspur_chain_view::finding::Outcome;
     use larkspur_grid::Side;
 
     use super::*;
-    use crate::finding::Outcome;
 
     const NETWORK: Network = Network { member_down_mbit: 250, ..Network::full_size([0; 32]) };
     /// What Linux grants if nobody has raised `net.core.rmem_max`.

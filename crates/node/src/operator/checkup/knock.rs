@@ -11,16 +11,16 @@ use std::time::Duration;
 use discv5::Enr;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use larkspur_chain_view::location::Location;
+use larkspur_discovery::{Service, Sockets};
+use larkspur_runtime::Udp;
 use larkspur_wire::Addresses;
 use tokio::net::UdpSocket;
 use tokio::time::timeout;
 
-use crate::discovery::{Service, Sockets};
 use crate::error::RunError;
-use crate::nat::Location;
 use crate::operator::config::Config;
 use crate::operator::location::bindable;
-use crate::runtime::Udp;
 
 /// How long a start is put off at most. An open port takes three round trips, and each closed
 /// address 2.1 s more.

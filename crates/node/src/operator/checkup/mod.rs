@@ -17,6 +17,9 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use discv5::Enr;
+use larkspur_chain_view::finding::{Check, Finding};
+use larkspur_chain_view::location::{Location, Source};
+use larkspur_discovery::{Direction, Service, Skew, record};
 use larkspur_protocol::tuning::sampling::VERDICT_MARGIN_MIN;
 
 pub use self::doctor::examine;
@@ -25,9 +28,6 @@ pub(super) use self::knock::is_shut;
 pub(super) use self::mtu::PathMtu;
 pub(super) use self::watch::Watch;
 use super::config::Link;
-use crate::discovery::{Direction, Service, Skew, record};
-use crate::finding::{Check, Finding};
-use crate::nat::{Location, Source};
 
 /// How far a clock may be off. An error comes off the four seconds.
 const SKEW_MAX_MS: f64 = 100.0;

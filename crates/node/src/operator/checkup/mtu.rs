@@ -2,13 +2,12 @@
 //!
 //! A node behind one keeps its peers, since greetings are short, and never gets a header.
 
+use larkspur_chain_view::finding::{Check, Finding};
+use larkspur_chain_view::state::NodeState;
 use larkspur_grid::{Side, proven_page_bytes};
 use larkspur_protocol::{Event, EventKind, Input, Output};
+use larkspur_runtime::Observer;
 use larkspur_wire::{HEADERS_BYTES, Header, SLOT, Time};
-
-use crate::finding::{Check, Finding};
-use crate::runtime::Observer;
-use crate::state::NodeState;
 
 /// What a packet with a page has besides the page, its path and the header: IP and UDP, the envelope,
 /// and the message's own fields.
@@ -86,8 +85,9 @@ impl Observer for PathMtu {
 
 #[cfg(test)]
 mod tests {
+    use larkspur_chain_view::finding::Outcome;
+
     use super::*;
-    use crate::finding::Outcome;
 
     #[test]
     fn only_a_whole_slot_of_short_packets_without_a_header_fails_the_mtu_check() {

@@ -6,15 +6,15 @@ mod sections;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use larkspur_gateway::ArchiveConfig;
 use larkspur_protocol::NodeSettings;
+use larkspur_text::json::NetworkJson;
 use larkspur_wire::{Network, RETENTION, Validator};
 use serde::{Deserialize, Serialize};
 
 pub use self::sections::*;
 use super::key::{self, KeyError};
 use crate::error::InvalidSetting;
-use crate::gateway::ArchiveConfig;
-use crate::json::NetworkJson;
 
 const ON_DENIAL_ADVICE: &str = "has been removed, so delete this line. A member that is denied now \
     always fetches the whole blob, and a builder makes its blobs small enough for that: see \
@@ -145,7 +145,7 @@ impl Config {
 
     /// Reads a file. The paths in it are relative to its folder.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        let mut config = Self::parse(&crate::text::read(path)?)?;
+        let mut config = Self::parse(&larkspur_text::file::read(path)?)?;
         config.file = Some(path.into());
         let folder = path.parent().unwrap_or(Path::new(""));
         let jwt =

@@ -5,12 +5,12 @@ use std::path::PathBuf;
 
 use discv5::Enr;
 use larkspur_protocol::LinkRates;
+use larkspur_rollup::frames::OP_NODE_FRAME_BYTES_MAX;
+use larkspur_text::json::Hex;
 use serde::{Deserialize, Serialize};
 
 use crate::api::alt_da::OP_NODE_INPUT_BYTES_MAX;
 use crate::error::InvalidSetting;
-use crate::gateway::frames::OP_NODE_FRAME_BYTES_MAX;
-use crate::json::Hex;
 
 const NO_ADDRESS: &str = "the record has no IP address or no UDP port; its node must know its own \
     address, so set `link.public_ip` there and take its new record";

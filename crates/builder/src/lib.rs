@@ -1,0 +1,17 @@
+//! A builder's service, which puts many clients' payloads in one blob.
+//!
+//! Payloads reach a builder through its [`OfferServer`], and wait there in a fair queue. The builder
+//! packs them behind a table, by which anybody who can read the blob can find them. While
+//! full blobs are being denied, it keeps them small.
+
+mod denial;
+mod offer;
+mod offer_server;
+mod queue;
+
+pub use self::denial::Fallback;
+pub use self::offer::{OFFER_STANDS, Offer, Sender, Standing, hash_payload};
+pub use self::offer_server::{
+    Gateways, LAST_LARGE_HEADER, OfferServer, SLOT_START_HEADER, offer_url,
+};
+pub use self::queue::Queue;

@@ -1,0 +1,247 @@
+//! Where gateways hand payloads to a builder.
+//!
+//! The offer port is the TCP port with the same number as the builder's UDP port. It speaks HTTP
+//! inside TLS, in which each side shows its own key. So the chain's word on who builds a slot is
+//! all that a gateway needs to find the builder and to know it. There is one route:
+//!
+//! `PUT /offers/{client}/{digest}` queues the body. With no body it renews an earlier offer, so a
+//! payload that has to wait is uploaded only once. The answer is 202, or 404 for a renewal of
+//! something that is not here, 400 for a wrong digest, 401 for an unknown gateway, 413 if it is too
+//! large for the next blobs, or 503 if too much comes before it. `?urgent` puts a modest client's payload ahead of
+//! that gateway's others. The header `Larkspur-Slot-Start` names the slot that the offer is for,
+//! by its start in microseconds. Only a blob of that slot, or of one that starts within 24 s, takes it.
+//! `Larkspur-Client-Large` names in the same way the last slot in which that client had a payload of over half a blob.
+//!
+//! A 202 promises nothing. The queue is in memory, and gateways go by what they find in blobs.
+
+use std::collections::HashSet;
+use std::future::pending;
+use std::io;
+use std::net::{SocketAddr, TcpListener};
+use std::sync::Arc;
+
+use axum::body::{Body, HttpBody};
+use axum::extract::{Path, RawQuery, State};
+use axum::http::{HeaderMap, StatusCode};
+use axum::routing::put;
+use axum::{Extension, Router};
+use larkspur_grid::Side;
+use larkspur_http::Party;
+use larkspur_http::http::{self, Caller, Problem};
+use larkspur_http::tls::SelfSigned;
+use larkspur_http::uploads::{Uploads, drain};
+use larkspur_rollup::bundle::{Digest, Table, pack, payload_bytes_max};
+use larkspur_runtime::{steady_now, tasks};
+use larkspur_text::json::Hex;
+use larkspur_wire::{Decision, Keys, PublicKey, SecretKey, Time};
+use parking_lot::{Mutex, MutexGuard};
+
+use super::denial::{Fallback, Outcome, Outcomes};
+use super::offer::{Offer, Refusal, Sender, Standing};
+use super::queue::Queue;
+use crate::offer::hash_payload;
+
+/// The header by which an offer names its slot.
+pub const SLOT_START_HEADER: &str = "larkspur-slot-start";
+/// The header that gives an offer's [`Standing::last_large`].
+pub const LAST_LARGE_HEADER: &str = "larkspur-client-large";
+
+/// The gateways from which a builder takes offers.
+#[derive(Clone, Debug)]
+pub enum Gateways {
+    /// Anybody. Keys cost nothing to make, so this suits only a network for development.
+    Any,
+    /// The holders of these keys.
+    Only(HashSet<PublicKey>),
+}
+
+/// A builder's offer port, and the queue of payloads behind it.
+#[derive(Debug)]
+pub struct OfferServer {
+    gateways: Mutex<Gateways>,
+    uploads: Uploads,
+    queue: Mutex<Queue>,
+    fallback: Fallback,
+    outcomes: Mutex<Outcomes>,
+}
+
+impl OfferServer {
+    /// Starts to take offers at `address`, on a thread of its own. `seed` is the builder's key,
+    /// and `fallback` is the largest blob that members can fetch whole before the deadline.
+    pub fn start(
+        address: SocketAddr,
+        side: Side,
+        seed: &[u8; 32],
+        gateways: Gateways,
+        fallback: impl Into<Fallback>,
+    ) -> io::Result<Arc<Self>> {
+        let uploads = Uploads::new(payload_bytes_max(side), 8);
+        let gateways = Mutex::new(gateways);
+        let queue = Mutex::new(Queue::new(side));
+        let outcomes = Mutex::new(Outcomes::new(SecretKey::from_seed(seed).public()));
+        let server =
+            Arc::new(Self { gateways, uploads, queue, fallback: fallback.into(), outcomes });
+        let routes = Router::new().route("/offers/{client}/{digest}", put(offer));
+        let (listener, tls) = (TcpListener::bind(address)?, SelfSigned::new(seed).acceptor());
+        let serving =
+            http::serve(listener, Some(tls), routes.with_state(server.clone()), pending());
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let serve = move || runtime.block_on(serving).expect("the port for offers can be served");
+        tasks::spawn_thread("offers", serve)?;
+        Ok(server)
+    }
+
+    /// Takes in the chain's decision on any builder's slot. After one that accepts no blob, the next
+    /// blobs are kept small enough to be held. Decisions may come in any order, and more than once.
+    pub fn heed(&self, decision: &Decision) {
+        let (slot, builder) = (decision.info.slot, decision.info.builder.key);
+        let outcome = Outcome { builder, is_accepted: decision.accepted.is_some() };
+        let mut outcomes = self.outcomes.lock();
+        if !outcomes.add(slot, outcome) {
+            return;
+        }
+        let mut queue = self.queue();
+        let before = queue.blob_bytes_max();
+        queue.keep_small(
+            outcomes.small_blobs(),
+            self.fallback.bytes(decision.info.validators.len() as u32),
+        );
+        match queue.blob_bytes_max() {
+            bytes if bytes < before => {
+                tracing::warn!(slot, bytes, "a slot may have been denied, so blobs are kept small");
+            }
+            bytes if bytes > before => tracing::info!(slot, bytes, "blobs may be full again"),
+            _ => {}
+        }
+    }
+
+    /// Takes in the `table` of another builder's blob, which this builder's slot at `start` follows.
+    pub fn follow(&self, start: Time, table: &Table) {
+        self.queue()
+            .follow(start, table.entries().map(|(_, bytes)| bytes.len()).max().unwrap_or(0));
+    }
+
+    /// Takes offers from these `gateways` from now on, also on connections that are open.
+    pub fn set_gateways(&self, gateways: Gateways) {
+        *self.gateways.lock() = gateways;
+    }
+
+    /// The most bytes that the next blob may have.
+    pub fn blob_bytes_max(&self) -> usize {
+        self.queue().blob_bytes_max()
+    }
+
+    /// The blob of the slot that begins at `start`: a bundle of the payloads whose turn it is, laid
+    /// over the start of `filler`. With no payloads, a filler is left as it is.
+    pub fn next_blob(&self, start: Time, mut filler: Vec<u8>) -> Vec<u8> {
+        let payloads = self.queue().take(start, steady_now());
+        if !payloads.is_empty() || filler.is_empty() {
+            pack(&payloads, &mut filler);
+        }
+        filler
+    }
+
+    /// The bytes that are waiting.
+    pub fn queued_bytes(&self) -> usize {
+        self.queue().bytes()
+    }
+
+    fn queue(&self) -> MutexGuard<'_, Queue> {
+        self.queue.lock()
+    }
+
+    /// The gateway that `caller` is, if this builder takes its offers.
+    fn gateway(&self, caller: &Caller) -> Option<Party> {
+        let key = caller.key.filter(|key| match &*self.gateways.lock() {
+            Gateways::Any => true,
+            Gateways::Only(keys) => keys.contains(key),
+        });
+        key.map(|key| Party::Key(key.0))
+    }
+}
+
+/// Where a gateway offers a payload to the builder at `builder`.
+pub fn offer_url(builder: SocketAddr, client: u64, digest: Digest, is_urgent: bool) -> String {
+    let query = if is_urgent { "?urgent" } else { "" };
+    format!("https://{builder}/offers/{client}/{}{query}", Hex(digest.0))
+}
+
+async fn offer(
+    State(server): State<Arc<OfferServer>>,
+    Extension(caller): Extension<Caller>,
+    Path((client, Hex(digest))): Path<(u64, Hex<32>)>,
+    RawQuery(query): RawQuery,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<StatusCode, Problem> {
+    let Some(gateway) = server.gateway(&caller) else {
+        let unknown = Problem::new(StatusCode::UNAUTHORIZED, "this gateway's key is not listed");
+        return Err(drain(body, unknown).await);
+    };
+    caller.connection.identify(gateway);
+    let digest = Digest(digest);
+    let mut upload = None;
+    if !body.is_end_stream() {
+        let payload = hash_payload(server.uploads.receive(gateway, body).await?).await;
+        if payload.digest != digest {
+            return Err(Problem::bad_request("the digest is not the Keccak-256 of the body"));
+        }
+        upload = Some(payload);
+    }
+    let time = |name| headers.get(name).and_then(|it| it.to_str().ok()?.parse().ok().map(Time));
+    let (is_urgent, last_large) =
+        (query.as_deref() == Some("urgent"), time(LAST_LARGE_HEADER).unwrap_or_default());
+    let (sender, standing) = (Sender { gateway, client }, Standing { is_urgent, last_large });
+    let offer = Offer { sender, start: time(SLOT_START_HEADER), standing };
+    let Err(refusal) = server.queue().offer(digest, upload, offer, steady_now()) else {
+        return Ok(StatusCode::ACCEPTED);
+    };
+    let status = match refusal {
+        Refusal::Unknown => StatusCode::NOT_FOUND,
+        Refusal::Full => StatusCode::SERVICE_UNAVAILABLE,
+        Refusal::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+    };
+    Err(Problem::new(status, refusal))
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_chain_view::testing;
+    use larkspur_rollup::bundle::Payload;
+    use larkspur_runtime::FEIGNED_SUSPENSION;
+    use larkspur_wire::{Identity, Network, SlotInfo, Validator, ValidatorSet};
+
+    use super::*;
+    use crate::OFFER_STANDS;
+
+    #[test]
+    fn after_a_slot_without_a_blob_the_builder_keeps_to_the_published_downlink() {
+        let key = |number: u32| PublicKey(*blake3::hash(&number.to_le_bytes()).as_bytes());
+        let identity = |number| Identity { validator: Validator(number), key: key(number) };
+        let validators = Arc::new(ValidatorSet::new(0, (0..10_000).map(identity)).unwrap());
+        let info = Arc::new(SlotInfo { validators, ..testing::slot(0, Time(0)) });
+        let fallback_mib = |member_down_mbit| {
+            let network = Network { member_down_mbit, ..Network::full_size([0; 32]) };
+            let (address, fallback) = (([127, 0, 0, 1], 0).into(), Fallback::AsPublished(network));
+            let server =
+                OfferServer::start(address, network.side, &[1; 32], Gateways::Any, fallback)
+                    .unwrap();
+            assert_eq!(server.blob_bytes_max(), 32 << 20);
+            server.heed(&Decision { info: info.clone(), previous: None, accepted: None });
+            server.blob_bytes_max() >> 20
+        };
+        assert_eq!([50, 150, 250].map(fallback_mib), [7, 19, 32]);
+    }
+
+    #[test]
+    fn an_offer_lapses_while_the_builder_is_suspended() {
+        let address = ([127, 0, 0, 1], 0).into();
+        let server = OfferServer::start(address, Side::MIN, &[1; 32], Gateways::Any, 0).unwrap();
+        let sender = Sender { gateway: Party::Key([2; 32]), client: 0 };
+        let payload = Payload::new(vec![7; 100].into());
+        let offer = Offer { sender, start: None, standing: Standing::default() };
+        server.queue().offer(payload.digest, Some(payload), offer, steady_now()).unwrap();
+        FEIGNED_SUSPENSION.set(OFFER_STANDS);
+        assert!(server.next_blob(Time(0), Vec::new()).len() < 100);
+    }
+}

@@ -1,0 +1,180 @@
+//! Asking a node how far the chain has got, in discv5's `TALKREQ`. Anybody can make a record that
+//! names a validator, so the answer is signed with the key that the chain has named.
+//!
+//! - The question is the chain's ID (32 bytes) and a random token (16).
+//! - The answer is the last slot that may have begun, and one more than the last that is decided or
+//!   else 0 (8 bytes each, little-endian). Then comes a signature (64) of the digest of the question
+//!   and those bytes, in the domain `larkspur progress v1`.
+//! - A node on another chain, or one that may be behind, gives an empty answer.
+//!
+//! Invariant: an answer was made after its question, whoever passes it on or repeats it.
+
+use discv5::Enr;
+use futures_util::future::join_all;
+use larkspur_chain_view::progress::Progress;
+use larkspur_grid::Hash;
+use larkspur_protocol::AddressBook;
+use larkspur_wire::{Keys, Network, PublicKey, Share, Signature, Validator, ValidatorSet, digest};
+
+use super::service::Service;
+use super::{record, referral};
+
+pub(super) const PROTOCOL: &[u8] = b"larkspur/progress/1";
+/// The most validators that are asked. Where as many may collude, none is.
+const VALIDATORS_ASKED: usize = 256;
+/// How many are first asked for the records of others.
+const REFERRERS: usize = 4;
+
+type Question = [u8; 48];
+
+impl Service {
+    /// The report of `peer` on `chain`, which must be signed by `key` if that is given. The record of
+    /// a boot node needs none: the operator has named it, and discv5 has proven it.
+    pub async fn report_of(
+        &self,
+        peer: &Enr,
+        chain: &Hash,
+        key: Option<&PublicKey>,
+    ) -> Option<Progress> {
+        let question = [&chain[..], &rand::random::<[u8; 16]>()].concat();
+        let answer = self.talk(peer, PROTOCOL, question.clone()).await?;
+        checked(&self.key, key, &question, &answer)
+    }
+
+    /// The report of the validators of `set` other than `me`, if enough of them make one.
+    pub async fn report_of_set(
+        &self,
+        network: &Network,
+        (set, me): (&ValidatorSet, Validator),
+        peers: &AddressBook,
+    ) -> Option<Progress> {
+        let validators = set.len() as u32;
+        if network.colluders_max.of(validators) as usize >= VALIDATORS_ASKED {
+            return None;
+        }
+        // discv5's table has only a part of the set, and its look-ups keep to the same few records.
+        let mut records = self.discv5().table_entries_enr();
+        let known = self.informants.among(peers, records.clone());
+        let referrals = known.iter().take(REFERRERS).map(|peer| referral::ask(self, peer));
+        records.extend(join_all(referrals).await.concat());
+        // It has one record for each validator, so none is counted twice.
+        let records = self.informants.among(peers, records);
+        let proven = records.iter().filter(|record| self.reaches_proven(record, peers));
+        let asked = proven.filter_map(|record| {
+            let validator = record::contacts(record).next()?.validator;
+            Some((record, set.key(validator).filter(|_| validator != me)?))
+        });
+        let ask = async |record: &Enr, key| {
+            let report = self.report_of(record, &network.chain, Some(key)).await?;
+            self.informants.note(record, self.address_of(record), peers);
+            Some(report)
+        };
+        let asks: Vec<_> = asked.take(VALIDATORS_ASKED).map(|(peer, key)| ask(peer, key)).collect();
+        let reports = Vec::from_iter(join_all(asks).await.into_iter().flatten());
+        let (begun, decided) = reports.iter().map(|report| (report.begun, report.decided)).unzip();
+        Some(Progress {
+            begun: past_the_colluders(begun, validators, network.colluders_max)?,
+            decided: past_the_colluders(decided, validators, network.colluders_max)?,
+        })
+    }
+}
+
+/// How far a set of `validators` has got, of whom some have reported these `slots`. An attacker can
+/// choose who is heard. So it is no earlier than the reports of more of the whole set than may collude,
+/// of whom one is honest, nor than a third of all reports. A few that are ahead do not count.
+fn past_the_colluders<T: Ord + Copy>(
+    mut slots: Vec<T>,
+    validators: u32,
+    colluders_max: Share,
+) -> Option<T> {
+    slots.sort_unstable();
+    let honest = slots.get(colluders_max.of(validators) as usize)?;
+    Some(*honest.max(slots.iter().rev().nth(slots.len() / 3)?))
+}
+
+/// The answer to another node's `question`, by a node that has got so far on `chain`.
+pub(super) fn answer(
+    own: &dyn Keys,
+    question: &[u8],
+    chain: &Hash,
+    Progress { begun, decided }: Progress,
+) -> Option<Vec<u8>> {
+    let question = <&Question>::try_from(question).ok().filter(|bytes| bytes.starts_with(chain))?;
+    let report = [begun, decided.map_or(0, |slot| slot + 1)].map(u64::to_le_bytes).concat();
+    Some([&report[..], &own.sign(&signed(question, &report)).0].concat())
+}
+
+/// The report in `answer`, unless there is a `signer` who has not signed it for this `question`.
+fn checked(
+    keys: &dyn Keys,
+    signer: Option<&PublicKey>,
+    question: &[u8],
+    answer: &[u8],
+) -> Option<Progress> {
+    let (report, signature) = answer.split_first_chunk::<16>()?;
+    let signature = Signature(signature.try_into().ok()?);
+    let [begun, undecided] = [0, 1].map(|word| u64::from_le_bytes(report.as_chunks().0[word]));
+    signer
+        .is_none_or(|signer| keys.verify(signer, &signed(question, report), &signature))
+        .then_some(Progress { begun, decided: undecided.checked_sub(1) })
+}
+
+fn signed(question: &[u8], report: &[u8]) -> Hash {
+    digest("larkspur progress v1", &[question, report])
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_wire::SecretKey;
+
+    use super::*;
+
+    const SHARE: Share = Network::COLLUDERS_MAX;
+
+    #[test]
+    fn a_report_counts_only_under_the_validators_key_and_for_this_question() {
+        let [validator, stranger] = [1, 2].map(|seed| SecretKey::from_seed(&[seed; 32]));
+        let (chain, progress) = ([1; 32], Progress { begun: 7, decided: Some(0) });
+        let (question, earlier) = ([1; 48], [&chain[..], &[2; 16]].concat());
+        let say = |key, question: &[u8]| answer(key, question, &chain, progress);
+        let read = |answer: &[u8]| checked(&stranger, Some(&validator.public()), &question, answer);
+        let mut honest = say(&validator, &question).unwrap();
+        assert_eq!(read(&honest), Some(progress));
+        assert_eq!(read(&say(&stranger, &question).unwrap()), None);
+        assert_eq!(read(&say(&validator, &earlier).unwrap()), None);
+        honest[0] -= 1;
+        assert_eq!([read(&honest), read(&honest[..16]), read(&[])], [None; 3]);
+        assert_eq!([say(&validator, &[1; 32]), say(&validator, &[2; 48])], [None, None]);
+    }
+
+    #[test]
+    fn colluders_do_not_put_the_chain_back_whoever_else_is_heard() {
+        for validators in 1..=100 {
+            let colluders = validators * 6 / 10;
+            for honest in 0..=validators - colluders {
+                let slots = [vec![2; honest], vec![1; colluders]].concat();
+                let slot = past_the_colluders(slots, validators as u32, SHARE);
+                assert_eq!(slot, (honest > 0).then_some(2), "{honest} of {validators}");
+            }
+        }
+    }
+
+    #[test]
+    fn reports_that_could_all_be_colluders_do_not_speak_for_a_set() {
+        let slot = |reports, validators| past_the_colluders(vec![1; reports], validators, SHARE);
+        assert_eq!([slot(2, 8), slot(12, 10_000), slot(1, 1)], [None, None, Some(1)]);
+        assert_eq!([slot(4, 7), slot(7, 12), slot(VALIDATORS_ASKED, 10_000)], [None; 3]);
+    }
+
+    #[test]
+    fn a_few_validators_that_are_ahead_do_not_put_a_404_off() {
+        let slot = |behind, right, ahead| {
+            past_the_colluders(
+                [vec![1; behind], vec![2; right], vec![3; ahead]].concat(),
+                100,
+                SHARE,
+            )
+        };
+        assert_eq!([slot(60, 35, 0), slot(0, 70, 30), slot(0, 0, 0)], [Some(2), Some(2), None]);
+    }
+}

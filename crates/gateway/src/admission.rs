@@ -1,0 +1,110 @@
+//! Which puts a gateway takes on: those that it can expect to serve within a client's patience.
+//!
+//! The bytes that wait are [rationed](larkspur_http::ration) among clients, and the excess is
+//! refused at once. A put that has been taken on is never dropped for another.
+
+use std::hash::{BuildHasher, RandomState};
+use std::sync::Arc;
+use std::time::Duration;
+
+use larkspur_grid::Side;
+use larkspur_http::Party;
+use larkspur_http::ration::{Claim, Ration};
+use larkspur_rollup::bundle::charged_bytes;
+use larkspur_wire::SLOT;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use super::quota::Quota;
+use super::refusal::PutRefusal;
+
+/// After this long without a confirmation, besides the time that the chain takes to decide, a queue
+/// counts as stuck. It covers one failed slot.
+const STUCK_AFTER: Duration = SLOT.saturating_mul(3);
+
+/// One in so many bytes of a blob is kept for short puts, which fit beside the large ones that wait.
+const RESERVE_ONE_IN: usize = 8;
+
+/// Whoever calls a gateway.
+#[derive(Clone, Debug)]
+pub struct Client {
+    /// The client's API key, or on an open gateway its address.
+    pub party: Party,
+    /// The client's name in the configuration, or on an open gateway the name that it gave.
+    pub name: String,
+    /// The limit on its puts.
+    pub quota: Option<Arc<Quota>>,
+}
+
+/// The puts that are waiting at one gateway.
+#[derive(Debug)]
+pub(super) struct Admission {
+    side: Side,
+    /// How long a put may take before the client is told to try elsewhere.
+    pub patience: Duration,
+    /// Builders learn which payloads share a client, and nothing else about it.
+    pseudonyms: RandomState,
+    bytes: Ration,
+    /// When a put was last confirmed, and whether one has since waited in vain.
+    progress: Mutex<(Instant, bool)>,
+}
+
+impl Admission {
+    pub fn new(side: Side, patience: Duration) -> Self {
+        assert!(patience >= 2 * SLOT, "a put needs a slot to wait for and a slot to be in");
+        // Busy clients leave the last of these blobs to a quiet one. One alone gets a third of them.
+        let blobs = (patience.as_secs() / SLOT.as_secs() + 1) as usize;
+        let reserve = side.capacity_bytes() / RESERVE_ONE_IN;
+        let bytes = Ration::new("puts", blobs * side.capacity_bytes() + reserve, 0.5);
+        Self {
+            side,
+            patience,
+            pseudonyms: RandomState::new(),
+            bytes,
+            progress: Mutex::new((Instant::now(), false)),
+        }
+    }
+
+    pub fn pseudonym(&self, client: &Client) -> u64 {
+        self.pseudonyms.hash_one((client.party, &client.name))
+    }
+
+    /// Takes on a put of `bytes`, for as long as the result is kept.
+    pub fn admit(&self, client: &Client, bytes: usize) -> Result<Claim, PutRefusal> {
+        let party = Party::Client(self.pseudonym(client));
+        // One put of each client is let in, to find out whether the trouble has ended.
+        if self.progress.lock().1 && self.bytes.held(party) > 0 {
+            cov_mark::hit!(gateway_is_stuck);
+            return Err(PutRefusal::Stuck);
+        }
+        // If only two such payloads fit a blob, each uses up half of one.
+        let blob_bytes = self.side.capacity_bytes();
+        let bytes = blob_bytes / (blob_bytes / charged_bytes(self.side, bytes));
+        self.bytes
+            .try_claim_sparing(party, bytes, blob_bytes / RESERVE_ONE_IN)
+            .ok_or(PutRefusal::Overloaded)
+    }
+
+    /// Runs `put`, and notes whether it is confirmed or waits in vain, on a chain that takes
+    /// `finality` to decide. A client that hangs up early has shown nothing about the network.
+    pub async fn watch<T>(
+        &self,
+        put: impl Future<Output = Result<T, PutRefusal>>,
+        finality: impl Fn() -> Duration,
+    ) -> Result<T, PutRefusal> {
+        let (began, mut put) = (Instant::now(), std::pin::pin!(put));
+        let mut pause = STUCK_AFTER;
+        loop {
+            tokio::select! {
+                biased;
+                outcome = &mut put => return outcome.inspect(|_| *self.progress.lock() = (Instant::now(), false)),
+                () = sleep(pause) => pause = SLOT / 12,
+            }
+            let (served_at, is_stuck) = &mut *self.progress.lock();
+            *is_stuck |= began.max(*served_at).elapsed() > STUCK_AFTER + finality();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

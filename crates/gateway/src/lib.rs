@@ -1,0 +1,39 @@
+//! The gateway: puts rollups' payloads into blobs, and gets them back.
+//!
+//! It trusts only the chain's decisions, and what it has read from custodians and verified. All
+//! that it has confirmed is in its archive, so killing it loses nothing, and any other gateway with
+//! that archive can take its place.
+//!
+//! - `put` offers a payload to one builder after another, until it has been read back out of a blob
+//!   that the chain accepted. `offer` talks to the builders, `backlogs` holds a busy client's uploads
+//!   back, and `admission` and `quota` say which
+//!   puts are taken on. `trails` remembers those that are yet to be confirmed.
+//! - `order` confirms each client's puts in the order in which they came.
+//! - `retrieval` does that reading back, keeps the archive, and answers gets.
+//! - `notebook` has the little that a gateway keeps outside its archive.
+
+mod admission;
+mod backlogs;
+pub mod notebook;
+pub mod offer;
+mod order;
+mod put;
+mod quota;
+mod refusal;
+pub mod retrieval;
+mod shared_work;
+mod trails;
+
+pub use self::admission::Client;
+pub use self::offer::root_cause;
+pub use self::put::Gateway;
+pub use self::quota::Quota;
+pub use self::refusal::PutRefusal;
+pub use self::retrieval::custodians::read_from_custodians;
+pub use self::retrieval::store::ArchiveConfig;
+
+/// The longest that a chain may take to decide a slot, for puts and gets to follow it.
+const FINALITY_MAX: std::time::Duration = std::time::Duration::from_mins(30);
+
+/// This machine's clock, which may be wrong and may step.
+pub(crate) type Clock = std::sync::Arc<dyn Fn() -> larkspur_wire::Time + Send + Sync>;

@@ -1,0 +1,337 @@
+//! A gateway's side of the builders' offer ports, which `bundle` describes.
+//!
+//! A builder's answer is never taken as a confirmation. It can only end a put early, with a 503
+//! that the client may answer by trying again.
+
+use std::collections::HashSet;
+use std::error::Error;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use larkspur_builder::{LAST_LARGE_HEADER, SLOT_START_HEADER, Standing, offer_url};
+use larkspur_grid::Side;
+use larkspur_http::Party;
+use larkspur_http::ration::{Claim, Ration};
+use larkspur_http::tls::SelfSigned;
+use larkspur_rollup::bundle::{Digest, Payload};
+use larkspur_wire::{PublicKey, SLOT, SlotInfo};
+use reqwest::StatusCode;
+use tokio::sync::{Semaphore, SemaphorePermit, watch};
+use tokio::time::{Instant, timeout};
+
+use super::backlogs::Backlogs;
+
+/// Offers in progress to one builder. The rest wait, and then reuse their connections.
+const OFFERS_MAX: usize = 64;
+/// The least that the bytes of one client's short uploads may add up to, however small blobs are.
+const WINDOW_BYTES_MIN: usize = 128 << 10;
+/// How many windows the wide lane of an [`Uplink`] carries. It is half a blob, or 5.4 s of 25 Mbit/s.
+const WIDE_WINDOWS: usize = 8;
+/// An upload that takes so long needs all the time from a slot's announcement to its start, or more.
+const SLOW_UPLOAD: Duration = Duration::from_secs(7);
+/// How long uploads go one at a time after most of those to some builder have been slow.
+const NARROW_FOR: Duration = SLOT.saturating_mul(5);
+/// How long a builder may take to say whether it has a payload already.
+const RENEWAL_TIMEOUT: Duration = Duration::from_secs(4);
+/// How long an upload to a builder may take.
+const UPLOAD_TIMEOUT: Duration = SLOT.saturating_mul(2);
+/// How many different failures are logged in one outage. A builder chooses what they say.
+const WARNINGS_MAX: usize = 16;
+const UNLISTED: &str = "this node's key is not in its `gateways`";
+
+/// What came of an offer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Answer {
+    /// The builder says that the payload is in its queue.
+    Queued,
+    /// The builder says that the next blobs are spoken for.
+    Full,
+    /// The builder says that the next blobs are kept too small for the payload.
+    TooLarge,
+    /// The builder cannot be reached, is not who the chain says, or does not know this gateway.
+    None,
+}
+
+impl Answer {
+    /// What a builder means by `status`, if it is one that takes this gateway's offers.
+    fn from_status(status: StatusCode) -> Option<Self> {
+        match status {
+            StatusCode::ACCEPTED => Some(Self::Queued),
+            StatusCode::SERVICE_UNAVAILABLE => Some(Self::Full),
+            StatusCode::PAYLOAD_TOO_LARGE => Some(Self::TooLarge),
+            _ => None,
+        }
+    }
+}
+
+/// The slots' builders, as a gateway reaches them.
+#[async_trait]
+pub trait Builders: Send + Sync {
+    /// Offers the payload of `client` to the builder of a slot.
+    async fn offer(
+        &self,
+        info: &SlotInfo,
+        client: u64,
+        payload: &Payload,
+        standing: Standing,
+    ) -> Answer;
+
+    /// Finds out whether the builder of a slot would take an offer.
+    async fn probe(&self, _: &SlotInfo) {}
+
+    /// Whether offers have failed for longer than one builder's absence explains.
+    fn are_out_of_reach(&self) -> bool;
+}
+
+/// The gateway's connections to builders' offer ports.
+pub struct OfferPorts {
+    identity: SelfSigned,
+    /// The [`Uplink::window`] of each link.
+    window: usize,
+    narrow_until: NarrowUntil,
+    latest: Mutex<Option<Link>>,
+    outage: Mutex<Option<Outage>>,
+}
+
+/// The failures since a builder last answered.
+struct Outage {
+    first: Instant,
+    latest: Instant,
+    warnings: HashSet<String>,
+}
+
+/// The connections to one builder, which trust its key and no other.
+#[derive(Clone)]
+struct Link {
+    builder: PublicKey,
+    http: reqwest::Client,
+    /// Each builder has its own, so one that stalls uploads holds up no offer to another.
+    in_progress: Arc<Semaphore>,
+    uplink: Arc<Uplink>,
+}
+
+/// The turns of the uploads to one builder.
+///
+/// An upload is of use only if it ends before the slot starts, and those that share a full link end
+/// together. But one connection alone cannot fill a path that is far and lossy. So there are two
+/// lanes, in both of which clients take turns. The wide one carries [`WIDE_WINDOWS`] at a time, or
+/// one upload at a time if the link has lately proved too narrow. The other is for short uploads.
+/// Before both, a busy client's uploads give way to others', as [`Backlogs`] describes.
+struct Uplink {
+    /// The length of the longest short upload.
+    window: usize,
+    backlogs: Backlogs,
+    short: Ration,
+    /// The uploads that are next in the wide lane, of which each client has one lane's worth at most.
+    next: Ration,
+    wide: Semaphore,
+    tally: Mutex<Tally>,
+    narrow_until: NarrowUntil,
+}
+
+/// Until when the wide lane carries one upload at a time, whoever the builder is.
+type NarrowUntil = Arc<Mutex<Option<Instant>>>;
+
+/// How the uploads to one builder have fared.
+#[derive(Default)]
+struct Tally {
+    prompt_bytes: u64,
+    slow_bytes: u64,
+    slow_uploads: u64,
+}
+
+/// An upload's place in a lane. When it is dropped, the upload is counted in the [`Tally`].
+struct Turn<'a> {
+    uplink: &'a Uplink,
+    bytes: u64,
+    began: Instant,
+    is_answered: bool,
+    _place: (Claim, Option<SemaphorePermit<'a>>),
+    _in_backlog: watch::Sender<()>,
+}
+
+impl Uplink {
+    fn new(window: usize, narrow_until: NarrowUntil) -> Self {
+        let width = WIDE_WINDOWS * window;
+        let (short, next) =
+            (Ration::new("uploads", 2 * window, 1.0), Ration::new("uploads", 2 * width, 1.0));
+        let (wide, tally) = (Semaphore::new(width), Mutex::default());
+        let backlogs = Backlogs::new(window, width);
+        Self { window, backlogs, short, next, wide, tally, narrow_until }
+    }
+
+    /// Waits until `client` may upload so many `bytes`.
+    async fn turn(&self, client: u64, bytes: usize) -> Turn<'_> {
+        let _in_backlog = self.backlogs.join(client, bytes).await;
+        let party = Party::Client(client);
+        let is_narrow = lock(&self.narrow_until).is_some_and(|it| Instant::now() < it);
+        let (is_short, width) = (bytes <= self.window, WIDE_WINDOWS * self.window);
+        let weight = if is_narrow { width } else { bytes.min(width) };
+        let wide = async {
+            (self.next.claim(party, weight).await, self.wide.acquire_many(weight as u32).await.ok())
+        };
+        let _place = tokio::select! {
+            biased;
+            share = self.short.claim(party, bytes), if is_short => (share, None),
+            place = wide, if !(is_short && is_narrow) => place,
+        };
+        Turn {
+            uplink: self,
+            bytes: bytes as u64,
+            began: Instant::now(),
+            is_answered: false,
+            _place,
+            _in_backlog,
+        }
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        let mut tally = lock(&self.uplink.tally);
+        if self.began.elapsed() >= SLOW_UPLOAD {
+            tally.slow_bytes += self.bytes;
+            tally.slow_uploads += 1;
+            if tally.slow_uploads > 1 && tally.slow_bytes > tally.prompt_bytes {
+                *lock(&self.uplink.narrow_until) = Some(Instant::now() + NARROW_FOR);
+            }
+        } else if self.is_answered {
+            tally.prompt_bytes += self.bytes;
+        }
+    }
+}
+
+#[async_trait]
+impl Builders for OfferPorts {
+    async fn offer(
+        &self,
+        info: &SlotInfo,
+        client: u64,
+        payload: &Payload,
+        standing: Standing,
+    ) -> Answer {
+        let builder = info.builder.address;
+        let url = offer_url(builder, client, payload.digest, standing.is_urgent);
+        let Link { http, in_progress, uplink, .. } = self.link_to(info.builder.key);
+        let send = async |body: Bytes, timeout| {
+            let _turn = in_progress.acquire().await;
+            let request = http.put(&url).header(SLOT_START_HEADER, info.start.0);
+            let request = request.header(LAST_LARGE_HEADER, standing.last_large.0);
+            let answer = request.timeout(timeout).body(body).send().await?;
+            // A connection is used again only if its answer has been read. A long one is not.
+            let status = answer.status();
+            if answer.content_length().is_some_and(|bytes| bytes < 1024) {
+                answer.bytes().await?;
+            }
+            Ok::<_, reqwest::Error>(status)
+        };
+        let exchange = async {
+            match send(Bytes::new(), RENEWAL_TIMEOUT).await? {
+                StatusCode::NOT_FOUND => {
+                    let mut turn = uplink.turn(client, payload.bytes.len()).await;
+                    let status = send(payload.bytes.clone(), UPLOAD_TIMEOUT).await;
+                    turn.is_answered = status.is_ok();
+                    status
+                }
+                status => Ok(status),
+            }
+        };
+        let why = match timeout(UPLOAD_TIMEOUT, exchange).await {
+            Ok(Ok(status)) if let Some(answer) = Answer::from_status(status) => {
+                *self.outage() = None;
+                return answer;
+            }
+            Ok(Ok(StatusCode::UNAUTHORIZED)) => UNLISTED.into(),
+            Ok(Ok(status)) => format!("it answered {status}"),
+            Ok(Err(error)) => root_cause(&error),
+            Err(_) => "it is too slow".into(),
+        };
+        self.note_failure(&format!("the builder at {builder} takes no offers: {why}"));
+        Answer::None
+    }
+
+    /// Renews an offer that was never made. A builder that is merely away starts no outage, since
+    /// it costs an idle gateway nothing.
+    async fn probe(&self, info: &SlotInfo) {
+        let (builder, http) = (info.builder.address, self.link_to(info.builder.key).http);
+        let answer = http
+            .put(offer_url(builder, 0, Digest([0; 32]), false))
+            .timeout(RENEWAL_TIMEOUT)
+            .send()
+            .await;
+        let why = match answer.map(|answer| answer.status()) {
+            Ok(StatusCode::UNAUTHORIZED) => UNLISTED.into(),
+            Ok(_) => return drop(self.outage().take()),
+            Err(error) if self.are_out_of_reach() => root_cause(&error),
+            Err(_) => return,
+        };
+        self.note_failure(&format!("the builder at {builder} takes no offers: {why}"));
+    }
+
+    fn are_out_of_reach(&self) -> bool {
+        let is_lasting = |outage: &Outage| {
+            outage.latest >= outage.first + SLOT && outage.latest.elapsed() < 2 * SLOT
+        };
+        self.outage().as_ref().is_some_and(is_lasting)
+    }
+}
+
+impl OfferPorts {
+    /// `seed` is the key by which builders know this gateway.
+    pub fn new(seed: &[u8; 32]) -> Self {
+        let (narrow_until, latest, outage) = Default::default();
+        let identity = SelfSigned::new(seed);
+        Self { identity, window: WINDOW_BYTES_MIN, narrow_until, latest, outage }
+    }
+
+    /// Has it take uploads of up to a sixteenth of a blob of `side` for short.
+    pub fn for_grid(self, side: Side) -> Self {
+        Self { window: self.window.max(side.capacity_bytes() / 16), ..self }
+    }
+
+    /// Records that a payload could not be offered, and warns once of each cause in an outage.
+    fn note_failure(&self, why: &str) {
+        let (mut outage, now) = (self.outage(), Instant::now());
+        // Failures that are far apart say nothing of the time between them.
+        outage.take_if(|it| now >= it.latest + 2 * SLOT);
+        let outage =
+            outage.get_or_insert(Outage { first: now, latest: now, warnings: HashSet::new() });
+        outage.latest = now;
+        if outage.warnings.len() < WARNINGS_MAX && outage.warnings.insert(why.into()) {
+            tracing::warn!("{why}");
+        }
+    }
+
+    fn link_to(&self, builder: PublicKey) -> Link {
+        let mut latest = lock(&self.latest);
+        latest.take_if(|link| link.builder != builder);
+        let connect = || {
+            let http = reqwest::Client::builder()
+                .no_proxy()
+                .redirect(reqwest::redirect::Policy::none())
+                .tls_backend_preconfigured(self.identity.client_of(builder));
+            let http = http.build().expect("this client has nothing to load");
+            let uplink = Arc::new(Uplink::new(self.window, self.narrow_until.clone()));
+            Link { builder, http, in_progress: Arc::new(Semaphore::new(OFFERS_MAX)), uplink }
+        };
+        latest.get_or_insert_with(connect).clone()
+    }
+
+    fn outage(&self) -> MutexGuard<'_, Option<Outage>> {
+        lock(&self.outage)
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// The innermost cause of `error`, which is the one that says what happened.
+pub fn root_cause(error: &dyn Error) -> String {
+    error.source().map_or_else(|| error.to_string(), root_cause)
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,121 @@
+//! A limit on the bytes that one API key puts: a token bucket, which outlasts a restart.
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use larkspur_grid::Side;
+use larkspur_wire::Time;
+use tokio::sync::OnceCell;
+use tokio::time::Instant;
+
+use super::notebook::Notebook;
+
+/// The most by which a debt can exceed its quota.
+const PAYLOAD_BYTES_MAX: u64 = Side::MAX.capacity_bytes() as u64;
+
+/// A quota of bytes for each period. They may be spent at once, and come back evenly.
+#[derive(Debug)]
+pub struct Quota {
+    bytes: u64,
+    period: Duration,
+    bucket: Mutex<Bucket>,
+    recalled: OnceCell<()>,
+}
+
+#[derive(Debug)]
+struct Bucket {
+    /// When it will be full again.
+    full_at: Instant,
+    /// What the puts that are waiting have spent. It is not saved, since they may yet be free.
+    pending: Duration,
+    is_saved: bool,
+}
+
+/// What one put has spent. That is final when this is dropped.
+#[derive(Debug)]
+pub(super) struct Spent<'a> {
+    quota: &'a Quota,
+    price: Duration,
+}
+
+impl Quota {
+    /// A quota of `bytes` in each `period`.
+    pub fn new(bytes: u64, period: Duration) -> Self {
+        assert!(bytes > 0, "a quota is never empty for good");
+        let bucket = Bucket { full_at: Instant::now(), pending: Duration::ZERO, is_saved: true };
+        Self { bytes, period, bucket: Mutex::new(bucket), recalled: OnceCell::new() }
+    }
+
+    /// Tells whether `bytes` could be spent now, or else how long until they can.
+    pub fn check(&self, bytes: usize) -> Result<(), Duration> {
+        self.after_spending(self.bucket().full_at, bytes).map(drop)
+    }
+
+    /// Spends `bytes`, or tells how long until that is possible.
+    pub(super) fn spend(&self, bytes: usize) -> Result<Spent<'_>, Duration> {
+        let (mut bucket, price) = (self.bucket(), self.time_to_earn(bytes));
+        bucket.full_at = self.after_spending(bucket.full_at, bytes)?;
+        bucket.pending += price;
+        Ok(Spent { quota: self, price })
+    }
+
+    /// Takes in what earlier runs have noted in `file`, the first time. After that it notes there
+    /// what has been spent for good, if that has changed. It is `now` by the wall clock.
+    pub(super) async fn sync(self: &Arc<Self>, notebook: &Notebook, file: String, now: Time) {
+        let (quota, name) = (self.clone(), file.clone());
+        let recall = || async move {
+            let text = notebook.work(move |files| files.read(&name)).await.unwrap_or_default();
+            if let Some((noted, debt)) = text.trim().split_once(' ')
+                && let (Ok(noted), Ok(debt)) = (noted.parse(), debt.parse::<u64>())
+            {
+                let debt = self
+                    .time_to_earn(debt.min(self.bytes + PAYLOAD_BYTES_MAX) as usize)
+                    .saturating_sub(now.since(Time(noted)));
+                self.bucket().full_at = Instant::now() + debt;
+            }
+        };
+        self.recalled.get_or_init(recall).await;
+        let save = notebook.work(move |files| {
+            let mut bucket = quota.bucket();
+            let debt = (bucket.full_at - Instant::now()).saturating_sub(bucket.pending);
+            // In bytes, so that a debt ends sooner if the operator raises the quota.
+            let debt = (debt.div_duration_f64(quota.period) * quota.bytes as f64) as u64;
+            let is_saved = std::mem::replace(&mut bucket.is_saved, true);
+            drop(bucket);
+            if is_saved { Ok(()) } else { files.replace(&file, &format!("{} {}\n", now.0, debt)) }
+        });
+        save.await;
+    }
+
+    /// A payload that is larger than the whole quota needs a full bucket, and leaves a debt.
+    fn after_spending(&self, full_at: Instant, bytes: usize) -> Result<Instant, Duration> {
+        let (now, price) = (Instant::now(), self.time_to_earn(bytes));
+        let wait = (full_at - now + price.min(self.period)).saturating_sub(self.period);
+        if wait.is_zero() { Ok(full_at.max(now) + price) } else { Err(wait) }
+    }
+
+    fn time_to_earn(&self, bytes: usize) -> Duration {
+        self.period.mul_f64(bytes as f64 / self.bytes as f64)
+    }
+
+    fn bucket(&self) -> MutexGuard<'_, Bucket> {
+        self.bucket.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Spent<'_> {
+    /// Gives back what was spent on a put that failed.
+    pub fn refund(self) {
+        self.quota.bucket().full_at -= self.price;
+    }
+}
+
+impl Drop for Spent<'_> {
+    fn drop(&mut self) {
+        let mut bucket = self.quota.bucket();
+        (bucket.pending, bucket.is_saved) = (bucket.pending - self.price, false);
+    }
+}
+
+#[cfg(test)]
+mod tests;

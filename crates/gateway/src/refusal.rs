@@ -1,0 +1,57 @@
+//! Why a gateway does not confirm a put, and the HTTP status of each refusal.
+
+use std::time::Duration;
+
+use larkspur_http::http::Problem;
+use larkspur_wire::SLOT;
+use reqwest::StatusCode;
+
+use crate::retrieval::finder::GetRefusal;
+
+/// Why a put did not succeed. It may be repeated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant has its message")]
+pub enum PutRefusal {
+    /// The quota will cover the payload after this long.
+    #[error("the quota of this API key is spent")]
+    QuotaSpent(Duration),
+    #[error("more is waiting than the next blobs hold")]
+    Overloaded,
+    #[error("full blobs are failing, so builders keep them small; try again, or split the payload")]
+    TooLargeForNow,
+    #[error("no blob has taken a payload of this gateway lately")]
+    Stuck,
+    #[error("no builder is taking this gateway's offers; its log says why")]
+    NoBuilder,
+    #[error("the chain has announced no slot to put it in")]
+    NoSlot,
+    #[error("this gateway's ledger begins at slot {0}, which has not been announced")]
+    BeforeOrigin(u64),
+    #[error("this gateway's archive is failing; its log says why")]
+    NoArchive,
+    #[error("no accepted blob has taken the payload in time")]
+    Late,
+    #[error("an earlier put of this batcher has failed, so this one would be out of order")]
+    OutOfOrder,
+}
+
+impl From<PutRefusal> for Problem {
+    fn from(refusal: PutRefusal) -> Self {
+        let (status, wait) = match refusal {
+            PutRefusal::QuotaSpent(wait) => (StatusCode::TOO_MANY_REQUESTS, wait),
+            // Room comes back a blob at a time.
+            _ => (StatusCode::SERVICE_UNAVAILABLE, SLOT),
+        };
+        Self::new(status, refusal).retry_after(wait)
+    }
+}
+
+impl From<GetRefusal> for Problem {
+    fn from(refusal: GetRefusal) -> Self {
+        let status = match refusal {
+            GetRefusal::Unknown => StatusCode::NOT_FOUND,
+            _ => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        Self::new(status, refusal)
+    }
+}

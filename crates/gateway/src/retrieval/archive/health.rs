@@ -1,0 +1,94 @@
+//! Whether an archive's store works, and whether it is fit to hold a ledger.
+
+use std::sync::atomic::Ordering;
+
+use super::{Archive, ArchiveError, Result};
+use crate::retrieval::lane::REQUESTS_MAX;
+
+/// How many times the test of a store must see the same fault.
+const TEST_WRITES: usize = 3;
+const NEEDS_CONDITIONS: &str =
+    "the ledger needs a store that honours `If-None-Match`, or a folder that allows hard links";
+
+impl Archive {
+    /// Whether the last read failed. It says whom not to wait for, and nothing about any object.
+    pub fn is_unreadable(&self) -> bool {
+        self.reads.has_just_failed()
+    }
+
+    /// Whether the last read or the last write failed, or the store has been refused.
+    pub fn is_failing(&self) -> bool {
+        self.is_unreadable() || self.writes.has_just_failed() || self.refusal.lock().is_some()
+    }
+
+    /// The same, but reads count only if a probe's failed too. One object may be refused by itself.
+    pub fn is_down(&self) -> bool {
+        (self.is_unreadable() && self.is_probe_unreadable.load(Ordering::Relaxed))
+            || self.writes.has_just_failed()
+            || self.refusal.lock().is_some()
+    }
+
+    /// Whether the last listing failed. Puts and gets need none, but the checks are then incomplete.
+    pub fn is_unlistable(&self) -> bool {
+        self.listing_failure.lock().is_some()
+    }
+
+    /// Whether an operator should look at the store. A write that has failed counts for a while, even
+    /// if others succeed. An object that cannot be read does not, since that is reported as damage.
+    pub fn has_failed_lately(&self) -> bool {
+        self.is_down() || self.writes.recent_failure().is_some()
+    }
+
+    /// Why the store cannot hold a ledger, if its [test](Self::test_store) has shown that.
+    pub fn refusal(&self) -> Option<String> {
+        self.refusal.lock().clone()
+    }
+
+    /// Tries a write and a read. Probes take turns among names, since they come in crowds and some
+    /// stores take one write a second for each.
+    pub async fn probe(&self) -> Result<()> {
+        let name = format!("probes/{}", self.probes.fetch_add(1, Ordering::Relaxed) % REQUESTS_MAX);
+        let written = self.write(&name, &[]).await;
+        let read = self.read(&name).await;
+        self.is_probe_unreadable.store(read == Err(ArchiveError::Unreachable), Ordering::Relaxed);
+        read.and(written)
+    }
+
+    /// Succeeds once the store has refused to replace an object. A store that replaces it, or that
+    /// fails such writes while it takes others, is [refused](Self::refusal) until it passes.
+    pub async fn test_store(&self) -> Result<()> {
+        let test = || async {
+            let (mut replaced, mut failed) = (0, 0);
+            let fault = loop {
+                match self.put("once", &[], false).await {
+                    Ok(false) => break None,
+                    Ok(true) => replaced += 1,
+                    Err(_) => {
+                        self.probe().await?;
+                        failed += 1;
+                    }
+                }
+                if replaced == TEST_WRITES {
+                    break Some("this one replaces an object all the same".into());
+                } else if failed == TEST_WRITES {
+                    break Some(format!("this one says: {}", self.cause()));
+                }
+            };
+            let refusal = fault.map(|fault: String| format!("{NEEDS_CONDITIONS}, but {fault}"));
+            match (std::mem::replace(&mut *self.refusal.lock(), refusal.clone()), refusal) {
+                (_, None) => return Ok(()),
+                (None, Some(error)) => tracing::error!(error, "the archive's store is refused"),
+                (Some(_), Some(_)) => {}
+            }
+            Err(ArchiveError::Unreachable)
+        };
+        self.writes_once.get_or_try_init(test).await.copied()
+    }
+
+    /// What the store said of the latest failure.
+    pub(super) fn cause(&self) -> String {
+        let listing = self.listing_failure.lock().clone();
+        let cause = self.writes.recent_failure().or(self.reads.recent_failure()).or(listing);
+        cause.unwrap_or_else(|| ArchiveError::Unreachable.to_string())
+    }
+}

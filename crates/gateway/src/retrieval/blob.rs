@@ -1,0 +1,340 @@
+//! Copying parts of one accepted blob from its custodians to the archive.
+//!
+//! That is how a put is confirmed, how `archive.everything` is kept, how damage is mended,
+//! and how false listings are found out.
+//! Everybody who works on one [`Blob`] shares each read and each write.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use larkspur_builder::hash_payload;
+use larkspur_grid::Inclusion;
+use larkspur_rollup::bundle::{Digest, Payload};
+use larkspur_rollup::proof::TableColumns;
+use larkspur_runtime::compute::compute;
+use larkspur_wire::{Signature, Validator};
+use tokio::sync::{OnceCell, Semaphore};
+
+use super::archive::{ArchiveError, Receipt};
+use super::custodians::{ReadClass, Unread};
+use super::ledger::Ledger;
+use super::record::{Evidence, Listing, Record, is_valid_vote};
+
+/// Segments that one caller works on at once. Objects of a few bytes go four times as many.
+const AT_ONCE: usize = 8;
+/// To verify a vote takes about as long as to hash this many bytes.
+const VOTE_AS_BYTES: usize = 16 << 10;
+
+/// Why part of a blob is not in the archive.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum CopyError {
+    #[error(transparent)]
+    Custodians(#[from] Unread),
+    #[error(transparent)]
+    Archive(#[from] ArchiveError),
+}
+
+type Result<T, E = CopyError> = std::result::Result<T, E>;
+
+/// A blob whose record is in the ledger, with what has been read and archived of it so far.
+pub(super) struct Blob {
+    ledger: Arc<Ledger>,
+    record: Arc<Record>,
+    class: ReadClass,
+    /// Whether the ledger answers for this slot. It is set once the record is known to be durable,
+    /// which one that has only been read may not be.
+    recorded: OnceCell<bool>,
+    evidence: Part<Evidence>,
+    segments: Vec<Part<Bytes>>,
+    /// Whether the columns with the table can be proven, and are archived if so.
+    has_table: OnceCell<bool>,
+    is_table_noted: OnceCell<()>,
+    has_written: AtomicBool,
+    /// Turns to check a put. Each takes a copy of its columns and a thread, and a blob can have 2,048 puts.
+    checks: Semaphore,
+}
+
+/// What one object of the archive should hold, and whether it is known to.
+struct Part<T> {
+    content: OnceCell<T>,
+    archived: OnceCell<()>,
+}
+
+impl<T> Part<T> {
+    fn new() -> Self {
+        Self { content: OnceCell::new(), archived: OnceCell::new() }
+    }
+}
+
+impl Blob {
+    /// The blob of `record`, which must have one. Its reads from custodians are of `class`.
+    pub fn new(ledger: Arc<Ledger>, record: Arc<Record>, class: ReadClass) -> Self {
+        let listing = record.blob.as_ref().expect("the slot has a blob");
+        let numbers = listing.segments_of(&(0..listing.layout.length()));
+        let segments = numbers.map(|_| Part::new()).collect();
+        let (recorded, evidence) = (OnceCell::new(), Part::new());
+        Self {
+            ledger,
+            record,
+            class,
+            recorded,
+            evidence,
+            segments,
+            has_table: OnceCell::new(),
+            is_table_noted: OnceCell::new(),
+            has_written: false.into(),
+            checks: Semaphore::new(AT_ONCE),
+        }
+    }
+
+    /// Archives `payload`, which the table lists at `bytes`, and tells whether it did. It does not
+    /// if the custodians have other bytes there, or bytes that cannot be proven, or if the ledger
+    /// begins after this slot.
+    pub async fn confirm(&self, payload: &Payload, bytes: Range<usize>) -> Result<bool> {
+        let whole = self.listing().layout.whole_columns(&bytes);
+        let segments = self.segments_with(&whole).await?;
+        let check = self.checks.acquire().await;
+        let (around, expected) = (self.listing().cut(&whole, &segments), payload.bytes.clone());
+        let (manifest, numbers) =
+            (self.evidence().await?.manifest.clone(), self.listing().segments_of(&bytes));
+        let table = self.listing().table_columns(&bytes);
+        let is_there = compute(around.len(), move || {
+            around[bytes.start - whole.start..bytes.end - whole.start] == expected
+                && Inclusion::prove(&manifest, bytes, &around).is_ok()
+        });
+        if !is_there.await {
+            return Ok(false);
+        }
+        drop(check);
+        if let Some(columns) = table {
+            if !*self.has_table.get_or_try_init(|| self.keep_table(columns)).await? {
+                return Ok(false);
+            }
+            if numbers.start > 0 {
+                self.note_table().await?;
+            }
+        }
+        let writes = stream::iter(numbers).map(|number| self.write_segment(number));
+        tokio::try_join!(writes.buffered(AT_ONCE).try_collect::<()>(), self.write_evidence())?;
+        let (archive, slot) = (&self.ledger.archive, self.record.slot());
+        // From here on no later origin can be declared, so this is the time to look for one.
+        let record = || async {
+            archive.keep_record(&self.record).await?;
+            Ok::<_, ArchiveError>(self.ledger.origin().await? <= slot)
+        };
+        if !*self.recorded.get_or_try_init(record).await? {
+            return Ok(false);
+        }
+        archive.put_slot_of(payload.digest, slot).await?;
+        // This comes last, or a check that ran meanwhile would take the rest for lost.
+        archive.put_receipt(slot, Receipt::Payload(payload.digest)).await?;
+        Ok(true)
+    }
+
+    /// Archives the `columns` with the table if they can be proven, and tells whether they can.
+    async fn keep_table(&self, columns: Range<usize>) -> Result<bool> {
+        let (bytes, manifest) =
+            (self.read(&columns).await?, self.evidence().await?.manifest.clone());
+        let is_provable =
+            compute(bytes.len(), move || TableColumns::prove(&manifest, bytes).is_ok());
+        if !is_provable.await {
+            return Ok(false);
+        }
+        self.write_segment(0).await.map(|()| true)
+    }
+
+    async fn note_table(&self) -> Result<()> {
+        let write = || self.ledger.archive.put_receipt(self.record.slot(), Receipt::Table);
+        self.is_table_noted.get_or_try_init(write).await?;
+        Ok(())
+    }
+
+    /// Reads back all that `receipts` cover, and writes whatever is missing or damaged. Gives the
+    /// number of bytes that it has gone through.
+    pub async fn restore(&self, receipts: &BTreeSet<Receipt>) -> Result<usize> {
+        let is_owed =
+            |it| receipts.contains(&Receipt::All) || receipts.contains(&Receipt::Payload(it));
+        let owed: Vec<_> = self.listing().table.entries().filter(|it| is_owed(it.0)).collect();
+        let mut numbers: BTreeSet<_> =
+            owed.iter().flat_map(|(_, bytes)| self.listing().segments_of(bytes)).collect();
+        // Earlier versions did not keep the table. That can be made up for only within the hour.
+        let is_noted = receipts.contains(&Receipt::Table);
+        let needs_table = numbers.first().is_some_and(|&first| first > 0)
+            && (is_noted || self.ledger.decision(self.record.slot()).is_some());
+        numbers.extend(needs_table.then_some(0));
+        let bytes = numbers.iter().map(|&number| self.listing().segment(number).len()).sum();
+        if owed.is_empty() {
+            return Ok(bytes);
+        }
+        // One part that cannot be had must not keep the others from being mended.
+        let segments = stream::iter(numbers).map(|number| self.restore_segment(number));
+        let mut outcomes: Vec<_> = segments.buffer_unordered(AT_ONCE).collect().await;
+        outcomes.push(self.restore_evidence().await);
+        outcomes.into_iter().collect::<Result<()>>()?;
+        if needs_table && !is_noted {
+            self.note_table().await?;
+        }
+        let pointers =
+            stream::iter(owed).map(|(digest, bytes)| self.restore_pointer(digest, bytes));
+        pointers.buffer_unordered(4 * AT_ONCE).try_collect::<()>().await?;
+        Ok(bytes)
+    }
+
+    /// Notes in the archive which of the blob's listings are false, unless that has been done.
+    pub async fn audit(&self) -> Result<()> {
+        let (archive, slot, listing) = (&self.ledger.archive, self.record.slot(), self.listing());
+        let entries: Vec<_> =
+            listing.table.entries().filter(|(_, bytes)| !bytes.is_empty()).collect();
+        if entries.is_empty() || self.if_sound(|| archive.audit(slot, listing)).await?.is_some() {
+            return Ok(());
+        }
+        let numbers: BTreeSet<_> =
+            entries.iter().flat_map(|(_, bytes)| listing.segments_of(bytes)).collect();
+        let fetch = async |number: usize| {
+            if let Ok(bytes) = archive.segment(slot, listing, number).await {
+                _ = self.segments[number].content.set(bytes);
+            }
+            self.segment(number).await.map(drop)
+        };
+        // Reads share the link equally, so more at once would slow those that somebody waits for.
+        stream::iter(numbers).map(fetch).buffer_unordered(AT_ONCE / 2).try_collect::<()>().await?;
+        let mut lies = Vec::new();
+        for (digest, bytes) in entries {
+            let found = hash_payload(self.read(&bytes).await?).await.digest;
+            lies.extend((found != digest).then_some(digest));
+        }
+        Ok(archive.put_audit(slot, listing, &lies).await?)
+    }
+
+    /// Whether anything has had to be written to the archive.
+    pub fn has_written(&self) -> bool {
+        self.has_written.load(Ordering::Relaxed)
+    }
+
+    async fn restore_segment(&self, number: usize) -> Result<()> {
+        let archived = || self.ledger.archive.segment(self.record.slot(), self.listing(), number);
+        match self.if_sound(archived).await? {
+            Some(bytes) => Ok(_ = self.segments[number].content.set(bytes)),
+            None => self.write_segment(number).await,
+        }
+    }
+
+    async fn restore_evidence(&self) -> Result<()> {
+        let (archive, slot) = (&self.ledger.archive, self.record.slot());
+        let Some(mut evidence) = self.if_sound(|| archive.evidence(slot)).await? else {
+            return self.write_evidence().await;
+        };
+        // Two gateways may have written at once, and an earlier version checked no vote.
+        if let Some(votes) = self.best_votes(&evidence).await
+            && votes != evidence.accepted.votes
+        {
+            evidence.accepted.votes = votes;
+            archive.put_evidence(slot, &evidence).await?;
+        }
+        Ok(())
+    }
+
+    /// The votes that this gateway has been told, and those of `archived` that verify. Gateways
+    /// may be told different ones, and none may make another's proofs weaker.
+    async fn best_votes(&self, archived: &Evidence) -> Option<Vec<(Validator, Signature)>> {
+        let (network, header) = (self.ledger.archive.network, archived.header());
+        let decision = self.ledger.decision(self.record.slot())?;
+        let told = decision.accepted.as_ref().filter(|it| it.header == header)?;
+        let mut votes = BTreeMap::from_iter(told.votes.iter().copied());
+        let mut others = archived.accepted.votes.clone();
+        others.retain(|(voter, _)| !votes.contains_key(voter));
+        let verify = compute(others.len() * VOTE_AS_BYTES, move || {
+            others.retain(|vote| is_valid_vote(&network, &decision.info, header, vote));
+            others
+        });
+        votes.extend(verify.await);
+        Some(votes.into_iter().collect())
+    }
+
+    /// Makes `digest` lead to this slot, unless it leads to another or the table has lied.
+    async fn restore_pointer(&self, digest: Digest, bytes: Range<usize>) -> Result<()> {
+        let archive = &self.ledger.archive;
+        if self.if_sound(|| archive.slot_of(digest)).await?.is_none()
+            && hash_payload(self.read(&bytes).await?).await.digest == digest
+        {
+            archive.put_slot_of(digest, self.record.slot()).await?;
+            self.has_written.store(true, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
+    /// Does `read`, and turns an object that needs mending into `None`.
+    async fn if_sound<T, F>(&self, read: impl Fn() -> F) -> Result<Option<T>>
+    where
+        F: Future<Output = Result<T, ArchiveError>>,
+    {
+        match self.ledger.archive.insist(read).await {
+            Err(error @ ArchiveError::Unreachable) => Err(error.into()),
+            object => Ok(object.ok()),
+        }
+    }
+
+    async fn write_segment(&self, number: usize) -> Result<()> {
+        let (bytes, slot) = (self.segment(number).await?, self.record.slot());
+        self.write(&self.segments[number], self.ledger.archive.put_segment(slot, number, &bytes))
+            .await
+    }
+
+    async fn write_evidence(&self) -> Result<()> {
+        let (archive, slot) = (&self.ledger.archive, self.record.slot());
+        let own = self.evidence().await?;
+        let write = async {
+            let mut evidence = own.clone();
+            if let Ok(archived) = archive.evidence(slot).await
+                && let Some(votes) = self.best_votes(&archived).await
+            {
+                evidence.accepted.votes = votes;
+            }
+            archive.put_evidence(slot, &evidence).await
+        };
+        self.write(&self.evidence, write).await
+    }
+
+    async fn write<T>(
+        &self,
+        part: &Part<T>,
+        write: impl Future<Output = Result<(), ArchiveError>>,
+    ) -> Result<()> {
+        part.archived.get_or_try_init(|| write).await?;
+        self.has_written.store(true, Ordering::Relaxed);
+        Ok(())
+    }
+
+    async fn read(&self, bytes: &Range<usize>) -> Result<Bytes, Unread> {
+        Ok(self.listing().cut(bytes, &self.segments_with(bytes).await?))
+    }
+
+    async fn segments_with(&self, bytes: &Range<usize>) -> Result<Vec<Bytes>, Unread> {
+        let reads = stream::iter(self.listing().segments_of(bytes)).map(|it| self.segment(it));
+        reads.buffered(AT_ONCE).try_collect().await
+    }
+
+    async fn segment(&self, number: usize) -> Result<Bytes, Unread> {
+        let read = || async {
+            let bytes = self.listing().segment(number);
+            let (bytes, evidence) = self.ledger.read_blob(self.class, &self.record, bytes).await?;
+            _ = self.evidence.content.set(evidence);
+            Ok(bytes)
+        };
+        self.segments[number].content.get_or_try_init(read).await.cloned()
+    }
+
+    /// The evidence, which comes with any read from the custodians.
+    async fn evidence(&self) -> Result<&Evidence, Unread> {
+        let read = || async { Ok(self.ledger.read_blob(self.class, &self.record, 0..1).await?.1) };
+        self.evidence.content.get_or_try_init(read).await
+    }
+
+    fn listing(&self) -> &Listing {
+        self.record.blob.as_ref().expect("the slot has a blob")
+    }
+}

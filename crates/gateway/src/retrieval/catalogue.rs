@@ -1,0 +1,147 @@
+//! What a gateway has seen of its ledger: which slots have their record, and what those list.
+//!
+//! A slot is *settled* once its [`Record`] has been written to the archive or read from it. Nothing
+//! else settles a slot. A decision that has only been heard, a peer's silence or denial, this node's
+//! own verdict and a missing object all count for nothing.
+//!
+//! Invariant: every digest that a settled slot lists is in the index.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use larkspur_chain_view::decisions::DECISIONS_KEPT;
+use larkspur_wire::{RETENTION, SLOT, Time};
+use rangemap::RangeInclusiveSet;
+use tokio::time::Instant;
+
+use super::index::{Index, Keys, Volume};
+use super::record::Record;
+
+/// What is known of the ledger, as of one moment.
+pub(super) struct Catalogue {
+    /// The slot at which the ledger says that it begins. Without one, that is the chain's first.
+    pub origin: Option<u64>,
+    settled: RangeInclusiveSet<u64>,
+    pub index: Index,
+    /// The first slot whose decision the gateway has. After a halt that can be of many hours ago.
+    pub first_told: u64,
+    /// The ledger's records of the hour before its latest one, and earlier ones from `first_told` on.
+    pub recent: BTreeMap<u64, Arc<Record>>,
+    /// When the latest record was taken in.
+    pub grown: Instant,
+    /// Records that the archive has yet to take. They help to find a payload, and never deny one.
+    pub pending: BTreeMap<u64, Arc<Record>>,
+    /// The slots on which this gateway's consensus client contradicts the ledger, each with the
+    /// record that it contradicts. Either may be right, so nothing is denied while there is one.
+    pub disputed: BTreeMap<u64, u64>,
+    /// Whether `disputed` has those of earlier runs.
+    pub has_earlier_disputes: bool,
+}
+
+impl Catalogue {
+    pub fn new(volume_slots: u64) -> Self {
+        let (settled, recent, pending, disputed) = Default::default();
+        Self {
+            origin: None,
+            first_told: u64::MAX,
+            settled,
+            index: Index::new(volume_slots),
+            recent,
+            grown: Instant::now(),
+            pending,
+            disputed,
+            has_earlier_disputes: false,
+        }
+    }
+
+    pub fn is_settled(&self, slot: u64) -> bool {
+        self.settled.contains(&slot)
+    }
+
+    /// The runs of slots that are not settled, oldest first. They end at `last`, and begin at the origin,
+    /// or at `first_served` if that is earlier: what custodians still serve is never denied.
+    pub fn gaps(&self, first_served: Option<u64>, last: u64) -> Vec<RangeInclusive<u64>> {
+        let slots = self.origin.unwrap_or(0).min(first_served.unwrap_or(u64::MAX))..=last;
+        if slots.is_empty() { Vec::new() } else { self.settled.gaps(&slots).collect() }
+    }
+
+    /// The first recent slot that is settled, and after which no other can have started by `time`.
+    pub fn current_at(&self, time: Time) -> Option<u64> {
+        let current = self.recent.values().rev().take_while(|record| time < record.start + SLOT);
+        current.last().map(|record| record.slot())
+    }
+
+    /// The first recent record that settles any of `slots`.
+    pub fn settling(&self, slots: RangeInclusive<u64>) -> Option<&Arc<Record>> {
+        let (_, record) = self.recent.range(slots.start()..).next()?;
+        (record.settles.start() <= slots.end()).then_some(record)
+    }
+
+    /// Takes in a record that is in the archive.
+    pub fn add(&mut self, record: Arc<Record>) {
+        self.index.add(&record);
+        self.settled.insert(record.settles.clone());
+        if self.recent.keys().next_back() < Some(&record.slot()) {
+            self.grown = Instant::now();
+        }
+        self.recent.insert(record.slot(), record);
+        let latest = self.recent.values().next_back().map_or(Time(0), |record| record.start);
+        while let Some((&slot, oldest)) = self.recent.first_key_value()
+            && oldest.start + RETENTION + SLOT < latest
+            && (slot < self.first_told || self.recent.len() >= DECISIONS_KEPT)
+        {
+            self.recent.pop_first();
+        }
+    }
+
+    /// Takes in a sealed volume of the index, which stands for all its records.
+    pub fn add_sealed(&mut self, volume: Volume) {
+        self.settled.insert(volume.settles.clone());
+        self.index.add_sealed(volume);
+    }
+
+    /// Forgets a sealed volume that is damaged. Its slots are a gap until their records are read.
+    pub fn unseal(&mut self, number: u64) {
+        if let Some(volume) = self.index.sealed.remove(&number) {
+            self.settled.remove(volume.settles.clone());
+        }
+    }
+
+    /// A volume that can be sealed, because all its slots are settled.
+    pub fn sealable(&self) -> Option<(u64, BTreeMap<u64, Keys>)> {
+        let is_whole = |number| self.settled.gaps(&self.index.slots_of(number)).next().is_none();
+        let (number, records) = self.index.unsealed().find(|(number, _)| is_whole(*number))?;
+        Some((number, records.clone()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn empty(settles: RangeInclusive<u64>) -> Arc<Record> {
+        let start = Time(0) + SLOT * *settles.end() as u32;
+        Arc::new(Record { settles, start, blob: None })
+    }
+
+    #[test]
+    fn a_missed_slot_is_a_gap_until_its_record_comes_and_a_skipped_one_never_is() {
+        let mut catalogue = Catalogue { origin: Some(2), ..Catalogue::new(100) };
+        [empty(7..=9), empty(3..=5)].into_iter().for_each(|record| catalogue.add(record));
+        assert_eq!(catalogue.gaps(None, 9), [2..=2, 6..=6]);
+        assert_eq!([6, 8].map(|slot| catalogue.settling(slot..=slot).is_some()), [false, true]);
+        [empty(6..=6), empty(2..=2)].into_iter().for_each(|record| catalogue.add(record));
+        assert!(catalogue.gaps(Some(4), 9).is_empty());
+        assert_eq!(catalogue.gaps(Some(1), 9), [1..=1]);
+    }
+
+    #[test]
+    fn the_latest_record_speaks_only_until_the_next_slot_can_start() {
+        let (mut catalogue, record) = (Catalogue::new(100), empty(0..=4));
+        let next_start = record.start + SLOT;
+        catalogue.add(record);
+        assert_eq!(catalogue.current_at(Time(next_start.0 - 1)), Some(4));
+        assert_eq!(catalogue.current_at(next_start), None);
+    }
+}

@@ -1,0 +1,416 @@
+//! Reading from custodians for real: each [`Reader`] gets a socket and a thread of its own.
+//!
+//! A reader has a socket of its own, so nothing here touches the node's own socket or its queues.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use async_trait::async_trait;
+use larkspur_chain_view::state::NodeState;
+use larkspur_protocol::{
+    AddressBook, LinkRates, Machine, Output, Progress, Read, ReadError, Reader, ReaderSetup,
+    Retrieved, View,
+};
+use larkspur_rollup::bundle::Table;
+use larkspur_runtime::{Transport, Udp, Waker};
+use larkspur_wire::{Contact, Decision, Network, SLOT, SecretKey, Time};
+use tokio::sync::{Semaphore, oneshot};
+use tokio::time::timeout;
+
+use super::informants::Informants;
+
+/// Reads at once for each [`ReadClass`].
+pub(super) const READS_MAX: usize = 32;
+/// How long the read for a get may take.
+const GET_PATIENCE: Duration = Duration::from_secs(30);
+/// How often a read's patience doubles at most.
+const DOUBLINGS_MAX: u32 = 3;
+/// How many reads that have run out of time are remembered.
+const SETBACKS_MAX: usize = 4096;
+/// How long a read may take, besides twice its bytes' time, before its list of peers is blamed.
+const PROMPT: Duration = Duration::from_secs(1);
+/// How often a read that is not prompt is given the lists of peers as they then are.
+const RELIST_EVERY: Duration = Duration::from_secs(1);
+/// The first read of a table. It covers a hundred payloads.
+const FIRST_READ_BYTES: usize = 4096;
+/// Datagrams that a reader takes in before it looks at its timers.
+const TURN_DATAGRAMS_MAX: usize = 1024;
+
+/// Runs one read to its end on this thread, asking the custodians that are in `peers`.
+///
+/// The outer error is this machine's own, such as having no socket.
+pub fn read_from_custodians(
+    network: Network,
+    peers: Arc<AddressBook>,
+    bits_per_s: u64,
+    read: Read,
+    mut show: impl FnMut(Progress),
+) -> io::Result<Result<Retrieved, ReadError>> {
+    read_steered(network, (peers, false), bits_per_s, read, |reader, _, _| {
+        show(reader.progress());
+        Ok(())
+    })
+}
+
+/// The same, where `steer` is given the reader after each turn, with its time and its socket's address.
+/// An error from it ends the read.
+fn read_steered(
+    network: Network,
+    (peers, needs_ipv6): (Arc<AddressBook>, bool),
+    bits_per_s: u64,
+    read: Read,
+    mut steer: impl FnMut(&mut Reader, Time, SocketAddr) -> io::Result<()>,
+) -> io::Result<Result<Retrieved, ReadError>> {
+    let ((mut udp, peers), waker) = (bind_for(peers, needs_ipv6)?, Waker::new()?);
+    let address = udp.address()?;
+    let mut reader = new_reader(network, peers, bits_per_s, read);
+    // A reader has only timers, so it goes by a clock that never steps.
+    let (began_at, began) = (udp.now(), Instant::now());
+    let now = || began_at + began.elapsed();
+    loop {
+        turn(&mut reader, &mut udp, now)?;
+        steer(&mut reader, now(), address)?;
+        if let Some(outcome) = reader.take_outcome() {
+            return Ok(outcome);
+        }
+        udp.wait(&waker, reader.wake_at().map(|at| udp.now() + at.since(now())))?;
+    }
+}
+
+/// A socket that reaches as many of `peers` as this host can, and those peers. One that
+/// `needs_ipv6` for other lists has it if the host does.
+fn bind_for(peers: Arc<AddressBook>, needs_ipv6: bool) -> io::Result<(Udp, Arc<AddressBook>)> {
+    let ipv4 = || Udp::bind(SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0)));
+    if !needs_ipv6 && peers.contacts().iter().all(|contact| contact.address.is_ipv4()) {
+        return Ok((ipv4()?, peers));
+    }
+    // A socket at `[::]` reaches both IP families. A host may have no IPv6 at all, though.
+    let error = match Udp::bind(SocketAddr::from((Ipv6Addr::UNSPECIFIED, 0))) {
+        Ok(udp) => return Ok((udp, peers)),
+        Err(error) => error,
+    };
+    let reachable: Vec<_> =
+        peers.contacts().iter().filter(|it| it.address.is_ipv4()).copied().collect();
+    if reachable.is_empty() {
+        Err(error)
+    } else {
+        Ok((ipv4()?, Arc::new(AddressBook::new(reachable))))
+    }
+}
+
+fn new_reader(network: Network, peers: Arc<AddressBook>, bits_per_s: u64, read: Read) -> Reader {
+    let setup = ReaderSetup {
+        network,
+        // A reader signs nothing. It needs keys only to verify the builder's signature.
+        keys: Arc::new(SecretKey::from_seed(&[0; 32])),
+        view: View::new(peers, |_| true),
+        link: LinkRates::new(bits_per_s, bits_per_s),
+        secret: rand::random(),
+    };
+    Reader::new(setup, read)
+}
+
+/// Gives the reader what has arrived, and sends all that it has to say.
+fn turn(reader: &mut Reader, udp: &mut Udp, now: impl Fn() -> Time) -> io::Result<()> {
+    for _ in 0..TURN_DATAGRAMS_MAX {
+        let Some(input) = udp.receive()? else { break };
+        reader.handle(now(), input);
+    }
+    while let Some(output) = reader.poll(now()) {
+        if let Output::Send { to, bytes, .. } = output {
+            udp.send(to, bytes);
+        }
+    }
+    udp.flush();
+    Ok(())
+}
+
+/// What a read is for. Each class has threads of its own, so that none can starve another.
+#[derive(Clone, Copy, Debug)]
+pub enum ReadClass {
+    /// For a put that waits to be confirmed.
+    Put,
+    /// For a get that waits for its bytes.
+    Get,
+    /// One that nobody waits for. It does not start while a slot is being decided.
+    Background,
+}
+
+/// Why a gateway's read failed.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant has its message")]
+pub enum Unread {
+    #[error(transparent)]
+    Network(#[from] ReadError),
+    #[error(transparent)]
+    Local(#[from] io::Error),
+    #[error("this gateway knows no peer yet")]
+    NoPeers,
+    #[error("this gateway has no decision on that slot, which may be more than an hour old")]
+    NoDecision,
+}
+
+/// The network's custodians, as a gateway reaches them.
+#[async_trait]
+pub trait Custodians: Send + Sync {
+    /// Reads `bytes` of the blob that `decision` accepted, and verifies them against its header.
+    async fn read(
+        &self,
+        class: ReadClass,
+        decision: &Decision,
+        bytes: Range<usize>,
+    ) -> Result<Retrieved, Unread>;
+
+    /// Reads the start of that blob, with all of its table.
+    async fn read_table(&self, class: ReadClass, decision: &Decision) -> Result<Retrieved, Unread> {
+        let start = self.read(class, decision, 0..FIRST_READ_BYTES).await?;
+        match Table::bytes_needed(&start.bytes) {
+            ..=FIRST_READ_BYTES => Ok(start),
+            needed => self.read(class, decision, 0..needed).await,
+        }
+    }
+}
+
+/// How often the reads of some bytes of a slot have run out of time since the last that succeeded.
+///
+/// Each attempt begins from nothing, and a rebuild may need more of a shared link than the first
+/// patience gives it. So each setback doubles that.
+#[derive(Default)]
+struct Setbacks(Mutex<BTreeMap<(u64, usize, usize), u32>>);
+
+impl Setbacks {
+    fn counts(&self) -> MutexGuard<'_, BTreeMap<(u64, usize, usize), u32>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn patience(&self, first: Duration, slot: u64, bytes: &Range<usize>) -> Duration {
+        first * (1 << self.counts().get(&(slot, bytes.start, bytes.end)).unwrap_or(&0))
+    }
+
+    /// Notes how a read has ended. More time is of use only to one that had found the header.
+    fn note<T>(&self, slot: u64, bytes: &Range<usize>, outcome: &Result<T, ReadError>) {
+        let (mut counts, key) = (self.counts(), (slot, bytes.start, bytes.end));
+        let earlier = counts.remove(&key).unwrap_or(0);
+        if matches!(outcome, Err(ReadError::TimedOut { .. })) {
+            counts.insert(key, DOUBLINGS_MAX.min(earlier + 1));
+        }
+        if counts.len() > SETBACKS_MAX {
+            counts.pop_first();
+        }
+    }
+}
+
+/// The custodians among a process's peers. Each read takes an equal share of the link, among the
+/// reads that are running. It starts with one list of peers, and tries them all if it is not prompt.
+pub struct Peers {
+    /// The node in this process, which no list of peers has.
+    own: Option<Contact>,
+    network: Network,
+    state: NodeState,
+    bits_per_s: u64,
+    running: Arc<AtomicU64>,
+    setbacks: Arc<Setbacks>,
+    threads: [Arc<Semaphore>; 3],
+    informants: Arc<Mutex<Informants>>,
+}
+
+impl Peers {
+    /// Reads from the peers that `state` knows, at up to `bits_per_s`.
+    pub fn new(network: Network, state: NodeState, bits_per_s: u64) -> Self {
+        let threads = std::array::from_fn(|_| Arc::new(Semaphore::new(READS_MAX)));
+        Self {
+            own: None,
+            network,
+            state,
+            bits_per_s,
+            running: Arc::default(),
+            setbacks: Arc::default(),
+            threads,
+            informants: Arc::default(),
+        }
+    }
+
+    /// Has it ask the node in this process too.
+    pub fn beside(self, own: Option<Contact>) -> Self {
+        Self { own, ..self }
+    }
+}
+
+#[async_trait]
+impl Custodians for Peers {
+    async fn read(
+        &self,
+        class: ReadClass,
+        decision: &Decision,
+        bytes: Range<usize>,
+    ) -> Result<Retrieved, Unread> {
+        if matches!(class, ReadClass::Background) {
+            self.state.wait_until_idle().await;
+        }
+        // The others try again, with the peers that are known by then.
+        let patience = if matches!(class, ReadClass::Get) { GET_PATIENCE } else { SLOT };
+        let header = Some(decision.header().expect("only accepted blobs are read"));
+        let (slot, setbacks) = (decision.info.clone(), self.setbacks.clone());
+        let longer = setbacks.patience(patience, slot.slot, &bytes);
+        let read = Read { slot, header, bytes: bytes.clone(), patience: longer };
+        // A reader with no peers would only hold a thread and a share of the link.
+        let has_peers = self.state.wait_for(|it| (!it.peers.contacts().is_empty()).then_some(()));
+        timeout(patience, has_peers).await.map_err(|_| Unread::NoPeers)?;
+        let thread = self.threads[class as usize].clone().acquire_owned().await;
+        let (network, informants) = (self.network, self.informants.clone());
+        let (list, peers) = self.state.read(|snapshot| {
+            let list = lock(&informants).best(snapshot.peer_lists.len());
+            (list, snapshot.peer_lists.get(list).unwrap_or(&snapshot.peers).clone())
+        });
+        let peers = match self.own.filter(|own| peers.get(own.validator).is_none()) {
+            Some(own) => Arc::new(AddressBook::new([peers.contacts(), &[own]].concat())),
+            None => peers,
+        };
+        let (slot, running, bits_per_s) = (read.slot.slot, self.running.clone(), self.bits_per_s);
+        let state = self.state.clone();
+        // The caller's shares end with this call, so the read must not outlive it.
+        let (caller, _waiting) = oneshot::channel::<()>();
+        let outcome = tokio::task::spawn_blocking(move || {
+            let mut share = bits_per_s / (running.fetch_add(1, Ordering::Relaxed) + 1);
+            let (began, patience, mut least) = (Instant::now(), read.patience, share);
+            let mut relist_after = PROMPT;
+            let lists = state.read(|it| it.peer_lists.clone());
+            let needs_ipv6 =
+                lists.iter().flat_map(|it| it.contacts()).any(|it| it.address.is_ipv6());
+            let on_link = |share: u64| {
+                Duration::from_secs_f64(8.0 * bytes.len() as f64 / share.max(1) as f64)
+            };
+            let outcome =
+                read_steered(network, (peers, needs_ipv6), share, read, |reader, now, socket| {
+                    if caller.is_closed() {
+                        return Err(io::ErrorKind::Interrupted.into());
+                    }
+                    let due = bits_per_s / running.load(Ordering::Relaxed);
+                    if due != share {
+                        (share, least) = (due, least.min(due));
+                        reader.set_link(now, LinkRates::new(share, share));
+                    }
+                    // Reads with equal shares end together, and must not all run out of time together.
+                    reader.set_patience((3 * on_link(least)).clamp(patience, 4 * patience));
+                    if began.elapsed() >= relist_after {
+                        relist_after = began.elapsed() + RELIST_EVERY;
+                        let lists = state.read(|it| match &it.peer_lists[..] {
+                            [] => vec![it.peers.clone()],
+                            lists => lists.to_vec(),
+                        });
+                        let can_reach =
+                            if socket.is_ipv4() { SocketAddr::is_ipv4 } else { |_: &_| true };
+                        reader.also_try(lists, can_reach);
+                    }
+                    Ok(())
+                });
+            let overdue = began.elapsed().saturating_sub(PROMPT + 2 * on_link(least));
+            let delay = match outcome {
+                Ok(Ok(_)) => overdue,
+                // Such a blob has often left custody, and that should not send puts to a liar's list.
+                _ if matches!(class, ReadClass::Background) => PROMPT / 100,
+                Err(_) if caller.is_closed() => overdue,
+                _ => patience,
+            };
+            // A read that was given up early says nothing for its list.
+            if outcome.is_ok() || !delay.is_zero() {
+                lock(&informants).note(list, delay);
+            }
+            running.fetch_sub(1, Ordering::Relaxed);
+            drop(thread);
+            let outcome = outcome?;
+            setbacks.note(slot, &bytes, &outcome);
+            Ok(outcome?)
+        });
+        let outcome = outcome.await.map_err(io::Error::other)?;
+        if outcome.is_err() && !matches!(class, ReadClass::Background) {
+            self.state.update(|snapshot| snapshot.failed_reads += 1);
+        }
+        outcome.inspect_err(|error| match error {
+            Unread::Local(_) => {
+                tracing::warn!(slot, %error, "this host cannot read from custodians")
+            }
+            _ => tracing::debug!(slot, ?class, %error, "a read failed"),
+        })
+    }
+}
+
+fn lock(informants: &Mutex<Informants>) -> MutexGuard<'_, Informants> {
+    informants.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::UdpSocket;
+
+    use larkspur_chain_view::testing;
+    use larkspur_grid::Side;
+    use larkspur_runtime::system_time;
+    use larkspur_wire::{BAND_CUSTODIANS, Contact};
+
+    use super::*;
+
+    const NETWORK: Network = Network {
+        side: Side::MIN,
+        band_custodians: BAND_CUSTODIANS,
+        committee: 1,
+        samples: 1,
+        ..Network::full_size([0; 32])
+    };
+
+    #[test]
+    fn a_read_that_keeps_running_out_of_time_gets_more_until_it_succeeds() {
+        let (setbacks, bytes) = (Setbacks::default(), 0..4096);
+        let timed_out = Err::<(), _>(ReadError::TimedOut { done_bytes: 1, total_bytes: 4096 });
+        for slots in [1, 2, 4, 8, 8] {
+            assert_eq!(setbacks.patience(SLOT, 7, &bytes), slots * SLOT);
+            setbacks.note(7, &bytes, &timed_out);
+        }
+        assert_eq!(setbacks.patience(SLOT, 8, &bytes), SLOT);
+        setbacks.note(7, &bytes, &Ok(()));
+        assert_eq!(setbacks.patience(SLOT, 7, &bytes), SLOT);
+    }
+
+    /// The socket batches what it sends. Here nothing follows the turn, so a request that was left
+    /// in the batch never arrives. The timeout only keeps the test from hanging.
+    #[test]
+    fn requests_leave_in_the_turn_that_made_them() {
+        let custodian = UdpSocket::bind("127.0.0.1:0").unwrap();
+        custodian.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        let (validator, address) = (testing::BUILDER.validator, custodian.local_addr().unwrap());
+        let peers = Arc::new(AddressBook::new(vec![Contact { validator, address }]));
+        let slot = Arc::new(testing::slot(0, Time(0)));
+        let read = Read { slot, header: None, bytes: 0..1, patience: Duration::from_secs(3600) };
+        let mut udp = Udp::bind(([127, 0, 0, 1], 0).into()).unwrap();
+
+        turn(&mut new_reader(NETWORK, peers, 100_000_000, read), &mut udp, system_time).unwrap();
+
+        let (_, from) = custodian.recv_from(&mut [0; 2048]).expect("the request was sent");
+        assert_eq!(from, udp.address().unwrap());
+    }
+
+    /// Nothing answers here, so the read would last for all its patience.
+    #[tokio::test]
+    async fn a_read_ends_when_its_caller_has_gone() {
+        let custodian = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
+        let (validator, address) = (testing::BUILDER.validator, custodian.local_addr().unwrap());
+        let state = NodeState::default();
+        state.set_peers(Arc::new(AddressBook::new(vec![Contact { validator, address }])));
+        let peers = Peers::new(NETWORK, state, 100_000_000);
+        let timed_out = Err::<(), _>(ReadError::TimedOut { done_bytes: 0, total_bytes: 1 });
+        (0..DOUBLINGS_MAX).for_each(|_| peers.setbacks.note(0, &(0..1), &timed_out));
+        let (decision, mut request) =
+            (larkspur_chain_view::testing::decision(0, None, Some(1)), [0; 2048]);
+        tokio::select! {
+            _ = peers.read(ReadClass::Get, &decision, 0..1) => panic!("nothing has answered"),
+            asked = custodian.recv(&mut request) => assert!(asked.is_ok()),
+        }
+        let threads = peers.threads[ReadClass::Get as usize].acquire_many(READS_MAX as u32);
+        assert!(timeout(2 * GET_PATIENCE, threads).await.is_ok(), "the read goes on");
+    }
+}

@@ -1,0 +1,533 @@
+//! Answering gets and making proofs: find the slots that list the payload, read it from the archive
+//! or from the custodians, and check it against its digest.
+//!
+//! [`GetRefusal::Unknown`] halts a rollup. Invariant: it is said only if the ledger has the record
+//! of every slot that the commitment could name, and each of them either does not list it or has been
+//! seen to have other bytes in its place, and if the consensus client contradicts no record.
+//! Every doubt, and every listing that cannot be read, is a
+//! "not now".
+//!
+//! A generic commitment names its slot, so it is denied as soon as that is settled. For all else the
+//! ledger has to reach the get's [`Horizon`].
+
+use std::collections::{BTreeSet, HashSet};
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::select_ok;
+use futures_util::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
+use larkspur_builder::hash_payload;
+use larkspur_grid::Inclusion;
+use larkspur_http::Party;
+use larkspur_http::ration::{Claim, Ration};
+use larkspur_rollup::bundle::{Digest, Payload};
+use larkspur_rollup::commitment::{Commitment, Place};
+use larkspur_rollup::proof::{Proof, TableColumns};
+use larkspur_runtime::compute::compute;
+use larkspur_wire::SLOT;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::archive::{ArchiveError, Receipt};
+use super::catalogue::Catalogue;
+use super::custodians::{READS_MAX, ReadClass, Unread};
+use super::horizon::Horizon;
+use super::index::Volume;
+use super::keeper::Keeper;
+use super::ledger::{ARCHIVE_PATIENCE, Ledger};
+use super::record::{Evidence, Listing, Record};
+use crate::shared_work::SharedWork;
+use crate::{Clock, FINALITY_MAX};
+
+/// The memory for payloads that are being read or sent: four whole blobs of the full size, and small
+/// ones beside them. A byte takes two while it is being read.
+const MEMORY_BYTES_MAX: usize = 144 << 20;
+/// How many times its payload's bytes a proof takes, since it has them in hex too.
+const PROOF_WEIGHT: usize = 4;
+/// How long a get waits for that memory. It then has the other half of its time to be read.
+const MEMORY_PATIENCE: Duration = Duration::from_secs(30);
+/// What a small read counts as, since whole segments are read.
+const READ_BYTES_MIN: usize = 1 << 20;
+/// Volumes of the index that all gets together search at once. Anybody can ask for a digest that
+/// takes a read for each, and those must not crowd out the archive's other reads.
+const VOLUMES_AT_ONCE: u32 = 16;
+/// How long a get may search, however many places it has to try.
+const PATIENCE: Duration = Duration::from_secs(60);
+/// How long a get waits for the ledger to grow: for the next slot to start, and to be decided.
+const LEDGER_PATIENCE: Duration = SLOT.saturating_mul(2);
+/// Segments of one payload that are asked of the archive at once.
+const SEGMENTS_AT_ONCE: usize = 8;
+/// How many false listings are remembered, at 40 bytes each. One more has them all forgotten.
+const FALSE_LISTINGS_MAX: usize = 200_000;
+
+/// Why a get did not succeed. All but the first may succeed later, or at another gateway.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant has its message")]
+pub enum GetRefusal {
+    #[error("the chain has accepted no blob that holds this payload")]
+    Unknown,
+    #[error("too many gets are waiting")]
+    Busy,
+    #[error("this gateway's ledger has not caught up with the chain")]
+    Behind,
+    #[error("no other host has reported how far the chain has got; name some in `gateway.nodes`")]
+    Unreported,
+    #[error("it may be in slot {0}, of which this gateway's ledger has no record")]
+    Gap(u64),
+    #[error("the consensus client contradicts the record of slot {0} in this gateway's ledger")]
+    Disputed(u64),
+    #[error("this gateway has yet to read its notes in `data_dir`; its log says why")]
+    Unrecalled,
+    #[error("the custodians did not deliver the payload in time")]
+    Unread,
+    #[error("this gateway can neither find the payload nor rule out that it was published: {0}")]
+    Archive(#[from] ArchiveError),
+    #[error("the builder committed to other bytes than its blob has, so there is no proof")]
+    Unprovable,
+}
+
+type Result<T, E = GetRefusal> = std::result::Result<T, E>;
+
+/// A payload that has been checked against its digest, with its proof if that was asked for, and
+/// the share of memory that they take.
+type Found = (Bytes, Option<Proof>, Claim);
+
+/// Some bytes of a blob, with its evidence if that was asked for. `None` is an audit's word that they are others.
+type Read = Option<(Bytes, Option<Evidence>)>;
+
+/// What a client asks for, and when it asked.
+struct Query<'a> {
+    party: Party,
+    digest: Digest,
+    /// Where the payload is, if the commitment says.
+    place: Option<&'a Place>,
+    needs_proof: bool,
+    asked: Instant,
+}
+
+/// The part of a gateway that answers gets.
+pub struct Finder {
+    ledger: Arc<Ledger>,
+    keeper: Arc<Keeper>,
+    clock: Clock,
+    memory: Ration,
+    readers: Ration,
+    volumes: Ration,
+    /// The reads in progress, by slot, digest and bytes, and by whether they bring the evidence. The digest
+    /// counts because an audit may refute one of two payloads that lie in the same columns.
+    reads: SharedWork<(u64, Digest, Range<usize>, bool), Result<Read>>,
+    /// The slots that the index gives for a digest, and that do not have it. Finding that out can
+    /// take the read of a whole blob, so a get that runs out of time leaves less to do for the next.
+    false_listings: Mutex<HashSet<(u64, Digest)>>,
+}
+
+impl Finder {
+    /// A finder that searches `ledger`, and has `keeper` fetch what the archive lacks.
+    pub fn new(ledger: Arc<Ledger>, keeper: Arc<Keeper>, clock: Clock) -> Self {
+        let memory = Ration::new("bytes of unread answers", MEMORY_BYTES_MAX, 2.0);
+        let [readers, volumes] =
+            [READS_MAX, VOLUMES_AT_ONCE as usize].map(|count| Ration::new("reads", count, 1.0));
+        Self {
+            ledger,
+            keeper,
+            clock,
+            memory,
+            reads: SharedWork::default(),
+            readers,
+            volumes,
+            false_listings: Mutex::default(),
+        }
+    }
+
+    /// The payload that `commitment` names. It is on the account of `party` until the share is dropped.
+    pub async fn get_for(&self, party: Party, commitment: &Commitment) -> Result<(Bytes, Claim)> {
+        let (payload, _, room) = self.find(party, commitment, false).await?;
+        Ok((payload, room))
+    }
+
+    /// A proof that the payload which `commitment` names was published.
+    pub async fn prove_for(&self, party: Party, commitment: &Commitment) -> Result<(Proof, Claim)> {
+        let (_, proof, room) = self.find(party, commitment, true).await?;
+        Ok((proof.expect("it was asked for"), room))
+    }
+
+    /// Whether the gets of `party` have been waiting for so long that more should be refused.
+    pub fn is_backlogged(&self, party: Party) -> bool {
+        self.memory.is_backlogged(party)
+    }
+
+    /// Whether the archive says that it has the payload with this `digest`.
+    pub async fn is_archived(&self, digest: Digest) -> bool {
+        self.ledger.archive.slot_of(digest).await.is_ok()
+    }
+
+    /// The length of the blob that the chain accepted in a recent `slot`, once it is in the ledger.
+    pub fn blob_length(&self, slot: u64) -> Option<usize> {
+        Some(self.ledger.catalogue.borrow().recent.get(&slot)?.blob.as_ref()?.layout.length())
+    }
+
+    async fn find(
+        &self,
+        party: Party,
+        commitment: &Commitment,
+        needs_proof: bool,
+    ) -> Result<Found> {
+        let place = if let Commitment::Generic(place, _) = commitment { Some(place) } else { None };
+        let query =
+            Query { party, digest: commitment.digest(), place, needs_proof, asked: Instant::now() };
+        let mut horizon = Horizon::new(&self.ledger.state, &self.clock);
+        let outcome = loop {
+            let outcome = timeout(PATIENCE, self.look(&query, &mut horizon)).await;
+            match outcome.unwrap_or(Err(GetRefusal::Unread)) {
+                Err(GetRefusal::Behind) if self.waits_for_finality(&query, &mut horizon).await => {}
+                outcome => break outcome,
+            }
+        };
+        match outcome {
+            Err(GetRefusal::Unknown) if !self.ledger.catalogue.borrow().has_earlier_disputes => {
+                Err(GetRefusal::Unrecalled)
+            }
+            Err(GetRefusal::Behind) if horizon.is_unreported() => Err(GetRefusal::Unreported),
+            Err(GetRefusal::Unknown) if let Some(slot) = self.ledger.disputed() => {
+                Err(GetRefusal::Disputed(slot))
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Asks the archive first, since another gateway may have written to it a moment ago, and then
+    /// searches the ledger.
+    async fn look(&self, query: &Query<'_>, horizon: &mut Horizon<'_>) -> Result<Found> {
+        let first = match query.place {
+            Some(place) => match self.try_slot(place.slot, query).await {
+                Err(GetRefusal::Gap(_)) => Err(GetRefusal::Unknown),
+                // Another gateway may have written a record that this one's client will dispute.
+                Err(GetRefusal::Unknown) if !self.is_old(place.slot) => Err(GetRefusal::Unknown),
+                outcome => return outcome,
+            },
+            None => match self.ledger.archive.slot_of(query.digest).await {
+                Ok(slot) => self.try_slot(slot, query).await.map_err(|refusal| match refusal {
+                    GetRefusal::Unknown => ArchiveError::Damaged.into(),
+                    refusal => refusal,
+                }),
+                Err(ArchiveError::Missing) => Err(GetRefusal::Unknown),
+                Err(error) => Err(error.into()),
+            },
+        };
+        match first {
+            Ok(found) => Ok(found),
+            Err(refusal) => self.search(query, horizon, refusal).await,
+        }
+    }
+
+    /// Waits for the ledger to reach `horizon`, and tells whether it has. It waits only if the chain
+    /// has announced that far, and for as long as the ledger grows at its usual pace.
+    ///
+    /// No timeout may cut this short. A repeat begins anew, so a late chain would then have no 404s.
+    async fn waits_for_finality(&self, query: &Query<'_>, horizon: &mut Horizon<'_>) -> bool {
+        let mut catalogue = self.ledger.catalogue.subscribe();
+        if horizon.reached(&catalogue.borrow()).is_some() || !horizon.is_announced() {
+            return false;
+        }
+        while horizon.reached(&catalogue.borrow_and_update()).is_none() {
+            let grown = catalogue.borrow().grown;
+            let delay = self.ledger.state.read(|snapshot| snapshot.finality.delay());
+            let give_up = (grown + LEDGER_PATIENCE + delay).min(query.asked + FINALITY_MAX);
+            if timeout_at(give_up, horizon.news(&mut catalogue)).await.is_err() {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Whether `slot` is before all the recent records that this gateway has taken in, and its client
+    /// has sent no decision on it that may yet contradict the archive's record.
+    fn is_old(&self, slot: u64) -> bool {
+        self.ledger.state.read(|snapshot| snapshot.decisions.settling(slot).is_none())
+            && self
+                .ledger
+                .catalogue
+                .borrow()
+                .recent
+                .keys()
+                .next()
+                .is_some_and(|first| slot < *first)
+    }
+
+    /// Tries every slot that lists the payload, until the ledger rules out any more. `refusal` is
+    /// the answer so far, and any doubt that is met on the way takes the place of an "unknown".
+    ///
+    /// The last hour's slots come first, from the earliest. Any builder can list a digest falsely,
+    /// but only once it has learnt it, which is seldom long before the payload is published.
+    async fn search(
+        &self,
+        query: &Query<'_>,
+        horizon: &mut Horizon<'_>,
+        mut refusal: GetRefusal,
+    ) -> Result<Found> {
+        let mut catalogue = self.ledger.catalogue.subscribe();
+        let give_up = Instant::now() + LEDGER_PATIENCE;
+        let (mut tried, mut searched) = (BTreeSet::new(), BTreeSet::new());
+        let may_hold = |slot: &u64| query.place.is_none_or(|place| place.slot == *slot);
+        loop {
+            let first_served = self.ledger.first_served();
+            // All three are of one moment, so that no record can slip between them.
+            let (slots, volumes, completeness) = {
+                let catalogue = catalogue.borrow_and_update();
+                let lists = |record: &&Arc<Record>| {
+                    let place = record.place_of(query.digest);
+                    place.is_some_and(|place| query.place.is_none_or(|wanted| *wanted == place))
+                };
+                let [recent, pending] = [&catalogue.recent, &catalogue.pending]
+                    .map(|records| records.values().filter(lists).map(|it| it.slot()));
+                let slots = recent.chain(pending).chain(catalogue.index.search(query.digest));
+                let is_wanted = |volume: &&Arc<Volume>| {
+                    query.place.is_none_or(|place| volume.settles.contains(&place.slot))
+                        && searched.insert(volume.number)
+                };
+                let volumes = Vec::from_iter(
+                    catalogue.index.sealed.values().rev().filter(is_wanted).cloned(),
+                );
+                let slots_asked = (first_served, horizon.reached(&catalogue));
+                let completeness = match completeness(&catalogue, query.place, slots_asked) {
+                    Ok(()) if self.ledger.has_unvetted(&catalogue) => Err(GetRefusal::Behind),
+                    completeness => completeness,
+                };
+                (Vec::from_iter(slots), volumes, completeness)
+            };
+            let sealed = stream::iter(volumes).map(|volume| self.search_volume(volume, query));
+            let mut batches =
+                stream::iter([Ok(slots)]).chain(sealed.buffered(VOLUMES_AT_ONCE as usize)).boxed();
+            while let Some(batch) = batches.next().await {
+                let slots =
+                    batch.inspect_err(|doubt| refusal = (*doubt).into()).unwrap_or_default();
+                for slot in slots {
+                    if may_hold(&slot) && tried.insert(slot) {
+                        match self.try_slot(slot, query).await {
+                            Ok(found) => return Ok(found),
+                            // Another digest starts alike, or the listing is false.
+                            Err(GetRefusal::Unknown) => {}
+                            Err(doubt) => refusal = doubt,
+                        }
+                    }
+                }
+            }
+            let (Err(incomplete), GetRefusal::Unknown) = (completeness, refusal) else {
+                return Err(refusal);
+            };
+            timeout_at(give_up, horizon.news(&mut catalogue)).await.map_err(|_| incomplete)?;
+        }
+    }
+
+    async fn search_volume(
+        &self,
+        volume: Arc<Volume>,
+        query: &Query<'_>,
+    ) -> Result<Vec<u64>, ArchiveError> {
+        let _turn = self.volumes.claim(query.party, 1).await;
+        let archive = &self.ledger.archive;
+        let slots = archive.insist(|| volume.search(archive, query.digest)).await;
+        if let Err(error) = slots
+            && error != ArchiveError::Unreachable
+        {
+            tracing::warn!(volume = volume.number, %error, "a page of the index is being rebuilt");
+            self.ledger.catalogue.send_modify(|catalogue| catalogue.unseal(volume.number));
+        }
+        slots
+    }
+
+    /// Reads the payload from the blob of `slot`. "Unknown" means that the ledger's record of that
+    /// slot does not list it or lists it falsely, and a gap that there is no record.
+    async fn try_slot(&self, slot: u64, query: &Query<'_>) -> Result<Found> {
+        if self.false_listings().contains(&(slot, query.digest)) {
+            return Err(GetRefusal::Unknown);
+        }
+        let place_in = |record: &Record| {
+            let place = record.place_of(query.digest).filter(|place| !place.range.is_empty());
+            place.filter(|place| query.place.is_none_or(|wanted| wanted == place))
+        };
+        let (known, is_pending) = {
+            let catalogue = self.ledger.catalogue.borrow();
+            let pending = catalogue.pending.get(&slot).filter(|it| place_in(it).is_some());
+            let recent = catalogue.recent.get(&slot);
+            (recent.or(pending).cloned(), recent.is_none() && pending.is_some())
+        };
+        let record = match known {
+            Some(record) => record,
+            None => Arc::new(self.archived_record(slot).await?),
+        };
+        let (Some(place), Some(listing)) = (place_in(&record), &record.blob) else {
+            // Thousands of records may list a digest that only starts alike.
+            if query.place.is_none() {
+                self.false_listings().insert((slot, query.digest));
+            }
+            return Err(GetRefusal::Unknown);
+        };
+        let (bytes, whole) = (place.bytes(), listing.layout.whole_columns(&place.bytes()));
+        let weight =
+            (whole.len() * if query.needs_proof { PROOF_WEIGHT } else { 1 }).max(READ_BYTES_MIN);
+        let room = timeout(MEMORY_PATIENCE, self.memory.claim(query.party, weight))
+            .await
+            .map_err(|_| GetRefusal::Busy)?;
+        let refute = || {
+            // The ledger may yet refuse a pending record, for one that has the payload.
+            if is_pending {
+                return GetRefusal::Behind;
+            }
+            self.false_listings().insert((slot, query.digest));
+            GetRefusal::Unknown
+        };
+        let (around, evidence) =
+            self.read(&record, listing, &whole, query).await?.ok_or_else(refute)?;
+        let payload = around.slice(bytes.start - whole.start..bytes.end - whole.start);
+        let Payload { digest, bytes: payload } = hash_payload(payload).await;
+        if digest != query.digest {
+            return Err(refute());
+        }
+        let Some(Evidence { accepted, manifest }) = evidence else {
+            return Ok((payload, None, room));
+        };
+        let (offset, table) =
+            (bytes.start, self.read_table(&record, listing, &bytes, query).await?);
+        let parts = compute(around.len() + table.as_ref().map_or(0, Bytes::len), move || {
+            let table = table.map(|columns| TableColumns::prove(&manifest, columns)).transpose();
+            table.ok().zip(Inclusion::prove(&manifest, bytes, &around).ok())
+        });
+        let (table, inclusion) = parts.await.ok_or(GetRefusal::Unprovable)?;
+        Ok((payload.clone(), Some(Proof { accepted, offset, payload, inclusion, table }), room))
+    }
+
+    /// The columns with the table, if the proof of the payload at `bytes` needs them.
+    ///
+    /// A put that an earlier version archived may never have had them. Once no decision on it can
+    /// come, it gets the proof that it always had, which shows where its bytes are and no more.
+    async fn read_table(
+        &self,
+        record: &Record,
+        listing: &Listing,
+        bytes: &Range<usize>,
+        query: &Query<'_>,
+    ) -> Result<Option<Bytes>> {
+        let Some(columns) = listing.table_columns(bytes) else { return Ok(None) };
+        match self.read(record, listing, &columns, query).await {
+            Err(missing @ GetRefusal::Archive(ArchiveError::Missing)) => {
+                let kept = self.ledger.archive.receipts(record.slot()).await?;
+                let was_never_kept = self.is_old(record.slot())
+                    && self.ledger.state.read(|it| it.missing_decisions().next().is_none())
+                    && kept.contains(&Receipt::Payload(query.digest))
+                    && !kept.contains(&Receipt::Table)
+                    && !kept.contains(&Receipt::All);
+                was_never_kept.then_some(None).ok_or(missing)
+            }
+            read => Ok(Some(read?.ok_or(ArchiveError::Damaged)?.0)),
+        }
+    }
+
+    async fn archived_record(&self, slot: u64) -> Result<Record> {
+        let archive = &self.ledger.archive;
+        archive.insist(|| archive.record(slot)).await.map_err(|error| match error {
+            ArchiveError::Missing => GetRefusal::Gap(slot),
+            ArchiveError::Unreachable => error.into(),
+            ArchiveError::Damaged | ArchiveError::Unreadable => {
+                self.keeper.suspect(slot);
+                error.into()
+            }
+        })
+    }
+
+    fn false_listings(&self) -> MutexGuard<'_, HashSet<(u64, Digest)>> {
+        let mut listings = self.false_listings.lock().unwrap_or_else(PoisonError::into_inner);
+        if listings.len() > FALSE_LISTINGS_MAX {
+            listings.clear();
+        }
+        listings
+    }
+
+    /// Reads `bytes` of a blob from the archive. If that fails or is slow, the custodians are asked
+    /// as well, and the first to deliver wins. `None` means that the archive has only an audit,
+    /// which shows that those bytes are not what is asked for.
+    async fn read(
+        &self,
+        record: &Record,
+        listing: &Listing,
+        bytes: &Range<usize>,
+        query: &Query<'_>,
+    ) -> Result<Read> {
+        let key = (record.slot(), query.digest, bytes.clone(), query.needs_proof);
+        self.reads.share(key, self.read_alone(record, listing, bytes, query)).await
+    }
+
+    /// The same, without joining a read of those bytes that is in progress.
+    async fn read_alone(
+        &self,
+        record: &Record,
+        listing: &Listing,
+        bytes: &Range<usize>,
+        query: &Query<'_>,
+    ) -> Result<Read> {
+        let needs_evidence = query.needs_proof;
+        let (archive, slot, failed) = (&self.ledger.archive, record.slot(), Notify::new());
+        let mut archive_error = ArchiveError::Unreachable;
+        let archived = async {
+            let reads = stream::iter(listing.segments_of(bytes));
+            let reads =
+                reads.map(|number| archive.segment_for(Some(query.party), slot, listing, number));
+            let segments: Vec<_> = reads.buffered(SEGMENTS_AT_ONCE).try_collect().await?;
+            let evidence = if needs_evidence { Some(archive.evidence(slot).await?) } else { None };
+            Ok(Some((listing.cut(bytes, &segments), evidence)))
+        };
+        let archived = archived.or_else(async |error| match archive.audit(slot, listing).await {
+            Ok(lies) if lies.contains(&query.digest) => Ok(None),
+            _ => Err(error),
+        });
+        let archived = archived.map(|outcome| {
+            outcome.map_err(|error| {
+                archive_error = error;
+                self.keeper.suspect(slot);
+                failed.notify_one();
+            })
+        });
+        let mut has_custodians = true;
+        let in_custody = async {
+            _ = timeout(ARCHIVE_PATIENCE, failed.notified()).await;
+            let _turn = self.readers.claim(query.party, 1).await;
+            let read = self.ledger.read_blob(ReadClass::Get, record, bytes.clone()).await;
+            let (bytes, evidence) =
+                read.map_err(|it| has_custodians = !matches!(it, Unread::NoDecision))?;
+            Ok(Some((bytes, needs_evidence.then_some(evidence))))
+        };
+        let first = select_ok([archived.boxed(), in_custody.boxed()]).await.map(|(first, _)| first);
+        first.map_err(|()| if has_custodians { GetRefusal::Unread } else { archive_error.into() })
+    }
+}
+
+/// Succeeds if the ledger has every slot that could hold a payload which was confirmed, at `place`
+/// or anywhere, before it was asked for. `horizon` is the last of those, if that is known.
+fn completeness(
+    catalogue: &Catalogue,
+    place: Option<&Place>,
+    (first_served, horizon): (Option<u64>, Option<u64>),
+) -> Result<()> {
+    // A ledger that has not begun has no gaps, and yet shows nothing.
+    let horizon = horizon.filter(|slot| Some(*slot) >= catalogue.origin).ok_or(GetRefusal::Behind);
+    let gap = match place {
+        Some(place) if catalogue.is_settled(place.slot) => None,
+        Some(place) => (place.slot <= horizon?).then_some(place.slot),
+        None => catalogue.gaps(first_served, horizon?).last().map(|gap| *gap.end()),
+    };
+    gap.map_or(Ok(()), |slot| Err(GetRefusal::Gap(slot)))
+}
+
+/// The calls of a gateway's only client.
+#[cfg(test)]
+impl Finder {
+    pub(crate) async fn get(&self, commitment: &Commitment) -> Result<Bytes> {
+        Ok(self.get_for(Party::Key([0; 32]), commitment).await?.0)
+    }
+
+    pub(crate) async fn prove(&self, commitment: &Commitment) -> Result<Proof> {
+        Ok(self.prove_for(Party::Key([0; 32]), commitment).await?.0)
+    }
+}

@@ -1,0 +1,151 @@
+//! The ledger's index: which records list a digest. It is exact, however long the ledger grows.
+//!
+//! Slot numbers are cut into *volumes* of equal length. The digests of a volume are in memory until
+//! the ledger has all its slots. Then it is *sealed*: they are sorted and written to the archive in
+//! pages, and only the first key of each page stays in memory. A search reads one page of each
+//! sealed volume. The index follows from the records, and a damaged volume is rebuilt from them.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use larkspur_rollup::bundle::Digest;
+use larkspur_runtime::compute::compute;
+
+use super::archive::{Archive, ArchiveError};
+use super::record::Record;
+
+/// The slot numbers in a volume: 14 hours' worth. Their keys take 64 MiB if every table is full.
+pub const VOLUME_SLOTS: u64 = 4096;
+/// The entries in a page, each of which is a key and a slot number. That makes 16 KiB.
+const PAGE_ENTRIES: usize = 1024;
+
+/// The part of a digest that is indexed. A match only says which record to look at.
+fn key(digest: Digest) -> u64 {
+    u64::from_be_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes"))
+}
+
+/// What the index needs of one record.
+#[derive(Clone)]
+pub(super) struct Keys {
+    settles: RangeInclusive<u64>,
+    sorted: Arc<[u64]>,
+}
+
+/// A sealed volume, whose pages are in the archive.
+pub(super) struct Volume {
+    pub number: u64,
+    /// The slot numbers that its records settle.
+    pub settles: RangeInclusive<u64>,
+    first_keys: Vec<u64>,
+}
+
+/// The part of the index that is in memory.
+pub(super) struct Index {
+    volume_slots: u64,
+    /// By volume, and then by slot.
+    unsealed: BTreeMap<u64, BTreeMap<u64, Keys>>,
+    pub sealed: BTreeMap<u64, Arc<Volume>>,
+}
+
+impl Index {
+    pub fn new(volume_slots: u64) -> Self {
+        Self { volume_slots, unsealed: BTreeMap::new(), sealed: BTreeMap::new() }
+    }
+
+    pub fn volume_of(&self, slot: u64) -> u64 {
+        slot / self.volume_slots
+    }
+
+    pub fn slots_of(&self, volume: u64) -> RangeInclusive<u64> {
+        volume * self.volume_slots..=volume * self.volume_slots + (self.volume_slots - 1)
+    }
+
+    pub fn add(&mut self, record: &Record) {
+        let volume = self.volume_of(record.slot());
+        if !self.sealed.contains_key(&volume) {
+            let entries = record.blob.iter().flat_map(|blob| blob.table.entries());
+            let mut sorted: Vec<_> = entries.map(|(digest, _)| key(digest)).collect();
+            assert!(sorted.is_sorted(), "a table is sorted by digest");
+            sorted.dedup();
+            let keys = Keys { settles: record.settles.clone(), sorted: sorted.into() };
+            self.unsealed.entry(volume).or_default().insert(record.slot(), keys);
+        }
+    }
+
+    pub fn add_sealed(&mut self, volume: Volume) {
+        self.unsealed.remove(&volume.number);
+        self.sealed.insert(volume.number, Arc::new(volume));
+    }
+
+    /// Each volume that is not sealed, with what it has so far.
+    pub fn unsealed(&self) -> impl Iterator<Item = (u64, &BTreeMap<u64, Keys>)> {
+        self.unsealed.iter().map(|(number, records)| (*number, records))
+    }
+
+    /// The slots outside sealed volumes that may list `digest`.
+    pub fn search(&self, digest: Digest) -> impl Iterator<Item = u64> {
+        let records = self.unsealed.values().flatten();
+        records.filter(move |(_, it)| it.sorted.binary_search(&key(digest)).is_ok()).map(|it| *it.0)
+    }
+}
+
+impl Volume {
+    /// Writes a volume, given all its `records`. Its head comes last, and says that it is whole.
+    pub async fn seal(
+        archive: &Archive,
+        number: u64,
+        records: BTreeMap<u64, Keys>,
+    ) -> Result<Self, ArchiveError> {
+        let (first, last) =
+            records.values().next().zip(records.keys().last()).expect("it has some");
+        let settles = *first.settles.start()..=*last;
+        let entries = compute(records.values().map(|it| 8 * it.sorted.len()).sum(), move || {
+            let of = |(&slot, keys): (_, &Keys)| {
+                Vec::from_iter(keys.sorted.iter().map(|&it| [it, slot]))
+            };
+            let mut entries: Vec<_> = records.iter().flat_map(of).collect();
+            entries.sort_unstable();
+            entries
+        });
+        let entries = entries.await;
+        let pages: Vec<_> = entries.chunks(PAGE_ENTRIES).collect();
+        let write = async |page: usize| {
+            archive.put_index(number, &page.to_string(), pages[page].as_flattened()).await
+        };
+        // A few at a time, so that the writes of puts do not queue behind thousands of pages.
+        stream::iter(0..pages.len()).map(write).buffered(8).try_collect::<()>().await?;
+        let first_keys: Vec<_> = pages.iter().map(|page| page[0][0]).collect();
+        let head = [&[*settles.start(), *settles.end()], &first_keys[..]].concat();
+        archive.put_index(number, "head", &head).await?;
+        Ok(Self { number, settles, first_keys })
+    }
+
+    /// Reads the head of a volume that some gateway has sealed.
+    pub async fn load(archive: &Archive, number: u64) -> Result<Self, ArchiveError> {
+        match &archive.index(number, "head").await?[..] {
+            [first, last, keys @ ..] if first <= last => {
+                Ok(Self { number, settles: *first..=*last, first_keys: keys.to_vec() })
+            }
+            _ => Err(ArchiveError::Damaged),
+        }
+    }
+
+    /// The slots of this volume that may list `digest`.
+    pub async fn search(
+        &self,
+        archive: &Archive,
+        digest: Digest,
+    ) -> Result<Vec<u64>, ArchiveError> {
+        let (key, mut slots) = (key(digest), Vec::new());
+        // A key that many slots list may run on over several pages.
+        let first = self.first_keys.partition_point(|it| *it < key).saturating_sub(1);
+        for page in first..self.first_keys.partition_point(|it| *it <= key) {
+            let words = archive.index(self.number, &page.to_string()).await?;
+            let entries = words.as_chunks().0.iter();
+            slots.extend(entries.filter(|[listed, _]| *listed == key).map(|[_, slot]| slot));
+        }
+        Ok(slots)
+    }
+}

@@ -1,0 +1,452 @@
+//! The ledger: a record in the archive for every slot, each of which names the one before it.
+//!
+//! The chain's decisions are entered as they come, while custodians still have their blobs' tables.
+//! Older slots are known only from the archive, where this gateway or another has entered them.
+//!
+//! Invariant: what is in the ledger stays. A decision that would change a record, or that says that
+//! the chain skipped a slot which has one, is refused. It is the ledger that may be wrong, though, if
+//! another gateway was misled. So the slot is then *disputed*, until the client bears the ledger out.
+
+use std::collections::BTreeSet;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::{join_all, try_join_all};
+use larkspur_chain_view::decisions::Contradiction;
+use larkspur_chain_view::state::NodeState;
+use larkspur_runtime::compute::compute;
+use larkspur_runtime::watch;
+use larkspur_wire::{Certificate, Decision, RETENTION, Time};
+use tokio::time::{sleep, timeout};
+
+use super::archive::{Archive, ArchiveError, blocks_around};
+use super::catalogue::Catalogue;
+use super::custodians::{Custodians, ReadClass, Unread};
+use super::index::Volume;
+use super::lane::REQUESTS_MAX;
+use super::record::{Evidence, Listing, Record, is_valid_vote};
+use crate::notebook::Notebook;
+
+/// The time between two attempts: the shortest, doubling up to the longest.
+const RETRY_AFTER: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(8));
+/// How long the archive is waited for, when there is something to do without it.
+pub(super) const ARCHIVE_PATIENCE: Duration = Duration::from_secs(2);
+/// How many attempts in a row must find a slot's objects unreadable before a decision may take their
+/// place, as it may that of damaged ones. A store that only fails now and then never gets that far.
+const UNREADABLE_ATTEMPTS: u32 = 8;
+
+/// Why a decision is not in the ledger.
+#[derive(Debug, thiserror::Error)]
+enum Unentered {
+    #[error(transparent)]
+    Contradiction(#[from] Contradiction),
+    #[error(transparent)]
+    Archive(#[from] ArchiveError),
+    #[error(transparent)]
+    Custodians(#[from] Unread),
+}
+
+/// One gateway's access to its ledger, and to the blobs that the ledger names.
+pub struct Ledger {
+    /// Where the records and the payloads are stored.
+    pub archive: Archive,
+    pub(super) catalogue: watch::Sender<Catalogue>,
+    /// Where the chain's decisions come from.
+    pub state: NodeState,
+    /// What is kept outside the archive.
+    pub notebook: Notebook,
+    custodians: Arc<dyn Custodians>,
+}
+
+impl Ledger {
+    /// The ledger in `archive`, whose index has volumes of `volume_slots`. It reads nothing yet.
+    pub fn new(
+        archive: Archive,
+        state: NodeState,
+        custodians: Arc<dyn Custodians>,
+        volume_slots: u64,
+    ) -> Self {
+        let catalogue = watch::Sender::new(Catalogue::new(volume_slots));
+        Self { archive, catalogue, state, notebook: Notebook::default(), custodians }
+    }
+
+    /// Has the gateway keep its notes in `notebook`, for its next run.
+    pub fn with_notebook(self, notebook: Notebook) -> Self {
+        Self { notebook, ..self }
+    }
+
+    /// Drops the votes that do not verify, since one of them would spoil each proof of the slot. The
+    /// chain's library may be more lenient, and to refuse its decision would let one member make a gap.
+    pub async fn sift(&self, mut decision: Decision) -> Decision {
+        let network = self.archive.network;
+        let sift = move || {
+            if let Some(Certificate { header, votes }) = &mut decision.accepted {
+                let (slot, all) = (decision.info.slot, votes.len());
+                votes.retain(|vote| is_valid_vote(&network, &decision.info, *header, vote));
+                if votes.len() < all {
+                    tracing::warn!(slot, all, valid = votes.len(), "some votes do not verify");
+                }
+            }
+            decision
+        };
+        compute(usize::MAX, sift).await
+    }
+
+    /// Refuses a decision that contradicts the ledger, before the node takes it.
+    ///
+    /// A node must go on while its archive is down or slow, so then the decision passes. It is
+    /// checked again before it is entered, and until then it is no ground for anything.
+    pub async fn vet(&self, decision: &Decision) -> Result<(), Contradiction> {
+        let patience = if self.archive.is_unreadable() { Duration::ZERO } else { ARCHIVE_PATIENCE };
+        match timeout(patience, self.compare(decision, false)).await {
+            Ok(Err(Unentered::Contradiction(contradiction))) => {
+                tracing::warn!(slot = decision.info.slot, %contradiction, "a decision was refused");
+                self.dispute(decision.info.slot, &contradiction).await;
+                self.state.update(|snapshot| snapshot.decisions.note_refused(decision));
+                Err(contradiction)
+            }
+            Ok(Ok(Some(_))) => {
+                self.end_disputes(decision).await;
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Notes that the client contradicts the ledger on `slot`, unless it has also agreed with it.
+    async fn dispute(&self, slot: u64, contradiction: &Contradiction) {
+        let (Contradiction::Ledger(record) | Contradiction::Decision(record)) = *contradiction;
+        let told = self.state.read(|snapshot| snapshot.decisions.settling(slot).cloned());
+        let is_new = self.catalogue.send_if_modified(|catalogue| {
+            let known = catalogue.settling(slot..=slot);
+            !told.is_some_and(|told| known.is_some_and(|it| it.is_of(&told)))
+                && catalogue.disputed.insert(slot, record).is_none()
+        });
+        if is_new {
+            let line = format!("\n{record}");
+            self.notebook.work(move |files| files.append(&format!("disputes/{slot}"), &line)).await;
+        }
+    }
+
+    /// Ends the disputes on the slots that `decision` settles, which is in the ledger.
+    async fn end_disputes(&self, decision: &Decision) {
+        let slots: Vec<_> =
+            self.catalogue.borrow().disputed.range(decision.settles()).map(|it| *it.0).collect();
+        for slot in slots {
+            self.catalogue.send_modify(|catalogue| _ = catalogue.disputed.remove(&slot));
+            self.notebook.work(move |files| files.remove(&format!("disputes/{slot}"))).await;
+        }
+    }
+
+    /// Takes in the disputes that earlier runs left open.
+    pub(super) async fn recall_disputes(&self) {
+        let disputes = self.notebook.insist(|files| {
+            let slots = files.list("disputes")?.into_iter().filter_map(|it| it.parse::<u64>().ok());
+            let record =
+                |slot| files.read(&format!("disputes/{slot}")).ok()?.lines().last()?.parse().ok();
+            Ok(Vec::from_iter(slots.map(|slot| (slot, record(slot).unwrap_or(slot)))))
+        });
+        let disputes = disputes.await;
+        self.catalogue.send_modify(|catalogue| {
+            catalogue.disputed.extend(disputes);
+            catalogue.has_earlier_disputes = true;
+        });
+        // The client may have borne some out while the disk was slow.
+        let told: Vec<_> = self.state.read(|snapshot| snapshot.decisions.iter().cloned().collect());
+        for told in told {
+            if self.catalogue.borrow().settling(told.settles()).is_some_and(|it| it.is_of(&told)) {
+                self.end_disputes(&told).await;
+            }
+        }
+    }
+
+    /// A record that the client contradicts, whether or not that has been noticed yet.
+    pub(super) fn disputed(&self) -> Option<u64> {
+        let told: Vec<_> = self.state.read(|snapshot| snapshot.decisions.iter().cloned().collect());
+        let catalogue = self.catalogue.borrow();
+        let contradicted = |told: &Arc<Decision>| {
+            Some(catalogue.settling(told.settles()).filter(|it| !it.is_of(told))?.slot())
+        };
+        catalogue.disputed.values().next().copied().or_else(|| told.iter().find_map(contradicted))
+    }
+
+    /// Whether the index speaks for a recent slot whose record has yet to be held against the
+    /// client's decision. Another gateway may have sealed it with a false one.
+    pub(super) fn has_unvetted(&self, catalogue: &Catalogue) -> bool {
+        let told: Vec<_> = self.state.read(|snapshot| snapshot.decisions.iter().cloned().collect());
+        let latest = catalogue.recent.values().next_back().map_or(Time(0), |record| record.start);
+        told.iter().filter(|it| latest.since(it.info.start) < RETENTION).any(|it| {
+            catalogue.is_settled(it.info.slot) && catalogue.settling(it.settles()).is_none()
+        })
+    }
+
+    /// Gives the ledger's record of `decision`, or `None` if the ledger has room for one. What is
+    /// unreadable counts as damaged if it `is_given_up`.
+    async fn compare(
+        &self,
+        decision: &Decision,
+        is_given_up: bool,
+    ) -> Result<Option<Arc<Record>>, Unentered> {
+        let (from, slot) = decision.settles().into_inner();
+        let recent = self.catalogue.borrow().settling(from..=slot).cloned();
+        let known = match recent {
+            Some(record) => Some(record),
+            None => self.archived(slot, is_given_up).await?.map(Arc::new),
+        };
+        let contradicted = match known {
+            Some(record) if record.is_of(decision) => return Ok(Some(record)),
+            Some(record) => Some(record.slot()),
+            // A record may have been lost. Its blob's evidence then still tells what it said.
+            None => match self.if_sound(is_given_up, || self.archive.evidence(slot)).await? {
+                Some(evidence) if Some(evidence.header()) != decision.header() => Some(slot),
+                _ => self.archive.any_recorded(from..slot).await?,
+            },
+        };
+        contradicted.map_or(Ok(None), |slot| Err(Contradiction::Ledger(slot).into()))
+    }
+
+    /// Whether a later record says that the chain skipped `slot`.
+    pub(super) async fn is_skipped(&self, slot: u64) -> Result<bool, ArchiveError> {
+        let recent = self.catalogue.borrow().settling(slot..=slot).map(|it| it.slot());
+        Ok(match recent {
+            Some(settling) => settling > slot,
+            None => self.archived(slot, true).await?.is_some_and(|it| it.slot() > slot),
+        })
+    }
+
+    /// The archive's record of `slot`, or the later one which says that the chain skipped it.
+    async fn archived(&self, slot: u64, is_given_up: bool) -> Result<Option<Record>, ArchiveError> {
+        let read = |slot| self.if_sound(is_given_up, move || self.archive.record(slot));
+        if let Some(record) = read(slot).await? {
+            return Ok(Some(record));
+        }
+        // A block that has a record was not skipped, which as a rule leaves one to ask about.
+        let is_empty = |block: &RangeInclusive<u64>| {
+            self.catalogue.borrow().recent.range(block.clone()).next().is_none()
+        };
+        let skipping =
+            async |block| self.if_sound(is_given_up, || self.archive.skipping(&block)).await;
+        let later = try_join_all(blocks_around(slot).filter(is_empty).map(skipping)).await?;
+        for later in later.into_iter().flatten() {
+            if let Some(record) = read(later).await?.filter(|it| it.settles.contains(&slot)) {
+                return Ok(Some(record));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Does `read`, and turns an object that is missing, damaged or given up into `None`.
+    async fn if_sound<T, F>(
+        &self,
+        is_given_up: bool,
+        read: impl Fn() -> F,
+    ) -> Result<Option<T>, ArchiveError>
+    where
+        F: Future<Output = Result<T, ArchiveError>>,
+    {
+        match self.archive.insist(read).await {
+            Err(ArchiveError::Missing | ArchiveError::Damaged) => Ok(None),
+            Err(ArchiveError::Unreadable) if is_given_up => Ok(None),
+            object => object.map(Some),
+        }
+    }
+
+    /// Enters `decision`, and tells whether it could. It tries until the slot's hour has ended.
+    pub(super) async fn enter(&self, decision: &Arc<Decision>) -> bool {
+        let (slot, mut failures, mut unreadable) = (decision.info.slot, 0, 0);
+        let entered = loop {
+            let is_given_up = unreadable >= UNREADABLE_ATTEMPTS;
+            match self.try_to_enter(decision, failures == 0, is_given_up).await {
+                Ok(record) => break Some(record),
+                Err(Unentered::Contradiction(conflict)) => {
+                    tracing::error!(slot, %conflict, "a decision was taken back");
+                    self.dispute(slot, &conflict).await;
+                    self.state.retract(slot);
+                    break None;
+                }
+                Err(error) if self.decision(slot).is_none() => {
+                    tracing::error!(slot, %error, "a slot's hour has ended, and it has no record");
+                    break None;
+                }
+                Err(Unentered::Archive(ArchiveError::Unreadable)) => unreadable += 1,
+                Err(_) => unreadable = 0,
+            }
+            sleep(pause(if unreadable > 0 { 1 } else { failures })).await;
+            failures += 1;
+        };
+        let first_told = self.state.read(|it| Some(it.decisions.iter().next()?.info.slot));
+        self.catalogue.send_modify(|catalogue| {
+            catalogue.first_told = first_told.unwrap_or(u64::MAX);
+            catalogue.pending.remove(&slot);
+            entered.iter().for_each(|record| catalogue.add(record.clone()));
+        });
+        if entered.is_some() {
+            self.end_disputes(decision).await;
+        }
+        entered.is_some()
+    }
+
+    async fn try_to_enter(
+        &self,
+        decision: &Arc<Decision>,
+        is_first_try: bool,
+        is_given_up: bool,
+    ) -> Result<Arc<Record>, Unentered> {
+        // Gets can use the table meanwhile, so an archive that hangs must not keep it from them.
+        let patience = if is_first_try { ARCHIVE_PATIENCE } else { Duration::MAX };
+        let compared = timeout(patience, self.compare(decision, is_given_up)).await;
+        let room = match compared.unwrap_or(Err(ArchiveError::Unreachable.into())) {
+            Ok(Some(record)) => return Ok(record),
+            Err(refusal @ Unentered::Contradiction(_)) => return Err(refusal),
+            room => room,
+        };
+        let record = self.draft(decision).await?;
+        room?;
+        match self.archive.put_record(&record).await {
+            Ok(true) => {}
+            Ok(false) => return Err(Contradiction::Ledger(record.slot()).into()),
+            Err(ArchiveError::Unreadable) if is_given_up => {
+                self.archive.keep_record(&record).await?
+            }
+            Err(error) => return Err(error.into()),
+        }
+        Ok(record)
+    }
+
+    /// Makes the record of `decision`, with its blob's table from the custodians.
+    async fn draft(&self, decision: &Arc<Decision>) -> Result<Arc<Record>, Unread> {
+        let slot = decision.info.slot;
+        if let Some(record) = self.catalogue.borrow().pending.get(&slot) {
+            return Ok(record.clone());
+        }
+        let mut listing = None;
+        if let Some(header) = decision.header() {
+            // Puts and gets wait for the latest table, so it does not queue behind old ones.
+            let is_latest = self.latest_decided() == Some(slot);
+            let class = if is_latest { ReadClass::Put } else { ReadClass::Background };
+            let start = self.custodians.read_table(class, decision).await?;
+            listing = Some(Listing::new(header, start.manifest.layout(), &start.bytes));
+        }
+        let record = Arc::new(Record::new(decision, listing));
+        self.catalogue.send_modify(|catalogue| _ = catalogue.pending.insert(slot, record.clone()));
+        Ok(record)
+    }
+
+    /// Keeps filling the catalogue's gaps from the archive, and sealing the volumes that are whole.
+    pub(super) async fn load(&self) {
+        let (mut failures, mut tried_ends, mut tried_volumes) =
+            (0, BTreeSet::new(), BTreeSet::new());
+        loop {
+            let gaps = self.gaps();
+            if !gaps.is_empty()
+                && let Ok(origin) = self.archive.origin().await
+            {
+                self.catalogue.send_if_modified(|it| it.origin.replace(origin) != Some(origin));
+            }
+            for gap in self.gaps() {
+                self.fill(&gap, !tried_ends.contains(gap.end()), &mut tried_volumes).await;
+            }
+            tried_ends = gaps.iter().map(|gap| *gap.end()).collect();
+            let sealable = self.catalogue.borrow().sealable();
+            if let Some((number, records)) = sealable
+                && let Ok(volume) = Volume::seal(&self.archive, number, records).await
+            {
+                tried_volumes.insert(number);
+                self.catalogue.send_modify(|catalogue| catalogue.add_sealed(volume));
+            } else if self.gaps() == gaps {
+                sleep(pause(if gaps.is_empty() { 1 } else { failures })).await;
+                failures += 1;
+                continue;
+            }
+            failures = 0;
+        }
+    }
+
+    /// Reads the end of `gap`, which is a slot that the record after it names. A gap that cannot be
+    /// filled is asked for again and again, and so only a new one is read in bulk.
+    ///
+    /// Each sealed volume is used once. If its slots are a gap again, it has been found damaged.
+    async fn fill(&self, gap: &RangeInclusive<u64>, is_new: bool, used: &mut BTreeSet<u64>) {
+        let number = self.catalogue.borrow().index.volume_of(*gap.end());
+        if !used.contains(&number)
+            && let Ok(volume) = Volume::load(&self.archive, number).await
+        {
+            used.insert(number);
+            return self.catalogue.send_modify(|catalogue| catalogue.add_sealed(volume));
+        }
+        let slots = gap.clone().rev().take(if is_new { REQUESTS_MAX } else { 1 });
+        let records = join_all(slots.map(|slot| self.archive.record(slot))).await;
+        self.catalogue.send_if_modified(|catalogue| {
+            records.into_iter().flatten().map(|record| catalogue.add(Arc::new(record))).count() > 0
+        });
+    }
+
+    /// The slot at which the ledger begins, as far as is known.
+    pub fn known_origin(&self) -> u64 {
+        self.catalogue.borrow().origin.unwrap_or(0)
+    }
+
+    /// The slot at which the ledger begins. That may be declared at any time, so "none" is not kept.
+    pub(super) async fn origin(&self) -> Result<u64, ArchiveError> {
+        if let Some(origin) = self.catalogue.borrow().origin {
+            return Ok(origin);
+        }
+        let origin = self.if_sound(true, || self.archive.origin()).await?;
+        self.catalogue.send_if_modified(|it| {
+            origin.is_some() && std::mem::replace(&mut it.origin, origin) != origin
+        });
+        Ok(origin.unwrap_or(0))
+    }
+
+    /// The runs of slots that the chain has decided and that are not settled.
+    pub(super) fn gaps(&self) -> Vec<RangeInclusive<u64>> {
+        let first = self.first_served();
+        self.latest_decided().map_or(Vec::new(), |last| self.catalogue.borrow().gaps(first, last))
+    }
+
+    /// The first announced slot whose hour of custody is not about to end.
+    pub(super) fn first_served(&self) -> Option<u64> {
+        self.state.read(|snapshot| {
+            let latest = snapshot.schedule.slots.values().next_back()?.start;
+            let served =
+                snapshot.schedule.slots.values().find(|info| latest.since(info.start) < RETENTION);
+            Some(served?.slot)
+        })
+    }
+
+    /// The latest slot that is known to have been decided.
+    pub fn latest_decided(&self) -> Option<u64> {
+        self.state.read(|snapshot| Some(snapshot.decisions.latest()?.info.slot))
+    }
+
+    /// The last slot whose hour is known to be over.
+    pub(super) fn expired(&self) -> Option<u64> {
+        self.state.read(|snapshot| snapshot.decisions.expired())
+    }
+
+    /// The chain's decision on `slot`, if that is of the last hour.
+    pub(super) fn decision(&self, slot: u64) -> Option<Arc<Decision>> {
+        self.state.read(|snapshot| snapshot.decisions.get(slot).cloned())
+    }
+
+    /// Reads `bytes` of the blob of `record` from its custodians.
+    pub(super) async fn read_blob(
+        &self,
+        class: ReadClass,
+        record: &Record,
+        bytes: Range<usize>,
+    ) -> Result<(Bytes, Evidence), Unread> {
+        let decision = self.decision(record.slot()).filter(|decision| record.is_of(decision));
+        let decision = decision.ok_or(Unread::NoDecision)?;
+        let retrieved = self.custodians.read(class, &decision, bytes).await?;
+        let evidence = Evidence::new(&decision, &retrieved);
+        Ok((retrieved.bytes.into(), evidence))
+    }
+}
+
+fn pause(failures: u32) -> Duration {
+    let (shortest, longest) = RETRY_AFTER;
+    shortest.saturating_mul(2_u32.saturating_pow(failures)).min(longest)
+}

@@ -1,0 +1,42 @@
+//! A gateway's dealings with blobs that are already published: confirming puts, answering gets,
+//! proving, and keeping the archive.
+//!
+//! The archive is a ledger of the chain's decisions, and the only ground for saying that a payload
+//! was left out of a slot or was never published. Each module uses only those above it:
+//!
+//! | Module | What it does |
+//! |---|---|
+//! | `informants` | chooses among the lists of peers |
+//! | `custodians` | runs the protocol's readers |
+//! | `store`, `s3` | reach a folder, or S3 |
+//! | `lane` | bounds the requests to a store in number and time, and notes their failures |
+//! | `record` | what is remembered of a slot, and its encoding |
+//! | `archive` | names the objects in the store, and notices damage to them |
+//! | `index` | says which records list a digest |
+//! | `catalogue` | knows which slots have their record |
+//! | `ledger` | turns each decision into a record, unless it contradicts one |
+//! | `blob` | copies parts of a blob from the custodians to the archive |
+//! | `receipts` | keeps a copy of the receipts outside the archive |
+//! | `keeper` | confirms puts, and checks and mends the archive in the background |
+//! | `horizon` | finds out how far the ledger must reach before a 404 |
+//! | `finder` | answers gets, and makes proofs |
+
+pub mod archive;
+mod blob;
+mod catalogue;
+pub mod custodians;
+pub mod finder;
+// They put faults between the private parts, so they are compiled into the crate.
+#[cfg(test)]
+#[path = "../../tests/histories/mod.rs"]
+mod histories;
+mod horizon;
+pub mod index;
+mod informants;
+pub mod keeper;
+mod lane;
+pub mod ledger;
+mod receipts;
+mod record;
+mod s3;
+pub mod store;

@@ -1,0 +1,210 @@
+//! What a gateway remembers of a slot, in memory and in its archive.
+
+use std::ops::{Range, RangeInclusive};
+use std::sync::{Arc, LazyLock};
+
+use bytes::{BufMut, Bytes};
+use larkspur_grid::{Layout, Manifest, Side};
+use larkspur_protocol::Retrieved;
+use larkspur_rollup::bundle::{Digest, Table};
+use larkspur_rollup::commitment::Place;
+use larkspur_rollup::proof::AcceptedHeader;
+use larkspur_wire::{
+    Cursor, Decision, Header, HeaderId, Malformed, Network, PublicKey, SecretKey, Signature,
+    SlotInfo, Time, Validator, Vote,
+};
+
+/// The most that a segment holds. Smaller ones cost more requests, and larger ones make a gateway
+/// read and keep more of others' bytes around its own payloads.
+const SEGMENT_BYTES_MAX: usize = 512 << 10;
+
+/// The chain's decision on a slot, and what its blob lists. Every slot has one in the archive.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Record {
+    /// The slot is the last of these numbers. The chain skipped the others.
+    pub settles: RangeInclusive<u64>,
+    pub start: Time,
+    /// `None` if the chain accepted no blob.
+    pub blob: Option<Listing>,
+}
+
+/// An accepted blob, and the payloads that it says it holds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Listing {
+    pub header: HeaderId,
+    pub layout: Layout,
+    pub table: Table,
+    /// The table as the blob has it.
+    table_bytes: Bytes,
+}
+
+impl Record {
+    pub fn new(decision: &Decision, blob: Option<Listing>) -> Self {
+        let record = Self { settles: decision.settles(), start: decision.info.start, blob };
+        assert!(record.is_of(decision));
+        record
+    }
+
+    pub fn slot(&self) -> u64 {
+        *self.settles.end()
+    }
+
+    /// Whether this record says what `decision` says.
+    pub fn is_of(&self, decision: &Decision) -> bool {
+        (&self.settles, self.start) == (&decision.settles(), decision.info.start)
+            && self.blob.as_ref().map(|blob| blob.header) == decision.header()
+    }
+
+    /// Where the slot's blob says that it has the payload with `digest`.
+    pub fn place_of(&self, digest: Digest) -> Option<Place> {
+        let blob = self.blob.as_ref()?;
+        Some(Place { slot: self.slot(), header: blob.header, range: blob.table.find(digest)? })
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let mut out = Vec::new();
+        [*self.settles.start(), self.slot(), self.start.0]
+            .iter()
+            .for_each(|it| out.put_u64_le(*it));
+        out.put_u8(self.blob.is_some().into());
+        if let Some(blob) = &self.blob {
+            out.put_slice(&blob.header.0);
+            out.put_u32_le(blob.layout.length() as u32);
+            out.put_slice(&blob.table_bytes);
+        }
+        out
+    }
+
+    pub fn decode(input: &mut Cursor, side: Side) -> Result<Self, Malformed> {
+        let (settles, start) = (input.u64()?..=input.u64()?, Time(input.u64()?));
+        let blob = input.bool()?.then(|| {
+            let (header, length) = (HeaderId(input.array()?), input.u32()? as usize);
+            Ok(Listing::new(header, Layout::new(side, length), input.rest()))
+        });
+        let blob = blob.transpose()?;
+        if settles.is_empty() { Err(Malformed) } else { Ok(Self { settles, start, blob }) }
+    }
+}
+
+impl Listing {
+    /// `start` is the start of the blob, with all of its table.
+    pub fn new(header: HeaderId, layout: Layout, start: &[u8]) -> Self {
+        let table_bytes =
+            Bytes::copy_from_slice(&start[..Table::bytes_needed(start).min(start.len())]);
+        Self { header, layout, table: Table::parse(&table_bytes, layout.length()), table_bytes }
+    }
+
+    /// The columns with the table, if a proof of the payload at `bytes` needs them besides its own.
+    /// They lie in segment 0.
+    pub fn table_columns(&self, bytes: &Range<usize>) -> Option<Range<usize>> {
+        (bytes.start >= self.layout.column_bytes())
+            .then(|| self.layout.whole_columns(&(0..self.table_bytes.len())))
+    }
+
+    /// The numbers of the segments that hold `bytes`. A segment is a run of whole columns, and is
+    /// the unit in which a blob is archived.
+    pub fn segments_of(&self, bytes: &Range<usize>) -> Range<usize> {
+        bytes.start / self.segment_bytes()..bytes.end.div_ceil(self.segment_bytes())
+    }
+
+    /// The bytes of the blob that segment `number` holds.
+    pub fn segment(&self, number: usize) -> Range<usize> {
+        let size = self.segment_bytes();
+        number * size..((number + 1) * size).min(self.layout.length())
+    }
+
+    /// Cuts `bytes` out of the segments that hold them, which are given in order.
+    pub fn cut(&self, bytes: &Range<usize>, segments: &[Bytes]) -> Bytes {
+        let parts = self.segments_of(bytes).zip(segments).map(|(number, segment)| {
+            let held = self.segment(number);
+            &segment[bytes.start.max(held.start) - held.start..bytes.end.min(held.end) - held.start]
+        });
+        parts.collect::<Vec<_>>().concat().into()
+    }
+
+    fn segment_bytes(&self) -> usize {
+        SEGMENT_BYTES_MAX - SEGMENT_BYTES_MAX % self.layout.column_bytes()
+    }
+}
+
+/// Whether `vote` is its validator's "available" for `header`, by the rules of a proof's checker.
+pub(super) fn is_valid_vote(
+    network: &Network,
+    info: &SlotInfo,
+    header: HeaderId,
+    &(voter, signature): &(Validator, Signature),
+) -> bool {
+    // Nothing is signed here. Keys are needed only to verify.
+    static KEYS: LazyLock<SecretKey> = LazyLock::new(|| SecretKey::from_seed(&[0; 32]));
+    let vote = Vote { slot: info.slot, voter, available: Some(header), signature };
+    info.in_committee(voter) && vote.is_valid(&*KEYS, &network.chain, &info.validators)
+}
+
+/// All that a proof needs besides the blob's own bytes.
+#[derive(Clone, Debug)]
+pub(super) struct Evidence {
+    pub accepted: AcceptedHeader,
+    pub manifest: Arc<Manifest>,
+}
+
+impl Evidence {
+    /// `retrieved` is any read of the blob that `decision` accepted.
+    pub fn new(decision: &Decision, retrieved: &Retrieved) -> Self {
+        let certificate = decision.accepted.clone().filter(|it| it.header == retrieved.header);
+        let votes = certificate.expect("reads ask for the accepted header").votes;
+        let (context, builder) = (*retrieved.manifest.context(), decision.info.builder.key);
+        let accepted = AcceptedHeader { context, builder, header: retrieved.signed, votes };
+        Self { accepted, manifest: retrieved.manifest.clone() }
+    }
+
+    /// The header that the chain accepted.
+    pub fn header(&self) -> HeaderId {
+        self.accepted.header.id(&self.accepted.context)
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let AcceptedHeader { context, builder, header, votes } = &self.accepted;
+        let mut out = context.randomness.to_vec();
+        out.put_slice(&builder.0);
+        out.put_slice(&header.to_bytes());
+        out.put_u32_le(votes.len() as u32);
+        for (voter, signature) in votes {
+            out.put_u32_le(voter.0);
+            out.put_slice(&signature.0);
+        }
+        out.put_slice(self.manifest.as_bytes());
+        out
+    }
+
+    pub fn decode(input: &mut Cursor, network: &Network, slot: u64) -> Result<Self, Malformed> {
+        let context = AcceptedHeader::context(network.chain, slot, input.array()?, network.side);
+        let (builder, header) = (PublicKey(input.array()?), Header::from_bytes(&input.array()?));
+        let votes = (0..input.u32()?).map(|_| Ok((input.validator()?, Signature(input.array()?))));
+        let votes = votes.collect::<Result<_, _>>()?;
+        let manifest = Manifest::from_bytes(context, header.commitment, input.rest());
+        let manifest = Arc::new(manifest.map_err(|_| Malformed)?);
+        Ok(Self { accepted: AcceptedHeader { context, builder, header, votes }, manifest })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(32))]
+
+        #[test]
+        fn segments_are_whole_columns_and_give_back_any_bytes(length in 1..3_000_000_usize, a: usize, b: usize) {
+            let blob: Bytes = (0..length).map(|index| (index % 251) as u8).collect();
+            let listing = Listing::new(HeaderId([0; 32]), Layout::new(Side::MAX, length), &[]);
+            let bytes = a % length..a % length + 1 + b % (length - a % length);
+            let held: Vec<_> = listing.segments_of(&bytes).map(|it| listing.segment(it)).collect();
+            prop_assert!(held.iter().all(|it| listing.layout.whole_columns(it) == *it));
+            let segments: Vec<_> = held.into_iter().map(|it| blob.slice(it)).collect();
+            prop_assert!(listing.cut(&bytes, &segments) == blob.slice(bytes));
+        }
+    }
+}

@@ -1,0 +1,559 @@
+//! One history: what is done to the gateways, and what is demanded of them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use bytes::Bytes;
+use larkspur_http::Party;
+use larkspur_rollup::bundle::{Digest, Payload};
+use larkspur_rollup::commitment::{Commitment, Place};
+use larkspur_wire::{Certificate, Decision, HeaderId, RETENTION, SLOT};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use tokio::time::sleep;
+
+use super::chain::{Chain, NETWORK};
+use super::disk::{Condition, Disk};
+use super::process::{Faults, Host, Process, tell};
+use super::{Broken, Bug, Outcome};
+use crate::notebook::{Memory, Notebook};
+use crate::retrieval::archive::Archive;
+use crate::retrieval::finder::GetRefusal;
+use crate::{Client, Gateway, PutRefusal};
+
+/// The archive of each gateway. Two share one.
+const DISK_OF: [usize; 3] = [0, 0, 1];
+
+/// A put that was confirmed.
+#[derive(Clone)]
+struct Confirmed {
+    payload: Payload,
+    place: Place,
+    gateway: usize,
+    /// Whether its gateway has lost its `data_dir` since, and whether its archive has been emptied or
+    /// gone back since the last calm.
+    /// After both, nobody knows that the payload was owed.
+    is_forgotten: bool,
+    is_wiped: bool,
+    /// Whether the archive lost something of it when no copy could be had.
+    is_excused: bool,
+}
+
+#[derive(Default)]
+struct Log {
+    confirmed: Vec<Confirmed>,
+    /// The confirmed puts that other gateways have been asked for at once.
+    chased: usize,
+    /// The slot whose blob the first gateway's client has denied, and the payloads that were in it.
+    misled: Option<u64>,
+    denied: Vec<Digest>,
+    outcome: Outcome,
+}
+
+pub struct History {
+    rng: StdRng,
+    /// Draws the faults of [`Self::strike_further`], in the histories that have them.
+    further: Option<StdRng>,
+    notebooks: [Notebook; 3],
+    /// An earlier state of each archive.
+    backups: [BTreeMap<String, Bytes>; 2],
+    chain: Arc<Chain>,
+    disks: [Arc<Disk>; 2],
+    processes: [Option<Process>; 3],
+    keeps_everything: bool,
+    /// For each archive, the records that a lie has contradicted. They are spared from damage, as a
+    /// lie that nothing contradicts is the chain's word.
+    witnesses: [BTreeSet<String>; 2],
+    log: Arc<Mutex<Log>>,
+}
+
+impl History {
+    pub fn new(seed: u64, bug: Option<Bug>) -> Self {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let disks = [(); 2].map(|()| Disk::new(StdRng::from_rng(&mut rng), bug));
+        let (processes, witnesses, log) = Default::default();
+        let (keeps_everything, chain) = (rng.random(), Chain::new(bug));
+        let further = has_further_faults(seed).then(|| StdRng::seed_from_u64(!seed));
+        let (notebooks, backups) = ([(); 3].map(|()| new_notebook()), Default::default());
+        Self {
+            rng,
+            further,
+            notebooks,
+            backups,
+            chain,
+            disks,
+            processes,
+            keeps_everything,
+            witnesses,
+            log,
+        }
+    }
+
+    /// The same history with no further faults.
+    pub fn plain(self) -> Self {
+        Self { further: None, ..self }
+    }
+
+    /// The same history, with clients that say how far the chain had decided.
+    pub fn with_finality(self) -> Self {
+        self.chain.truth().tells_finality = true;
+        self
+    }
+
+    /// Twice over: a storm of faults, a calm in which to mend, the end of custody, and an audit.
+    pub async fn run(mut self) -> Outcome {
+        for _ in 0..2 {
+            self.restore_order();
+            for _ in 0..self.rng.random_range(2..8) {
+                self.run_slot(true).await;
+            }
+            self.restore_order();
+            for _ in 0..5 {
+                self.run_slot(false).await;
+            }
+            self.chain.truth().custody.clear();
+            self.log().confirmed.iter_mut().for_each(|put| put.is_wiped = false);
+            if self.rng.random_bool(0.25) {
+                self.outage().await;
+            }
+            self.audit().await;
+        }
+        self.check_ledgers().await;
+        let fingerprint = self.disks[0].fingerprint() ^ self.disks[1].fingerprint().rotate_left(1);
+        Outcome { fingerprint, ..std::mem::take(&mut self.log().outcome) }
+    }
+
+    async fn run_slot(&mut self, is_stormy: bool) {
+        let skipped =
+            if is_stormy { [0, 0, 0, 0, 0, 1, 3, 200].choose(&mut self.rng) } else { None };
+        self.chain.announce(skipped.copied().unwrap_or(0));
+        let (decided_at, mut blob) = (self.rng.random_range(16..24), None::<Vec<Payload>>);
+        for half_second in 0..24 {
+            if half_second == 16 {
+                blob = self.build();
+            }
+            if half_second == decided_at {
+                let digests = blob.iter().flatten().map(|it| it.digest).collect();
+                self.chain.decide(blob.take());
+                if is_stormy && self.further.as_mut().is_some_and(|it| it.random_bool(0.03)) {
+                    self.mislead(digests);
+                }
+            }
+            if is_stormy {
+                self.strike().await;
+                self.strike_further();
+            }
+            self.chase();
+            sleep(SLOT / 24).await;
+        }
+    }
+
+    /// The next blob, or `None` if the chain is to reject it. A builder may leave its offers waiting,
+    /// or list a confirmed payload over other bytes.
+    fn build(&mut self) -> Option<Vec<Payload>> {
+        let mut payloads =
+            if self.rng.random_bool(0.8) { self.chain.take_offers() } else { vec![] };
+        if let Some(victim) = self.pick_confirmed().filter(|_| self.rng.random_bool(0.1)) {
+            payloads.push(Payload { bytes: "forged".into(), ..victim.payload });
+        }
+        (self.rng.random_bool(0.8) && (!payloads.is_empty() || self.rng.random()))
+            .then_some(payloads)
+    }
+
+    /// Does one thing, or nothing, to one gateway or its archive.
+    async fn strike(&mut self) {
+        let (who, rng) = (self.rng.random_range(0..3), &mut self.rng);
+        let (roll, disk) = (rng.random_range(0..100), DISK_OF[who]);
+        let Some(process) = &mut self.processes[who] else {
+            return if roll < 30 {
+                self.start(who, true)
+            };
+        };
+        match roll {
+            0..12 => self.put(who),
+            12..24 => self.pick_confirmed().into_iter().for_each(|put| self.get(who, put, false)),
+            24..28 => self.kill(who),
+            28..34 => *process.faults() = draw_faults(rng),
+            34..38 => {
+                use Condition::*;
+                let conditions = [Sound, Sound, Sound, Sound, Full, Down, Hung, Flaky];
+                self.disks[disk].lock().condition = *conditions.choose(rng).unwrap();
+            }
+            38..40 => self.chain.truth().are_custodians_down = rng.random_bool(0.4),
+            40..43 => self.damage(disk),
+            43..46 => self.lie(who).await,
+            46 if rng.random_bool(0.3) && self.witnesses[disk].is_empty() => self.wipe(disk),
+            _ => {}
+        }
+    }
+
+    /// Does one more thing, or nothing, to one gateway, its archive or the way to the builder.
+    fn strike_further(&mut self) {
+        let Some(rng) = &mut self.further else { return };
+        let (who, roll) = (rng.random_range(0..3), rng.random_range(0..200));
+        let disk = DISK_OF[who];
+        let mut names: Vec<_> = self.disks[disk].lock().objects.keys().cloned().collect();
+        names.retain(|name| !self.witnesses[disk].contains(name));
+        match roll {
+            0..2 => self.backups[disk] = self.disks[disk].lock().objects.clone(),
+            2..5 if self.witnesses[disk].is_empty() => {
+                // As a rule, an archive is restored while its gateways are down.
+                if rng.random_bool(0.7) {
+                    (0..3).filter(|it| DISK_OF[*it] == disk).for_each(|it| self.kill(it));
+                }
+                self.wipe(disk);
+                self.disks[disk].lock().objects = self.backups[disk].clone();
+                self.log().outcome.count("archives that went back");
+            }
+            5..8 => self.disks[disk].lock().condition = Condition::Unsynced,
+            8..11 => {
+                let mut contents = self.disks[disk].lock();
+                names.retain(|name| contents.volatile.remove(name));
+                contents.objects.retain(|name, _| !names.contains(name));
+                drop(contents);
+                self.excuse(disk, &names);
+            }
+            11..13 => {
+                names.retain(|_| rng.random_bool(0.3));
+                self.disks[disk].lock().unreadable.extend(names.iter().cloned());
+                self.excuse(disk, &names);
+            }
+            13..15 => self.processes[who].iter().for_each(|it| it.faults().lag_s = [0, 180]),
+            15..19 => {
+                let delay_ms = [20, 3000, 7000].choose(rng).unwrap();
+                self.chain.truth().offer_delay = Duration::from_millis(*delay_ms);
+            }
+            _ => {}
+        }
+    }
+
+    /// Tells the first gateway that the slot which has just been decided had no blob. If that gets
+    /// into its archive, it may deny what was in the blob. The other on that archive may not, once it
+    /// has heard the truth.
+    fn mislead(&mut self, digests: Vec<Digest>) {
+        let truth = self.chain.truth().decisions.last().unwrap().0.clone();
+        if truth.accepted.is_some() && self.log().misled.is_none() {
+            self.log().misled = Some(truth.info.slot);
+            self.log().denied = digests;
+            let lie = Arc::new(Decision { accepted: None, ..Decision::clone(&truth) });
+            self.call(0, async move |gateway, log| {
+                if tell(&gateway, &lie).await {
+                    log.lock().unwrap().outcome.count("lies believed");
+                }
+            });
+        }
+    }
+
+    fn restore_order(&mut self) {
+        self.chain.truth().offer_delay = Duration::from_millis(20);
+        self.disks.iter().for_each(|disk| disk.lock().volatile.clear());
+        self.chain.truth().are_custodians_down = false;
+        self.disks.iter().for_each(|disk| disk.lock().condition = Condition::Sound);
+        for who in 0..3 {
+            match &self.processes[who] {
+                Some(process) => *process.faults() = Faults::default(),
+                None => self.start(who, false),
+            }
+        }
+    }
+
+    /// All gateways are away for over an hour, and may miss a slot for good.
+    async fn outage(&mut self) {
+        (0..3).for_each(|who| self.kill(who));
+        if self.rng.random() {
+            self.run_slot(false).await;
+        }
+        self.chain.truth().custody.clear();
+        sleep(RETENTION + 2 * SLOT).await;
+        self.restore_order();
+        self.run_slot(false).await;
+    }
+
+    fn start(&mut self, who: usize, is_stormy: bool) {
+        let (disk, everything) =
+            (self.disks[DISK_OF[who]].clone(), who == 2 && self.keeps_everything);
+        let reporters_seed = self.further.as_mut().is_some_and(|rng| rng.random());
+        let host = Host {
+            notebook: self.notebooks[who].clone(),
+            reporters_seed: Some(reporters_seed.into()),
+        };
+        let process =
+            Process::start_on(host, &self.chain, disk, everything, StdRng::from_rng(&mut self.rng));
+        if is_stormy {
+            *process.faults() = draw_faults(&mut self.rng);
+        }
+        self.processes[who] = Some(process);
+        self.pick_confirmed().into_iter().for_each(|put| self.get(who, put, false));
+    }
+
+    fn kill(&mut self, who: usize) {
+        self.processes[who] = None;
+        let keeps_data_dir = self.further.as_mut().is_some_and(|it| it.random_bool(0.7));
+        if !keeps_data_dir || self.chain.bug == Some(Bug::NotesAreLost) {
+            self.notebooks[who] = new_notebook();
+        }
+        if keeps_data_dir {
+            return;
+        }
+        for put in self.log().confirmed.iter_mut().filter(|put| put.gateway == who) {
+            (put.is_forgotten, put.is_excused) = (true, put.is_excused || put.is_wiped);
+        }
+    }
+
+    fn damage(&mut self, disk: usize) {
+        let (share, rng) = (*[0.05, 0.3, 1.0].choose(&mut self.rng).unwrap(), &mut self.rng);
+        let mut names: Vec<_> = self.disks[disk].lock().objects.keys().cloned().collect();
+        names.retain(|name| rng.random_bool(share) && !self.witnesses[disk].contains(name));
+        names.iter().for_each(|name| self.disks[disk].lock().damage(name));
+        self.excuse(disk, &names);
+    }
+
+    /// Excuses the puts that need one of `names`, which are lost, if no copy can be had.
+    fn excuse(&self, disk: usize, names: &[String]) {
+        let custody = &self.chain.truth().custody;
+        for put in self.log().confirmed.iter_mut().filter(|put| DISK_OF[put.gateway] == disk) {
+            let (slot, digest) = (put.place.slot, hex::encode(put.payload.digest.0));
+            let needs = [format!("/blobs/{slot}/0"), format!("/slots/{slot}"), digest];
+            let is_hit = names.iter().any(|name| needs.iter().any(|it| name.ends_with(it)));
+            put.is_excused |= is_hit && !custody.contains_key(&slot);
+        }
+    }
+
+    fn wipe(&mut self, disk: usize) {
+        self.disks[disk].lock().objects.clear();
+        let custody = &self.chain.truth().custody;
+        for put in self.log().confirmed.iter_mut().filter(|put| DISK_OF[put.gateway] == disk) {
+            put.is_wiped = true;
+            put.is_excused |= put.is_forgotten || !custody.contains_key(&put.place.slot);
+        }
+    }
+
+    /// Tells a gateway something that contradicts a sound record in its archive.
+    async fn lie(&mut self, who: usize) {
+        let (disk, decisions) = (DISK_OF[who], self.chain.truth().decisions.clone());
+        let Some((witness, _)) = decisions.choose(&mut self.rng) else { return };
+        let name = path(&format!("slots/{}", witness.info.slot));
+        if self.as_it_lies(disk).record(witness.info.slot).await.is_err()
+            || self.disks[disk].lock().unreadable.contains(&name)
+            || self.log().misled == Some(witness.info.slot)
+        {
+            return;
+        }
+        let (latest, other) = (&decisions[decisions.len() - 1].0, HeaderId([1; 32]));
+        let lie = match self.rng.random_range(0..4) {
+            0 => Decision { previous: None, ..Decision::clone(latest) },
+            1 => Decision { previous: witness.previous, ..Decision::clone(latest) },
+            2 => Decision { accepted: None, ..Decision::clone(witness) },
+            _ => {
+                let accepted = Some(Certificate { header: other, votes: Vec::new() });
+                Decision { accepted, ..Decision::clone(witness) }
+            }
+        };
+        if decisions.iter().all(|(truth, _)| **truth != lie) {
+            self.witnesses[disk].insert(name);
+            self.call(who, async move |gateway, log| {
+                let is_taken = tell(&gateway, &Arc::new(lie)).await;
+                log.lock().unwrap().outcome.count(if is_taken {
+                    "lies taken back"
+                } else {
+                    "lies refused"
+                });
+            });
+        }
+    }
+
+    fn put(&mut self, who: usize) {
+        let length = self.rng.random_range(16..200);
+        let payload = Payload::new((0..length).map(|_| self.rng.random::<u8>()).collect());
+        let disk = self.disks[DISK_OF[who]].clone();
+        self.call(who, async move |gateway, log| {
+            let client = Client { party: Party::Key([0; 32]), name: String::new(), quota: None };
+            let mut outcome = gateway.put(&client, &payload).await;
+            if outcome == Err(PutRefusal::Late) {
+                log.lock().unwrap().outcome.count("puts repeated");
+                outcome = gateway.put(&client, &payload).await;
+            }
+            if let Ok(place) = outcome {
+                let (is_forgotten, is_wiped, is_excused) = Default::default();
+                let (mut log, gateway) = (log.lock().unwrap(), who);
+                log.outcome.count("puts confirmed");
+                let needs = [format!("slots/{}", place.slot), format!("blobs/{}/0", place.slot)];
+                if let Some(name) = needs.iter().find(|it| !disk.lock().synced.contains(&path(it)))
+                {
+                    log.outcome.note(Broken::NotDurable, name);
+                }
+                log.confirmed.push(Confirmed {
+                    payload,
+                    place,
+                    gateway,
+                    is_forgotten,
+                    is_wiped,
+                    is_excused,
+                });
+            }
+        });
+    }
+
+    /// Asks every gateway for each payload as soon as it has been confirmed.
+    fn chase(&mut self) {
+        let mut log = self.log();
+        let news = log.confirmed[log.chased..].to_vec();
+        log.chased = log.confirmed.len();
+        drop(log);
+        news.into_iter().for_each(|put| (0..3).for_each(|who| self.get(who, put.clone(), false)));
+    }
+
+    /// Asks for a payload under both its commitments.
+    fn get(&mut self, who: usize, Confirmed { payload, place, .. }: Confirmed, is_owed: bool) {
+        let slot = place.slot;
+        let knows_better = |it: &Process| who == 1 && it.told.lock().unwrap().contains(&slot);
+        let knows_better = self.processes[who].as_ref().is_some_and(knows_better);
+        for name in [Commitment::Keccak(payload.digest), Commitment::Generic(place, payload.digest)]
+        {
+            let (expected, disk) = (payload.bytes.clone(), self.disks[DISK_OF[who]].clone());
+            self.call(who, async move |gateway, log| {
+                let answer = gateway.finder.get(&name).await;
+                let was_lied_about = DISK_OF[who] == 0 && log.lock().unwrap().misled == Some(slot);
+                let is_misled = was_lied_about && has_denied_blob(&disk, slot).await;
+                let (may_deny, is_owed) = (is_misled && !knows_better, is_owed && !is_misled);
+                let outcome = &mut log.lock().unwrap().outcome;
+                match answer {
+                    Ok(bytes) if bytes == expected => outcome.count("gets served"),
+                    Ok(_) => outcome.note(Broken::WrongBytes, name),
+                    Err(GetRefusal::Unknown) if may_deny => {
+                        outcome.count("404s on a client's false word")
+                    }
+                    Err(GetRefusal::Unknown) => outcome.note(Broken::Wrong404, name),
+                    Err(GetRefusal::Disputed(_)) if !is_owed => {
+                        outcome.count("gets put off by a dispute")
+                    }
+                    Err(why) if is_owed => outcome.note(Broken::Lost, format!("{name}: {why}")),
+                    Err(_) => outcome.count("gets put off"),
+                }
+            });
+        }
+    }
+
+    /// With custody over, each archive must give all that it owes, or show that it is damaged.
+    async fn audit(&mut self) {
+        let confirmed = self.log().confirmed.clone();
+        for (put, who) in confirmed.iter().flat_map(|put| (0..3).map(move |who| (put, who))) {
+            self.get(who, put.clone(), DISK_OF[who] == DISK_OF[put.gateway] && !put.is_excused);
+        }
+        for who in 0..3 {
+            self.call(who, async |gateway, log| {
+                let never_put = Commitment::Keccak(Digest([7; 32]));
+                let answer = gateway.finder.get(&never_put).await;
+                if answer == Err(GetRefusal::Unknown) {
+                    log.lock().unwrap().outcome.count("right 404s");
+                }
+            });
+        }
+        self.run_slot(false).await;
+        self.run_slot(false).await;
+        let false_slot = self.false_slot().await;
+        for put in confirmed {
+            let (digest, slot) = (put.payload.digest, put.place.slot);
+            // A payload is offered once more if the ledger denies the blob that had it.
+            let is_denied = DISK_OF[put.gateway] == 0
+                && false_slot.is_some()
+                && self.log().denied.contains(&digest);
+            if self.chain.truth().published[&digest] > 1 + usize::from(is_denied) {
+                self.log().outcome.note(Broken::PublishedTwice, format!("first in slot {slot}"));
+            }
+            let archive = self.as_it_lies(DISK_OF[put.gateway]);
+            let (Ok(record), Ok(receipts)) =
+                (archive.record(slot).await, archive.receipts(slot).await)
+            else {
+                continue;
+            };
+            let Some(listing) = &record.blob else { continue };
+            let is_lost = archive.segment(slot, listing, 0).await.is_err();
+            let status = self.processes[put.gateway].as_ref().unwrap().gateway.keeper.status();
+            if is_lost && !receipts.is_empty() && status.damaged_slots == 0 {
+                self.log().outcome.note(Broken::LossUnreported, format!("slot {slot}"));
+            }
+        }
+    }
+
+    /// Every sound record in each archive must say what the chain decided.
+    async fn check_ledgers(&self) {
+        let decisions = self.chain.truth().decisions.clone();
+        for disk in [0, 1] {
+            let (archive, misled) =
+                (self.as_it_lies(disk), self.false_slot().await.filter(|_| disk == 0));
+            for (decision, _) in decisions.iter().filter(|it| Some(it.0.info.slot) != misled) {
+                if archive.record(decision.info.slot).await.is_ok_and(|it| !it.is_of(decision)) {
+                    self.log().outcome.note(Broken::FalseRecord, decision.info.slot);
+                }
+            }
+        }
+    }
+
+    /// The slot of which a false record has got into the first archive.
+    async fn false_slot(&self) -> Option<u64> {
+        let slot = self.log().misled?;
+        has_denied_blob(&self.disks[0], slot).await.then_some(slot)
+    }
+
+    /// A copy of an archive as it is now, which answers at once and has no faults.
+    fn as_it_lies(&self, disk: usize) -> Archive {
+        Archive::new(Arc::new(self.disks[disk].snapshot()), NETWORK)
+    }
+
+    /// Makes a call to a gateway, if it is running. The call ends if the gateway is killed.
+    fn call<F: Future<Output = ()> + Send + 'static>(
+        &mut self,
+        who: usize,
+        call: impl FnOnce(Arc<Gateway>, Arc<Mutex<Log>>) -> F,
+    ) {
+        if let Some(Process { gateway, tasks, .. }) = &mut self.processes[who] {
+            while let Some(ended) = tasks.try_join_next() {
+                ended.expect("a gateway does not panic");
+            }
+            tasks.spawn(call(gateway.clone(), self.log.clone()));
+        }
+    }
+
+    fn pick_confirmed(&mut self) -> Option<Confirmed> {
+        self.log.lock().unwrap().confirmed.choose(&mut self.rng).cloned()
+    }
+
+    fn log(&self) -> MutexGuard<'_, Log> {
+        self.log.lock().unwrap()
+    }
+}
+
+/// Whether a gateway has ever written a record to `disk` which says that `slot` had no blob.
+async fn has_denied_blob(disk: &Disk, slot: u64) -> bool {
+    for version in disk.versions(&path(&format!("slots/{slot}"))) {
+        let archive = Archive::new(Arc::new(version), NETWORK);
+        if archive.record(slot).await.is_ok_and(|it| it.blob.is_none()) {
+            return true;
+        }
+    }
+    false
+}
+
+pub fn has_further_faults(seed: u64) -> bool {
+    !seed.is_multiple_of(4)
+}
+
+fn path(name: &str) -> String {
+    format!("{}/{name}", hex::encode(NETWORK.chain))
+}
+
+fn new_notebook() -> Notebook {
+    Notebook::new(Arc::new(Memory::default()))
+}
+
+fn draw_faults(rng: &mut StdRng) -> Faults {
+    Faults {
+        clock_ahead_s: *[0, 0, -3600, -20, -20, -5, 3, 30].choose(rng).unwrap(),
+        lag_s: *[[0, 0], [0, 0], [0, 5], [0, 30], [3, 3], [20, 20]].choose(rng).unwrap(),
+        is_silent: rng.random_bool(0.15),
+        is_careless: rng.random_bool(0.2),
+    }
+}

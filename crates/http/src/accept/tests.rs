@@ -1,0 +1,76 @@
+use std::future::pending;
+use std::net::IpAddr;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::{Instant, sleep};
+
+use super::*;
+
+fn party(host: u16) -> Party {
+    let [high, low] = host.to_be_bytes();
+    Party::Address(IpAddr::from([10, 0, high, low]))
+}
+
+#[test]
+fn an_ipv6_site_is_one_party() {
+    let at = |text: &str| Party::at(text.parse().unwrap());
+    assert_eq!(at("[2001:db8:1:2::1]:1"), at("[2001:db8:1:3::2]:2"));
+    assert_ne!(at("[2001:db8:1::1]:1"), at("[2001:db8:2::1]:1"));
+    assert_ne!(at("[::ffff:10.0.0.1]:1"), at("[::ffff:10.0.0.2]:1"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn costly_strangers_are_slowed_down_and_do_not_hold_up_another_address() {
+    let (turns, polls) = (Arc::new(Turns::new()), Arc::new(AtomicUsize::new(0)));
+    for _ in 0..500 {
+        let (turns, polls) = (turns.clone(), polls.clone());
+        let costly = std::future::poll_fn(move |context| {
+            polls.fetch_add(1, Ordering::Relaxed);
+            std::hint::black_box(blake3::hash(&vec![0; 1 << 20]));
+            context.waker().wake_by_ref();
+            std::task::Poll::<()>::Pending
+        });
+        larkspur_runtime::tasks::errand(async move {
+            turns.run_until(party(0), pin!(costly), || None::<()>).await
+        });
+    }
+    // Virtual time moves only while every task rests, so this ends only if they are made to.
+    sleep(Duration::from_millis(100)).await;
+    // One of two addresses may share the lane of the costly one, but hardly both.
+    let mut waits = Vec::new();
+    for host in [1, 2] {
+        let before = polls.load(Ordering::Relaxed);
+        turns.run_until(party(host), pin!(pending::<()>()), || Some(())).await;
+        waits.push(polls.load(Ordering::Relaxed) - before);
+    }
+    assert!(waits.iter().any(|&polls| polls <= 2), "they waited for {waits:?} polls");
+}
+
+/// A port that echoes bytes, and takes the first of them for a key.
+async fn echo(mut stream: TcpStream, connection: Connection) -> io::Result<()> {
+    loop {
+        let byte = stream.read_u8().await?;
+        connection.identify(Party::Key([byte; 32]));
+        stream.write_u8(byte).await?;
+    }
+}
+
+#[tokio::test]
+async fn idle_strangers_close_each_other_and_neither_an_old_client_nor_a_new_one() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    larkspur_runtime::tasks::errand(serve(listener, pending::<()>(), echo));
+    let answers = async |stream: &mut TcpStream| {
+        stream.write_u8(7).await.is_ok() && stream.read_u8().await.is_ok()
+    };
+    let (began, mut old) = (Instant::now(), TcpStream::connect(address).await.unwrap());
+    assert!(answers(&mut old).await);
+    let mut idlers = Vec::new();
+    for _ in 0..STRANGERS_MAX + 100 {
+        idlers.push(TcpStream::connect(address).await.unwrap());
+    }
+    assert!(answers(&mut TcpStream::connect(address).await.unwrap()).await);
+    assert!(answers(&mut old).await);
+    assert!(!answers(&mut idlers[0]).await, "it is still open after {:?}", began.elapsed());
+}

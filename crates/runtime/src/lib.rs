@@ -1,0 +1,250 @@
+//! The driver of a real [`Machine`]: one thread that owns it, and workers for all that may block.
+//!
+//! ```text
+//!  Transport  <-- datagrams -->  event loop  -- requests -->  verdict disk, custody disk, pool
+//!                                  |     ^                                  |
+//!                            Observer   Handle  <-- answers ----------------+
+//! ```
+//!
+//! Each turn of the loop takes in datagrams, runs the timers, sends, and sleeps. Invariants:
+//! - However fast datagrams come, the machine gets to send every [`RECEIVE_TIME_MAX`].
+//! - Just before its timers run, the machine has either emptied the socket or been told how long
+//!   its latest datagram waited. So it never mistakes its own absence for its peers' silence.
+//!
+//! A builder's transport has threads of its own, which seal and send what the loop gives them. While
+//! it seeds, another reads the socket, and the loop gets only what it needs.
+//!
+//! The runtime does nothing with votes and events but show them to its [`Observer`].
+
+mod agreement;
+mod batching;
+mod clock;
+pub mod compute;
+mod handle;
+pub mod heap;
+mod observer;
+mod screener;
+mod senders;
+mod socket;
+pub mod tasks;
+#[cfg(test)]
+mod tests;
+mod transport;
+pub mod watch;
+mod workers;
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use larkspur_protocol::{DiskReply, Input, LogEnd, Machine, Output};
+use larkspur_store::Sealer;
+use larkspur_wire::{Purpose, Time};
+
+pub use self::agreement::KeyAgreement;
+pub use self::batching::{Batching, RECEIVE_TIME_MAX, SOCKET_BUFFER_BYTES, Sleep};
+#[cfg(any(test, feature = "testing"))]
+pub use self::clock::FEIGNED_SUSPENSION;
+use self::clock::{Jump, StepWatch};
+pub use self::clock::{sleep_until_wall, slot_start, steady_now, system_time};
+use self::handle::{Command, Inbox};
+pub use self::handle::{Handle, InputSender, Stopped, Waker};
+pub use self::observer::Observer;
+pub use self::senders::sender_count;
+pub use self::socket::{Received, Refusals, Socket, bind_udp};
+pub use self::transport::{Transport, Udp};
+use self::workers::Workers;
+pub use self::workers::{Disk, Disks};
+
+/// The most commands in a turn. It is far more than their queue holds, so only a sender that never
+/// pauses reaches it.
+const TURN_COMMANDS_MAX: usize = 1024;
+/// If one look at the socket took longer than this, what it showed is out of date.
+const STALL: Duration = Duration::from_millis(2);
+
+/// An event loop for a machine of type `M`, which may be `dyn Machine`.
+pub struct Runtime<M: ?Sized> {
+    inbox: Inbox<M>,
+    workers: Workers<M>,
+    log: Option<OpenedLog>,
+}
+
+/// Where a verdict log ends, with what the steady clock and the wall clock showed as that was worked out.
+/// The wall clock may be set at any moment after that, and must not thereby shorten a break.
+pub struct OpenedLog {
+    end: LogEnd,
+    steady: Instant,
+    wall: Time,
+}
+
+impl OpenedLog {
+    /// Reads the clocks, and asks for the log's `end` at that very time of the wall clock.
+    pub fn new(end: impl FnOnce(Time) -> LogEnd) -> Self {
+        let (steady, wall) = (steady_now(), system_time());
+        Self { end: end(wall), steady, wall }
+    }
+}
+
+impl<M: Machine + ?Sized + 'static> Runtime<M> {
+    /// A runtime whose machine has no disk, as a builder and a reader have none.
+    pub fn new() -> io::Result<Self> {
+        let inbox = Inbox::new()?;
+        Ok(Self { workers: Workers::new(inbox.handle()), inbox, log: None })
+    }
+
+    /// A runtime whose machine has these disks.
+    pub fn with_disks(disks: Disks) -> io::Result<Self> {
+        let mut runtime = Self::new()?;
+        runtime.workers.attach(disks)?;
+        Ok(runtime)
+    }
+
+    /// A runtime whose machine has these disks, and first of all hears where their `log` ends.
+    pub fn with_log(disks: Disks, log: OpenedLog) -> io::Result<Self> {
+        Ok(Self { log: Some(log), ..Self::with_disks(disks)? })
+    }
+
+    /// Has the loop itself bar slots with the log's `sealer`, so that no sync can hold that up.
+    pub fn with_sealer(mut self, sealer: Sealer) -> Self {
+        self.workers.sealer = Some(sealer);
+        self
+    }
+
+    /// A handle by which other threads reach the machine.
+    pub fn handle(&self) -> Handle<M> {
+        self.inbox.handle()
+    }
+
+    /// Drives `machine` on this thread until [`Handle::stop`], then lets the disks finish.
+    pub fn run(
+        self,
+        machine: &mut M,
+        transport: &mut impl Transport,
+        observer: &mut impl Observer,
+    ) -> io::Result<()> {
+        self.run_until(machine, transport, observer, |_| false)
+    }
+
+    /// Drives `machine` on this thread until [`Handle::stop`], or until a turn leaves it `done`.
+    pub fn run_until(
+        mut self,
+        machine: &mut M,
+        transport: &mut impl Transport,
+        observer: &mut impl Observer,
+        done: impl Fn(&M) -> bool,
+    ) -> io::Result<()> {
+        let watch = StepWatch::new(|| transport.now());
+        let mut turn = Turn { machine, transport, observer, watch };
+        if let Some(OpenedLog { end: mut log, steady, wall }) = self.log.take() {
+            // The wall clock may have been set while the process was starting.
+            let now = system_time();
+            log.clock_set(wall + (steady_now() - steady), now);
+            turn.feed(Input::Disk(DiskReply::LogOpened(log)));
+        }
+        let outcome = self.turn_until(&mut turn, done);
+        // A disk that is waiting for room in the inbox has to be let go first.
+        drop(self.inbox);
+        self.workers.finish();
+        outcome
+    }
+
+    fn turn_until<T: Transport, O: Observer>(
+        &mut self,
+        turn: &mut Turn<M, T, O>,
+        done: impl Fn(&M) -> bool,
+    ) -> io::Result<()> {
+        loop {
+            for command in self.inbox.commands().take(TURN_COMMANDS_MAX) {
+                match command {
+                    Command::Input(input) => turn.feed(input),
+                    Command::Call(call) => {
+                        let now = turn.now();
+                        call(turn.machine, now);
+                    }
+                    Command::Stop => return Ok(()),
+                }
+            }
+            let is_empty = turn.take_in()?;
+            turn.act(&self.workers, &self.inbox);
+            if done(turn.machine) {
+                return Ok(());
+            }
+            if is_empty {
+                turn.transport.wait(self.inbox.waker(), turn.machine.wake_at())?;
+            }
+        }
+    }
+}
+
+/// What every turn of the loop works with.
+struct Turn<'a, M: ?Sized, T, O> {
+    machine: &'a mut M,
+    transport: &'a mut T,
+    observer: &'a mut O,
+    watch: StepWatch,
+}
+
+impl<M: Machine + ?Sized + 'static, T: Transport, O: Observer> Turn<'_, M, T, O> {
+    /// Reads the clock. If it has jumped, the machine is told so before it is given the new time.
+    fn now(&mut self) -> Time {
+        let jump = self.watch.look(|| self.transport.now());
+        let now = self.watch.reading();
+        if let Some(Jump { from, is_step }) = jump {
+            let from = if self.transport.keeps_real_time() { from } else { now };
+            let set = (is_step || from != now).then_some(Input::ClockSet { from });
+            for input in set.into_iter().chain(is_step.then_some(Input::ClockStepped)) {
+                self.observer.input(now, &input);
+                self.machine.handle(now, input);
+            }
+        }
+        now
+    }
+
+    /// Takes in datagrams until none is left or the time is up. It says whether none was left.
+    fn take_in(&mut self) -> io::Result<bool> {
+        let began = self.now();
+        let mut looked_at = began;
+        loop {
+            let is_empty = self.transport.receive()?.map(|input| self.feed(input)).is_none();
+            let now = self.now();
+            let is_fresh = now.since(std::mem::replace(&mut looked_at, now)) < STALL;
+            // A clock that has stepped back must not make the turn endless.
+            if is_fresh && (is_empty || !(began..began + RECEIVE_TIME_MAX).contains(&now)) {
+                return Ok(is_empty);
+            }
+        }
+    }
+
+    fn feed(&mut self, input: Input) {
+        let now = self.now();
+        self.observer.input(now, &input);
+        self.machine.handle(now, input);
+    }
+
+    /// Runs the machine's timers at the latest reading of the clock, and does all that it then wants.
+    fn act(&mut self, workers: &Workers<M>, inbox: &Inbox<M>) {
+        while let Some(output) = self.machine.poll(self.watch.reading()) {
+            self.observer.output(self.watch.reading(), &output);
+            match output {
+                Output::Send { to, bytes, purpose: Purpose::Hello } => {
+                    self.transport.send_as_stranger(to, bytes);
+                }
+                Output::Send { to, bytes, .. } => self.transport.send(to, bytes),
+                Output::SealAndSend { to, datagram, .. } => {
+                    self.transport.seal_and_send(to, datagram);
+                }
+                Output::Screen(screen) => {
+                    let handle = inbox.handle();
+                    self.transport.screen(screen, Arc::new(move |input| handle.input(input)));
+                }
+                Output::Disk(request) => {
+                    workers.ask_disk(request).into_iter().for_each(|it| self.feed(Input::Disk(it)));
+                }
+                Output::Compute(job) => workers.compute(job),
+                _ => {}
+            }
+        }
+        self.transport.flush();
+        self.observer.rest(self.watch.reading(), self.machine.counters());
+    }
+}

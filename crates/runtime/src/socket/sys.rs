@@ -1,0 +1,283 @@
+//! The Linux calls that no safe wrapper offers together: `recvmmsg` with timestamps, `sendmmsg` with
+//! segmentation offload and a source address, and the count of dropped datagrams.
+
+use std::collections::VecDeque;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::{array, io, mem, ptr};
+
+use bytes::Bytes;
+use larkspur_wire::Time;
+use socket2::SockAddr;
+
+use crate::clock::system_time;
+
+/// A datagram that has arrived.
+#[derive(Debug)]
+pub struct Received {
+    /// The source address that the datagram claims.
+    pub from: SocketAddr,
+    /// The datagram's payload.
+    pub bytes: Bytes,
+    /// When the kernel received the datagram, on the system's clock.
+    pub at: Time,
+}
+
+/// The most packets in one system call.
+pub(super) const BATCH: usize = 16;
+/// The most datagrams in one packet. So many of 1,472 B fit its 64 KiB.
+pub(super) const SEGMENTS_MAX: usize = 44;
+/// The size of a receive buffer. It is more than any valid datagram, so a longer one is cut short
+/// and fails to parse.
+const DATAGRAM_BYTES_MAX: usize = 1536;
+
+const NO_VECTOR: libc::iovec = libc::iovec { iov_base: ptr::null_mut(), iov_len: 0 };
+
+/// The one control message that the socket asks for.
+#[repr(C)]
+struct Stamp {
+    header: libc::cmsghdr,
+    time: libc::timespec,
+}
+
+/// Room for one datagram, and for what the kernel says about it.
+#[repr(C)]
+struct Buffer {
+    source: libc::sockaddr_in6,
+    stamp: Stamp,
+    payload: [u8; DATAGRAM_BYTES_MAX],
+}
+
+/// The receive buffers for one batch of datagrams.
+pub(super) struct Buffers(Box<[Buffer; BATCH]>);
+
+impl Buffers {
+    pub(super) fn new() -> Self {
+        // SAFETY: a buffer holds only integers, for which zero is valid.
+        Self(Box::new(unsafe { mem::zeroed() }))
+    }
+
+    /// Moves up to a batch of datagrams from the kernel into `unread`, and says how many.
+    pub(super) fn receive(
+        &mut self,
+        socket: BorrowedFd,
+        unread: &mut VecDeque<Received>,
+    ) -> io::Result<usize> {
+        let (mut vectors, mut headers) = ([NO_VECTOR; BATCH], blank_headers());
+        for ((buffer, vector), header) in self.0.iter_mut().zip(&mut vectors).zip(&mut headers) {
+            vector.iov_base = buffer.payload.as_mut_ptr().cast();
+            vector.iov_len = DATAGRAM_BYTES_MAX;
+            header.msg_hdr.msg_iov = vector;
+            header.msg_hdr.msg_name = (&raw mut buffer.source).cast();
+            header.msg_hdr.msg_namelen = size_of::<libc::sockaddr_in6>() as _;
+            header.msg_hdr.msg_control = (&raw mut buffer.stamp).cast();
+            header.msg_hdr.msg_controllen = size_of::<Stamp>() as _;
+        }
+        // SAFETY: every header points at live buffers of the lengths that it states.
+        let count = checked(unsafe {
+            libc::recvmmsg(socket.as_raw_fd(), headers.as_mut_ptr(), BATCH as _, 0, ptr::null_mut())
+        })?;
+        let filled = self.0.iter().zip(&headers).take(count);
+        unread.extend(filled.map(|(buffer, header)| buffer.read(header)));
+        Ok(count)
+    }
+}
+
+impl std::fmt::Debug for Buffers {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Buffers")
+    }
+}
+
+impl Buffer {
+    fn read(&self, header: &libc::mmsghdr) -> Received {
+        let Stamp { header: control, time } = &self.stamp;
+        let stamped =
+            header.msg_hdr.msg_controllen != 0 && control.cmsg_type == libc::SCM_TIMESTAMPNS;
+        let stamp = Time(time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1000);
+        Received {
+            from: self.source(),
+            bytes: Bytes::copy_from_slice(&self.payload[..header.msg_len as usize]),
+            at: if stamped { stamp } else { system_time() },
+        }
+    }
+
+    fn source(&self) -> SocketAddr {
+        let libc::sockaddr_in6 { sin6_family, sin6_port, sin6_flowinfo, sin6_addr, .. } =
+            self.source;
+        // An IPv4 address has its family and port in the same places, and its octets next.
+        let ip = match i32::from(sin6_family) {
+            libc::AF_INET => Ipv4Addr::from(sin6_flowinfo.to_ne_bytes()).into(),
+            _ => IpAddr::from(sin6_addr.s6_addr).to_canonical(),
+        };
+        SocketAddr::new(ip, u16::from_be(sin6_port))
+    }
+}
+
+/// The control message that gives a datagram its source address.
+#[derive(Clone, Copy)]
+#[repr(C)]
+pub(super) struct Source {
+    header: libc::cmsghdr,
+    /// An `in_pktinfo` or an `in6_pktinfo` that names no interface, and then padding.
+    info: [u8; 24],
+}
+
+impl Source {
+    pub(super) fn new(ip: IpAddr) -> Self {
+        // SAFETY: it holds only integers, for which zero is valid.
+        let mut source: Self = unsafe { mem::zeroed() };
+        let (level, kind, length) = match ip {
+            IpAddr::V4(ip) => {
+                source.info[4..8].copy_from_slice(&ip.octets());
+                (libc::IPPROTO_IP, libc::IP_PKTINFO, size_of::<libc::in_pktinfo>())
+            }
+            IpAddr::V6(ip) => {
+                source.info[..16].copy_from_slice(&ip.octets());
+                (libc::IPPROTO_IPV6, libc::IPV6_PKTINFO, size_of::<libc::in6_pktinfo>())
+            }
+        };
+        (source.header.cmsg_level, source.header.cmsg_type) = (level, kind);
+        source.header.cmsg_len = (size_of::<libc::cmsghdr>() + length) as _;
+        source
+    }
+
+    fn is_for(&self, to: &SockAddr) -> bool {
+        to.is_ipv4() == (self.header.cmsg_level == libc::IPPROTO_IP)
+    }
+}
+
+impl std::fmt::Debug for Source {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Source")
+    }
+}
+
+/// The control message that has the kernel cut a packet into datagrams of so many `bytes`.
+#[repr(C)]
+struct SegmentSize {
+    header: libc::cmsghdr,
+    bytes: u16,
+}
+
+/// Room for the control messages of one packet.
+#[repr(C)]
+struct Control {
+    size: SegmentSize,
+    source: Source,
+}
+
+impl Control {
+    /// Fills in the messages that are given, and points `header` at those.
+    fn attach(&mut self, header: &mut libc::msghdr, size: Option<usize>, source: Option<&Source>) {
+        let mut used = mem::offset_of!(Self, source)..mem::offset_of!(Self, source);
+        if let Some(bytes) = size {
+            let control = &mut self.size.header;
+            (control.cmsg_level, control.cmsg_type) = (libc::SOL_UDP, libc::UDP_SEGMENT);
+            control.cmsg_len = (size_of::<libc::cmsghdr>() + size_of::<u16>()) as _;
+            (self.size.bytes, used.start) = (bytes as u16, 0);
+        }
+        if let Some(&source) = source {
+            (self.source, used.end) = (source, used.end + source.header.cmsg_len);
+        }
+        header.msg_control = ptr::from_mut(self).wrapping_byte_add(used.start).cast();
+        header.msg_controllen = used.len() as _;
+    }
+}
+
+/// Sends some of `datagrams` from the first on, and says how many. An error is about the first.
+///
+/// With `segments`, each run of one length for one address goes as one packet.
+pub(super) fn send(
+    socket: BorrowedFd,
+    source: Option<&Source>,
+    datagrams: &[(SockAddr, Bytes)],
+    segments: bool,
+) -> io::Result<usize> {
+    let datagrams = &datagrams[..datagrams.len().min(SEGMENTS_MAX)];
+    let mut vectors = [NO_VECTOR; SEGMENTS_MAX];
+    for ((_, bytes), vector) in datagrams.iter().zip(&mut vectors) {
+        (vector.iov_base, vector.iov_len) = (bytes.as_ptr().cast_mut().cast(), bytes.len());
+    }
+    // SAFETY: a control message holds only integers, for which zero is valid.
+    let mut controls: [Control; BATCH] = unsafe { mem::zeroed() };
+    let (mut headers, mut count, mut next_vector) = (blank_headers(), 0, vectors.as_mut_ptr());
+    let runs = datagrams
+        .chunk_by(|a, b| segments && !a.1.is_empty() && a.1.len() == b.1.len() && a.0 == b.0);
+    for ((run, header), control) in runs.zip(&mut headers).zip(&mut controls) {
+        let ((to, bytes), header) = (&run[0], &mut header.msg_hdr);
+        (header.msg_iov, header.msg_iovlen) = (next_vector, run.len() as _);
+        (header.msg_name, header.msg_namelen) = (to.as_ptr().cast_mut().cast(), to.len());
+        let size = (run.len() > 1).then_some(bytes.len());
+        control.attach(header, size, source.filter(|source| source.is_for(to)));
+        (count, next_vector) = (count + 1, next_vector.wrapping_add(run.len()));
+    }
+    // SAFETY: the first `count` headers point at live buffers, which the kernel only reads.
+    let packets =
+        checked(unsafe { libc::sendmmsg(socket.as_raw_fd(), headers.as_mut_ptr(), count, 0) })?;
+    Ok(headers[..packets].iter().map(|header| header.msg_hdr.msg_iovlen).sum())
+}
+
+/// Fails unless the kernel has all that this module uses. One that lacks segmentation offload would
+/// ignore the request for it, and send each run of datagrams as one.
+pub(super) fn check_kernel(socket: BorrowedFd) -> io::Result<()> {
+    let mut size: libc::c_int = 0;
+    let (fd, mut length) = (socket.as_raw_fd(), size_of_val(&size) as _);
+    // SAFETY: the value points at an integer of that length.
+    let segments = checked(unsafe {
+        libc::getsockopt(fd, libc::SOL_UDP, libc::UDP_SEGMENT, (&raw mut size).cast(), &mut length)
+    });
+    segments.and(drops(socket)).map(drop).map_err(|error| {
+        let problem = "this needs Linux 4.18 or later, with UDP_SEGMENT and SO_MEMINFO";
+        io::Error::new(io::ErrorKind::Unsupported, format!("{problem}: {error}"))
+    })
+}
+
+/// Has the kernel note when each datagram arrives.
+pub(super) fn enable_timestamps(socket: BorrowedFd) -> io::Result<()> {
+    let (fd, on) = (socket.as_raw_fd(), 1 as libc::c_int);
+    let (value, length) = ((&raw const on).cast(), size_of_val(&on) as _);
+    // SAFETY: `value` points at an integer of that length.
+    checked(unsafe { libc::setsockopt(fd, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, value, length) })
+        .map(drop)
+}
+
+/// Has all that arrives at a shared port go to the socket that was bound to it first.
+pub(super) fn steer_to_first(socket: BorrowedFd) -> io::Result<()> {
+    let mut first = libc::sock_filter { code: libc::BPF_RET as u16, jt: 0, jf: 0, k: 0 };
+    let program = libc::sock_fprog { len: 1, filter: &raw mut first };
+    let (fd, option) = (socket.as_raw_fd(), libc::SO_ATTACH_REUSEPORT_CBPF);
+    let (value, length) = ((&raw const program).cast(), size_of_val(&program) as _);
+    // SAFETY: `value` points at a program of that length, whose one instruction is live.
+    checked(unsafe { libc::setsockopt(fd, libc::SOL_SOCKET, option, value, length) }).map(drop)
+}
+
+/// How many incoming datagrams the kernel has dropped since the socket was made, which wraps, and
+/// whether a quarter of its room is taken.
+pub(super) fn drops(socket: BorrowedFd) -> io::Result<(u32, bool)> {
+    let mut figures = [0u32; libc::SK_MEMINFO_DROPS as usize + 1];
+    let mut length = size_of_val(&figures) as _;
+    let (fd, value) = (socket.as_raw_fd(), figures.as_mut_ptr().cast());
+    // SAFETY: `value` points at an array of that length.
+    checked(unsafe {
+        libc::getsockopt(fd, libc::SOL_SOCKET, libc::SO_MEMINFO, value, &mut length)
+    })?;
+    let [drops, queued, room] =
+        [libc::SK_MEMINFO_DROPS, libc::SK_MEMINFO_RMEM_ALLOC, libc::SK_MEMINFO_RCVBUF]
+            .map(|it| figures[it as usize]);
+    Ok((drops, queued >= room / 4))
+}
+
+/// Headers for one vector each, which point nowhere yet.
+fn blank_headers() -> [libc::mmsghdr; BATCH] {
+    array::from_fn(|_| {
+        // SAFETY: a header holds only integers and raw pointers, for which zero is valid.
+        let mut header: libc::mmsghdr = unsafe { mem::zeroed() };
+        header.msg_hdr.msg_iovlen = 1;
+        header
+    })
+}
+
+fn checked(result: libc::c_int) -> io::Result<usize> {
+    usize::try_from(result).map_err(|_| io::Error::last_os_error())
+}

@@ -1,0 +1,189 @@
+//! A machine's network and clock, behind one seam.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::os::fd::AsFd;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use larkspur_protocol::{Input, Screen};
+use larkspur_wire::{Time, Unsealed};
+
+use super::batching::{Batching, Sleep};
+use super::clock::system_time;
+use super::handle::{InputSender, Waker};
+use super::screener::Screener;
+use super::senders::Senders;
+use super::socket::{Received, Refusals, Socket, bind_udp};
+
+/// Where a machine's datagrams and its time come from.
+pub trait Transport {
+    /// The machine's wall clock.
+    fn now(&self) -> Time;
+
+    /// Whether that clock runs with the system's monotonic one unless it is set. Otherwise it keeps a
+    /// virtual time, and all that it moves forward counts as having passed.
+    fn keeps_real_time(&self) -> bool {
+        false
+    }
+
+    /// The next [`Input::Datagram`] or [`Input::Overrun`], if one is waiting.
+    fn receive(&mut self) -> io::Result<Option<Input>>;
+
+    /// Sends a datagram, by the next [`Transport::flush`] at the latest. It may be lost.
+    fn send(&mut self, to: SocketAddr, bytes: Bytes);
+
+    /// Seals a datagram and sends it. Unless this thread does that, it may leave after later ones.
+    fn seal_and_send(&mut self, to: SocketAddr, datagram: Unsealed) {
+        self.send(to, datagram.seal());
+    }
+
+    /// Sends a datagram from a port to which nobody sends, so that no NAT takes it for a reply. A
+    /// transport with no NAT anywhere need not tell the two ports apart.
+    fn send_as_stranger(&mut self, to: SocketAddr, bytes: Bytes) {
+        self.send(to, bytes);
+    }
+
+    /// Has another thread receive, and `deliver` what the screen admits, until this is called with
+    /// `None`. A transport without threads goes on receiving everything.
+    fn screen(&mut self, _screen: Option<Box<Screen>>, _deliver: InputSender) {}
+
+    /// Hands over the datagrams that have been sent.
+    fn flush(&mut self);
+
+    /// Sleeps on `waker` until it is woken, there may be something to receive, or `until` has come.
+    fn wait(&mut self, waker: &Waker, until: Option<Time>) -> io::Result<()>;
+}
+
+/// A plain UDP socket, and the system's clock.
+#[derive(Debug)]
+pub struct Udp {
+    socket: Socket,
+    /// The socket of [`Transport::send_as_stranger`]. Nothing is read from it.
+    side_socket: UdpSocket,
+    senders: Option<Senders>,
+    screener: Option<Screener>,
+    batching: Batching,
+    /// Whether the turn since the last wait has taken in a datagram.
+    is_busy: bool,
+}
+
+impl Udp {
+    /// Listens on `address`.
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        let socket = Socket::bind(address)?;
+        let side_socket = bind_udp(SocketAddr::new(address.ip(), 0))?;
+        let batching = Batching::EAGER;
+        Ok(Self { socket, side_socket, senders: None, screener: None, batching, is_busy: false })
+    }
+
+    /// Makes this socket a node's, which accepts a few milliseconds of delay for far fewer
+    /// wake-ups.
+    pub fn frugal(self) -> io::Result<Self> {
+        Ok(Self { batching: Batching::frugal(self.socket.buffer_bytes()?), ..self })
+    }
+
+    /// Sends from `ip`, as [`Socket::send_from`] does.
+    pub fn send_from(&mut self, ip: IpAddr) {
+        self.socket.send_from(ip);
+    }
+
+    /// Makes this socket a builder's, on which `count` threads seal and send. They keep the source
+    /// address that it has now.
+    pub fn with_senders(self, count: usize) -> io::Result<Self> {
+        Ok(Self { senders: Some(Senders::start(&self.socket, count)?), ..self })
+    }
+
+    /// Whether other threads carry out [`Transport::seal_and_send`].
+    pub fn has_senders(&self) -> bool {
+        self.senders.is_some()
+    }
+
+    /// The socket itself, for use before the machine runs.
+    pub fn lend(&self) -> io::Result<UdpSocket> {
+        self.socket.lend()
+    }
+
+    /// What the kernel has refused to send.
+    pub fn refusals(&self) -> Arc<Refusals> {
+        self.socket.refusals().clone()
+    }
+
+    /// The address at which the socket listens.
+    pub fn address(&self) -> io::Result<SocketAddr> {
+        self.socket.address()
+    }
+}
+
+impl Transport for Udp {
+    fn now(&self) -> Time {
+        system_time()
+    }
+
+    fn keeps_real_time(&self) -> bool {
+        true
+    }
+
+    fn receive(&mut self) -> io::Result<Option<Input>> {
+        if self.screener.is_some() && !self.socket.has_unread() {
+            return Ok(None);
+        }
+        if self.socket.take_drops() > 0 {
+            cov_mark::hit!(socket_has_overflowed);
+            return Ok(Some(Input::Overrun));
+        }
+        let Some(Received { from, bytes, at }) = self.socket.receive()? else { return Ok(None) };
+        self.is_busy = true;
+        Ok(Some(Input::Datagram { from, bytes, waited: system_time().since(at) }))
+    }
+
+    fn send(&mut self, to: SocketAddr, bytes: Bytes) {
+        self.socket.send(to, bytes);
+    }
+
+    fn seal_and_send(&mut self, to: SocketAddr, datagram: Unsealed) {
+        match &mut self.senders {
+            Some(senders) => senders.send(to, datagram),
+            None => self.socket.send(to, datagram.seal()),
+        }
+    }
+
+    fn send_as_stranger(&mut self, to: SocketAddr, bytes: Bytes) {
+        let sent = self.side_socket.send_to(&bytes, to).or_else(|error| {
+            if error.kind() != io::ErrorKind::WouldBlock {
+                return Err(error);
+            }
+            // It may be full of hellos to dead hosts on this subnet, which stay for 3 s.
+            self.side_socket = bind_udp(SocketAddr::new(self.address()?.ip(), 0))?;
+            self.side_socket.send_to(&bytes, to)
+        });
+        if let Err(error) = sent {
+            self.socket.refusals().count_elsewhere();
+            tracing::debug!(%to, %error, "datagram refused");
+        }
+    }
+
+    fn screen(&mut self, screen: Option<Box<Screen>>, deliver: InputSender) {
+        self.screener = screen.and_then(|screen| {
+            Screener::start(self.socket.share(), *screen, deliver)
+                .inspect_err(|error| tracing::warn!(%error, "the event loop reads while it seeds"))
+                .ok()
+        });
+    }
+
+    fn flush(&mut self) {
+        self.senders.iter_mut().for_each(Senders::flush);
+        self.socket.flush();
+    }
+
+    fn wait(&mut self, waker: &Waker, until: Option<Time>) -> io::Result<()> {
+        if self.socket.has_unread() {
+            return Ok(());
+        }
+        let timer = until.map(|until| until.since(system_time()));
+        let Sleep { timeout, watches_socket } =
+            self.batching.sleep(std::mem::take(&mut self.is_busy), timer);
+        let watches_socket = watches_socket && self.screener.is_none();
+        waker.wait(watches_socket.then(|| self.socket.as_fd()), timeout)
+    }
+}

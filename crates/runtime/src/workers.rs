@@ -1,0 +1,163 @@
+//! The threads that keep syncs and long computations off the packet path.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{self, Receiver, SyncSender, TrySendError};
+use std::time::{Duration, Instant};
+
+use larkspur_protocol::{DiskError, DiskReply, DiskRequest, Input, Job};
+use larkspur_store::{Sealer, Store};
+use larkspur_wire::Time;
+
+use super::handle::Handle;
+use super::heap;
+use crate::tasks;
+
+/// Requests that may wait for one disk thread. A working disk never has half as many.
+const DISK_QUEUE_MAX: usize = 32;
+/// How long the disks get to finish at a shutdown. To give up on them is as safe as a power cut.
+/// The whole shutdown must fit in 10 s, with a second each for the HTTP port and the log.
+const DISK_FINISH_MAX: Duration = Duration::from_secs(4);
+
+/// Carries out a request, however long it takes, and gives the reply if it has one.
+pub type Disk = Box<dyn FnMut(DiskRequest) -> Option<DiskReply> + Send>;
+
+/// A node's two stores. Each gets a thread, so that a verdict never waits behind lines.
+pub struct Disks {
+    /// The verdict log, which takes the requests for which [`DiskRequest::is_for_verdicts`].
+    pub verdicts: Disk,
+    /// The custody store, which takes all requests that are not for the verdict log.
+    pub custody: Disk,
+}
+
+impl Disks {
+    /// The two parts of a store. `clock` is the one that the machine goes by.
+    pub fn new(
+        Store { mut verdicts, mut custody, .. }: Store,
+        clock: impl Fn() -> Time + Send + 'static,
+    ) -> Self {
+        Self {
+            verdicts: Box::new(move |request| verdicts.execute_by(request, &clock)),
+            custody: Box::new(move |request| custody.execute(request)),
+        }
+    }
+}
+
+pub(super) struct Workers<M: ?Sized> {
+    handle: Handle<M>,
+    /// The threads of the verdict log and of the custody store.
+    disks: Option<[DiskThread; 2]>,
+    /// What bars a slot on the caller's thread. Without it, that waits its turn at the verdict log.
+    pub(super) sealer: Option<Sealer>,
+}
+
+impl<M: ?Sized + 'static> Workers<M> {
+    pub(super) fn new(handle: Handle<M>) -> Self {
+        Self { handle, disks: None, sealer: None }
+    }
+
+    pub(super) fn attach(&mut self, disks: Disks) -> io::Result<()> {
+        let verdicts = DiskThread::spawn("verdicts", disks.verdicts, self.handle.clone())?;
+        let custody = DiskThread::spawn("custody", disks.custody, self.handle.clone())?;
+        self.disks = Some([verdicts, custody]);
+        Ok(())
+    }
+
+    /// Queues `request`. If its queue is full, gives the reply that says so, without waiting.
+    pub(super) fn ask_disk(&self, request: DiskRequest) -> Option<DiskReply> {
+        if let (DiskRequest::BarSlot { slot }, Some(sealer)) = (&request, &self.sealer) {
+            sealer.bar(*slot);
+            return None;
+        }
+        let [verdicts, custody] = self.disks.as_ref()?;
+        let disk = if request.is_for_verdicts() { verdicts } else { custody };
+        // Renewals come twice a second, and would leave no room for a verdict behind a slow request.
+        if is_renewal(&request) && disk.has_renewal.swap(true, Relaxed) {
+            return None;
+        }
+        match disk.requests.try_send(request).err()? {
+            TrySendError::Full(request) => {
+                disk.has_renewal.fetch_and(!is_renewal(&request), Relaxed);
+                request.refuse(DiskError::Hung)
+            }
+            TrySendError::Disconnected(_) => panic!("a disk's thread has panicked"),
+        }
+    }
+
+    /// Runs `job` on rayon's global pool, whose threads are started by the first job.
+    pub(super) fn compute(&self, job: Job) {
+        let handle = self.handle.clone();
+        rayon::spawn(move || _ = handle.input(Input::Computed(job.run())));
+    }
+
+    /// Waits for the requests that the disks have been given, unless they hang.
+    pub(super) fn finish(self) {
+        let give_up_at = Instant::now() + DISK_FINISH_MAX;
+        for DiskThread { requests, ended, .. } in self.disks.into_iter().flatten() {
+            drop(requests);
+            _ = ended.recv_timeout(give_up_at.saturating_duration_since(Instant::now()));
+        }
+    }
+}
+
+fn is_renewal(request: &DiskRequest) -> bool {
+    matches!(request, DiskRequest::RenewTenure { .. })
+}
+
+struct DiskThread {
+    requests: SyncSender<DiskRequest>,
+    /// Whether a renewal is among the requests that wait.
+    has_renewal: Arc<AtomicBool>,
+    /// Closes when the thread has ended, and has let go of its disk.
+    ended: Receiver<()>,
+}
+
+impl DiskThread {
+    fn spawn<M: ?Sized + 'static>(name: &str, disk: Disk, to: Handle<M>) -> io::Result<Self> {
+        let ((requests, asked), (running, ended)) =
+            (mpsc::sync_channel(DISK_QUEUE_MAX), mpsc::channel());
+        let has_renewal = Arc::new(AtomicBool::new(false));
+        let waits = has_renewal.clone();
+        tasks::spawn_thread(name, move || {
+            let taken = |request: &DiskRequest| _ = waits.fetch_and(!is_renewal(request), Relaxed);
+            for reply in
+                asked.into_iter().inspect(taken).inspect(heap::trim_now_and_then).filter_map(disk)
+            {
+                _ = to.input(Input::Disk(reply));
+            }
+            drop(running);
+        })?;
+        Ok(Self { requests, has_renewal, ended })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_protocol::Machine;
+
+    use super::super::handle::Inbox;
+    use super::*;
+
+    #[test]
+    fn renewals_do_not_fill_the_queue_of_a_disk_that_has_stalled() {
+        let ((go_on, stall), (note, noted)) = (mpsc::channel::<()>(), mpsc::channel());
+        let verdicts = Box::new(move |request| {
+            _ = stall.recv();
+            note.send(is_renewal(&request)).ok().and(None)
+        });
+        let inbox = Inbox::<dyn Machine>::new().unwrap();
+        let mut workers = Workers::new(inbox.handle());
+        workers.attach(Disks { verdicts, custody: Box::new(|_| None) }).unwrap();
+        let renew =
+            || _ = workers.ask_disk(DiskRequest::RenewTenure { first_slot: 0, at: Time::ZERO });
+        workers.ask_disk(DiskRequest::PrepareVerdict);
+        (0..2 * DISK_QUEUE_MAX).for_each(|_| renew());
+        workers.ask_disk(DiskRequest::PrepareVerdict);
+        drop(go_on);
+        assert!(noted.iter().take(3).eq([false, true, false]));
+        renew();
+        assert_eq!(noted.recv(), Ok(true));
+    }
+}
