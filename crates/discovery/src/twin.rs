@@ -8,7 +8,7 @@
 //! | The asker's key | The answer |
 //! |---|---|
 //! | another | the addresses that holders of that key have lately given |
-//! | the answerer's own | the answerer's [`Claim`], signed with the token, or nothing if it is not following a chain |
+//! | the answerer's own | the answerer's `Claim`, signed with the token, or nothing if it is not following a chain |
 //!
 //! Invariant: a node gives way only on a claim of another run, which its validator's key has signed since
 //! the node asked. discv5 lets a session name any key, so that proves nothing. Whatever boot nodes and

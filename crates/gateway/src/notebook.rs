@@ -39,7 +39,7 @@ pub(crate) trait Files: Send + Sync {
     }
 }
 
-/// Access to some [`Files`], one job at a time. The default has none, and so remembers nothing.
+/// Access to some `Files`, one job at a time. The default has none, and so remembers nothing.
 #[derive(Clone, Default)]
 pub struct Notebook(Option<Arc<Mutex<Arc<dyn Files>>>>);
 

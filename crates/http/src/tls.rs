@@ -87,7 +87,7 @@ impl SelfSigned {
         Self { certificate: signed.expect("any seed is an Ed25519 key").into(), key }
     }
 
-    /// The server's side. A client may show any key or none, and [`key_of`] tells which.
+    /// The server's side. A client may show any key or none, and `key_of` tells which.
     pub fn acceptor(&self) -> TlsAcceptor {
         let config = ServerConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&TLS13])

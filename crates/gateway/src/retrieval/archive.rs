@@ -3,13 +3,13 @@
 //! | Object, under the chain's identity | Content |
 //! |---|---|
 //! | `origin` | the slot at which the ledger begins, if that is not the chain's first |
-//! | `slots/SLOT` | the [`Record`], which is the ledger's entry for that slot |
+//! | `slots/SLOT` | the `Record`, which is the ledger's entry for that slot |
 //! | `skips/FIRST-LAST` | the number of a slot whose record may say that the chain skipped that [block](blocks_around) of numbers |
 //! | `index/VOLUME/head`, `index/VOLUME/N` | which old records list which digests |
-//! | `blobs/SLOT/evidence` | the [`Evidence`] |
+//! | `blobs/SLOT/evidence` | the `Evidence` |
 //! | `blobs/SLOT/N` | the bytes of segment N |
 //! | `audits/SLOT` | the blob's header, and the digests that its table lists over other bytes |
-//! | `kept/SLOT/KECCAK`, `kept/SLOT/all`, `kept/SLOT/table` | nothing: the name is a [`Receipt`] |
+//! | `kept/SLOT/KECCAK`, `kept/SLOT/all`, `kept/SLOT/table` | nothing: the name is a `Receipt` |
 //! | `payloads/XX/KECCAK` | the number of a slot whose archived segments have that payload |
 //! | `everything` | the first slot of which it has yet to be seen whether it was copied whole in time |
 //! | `probes/N` | nothing; they are written to find out whether the store works |
@@ -63,7 +63,7 @@ pub enum ArchiveError {
     Missing,
     #[error("the archive's copy is damaged")]
     Damaged,
-    /// Only [`Archive::insist`] tells this from an archive that is out of reach.
+    /// Only `Archive::insist` tells this from an archive that is out of reach.
     #[error("the archive's copy cannot be read")]
     Unreadable,
     #[error("the archive cannot be reached")]

@@ -8,7 +8,7 @@
 //! "not now".
 //!
 //! A generic commitment names its slot, so it is denied as soon as that is settled. For all else the
-//! ledger has to reach the get's [`Horizon`].
+//! ledger has to reach the get's `Horizon`.
 
 use std::collections::{BTreeSet, HashSet};
 use std::ops::Range;

@@ -1,6 +1,6 @@
 //! Keeping what has been promised: payloads go into the archive, and are checked there for good.
 //!
-//! A [`Receipt`] says what the archive owes for a slot. To *check* a slot is to read all of that
+//! A `Receipt` says what the archive owes for a slot. To *check* a slot is to read all of that
 //! back, and to mend from the custodians whatever is missing or damaged. No mark says that a slot is
 //! done. Those of the last hour are checked in one round, because they can still be mended, and all
 //! older ones in another.
