@@ -56,7 +56,10 @@ async fn a_paced_claim_gives_way_only_to_a_far_smaller_party_or_when_it_is_overd
 
 #[tokio::test(start_paused = true)]
 async fn a_claim_of_nearly_everything_is_not_passed_for_ever_by_smaller_ones() {
-    for (parties, each) in [(1, 2), (4, 1), (8, 2)] {
+    // The worst moment to come is just after the others have asked again, as they do at whole seconds.
+    let moments = (19_999..25_000).step_by(1000).flat_map(|ms| [ms, ms + 1]);
+    let crowds = [(1, 2), (4, 1), (8, 2)];
+    for (ms, (parties, each)) in moments.flat_map(|ms| crowds.map(|crowd| (ms, crowd))) {
         let ration = Ration::new("bytes", 144, 2.0);
         let busy = async |index: u32| {
             sleep(SECOND * index).await;
@@ -66,12 +69,14 @@ async fn a_claim_of_nearly_everything_is_not_passed_for_ever_by_smaller_ones() {
             }
         };
         let large = async {
-            sleep(20 * SECOND).await;
+            sleep(Duration::from_millis(ms)).await;
             timeout(15 * SECOND, ration.claim(party(99), 126)).await
         };
+        // Within one instant the others act first, so a grant at exactly 15 s is never a timeout.
         tokio::select! {
+            biased;
             _ = join_all((0..parties * each).map(busy)) => {}
-            claim = large => assert!(claim.is_ok(), "beside {parties} parties"),
+            claim = large => assert!(claim.is_ok(), "at {ms} ms, beside {parties} parties"),
         }
     }
 }
