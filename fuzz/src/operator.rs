@@ -10,7 +10,7 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use enr::{CombinedKey, Enr};
 use larkspur_discovery::{record, referral};
-use larkspur_lab::population::{Population, slot_start};
+use larkspur_lab::population::Population;
 use larkspur_lab::scenario::{Overrides, Scenario};
 use larkspur_lab::world::World;
 use larkspur_node::api::jwt;
@@ -36,7 +36,7 @@ pub fn scenario(input: &[u8]) {
             population.blob_len(0),
             population.audit_ages(0).count(),
         );
-        _ = population.strikes(slot_start(0)..slot_start(1));
+        _ = population.strikes(population.slot_start(0)..population.slot_start(1));
     }
 }
 

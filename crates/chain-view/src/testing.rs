@@ -18,7 +18,15 @@ pub const BUILDER: SlotBuilder = SlotBuilder {
 /// A slot with no committee.
 pub fn slot(slot: u64, start: Time) -> SlotInfo {
     let validators = Arc::new(ValidatorSet::new(0, [BUILDER.identity()]).unwrap());
-    SlotInfo { slot, start, randomness: [0; 32], validators, committee: vec![], builder: BUILDER }
+    SlotInfo {
+        slot,
+        start,
+        timing: <_>::default(),
+        randomness: [0; 32],
+        validators,
+        committee: vec![],
+        builder: BUILDER,
+    }
 }
 
 /// A decision that accepts the header whose bytes are all `header`, or none.

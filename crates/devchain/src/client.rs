@@ -17,8 +17,8 @@ use crate::frames::{self, Request};
 
 /// How long the service may take over a request.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long the service may announce nothing before it is taken for lost: well over a slot.
-const SILENCE_MAX: Duration = Duration::from_secs(30);
+/// For how many slots the service may announce nothing before it is taken for lost.
+const SILENT_SLOTS_MAX: f64 = 2.5;
 /// How long to wait before trying a lost service again.
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 
@@ -70,17 +70,17 @@ impl ChainClient {
         mut deliver: impl FnMut(Arc<Decision>) -> Result<(), Stopped> + Send + 'static,
     ) -> io::Result<()> {
         self.keep_listening(move || {
-            let stream = self.decisions()?;
-            let mut codec = SlotCodec::default();
+            let (stream, mut codec) = self.open_slots(&Request::Decisions)?;
             let mut next = || frames::read_answer(&stream, |it| Decision::decode(&mut codec, it));
             while deliver(Arc::new(next()?)).is_ok() {}
             Ok(())
         })
     }
 
-    /// Opens a stream that has a frame for each decision.
-    fn decisions(&self) -> io::Result<TcpStream> {
-        self.open(&Request::Decisions, SILENCE_MAX)
+    /// Opens a stream that has a frame for each slot, and gives it with its codec.
+    fn open_slots(&self, request: &Request) -> io::Result<(TcpStream, SlotCodec)> {
+        let timing = self.network()?.timing;
+        Ok((self.open(request, timing.slot().mul_f64(SILENT_SLOTS_MAX))?, SlotCodec::new(timing)))
     }
 
     /// Starts a thread that runs `listen` again after every failure.
@@ -103,8 +103,7 @@ impl ChainClient {
         next: &mut Option<u64>,
         deliver: &mut impl FnMut(Input) -> Result<(), Stopped>,
     ) -> io::Result<()> {
-        let stream = self.open(&Request::Follow, SILENCE_MAX)?;
-        let mut codec = SlotCodec::default();
+        let (stream, mut codec) = self.open_slots(&Request::Follow)?;
         loop {
             let mut slots = frames::read_answer(&stream, |input| frames::slots(&mut codec, input))?;
             slots.retain(|info| Some(info.slot) >= *next);

@@ -11,13 +11,15 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
-use larkspur_wire::{Decision, RETENTION, SLOT, SlotCodec, SlotInfo, Time, VoteTally};
+use larkspur_wire::{Decision, SlotCodec, SlotInfo, Time, Timing, VoteTally};
 use tokio::sync::Notify;
 
 use crate::frames;
 
-/// How many slots the chain remembers: those in their hour of custody, and those announced.
-pub(super) const SLOTS_KEPT: u64 = RETENTION.as_secs() / SLOT.as_secs() + 2;
+/// How many slots the chain remembers: those in custody, and those announced.
+pub(super) fn slots_kept(timing: Timing) -> u64 {
+    timing.slots_in(timing.custody()) as u64 + 2
+}
 
 /// How long after the deadline a vote may still be on its way.
 const VOTE_GRACE: Duration = Duration::from_millis(500);
@@ -34,15 +36,16 @@ struct Accepted {
     by_slot: BTreeMap<u64, Arc<Decision>>,
     log: File,
     codec: SlotCodec,
+    timing: Timing,
 }
 
 impl Finaliser {
     /// A finaliser that accepts on `quorum` votes, and remembers its decisions in the file `log`.
-    pub fn open(quorum: usize, log: &Path) -> io::Result<Self> {
+    pub fn open(quorum: usize, log: &Path, timing: Timing) -> io::Result<Self> {
         let log = File::options().read(true).append(true).create(true).open(log)?;
         let (mut accepted, mut end) =
-            (Accepted { by_slot: BTreeMap::new(), log, codec: SlotCodec::default() }, 0);
-        let mut codec = SlotCodec::default();
+            (Accepted { by_slot: BTreeMap::new(), log, codec: SlotCodec::default(), timing }, 0);
+        let mut codec = SlotCodec::new(timing);
         while let Ok(decision) =
             frames::read_answer(&accepted.log, |it| Decision::decode(&mut codec, it))
         {
@@ -107,6 +110,9 @@ impl Accepted {
     }
 
     fn first_remembered(&self) -> u64 {
-        self.by_slot.keys().next_back().map_or(0, |latest| latest.saturating_sub(SLOTS_KEPT))
+        self.by_slot
+            .keys()
+            .next_back()
+            .map_or(0, |latest| latest.saturating_sub(slots_kept(self.timing)))
     }
 }

@@ -7,7 +7,7 @@ use bytes::BufMut;
 use larkspur_grid::Side;
 use larkspur_wire::{
     Contact, Cursor, Decision, HeaderId, Malformed, Network, PublicKey, Share, Signature, Silence,
-    SlotCodec, SlotInfo, Vote,
+    SlotCodec, SlotInfo, Timing, Vote,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -83,6 +83,11 @@ pub(super) fn put_network(out: &mut Vec<u8>, network: &Network) {
     out.put_u16_le(network.colluders_max.thousandths());
     out.put_u8(network.trusts_silence().into());
     out.put_u32_le(network.member_down_mbit);
+    let timing = network.timing;
+    for span in [timing.slot(), timing.deadline(), timing.notice()] {
+        out.put_u64_le(span.as_millis() as u64);
+    }
+    out.put_u64_le(timing.custody().as_secs());
 }
 
 pub(super) fn network(input: &mut Cursor) -> Result<Network, Malformed> {
@@ -94,6 +99,8 @@ pub(super) fn network(input: &mut Cursor) -> Result<Network, Malformed> {
         colluders_max: Share::from_thousandths(input.u16()?).ok_or(Malformed)?,
         silence: if input.bool()? { Silence::Trust } else { Silence::Ignore },
         member_down_mbit: input.u32()?,
+        timing: Timing::new(input.u64()?, input.u64()?, Some(input.u64()?), input.u64()?)
+            .map_err(|_| Malformed)?,
         band_custodians: larkspur_wire::BAND_CUSTODIANS,
     })
 }

@@ -15,8 +15,8 @@ use std::time::Duration;
 use larkspur_http::{Connection, Party};
 use larkspur_protocol::AddressBook;
 use larkspur_wire::{
-    Cursor, DevChain, NOTICE, PublicKey, SecretKey, SlotCodec, SlotInfo, Time, Validator, Vote,
-    VoteError, VoteTally, put_contact,
+    Cursor, DevChain, PublicKey, SecretKey, SlotCodec, SlotInfo, Time, Validator, Vote, VoteError,
+    VoteTally, put_contact,
 };
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
@@ -24,7 +24,7 @@ use tokio::runtime::Runtime;
 
 use crate::client::ChainClient;
 use crate::enrolment::{self, Enrolments};
-use crate::finaliser::{Finaliser, SLOTS_KEPT};
+use crate::finaliser::{Finaliser, slots_kept};
 use crate::frames::{self, Request};
 
 /// How often a service that does not decide copies the list of newcomers.
@@ -280,7 +280,7 @@ impl Service {
 
     async fn await_announcement(&self, slot: u64) {
         let ChainSetup { chain, clock, .. } = &self.setup;
-        let due = chain.start_of(slot) - NOTICE;
+        let due = chain.start_of(slot) - chain.network.timing.notice();
         while clock() < due {
             tokio::time::sleep(due.since(clock())).await;
         }
@@ -289,7 +289,7 @@ impl Service {
     /// The slots of the last hour that have been announced.
     fn slots_out(&self) -> Range<u64> {
         let end = self.setup.chain.announced_by((self.setup.clock)()).map_or(0, |slot| slot + 1);
-        end.saturating_sub(SLOTS_KEPT)..end
+        end.saturating_sub(slots_kept(self.setup.chain.network.timing))..end
     }
 
     fn tallies(&self) -> MutexGuard<'_, BTreeMap<u64, VoteTally>> {

@@ -31,7 +31,7 @@ fn fixture() -> Fixture {
 }
 
 fn deciding_here(log: &NamedTempFile) -> Deciding {
-    Deciding::Here(Finaliser::open(1, log.path()).unwrap(), None)
+    Deciding::Here(Finaliser::open(1, log.path(), <_>::default()).unwrap(), None)
 }
 
 impl Fixture {

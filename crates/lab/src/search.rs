@@ -12,11 +12,11 @@ use std::ops::ControlFlow;
 use std::path::Path;
 use std::time::Duration;
 
-use larkspur_wire::Silence;
+use larkspur_wire::{Silence, Timing};
 use toml::{Table, Value};
 
 use crate::check::{Scope, Summary, judge};
-use crate::population::{DEADLINE, Population, slot_start};
+use crate::population::{LabTime, Population};
 use crate::records::Run;
 use crate::rng::SeededRng;
 use crate::scenario::{Group, Scenario};
@@ -167,8 +167,8 @@ impl Search {
 }
 
 /// The lab time at which a trial of so many `slots` can end: just after its last deadline.
-pub fn trial_end(slots: u64) -> Duration {
-    slot_start(slots.saturating_sub(1)) + DEADLINE + Duration::from_millis(100)
+pub fn trial_end(timing: Timing, slots: u64) -> Duration {
+    timing.slot_start(slots.saturating_sub(1)) + timing.deadline() + Duration::from_millis(100)
 }
 
 /// Simulates `population` with its records in `folder`, and gives its figures.
@@ -183,9 +183,11 @@ pub fn trial(
 
 /// How well the adversary did: the committee's p99 in milliseconds. Once that is a miss, it is the
 /// deadline and up to as much again, by the share of members that missed.
-pub fn score(summary: &Summary) -> i64 {
+pub fn score(timing: Timing, summary: &Summary) -> i64 {
     let missed = 1.0 - summary.committee_on_time.unwrap_or(1.0);
-    summary.committee_p99_ms.unwrap_or((DEADLINE.as_millis() as f64 * (1.0 + missed)) as i64)
+    summary
+        .committee_p99_ms
+        .unwrap_or((timing.deadline().as_millis() as f64 * (1.0 + missed)) as i64)
 }
 
 /// The keys in which `group` differs from the defaults, on one line.

@@ -7,13 +7,14 @@ use std::ops::ControlFlow;
 
 use common::trusting;
 use larkspur_lab::check::{Check, Judgement, Scope, Slot, judge};
-use larkspur_lab::population::{Population, slot_start};
+use larkspur_lab::population::{LabTime, Population};
 use larkspur_lab::records::{Actor, Entry, Fact, Place, Run};
 use larkspur_lab::scenario::{Overrides, Scenario};
 use larkspur_lab::sim::{self, Finished, Options, Progress};
 use larkspur_lab::swarm;
 use larkspur_lab::world::World;
 use larkspur_protocol::{Confirm, NodeSettings, Silence};
+use larkspur_wire::Timing;
 use rayon::prelude::*;
 
 /// The same as under `larkspur sim`, for its speed.
@@ -207,8 +208,9 @@ fn nodes_that_restart_just_before_a_slot_keep_its_blob_and_decide_it_only_with_t
         let verdicts = entries.iter().filter(|entry| matches!(entry.fact, Fact::Writing { .. }));
         let deciders: Vec<Actor> = verdicts.map(|entry| entry.by).collect();
         let decides = |node: &u32| deciders.contains(&Actor::Node(*node));
-        let (struck, spared): (Vec<u32>, Vec<u32>) = (0..population.nodes())
-            .partition(|&node| !population.strikes_on(node, slot_start(1)).is_empty());
+        let (struck, spared): (Vec<u32>, Vec<u32>) = (0..population.nodes()).partition(|&node| {
+            !population.strikes_on(node, Timing::DEFAULT.slot_start(1)).is_empty()
+        });
         assert!(spared.iter().all(decides));
         (struck.len(), struck.into_iter().filter(decides).count())
     };
@@ -219,7 +221,7 @@ fn nodes_that_restart_just_before_a_slot_keep_its_blob_and_decide_it_only_with_t
 #[test]
 fn a_run_without_an_end_finishes_the_announced_slot_when_it_is_stopped() {
     let scenario = small("slots = 0\nexpect.available = 'all'");
-    let outcome = simulate_until(scenario, 4, |at| at.now > slot_start(1)).passed();
+    let outcome = simulate_until(scenario, 4, |at| at.now > Timing::DEFAULT.slot_start(1)).passed();
     assert_eq!(outcome.run.slot_count().unwrap(), 3);
     assert_eq!(outcome.cases(Check::Retrievable), 3);
 }

@@ -209,6 +209,7 @@ impl From<NetworkJson> for Network {
             colluders_max: json.colluders_max,
             silence: json.silence,
             member_down_mbit: json.member_down_mbit,
+            timing: <_>::default(),
         }
     }
 }
@@ -323,6 +324,7 @@ impl SlotJson {
         SlotInfo {
             slot: self.slot.0,
             start: Time(self.start_unix_us.0),
+            timing: <_>::default(),
             randomness: self.randomness.0,
             validators,
             committee,

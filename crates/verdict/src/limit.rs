@@ -15,7 +15,7 @@
 
 use crate::odds;
 use crate::premises::{Premises, ln_budget};
-use crate::timetable::{DEADLINE, WINDOW};
+use crate::timetable::{LISTENING_MAX, WINDOW};
 
 /// The greatest chance that a subscribed denier's word is missed although the link is seen to work. It
 /// is a share of the whole window, because a delay that grows can empty any short stretch of it.
@@ -49,7 +49,7 @@ impl Limit {
     /// The limit of a listener with these `premises`.
     pub fn new(premises: &Premises) -> Self {
         premises.assert_valid();
-        let windows = DEADLINE.div_duration_f64(WINDOW) * TICKS as f64;
+        let windows = LISTENING_MAX.div_duration_f64(WINDOW) * TICKS as f64;
         Self {
             premises: *premises,
             deniers: premises.deniers(),

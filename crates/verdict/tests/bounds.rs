@@ -4,7 +4,7 @@
 //! are of the right thing. Each bound must also be nearly tight, since slack costs time.
 
 use larkspur_verdict::{
-    BATCH, Count, DEADLINE, ERROR_MAX, Exposure, Limit, Premises, WINDOW, odds,
+    BATCH, Count, ERROR_MAX, Exposure, LISTENING_MAX, Limit, Premises, WINDOW, odds,
 };
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -180,7 +180,7 @@ fn chance_of_a_window(premises: &Premises, exposure: Exposure, allowed: u32) -> 
 #[test]
 fn no_window_passes_a_withheld_blob_too_often_and_few_more_noes_could_be_allowed() {
     // A window is tried 40 times in its length, and by two bounds.
-    let budget = QUARTER / 2.0 / 40.0 / DEADLINE.div_duration_f64(WINDOW);
+    let budget = QUARTER / 2.0 / 40.0 / LISTENING_MAX.div_duration_f64(WINDOW);
     all_premises().into_par_iter().for_each(|premises| {
         let limit = Limit::new(&premises);
         for (sent, working) in [(5000, 1.0), (5000, 0.5), (1250, 0.85), (650, 1.0)] {

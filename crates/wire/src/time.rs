@@ -5,16 +5,19 @@
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
-use larkspur_verdict::Moment;
-pub use larkspur_verdict::{DEADLINE, NOTICE};
+use larkspur_verdict::{Moment, Timing};
 
-/// The length of a slot.
-pub const SLOT: Duration = Duration::from_secs(12);
+/// The default of [`Timing::slot`].
+pub const SLOT: Duration = Timing::DEFAULT.slot();
+/// The default of [`Timing::deadline`].
+pub const DEADLINE: Duration = Timing::DEFAULT.deadline();
+/// The default of [`Timing::notice`].
+pub const NOTICE: Duration = Timing::DEFAULT.notice();
+/// The default of [`Timing::custody`].
+pub const RETENTION: Duration = Timing::DEFAULT.custody();
+
 /// How long after the deadline a node still takes part in a slot, for peers whose clocks are behind.
 pub const GRACE_PERIOD: Duration = Duration::from_millis(400);
-
-/// How long after a slot's start custodians serve its lines.
-pub const RETENTION: Duration = Duration::from_secs(3600);
 
 /// A reading of one of this machine's own clocks, in microseconds. The wall clock counts from the Unix
 /// epoch. Inside a node, a builder or a reader it is a steady clock, which began equal to that one.

@@ -35,14 +35,15 @@ pub fn run(Arguments { scenario, run, trials, search_seed }: Arguments) -> Outco
     }
     let folder = run.out_dir("search");
     let (records, best) = (folder.join("trial"), folder.join("best.toml"));
-    let until = Some(search::trial_end(scaled.slots));
+    let timing = scaled.timing();
+    let until = Some(search::trial_end(timing, scaled.slots));
     let options =
         Options { name: "search".into(), settings: run.settings(), until, ..Options::default() };
     let mut search = Search::new(start, search_seed);
     for number in 0..trials {
         let mix = search.propose();
         let summary = search::trial(run.population_of(mix.clone())?, &options, &records);
-        let score = search::score(&summary.map_err(Failure::failed)?);
+        let score = search::score(timing, &summary.map_err(Failure::failed)?);
         let groups: Vec<_> = mix.malicious.iter().map(search::describe).collect();
         let text = mix.to_toml();
         let is_best = search.record(mix, score);

@@ -8,9 +8,10 @@ use std::time::Instant;
 
 use clap::Args;
 use indicatif::{ProgressBar, ProgressStyle};
-use larkspur_lab::population::{slot_at, slot_start};
+use larkspur_lab::population::LabTime;
 use larkspur_lab::scenario::Span;
 use larkspur_lab::sim::{self, Options, Progress, SimError};
+use larkspur_wire::Timing;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use super::check::conclude;
@@ -37,13 +38,14 @@ pub fn run(Arguments { scenario, run, threads, until }: Arguments) -> Outcome {
     let name = scenario.file_stem().unwrap_or_default().to_string_lossy().into_owned();
     let (folder, slots) = (run.out_dir(&name), population.scenario().slots);
     let threads = threads.map_or(0, usize::from);
-    let until = until.map(|span| slot_start(0) + span.0);
+    let timing = population.timing();
+    let until = until.map(|span| timing.slot_start(0) + span.0);
     let options = Options { name, settings: run.settings(), threads, until, ..Options::default() };
 
     let stop = if slots == 0 { stop_on_signal()? } else { Arc::default() };
     let (mut display, began) = (Display::new(slots), Instant::now());
     let finished = sim::run(population, &options, &folder, |progress| {
-        display.show(progress);
+        display.show(timing, progress);
         if stop.load(Ordering::Relaxed) {
             ControlFlow::Break(())
         } else {
@@ -90,10 +92,10 @@ impl Display {
         Self { bar, slots, stage: String::new() }
     }
 
-    fn show(&mut self, Progress { now, end }: Progress) {
-        let slot = slot_at(now);
+    fn show(&mut self, timing: Timing, Progress { now, end }: Progress) {
+        let slot = timing.slot_at(now);
         let stage = match self.slots {
-            _ if now < slot_start(0) => "greeting".into(),
+            _ if now < timing.slot_start(0) => "greeting".into(),
             0 => format!("slot {slot}"),
             slots if slot < slots => format!("slot {slot} of {slots}"),
             _ => "audits and rebuilds".into(),
@@ -106,7 +108,7 @@ impl Display {
             self.stage = stage;
         }
         self.bar.update(|state| {
-            state.set_len(end.unwrap_or(slot_start(slot + 1)).as_millis() as u64);
+            state.set_len(end.unwrap_or(timing.slot_start(slot + 1)).as_millis() as u64);
             state.set_pos(now.as_millis() as u64);
         });
     }

@@ -28,11 +28,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_lab::participants::{Directory, Participants, real_keys};
-use larkspur_lab::population::{Population, Who, slot_start};
+use larkspur_lab::population::{LabTime, Population, Who};
 use larkspur_lab::scenario::{Overrides, Scenario};
 use larkspur_lab::world::World;
 use larkspur_runtime::system_time;
-use larkspur_wire::{DEADLINE, Time};
+use larkspur_wire::{DEADLINE, Time, Timing};
 
 use self::node::{Process, Usage};
 use self::peers::Peers;
@@ -74,10 +74,13 @@ fn measure(scenario: &str, slots: &str) -> Result {
     let processes = real.iter().map(start).collect::<Result<Vec<_>>>()?;
     let read = || processes.iter().map(Process::usage).collect::<Result<Vec<_>>>();
     let slots = slots.parse()?;
-    peers.play(boot, slot_start(0))?;
+    peers.play(boot, Timing::DEFAULT.slot_start(0))?;
     let mut before = read()?;
     for slot in 0..slots {
-        let parts = [("before", slot_start(slot) + DEADLINE), ("after", slot_start(slot + 1))];
+        let parts = [
+            ("before", Timing::DEFAULT.slot_start(slot) + DEADLINE),
+            ("after", Timing::DEFAULT.slot_start(slot + 1)),
+        ];
         for (part, ends) in parts {
             peers.play(boot, ends)?;
             let after = read()?;
@@ -111,7 +114,12 @@ fn population(scenario: &str, slots: &str) -> Result<Population> {
 
 fn participants(population: Population, boot: Time) -> Participants {
     let directory = Directory::new(&population, real_keys, address);
-    Participants::new(Arc::new(population), directory, boot + slot_start(0), real_keys)
+    Participants::new(
+        Arc::new(population),
+        directory,
+        boot + Timing::DEFAULT.slot_start(0),
+        real_keys,
+    )
 }
 
 fn address(who: Who) -> SocketAddr {

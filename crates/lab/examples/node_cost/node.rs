@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::{fs, thread};
 
 use larkspur_lab::participants::Participants;
-use larkspur_lab::population::{NOTICE, Who};
+use larkspur_lab::population::Who;
 use larkspur_protocol::{Endpoint, Input, Node, NodeSettings};
 use larkspur_runtime::{Disks, KeyAgreement, Runtime, Udp, system_time};
 use larkspur_store::{RealFolder, Store, VerdictLog};
-use larkspur_wire::Time;
+use larkspur_wire::{NOTICE, Time};
 use tempfile::TempDir;
 
 use crate::{Result, address};

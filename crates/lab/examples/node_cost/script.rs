@@ -10,10 +10,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur_grid::Hash;
-use larkspur_lab::population::{Population, Who, slot_start};
+use larkspur_lab::population::{LabTime, Population, Who};
 use larkspur_lab::sim;
 use larkspur_protocol::{Counters, Input, Machine, Output, Work};
-use larkspur_wire::{Keys, PublicKey, SecretKey, Signature, Time};
+use larkspur_wire::{Keys, PublicKey, SecretKey, Signature, Time, Timing};
 
 use crate::Result;
 
@@ -70,7 +70,7 @@ struct Tapped {
 
 impl Tapped {
     fn note(&self, now: Time, from: SocketAddr, bytes: &Bytes) {
-        let at = now.since(sim::GENESIS - slot_start(0));
+        let at = now.since(sim::GENESIS - Timing::DEFAULT.slot_start(0));
         if let Some(from @ (Who::Node(_) | Who::Builder(_))) = sim::owner(from) {
             _ = self.arrivals.send(Arrival { at, from, to: self.node, bytes: bytes.clone() });
         }

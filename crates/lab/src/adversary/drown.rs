@@ -15,7 +15,7 @@ use larkspur_wire::{Band, HEADERS_BYTES, Validator};
 use super::builder::withheld_columns;
 use super::targets::weakest_bands;
 use crate::participants::Participants;
-use crate::population::{NOTICE, Who, slot_start};
+use crate::population::Who;
 use crate::records::Roster;
 use crate::scenario::{Drown, Group, Junk};
 
@@ -43,9 +43,10 @@ impl Flood {
 
     fn of(participants: &Participants, group: &Group, slot: u64) -> Option<Self> {
         let population = participants.population();
-        let [from, until] = group.drown_ms.map(|ms| {
-            let since_notice_ms = (NOTICE.as_millis() as u64).saturating_add_signed(ms);
-            slot_start(slot) - NOTICE + Duration::from_millis(since_notice_ms)
+        let timing = population.timing();
+        let [from, until] = group.drown_ms(timing).map(|ms| {
+            let since_notice_ms = (timing.notice().as_millis() as u64).saturating_add_signed(ms);
+            population.slot_start(slot) - timing.notice() + Duration::from_millis(since_notice_ms)
         });
         let is_on = group.misbehaves_in(slot) && population.scenario().has_slot(slot);
         if !is_on || group.drown == Drown::Nobody || group.flood_mbit == 0.0 || from == until {

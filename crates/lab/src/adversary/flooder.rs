@@ -10,7 +10,7 @@ use super::drown::{Flood, time_to_send};
 use super::junk::JunkSource;
 use super::ports;
 use crate::participants::Participants;
-use crate::population::{Who, slot_start};
+use crate::population::{LabTime, Who};
 use crate::rng::SeededRng;
 use crate::scenario::Drown;
 
@@ -64,7 +64,7 @@ impl Flooder {
     }
 
     fn announced(&mut self, info: &SlotInfo) {
-        let own_time = |at| info.start + at - slot_start(info.slot);
+        let own_time = |at| info.start + at - info.timing.slot_start(info.slot);
         for flood in Flood::all(&self.participants, info.slot) {
             if let Some(&(_, mbit)) = flood.attackers.iter().find(|it| it.0 == self.node) {
                 let rng = self.participants.population().rng("junk", self.rng.bits());

@@ -13,7 +13,7 @@ use larkspur_protocol::tuning::endpoint::PARKED_MAX;
 use larkspur_protocol::{
     Counters, Endpoint, Env, Input, Machine, Output, Party, Role, Setup, Work,
 };
-use larkspur_wire::{Message, NOTICE, Time, Validator};
+use larkspur_wire::{Message, Time, Validator};
 
 use crate::population::Population;
 use crate::scenario::Group;
@@ -84,7 +84,7 @@ impl Role for Asker {
         let mut rng = self.population.rng("lurk", env.me().validator.0.into());
         let targets = self.population.honest_nodes().map(Validator);
         let ask = |peer| {
-            let at = info.start - NOTICE.mul_f64(0.9 * rng.unit());
+            let at = info.start - info.timing.notice().mul_f64(0.9 * rng.unit());
             (at, peer, info.slot.saturating_sub(1))
         };
         self.plan = targets.filter(|&peer| !info.in_committee(peer)).map(ask).collect();

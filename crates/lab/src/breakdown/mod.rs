@@ -4,6 +4,8 @@ mod text;
 
 use std::collections::BTreeMap;
 
+use larkspur_wire::Timing;
+
 use crate::check::{ByGroup, Census, Histogram, Node, Outcomes, Slot};
 use crate::records::{Entry, Fact, Phase};
 
@@ -26,6 +28,8 @@ pub const WAITS: [&str; 5] = ["manifest", "column", "samples", "roll call", "syn
 pub struct Breakdown {
     /// The slot's number.
     pub slot: u64,
+    /// The chain's timing.
+    pub timing: Timing,
     /// When the committee passed each of the [`MILESTONES`].
     pub committee: [Histogram; MILESTONES.len()],
     /// When all steady honest nodes passed each of the [`MILESTONES`].
@@ -86,6 +90,7 @@ impl Breakdown {
         sent.add(slot);
         Self {
             slot: slot.number,
+            timing: slot.timing,
             grounds,
             confirmations: slot.trusting().map(Node::confirmed_ms).collect(),
             sent_by_kind: sent.per_node(),

@@ -8,11 +8,11 @@ use std::thread;
 use std::time::Duration;
 
 use larkspur_runtime::system_time;
-use larkspur_wire::Time;
+use larkspur_wire::{Time, Timing};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
-use crate::population::slot_start;
+use crate::population::LabTime;
 
 /// Two readings that lie further apart than this were interrupted, and cannot be compared.
 const READING_US_MAX: i64 = 100;
@@ -38,9 +38,9 @@ impl Clock {
         Time(self.boot_us)
     }
 
-    /// The start of slot 0.
-    pub(super) fn genesis(&self) -> Time {
-        self.boot() + slot_start(0)
+    /// The start of slot 0, on a chain with this `timing`.
+    pub(super) fn genesis(&self, timing: Timing) -> Time {
+        self.boot() + timing.slot_start(0)
     }
 
     /// The true time.

@@ -1,5 +1,7 @@
+use larkspur_wire::Timing;
+
 use super::*;
-use crate::population::slot_start;
+use crate::population::LabTime;
 use crate::scenario::Scenario;
 use crate::world::World;
 
@@ -18,7 +20,7 @@ fn a_burst_is_paced_until_the_queue_is_full() {
     assert_eq!(fates[1].unwrap().arrives, Duration::from_micros(40_960));
     assert!(fates[208].is_ok());
     assert_eq!(fates[209], Err(Dropped::Uplink));
-    assert_eq!(link.send(slot_start(0), FULL + 1, 0), Err(Dropped::Oversize));
+    assert_eq!(link.send(Timing::DEFAULT.slot_start(0), FULL + 1, 0), Err(Dropped::Oversize));
 }
 
 #[test]
@@ -34,7 +36,7 @@ fn losses_have_the_share_and_the_run_length_asked_for() {
 #[test]
 fn a_partition_cuts_off_the_builder_until_it_ends() {
     let population = population("links.loss = 0\n[[fault]]\nkind = 'partition'");
-    let strikes = population.strikes(slot_start(0)..slot_start(1));
+    let strikes = population.strikes(Timing::DEFAULT.slot_start(0)..Timing::DEFAULT.slot_start(1));
     let [mut one, mut other] = [&strikes[0], &strikes[1]].map(|strike| {
         let mut link = Link::new(&population, Who::Node(strike.node));
         link.impair(strike, strike.at);
@@ -42,22 +44,23 @@ fn a_partition_cuts_off_the_builder_until_it_ends() {
     });
     let mut builder = Link::new(&population, Who::Builder(0));
     let mut reaches = |from: &mut Link, at| one.receive(from.send(at, 1, 0).unwrap(), 1).is_ok();
-    assert!(reaches(&mut other, slot_start(0)));
-    assert!(!reaches(&mut builder, slot_start(0)));
-    assert!(reaches(&mut builder, slot_start(1)));
+    assert!(reaches(&mut other, Timing::DEFAULT.slot_start(0)));
+    assert!(!reaches(&mut builder, Timing::DEFAULT.slot_start(0)));
+    assert!(reaches(&mut builder, Timing::DEFAULT.slot_start(1)));
 }
 
 /// The link of a node that `fault` strikes at the start of slot 0, on a path that loses nothing.
 fn struck(fault: &str) -> Link {
     let population = population(&format!("links.loss = 0\n[[fault]]\n{fault}"));
-    let strike = &population.strikes(slot_start(0)..slot_start(1))[0];
+    let strike =
+        &population.strikes(Timing::DEFAULT.slot_start(0)..Timing::DEFAULT.slot_start(1))[0];
     let mut link = Link::new(&population, Who::Node(strike.node));
     link.impair(strike, strike.at);
     link
 }
 
 fn arriving(ms: u64) -> Flight {
-    Flight { arrives: slot_start(0) + Duration::from_millis(ms), side: 0 }
+    Flight { arrives: Timing::DEFAULT.slot_start(0) + Duration::from_millis(ms), side: 0 }
 }
 
 #[test]
@@ -107,7 +110,7 @@ fn a_detour_delays_or_loses_and_may_spare_the_colluders() {
 #[test]
 fn a_spread_fault_begins_at_each_node_by_itself_and_unsteadies_those_that_it_reaches_in_time() {
     let population = population("[[fault]]\nkind = 'stall'\nat = '3s'\nspread = '2s'");
-    let strikes = population.strikes(slot_start(0)..slot_start(1));
+    let strikes = population.strikes(Timing::DEFAULT.slot_start(0)..Timing::DEFAULT.slot_start(1));
     let is_stalled_at_4_s = |strike: &&Strike| {
         let mut link = Link::new(&population, Who::Node(strike.node));
         link.impair(strike, strike.at);

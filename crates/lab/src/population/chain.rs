@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::{NOTICE, Population, Who, slot_start};
+use super::{Population, Who};
 use crate::rng::SeededRng;
 
 /// The longest stall that ends, in slots.
@@ -26,7 +26,8 @@ impl Population {
     /// How `who` is told of `slot`; `None` if the chain skips it, or stalls for good.
     pub fn announcement(&self, who: Who, slot: u64) -> Option<Announcement> {
         let chain = &self.scenario.chain;
-        let on_time = Announcement { at: slot_start(slot) - NOTICE, is_dropped: false };
+        let on_time =
+            Announcement { at: self.slot_start(slot) - self.timing().notice(), is_dropped: false };
         if chain.is_reliable() || who.node().is_some_and(|node| !self.is_honest(node)) {
             return Some(on_time);
         }
@@ -35,7 +36,9 @@ impl Population {
         let mut rng = self.rng(&format!("announcement {slot}"), who.code());
         let catch_up = if resumes > slot { CATCH_UP.mul_f64(rng.unit()) } else { Duration::ZERO };
         Some(Announcement {
-            at: slot_start(resumes) - NOTICE + catch_up + self.client_lag(who, &mut rng),
+            at: self.slot_start(resumes) - self.timing().notice()
+                + catch_up
+                + self.client_lag(who, &mut rng),
             is_dropped: self.has_bad_client(who) && rng.chance(chain.dropped),
         })
     }
@@ -49,7 +52,7 @@ impl Population {
     /// Whether `node` is told of `slot` before that starts.
     pub(super) fn is_told_in_time(&self, node: u32, slot: u64) -> bool {
         let announcement = self.announcement(Who::Node(node), slot);
-        announcement.is_some_and(|it| !it.is_dropped && it.at <= slot_start(slot))
+        announcement.is_some_and(|it| !it.is_dropped && it.at <= self.slot_start(slot))
     }
 
     fn client_lag(&self, who: Who, rng: &mut SeededRng) -> Duration {

@@ -22,6 +22,7 @@ impl Population {
             colluders_max: Share::at_least(sizes.colluders_max).expect("the scenario is valid"),
             band_custodians: BAND_CUSTODIANS,
             silence: sizes.silence,
+            timing: self.timing(),
             member_down_mbit: (downlinks.fold(f64::MAX, f64::min).round() as u32).max(1),
         }
     }

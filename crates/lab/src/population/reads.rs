@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{CELL_BYTES, Population, SLOT, slot_start};
+use super::{CELL_BYTES, Population};
 use crate::rng::SeededRng;
 
 const AGE_MAX: Duration = Duration::from_secs(59 * 60);
@@ -30,8 +30,8 @@ impl Population {
         }
         let mut rng = self.rng("reads", during);
         let mut seconds = rng.exponential() / per_second;
-        while seconds < SLOT.as_secs_f64() {
-            let at = slot_start(during) + Duration::from_secs_f64(seconds);
+        while seconds < self.timing().slot().as_secs_f64() {
+            let at = self.slot_start(during) + Duration::from_secs_f64(seconds);
             reads.extend(self.read(at, during, &mut rng));
             seconds += rng.exponential() / per_second;
         }
@@ -42,7 +42,7 @@ impl Population {
         let reads = self.scenario.reads;
         let newest_first: Vec<u64> = (0..during)
             .rev()
-            .take_while(|&slot| at - slot_start(slot) <= AGE_MAX)
+            .take_while(|&slot| at - self.slot_start(slot) <= AGE_MAX)
             .filter(|&slot| self.scenario.builder_plan(slot).is_honest())
             .collect();
         let slot = newest_first[zipf(rng, newest_first.len(), reads.zipf)?];

@@ -24,6 +24,7 @@ impl Population {
             samples: network.samples as u32,
             trusts_silence: network.silence == Silence::Trust,
             counted_from: (counting * network.nodes as f64 - 1e-6).ceil() as u32,
+            timing: self.timing(),
             hosts,
             expect: self.scenario.expect.clone(),
         }

@@ -1,3 +1,5 @@
+use larkspur_wire::{DEADLINE, Timing};
+
 use super::*;
 use crate::scenario::{FaultKind, Region};
 
@@ -6,7 +8,7 @@ fn population(text: &str) -> Population {
 }
 
 fn after_slot_0(seconds: u64) -> Duration {
-    slot_start(0) + Duration::from_secs(seconds)
+    Timing::DEFAULT.slot_start(0) + Duration::from_secs(seconds)
 }
 
 #[test]
@@ -65,11 +67,12 @@ fn a_fault_on_a_vote_waits_for_the_committee_and_repeats_with_fresh_draws() {
         "[[fault]]\nkind = 'restart'\nshare = 0.01\nplacement = 'committee'\non = 'vote'\nevery = '12s'",
     );
     for slot in 0..5 {
-        let strikes = population.strikes(slot_start(slot)..slot_start(slot + 1));
+        let strikes = population
+            .strikes(Timing::DEFAULT.slot_start(slot)..Timing::DEFAULT.slot_start(slot + 1));
         assert_eq!(strikes.len(), 100);
         for strike in strikes {
             assert_eq!(strike.fault.kind, FaultKind::Restart);
-            assert_eq!(strike.armed_until, Some(slot_start(slot) + DEADLINE));
+            assert_eq!(strike.armed_until, Some(Timing::DEFAULT.slot_start(slot) + DEADLINE));
             assert!(population.committee(slot).contains(&strike.node));
             assert!(
                 !population.is_steady(strike.node, slot)
@@ -105,7 +108,7 @@ fn a_fault_at_the_victims_strikes_those_whom_the_builder_singles_out() {
         "builder = [{ behaviour = 'victims', victims = 5, other_victims = 7 }]
         fault = [{ kind = 'eclipse', placement = 'victims', share = 1.0, at = '12s' }, { share = 0.5, at = '13s' }]",
     );
-    let strikes = population.strikes(slot_start(1)..after_slot_0(13));
+    let strikes = population.strikes(Timing::DEFAULT.slot_start(1)..after_slot_0(13));
     let mut struck: Vec<u32> = strikes.iter().map(|strike| strike.node).collect();
     struck.sort_unstable();
     assert_eq!((struck.len(), &struck), (12, &population.victims(1)));

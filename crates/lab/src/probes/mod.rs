@@ -10,12 +10,13 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
+use larkspur_wire::Timing;
 
 use self::audit::Audit;
 pub use self::reader_task::{REBUILD_AGE_MAX, ReadPurpose, ReaderTask};
 use crate::adversary::drowned;
 use crate::participants::Participants;
-use crate::population::{Population, Who, slot_start};
+use crate::population::{Population, Who};
 use crate::records::{Actor, Entry, Fact};
 use crate::timer_queue::NEVER;
 
@@ -28,17 +29,19 @@ const AUDIT_SPAN: Duration = Duration::from_secs(5);
 pub struct AuditRound {
     pub slot: u64,
     pub age: Duration,
+    at: Duration,
 }
 
 impl AuditRound {
     /// The rounds that the scenario asks for in `slot`.
     pub fn all(population: &Population, slot: u64) -> impl Iterator<Item = Self> {
-        population.audit_ages(slot).map(move |age| Self { slot, age })
+        let start = population.slot_start(slot);
+        population.audit_ages(slot).map(move |age| Self { slot, age, at: start + age })
     }
 
     /// When the round begins, in lab time.
     pub fn at(self) -> Duration {
-        slot_start(self.slot) + self.age
+        self.at
     }
 
     /// The nodes that must serve their lines, and the entry that says so. A node that was drowned
@@ -53,7 +56,7 @@ impl AuditRound {
         let custodians: Vec<u32> = (0..population.nodes()).filter(is_due).collect();
         let age_ms = self.age.as_millis() as u64;
         let due = Fact::AuditDue { age_ms, custodians: custodians.clone() };
-        (custodians, Entry::at(self.at(), self.slot, Actor::Lab, due))
+        (custodians, Entry::at(population.timing(), self.at(), self.slot, Actor::Lab, due))
     }
 
     /// The rebuild of the whole blob, which is part of every round.
@@ -98,6 +101,7 @@ impl Audits {
     /// Has `send` carry the requests that are due, and gives the results of audits that have ended.
     pub fn advance(
         &mut self,
+        timing: Timing,
         now: Duration,
         mut send: impl FnMut(SocketAddr, Bytes),
     ) -> Vec<Entry> {
@@ -105,7 +109,7 @@ impl Audits {
         self.0.retain_mut(|(address, node, audit)| {
             if let Some(audited) = audit.outcome(now) {
                 let (by, fact) = (Actor::Node(*node), Fact::Audited(audited));
-                results.push(Entry::at(now, audit.slot(), by, fact));
+                results.push(Entry::at(timing, now, audit.slot(), by, fact));
                 return false;
             }
             while let Some(bytes) = audit.poll(now) {

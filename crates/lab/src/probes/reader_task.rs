@@ -8,14 +8,15 @@ use std::time::Duration;
 
 use larkspur_grid::CELL_BYTES;
 use larkspur_protocol::{self as protocol, LinkRates, ReadError, Reader, ReaderSetup, Retrieved};
-use larkspur_wire::{HeaderId, RETENTION};
+use larkspur_wire::{HeaderId, Timing};
 
 use crate::participants::Participants;
 use crate::population::{self, Population, Who};
 use crate::records::{Digest, Fact, Read, Rebuilt};
 
 /// A blob is rebuilt once the faults have passed, or at this age if they go on.
-pub const REBUILD_AGE_MAX: Duration = RETENTION.saturating_sub(Duration::from_secs(180));
+pub const REBUILD_AGE_MAX: Duration =
+    Timing::DEFAULT.custody().saturating_sub(Duration::from_secs(180));
 /// How long a reader tries: just under the 120 s that `reads_succeed` allows.
 const PATIENCE: Duration = Duration::from_secs(115);
 /// A reader's link is not shaped, but it paces itself as if it had this one.

@@ -32,6 +32,7 @@ mod setup;
 mod truth;
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 pub use entry::{
     Actor, Answer, Audited, Committed, Entry, Fact, Ground, Phase, Place, Read, Rebuilt, Sampled,
@@ -47,10 +48,15 @@ pub use setup::{Host, Mode, Setup};
 pub(crate) use setup::{read_json, write_json};
 pub use truth::position;
 
-/// The length of a slot, in microseconds.
-pub const SLOT_US: i64 = 12_000_000;
-/// How long after a slot's start its verdict must be durable, in microseconds.
-pub const DEADLINE_US: i64 = 4_000_000;
+/// A span in microseconds, as the entries have their times.
+pub fn micros(span: Duration) -> i64 {
+    span.as_micros() as i64
+}
+
+/// A span in whole milliseconds, as the tables have their times.
+pub fn millis(span: Duration) -> i64 {
+    span.as_millis() as i64
+}
 
 /// Why records could not be written or read.
 #[derive(Debug, thiserror::Error)]

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use super::setup::{HOST_FILE, SETUP_FILE, read_json};
-use super::{DEADLINE_US, Entry, Fact, Host, RecordsError, Setup, history, journal};
+use super::{Entry, Fact, Host, RecordsError, Setup, history, journal, micros};
 
 /// The records of one run, from as many of its hosts as could be found.
 #[derive(Debug)]
@@ -66,7 +66,7 @@ impl Run {
         for slot in (0..(0..).take_while(recorded).count() as u64).rev() {
             let entries = self.entries(slot)?;
             if entries.iter().any(|entry| matches!(entry.fact, Fact::Roster(_)))
-                && entries.iter().any(|entry| entry.at_us > DEADLINE_US)
+                && entries.iter().any(|entry| entry.at_us > micros(self.setup.timing.deadline()))
             {
                 return Ok(slot + 1);
             }

@@ -2,7 +2,6 @@
 
 use super::svg::{bytes, count, escape, legend, seconds};
 use crate::breakdown::{Breakdown, WAITS};
-use crate::records::DEADLINE_US;
 
 const WAIT_CLASSES: [&str; WAITS.len()] = ["c0", "c1", "c2", "c3", "c4"];
 /// A narrower part of a bar has no room for its figure, which its tooltip still gives.
@@ -16,17 +15,17 @@ pub(super) fn waits(slot: &Breakdown) -> String {
         ("Slowest 1% of the committee", slot.waits_of_slowest_ms),
     ];
     let bars: String =
-        groups.into_iter().filter_map(|(name, waits)| Some(wait_bar(name, waits?))).collect();
+        groups.into_iter().filter_map(|(name, waits)| Some(wait_bar(slot, name, waits?))).collect();
     if bars.is_empty() {
         return note("Nobody said “available” in this slot.");
     }
     bars + &legend(WAIT_CLASSES.into_iter().zip(WAITS))
 }
 
-fn wait_bar(group: &str, waits_ms: [i64; WAITS.len()]) -> String {
+fn wait_bar(slot: &Breakdown, group: &str, waits_ms: [i64; WAITS.len()]) -> String {
     let parts = WAIT_CLASSES.into_iter().zip(WAITS).zip(waits_ms.map(|ms| ms as u64));
     let total = seconds(Some(waits_ms.iter().sum()));
-    stacked("timed", group, &total, DEADLINE_US as u64 / 1000, parts)
+    stacked("timed", group, &total, slot.timing.deadline().as_millis() as u64, parts)
 }
 
 /// A bar of `parts`, each a class, a name and an amount, on a track that stands for `whole`.

@@ -58,8 +58,8 @@ pub(super) fn kinds(slot: &Breakdown) -> String {
         let bytes = bytes(early().map(|it| it.bytes).sum::<f64>() as u64);
         let rows: String = rows.iter().map(row).collect();
         format!(
-            r#"<div class="bytes kinds"><h3>{group}</h3><h3>{datagrams} datagrams by 4 s</h3>
-<h3>{bytes} by 4 s</h3>{rows}</div>"#
+            r#"<div class="bytes kinds"><h3>{group}</h3><h3>{datagrams} datagrams by the deadline</h3>
+<h3>{bytes} by the deadline</h3>{rows}</div>"#
         )
     });
     let keys = legend([("voters", "before the deadline"), ("after", "after it")]);

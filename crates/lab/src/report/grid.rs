@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use super::svg::{Svg, legend, seconds};
 use crate::breakdown::Breakdown;
 use crate::check::Histogram;
-use crate::records::{DEADLINE_US, SLOT_US};
+use crate::records::micros;
 
 /// How many shades a stripe can have. Stripes of one shade share a path, to keep the page small.
 const SHADES: u64 = 5;
@@ -33,8 +33,9 @@ fn moments(slot: &Breakdown) -> Vec<i64> {
         let moment = |&percent: &u64| times.percentile(percent).unwrap_or(otherwise_us / 1000);
         percents.iter().map(moment).collect::<Vec<_>>()
     };
-    let columns = during(&slot.columns, &[3, 20, 50, 80, 100], DEADLINE_US);
-    let mut moments = [columns, during(&slot.rows, &[15, 50, 100], SLOT_US)].concat();
+    let columns = during(&slot.columns, &[3, 20, 50, 80, 100], micros(slot.timing.deadline()));
+    let mut moments =
+        [columns, during(&slot.rows, &[15, 50, 100], micros(slot.timing.slot()))].concat();
     moments.sort_unstable();
     moments.dedup();
     moments

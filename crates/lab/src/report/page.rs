@@ -30,7 +30,7 @@ pub(super) fn render(
     let overview = card(
         "Slot by slot",
         "The committee's “available”, from p1 to p99. The dot is the median.",
-        &times::overview(overview),
+        &times::overview(overview, setup.timing),
     );
     let checks: String = judgement.findings.iter().map(check).collect();
     let checks = card("Checks", "Judged from the records alone.", &format!("<ul>{checks}</ul>"));
@@ -116,7 +116,8 @@ fn panel(slot: &Breakdown, side: u32) -> String {
         "A stripe darkens as its honest custodians get it.",
         &grid::snapshots(slot, side),
     );
-    let waits = card("Where the time went", "Mean ms. The track is 4 s long.", &bars::waits(slot));
+    let waits =
+        card("Where the time went", "Mean ms. The track ends at the deadline.", &bars::waits(slot));
     let table = card("Milestones", "Since the slot's start.", &times::table(slot));
     let node = card("Bytes by purpose", "Mean, and in pale the most.", &bars::node_bytes(slot));
     let builder =

@@ -1,17 +1,20 @@
 //! The charts that have time along one side, and the deadline across them.
 
+use larkspur_wire::Timing;
+
 use super::svg::{Svg, legend, seconds};
 use crate::breakdown::{Breakdown, MILESTONES};
 use crate::check::Histogram;
-use crate::records::{DEADLINE_US, Phase};
+use crate::records::{Phase, millis};
 
-const DEADLINE_MS: i64 = DEADLINE_US / 1000;
 /// The end of every time axis. It leaves a margin past the deadline, where the misses are drawn.
-const AXIS_MS: i64 = 4_400;
+fn axis_ms(timing: Timing) -> i64 {
+    millis(timing.deadline()) * 11 / 10
+}
 
 /// A place between `from` and `to` for a time, where `None` is never.
-fn along(time_ms: Option<i64>, from: f64, to: f64) -> f64 {
-    from + (to - from) * time_ms.unwrap_or(AXIS_MS).clamp(0, AXIS_MS) as f64 / AXIS_MS as f64
+fn along(time_ms: Option<i64>, end_ms: i64, from: f64, to: f64) -> f64 {
+    from + (to - from) * time_ms.unwrap_or(end_ms).clamp(0, end_ms) as f64 / end_ms as f64
 }
 
 fn milestone_class(phase: Option<Phase>) -> Option<&'static str> {
@@ -28,7 +31,8 @@ fn milestone_class(phase: Option<Phase>) -> Option<&'static str> {
 /// The share of the nodes that have passed each milestone, as the slot goes by.
 pub(super) fn curves(slot: &Breakdown) -> String {
     let (left, right, top, bottom) = (44.0, 1090.0, 26.0, 256.0);
-    let x = |time_ms| along(Some(time_ms), left, right);
+    let (deadline_ms, end_ms) = (millis(slot.timing.deadline()), axis_ms(slot.timing));
+    let x = |time_ms| along(Some(time_ms), end_ms, left, right);
     let y = |share: f64| bottom - (bottom - top) * share;
     let mut svg = Svg::new(1100.0, 314.0, "Share of nodes past each milestone over time");
     for percent in [0, 25, 50, 75, 100] {
@@ -36,14 +40,14 @@ pub(super) fn curves(slot: &Breakdown) -> String {
         svg.line("rule", (left, y), (right, y));
         svg.text("tick end", (left - 8.0, y + 4.0), format_args!("{percent}%"));
     }
-    for time_ms in (0..=DEADLINE_MS).step_by(500) {
+    for time_ms in (0..=deadline_ms).step_by(500 * (deadline_ms as usize).div_ceil(10_000)) {
         svg.text(
             "tick middle",
             (x(time_ms), bottom + 18.0),
             format_args!("{} s", time_ms as f64 / 1e3),
         );
     }
-    svg.path("late", &format!("M{:.1} {top}H{right}V{bottom}H{0:.1}Z", x(DEADLINE_MS)));
+    svg.path("late", &format!("M{:.1} {top}H{right}V{bottom}H{0:.1}Z", x(deadline_ms)));
 
     if let Some(seeded_ms) = slot.seeded_ms {
         svg.line("seeding", (left, bottom + 36.0), (x(seeded_ms), bottom + 36.0));
@@ -58,7 +62,7 @@ pub(super) fn curves(slot: &Breakdown) -> String {
         let step = |(time_ms, within)| {
             format!("H{:.1}V{:.1}", x(time_ms), y(within as f64 / times.total() as f64))
         };
-        let visible = times.cumulative().take_while(|&(time_ms, _)| time_ms < AXIS_MS);
+        let visible = times.cumulative().take_while(|&(time_ms, _)| time_ms < end_ms);
         format!("M{left} {bottom}{}H{right}", visible.map(step).collect::<String>())
     };
     let committee = slot.committee_verdicts();
@@ -72,8 +76,8 @@ pub(super) fn curves(slot: &Breakdown) -> String {
     }
     svg.path("curve bold voters", &steps(committee));
 
-    svg.line("deadline", (x(DEADLINE_MS), top - 4.0), (x(DEADLINE_MS), bottom));
-    svg.text("alarm", (x(DEADLINE_MS) + 6.0, top + 18.0), "deadline");
+    svg.line("deadline", (x(deadline_ms), top - 4.0), (x(deadline_ms), bottom));
+    svg.text("alarm", (x(deadline_ms) + 6.0, top + 18.0), "deadline");
     if let Some(p99_ms) = committee.percentile(99) {
         svg.dot("marker voters", (x(p99_ms), y(0.99)), 5.0);
         let label = format!("p99 {}", seconds(Some(p99_ms)));
@@ -99,20 +103,22 @@ impl Range {
 }
 
 /// The committee's times in every slot, side by side.
-pub(super) fn overview(slots: &[Range]) -> String {
+pub(super) fn overview(slots: &[Range], timing: Timing) -> String {
     let (left, right, top, bottom) = (44.0, 1090.0, 22.0, 196.0);
-    let y = |time_ms| along(time_ms, bottom, top);
+    let deadline_ms = millis(timing.deadline());
+    let y = |time_ms| along(time_ms, axis_ms(timing), bottom, top);
     let mut svg = Svg::new(1100.0, 220.0, "The committee's verdict times in each slot");
-    for second in 0..=DEADLINE_MS / 1000 {
-        let (y, is_deadline) = (y(Some(second * 1000)), second * 1000 == DEADLINE_MS);
+    let ticks = (0..deadline_ms).step_by(1000 * (deadline_ms as usize).div_ceil(10_000));
+    for time_ms in ticks.chain([deadline_ms]) {
+        let (y, is_deadline) = (y(Some(time_ms)), time_ms == deadline_ms);
         svg.line(if is_deadline { "deadline" } else { "rule" }, (left, y), (right, y));
-        svg.text("tick end", (left - 8.0, y + 4.0), format_args!("{second} s"));
+        svg.text("tick end", (left - 8.0, y + 4.0), format_args!("{} s", time_ms as f64 / 1e3));
     }
     let pitch = (right - left) / slots.len() as f64;
     let half = (pitch * 0.35).min(14.0);
     for (index, Range { slot, expected, times_ms: [p1, p50, p99] }) in slots.iter().enumerate() {
         let x = left + pitch * (index as f64 + 0.5);
-        let class = match (p99.is_some_and(|ms| ms <= DEADLINE_MS), expected) {
+        let class = match (p99.is_some_and(|ms| ms <= deadline_ms), expected) {
             (true, _) => "voters",
             (false, true) => "missed",
             (false, false) => "c0",

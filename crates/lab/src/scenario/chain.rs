@@ -1,14 +1,26 @@
-//! The `[chain]` table: how the chain and its clients let the nodes down.
+//! The `[chain]` table: the chain's timing, and how it and its clients let the nodes down.
 
+use larkspur_wire::{Timing, TimingError};
 use serde::{Deserialize, Serialize};
 use smart_default::SmartDefault;
 
 use super::SlotSet;
 
-/// The faults of the chain. By default it has none, and a devnet's can only lag.
+/// The chain's timing and its faults. By default it has no faults, and a devnet's can only lag.
 #[derive(Clone, Debug, PartialEq, SmartDefault, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Chain {
+    /// The length of a slot.
+    #[default(Timing::DEFAULT.slot().as_millis() as u64)]
+    pub slot_ms: u64,
+    /// How long after a slot's start a verdict must be durable.
+    #[default(Timing::DEFAULT.deadline().as_millis() as u64)]
+    pub deadline_ms: u64,
+    /// How long before its start a slot is announced. By default that is at the deadline of the slot before.
+    pub notice_ms: Option<u64>,
+    /// How long custodians serve a slot's lines.
+    #[default(Timing::DEFAULT.custody().as_secs())]
+    pub custody_s: u64,
     /// Slots that are never announced.
     pub skipped: SlotSet,
     /// Slots that are announced only together with the next slot that is not in this set.
@@ -24,8 +36,14 @@ pub struct Chain {
 }
 
 impl Chain {
+    /// The timing that this table describes, if that is possible.
+    pub fn timing(&self) -> Result<Timing, TimingError> {
+        Timing::new(self.slot_ms, self.deadline_ms, self.notice_ms, self.custody_s)
+    }
+
     /// Whether every announcement reaches everybody on time.
     pub fn is_reliable(&self) -> bool {
-        *self == Self { share: self.share, ..Self::default() }
+        let none = SlotSet::default();
+        self.skipped == none && self.stalled == none && self.lag_ms == 0 && self.dropped == 0.0
     }
 }

@@ -9,12 +9,12 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_wire::{HEADERS_BYTES, HeaderId};
+use larkspur_wire::{HEADERS_BYTES, HeaderId, Timing};
 
 use super::engine::Engine;
 use super::host::{Host, HostEvent, Probes};
 use crate::adversary::{self, Flood, JunkSource};
-use crate::population::{SLOT, Strike, Who, slot_at, slot_start};
+use crate::population::{LabTime, Strike, Who};
 use crate::probes::{AuditRound, REBUILD_AGE_MAX, ReadPurpose, ReaderTask};
 use crate::records::{Actor, Entry, Fact, Traffic};
 use crate::scenario::{FaultKind, OLD_DISK_AGE};
@@ -24,6 +24,7 @@ const REBUILD_GAP: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Driver {
+    timing: Timing,
     /// How many slots the run has. `None` until a run without an end is stopped.
     slots: Option<u64>,
     /// The headers that honest nodes vouched for and that are still to be rebuilt, by slot.
@@ -36,8 +37,8 @@ pub(super) struct Driver {
 }
 
 impl Driver {
-    pub(super) fn new(slots: u64) -> Self {
-        Self { slots: (slots > 0).then_some(slots), ..Self::default() }
+    pub(super) fn new(slots: u64, timing: Timing) -> Self {
+        Self { timing, slots: (slots > 0).then_some(slots), ..Self::default() }
     }
 
     /// How many slots the run has, once that is known.
@@ -47,7 +48,7 @@ impl Driver {
 
     /// Makes the slot that starts at `now`, which has been announced already, the last.
     pub(super) fn stop(&mut self, now: Duration) {
-        let slots = slot_at(now) + 1;
+        let slots = self.timing.slot_at(now) + 1;
         self.slots = Some(self.slots.map_or(slots, |planned| planned.min(slots)));
     }
 
@@ -72,7 +73,7 @@ impl Driver {
 
     /// Schedules everything that begins in `period`.
     pub(super) fn plan(&mut self, engine: &mut Engine, period: &Range<Duration>) {
-        let next = period.start.as_secs() / SLOT.as_secs();
+        let next = (period.start.as_millis() / self.timing.slot().as_millis()) as u64;
         if self.has_slot(next) {
             announce(engine, next);
             self.flood(engine, next);
@@ -95,9 +96,15 @@ impl Driver {
     fn run_slot(&mut self, engine: &mut Engine, slot: u64) {
         let population = engine.shared.population().clone();
         let roster = Fact::Roster(adversary::roster(&engine.shared.participants, slot));
-        self.entries.push(Entry::at(slot_start(slot), slot, Actor::Lab, roster));
+        self.entries.push(Entry::at(
+            population.timing(),
+            population.slot_start(slot),
+            slot,
+            Actor::Lab,
+            roster,
+        ));
         let builder = Who::Builder(population.builder_of(slot));
-        engine.schedule(builder, slot_start(slot), HostEvent::Blob(slot));
+        engine.schedule(builder, population.slot_start(slot), HostEvent::Blob(slot));
         for read in population.reads(slot) {
             self.send_reader(engine, read.into());
         }
@@ -135,7 +142,7 @@ impl Driver {
 
     fn audit(&mut self, engine: &mut Engine, period: &Range<Duration>) {
         let population = engine.shared.population().clone();
-        let begun = (0..=slot_at(period.start)).filter(|&slot| self.has_slot(slot));
+        let begun = (0..=population.slot_at(period.start)).filter(|&slot| self.has_slot(slot));
         let rounds = begun.flat_map(|slot| AuditRound::all(&population, slot));
         for round in rounds.filter(|it| period.contains(&it.at())).collect::<BTreeSet<_>>() {
             let (custodians, entry) = round.custodians(&engine.shared.participants);
@@ -150,11 +157,12 @@ impl Driver {
     /// Rebuilds what honest nodes vouched for, oldest first.
     fn rebuild(&mut self, engine: &mut Engine, period: &Range<Duration>) {
         let faults_passed = engine.shared.population().faults_passed().unwrap_or_default();
-        let settled =
-            self.slots.map_or(Duration::MAX, |slots| slot_start(slots).max(faults_passed));
+        let settled = self
+            .slots
+            .map_or(Duration::MAX, |slots| self.timing.slot_start(slots).max(faults_passed));
         let mut at = period.start;
         while let Some(&(slot, header)) = self.owed.first() {
-            at = at.max(settled.min(slot_start(slot) + REBUILD_AGE_MAX));
+            at = at.max(settled.min(self.timing.slot_start(slot) + REBUILD_AGE_MAX));
             if at >= period.end {
                 return;
             }
@@ -190,8 +198,9 @@ fn strike(engine: &mut Engine, period: &Range<Duration>) {
     }
     // A link is told a period ahead, so that a stall also holds what is in its queues by then.
     let is_foretold = |it: &Strike| it.fault.kind.is_of_link() && it.armed_until.is_none();
-    for strike in population.strikes(period.start..period.end + SLOT) {
-        let at = if is_foretold(&strike) { strike.at - SLOT } else { strike.at };
+    for strike in population.strikes(period.start..period.end + population.timing().slot()) {
+        let at =
+            if is_foretold(&strike) { strike.at - population.timing().slot() } else { strike.at };
         if period.contains(&at) {
             engine.schedule(Who::Node(strike.node), at, HostEvent::Strike(Box::new(strike)));
         }

@@ -201,7 +201,7 @@ struct Announcements {
 
 impl Announcements {
     fn new(me: impl Into<Option<Identity>>) -> Self {
-        Self { slots: BTreeMap::new(), registry: Registry::new(me) }
+        Self { slots: BTreeMap::new(), registry: Registry::new(me, <_>::default()) }
     }
 
     fn with_sets(mut self, sets: &[Arc<ValidatorSet>]) -> Result<Self, Conflict> {

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use larkspur_wire::{
-    Contact, Contradiction, Identity, PublicKey, RETENTION, SlotInfo, Validator, ValidatorSet,
+    Contact, Contradiction, Identity, PublicKey, SlotInfo, Timing, Validator, ValidatorSet,
 };
 
 use crate::tuning::archive::slots_kept;
@@ -26,13 +26,15 @@ pub struct Registry {
     /// The builder of each slot that has been announced.
     builders: BTreeMap<u64, Contact>,
     builder_keys: BTreeMap<Validator, PublicKey>,
+    /// How many slots before the newest it remembers.
+    slots_kept: usize,
 }
 
 impl Registry {
     /// The registry of `owner`, before the chain has said anything. A plain gateway's has none.
-    pub fn new(owner: impl Into<Option<Identity>>) -> Self {
-        let owner = owner.into();
-        Self { owner, sets: [].into(), builders: [].into(), builder_keys: [].into() }
+    pub fn new(owner: impl Into<Option<Identity>>, timing: Timing) -> Self {
+        let (owner, slots_kept) = (owner.into(), slots_kept(timing, timing.custody()));
+        Self { owner, sets: [].into(), builders: [].into(), builder_keys: [].into(), slots_kept }
     }
 
     /// Takes in a validator set. Repeating one is harmless, but a new one is refused if it would
@@ -116,7 +118,7 @@ impl Registry {
     /// The oldest slot of the last hour. Slots are counted, as custody counts them, because their
     /// numbers may skip.
     fn oldest_kept(&self) -> u64 {
-        self.builders.keys().rev().nth(slots_kept(RETENTION)).copied().unwrap_or(0)
+        self.builders.keys().rev().nth(self.slots_kept).copied().unwrap_or(0)
     }
 
     fn check_set(&self, set: &Arc<ValidatorSet>) -> Result<(), Contradiction> {

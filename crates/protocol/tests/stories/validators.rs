@@ -6,8 +6,8 @@ use larkspur_protocol::{
     Confirm, Dropped, Endpoint, EventKind, Input, Node, NodeSettings, Registry,
 };
 use larkspur_wire::{
-    Contradiction, Fetch, Identity, Message, RETENTION, SLOT, SlotBuilder, SlotInfo, Validator,
-    ValidatorSet,
+    Contradiction, Fetch, Identity, Message, RETENTION, SLOT, SlotBuilder, SlotInfo, Timing,
+    Validator, ValidatorSet,
 };
 
 use crate::support::{Population, TestNet, Who, blob, ms};
@@ -121,7 +121,7 @@ fn a_slot_whose_set_gives_a_number_another_key_is_not_taken_on() {
 fn a_contradicting_set_is_refused_and_changes_nothing() {
     let population = changing();
     let [zero, one, two] = [0, 1, 2].map(|who| population.identity(who));
-    let mut registry = Registry::new(one);
+    let mut registry = Registry::new(one, Timing::DEFAULT);
     (0..3).for_each(|slot| registry.add_slot(&population.chain.slot(slot)).unwrap());
     let refusals = [
         (set(1, [one]), Contradiction::OtherSet(1)),
@@ -150,8 +150,10 @@ fn a_set_has_members_and_no_number_or_key_twice() {
 #[test]
 fn one_who_has_left_is_known_for_its_last_blobs_hour_and_then_forgotten() {
     let population = changing();
-    let (mut registry, hour) =
-        (Registry::new(population.identity(1)), RETENTION.as_secs() / SLOT.as_secs());
+    let (mut registry, hour) = (
+        Registry::new(population.identity(1), Timing::DEFAULT),
+        RETENTION.as_secs() / SLOT.as_secs(),
+    );
     for slot in 0..hour + 10 {
         registry.add_slot(&population.chain.slot(slot)).unwrap();
         assert!(slot > hour + 1 || registry.key(Validator(LEAVER as u32)).is_some());

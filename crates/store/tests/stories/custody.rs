@@ -6,7 +6,7 @@ use larkspur_grid::{Axis, Context, Grid, LineId, Side};
 use larkspur_protocol::tuning::archive::slots_kept;
 use larkspur_protocol::{Custody, DiskError, DiskReply, DiskRequest};
 use larkspur_store::{CustodyStore, FakeFolder, Fault, Folder, Pool, Store};
-use larkspur_wire::{Band, Header, SecretKey};
+use larkspur_wire::{Band, Header, RETENTION, SecretKey, Timing};
 
 use crate::{blob, open};
 
@@ -186,5 +186,5 @@ fn an_hour_at_the_full_size_fits_400_mb() {
     let bands = [Axis::Row, Axis::Column].map(|axis| band_of(Side::MAX, 1, axis));
     bands.iter().for_each(|band| save(&mut store, band).unwrap());
     assert_eq!(load(&folder, &bands[1]), Ok(ids(&bands[1])));
-    assert!(folder.used_bytes() * (slots_kept(larkspur_wire::RETENTION) + 1) <= 400_000_000);
+    assert!(folder.used_bytes() * (slots_kept(Timing::DEFAULT, RETENTION) + 1) <= 400_000_000);
 }

@@ -12,6 +12,7 @@ use larkspur_grid::{Axis, Context, Side};
 use larkspur_protocol::EventKind::{Confirmed, Confirming, Unconfirmed};
 use larkspur_protocol::*;
 use larkspur_store::{CustodyStore, FakeFolder, Store};
+use larkspur_wire::Timing;
 use larkspur_wire::*;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -126,6 +127,7 @@ impl TestNet {
         let sets = vec![Arc::new(ValidatorSet::new(0, (0..NODES).map(identity)).unwrap())];
         let (nodes, side) = (NODES as u32, Side::MIN);
         let network = Network {
+            timing: Timing::DEFAULT,
             chain: [0; 32],
             side,
             committee: nodes,

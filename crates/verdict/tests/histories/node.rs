@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use larkspur_verdict::{
-    Count, DEADLINE, Ground, Listener, Moment, Peer, Premises, Question, ROUND_TRIP_MAX, Timetable,
-    WINDOW, Window,
+    Count, Ground, LISTENING_MAX, Listener, Moment, Peer, Premises, Question, ROUND_TRIP_MAX,
+    Timetable, WINDOW, Window,
 };
 use rand::seq::index::sample;
 use rand_chacha::ChaCha8Rng;
@@ -171,7 +171,7 @@ impl Node<'_> {
                 count.said_yes(peer);
             }
         }
-        count.passes().then_some((Ground::Counted, millis(DEADLINE)))
+        count.passes().then_some((Ground::Counted, millis(LISTENING_MAX)))
     }
 
     /// Tells the window if the downlink is full in the step that begins `now`.

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use larkspur_verdict::{
-    DEADLINE, DOWN_MAX, Findings, Ground, Lot, Peer, Premises, Question, ROUND_TRIP_MAX, Standing,
-    Start, Timetable, WINDOW, Witness,
+    DOWN_MAX, Findings, Ground, LISTENING_MAX, Lot, Peer, Premises, Question, ROUND_TRIP_MAX,
+    Standing, Start, Timetable, WINDOW, Witness,
 };
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
@@ -240,7 +240,7 @@ impl<'a> Peers<'a> {
                 forgets_after(self.doorman.timetable().lease)
             }
             Some(Bug::AFloodIsForgottenASecondEarly) => {
-                forgets_after(DEADLINE - Duration::from_secs(1))
+                forgets_after(LISTENING_MAX - Duration::from_secs(1))
             }
             Some(Bug::HoldersOfARivalKeepQuiet) => word != Standing::Lacks,
             Some(Bug::GettingARivalEndsTheLeases) => {
@@ -317,7 +317,7 @@ impl<'a> Peers<'a> {
     fn time_in_slot(&self, peer: Peer) -> Range<f64> {
         let (timing, start) = (self.timing(peer), self.start(peer));
         let leaves_at = match self.bug {
-            Some(Bug::WitnessesLeaveAtTheDeadline) => start.earliest() + DEADLINE,
+            Some(Bug::WitnessesLeaveAtTheDeadline) => start.earliest() + LISTENING_MAX,
             _ => start.duty_ends(),
         };
         timing.announced_at()..timing.when(leaves_at)

@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
-use larkspur_verdict::{Moment, NOTICE, Start};
+use larkspur_verdict::{Moment, Start};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
 use crate::link::some_of;
 use crate::millis;
+
+const CHAIN: larkspur_verdict::Timing = larkspur_verdict::Timing::DEFAULT;
 
 /// How far apart two clocks may be, if a chain's announcements go by one of them.
 const SKEW_MAX: f64 = 3000.0;
@@ -77,12 +79,12 @@ impl Timing {
 
     /// When it learns of the slot.
     pub fn announced_at(self) -> f64 {
-        self.lag_and_lead().0 - millis(NOTICE)
+        self.lag_and_lead().0 - millis(CHAIN.notice())
     }
 
     /// The slot's start as it sees it.
     pub fn start(self) -> Start {
-        Start::new(Self::RIGHT.clock(0.0), self.clock(self.announced_at()))
+        Start::new(Self::RIGHT.clock(0.0), self.clock(self.announced_at()), CHAIN)
     }
 
     /// The start for a node that wrongly takes no notice of when it was told.

@@ -14,7 +14,7 @@ mod witness;
 
 use std::time::Duration;
 
-use larkspur_verdict::{Count, Moment, NOTICE, Peer, Premises, Start, Timetable};
+use larkspur_verdict::{Count, Moment, Peer, Premises, Start, Timetable, Timing};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -38,7 +38,7 @@ fn at(millis: i64) -> Moment {
 /// The start of a slot that was announced so many milliseconds later than the node's clock expected.
 /// Either the chain lags or the clock is ahead, and the node cannot tell which.
 fn announced_late(millis: i64) -> Start {
-    Start::new(at(0), at(millis) - NOTICE)
+    Start::new(at(0), at(millis) - Timing::DEFAULT.notice(), Timing::DEFAULT)
 }
 
 /// Polls everybody that `count` has left. It gives up at some point, so that a bug cannot hang a test.

@@ -8,6 +8,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::BufMut;
+use larkspur_verdict::Timing;
 
 use crate::chain::slot::{SlotBuilder, SlotInfo};
 use crate::chain::validators::ValidatorSet;
@@ -93,9 +94,15 @@ const NEW_STAKED_SET: u8 = 2;
 #[derive(Debug, Default)]
 pub struct SlotCodec {
     set: Option<Arc<ValidatorSet>>,
+    timing: Timing,
 }
 
 impl SlotCodec {
+    /// A codec for the slots of a network with this `timing`, which the encoding leaves out.
+    pub fn new(timing: Timing) -> Self {
+        Self { set: None, timing }
+    }
+
     /// Appends the stream's next slot.
     pub fn encode(&mut self, out: &mut Vec<u8>, info: &SlotInfo) {
         let set = &info.validators;
@@ -142,6 +149,7 @@ impl SlotCodec {
             validators: self.set.clone().ok_or(Malformed)?,
             slot: input.u64()?,
             start: Time(input.u64()?),
+            timing: self.timing,
             randomness: input.array()?,
             committee: (0..input.u32()?).map(|_| input.validator()).collect::<Result<_, _>>()?,
             builder: {

@@ -8,7 +8,7 @@ use larkspur_grid::Hash;
 use crate::chain::slot::{Network, SlotBuilder, SlotInfo};
 use crate::chain::validators::ValidatorSet;
 use crate::identity::digest;
-use crate::time::{NOTICE, SLOT, Time};
+use crate::time::Time;
 
 /// A chain that needs no set-up: everything follows from a seed and a start time.
 ///
@@ -30,13 +30,17 @@ pub struct DevChain {
 impl DevChain {
     /// When `slot` starts.
     pub fn start_of(&self, slot: u64) -> Time {
-        Time(self.genesis.0.saturating_add(slot.saturating_mul(SLOT.as_micros() as u64)))
+        Time(
+            self.genesis
+                .0
+                .saturating_add(slot.saturating_mul(self.network.timing.slot().as_micros() as u64)),
+        )
     }
 
     /// The latest slot whose randomness is out at `now`.
     pub fn announced_by(&self, now: Time) -> Option<u64> {
-        let elapsed_us = (now + NOTICE).0.checked_sub(self.genesis.0)?;
-        Some(elapsed_us / SLOT.as_micros() as u64)
+        let elapsed_us = (now + self.network.timing.notice()).0.checked_sub(self.genesis.0)?;
+        Some(elapsed_us / self.network.timing.slot().as_micros() as u64)
     }
 
     /// The validators of `slot`.
@@ -50,6 +54,7 @@ impl DevChain {
         Arc::new(SlotInfo {
             slot,
             start: self.start_of(slot),
+            timing: self.network.timing,
             randomness,
             validators: validators.clone(),
             committee: validators.draw_committee(randomness, self.network.committee),

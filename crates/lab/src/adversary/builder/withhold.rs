@@ -26,7 +26,7 @@ use super::band_sender::BandSender;
 use super::forge::{forge, spoil};
 use super::reserve::{Reserve, cells_of};
 use crate::adversary::leak::Leak;
-use crate::population::{Population, SLOT, Who, slot_start};
+use crate::population::{Population, Who};
 use crate::scenario::{BuilderBehaviour, BuilderPlan, Tactic};
 
 /// How long the builder waits before it sends the same cells again. A victim asks many colluders
@@ -158,10 +158,14 @@ impl Withholding {
 
     /// The keeper is told that it asked for its pieces, so it passes them on only when asked.
     fn entrust_to_doomed(&mut self, env: &Env, band: Band) {
-        let start = slot_start(self.info.slot);
+        let start = self.population.slot_start(self.info.slot);
         let is_doomed = |peer: &Validator| {
             self.population.is_reachable(peer.0, start..start)
-                && !self.population.is_reachable(peer.0, start + SLOT..start + SLOT)
+                && !self.population.is_reachable(
+                    peer.0,
+                    start + self.population.timing().slot()
+                        ..start + self.population.timing().slot(),
+                )
         };
         let keeper = self.honest_custodians(env, band).into_iter().find(is_doomed);
         if let Some(stock) = &mut self.stock {

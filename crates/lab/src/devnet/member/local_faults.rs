@@ -12,7 +12,7 @@ use super::disk::FullSpans;
 use super::{MemberConfig, Notice};
 use crate::devnet::clock::Clock;
 use crate::devnet::shaper::Tap;
-use crate::population::{Population, SLOT, Strike, Who};
+use crate::population::{Population, Strike, Who};
 use crate::scenario::{Fault, FaultKind, Trigger};
 
 pub(super) struct LocalFaults {
@@ -57,8 +57,13 @@ impl LocalFaults {
         if now < self.next_look {
             return;
         }
-        self.next_look = now + SLOT;
-        for strike in self.population.strikes_on(node, now + 3 * SLOT).into_iter().skip(self.seen) {
+        self.next_look = now + self.population.timing().slot();
+        for strike in self
+            .population
+            .strikes_on(node, now + 3 * self.population.timing().slot())
+            .into_iter()
+            .skip(self.seen)
+        {
             self.seen += 1;
             match strike.armed_until {
                 None => self.impair(&strike, strike.at),

@@ -31,7 +31,7 @@ use super::shaper::{Cities, Shaper};
 use super::{DevnetError, Result, at, doing};
 use crate::adversary::{self, Flooder};
 use crate::participants::{Directory, Participants, key_seed, real_keys};
-use crate::population::{NOTICE, Population, Who, slot_at, slot_start};
+use crate::population::{Population, Who};
 use crate::scenario::Drown;
 
 /// The hidden subcommand under which a program that calls [`run`](super::run) must pass its one
@@ -100,7 +100,12 @@ pub fn run_member(config: &str) -> Result<()> {
     meet_everybody(&agreement, directory.clone(), who);
     io::stdin().read_to_end(&mut Vec::new()).map_err(doing("waiting for the start"))?;
     let clock = data.clock()?;
-    let participants = Participants::new(population.clone(), directory, clock.genesis(), real_keys);
+    let participants = Participants::new(
+        population.clone(),
+        directory,
+        clock.genesis(population.timing()),
+        real_keys,
+    );
     let participants = Arc::new(participants.with_keys(who, keys));
     clock.sleep_until(Duration::ZERO);
 
@@ -219,14 +224,15 @@ fn supply_blobs(
     handle: &Handle<dyn Machine>,
 ) {
     let now = clock.now();
-    let slots = (slot_at(now)..).take_while(|&slot| population.scenario().has_slot(slot));
-    for slot in
-        slots.filter(|&slot| population.builder_of(slot) == builder && slot_start(slot) > now)
+    let slots =
+        (population.slot_at(now)..).take_while(|&slot| population.scenario().has_slot(slot));
+    for slot in slots
+        .filter(|&slot| population.builder_of(slot) == builder && population.slot_start(slot) > now)
     {
-        clock.sleep_until(slot_start(slot) - NOTICE / 4);
+        clock.sleep_until(population.slot_start(slot) - population.timing().notice() / 4);
         let filler = population.blob(slot);
-        clock.sleep_until(slot_start(slot));
-        let bytes = offers.next_blob(clock.boot() + slot_start(slot), filler).into();
+        clock.sleep_until(population.slot_start(slot));
+        let bytes = offers.next_blob(clock.boot() + population.slot_start(slot), filler).into();
         if handle.input(Input::Blob { slot, bytes }).is_err() {
             return;
         }

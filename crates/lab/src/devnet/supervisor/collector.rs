@@ -4,14 +4,12 @@
 
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+
+use larkspur_wire::Timing;
 
 use crate::devnet::clock::Clock;
-use crate::population::{slot_at, slot_start};
+use crate::population::LabTime;
 use crate::records::History;
-
-/// How long before a slot the journals are collected: rows are complete, and all is quiet.
-const COLLECTS_BEFORE: Duration = Duration::from_secs(3);
 
 pub(super) struct Collector {
     running: Sender<()>,
@@ -19,11 +17,18 @@ pub(super) struct Collector {
 }
 
 impl Collector {
-    pub(super) fn start(mut history: History, clock: Clock, is_endless: bool) -> Self {
+    pub(super) fn start(
+        mut history: History,
+        clock: Clock,
+        timing: Timing,
+        is_endless: bool,
+    ) -> Self {
         let (running, ended) = mpsc::channel();
+        // Late between a deadline and the next slot, rows are complete and all is quiet.
+        let lead = (timing.slot() - timing.deadline()) * 3 / 8;
         let wait = move || {
-            let next_slot = slot_at(clock.now() + COLLECTS_BEFORE) + 1;
-            ended.recv_timeout(clock.until(slot_start(next_slot) - COLLECTS_BEFORE))
+            let next_slot = timing.slot_at(clock.now() + lead) + 1;
+            ended.recv_timeout(clock.until(timing.slot_start(next_slot) - lead))
         };
         let collect = move || {
             while is_endless && wait() == Err(RecvTimeoutError::Timeout) {

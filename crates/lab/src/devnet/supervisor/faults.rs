@@ -10,7 +10,7 @@ use larkspur_store::{RealFolder, VerdictLog};
 
 use super::fleet::Fleet;
 use crate::devnet::{Result, at};
-use crate::population::{DEADLINE, Population, SLOT, Strike};
+use crate::population::{Population, Strike};
 use crate::records::{Actor, Entry, Fact, Place};
 use crate::scenario::{FaultKind, OLD_DISK_AGE};
 use crate::timer_queue::TimerQueue;
@@ -56,13 +56,13 @@ impl Faults {
                 Step::Begin => {
                     fleet.cut_power(node);
                     if kind.replaces_disk() {
-                        entries.extend(verdicts_on_disk(fleet, node, now));
+                        entries.extend(verdicts_on_disk(population, fleet, node, now));
                         self.replace_disk(fleet, &strike, due)?;
                     }
                 }
                 Step::End if kind == FaultKind::Pause => fleet.resume(node),
                 Step::End => {
-                    entries.extend(verdicts_on_disk(fleet, node, now));
+                    entries.extend(verdicts_on_disk(population, fleet, node, now));
                     fleet.restore_power(node, now)?;
                 }
             }
@@ -84,18 +84,20 @@ impl Faults {
     }
 
     fn plan(&mut self, population: &Population, fleet: &Fleet, now: Duration) {
-        if now + OLD_DISK_AGE + SLOT <= self.planned_until {
+        if now + OLD_DISK_AGE + population.timing().slot() <= self.planned_until {
             return;
         }
-        self.armed.retain(|strike| strike.armed_until >= Some(now.saturating_sub(SLOT)));
-        let span = self.planned_until..now + OLD_DISK_AGE + 2 * SLOT;
+        self.armed.retain(|strike| {
+            strike.armed_until >= Some(now.saturating_sub(population.timing().slot()))
+        });
+        let span = self.planned_until..now + OLD_DISK_AGE + 2 * population.timing().slot();
         self.planned_until = span.end;
         for strike in population.strikes(span) {
             // A host that joins late has been spared the faults that are over.
             let is_over =
                 strike.ends(strike.armed_until.unwrap_or(strike.at)).is_some_and(|it| it < now);
             if fleet.has(strike.node) && strike.fault.kind.stops_node() && !is_over {
-                self.plan_copies(&strike, now);
+                self.plan_copies(population, &strike, now);
                 match strike.armed_until {
                     Some(_) => self.armed.push(strike),
                     None => self.schedule(strike.clone(), strike.at),
@@ -105,8 +107,10 @@ impl Faults {
     }
 
     /// A vote comes soon after its fault is armed, or else in the slot that ends the wait.
-    fn plan_copies(&mut self, strike: &Strike, now: Duration) {
-        let last_slot = strike.armed_until.map(|until| until - DEADLINE - SLOT / 12);
+    fn plan_copies(&mut self, population: &Population, strike: &Strike, now: Duration) {
+        let last_slot = strike
+            .armed_until
+            .map(|until| until - population.timing().deadline() - population.timing().slot() / 12);
         let may_begin = [strike.at].into_iter().chain(last_slot.filter(|&at| at > strike.at));
         for due in may_begin.filter_map(|at| at.checked_sub(OLD_DISK_AGE)) {
             if strike.fault.kind == FaultKind::OldDisk && due >= now {
@@ -144,12 +148,17 @@ impl Faults {
 }
 
 /// What the log of `node` holds, as entries for the records. A log that cannot be read shows none.
-pub(super) fn verdicts_on_disk(fleet: &Fleet, node: u32, now: Duration) -> Vec<Entry> {
+pub(super) fn verdicts_on_disk(
+    population: &Population,
+    fleet: &Fleet,
+    node: u32,
+    now: Duration,
+) -> Vec<Entry> {
     let folder = RealFolder::open(fleet.data().disk(node)).ok();
     let verdicts = folder.and_then(|folder| VerdictLog::inspect(&folder).ok()).unwrap_or_default();
     let shown = |verdict: &larkspur_wire::Verdict| {
         let fact = Fact::Shown { verdict: verdict.into(), place: Place::Disk };
-        Entry::at(now, verdict.slot, Actor::Node(node), fact)
+        Entry::at(population.timing(), now, verdict.slot, Actor::Node(node), fact)
     };
     verdicts.iter().map(shown).collect()
 }

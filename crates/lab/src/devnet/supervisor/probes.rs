@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use larkspur_protocol::{Counters, Input, Machine, Output, Reader, Work};
 use larkspur_runtime::{Observer, Runtime, Udp};
-use larkspur_wire::{Purpose, Time};
+use larkspur_wire::{Purpose, Time, Timing};
 
 use super::{News, Rank, local_flood};
 use crate::adversary::Flood;
@@ -140,8 +140,15 @@ impl ProbeContext {
             audits.begin(participants, self.clock.now(), round, (node, contact.address));
         }
         let (results, outputs, wake_at, counters) = Default::default();
-        let mut auditor =
-            Auditor { clock: self.clock, audits, results, outputs, wake_at, counters };
+        let mut auditor = Auditor {
+            timing: self.participants.population().timing(),
+            clock: self.clock,
+            audits,
+            results,
+            outputs,
+            wake_at,
+            counters,
+        };
         let mut udp = Udp::bind((Ipv4Addr::UNSPECIFIED, 0).into())?;
         let has_ended = |it: &Auditor| it.audits.next_at() == NEVER;
         Runtime::new()?.run_until(&mut auditor, &mut udp, &mut (), has_ended)?;
@@ -163,6 +170,7 @@ impl Observer for Recorder {
 
 /// Several audits behind one socket. They go by the true clock.
 struct Auditor {
+    timing: Timing,
     clock: Clock,
     audits: Audits,
     results: Vec<Entry>,
@@ -182,7 +190,7 @@ impl Machine for Auditor {
         if self.outputs.is_empty() {
             let (lab_now, purpose) = (self.clock.now(), Purpose::Read);
             let send = |to, bytes| self.outputs.push_back(Output::Send { to, bytes, purpose });
-            self.results.extend(self.audits.advance(lab_now, send));
+            self.results.extend(self.audits.advance(self.timing, lab_now, send));
             let due = Some(self.audits.next_at()).filter(|&due| due != NEVER);
             self.wake_at = due.map(|due| now + due.saturating_sub(lab_now));
         }

@@ -3,14 +3,17 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use larkspur_wire::Timing;
+
 use crate::adversary;
 use crate::devnet::Progress;
 use crate::devnet::member::Decision;
 use crate::participants::Participants;
-use crate::population::{DEADLINE, slot_start};
+use crate::population::LabTime;
 
 pub(super) struct Scoreboard {
     slot: u64,
+    timing: Timing,
     /// The steady honest nodes of this host, with when each said "available", if that was on time.
     times_ms: BTreeMap<u32, Option<i64>>,
     decided: usize,
@@ -30,15 +33,16 @@ impl Scoreboard {
         let steady =
             nodes.filter(|&node| roster[node as usize].honest && roster[node as usize].steady);
         let times_ms = steady.map(|node| (node, None)).collect();
-        Self { slot, times_ms, decided: 0, lag_max: Duration::ZERO }
+        let timing = participants.population().timing();
+        Self { slot, timing, times_ms, decided: 0, lag_max: Duration::ZERO }
     }
 
     /// Counts `decision` if it belongs here, and then says how far the slot has come.
     pub(super) fn add(&mut self, decision: &Decision) -> Option<Progress> {
         let time_ms =
             self.times_ms.get_mut(&decision.node).filter(|_| decision.slot == self.slot)?;
-        let took = decision.at.saturating_sub(slot_start(self.slot));
-        let is_on_time = decision.available.is_some() && took <= DEADLINE;
+        let took = decision.at.saturating_sub(self.timing.slot_start(self.slot));
+        let is_on_time = decision.available.is_some() && took <= self.timing.deadline();
         *time_ms = is_on_time.then_some(took.as_millis() as i64);
         self.decided += 1;
         self.lag_max = self.lag_max.max(decision.lag_max);

@@ -188,7 +188,7 @@ impl Config {
             (lead_s, _) => lead_s.unwrap_or(0),
         };
         Ok(NodeSettings {
-            retention: Duration::from_secs(self.custody_s.into()),
+            retention: Some(Duration::from_secs(self.custody_s.into())),
             ignores_silence: self.silence == Some(Silence::Ignore),
             randomness_lead: Duration::from_secs(lead_s.into()),
             confirm: self.confirm.into(),

@@ -8,7 +8,7 @@
 //! colluder in each band could spoil its columns (`journal/holding.md`).
 
 use larkspur_grid::{Axis, Manifest};
-use larkspur_wire::{Band, SLOT, Time};
+use larkspur_wire::{Band, Time};
 use rand::seq::SliceRandom;
 
 use super::drafts::Drafts;
@@ -23,7 +23,8 @@ use crate::tuning::fetch::STAKE_FOR_BLOB;
 /// Whether the blob of `manifest` takes this node's downlink longer than any slot leaves for it.
 pub(super) fn outlasts_a_slot(env: &Env, manifest: &Manifest) -> bool {
     let bits = 8.0 * PIECE_OVERHEAD * manifest.layout().length() as f64;
-    bits > (SLOT - OTHERS_HOLD_FROM).as_secs_f64() * env.link().down_bits_per_s as f64
+    bits > (env.timing().slot() - OTHERS_HOLD_FROM).as_secs_f64()
+        * env.link().down_bits_per_s as f64
 }
 
 /// One attempt to fetch half of a slot's columns.

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 
 use larkspur_grid::Axis;
 use larkspur_verdict::{Count, DOWN_MAX, Premises};
-use larkspur_wire::{Band, HeaderId, Message, Poll, Question, SLOT, Time, Validator};
+use larkspur_wire::{Band, HeaderId, Message, Poll, Question, Time, Validator};
 use rand::RngExt;
 
 use crate::archive::inventory::Entry;
@@ -49,7 +49,7 @@ impl Receipts {
             poll: Poll { slot: info.slot, question: Question::Custodian, header, nonce },
             unsent: Vec::new(),
             turns: 0,
-            turn_at: env.now() + SLOT,
+            turn_at: env.now() + env.timing().slot(),
         })
     }
 
@@ -65,7 +65,7 @@ impl Receipts {
             (self.unsent, self.turn_at) = (known.copied().collect(), env.now() + ROUND_GAP);
             return false;
         }
-        self.turn_at = env.now() + SLOT * 2u32.saturating_pow(self.turns / 2);
+        self.turn_at = env.now() + env.timing().slot() * 2u32.saturating_pow(self.turns / 2);
         self.count.passes_without(self.crashes)
     }
 

@@ -26,7 +26,7 @@ use std::sync::Arc;
 
 use larkspur_grid::Context;
 use larkspur_verdict::Premises;
-use larkspur_wire::{Band, Message, Piece, SLOT, SlotInfo, Time, Validator};
+use larkspur_wire::{Band, Message, Piece, SlotInfo, Time, Validator};
 
 pub(super) use self::member::Decoded;
 use self::member::Member;
@@ -260,7 +260,7 @@ impl Streams {
     /// When the streams are over for everybody, if any is running here after the live slot.
     pub fn outlive_slot_until(&self) -> Option<Time> {
         (self.member.is_some() && self.phase != Phase::Waiting || self.server.has_served())
-            .then(|| self.terms.info.start + SLOT)
+            .then(|| self.terms.info.end())
     }
 
     /// The next request, or ping, or within a small share an answer that is not a piece.

@@ -9,7 +9,7 @@ use larkspur_grid::{Axis, Context, Side};
 use larkspur_protocol::{AddressBook, LinkRates, Setup, View};
 use larkspur_wire::{
     Band, Channel, Contact, DevChain, Identity, Keys, Message, Network, SecretKey, Share, Silence,
-    SlotBuilder, Time, Validator, ValidatorSet,
+    SlotBuilder, Time, Timing, Validator, ValidatorSet,
 };
 
 /// A validator's number.
@@ -42,6 +42,7 @@ impl Population {
     pub fn with(addresses: Vec<SocketAddr>, make_keys: fn([u8; 32]) -> Arc<dyn Keys>) -> Self {
         let builder = addresses.len() - 1;
         let network = Network {
+            timing: Timing::DEFAULT,
             chain: [1; 32],
             side: Side::MIN,
             committee: builder as u32 / 2,
