@@ -95,3 +95,17 @@ Moving code removes none. These steps together left `protocol`, `wire` and `verd
 owner, two new module headers and the table of timers cost what the lists and the wrappers had. No public item lacked a caller.
 A search for repeated runs of six lines found none that was more than a signature, or the
 accessors that a piece and a page share. What makes the protocol smaller is deleting rules, which has entries of its own.
+
+## `node`, split by job
+
+`crates/node` had grown to 27,038 lines with eight jobs. It is now ten crates, of which `node` itself has 6,600 lines.
+
+- Two crates were not planned. `text` exists because `rollup` and `http` both write JSON, and neither should need the other.
+  `sizing` has the formulas for links, which the lab, the builder and the doctor share.
+- `Payload::hash` left the rollup formats for `builder`. It was their only use of Tokio, and `vectors` now builds without it.
+- `Snapshot` had 39 fields. The announced slots (`Schedule`) and the copy of the verdict log (`LogCopy`) became types of their
+  own. They stay under one lock, because a verdict is told only if its slot's randomness matches the schedule's.
+- The gateway's histories moved to `tests/`, but are still compiled into the crate by `#[path]`. As an ordinary suite they would
+  have made the index, the catalogue and the records public.
+- Two things were `cfg(test)` across what are now crates: wake-ups in a fixed order, and a feigned suspension. They are the
+  runtime's `testing` feature.

@@ -52,3 +52,12 @@ compilers were using too, and the others passed 24 at a time at a load of 50 to 
 - **Computing on the reserved cores at idle priority.** It could gain 3 minutes. It was not tried, because a real-time test would then share caches and kernel locks with it.
 - **Reusing a pass while a binary's hash is unchanged.** A run of CI should show that the tests pass, and not that they once did.
 - **More blocks of ports.** 32 cases and one of 256 nodes take about 100 of the 178.
+
+## A test in virtual time that still failed at random
+
+A whole run on 8020693f passed 527 of 528 steps. The other was `a_claim_of_nearly_everything_is_not_passed_for_ever_by_smaller_ones`,
+which had passed in the run before. Alone it failed 90 of 400 times. The first guess, the order of a `HashMap`, was wrong: ranks are unique.
+Beside eight parties, the large claim waits for the present round and two more, which is exactly the test's 15 s. `tokio::select!` polls
+its branches in a random order, and so decided both who came first and whether the grant or the timeout won the last instant.
+The test is now `biased`, with the same limit and twelve moments of arrival, and passed 400 of 400. The other unit suites of the crates
+with I/O were then run 14 to 100 times each on a busy machine, without their histories, and none failed.
