@@ -23,6 +23,7 @@ pub mod referral;
 mod report;
 mod service;
 pub mod twin;
+mod twin_claims;
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, PoisonError};

@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use super::informants::Informants;
 use super::record;
-use super::twin::Twins;
+use super::twin_claims::Twins;
 
 /// How long an answer is waited for: a handshake and a retry.
 const PATIENCE: Duration = Duration::from_secs(3);
