@@ -47,6 +47,10 @@ impl Domain {
         Self(self.hash(scope))
     }
 
+    pub fn key(&self) -> &[u8] {
+        &self.0
+    }
+
     pub fn hash(self, input: &[u8]) -> Hash {
         blake3::keyed_hash(&self.0, input).into()
     }

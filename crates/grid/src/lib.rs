@@ -54,6 +54,7 @@ mod inclusion;
 mod layout;
 mod line;
 mod manifest;
+pub mod memo;
 mod pages;
 mod strand;
 mod strand_encoder;

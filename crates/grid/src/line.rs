@@ -1,12 +1,15 @@
 //! A whole row or column with its Merkle tree: what a custodian keeps, and proves cells from.
 
 use std::fmt;
+use std::sync::Arc;
 
 use crate::code;
+use crate::commitment::Commitment;
 use crate::error::{Error, Result, expect_length};
 use crate::geometry::{Axis, CELL_BYTES, LineId, Side};
 use crate::hash::Hash;
 use crate::manifest::Manifest;
+use crate::memo;
 use crate::tree::LineTree;
 
 /// All the cells of one line, which match its committed root.
@@ -14,6 +17,12 @@ use crate::tree::LineTree;
 pub struct Line {
     id: LineId,
     side: Side,
+    body: Arc<Body>,
+}
+
+/// A line's cells and their tree, which its copies share.
+#[derive(PartialEq, Eq)]
+pub(crate) struct Body {
     cells: Vec<u8>,
     tree: LineTree,
 }
@@ -27,7 +36,13 @@ impl Line {
     pub fn from_data(manifest: &Manifest, id: LineId, first_half: &[u8]) -> Result<Self> {
         let line = Self::from_data_without_fingerprint(manifest, id, first_half)?;
         if let LineId::Column(column) = id {
-            manifest.check_fingerprint(column, &first_half[..manifest.layout().column_bytes()])?;
+            // The cells have matched their root, so the commitment determines them.
+            let Commitment { lines_root, fingerprints_root, .. } = manifest.commitment();
+            let inputs: [&[u8]; _] =
+                [b"fingerprint", lines_root, fingerprints_root, &column.0.to_le_bytes()];
+            let used_cells = &first_half[..manifest.layout().column_bytes()];
+            let passes = || manifest.check_fingerprint(column, used_cells).is_ok();
+            memo::recall_check(&inputs, passes).then_some(()).ok_or(Error::WrongFingerprint)?;
         }
         Ok(line)
     }
@@ -44,6 +59,10 @@ impl Line {
         let side = manifest.context().side;
         let root = manifest.root(id)?;
         expect_length(first_half, side.half_line_bytes())?;
+        let key = (manifest.commitment().lines_root, id);
+        if let Some(body) = memo::line(key).filter(|body| body.cells.starts_with(first_half)) {
+            return Ok(Self { id, side, body });
+        }
         let cells = code::encode(side.half(), CELL_BYTES, first_half, 0..side.get());
         let line = Self::unchecked(manifest, id, cells);
         if line.root() != root {
@@ -53,6 +72,7 @@ impl Line {
         if matches!(id, LineId::Column(_)) && unused.iter().fold(0, |bits, byte| bits | byte) != 0 {
             return Err(Error::DataInUnusedRows);
         }
+        memo::keep_line(key, &line.body);
         Ok(line)
     }
 
@@ -68,7 +88,7 @@ impl Line {
 
     pub(crate) fn unchecked(manifest: &Manifest, id: LineId, cells: Vec<u8>) -> Self {
         let tree = LineTree::new(&manifest.cell_domain().hash_chunks::<CELL_BYTES>(&cells));
-        Self { id, side: manifest.context().side, cells, tree }
+        Self { id, side: manifest.context().side, body: Arc::new(Body { cells, tree }) }
     }
 
     /// Which line this is.
@@ -81,21 +101,21 @@ impl Line {
     /// # Panics
     /// If `index` is not below the grid's side.
     pub fn cell(&self, index: u16) -> &[u8] {
-        &self.cells[usize::from(index) * CELL_BYTES..][..CELL_BYTES]
+        &self.body.cells[usize::from(index) * CELL_BYTES..][..CELL_BYTES]
     }
 
     /// The first half of the cells, which determines the rest.
     pub fn data(&self) -> &[u8] {
-        &self.cells[..self.side.half_line_bytes()]
+        &self.body.cells[..self.side.half_line_bytes()]
     }
 
     /// The root of the line's tree.
     pub fn root(&self) -> Hash {
-        self.tree.root()
+        self.body.tree.root()
     }
 
     pub(crate) fn tree(&self) -> &LineTree {
-        &self.tree
+        &self.body.tree
     }
 
     /// One cell or an aligned pair, then its path, for [`Manifest::verify`]. Empty unless
@@ -106,7 +126,7 @@ impl Line {
         }
         let mut proven = Vec::with_capacity(self.side.proven_cells_bytes(count));
         (first..first + count).for_each(|index| proven.extend_from_slice(self.cell(index)));
-        self.tree.append_path(first.into(), count.into(), &mut proven);
+        self.body.tree.append_path(first.into(), count.into(), &mut proven);
         proven
     }
 }

@@ -12,6 +12,7 @@ use crate::fingerprint::{self, Challenge, Fingerprint};
 use crate::geometry::{CELL_BYTES, Column, LineId, Side};
 use crate::hash::{Domain, Hash};
 use crate::layout::Layout;
+use crate::memo;
 use crate::pages::{PAGE_SHARD_BYTES, Pages, pages_needed};
 use crate::tree::LineTree;
 
@@ -66,11 +67,23 @@ impl Manifest {
     pub fn from_bytes(context: Context, commitment: Commitment, bytes: &[u8]) -> Result<Self> {
         context.side.check_fits(commitment.length as usize)?;
         expect_length(bytes, Self::byte_length(context.side))?;
-        let manifest = Self::with_commitment(context, commitment.length, bytes.to_vec());
-        if manifest.commitment != commitment {
+        let Commitment { length, lines_root, fingerprints_root, pages_root } = &commitment;
+        let (cell_domain, size) = (context.bind(Domain::CELL), length.to_le_bytes());
+        let inputs: [&[u8]; _] = [
+            b"manifest",
+            cell_domain.key(),
+            &size,
+            lines_root,
+            fingerprints_root,
+            pages_root,
+            bytes,
+        ];
+        let matches =
+            || Self::with_commitment(context, *length, bytes.to_vec()).commitment == commitment;
+        if !memo::recall_check(&inputs, matches) {
             return Err(Error::WrongManifest);
         }
-        Ok(manifest)
+        Ok(Self { context, commitment, cell_domain, bytes: bytes.to_vec() })
     }
 
     /// Rebuilds and checks a manifest from [`pages_needed`] or more pages, with their indexes.
@@ -136,11 +149,16 @@ impl Manifest {
         }
         expect_length(proven, self.context.side.proven_cells_bytes(count))?;
         let (bytes, path) = proven.split_at(usize::from(count) * CELL_BYTES);
-        let node = match self.cell_domain.hash_chunks::<CELL_BYTES>(bytes).as_slice() {
-            [left, right] => LineTree::parent(left, right),
-            leaves => leaves[0],
+        let leads_to_root = || {
+            let node = match self.cell_domain.hash_chunks::<CELL_BYTES>(bytes).as_slice() {
+                [left, right] => LineTree::parent(left, right),
+                leaves => leaves[0],
+            };
+            LineTree::climb(node, usize::from(first / count), path) == root
         };
-        if LineTree::climb(node, usize::from(first / count), path) != root {
+        let place = [first, count].map(u16::to_le_bytes);
+        let inputs = [b"cells", self.cell_domain.key(), &root, place.as_flattened(), proven];
+        if !memo::recall_check(&inputs, leads_to_root) {
             return Err(Error::WrongRoot);
         }
         Ok(VerifiedCells { line, first, bytes })

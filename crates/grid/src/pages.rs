@@ -8,6 +8,7 @@ use crate::commitment::{Commitment, Context, manifest_bytes};
 use crate::error::{Error, Result, expect_length};
 use crate::geometry::Side;
 use crate::hash::{Domain, ShortHash, shorten};
+use crate::memo;
 use crate::tree::ShortTree;
 
 /// The size of a page without its path.
@@ -75,7 +76,8 @@ pub fn check_page(
     }
     expect_length(proven, proven_page_bytes(context.side))?;
     let (shard, path) = proven.split_at(PAGE_SHARD_BYTES);
-    let leaf = shorten(context.bind(Domain::PAGE).hash(shard));
-    let is_committed = ShortTree::climb(leaf, index, path) == commitment.pages_root;
-    is_committed.then_some(()).ok_or(Error::WrongRoot)
+    let domain = context.bind(Domain::PAGE);
+    let climb = || ShortTree::climb(shorten(domain.hash(shard)), index, path);
+    let root = memo::recall(&[b"page", domain.key(), &index.to_le_bytes(), proven], climb);
+    (root == commitment.pages_root).then_some(()).ok_or(Error::WrongRoot)
 }

@@ -23,6 +23,7 @@ use crate::commitment::Context;
 use crate::error::{Error, Result};
 use crate::geometry::{CELL_BYTES, Side};
 use crate::hash::{Domain, Hash, ShortHash, shorten};
+use crate::memo;
 use crate::tree::ShortTree;
 
 /// The largest piece, which with its proof still fits a packet.
@@ -123,15 +124,22 @@ impl StrandLayout {
             return None;
         }
         let (piece, path) = proven_piece.split_at(self.piece_bytes());
-        Some(ShortTree::climb(self.leaf(strand, piece)?, lane.into(), path))
+        let place = [strand, lane, piece.len() as u16].map(u16::to_le_bytes);
+        let inputs = [b"strand root", self.part_domain.key(), place.as_flattened(), proven_piece];
+        let climb = || ShortTree::climb(self.hash_piece(strand, piece), lane.into(), path);
+        Some(memo::recall(&inputs, climb))
     }
 
     /// The leaf that `piece` makes in the tree of `strand`. `None` if its length is wrong.
     pub fn leaf(&self, strand: u16, piece: &[u8]) -> Option<ShortHash> {
-        (piece.len() == self.piece_bytes()).then(|| {
-            let summary = summarise(&self.part_domain.hash_chunks::<PART_BYTES>(piece));
-            shorten(Domain::PIECE.numbered(strand).hash(summary.as_flattened()))
-        })
+        let inputs = [b"leaf", self.part_domain.key(), &strand.to_le_bytes(), piece];
+        (piece.len() == self.piece_bytes())
+            .then(|| memo::recall(&inputs, || self.hash_piece(strand, piece)))
+    }
+
+    fn hash_piece(&self, strand: u16, piece: &[u8]) -> ShortHash {
+        let summary = summarise(&self.part_domain.hash_chunks::<PART_BYTES>(piece));
+        shorten(Domain::PIECE.numbered(strand).hash(summary.as_flattened()))
     }
 
     /// Rebuilds the first half of each of a lane's columns from [`Self::needed`] or more of its

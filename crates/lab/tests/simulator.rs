@@ -107,6 +107,24 @@ fn runs_are_the_same_on_any_number_of_threads(silence: Silence) {
 }
 
 #[test]
+fn a_run_with_forgers_is_the_same_when_every_node_computes_every_hash_itself() {
+    let scenario = small(
+        "slots = 2
+        malicious = [{ share = 0.3, behaviour = 'corrupt' }, { share = 0.3, behaviour = 'ruthless' }]
+        builder = [{ slots = '1', behaviour = 'bad-encoding' }]
+        expect.audit = '0'",
+    );
+    let run = |options| {
+        let outcome = simulate_with(scenario.clone(), &options, |_| false);
+        (outcome.entries(0), outcome.entries(1), outcome.finished)
+    };
+    // A machine that is tampered with makes its own MACs.
+    let tamper: sim::Tamper = std::sync::Arc::new(|_, machine| machine);
+    let apart = Options { without_memo: true, tamper: Some(tamper), ..Options::default() };
+    assert!(run(apart) == run(Options::default()));
+}
+
+#[test]
 fn nodes_on_crowded_hosts_are_on_time_from_the_first_slot_and_on_any_number_of_threads() {
     // A smaller network sends fewer packets, so its racks take fewer.
     let mut scenario = public("crowded-liar", Overrides { grid: Some(32), ..Overrides::default() });

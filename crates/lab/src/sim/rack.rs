@@ -16,8 +16,8 @@ const WAIT_MAX: Duration = Duration::from_secs(1);
 pub(super) struct Rack {
     per_packet: Duration,
     free_at: Duration,
-    /// Packets that have not arrived yet, each with its node's place.
-    coming: BinaryHeap<(Packet, usize)>,
+    /// Packets that have not arrived yet.
+    coming: BinaryHeap<Packet>,
 }
 
 impl Rack {
@@ -29,19 +29,19 @@ impl Rack {
         }
     }
 
-    pub(super) fn expect(&mut self, place: usize, packet: Packet) {
-        self.coming.push((packet, place));
+    pub(super) fn expect(&mut self, packet: Packet) {
+        self.coming.push(packet);
     }
 
     /// When the next packet arrives, in nanoseconds.
     pub(super) fn next_ns(&self) -> u64 {
-        self.coming.peek().map_or(u64::MAX, |(packet, _)| packet.flight().arrives.as_nanos() as u64)
+        self.coming.peek().map_or(u64::MAX, |packet| packet.arrives_ns)
     }
 
-    /// Delivers all that arrives before `until` to its node's place. All of it must have been sent by now.
-    pub(super) fn run(&mut self, until: Duration, mut deliver: impl FnMut(usize, Packet)) {
+    /// Delivers all that arrives before `until`. All of it must have been sent by now.
+    pub(super) fn run(&mut self, until: Duration, mut deliver: impl FnMut(Packet)) {
         while self.next_ns() < until.as_nanos() as u64 {
-            let (mut packet, place) = self.coming.pop().expect("a packet is due");
+            let mut packet = self.coming.pop().expect("a packet is due");
             let arrives = packet.flight().arrives;
             if self.free_at > arrives + WAIT_MAX {
                 packet.is_refused = true;
@@ -49,7 +49,7 @@ impl Rack {
                 self.free_at = self.free_at.max(arrives) + self.per_packet;
                 packet.hold_until(self.free_at);
             }
-            deliver(place, packet);
+            deliver(packet);
         }
     }
 }

@@ -1,31 +1,34 @@
-//! How packets get from one host to another: a mailbox for each host.
+//! How packets get from one host to another.
 //!
-//! Threads fill a mailbox in any order. Its owner sorts the packets by arrival, sender and the
-//! sender's own count, which no thread's timing can change.
+//! Each thread puts the packets that it sends into a [`Calendar`] of its own. When their window
+//! begins they are dealt out to their receivers, who sort them by arrival, sender and the sender's
+//! own count, which no thread's timing can change.
 
-use std::collections::BinaryHeap;
 use std::net::SocketAddr;
-use std::sync::Mutex;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
+use bytes::Bytes;
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
+use super::calendar::Calendar;
 use super::lock;
 use super::packet::{Packet, owner};
 use super::rack::Rack;
 use crate::population::{Population, Who};
 
-/// Where a host is: its mailbox, and its city.
+/// With fewer packets than this to deal out, waking other threads costs more than it saves.
+const PARALLEL_PACKETS_MIN: usize = 4000;
+
+/// Where a host is: its place among the hosts, and its city.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Location {
     pub(super) place: usize,
     pub(super) city: usize,
 }
 
-/// Routes packets to mailboxes: the nodes', then the builders', then those that readers take turns
+/// Routes packets to places: the nodes', then the builders', then those that readers take turns
 /// with.
 #[derive(Debug)]
 pub(super) struct Router {
@@ -33,21 +36,21 @@ pub(super) struct Router {
     builders: u32,
     cities: Vec<u16>,
     readers: FxHashMap<u32, Location>,
-    mailboxes: Vec<Mailbox>,
-    /// When the first packet in each mailbox arrives, side by side so that a scan is quick.
-    first_ns: Vec<AtomicU64>,
+    /// The length of a window.
+    window_ns: u64,
+    /// One for each thread.
+    calendars: Vec<Sent>,
     /// The shared network interfaces, if the scenario has any. Nodes are dealt out to them in turn.
     racks: Vec<Mutex<Rack>>,
 }
 
-/// The packets on their way to one host. It fills a cache line, so that threads that write to
-/// neighbouring mailboxes do not hinder each other.
+/// The packets that one thread has sent. It fills its cache lines, so that threads do not hinder each other.
 #[derive(Debug, Default)]
-#[repr(align(64))]
-struct Mailbox(Mutex<Vec<Packet>>);
+#[repr(align(128))]
+struct Sent(Mutex<Calendar>);
 
 impl Router {
-    pub(super) fn new(population: &Population) -> Self {
+    pub(super) fn new(population: &Population, window: Duration) -> Self {
         let cities: Vec<u16> =
             population.validators().map(|who| population.city(who) as u16).collect();
         let machines = &population.scenario().machines;
@@ -56,26 +59,23 @@ impl Router {
             nodes: population.nodes(),
             builders: population.builders(),
             readers: FxHashMap::default(),
-            mailboxes: cities.iter().map(|_| Mailbox::default()).collect(),
-            first_ns: cities.iter().map(|_| AtomicU64::new(u64::MAX)).collect(),
+            window_ns: window.as_nanos() as u64,
+            calendars: (0..rayon::current_num_threads()).map(|_| Sent::default()).collect(),
             cities,
         }
     }
 
     /// Gives `reader` a location, which is an unused one or else the next.
     pub(super) fn admit(&mut self, reader: u32, location: Location) {
-        if location.place == self.mailboxes.len() {
-            self.mailboxes.push(Mailbox::default());
-            self.first_ns.push(AtomicU64::new(u64::MAX));
-        }
         self.readers.insert(reader, location);
     }
 
-    /// Frees the location of `reader`, and drops whatever is still on its way there.
-    pub(super) fn dismiss(&mut self, reader: u32) {
-        if let Some(location) = self.readers.remove(&reader) {
-            self.collect(location.place, &mut BinaryHeap::new());
-        }
+    /// Frees the locations of `readers`, and drops whatever is still on its way there.
+    pub(super) fn dismiss(&mut self, readers: &[u32]) {
+        let locations = readers.iter().filter_map(|reader| self.readers.remove(reader));
+        let mut places: Vec<u32> = locations.map(|location| location.place as u32).collect();
+        places.sort_unstable();
+        self.calendars.iter().for_each(|sent| lock(&sent.0).forget(&places));
     }
 
     /// The location at `address`, unless nobody is there.
@@ -89,46 +89,75 @@ impl Router {
         Some(Location { place, city: self.cities[place].into() })
     }
 
-    /// Sends a packet to the mailbox at `place`, through its owner's rack if there is one.
-    pub(super) fn deliver(&self, place: usize, packet: Packet) {
-        match place.checked_rem(self.racks.len()).filter(|_| place < self.nodes as usize) {
-            Some(rack) => lock(&self.racks[rack]).expect(place, packet),
-            None => self.put(place, packet),
-        }
+    /// The calling thread's way to send. While it is held, the thread must not wait for `rayon`.
+    pub(super) fn outbox(&self) -> Outbox<'_> {
+        let thread = rayon::current_thread_index().expect("the simulator has a pool of threads");
+        Outbox { router: self, calendar: lock(&self.calendars[thread].0) }
     }
 
-    /// When the next packet reaches any rack, in nanoseconds.
-    pub(super) fn racks_next_ns(&self) -> Option<u64> {
-        self.racks.iter().map(|rack| lock(rack).next_ns()).min()
+    /// A time in the first window in which a packet reaches a rack or a host, in nanoseconds.
+    pub(super) fn next_ns(&self) -> Option<u64> {
+        let windows = self.calendars.iter().filter_map(|sent| lock(&sent.0).first());
+        let racks = self.racks.iter().map(|rack| lock(rack).next_ns());
+        windows.map(|window| window * self.window_ns).chain(racks).min()
     }
 
     /// Has the racks hand on all that reaches them before `until`.
     pub(super) fn run_racks(&self, until: Duration) {
-        self.racks
-            .par_iter()
-            .with_min_len(8)
-            .for_each(|rack| lock(rack).run(until, |place, packet| self.put(place, packet)));
+        self.racks.par_iter().with_min_len(8).for_each(|rack| {
+            let mut outbox = self.outbox();
+            lock(rack).run(until, |mut packet| {
+                let payload = std::mem::take(&mut packet.bytes);
+                outbox.put(packet, &payload);
+            });
+        });
     }
 
-    pub(super) fn put(&self, place: usize, packet: Packet) {
-        let mut mailbox = lock(&self.mailboxes[place].0);
-        if packet.arrives_ns < self.first_ns[place].load(Relaxed) {
-            self.first_ns[place].store(packet.arrives_ns, Relaxed);
+    /// Takes the packets that arrive in the window with this `number`. Each thread's are dealt out to so
+    /// many `groups`, each of `group_size` neighbouring places.
+    pub(super) fn take(
+        &self,
+        number: u64,
+        groups: usize,
+        group_size: usize,
+    ) -> Vec<Vec<Vec<Packet>>> {
+        let deal = |packets: Vec<Packet>| {
+            let group = |packet: &Packet| (packet.place / group_size as u32) as usize;
+            let mut counts = vec![0; groups];
+            packets.iter().for_each(|packet| counts[group(packet)] += 1);
+            let mut dealt: Vec<_> = counts.into_iter().map(Vec::with_capacity).collect();
+            packets.into_iter().for_each(|packet| dealt[group(&packet)].push(packet));
+            dealt
+        };
+        let sent: Vec<_> =
+            self.calendars.iter().filter_map(|sent| lock(&sent.0).take(number)).collect();
+        match sent.iter().map(Vec::len).sum() {
+            ..PARALLEL_PACKETS_MIN => sent.into_iter().map(deal).collect(),
+            _ => sent.into_par_iter().map(deal).collect(),
         }
-        mailbox.push(packet);
     }
+}
 
-    /// Empties a mailbox into its owner's `inbox`.
-    pub(super) fn collect(&self, place: usize, inbox: &mut BinaryHeap<Packet>) {
-        let mut mailbox = lock(&self.mailboxes[place].0);
-        if !mailbox.is_empty() {
-            self.first_ns[place].store(u64::MAX, Relaxed);
-            inbox.extend(mailbox.drain(..));
+/// Takes the packets that one thread sends.
+pub(super) struct Outbox<'a> {
+    router: &'a Router,
+    calendar: MutexGuard<'a, Calendar>,
+}
+
+impl Outbox<'_> {
+    /// Sends a packet with this `payload` to its place, through its receiver's rack if there is one.
+    pub(super) fn deliver(&mut self, mut packet: Packet, payload: &[u8]) {
+        let Router { racks, nodes, .. } = self.router;
+        match (packet.place as usize).checked_rem(racks.len()).filter(|_| packet.place < *nodes) {
+            Some(rack) => {
+                packet.bytes = Bytes::copy_from_slice(payload);
+                lock(&racks[rack]).expect(packet);
+            }
+            None => self.put(packet, payload),
         }
     }
 
-    /// When the first packet in each mailbox arrives, in nanoseconds.
-    pub(super) fn first_ns(&self) -> impl Iterator<Item = u64> {
-        self.first_ns.iter().map(|first| first.load(Relaxed))
+    fn put(&mut self, packet: Packet, payload: &[u8]) {
+        self.calendar.add(packet.arrives_ns / self.router.window_ns, packet, payload);
     }
 }

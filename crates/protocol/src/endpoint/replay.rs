@@ -22,19 +22,38 @@ struct Generation {
     /// 8,000 is mistaken for a replay, which is far below any network's own loss.
     tags: FxHashSet<u32>,
     counts: FxHashMap<Validator, u32>,
+    /// The highest of the counts.
+    most: u32,
+    /// The senders of the latest tags, which are not in `counts` yet. No count matters while nobody
+    /// can have filled a share, and many look-ups together miss the cache far less than one by one.
+    uncounted: Vec<Validator>,
+}
+
+impl Generation {
+    fn has_filled_share(&mut self, sender: Validator, senders: usize) -> bool {
+        let is_full = |count: usize| count * senders >= REPLAY_TAGS_MAX;
+        if !is_full(self.most as usize + self.uncounted.len()) {
+            return false;
+        }
+        for sender in self.uncounted.drain(..) {
+            let count = self.counts.entry(sender).or_default();
+            *count += 1;
+            self.most = self.most.max(*count);
+        }
+        self.counts.get(&sender).is_some_and(|&count| is_full(count as usize))
+    }
 }
 
 impl ReplayFilter {
     /// Whether `tag`, made for `slot` by one of so many `senders`, is new.
     pub fn admit(&mut self, slot: u64, sender: Validator, senders: usize, tag: u32) -> bool {
-        let Generation { tags, counts } = self.0.entry(slot).or_default();
-        let count = counts.entry(sender).or_default();
-        if *count as usize * senders >= REPLAY_TAGS_MAX {
+        let generation = self.0.entry(slot).or_default();
+        if generation.has_filled_share(sender, senders) {
             cov_mark::hit!(sender_has_filled_its_replay_share);
-            return !tags.contains(&tag);
+            return !generation.tags.contains(&tag);
         }
-        let is_new = tags.insert(tag);
-        *count += u32::from(is_new);
+        let is_new = generation.tags.insert(tag);
+        generation.uncounted.extend(is_new.then_some(sender));
         is_new
     }
 

@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 use std::{fs, io};
 
 use rustc_hash::FxHashMap;
+use xxhash_rust::xxh3::xxh3_128;
 
 /// Shares equal contents among [`FakeFolder`](super::FakeFolder)s. The default is in memory.
 #[derive(Clone, Default)]
@@ -22,7 +23,7 @@ struct Shared {
 
 #[derive(Default)]
 struct Index {
-    chunks: FxHashMap<blake3::Hash, Weak<Chunk>>,
+    chunks: FxHashMap<u128, Weak<Chunk>>,
     /// Free offsets in the spill file, by length. A run has only two common lengths.
     free: FxHashMap<usize, Vec<u64>>,
     spill_bytes: u64,
@@ -31,7 +32,7 @@ struct Index {
 /// The bytes of one write.
 pub(super) struct Chunk {
     pool: Pool,
-    hash: blake3::Hash,
+    hash: u128,
     length: usize,
     place: OnceLock<Place>,
 }
@@ -49,7 +50,7 @@ impl Pool {
     }
 
     pub(super) fn share(&self, bytes: &[u8]) -> Arc<Chunk> {
-        let hash = blake3::hash(bytes);
+        let hash = xxh3_128(bytes);
         let mut index = self.index();
         let chunk = index.chunks.get(&hash).and_then(Weak::upgrade).unwrap_or_else(|| {
             let (pool, length) = (self.clone(), bytes.len());

@@ -68,8 +68,14 @@ impl StrandProof {
 
     /// The root that the batch must have, if strand number `strand` has `strand_root`.
     pub fn batch_root(&self, strand: u16, strand_root: &ShortHash) -> ShortHash {
-        let leaf = Self::leaf(strand_root, self.distributor);
-        ShortTree::climb(leaf, usize::from(strand) % BATCH_STRANDS, &self.path)
+        let (place, distributor) = (strand.to_le_bytes(), self.distributor.0.to_le_bytes());
+        larkspur_grid::memo::recall(
+            &[b"batch root", &place, strand_root, &distributor, &self.path],
+            || {
+                let leaf = Self::leaf(strand_root, self.distributor);
+                ShortTree::climb(leaf, usize::from(strand) % BATCH_STRANDS, &self.path)
+            },
+        )
     }
 
     /// What the builder signs for a batch of strands.

@@ -11,5 +11,6 @@ mod codec;
 pub mod envelope;
 pub mod hello;
 pub mod mac;
+mod mac_batch;
 pub mod message;
 pub mod stream;

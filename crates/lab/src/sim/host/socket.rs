@@ -5,15 +5,17 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
+use larkspur_grid::memo::Receipt;
 use larkspur_runtime::SOCKET_BUFFER_BYTES;
 
+use crate::sim::calendar::prefetch;
 use crate::timer_queue::NEVER;
 
 /// The room that Linux grants, where `net.core.rmem_max` is as the documents ask.
 pub(super) const GRANTED_BYTES: usize = 2 * SOCKET_BUFFER_BYTES;
 
-/// A datagram, with when it is through the downlink and where it claims to be from.
-type Arrival = (Duration, SocketAddr, Bytes);
+/// A datagram, with when it is through the downlink, where it claims to be from, and the receipt for its MAC.
+type Arrival = (Duration, SocketAddr, Receipt, Bytes);
 
 /// The datagrams that are on their way through a downlink, and those that wait to be read.
 #[derive(Default)]
@@ -39,7 +41,7 @@ impl Socket {
     pub(super) fn fill(&mut self, now: Duration) {
         while let Some(arrival) = self.landing.pop_front_if(|(at, ..)| *at <= now) {
             if self.buffered_bytes < GRANTED_BYTES {
-                self.buffered_bytes += footprint(&arrival.2);
+                self.buffered_bytes += footprint(&arrival.3);
                 self.buffered.push_back(arrival);
             } else {
                 self.drops += 1;
@@ -47,9 +49,21 @@ impl Socket {
         }
     }
 
-    /// The first datagram that has been let in.
+    /// The first datagram that has been let in. It is a copy, as from a real socket, so the process can keep it.
     pub(super) fn read(&mut self) -> Option<Arrival> {
-        self.buffered.pop_front().inspect(|(.., bytes)| self.buffered_bytes -= footprint(bytes))
+        let Some((at, from, receipt, bytes)) = self.buffered.pop_front() else {
+            // This rewinds the rings, whose far ends have left the cache.
+            self.buffered.clear();
+            if self.landing.is_empty() {
+                self.landing.clear();
+            }
+            return None;
+        };
+        self.buffered_bytes -= footprint(&bytes);
+        if let Some((.., next)) = self.buffered.front() {
+            prefetch(next.as_ptr(), next.len());
+        }
+        Some((at, from, receipt, Bytes::copy_from_slice(&bytes)))
     }
 
     /// How many datagrams have been dropped since the last call.
