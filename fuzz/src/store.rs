@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use larkspur_grid::Axis;
 use larkspur_protocol::{Custody, DiskRequest};
-use larkspur_store::{CustodyStore, FakeFolder, Folder, Pool, Store};
-use larkspur_wire::Band;
+use larkspur_store::{CustodyStore, FakeFolder, Folder, Pool, Store, evidence};
+use larkspur_wire::{Band, Evidence, Offence};
 
 use crate::fixture::honest;
 use crate::tape::Tape;
@@ -48,12 +48,12 @@ pub fn custody_files(input: &[u8]) {
     let (header, manifest) = (fixtures.header, fixtures.grid.manifest().clone());
     let mut store = open(&folder);
     store.execute(DiskRequest::SaveCustody(Custody { header, manifest, lines }));
-    store.execute(DiskRequest::SaveEvidence { slot: 0, headers: Box::new([header; 2]) });
+    store.execute(DiskRequest::SaveEvidence { slot: 0, evidence: Evidence::TwoHeaders([header; 2]).into() });
     for name in folder.list().unwrap().iter().filter(|name| name.starts_with('0')) {
         folder.damage(name, |bytes| *bytes = tape.damage(bytes));
     }
 
-    _ = CustodyStore::evidence(&folder, 0);
+    _ = evidence::load(&folder, 0, Offence::Equivocation);
     if let Ok(custody) = CustodyStore::load(&folder, *fixtures.grid.manifest().context(), axis) {
         assert_eq!(custody.header.commitment, header.commitment);
         custody.lines.iter().for_each(|line| assert!(**line == fixtures.grid.line(line.id())));

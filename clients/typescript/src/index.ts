@@ -8,6 +8,7 @@ export {
   type GenericCommitment,
   parseCommitment,
 } from "./core/commitment.js";
+export { checkEvidence, type Offence } from "./core/evidence.js";
 export { Grid } from "./core/grid.js";
 export { checkProof, parseProof, type Proof, type ProofPart, type Trust, usualQuorum } from "./core/proof.js";
 export { type Reason, Refusal } from "./core/refusal.js";

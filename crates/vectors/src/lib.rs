@@ -17,7 +17,7 @@ mod run;
 
 use std::path::{Path, PathBuf};
 
-use self::cases::{chain, grid, rollups, seeding, wire};
+use self::cases::{chain, evidence, grid, rollups, seeding, wire};
 use self::file::{Check, File, Plan};
 
 /// One file of vectors.
@@ -49,6 +49,7 @@ pub const SUITES: &[Suite] = &[
     Suite { name: "proof", plan: rollups::proof, check: run::proof },
     Suite { name: "strand", plan: seeding::strand, check: run::strand },
     Suite { name: "stream", plan: seeding::stream, check: run::stream },
+    Suite { name: "evidence", plan: evidence::evidence, check: run::evidence },
     Suite { name: "timetable", plan: chain::timetable, check: run::timetable },
 ];
 

@@ -29,6 +29,10 @@ impl<'a> Cursor<'a> {
         Ok(*head)
     }
 
+    pub fn bytes(&mut self, length: usize) -> Result<&'a [u8], Malformed> {
+        self.0.split_off(..length).ok_or(Malformed)
+    }
+
     pub fn bool(&mut self) -> Result<bool, Malformed> {
         match self.u8()? {
             0 => Ok(false),

@@ -1,7 +1,8 @@
 //! Who is who: numbers, keys and addresses.
 //!
 //! One Ed25519 key is a node's identity. It signs votes, it is hashed into the assignment, and in
-//! its Montgomery form it agrees on a key with each peer, so no handshake is ever needed.
+//! its Montgomery form it agrees on a key with each peer, so no handshake is ever needed. A validator
+//! set may give that last job to a *network key*, which the next set can replace.
 //!
 //! Ed25519 is that of RFC 8032, with strict verification, and the key agreement is X25519 (RFC
 //! 7748).
@@ -59,6 +60,10 @@ pub trait Keys: Send + Sync {
     fn verify(&self, signer: &PublicKey, digest: &Hash, signature: &Signature) -> bool;
     /// The key that only this node and `peer` can compute, or `None` if `peer` is not a sound key.
     fn shared(&self, peer: &PublicKey) -> Option<Hash>;
+    /// The key that `own` shares with `peer`, or `None` if this lacks the secret half of `own`.
+    fn shared_as(&self, own: &PublicKey, peer: &PublicKey) -> Option<Hash> {
+        (*own == self.public()).then(|| self.shared(peer)).flatten()
+    }
 }
 
 /// A node's secret key, with real Ed25519 and X25519.

@@ -96,6 +96,9 @@ impl Role for Builder {
         match input {
             Input::Slot(info) => self.announced(env, info),
             Input::Blob { slot, bytes } => self.publish(env, slot, bytes, None),
+            Input::CommittedBlob { bytes, grid } => {
+                self.publish(env, grid.manifest().context().slot, bytes, Some(grid));
+            }
             Input::Computed(result) => {
                 if let Some(publisher) = &mut self.publisher {
                     publisher.computed(env, result);

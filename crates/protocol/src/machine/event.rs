@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use larkspur_grid::{Grid, Position};
-use larkspur_wire::{Header, HeaderId, Heard};
+use larkspur_wire::{Header, HeaderId, Heard, Validator};
 use strum::{EnumCount, VariantArray};
 
 /// A milestone in one slot.
@@ -28,18 +28,16 @@ pub enum EventKind {
     },
     /// The node has received a whole strand to distribute.
     Distributing,
+    /// The node has checked the builder's signature on a header, from a peer or from its own disk.
+    HeaderVerified(HeaderId, Box<Header>),
     /// The node has a header and its manifest.
     ManifestKnown(HeaderId),
-    /// The node has seen a second header for the slot.
-    Equivocation,
     /// The node has drawn its samples, and has not yet asked for any.
     SamplesDrawn(HeaderId, Vec<Position>),
     /// The node has enough pieces to rebuild its column band.
     PiecesComplete,
     /// The node's columns, of this band, are rebuilt and pass.
     ColumnsRebuilt(u16),
-    /// One of the node's columns does not pass.
-    ColumnsRefused,
     /// The node's columns are on disk.
     ColumnsSynced,
     /// A sample has arrived, or was rebuilt here, and has verified. These are its bytes.
@@ -48,6 +46,8 @@ pub enum EventKind {
     SamplesComplete,
     /// The roll call has passed.
     RollCallPassed(Heard),
+    /// This member's "available" is on disk and on time, and the node lacks the key to sign its vote.
+    VoteDue(Validator, HeaderId),
     /// The node has set out to fetch the whole blob. One of the next two follows.
     Confirming,
     /// The node has the whole blob of this header on its disk, whatever its verdict was.

@@ -19,6 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use larkspur_grid::Grid;
 use larkspur_wire::{
     Addresses, Contact, HeaderId, Purpose, SlotInfo, Time, Unsealed, ValidatorSet, Vote,
 };
@@ -125,6 +126,13 @@ pub enum Input {
         slot: u64,
         /// At most the grid's capacity.
         bytes: Bytes,
+    },
+    /// The same for a blob that the driver has committed to ahead of its slot.
+    CommittedBlob {
+        /// The blob.
+        bytes: Bytes,
+        /// Its grid, which names the slot.
+        grid: Arc<Grid>,
     },
 }
 

@@ -37,7 +37,9 @@ impl Screen {
         };
         let (sender, recipient) = (datagram.sender, self.builder);
         let is_authentic = || {
-            let secret = self.keys.shared(self.validators.key(sender)?)?;
+            let own = self.validators.network_key(recipient).copied();
+            let own = own.unwrap_or_else(|| self.keys.public());
+            let secret = self.keys.shared_as(&own, self.validators.network_key(sender)?)?;
             Channel { secret, chain: self.chain, sender, recipient }.verify(&datagram, self.slot)
         };
         datagram.message == Message::Done { slot: self.slot }

@@ -100,6 +100,14 @@ impl Registry {
         })
     }
 
+    /// The key that secures the datagrams of `party` in `slot`. One who is not in that slot's set
+    /// goes by the last set that had it, or else by the first that will.
+    pub fn network_key(&self, slot: u64, party: Validator) -> Option<&PublicKey> {
+        (self.sets.range(..=slot).rev().find_map(|(_, set)| set.network_key(party)))
+            .or_else(|| self.sets.range(slot..).find_map(|(_, set)| set.network_key(party)))
+            .or_else(|| self.builder_keys.get(&party))
+    }
+
     /// The builder of `slot`, at the address that the chain has given, if it has been announced.
     pub fn builder_of(&self, slot: u64) -> Option<Contact> {
         self.builders.get(&slot).copied()

@@ -17,6 +17,7 @@ mod holding;
 mod home_link;
 mod mates;
 mod mischief;
+mod network_keys;
 mod quota;
 mod readiness;
 mod repeated_votes;

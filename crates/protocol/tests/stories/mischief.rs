@@ -3,7 +3,7 @@
 
 use larkspur_grid::{Axis, Grid, Side};
 use larkspur_protocol::{Endpoint, Node, NodeSettings};
-use larkspur_wire::{Datagram, Ground, Hop, Message, Reason, SLOT};
+use larkspur_wire::{Datagram, Ground, Hop, Message, Offence, Reason, SLOT};
 
 use crate::support::{Fixtures, Population, TestNet, blob, ms};
 
@@ -99,6 +99,7 @@ fn pieces_that_are_signed_for_another_length_than_the_header_are_a_bad_encoding(
             }
             net.run_for(SLOT);
             assert_eq!(net.verdict(0, 0).map(|it| it.reason), Some(Reason::BadEncoding));
+            assert_eq!(net.proven_offence(0), Some(Offence::BadEncoding));
         }
     }
 }

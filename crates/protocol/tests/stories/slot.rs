@@ -4,8 +4,8 @@ use larkspur_grid::{Axis, Column, Grid, Position, Row, Side, extend};
 use larkspur_protocol::tuning::sampling::VERDICT_MARGIN_MIN;
 use larkspur_protocol::{EventKind, Input};
 use larkspur_wire::{
-    BAND_CUSTODIANS, DEADLINE, GRACE_PERIOD, Ground, Hop, Message, Poll, Question, Reason,
-    SlotInfo, Verdict, VoteTally,
+    BAND_CUSTODIANS, DEADLINE, Evidence, GRACE_PERIOD, Ground, Hop, Message, Offence, Poll,
+    Question, Reason, SlotInfo, Verdict, VoteTally,
 };
 
 use crate::support::{Fixtures, Population, Sent, TestNet, Who, blob, ms};
@@ -129,6 +129,19 @@ fn only_the_custodians_of_one_forged_column_refuse_it() {
     }
 }
 
+#[test]
+fn a_forged_parity_column_is_proven_where_only_data_columns_travel() {
+    let mut net = TestNet::running(1);
+    net.begin(0);
+    let mut cells = extend(net.population.network.side, &blob(0)).unwrap();
+    cells.cell_mut(Position { row: Row(15), column: Column(13) })[0] ^= 1;
+    let grid = Grid::commit_cells(net.population.context(0), blob(0).len(), cells).unwrap();
+    net.give(1, larkspur_protocol::Input::CommittedBlob { bytes: blob(0), grid: grid.into() });
+    net.finish();
+    assert!(matches!(net.hosts[0].disk.evidence[&0], Evidence::BadParity { .. }));
+    assert_eq!(net.proven_offence(0), Some(Offence::BadEncoding));
+}
+
 /// Each node's verdict on a grid with a wrong cell in these `columns`, and whether it keeps one.
 fn verdicts_on_forged(columns: &[u16]) -> Vec<(bool, Verdict)> {
     let mut net = TestNet::running(NODES);
@@ -147,7 +160,9 @@ fn verdicts_on_forged(columns: &[u16]) -> Vec<(bool, Verdict)> {
 
     let outcome = |who| {
         let mut lines = net.population.column_band(who, 0).lines();
-        (lines.any(|line| columns.contains(&line.index())), net.verdict(who, 0).unwrap().clone())
+        let is_refused = lines.any(|line| columns.contains(&line.index()));
+        assert_eq!(net.proven_offence(who), is_refused.then_some(Offence::BadEncoding));
+        (is_refused, net.verdict(who, 0).unwrap().clone())
     };
     net.population.nodes().map(outcome).collect()
 }
@@ -162,7 +177,11 @@ fn a_node_that_sees_two_headers_says_unavailable_and_keeps_both() {
     net.finish();
 
     assert_eq!(reason(&net, voter, 0), Some(Reason::Equivocation));
-    assert_eq!(net.hosts[voter].disk.evidence[&0], [first.header, second.header]);
+    assert_eq!(
+        net.hosts[voter].disk.evidence[&0],
+        Evidence::TwoHeaders([first.header, second.header])
+    );
+    assert_eq!(net.proven_offence(voter), Some(Offence::Equivocation));
     assert_eq!(votes_for(&net, 0), NODES / 2 - 1);
 }
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use larkspur_grid::{Axis, Context, Grid, LineId, Side};
 use larkspur_protocol::tuning::archive::slots_kept;
 use larkspur_protocol::{Custody, DiskError, DiskReply, DiskRequest};
-use larkspur_store::{CustodyStore, FakeFolder, Fault, Folder, Pool, Store};
-use larkspur_wire::{Band, Header, RETENTION, SecretKey, Timing};
+use larkspur_store::{CustodyStore, FakeFolder, Fault, Folder, Pool, Store, evidence};
+use larkspur_wire::{Band, Evidence, Header, Offence, RETENTION, SecretKey, Timing};
 
 use crate::{blob, open};
 
@@ -156,12 +156,14 @@ fn evidence_outlives_custody() {
     let (folder, old, new) = (FakeFolder::default(), columns(1), columns(2));
     let mut store = open(&folder);
     [&old, &new].into_iter().for_each(|band| save(&mut store, band).unwrap());
-    let headers = [old.header, new.header];
-    store.execute(DiskRequest::SaveEvidence { slot: 1, headers: Box::new(headers) });
+    let proof = Arc::new(Evidence::TwoHeaders([old.header, new.header]));
+    store.execute(DiskRequest::SaveEvidence { slot: 1, evidence: proof.clone() });
     store.execute(DiskRequest::ExpireCustody { before: 2, spared: 0 });
     assert_eq!(load(&folder, &old), Err(DiskError::Missing));
     assert_eq!(load(&folder, &new), Ok(ids(&new)));
-    assert_eq!(CustodyStore::evidence(&folder, 1), Ok(headers));
+    assert_eq!(evidence::load(&folder, 1, Offence::Equivocation), Ok(proof.to_bytes()));
+    let as_ever = [old.header.to_bytes(), new.header.to_bytes()].concat();
+    assert_eq!(folder.read("0000000001.evidence", 1000).unwrap(), as_ever);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! The inputs of each file, and the one small slot that several of them share.
 
 pub mod chain;
+pub mod evidence;
 pub mod grid;
 pub mod rollups;
 pub mod seeding;

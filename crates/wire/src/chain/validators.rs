@@ -62,6 +62,8 @@ pub struct ValidatorSet {
     /// The stake of each member and of all before it together. It is empty in a set without stakes.
     running_stakes: Vec<u64>,
     builders: Vec<Identity>,
+    /// The members whose datagrams another key than their own secures, in ascending order.
+    network_keys: Vec<Identity>,
 }
 
 impl ValidatorSet {
@@ -83,8 +85,16 @@ impl ValidatorSet {
         }
         debug_assert!(members.is_sorted_by(|a, b| a.validator < b.validator));
         let (numbers, keys) = members.iter().map(|it| (it.validator, it.key)).unzip();
-        let (running_stakes, builders) = Default::default();
-        Ok(Self { first_slot, version: VERSION, numbers, keys, running_stakes, builders })
+        let (running_stakes, builders, network_keys) = Default::default();
+        Ok(Self {
+            first_slot,
+            version: VERSION,
+            numbers,
+            keys,
+            running_stakes,
+            builders,
+            network_keys,
+        })
     }
 
     /// The set of `members` and their stakes, given in any order, that takes over at `first_slot`.
@@ -121,6 +131,23 @@ impl ValidatorSet {
             self.builders.insert(place, builder);
         }
         Ok(self)
+    }
+
+    /// The same set, in which these members have these [network keys](Self::network_key).
+    pub fn with_network_keys(mut self, keys: impl IntoIterator<Item = Identity>) -> Self {
+        self.network_keys =
+            keys.into_iter().filter(|named| self.contains(named.validator)).collect();
+        self.network_keys.sort_unstable_by_key(|named| named.validator);
+        self
+    }
+
+    /// The key that secures the datagrams of a member, or of a builder that the set names. It is the
+    /// party's own key unless the set gives it another, which a later set may replace.
+    pub fn network_key(&self, number: Validator) -> Option<&PublicKey> {
+        match self.network_keys.binary_search_by_key(&number, |named| named.validator) {
+            Ok(index) => Some(&self.network_keys[index].key),
+            Err(_) => self.named_key(number),
+        }
     }
 
     /// The same set, for slots that have this `version` of the protocol.

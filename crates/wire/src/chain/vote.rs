@@ -246,7 +246,8 @@ impl Vote {
         })
     }
 
-    fn digest(chain: &Hash, slot: u64, header: HeaderId) -> Hash {
+    /// What a member signs to say that `header` is available in `slot`.
+    pub fn digest(chain: &Hash, slot: u64, header: HeaderId) -> Hash {
         digest("larkspur vote v1", &[chain, &slot.to_le_bytes(), &[1], &header.0])
     }
 }

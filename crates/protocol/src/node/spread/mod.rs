@@ -41,14 +41,14 @@ use self::distributor::Distributor;
 use self::mates::Mates;
 use self::pages::PageVerifier;
 use self::pieces::{PieceVerifier, SupplyMeter};
-pub(super) use self::rebuild::Rebuilt;
+pub(super) use self::rebuild::{Columns, Rebuilt};
 use self::relay::Relay;
 use self::repair::{RepairClient, RepairServer};
 use super::context::{Addressed, SlotContext};
 use super::settings::ColumnCheck;
 use super::timers::Timer;
 use crate::endpoint::Env;
-use crate::machine::{Custody, Dropped, EventKind, Op};
+use crate::machine::{Custody, DiskRequest, Dropped, EventKind, Op};
 use crate::tuning::spread::ROUNDS_URGENT;
 
 /// A step of the spreading that the rest of the slot acts on. Each is reached at most once,
@@ -161,14 +161,14 @@ impl Spread {
     }
 
     /// Takes in the result of a job.
-    pub fn columns_rebuilt(&mut self, env: &mut Env, slot: &SlotContext, columns: Option<Custody>) {
+    pub fn columns_rebuilt(&mut self, env: &mut Env, slot: &SlotContext, columns: Columns) {
         match columns {
-            Some(custody) => {
+            Ok(custody) => {
                 env.note(slot.info.slot, EventKind::ColumnsRebuilt(slot.band.index));
                 self.milestones.push_back(Milestone::ColumnsRebuilt(custody));
             }
-            None => {
-                env.note(slot.info.slot, EventKind::ColumnsRefused);
+            Err(evidence) => {
+                env.use_disk(DiskRequest::SaveEvidence { slot: slot.info.slot, evidence });
                 self.milestones.push_back(Milestone::BadEncoding);
             }
         }

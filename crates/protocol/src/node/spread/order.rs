@@ -14,7 +14,8 @@ use crate::node::context::SlotContext;
 
 /// The seat that this node and `peer` give each other in this slot.
 pub(super) fn seat(env: &Env, slot: &SlotContext, peer: Validator) -> Option<u32> {
-    let hash = digest("larkspur seat v1", &[&env.shared_secret(peer)?, &slot.context.randomness]);
+    let secret = env.shared_secret(slot.info.slot, peer)?;
+    let hash = digest("larkspur seat v1", &[&secret, &slot.context.randomness]);
     Some(u32::from_le_bytes(std::array::from_fn(|index| hash[index])))
 }
 

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use larkspur_grid::{Manifest, proven_page_bytes, verify_page};
-use larkspur_wire::{Header, Page};
+use larkspur_wire::{Evidence, Header, Page};
 
 use super::chunks::LaneChunks;
 use crate::endpoint::Env;
@@ -75,12 +75,13 @@ impl PageVerifier {
         }
         let first = *self.header.get_or_insert(header);
         if first == header {
+            let verified = EventKind::HeaderVerified(header.id(&slot.context), header.into());
+            env.note(slot.info.slot, verified);
             return Ok(true);
         }
         self.has_rival = true;
-        let (slot, headers) = (slot.info.slot, Box::new([first, header]));
-        env.note(slot, EventKind::Equivocation);
-        env.use_disk(DiskRequest::SaveEvidence { slot, headers });
+        let evidence = Arc::new(Evidence::TwoHeaders([first, header]));
+        env.use_disk(DiskRequest::SaveEvidence { slot: slot.info.slot, evidence });
         Ok(false)
     }
 

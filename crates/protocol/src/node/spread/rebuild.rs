@@ -8,16 +8,20 @@
 use std::sync::Arc;
 
 use larkspur_grid::{StrandLayout, parity_columns};
+use larkspur_wire::Evidence;
 
 use super::chunks::{Chunk, LaneChunks};
 use crate::machine::{Custody, Job, Op, Work};
 use crate::node::context::SlotContext;
 use crate::node::settings::ColumnCheck;
 
-/// What the job has found: this node's columns, or `None` if they contradict the manifest.
+/// This node's columns, or the proof that they contradict the manifest.
+pub(in crate::node) type Columns = Result<Custody, Arc<Evidence>>;
+
+/// What the job has found.
 pub(in crate::node) struct Rebuilt {
     pub slot: u64,
-    pub columns: Option<Custody>,
+    pub columns: Columns,
 }
 
 /// The job that rebuilds the band from its complete `lanes`. `known` has the manifest.
@@ -44,10 +48,30 @@ pub(super) fn job(
             halves.extend(parity_columns(known.manifest.layout(), &halves));
         }
         let lines = band.lines().zip(&halves);
-        let lines = lines.map(|(id, half)| check_column(&known.manifest, id, half).map(Arc::new));
-        let lines = lines.collect::<Result<_, _>>().ok();
-        Rebuilt { slot: known.slot(), columns: lines.map(|lines| Custody { lines, ..known }) }
+        let lines = lines.map_while(|(id, half)| check_column(&known.manifest, id, half).ok());
+        let passed = Custody { lines: lines.map(Arc::new).collect(), ..known };
+        let slot = passed.slot();
+        if passed.lines.len() == halves.len() {
+            return Rebuilt { slot, columns: Ok(passed) };
+        }
+        let failed_lane = lanes.get(passed.lines.len() / layout.lane_width());
+        Rebuilt { slot, columns: Err(evidence(passed, failed_lane).into()) }
     })
+}
+
+/// The proof that the column after those that have `passed` does not pass. It is in `lane`, or else
+/// is a parity column that did not travel.
+fn evidence(passed: Custody, lane: Option<&Vec<Chunk>>) -> Evidence {
+    let Custody { header, manifest, lines } = passed;
+    let Some(lane) = lane else {
+        let data_columns = lines[..manifest.context().side.half()].to_vec();
+        return Evidence::BadParity { header, manifest, data_columns };
+    };
+    let pieces = lane.iter().filter_map(|chunk| match chunk {
+        Chunk::Piece(piece) => Some(piece.clone()),
+        Chunk::Page(_) => None,
+    });
+    Evidence::BadLane { header, manifest, pieces: pieces.collect() }
 }
 
 /// The first half of each column of one lane.

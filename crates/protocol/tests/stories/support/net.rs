@@ -13,7 +13,9 @@ use bytes::Bytes;
 use larkspur_protocol::{
     Builder, Dropped, Endpoint, Event, Input, Machine, Node, NodeSettings, Output,
 };
-use larkspur_wire::{DATAGRAM_BYTES_MAX, Datagram, Hello, Message, NOTICE, Time, Verdict, Vote};
+use larkspur_wire::{
+    DATAGRAM_BYTES_MAX, Datagram, Hello, Message, NOTICE, Offence, Time, Verdict, Vote,
+};
 
 use super::{Disk, Population, Who, ms};
 
@@ -222,6 +224,14 @@ impl TestNet {
 
     pub fn verdict(&self, who: Who, slot: u64) -> Option<&Verdict> {
         self.hosts[who].disk.verdicts.get(&slot)
+    }
+
+    /// What a third party finds in the evidence that `who` has kept of slot 0, if it has kept any.
+    pub fn proven_offence(&self, who: Who) -> Option<Offence> {
+        let (evidence, population) = (self.hosts[who].disk.evidence.get(&0)?, &self.population);
+        let (context, builder) = (population.context(0), population.identity(population.builder));
+        let keys = &*population.keys[0];
+        Some(Offence::proven_by(&evidence.to_bytes(), keys, &context, &builder.key).unwrap())
     }
 
     pub fn dropped(&self, who: Who, cause: Dropped) -> u64 {

@@ -45,7 +45,7 @@ fn timetable_of(info: &SlotInfo, listener: Validator) -> Timetable {
 /// The lot of two validators of a slot, one of which is this node.
 fn lot(env: &Env, info: &SlotInfo, witness: Validator, listener: Validator) -> Option<Lot> {
     let peer = if witness == env.me().validator { listener } else { witness };
-    let secret = env.keys().shared(info.validators.key(peer)?)?;
+    let secret = info.validators.contains(peer).then(|| env.shared_secret(info.slot, peer))??;
     Some(Lot::draw(&secret, &info.randomness, witness.0, listener.0))
 }
 
