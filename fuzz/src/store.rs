@@ -48,7 +48,10 @@ pub fn custody_files(input: &[u8]) {
     let (header, manifest) = (fixtures.header, fixtures.grid.manifest().clone());
     let mut store = open(&folder);
     store.execute(DiskRequest::SaveCustody(Custody { header, manifest, lines }));
-    store.execute(DiskRequest::SaveEvidence { slot: 0, evidence: Evidence::TwoHeaders([header; 2]).into() });
+    store.execute(DiskRequest::SaveEvidence {
+        slot: 0,
+        evidence: Evidence::TwoHeaders([header; 2]).into(),
+    });
     for name in folder.list().unwrap().iter().filter(|name| name.starts_with('0')) {
         folder.damage(name, |bytes| *bytes = tape.damage(bytes));
     }

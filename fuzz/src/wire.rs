@@ -81,5 +81,12 @@ pub fn some_verdict(slot: u64) -> Verdict {
         0 => (Reason::Available(Ground::Counted), vec![]),
         _ => (Reason::SamplesMissing, vec![LineId::new(Axis::Row, 1).position(2)]),
     };
-    Verdict { slot, header: Some(honest().id), reason, missing, heard: Heard::default() }
+    Verdict {
+        slot,
+        header: Some(honest().id),
+        signed_header: Some(honest().header.into()),
+        reason,
+        missing,
+        heard: Heard::default(),
+    }
 }

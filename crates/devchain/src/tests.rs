@@ -37,8 +37,14 @@ fn deciding_here(log: &NamedTempFile) -> Deciding {
 impl Fixture {
     fn vote(&self, slot: u64, header: HeaderId) -> std::io::Result<()> {
         let (header, reason) = (Some(header), Reason::Available(Ground::Counted));
-        let verdict =
-            Verdict { slot, header, reason, missing: Vec::new(), heard: Heard::default() };
+        let verdict = Verdict {
+            slot,
+            header,
+            signed_header: None,
+            reason,
+            missing: Vec::new(),
+            heard: Heard::default(),
+        };
         let (voter, synced) =
             (self.chain.builders[0].validator, SyncedVerdict::after_sync(verdict));
         self.client.vote(&Vote::sign(&self.keys, &self.chain.network.chain, voter, &synced))

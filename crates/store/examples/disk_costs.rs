@@ -53,7 +53,7 @@ fn main() -> Result<(), Box<dyn Error>> {
 
 fn verdict(slot: u64) -> Verdict {
     let (reason, heard) = (Reason::NoHeader, Heard::default());
-    Verdict { slot, header: None, reason, missing: Vec::new(), heard }
+    Verdict { slot, header: None, signed_header: None, reason, missing: Vec::new(), heard }
 }
 
 fn columns() -> Result<Custody, larkspur_grid::Error> {

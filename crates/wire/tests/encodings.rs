@@ -4,7 +4,8 @@
 use bytes::Bytes;
 use larkspur_grid::{Column, Position, Row};
 use larkspur_wire::{
-    Channel, Datagram, Ground, HeaderId, Heard, Message, Reason, VERSION, Validator, Verdict,
+    Channel, Datagram, Ground, Header, HeaderId, Heard, Message, Reason, VERSION, Validator,
+    Verdict,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -56,6 +57,7 @@ fn verdict() -> Verdict {
         header: Some(HeaderId([0xdd; 32])),
         reason: Reason::SamplesMissing,
         missing: vec![Position { row: Row(3), column: Column(0x1ff) }],
+        signed_header: None,
         heard: Heard { polled: 1, answered: 2, noes: 3, noes_allowed: 4 },
     }
 }
@@ -68,6 +70,10 @@ fn a_verdict_has_its_pinned_bytes() {
     let pinned = hex::decode(text.replace(' ', "")).unwrap();
     assert_eq!(verdict().to_bytes(), pinned);
     assert_eq!(Verdict::from_bytes(&pinned), Ok(verdict()));
+
+    let signed_header = Some(Header::from_bytes(&[6; Header::BYTES]).into());
+    let pinned = [&pinned[..], &[6; Header::BYTES]].concat();
+    assert_eq!(Verdict::from_bytes(&pinned), Ok(Verdict { signed_header, ..verdict() }));
 }
 
 #[test]

@@ -8,7 +8,14 @@ use crate::testing::{BUILDER, slot};
 
 fn available(slot: u64) -> DueVerdict {
     let (header, reason) = (Some(HeaderId([1; 32])), Reason::Available(Ground::Held));
-    let verdict = Verdict { slot, header, reason, missing: Vec::new(), heard: <_>::default() };
+    let verdict = Verdict {
+        slot,
+        header,
+        signed_header: None,
+        reason,
+        missing: Vec::new(),
+        heard: <_>::default(),
+    };
     DueVerdict { verdict, deadline: Time(4), randomness: [1; 32] }
 }
 

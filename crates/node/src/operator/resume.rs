@@ -89,7 +89,7 @@ mod tests {
     ) -> bool {
         let (mut state, reason) = (NodeState::default(), Reason::Available(ground));
         let (header, missing, heard) = (Some(HEADER), Vec::new(), Heard::default());
-        let verdict = Verdict { slot: 5, header, reason, missing, heard };
+        let verdict = Verdict { slot: 5, header, signed_header: None, reason, missing, heard };
         state.restore_verdicts(Ok(vec![SyncedVerdict::after_sync(verdict)]));
         let commitment = Commitment::from_bytes(&[0; Commitment::BYTES]);
         let label = Some(BlobLabel { header: HEADER, commitment });
@@ -120,7 +120,14 @@ mod tests {
             let ground = if [5, 7].contains(&slot) { Ground::Silence } else { Ground::Counted };
             let (header, missing, heard) = (Some(HEADER), Vec::new(), Heard::default());
             let reason = Reason::Available(ground);
-            SyncedVerdict::after_sync(Verdict { slot, header, reason, missing, heard })
+            SyncedVerdict::after_sync(Verdict {
+                slot,
+                header,
+                signed_header: None,
+                reason,
+                missing,
+                heard,
+            })
         });
         state.restore_verdicts(Ok(verdicts.collect()));
         let info =
@@ -144,7 +151,14 @@ mod tests {
             let verdicts = (5..15).map(|slot| {
                 let (header, missing, heard) = (Some(HEADER), Vec::new(), Heard::default());
                 let reason = Reason::Available(Ground::Counted);
-                SyncedVerdict::after_sync(Verdict { slot, header, reason, missing, heard })
+                SyncedVerdict::after_sync(Verdict {
+                    slot,
+                    header,
+                    signed_header: None,
+                    reason,
+                    missing,
+                    heard,
+                })
             });
             state.restore_verdicts(Ok(verdicts.collect()));
             let slots = named.map(|slot| Arc::new(testing::slot(slot, Time(0))));

@@ -28,8 +28,6 @@ pub enum EventKind {
     },
     /// The node has received a whole strand to distribute.
     Distributing,
-    /// The node has checked the builder's signature on a header, from a peer or from its own disk.
-    HeaderVerified(HeaderId, Box<Header>),
     /// The node has a header and its manifest.
     ManifestKnown(HeaderId),
     /// The node has drawn its samples, and has not yet asked for any.

@@ -11,8 +11,14 @@ use crate::support::{Population, Who, ms};
 fn vote(population: &Population, who: Who, slot: u64, header: u8) -> Vote {
     let (header, heard) = (Some(HeaderId([header; 32])), Heard::default());
     let reason = Reason::Available(Ground::Counted);
-    let synced =
-        SyncedVerdict::after_sync(Verdict { slot, header, reason, missing: vec![], heard });
+    let synced = SyncedVerdict::after_sync(Verdict {
+        slot,
+        header,
+        signed_header: None,
+        reason,
+        missing: vec![],
+        heard,
+    });
     Vote::sign(
         &*population.keys[who],
         &population.network.chain,

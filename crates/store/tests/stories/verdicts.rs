@@ -11,7 +11,14 @@ use crate::open;
 
 fn yes(slot: u64) -> Verdict {
     let (header, reason) = (Some(HeaderId([7; 32])), Reason::Available(Ground::Silence));
-    Verdict { slot, header, reason, missing: Vec::new(), heard: Heard::default() }
+    Verdict {
+        slot,
+        header,
+        signed_header: None,
+        reason,
+        missing: Vec::new(),
+        heard: Heard::default(),
+    }
 }
 
 fn no(slot: u64) -> Verdict {

@@ -11,7 +11,7 @@ use larkspur_verdict::Ground;
 
 use crate::chain::validators::ValidatorSet;
 use crate::cursor::{Cursor, Malformed};
-use crate::header::HeaderId;
+use crate::header::{Header, HeaderId};
 use crate::identity::{Keys, Signature, Validator, digest};
 
 /// Why a node decided as it did. Every reason but the first means "unavailable".
@@ -85,6 +85,8 @@ pub struct Verdict {
     pub slot: u64,
     /// The header that it is about, if one was seen. "Available" always has one.
     pub header: Option<HeaderId>,
+    /// That header as its builder signed it. Records of earlier versions lack it.
+    pub signed_header: Option<Box<Header>>,
     /// Whether the blob is available, and why.
     pub reason: Reason,
     /// The samples that had not arrived: at most [`Verdict::MISSING_MAX`] of them.
@@ -97,7 +99,7 @@ impl Verdict {
     /// How many missing samples a verdict lists.
     pub const MISSING_MAX: usize = 100;
     /// The largest encoding.
-    pub const BYTES_MAX: usize = 8 + 33 + 1 + 16 + 1 + 4 * Self::MISSING_MAX;
+    pub const BYTES_MAX: usize = 8 + 33 + 1 + 16 + 1 + 4 * Self::MISSING_MAX + Header::BYTES;
 
     /// Whether it says "available".
     pub fn is_available(&self) -> bool {
@@ -135,6 +137,7 @@ impl Verdict {
             out.put_u16_le(position.row.0);
             out.put_u16_le(position.column.0);
         }
+        self.signed_header.iter().for_each(|header| out.put_slice(&header.to_bytes()));
         out
     }
 
@@ -150,7 +153,9 @@ impl Verdict {
         let missing = (0..input.u8()?)
             .map(|_| Ok(Position { row: Row(input.u16()?), column: Column(input.u16()?) }))
             .collect::<Result<_, Malformed>>()?;
-        let verdict = Self { slot, header, reason, missing, heard };
+        let signed_header =
+            header.and(input.array().ok()).map(|bytes| Header::from_bytes(&bytes).into());
+        let verdict = Self { slot, header, signed_header, reason, missing, heard };
         let names_its_blob = header.is_some() || !verdict.is_available();
         (names_its_blob && verdict.to_bytes() == bytes).then_some(verdict).ok_or(Malformed)
     }

@@ -12,7 +12,7 @@ use larkspur_wire::{Evidence, Header, Page};
 
 use super::chunks::LaneChunks;
 use crate::endpoint::Env;
-use crate::machine::{Custody, DiskRequest, Dropped, EventKind, Op};
+use crate::machine::{Custody, DiskRequest, Dropped, Op};
 use crate::node::context::SlotContext;
 
 /// Checks pages against the builder's header, and watches for a second header.
@@ -75,8 +75,6 @@ impl PageVerifier {
         }
         let first = *self.header.get_or_insert(header);
         if first == header {
-            let verified = EventKind::HeaderVerified(header.id(&slot.context), header.into());
-            env.note(slot.info.slot, verified);
             return Ok(true);
         }
         self.has_rival = true;
