@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Builds the example chain, and runs it on loopback with a Larkspur node beside each validator.
 
-    examples/bft-chain/testnet.py [--validators N] [--folder DIR] [--port P]
+    examples/bft-chain/testnet.py [--validators N] [--folder DIR] [--port P] [--staked]
 """
 
 import argparse
@@ -26,6 +26,9 @@ FIRST_SLOT_AFTER_S = 14
 BUILDERS_FROM = 1000
 # Clear of 3100 to 3102, which a devnet and those who join it use.
 FIRST_PORT = 3200
+# The committee of a chain with stakes, and the rest of its rules.
+SEATS = 400
+PROOF_OF_STAKE = {"timing": {"slot_ms": 6000, "deadline_ms": 3000}, "epoch_slots": 4, "builder_bond": "1000"}
 
 
 def build(package, *options):
@@ -38,28 +41,47 @@ def build(package, *options):
 class Member:
     """One operator: a Larkspur process, and the chain's process beside it. They share a folder."""
 
-    def __init__(self, net, role, number, up_mbit):
+    def __init__(self, net, role, number, up_mbit, original=None):
+        """It is a second process with the key of `original`, if that is given."""
         self.net, self.role, self.number, self.up_mbit = net, role, number, up_mbit
-        self.folder, self.processes = net.folder / f"{role}{number}", []
+        self.folder, self.processes = net.folder / f"{role}{number}{'-second' if original else ''}", []
         self.port, self.link, self.discovery, self.consensus = (net.new_port() for _ in range(4))
-        self.dialled_at = self.consensus
+        self.dialled_at, self.public_port = self.consensus, self.link
         self.node_url = f"http://127.0.0.1:{self.port}"
         self.folder.mkdir(parents=True)
-        key = subprocess.check_output([net.larkspur, "keygen"], cwd=self.folder, text=True).strip()
-        self.identity = {"validator": str(number), "key": key}
+        self.identity = original.identity if original else {"validator": str(number), "key": self.keygen("node.key")}
+        if original:
+            shutil.copy(original.folder / "node.key", self.folder)
+        # Its Larkspur process's key, and more lines for that process's configuration.
+        self.key_file, self.key, self.settings = "node.key", self.identity["key"], ""
+        self.block_data = self.folder / "block-data"
+        if role == "builder":
+            self.block_data.mkdir()
         (self.folder / "jwt.hex").write_text(os.urandom(32).hex())
 
+    def keygen(self, file):
+        return subprocess.check_output([self.net.larkspur, "keygen", file], cwd=self.folder, text=True).strip()
+
+    def use_network_key(self):
+        """Keeps the validator's key from its node. The chain's process then signs the votes."""
+        self.key_file, self.key = "network.key", self.keygen("network.key")
+        self.identity["network_key"] = self.key
+        self.settings += f'validator_key = "{self.identity["key"]}"\n'
+
     def start_larkspur(self):
+        timing = "".join(f", {key} = {ms}" for key, ms in self.net.rules.get("timing", {}).items())
         (self.folder / "node.toml").write_text(f"""
-key_file = "node.key"
+key_file = "{self.key_file}"
+{self.settings}
 validator = {self.number}
 data_dir = "data/larkspur"
 # Every vote waits for the whole blob, so a member that has begun to stream one must not stop at a count.
 confirm = "always"
 network = {{ chain = "{self.net.chain}", grid = {GRID}, committee = {self.net.committee}, \
-samples = 75, colluders_max = 0.33 }}
+samples = 75, colluders_max = 0.33{timing} }}
 chain.jwt_secret_file = "jwt.hex"
-link = {{ listen = "127.0.0.1:{self.link}", up_mbit = {self.up_mbit}, down_mbit = 1000 }}
+link = {{ listen = "127.0.0.1:{self.link}", public_port = {self.public_port}, \
+up_mbit = {self.up_mbit}, down_mbit = 1000 }}
 discovery = {{ listen = "127.0.0.1:{self.discovery}", boot = {json.dumps(self.net.boot)} }}
 http.listen = "127.0.0.1:{self.port}"
 gateway.enabled = {json.dumps(self.role == "node")}
@@ -74,6 +96,7 @@ gateway.enabled = {json.dumps(self.role == "node")}
             "--key", "node.key", "--node", self.node_url, "--jwt-secret", "jwt.hex",
             "--data", "data/chain", "--wanted-validators", f"{shared}/wanted-validators.json",
             "--listen", f"127.0.0.1:{self.consensus}", "--peers", *peers,
+            *(["--block-data", self.block_data.name] if self.role == "builder" else []),
         )
 
     def kill(self, wipe=False):
@@ -99,7 +122,7 @@ gateway.enabled = {json.dumps(self.role == "node")}
             self.exit_if_failed()
             with contextlib.suppress(OSError, ValueError, http.client.HTTPException):
                 about = json.load(direct.open(f"http://127.0.0.1:{self.port}/v1/node", timeout=1))
-                if about.get("key") == self.identity["key"]:
+                if about.get("key") == self.key:
                     return about["record"]
             time.sleep(0.05)
 
@@ -119,7 +142,9 @@ gateway.enabled = {json.dumps(self.role == "node")}
 class Testnet:
     """The members of one chain. Leaving its `with` block kills them all."""
 
-    def __init__(self, folder, new_port, committee):
+    def __init__(self, folder, new_port, committee, **rules):
+        """`rules` are further fields of the genesis."""
+        self.rules = rules
         self.larkspur = os.environ.get("LARKSPUR") or build(HERE.parents[1], "--release")
         self.larkspur, self.program = os.path.abspath(self.larkspur), build(HERE)
         self.folder, self.new_port, self.committee = folder, new_port, committee
@@ -132,9 +157,15 @@ class Testnet:
         for member in self.members:
             member.kill()
 
-    def add(self, role, number, up_mbit=1000):
-        self.members.append(Member(self, role, number, up_mbit))
+    def add(self, role, number, up_mbit=1000, original=None):
+        self.members.append(Member(self, role, number, up_mbit, original))
         return self.members[-1]
+
+    def add_standby(self, builder):
+        """Adds a second process of `builder`, which gets its turns after one that it leaves empty."""
+        standby = self.add("builder", builder.number, original=builder)
+        self.rules.setdefault("standbys", {})[builder.number] = f"127.0.0.1:{standby.link}"
+        return standby
 
     def start(self, validators, builders):
         """Writes the genesis, and starts all members. `builders` take their turns in that order."""
@@ -147,6 +178,8 @@ class Testnet:
             "start_unix_us": str(int(time.time() + FIRST_SLOT_AFTER_S) * 1_000_000),
             "validators": [member.identity for member in validators],
             "builders": [{**it.identity, "address": f"127.0.0.1:{it.link}"} for it in builders],
+            "grid": GRID,
+            **self.rules,
         }
         (self.folder / "genesis.json").write_text(json.dumps(genesis, indent=2))
         self.want(validators)
@@ -168,6 +201,8 @@ def describe(block):
     if change := block["next_validators"]:
         numbers = ", ".join(member["validator"] for member in change["validators"])
         line += f"; from slot {change['first_slot']} the validators are {numbers}"
+    if bonds := block["bonds"]:
+        line += f"; a builder is slashed, and the bonds are {bonds}"
     return line
 
 
@@ -193,13 +228,18 @@ def main():
     parser.add_argument("--validators", type=int, default=5, metavar="N")
     parser.add_argument("--folder", type=Path, default=Path("runs/bft-chain"), metavar="DIR")
     parser.add_argument("--port", type=int, default=FIRST_PORT, metavar="P", help="the first port, a gateway's")
+    parser.add_argument("--staked", action="store_true", help="uneven stakes, network keys and 6 s slots")
     options = parser.parse_args()
     # The members would otherwise outlive this script, and keep their ports.
     for stop in signal.SIGTERM, signal.SIGHUP:
         signal.signal(stop, signal.default_int_handler)
     ports = itertools.count(options.port)
-    with fresh(options.folder) as folder, Testnet(folder, ports.__next__, options.validators) as net:
+    committee, rules = (SEATS, PROOF_OF_STAKE) if options.staked else (options.validators, {})
+    with fresh(options.folder) as folder, Testnet(folder, ports.__next__, committee, **rules) as net:
         validators = [net.add("node", number) for number in range(options.validators)]
+        for validator in validators if options.staked else []:
+            validator.identity["stake"] = str(6000 // (validator.number + 3))
+            validator.use_network_key()
         builder = net.add("builder", BUILDERS_FROM)
         net.start(validators, [builder])
         print(f"a gateway is on http://127.0.0.1:{options.port}, and the logs are in {options.folder}", flush=True)

@@ -7,7 +7,8 @@ use std::time::Duration;
 use ed25519_dalek::SigningKey;
 
 use crate::block::{Blob, BlobVote, Block, Change, Endorsement, Signatures};
-use crate::chain::{CONFIRMING, Chain, NOTICE, SLOT, VOTING, commitment_to};
+use crate::chain::{Chain, commitment_to};
+use crate::slashing::Equivocation;
 use crate::types::{Hash, Height, Member, Number, Signature, Time, digest, sign};
 
 /// How long a round of consensus is given, before the slot that it opens must be announced.
@@ -25,11 +26,14 @@ pub struct Author {
     available: Option<Height>,
     /// The latest endorsement of each validator.
     endorsements: BTreeMap<Number, Endorsement>,
+    /// Proof against each builder that has yet to be slashed for it.
+    equivocations: BTreeMap<Number, Equivocation>,
 }
 
 impl Author {
     pub fn new(number: Number, key: SigningKey) -> Self {
-        Self { number, key, votes: BTreeMap::new(), available: None, endorsements: BTreeMap::new() }
+        let (votes, endorsements, equivocations) = Default::default();
+        Self { number, key, votes, available: None, endorsements, equivocations }
     }
 
     /// Notes that this validator's own node has said "available" in `slot`.
@@ -51,9 +55,17 @@ impl Author {
         }
     }
 
+    /// Keeps `proof`, if the chain would slash on it.
+    pub fn add_equivocation(&mut self, chain: &Chain, proof: Equivocation) {
+        if let Ok(builder) = chain.offender(&proof) {
+            self.equivocations.entry(builder).or_insert(proof);
+        }
+    }
+
     /// Forgets what was collected for the slot that has just been decided.
     pub fn move_on(&mut self, chain: &Chain) {
         self.votes.clear();
+        self.equivocations.retain(|_, proof| chain.offender(proof).is_ok());
         self.endorsements.retain(|_, endorsement| chain.is_valid_endorsement(endorsement));
     }
 
@@ -80,6 +92,7 @@ impl Author {
             author: self.number,
             blob: self.blob(chain),
             change: self.change(chain),
+            slashing: self.equivocations.values().next().copied(),
             next_start: next_start(chain, now),
             reveal: chain.last_block_of(self.number).map(|last| self.secret(chain, last.height)),
             commitment: commitment_to(self.secret(chain, slot.slot)),
@@ -92,15 +105,16 @@ impl Author {
     pub fn supports(&self, chain: &Chain, block: &Block, now: Time) -> bool {
         let has_no_blob = self.blob(chain).is_none() && self.is_ready(chain, now);
         let is_punctual = block.next_start <= next_start(chain, now) + SKEW_MAX
-            && block.next_start + SKEW_MAX >= now + NOTICE;
+            && block.next_start + SKEW_MAX >= now + chain.timing().notice();
         is_punctual && (block.blob.is_some() || has_no_blob)
     }
 
     /// When to stop waiting for votes. If the blob seems to be out, members who do not hold it yet
     /// are fetching it, and get until the end of the slot. Otherwise no time is lost on them.
     fn votes_due(&self, chain: &Chain) -> Time {
-        let slot = chain.open_slot();
-        slot.start + if self.available == Some(slot.slot) { CONFIRMING } else { VOTING }
+        let (slot, timing) = (chain.open_slot(), chain.timing());
+        slot.start
+            + if self.available == Some(slot.slot) { timing.confirming() } else { timing.voting() }
     }
 
     fn blob(&self, chain: &Chain) -> Option<Blob> {
@@ -123,7 +137,7 @@ impl Author {
 }
 
 fn next_start(chain: &Chain, now: Time) -> Time {
-    (chain.open_slot().start + SLOT).max(now + ROUND + NOTICE)
+    (chain.open_slot().start + chain.timing().slot()).max(now + ROUND + chain.timing().notice())
 }
 
 /// Gathers signatures by the statement that they are on.

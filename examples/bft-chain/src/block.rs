@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Deserialize;
 
+use crate::slashing::Equivocation;
 use crate::types::{Hash, Height, Member, Number, Signature, Time, digest};
 
 /// Signatures on one statement, by signer.
@@ -20,6 +21,8 @@ pub struct Block {
     pub blob: Option<Blob>,
     /// A change of the validators.
     pub change: Option<Change>,
+    /// Proof against a builder, which loses its bond and its turns.
+    pub slashing: Option<Equivocation>,
     /// When the next slot starts.
     pub next_start: Time,
     /// The secret whose hash was `commitment` in the author's last block. It stirs the randomness.
@@ -49,13 +52,20 @@ pub struct Change {
     pub endorsements: Signatures,
 }
 
-/// A committee member's "available", as its Larkspur node has signed it.
+/// A committee member's "available", signed with its own key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Deserialize)]
 pub struct BlobVote {
     pub slot: Height,
     pub validator: Number,
     pub header: Hash,
     pub signature: Signature,
+}
+
+impl BlobVote {
+    /// What a member signs, by Larkspur's rule.
+    pub fn digest(chain: Hash, slot: Height, header: Hash) -> Hash {
+        digest("larkspur vote v1", &(chain, slot, 1u8, header))
+    }
 }
 
 /// A validator's word that it wants `validators` to take over.

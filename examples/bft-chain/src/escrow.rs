@@ -12,15 +12,18 @@
 use serde::Deserialize;
 
 use crate::block::BlobVote;
+use crate::slashing::Equivocation;
 use crate::types::{Hash, Height};
 
 /// What a member learns from its own node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Finding {
     /// The node says "available" in this slot, so the committee's votes are worth waiting for.
     Available(Height),
     /// The node's vote, for a blob that it has on its disk.
     Vote(BlobVote),
+    /// The node has seen two headers.
+    Equivocation(Box<Equivocation>),
 }
 
 /// The data of a `verdict` event that says "available".
@@ -64,6 +67,9 @@ impl Escrow {
                 self.back(slot, header);
             }
             "vote" if let Ok(vote) = serde_json::from_str(data) => self.vote = Some(vote),
+            "evidence" if let Ok(proof) = serde_json::from_str(data) => {
+                findings.push(Finding::Equivocation(proof));
+            }
             _ => {}
         }
         let released = self.vote.take_if(|vote| self.backed == Some((vote.slot, vote.header)));

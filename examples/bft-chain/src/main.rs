@@ -2,22 +2,26 @@
 //!
 //! | Module | What it is |
 //! |---|---|
-//! | [`larkspur`], [`escrow`] | the client of Larkspur's chain interface, and the part to copy |
-//! | [`block`], [`chain`] | the blocks, and the rules on which all members agree |
+//! | [`larkspur`], [`escrow`], [`block_data`] | the client of Larkspur's chain interface, and the part to copy |
+//! | [`block`], [`chain`], [`committee`], [`slashing`], [`timing`] | the blocks, and the rules on which all members agree |
 //! | [`author`] | one validator's votes, blocks and opinions |
 //! | [`engine`] | Malachite, and this chain's types in its terms |
 //! | [`replica`], [`store`] | the loop that joins them, and its disk |
 
 mod author;
 mod block;
+mod block_data;
 mod chain;
+mod committee;
 mod engine;
 mod escrow;
 mod larkspur;
 mod replica;
+mod slashing;
 mod store;
 #[cfg(test)]
 mod tests;
+mod timing;
 mod types;
 
 use std::net::SocketAddr;
@@ -28,6 +32,7 @@ use ed25519_dalek::SigningKey;
 use eyre::{Result, WrapErr};
 use tokio::sync::mpsc;
 
+use crate::block_data::BlockData;
 use crate::chain::Chain;
 use crate::engine::{Engine, Signer};
 use crate::larkspur::Node;
@@ -45,7 +50,7 @@ struct Arguments {
     /// The node's `validator`
     #[arg(long, value_name = "NUMBER")]
     validator: u32,
-    /// The node's `key_file`
+    /// The validator's or the builder's own key
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
     /// The node's `http.listen`, as a URL
@@ -66,6 +71,9 @@ struct Arguments {
     /// A JSON list of validators to endorse, which is read again every few seconds
     #[arg(long, value_name = "FILE")]
     wanted_validators: Option<PathBuf>,
+    /// Beside a builder: a folder whose files NAME.blob become the blobs of its turns
+    #[arg(long, value_name = "DIR")]
+    block_data: Option<PathBuf>,
     /// The least that is worth a line on standard error
     #[arg(long, value_name = "LEVEL", default_value = "error")]
     log: tracing::Level,
@@ -78,7 +86,8 @@ async fn main() -> Result<()> {
     let genesis = std::fs::read(&it.genesis).wrap_err("cannot read the genesis")?;
     let chain = Chain::new(serde_json::from_slice(&genesis)?)?;
     let signer = Signer { chain: chain.id(), key: SigningKey::from_bytes(&Hex::read(&it.key)?.0) };
-    let (me, node) = (Number(it.validator), Node::new(&it.node, Hex::read(&it.jwt_secret)?)?);
+    let me = Number(it.validator);
+    let node = Node::new(&it.node, Hex::read(&it.jwt_secret)?, me, signer.clone())?;
 
     let (store, records) = Store::open(&it.data).wrap_err("cannot open the blocks")?;
     let history = History::replay(chain, store, records)?;
@@ -86,7 +95,7 @@ async fn main() -> Result<()> {
     let engine =
         Engine::start(&chain.borrow(), me, signer.clone(), &it.data, it.listen, &it.peers).await?;
     let (found, findings) = mpsc::channel(16);
-    let attending = tokio::spawn(node.attend(chain, found));
+    let attending = tokio::spawn(node.attend(chain, it.block_data.map(BlockData::new), found));
     tokio::select! {
         outcome = Replica::new(history, engine, me, signer).run(findings, it.wanted_validators) => outcome,
         outcome = attending => outcome.wrap_err("the node is no longer attended"),

@@ -121,6 +121,7 @@ impl Replica {
                 Some(finding) = findings.recv() => match finding {
                     Finding::Available(slot) => self.author.note_available(slot),
                     Finding::Vote(vote) => self.share(Gossip::BlobVote(vote))?,
+                    Finding::Equivocation(proof) => self.share(Gossip::Equivocation(proof))?,
                 },
                 _ = endorsing.tick() => {
                     let text = wanted.as_ref().and_then(|path| std::fs::read(path).ok());
@@ -275,6 +276,7 @@ impl Replica {
         match gossip {
             Gossip::BlobVote(vote) => self.author.add_vote(&chain, vote, Time::now()),
             Gossip::Endorsement(endorsement) => self.author.add_endorsement(&chain, endorsement),
+            Gossip::Equivocation(proof) => self.author.add_equivocation(&chain, *proof),
             Gossip::Proposal(proposal, signature) => {
                 let (height, round) = (proposal.block.height, proposal.round);
                 let is_near = round.as_i64() <= self.started.1.as_i64() + ROUNDS_AHEAD_MAX;
@@ -297,11 +299,15 @@ impl Replica {
         self.author.move_on(&chain);
         self.proposals.retain(|(at, _), _| *at > height);
         let block = chain.block(height).expect("it has just been appended");
+        let slot = &chain.slots()[height.0 as usize - 1];
         let line = json!({
             "height": height.0,
             "round": round,
             "block": block.id(),
             "author": block.author,
+            "start_unix_us": slot.start,
+            "builder": slot.builder,
+            "bonds": block.slashing.map(|_| chain.bonds()),
             "header": block.blob.as_ref().map(|blob| blob.header),
             "voters": block.blob.iter().flat_map(|blob| blob.votes.keys()).collect::<Vec<_>>(),
             "next_validators": block.change.as_ref().and(chain.sets().last()),

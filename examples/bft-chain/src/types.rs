@@ -100,6 +100,11 @@ decimal! {
 }
 
 decimal! {
+    /// An amount of the chain's coin.
+    Stake(u64)
+}
+
+decimal! {
     /// Microseconds since the Unix epoch.
     Time(u64)
 }
@@ -136,9 +141,22 @@ impl std::ops::Add<Duration> for Time {
 pub struct Member {
     pub validator: Number,
     pub key: PublicKey,
+    /// All the validators of a set have one, or none has.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub stake: Option<Stake>,
+    /// The key that its Larkspur node runs on, if `key` is kept from that node.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub network_key: Option<PublicKey>,
 }
 
-/// Validators of equal weight, in ascending order of their numbers.
+impl Member {
+    /// Its stake. Validators without stakes count the same.
+    pub fn weight(&self) -> u64 {
+        self.stake.map_or(1, |stake| stake.0)
+    }
+}
+
+/// Validators, in ascending order of their numbers.
 #[derive(
     Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize,
 )]
@@ -152,6 +170,16 @@ impl ValidatorSet {
     /// The validator with this number, if it is a member.
     pub fn member(&self, validator: Number) -> Option<&Member> {
         self.validators.iter().find(|member| member.validator == validator)
+    }
+
+    /// The weight of all its members.
+    pub fn total_weight(&self) -> u64 {
+        self.validators.iter().map(Member::weight).sum()
+    }
+
+    /// The weight of those of `numbers` that are members. None may come twice.
+    pub fn weight_of<'a>(&self, numbers: impl IntoIterator<Item = &'a Number>) -> u64 {
+        numbers.into_iter().filter_map(|&number| self.member(number)).map(Member::weight).sum()
     }
 
     /// Whether `signature` is that of the member `signer` on `digest`.

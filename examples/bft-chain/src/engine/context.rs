@@ -9,6 +9,7 @@ use malachite::types::core::{
 };
 
 use crate::block::{BlobVote, Block, Endorsement};
+use crate::slashing::Equivocation;
 use crate::types::{
     Hash, Height, Hex, Member, Number, PublicKey, Signature, ValidatorSet, digest, sign, verify,
 };
@@ -44,6 +45,7 @@ pub enum Gossip {
     Proposal(Box<Proposal>, Signature),
     BlobVote(BlobVote),
     Endorsement(Endorsement),
+    Equivocation(Box<Equivocation>),
 }
 
 impl ValidatorSet {
@@ -127,7 +129,7 @@ impl roles::Validator<Context> for Member {
     }
 
     fn voting_power(&self) -> u64 {
-        1
+        self.weight()
     }
 }
 
@@ -137,7 +139,7 @@ impl roles::ValidatorSet<Context> for ValidatorSet {
     }
 
     fn total_voting_power(&self) -> u64 {
-        self.validators.len() as u64
+        self.total_weight()
     }
 
     fn get_by_address(&self, validator: &Number) -> Option<&Member> {
