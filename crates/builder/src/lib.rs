@@ -7,6 +7,7 @@
 mod denial;
 mod offer;
 mod offer_server;
+mod own_blobs;
 mod queue;
 
 pub use self::denial::Fallback;
@@ -14,4 +15,5 @@ pub use self::offer::{OFFER_STANDS, Offer, Sender, Standing, hash_payload};
 pub use self::offer_server::{
     Gateways, LAST_LARGE_HEADER, OfferServer, SLOT_START_HEADER, offer_url,
 };
+pub use self::own_blobs::{BlobRefusal, OwnBlobs};
 pub use self::queue::Queue;

@@ -25,6 +25,10 @@ pub enum Check {
     Blob,
     /// That its view can reach every ground for "available" that its network needs.
     Grounds,
+    /// That its link can carry its part of a blob, given its stake and the network's parameters.
+    Capacity,
+    /// That it has every network key that the chain has named for it.
+    Keys,
 }
 
 /// How a check has ended.
@@ -52,7 +56,7 @@ pub struct Finding {
 
 impl Check {
     /// Every check, in the order in which they are shown.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 11] = [
         Self::Reachable,
         Self::Clock,
         Self::Uplink,
@@ -62,6 +66,8 @@ impl Check {
         Self::Buffers,
         Self::Blob,
         Self::Grounds,
+        Self::Capacity,
+        Self::Keys,
     ];
 
     /// Its name in the log, in metrics and in JSON.
@@ -76,6 +82,8 @@ impl Check {
             Self::Buffers => "buffers",
             Self::Blob => "blob",
             Self::Grounds => "grounds",
+            Self::Capacity => "capacity",
+            Self::Keys => "keys",
         }
     }
 

@@ -8,7 +8,9 @@ use std::time::Duration;
 use larkspur_protocol::readiness::{Abstention, Grounds};
 use larkspur_protocol::{AddressBook, Backlog, DiskError};
 use larkspur_runtime::Refusals;
-use larkspur_wire::{Addresses, Ground, NOTICE, SLOT, Time, Validator, Verdict, Vote};
+use larkspur_wire::{
+    Addresses, Evidence, Ground, HeaderId, NOTICE, Offence, SLOT, Time, Validator, Verdict, Vote,
+};
 
 use crate::confirmation::Confirmation;
 use crate::decisions::Decisions;
@@ -57,6 +59,10 @@ pub struct Snapshot {
     pub log: LogCopy,
     /// The votes of this run, by slot.
     pub votes: BTreeMap<u64, Vote>,
+    /// The voter and the header of the latest vote that the consensus client has to sign, with its slot.
+    pub vote_due: Option<(u64, Validator, HeaderId)>,
+    /// The latest evidence that this run has found, which the disk may not have yet.
+    pub evidence: BTreeMap<(u64, Offence), Arc<Evidence>>,
     /// The slots whose blob this run has tried to fetch, or found on its disk.
     pub confirmations: BTreeMap<u64, Confirmation>,
     /// Whether the disk has listed the blobs of earlier runs. Only a node's ever does.

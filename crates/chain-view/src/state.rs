@@ -12,7 +12,9 @@ use larkspur_protocol::{
     EventKind, Input, Output,
 };
 use larkspur_runtime::{Observer, system_time, watch};
-use larkspur_wire::{Decision, Ground, HeaderId, SyncedVerdict, Time, Verdict, Vote};
+use larkspur_wire::{
+    Decision, Evidence, Ground, HeaderId, SyncedVerdict, Time, Validator, Verdict, Vote,
+};
 use tokio::sync::broadcast;
 
 use crate::confirmation::Confirmation;
@@ -23,6 +25,8 @@ use crate::snapshot::{Outlook, Snapshot};
 
 /// How many notices a subscriber may fall behind by: four minutes' worth.
 const NOTICES_MAX: usize = 64;
+/// How many pieces of evidence stay in memory. One may be as long as a blob.
+const EVIDENCE_KEPT: usize = 2;
 
 /// Something that a consensus client wants to hear at once.
 #[derive(Clone, Debug)]
@@ -31,6 +35,10 @@ pub enum Notice {
     Verdict(Verdict),
     /// The node has voted.
     Vote(Vote),
+    /// The node would vote in this slot, as this member and for this header, but lacks the member's key.
+    VoteDue(u64, Validator, HeaderId),
+    /// The node has proof against the builder of a slot.
+    Evidence(u64, Arc<Evidence>),
     /// The outcome of fetching a slot's whole blob, or that it is still coming at the slot's end.
     Confirmation(u64, Confirmation),
     /// A blob that the node holds no longer depends on it.
@@ -251,6 +259,20 @@ impl Observer for NodeState {
             tracing::info!(slot = vote.slot, "voted");
             self.snapshot.send_modify(|snapshot| keep(&mut snapshot.votes, vote.slot, **vote));
             _ = self.notices.send(Notice::Vote(**vote));
+        } else if let &Output::Event(Event { slot, kind: EventKind::VoteDue(voter, header) }) =
+            output
+        {
+            tracing::info!(slot, "asked the consensus client to sign the vote");
+            self.update(|snapshot| snapshot.vote_due = Some((slot, voter, header)));
+            _ = self.notices.send(Notice::VoteDue(slot, voter, header));
+        } else if let Output::Disk(DiskRequest::SaveEvidence { slot, evidence }) = output {
+            self.update(|snapshot| {
+                snapshot.evidence.insert((*slot, evidence.offence()), evidence.clone());
+                if snapshot.evidence.len() > EVIDENCE_KEPT {
+                    snapshot.evidence.pop_first();
+                }
+            });
+            _ = self.notices.send(Notice::Evidence(*slot, evidence.clone()));
         } else if let Output::Disk(DiskRequest::RecordVerdict(verdict)) = output {
             self.update(|snapshot| keep(&mut snapshot.log.written_at, verdict.slot, now));
         } else if let Output::Event(Event { kind: EventKind::Backlog(backlog), .. }) = output {

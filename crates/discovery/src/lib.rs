@@ -37,7 +37,7 @@ use larkspur_chain_view::state::NodeState;
 use larkspur_grid::Hash;
 use larkspur_protocol::{AddressBook, Input};
 use larkspur_runtime::{InputSender, system_time, tasks};
-use larkspur_wire::{Addresses, Contact, Validator};
+use larkspur_wire::{Addresses, Contact, KeyRing, Keys, Validator};
 use rand::seq::SliceRandom;
 use tokio::sync::mpsc::Receiver;
 use tokio::task::JoinHandle;
@@ -72,6 +72,8 @@ pub struct Discovery {
     pub chain: Hash,
     /// The discv5 service that it speaks through.
     pub service: Arc<Service>,
+    /// Its keys. The network key of the latest set signs its reports.
+    pub keys: Arc<KeyRing>,
     /// Where the validators were in the node's last run.
     pub remembered: Arc<AddressBook>,
     /// The rate of this node's uplink.
@@ -163,7 +165,11 @@ impl Discovery {
                 probe::PROTOCOL => helper.answer(body, is_busy),
                 report::PROTOCOL => {
                     let own = self.state.read(|snapshot| snapshot.reported_progress(system_time()));
-                    own.and_then(|own| report::answer(&self.service.key, body, &self.chain, own))
+                    let named = self.state.read(|snapshot| {
+                        self.keys.get(snapshot.schedule.latest_set()?.network_key(self.me)?)
+                    });
+                    let key: Arc<dyn Keys> = named.map_or(self.keys.clone() as _, |key| key as _);
+                    own.and_then(|own| report::answer(&*key, body, &self.chain, own))
                 }
                 _ => None,
             };

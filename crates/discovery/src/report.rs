@@ -62,7 +62,7 @@ impl Service {
         let proven = records.iter().filter(|record| self.reaches_proven(record, peers));
         let asked = proven.filter_map(|record| {
             let validator = record::contacts(record).next()?.validator;
-            Some((record, set.key(validator).filter(|_| validator != me)?))
+            Some((record, set.network_key(validator).filter(|_| validator != me)?))
         });
         let ask = async |record: &Enr, key| {
             let report = self.report_of(record, &network.chain, Some(key)).await?;

@@ -46,6 +46,11 @@ impl Quota {
         Self { bytes, period, bucket: Mutex::new(bucket), recalled: OnceCell::new() }
     }
 
+    /// The bytes that it allows in each period.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
     /// Tells whether `bytes` could be spent now, or else how long until they can.
     pub fn check(&self, bytes: usize) -> Result<(), Duration> {
         self.after_spending(self.bucket().full_at, bytes).map(drop)

@@ -269,7 +269,9 @@ impl Observer for Meter {
             _ if let Some((len, purpose)) = output.sends() => {
                 self.0.sent_bytes[purpose as usize].inc_by(on_the_link(len));
             }
-            Output::Vote(_) => self.0.votes.inc(),
+            Output::Vote(_) | Output::Event(Event { kind: EventKind::VoteDue(..), .. }) => {
+                self.0.votes.inc()
+            }
             Output::Event(Event { slot, kind: EventKind::CustodyDamaged }) => {
                 tracing::warn!(slot, "custody is damaged or missing, and is fetched again");
                 self.0.damaged.inc();

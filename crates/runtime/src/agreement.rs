@@ -10,7 +10,7 @@ use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Weak};
 
 use larkspur_protocol::Input;
-use larkspur_wire::{Keys, SlotInfo, Time, ValidatorSet};
+use larkspur_wire::{Keys, PublicKey, SlotInfo, Time, Validator, ValidatorSet};
 
 use super::observer::Observer;
 use crate::tasks;
@@ -26,6 +26,8 @@ pub struct KeyAgreement {
     tasks: Sender<Task>,
     /// The last set that was handed to the thread. Most slots have the set of the slot before.
     latest: Weak<ValidatorSet>,
+    /// The number of the keys' owner, if a set may give it a network key.
+    owner: Option<Validator>,
 }
 
 impl KeyAgreement {
@@ -38,16 +40,24 @@ impl KeyAgreement {
             _ = rustix::process::setpriority_process(thread, LOWEST_PRIORITY);
             queue.into_iter().for_each(|task| task(&*keys));
         })?;
-        Ok(Self { tasks, latest: Weak::new() })
+        Ok(Self { tasks, latest: Weak::new(), owner: None })
+    }
+
+    /// The same, for the network keys that the sets give `owner`.
+    pub fn of(self, owner: Validator) -> Self {
+        Self { owner: Some(owner), ..self }
     }
 
     /// Queues an agreement with everybody whom `set` names.
     pub fn meet(&mut self, set: &Arc<ValidatorSet>) {
         if !std::mem::replace(&mut self.latest, Arc::downgrade(set)).ptr_eq(&self.latest) {
-            let set = set.clone();
+            let (set, own) = (set.clone(), self.own_key(set));
             self.queue(move |keys| {
                 let named = set.builders().iter().copied().chain(set.iter());
-                named.for_each(|it| _ = keys.shared(&it.key));
+                let own = own.unwrap_or_else(|| keys.public());
+                for peer in named.filter_map(|party| set.network_key(party.validator)) {
+                    keys.shared_as(&own, peer);
+                }
             });
         }
     }
@@ -58,9 +68,13 @@ impl KeyAgreement {
     }
 
     fn announced(&mut self, info: &SlotInfo) {
-        let builder = info.builder.key;
-        self.queue(move |keys| _ = keys.shared(&builder));
+        let (builder, own) = (info.builder.key, self.own_key(&info.validators));
+        self.queue(move |keys| _ = keys.shared_as(&own.unwrap_or_else(|| keys.public()), &builder));
         self.meet(&info.validators);
+    }
+
+    fn own_key(&self, set: &ValidatorSet) -> Option<PublicKey> {
+        set.network_key(self.owner?).copied()
     }
 }
 

@@ -76,10 +76,13 @@ pub fn check_custodian(
 /// Checks that a builder with this `link` can get a full blob to the honest validators in time.
 pub fn check_builder(network: &Network, validators: u32, link: LinkRates) -> Result<(), Shortfall> {
     check_honest_share(network, validators)?;
-    check_rate(network, Resource::Uplink, "the builder", link.up_bits_per_s, |network| {
-        let bits = 8.0 * network.side.capacity_bytes() as f64 * STRAND_OVERHEAD;
-        (bits / honest_share(network) / SEEDING_TIME.as_secs_f64()) as u64
-    })
+    check_rate(network, Resource::Uplink, "the builder", link.up_bits_per_s, builder_uplink)
+}
+
+/// The least rate at which a builder must send, in bits a second.
+pub fn builder_uplink(network: &Network) -> u64 {
+    let bits = 8.0 * network.side.capacity_bytes() as f64 * STRAND_OVERHEAD;
+    (bits / honest_share(network) / SEEDING_TIME.as_secs_f64()) as u64
 }
 
 /// The share of the validators that neither collude nor are down, at the least.

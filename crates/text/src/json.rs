@@ -243,11 +243,14 @@ pub struct ValidatorSetJson {
 pub struct IdentityJson {
     validator: Decimal<u32>,
     key: Hex<32>,
+    /// It is only read, since no checker of votes needs it.
+    #[serde(default, skip_serializing)]
+    network_key: Option<Hex<32>>,
 }
 
 impl From<Identity> for IdentityJson {
     fn from(Identity { validator, key }: Identity) -> Self {
-        Self { validator: Decimal(validator.0), key: Hex(key.0) }
+        Self { validator: Decimal(validator.0), key: Hex(key.0), network_key: None }
     }
 }
 
@@ -273,6 +276,18 @@ impl TryFrom<ValidatorSetJson> for ValidatorSet {
         Self::new(text.first_slot.0, text.validators.iter().map(member))?
             .with_version(text.version.0)
             .with_builders(text.builders.iter().map(member))
+            .map(|set| set.with_network_keys(text.network_keys()))
+    }
+}
+
+impl ValidatorSetJson {
+    fn network_keys(&self) -> impl Iterator<Item = Identity> {
+        self.validators.iter().chain(&self.builders).filter_map(|party| {
+            Some(Identity {
+                validator: Validator(party.validator.0),
+                key: PublicKey(party.network_key?.0),
+            })
+        })
     }
 }
 

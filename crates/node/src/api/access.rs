@@ -18,39 +18,58 @@ use larkspur_http::Party;
 use larkspur_http::http::{Caller, Problem};
 use larkspur_http::uploads::drain;
 use larkspur_text::json::Hex;
+use parking_lot::RwLock;
 
 /// Tells apart clients that share an address on an open gateway.
 const CLIENT_HEADER: &str = "larkspur-client";
 
 /// A gateway's clients, by the hash of their API key, so that a look-up's time betrays no key.
 #[derive(Debug, Default)]
-pub(crate) struct ApiKeys(HashMap<Party, Client>);
+pub(crate) struct ApiKeys {
+    clients: HashMap<Party, Client>,
+    /// Whether there has ever been a key. To revoke the last one must not let everybody in.
+    is_closed: bool,
+}
 
 impl ApiKeys {
     /// Lets the holder of `key` in. False if the key is somebody else's already.
     pub fn add(&mut self, key: &[u8; 32], name: &str, quota: Option<Quota>) -> bool {
         let client = Client { party: holder(key), name: name.into(), quota: quota.map(Arc::new) };
-        self.0.insert(client.party, client).is_none()
+        self.is_closed = true;
+        self.clients.insert(client.party, client).is_none()
+    }
+
+    /// Lets in only the holders of the `new` keys. A quota that keeps its size keeps what has been spent.
+    pub fn replace(&mut self, mut new: Self) {
+        for client in new.clients.values_mut() {
+            if let Some(old) = self.clients.get(&client.party).and_then(|old| old.quota.clone())
+                && client.quota.as_ref().is_some_and(|quota| quota.bytes() == old.bytes())
+            {
+                client.quota = Some(old);
+            }
+        }
+        *self = Self { is_closed: self.is_closed || new.is_closed, ..new };
     }
 
     fn client(&self, caller: &Caller, headers: &HeaderMap) -> Option<Client> {
         let text = |name| headers.get(name).and_then(|value| value.to_str().ok());
-        if self.0.is_empty() {
+        if !self.is_closed {
             let name = text(CLIENT_HEADER).unwrap_or_default().into();
             return Some(Client { party: Party::at(caller.connection.peer), name, quota: None });
         }
-        self.0.get(&holder(&key_in(text(header::AUTHORIZATION.as_str())?)?)).cloned()
+        self.clients.get(&holder(&key_in(text(header::AUTHORIZATION.as_str())?)?)).cloned()
     }
 }
 
 /// Refuses a request without a right key, and adds its [`Client`] to the extensions of any other.
 pub(super) async fn authorise(
-    State(keys): State<Arc<ApiKeys>>,
+    State(keys): State<Arc<RwLock<ApiKeys>>>,
     Extension(caller): Extension<Caller>,
     mut request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
-    let Some(client) = keys.client(&caller, request.headers()) else {
+    let client = keys.read().client(&caller, request.headers());
+    let Some(client) = client else {
         let message = "this call needs one of the gateway's API keys";
         return Err(
             drain(request.into_body(), Problem::new(StatusCode::UNAUTHORIZED, message)).await

@@ -25,7 +25,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::session::{ChainApi, Session, must_join};
-use super::{confirmations, decisions, jwt, notices};
+use super::{blobs, confirmations, decisions, evidence, jwt, notices};
 
 /// The longest request body. It has room for an hour of slots, and for a dozen sets of fifty
 /// thousand validators.
@@ -48,6 +48,8 @@ pub(crate) fn routes(api: ChainApi) -> Router {
         .with_state(session.clone())
         .merge(notices)
         .merge(confirmations::routes(session.clone()))
+        .merge(blobs::routes(session.clone()))
+        .merge(evidence::routes(session.clone()))
         .route_layer(middleware::from_fn_with_state(session, authenticate))
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
 }

@@ -12,10 +12,12 @@
 
 pub(crate) mod access;
 pub(crate) mod alt_da;
+mod blobs;
 pub(crate) mod chain;
 mod client;
 mod confirmations;
 mod decisions;
+mod evidence;
 pub mod jwt;
 mod lenient;
 mod notices;

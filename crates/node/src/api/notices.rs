@@ -17,12 +17,14 @@ use larkspur_chain_view::state::{NodeState, Notice};
 use larkspur_http::http::Problem;
 use larkspur_runtime::system_time;
 use larkspur_text::json::{Decimal, Hex, reason_name};
-use larkspur_wire::{Ground, Heard, Verdict, Vote};
+use larkspur_wire::{Ground, Header, Heard, Verdict, Vote};
 use serde_json::{Value, json};
 
 use super::confirmations::confirmation_json;
+use super::evidence::evidence_json;
 
-const TOPICS: [&str; 4] = ["verdict", "vote", "confirmation", "handover"];
+const TOPICS: [&str; 6] =
+    ["verdict", "vote", "unsigned_vote", "confirmation", "handover", "evidence"];
 /// A new stream starts with the confirmations of this many of the latest slots. The next slot is
 /// announced while one is still being confirmed, so it takes two.
 const CONFIRMATIONS_REPLAYED: usize = 2;
@@ -85,7 +87,16 @@ async fn events(
             Confirmation::Pending => None,
             &outcome => Some(Notice::Confirmation(slot, outcome)),
         });
-        open.map(|info| &info.slot).flat_map(of_slot).chain(outcomes).collect::<Vec<_>>()
+        let due =
+            snapshot.vote_due.map(|(slot, voter, header)| Notice::VoteDue(slot, voter, header));
+        let evidence = snapshot.evidence.iter();
+        let evidence = evidence.map(|(&(slot, _), proof)| Notice::Evidence(slot, proof.clone()));
+        open.map(|info| &info.slot)
+            .flat_map(of_slot)
+            .chain(due)
+            .chain(outcomes)
+            .chain(evidence)
+            .collect::<Vec<_>>()
     });
     let notices = stream::iter(so_far).chain(notices);
     let timely = notices.filter(move |notice| std::future::ready(!is_too_late(&state, notice)));
@@ -93,6 +104,14 @@ async fn events(
         let (topic, data) = match notice {
             Notice::Verdict(verdict) => ("verdict", verdict_json(&verdict)),
             Notice::Vote(vote) => ("vote", vote_json(&vote)),
+            Notice::VoteDue(slot, voter, header) => {
+                let (slot, voter) = (Decimal(slot), Decimal(voter.0));
+                (
+                    "unsigned_vote",
+                    json!({ "slot": slot, "validator": voter, "header": Hex(header.0) }),
+                )
+            }
+            Notice::Evidence(slot, evidence) => ("evidence", evidence_json(slot, &evidence)),
             Notice::Confirmation(slot, it) => ("confirmation", confirmation_json(slot, it)),
             Notice::HandedOn(slot, header) => {
                 ("handover", json!({ "slot": Decimal(slot), "header": Hex(header.0) }))
@@ -113,6 +132,7 @@ fn is_too_late(state: &NodeState, notice: &Notice) -> bool {
     let slot = match notice {
         Notice::Verdict(verdict) if verdict.is_available() => verdict.slot,
         Notice::Vote(vote) => vote.slot,
+        Notice::VoteDue(slot, ..) => *slot,
         _ => return false,
     };
     state.read(|snapshot| {
@@ -123,8 +143,7 @@ fn is_too_late(state: &NodeState, notice: &Notice) -> bool {
 fn topics(query: &[(String, String)]) -> Result<Vec<&'static str>, Problem> {
     let asked = query.iter().filter(|(key, _)| key == "topics").flat_map(|(_, it)| it.split(','));
     let topics: Option<Vec<_>> = asked.map(|it| TOPICS.into_iter().find(|t| *t == it)).collect();
-    let unknown =
-        || Problem::bad_request("ask for some of ?topics=verdict,vote,confirmation,handover");
+    let unknown = || Problem::bad_request(format!("ask for some of ?topics={}", TOPICS.join(",")));
     topics.filter(|topics| !topics.is_empty()).ok_or_else(unknown)
 }
 
@@ -136,6 +155,8 @@ fn verdict_json(verdict: &Verdict) -> Value {
         "available": verdict.is_available(),
         "ground": verdict.ground().map(Ground::name),
         "header": verdict.header.map(|header| Hex(header.0)),
+        "signed_header": verdict.signed_header.as_deref().map(Header::to_bytes).map(Hex),
+        "length": verdict.signed_header.as_ref().map(|header| Decimal(header.commitment.length)),
         "reason": reason_name(verdict.reason),
         "sampled": verdict.has_sampled(),
         "explanation": verdict.to_string(),

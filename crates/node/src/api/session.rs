@@ -5,11 +5,13 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use axum::http::StatusCode;
+use larkspur_builder::OwnBlobs;
 use larkspur_chain_view::state::NodeState;
 use larkspur_gateway::Gateway;
 use larkspur_http::http::Problem;
 use larkspur_protocol::{Input, Registry};
 use larkspur_runtime::{InputSender, system_time};
+use larkspur_store::Folder;
 use larkspur_text::json::{Hex, SlotJson};
 use larkspur_wire::{
     Contradiction, Identity, Network, SLOT, SLOT_NUMBER_MAX, SlotInfo, ValidatorSet,
@@ -29,6 +31,10 @@ pub(crate) struct ChainApi {
     pub state: NodeState,
     pub send_input: InputSender,
     pub gateway: Option<Arc<Gateway>>,
+    /// Where a builder takes the chain's own blobs.
+    pub own_blobs: Option<Arc<OwnBlobs>>,
+    /// Where a node keeps evidence.
+    pub folder: Option<Arc<dyn Folder>>,
 }
 
 /// One life of the node, as its consensus client knows it.
@@ -147,8 +153,15 @@ impl Session {
     /// Whether the chain has announced `slot`, and the node still remembers it. That is so as soon as
     /// the announcement is answered, when it may still be on its way to the machine and the snapshot.
     pub fn is_announced(&self, slot: u64) -> bool {
+        self.announced(slot).is_ok()
+    }
+
+    /// That announcement, or else a 404.
+    pub fn announced(&self, slot: u64) -> Result<Arc<SlotInfo>, Problem> {
         let told = self.told.lock().unwrap_or_else(PoisonError::into_inner);
-        told.as_ref().is_some_and(|told| told.slots.contains_key(&slot))
+        let unknown = || format!("slot {slot} is not among those announced in the last hour");
+        let info = told.as_ref().and_then(|told| told.slots.get(&slot).cloned());
+        info.ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, unknown()))
     }
 
     /// Gives a slot its validator set, and checks what can be checked of one slot alone.

@@ -12,6 +12,7 @@ use larkspur_builder::{Gateways, OfferServer};
 use larkspur_gateway::Quota;
 use larkspur_http::tls::Certificate;
 use larkspur_wire::PublicKey;
+use parking_lot::RwLock;
 use tokio_rustls::TlsAcceptor;
 
 use super::config::{Builder, Config, Gateway, Http, Tls};
@@ -37,8 +38,24 @@ pub(super) fn tls(config: &Config) -> Result<Option<TlsAcceptor>, InvalidSetting
     Ok(Some(acceptor))
 }
 
-/// The API keys of a gateway's clients.
-pub(super) fn api_keys(gateway: &Gateway, http: &Http) -> Result<ApiKeys, InvalidSetting> {
+/// The API keys of a gateway's clients. A reload takes up those that the configuration then lists.
+pub(super) fn api_keys(config: &Config) -> Result<Arc<RwLock<ApiKeys>>, InvalidSetting> {
+    let keys = Arc::new(RwLock::new(read_api_keys(&config.gateway, &config.http)?));
+    if config.gateway.enabled {
+        // The port stays as it is, and so does the rule on whether keys may cross it.
+        let (keys, http) = (keys.clone(), config.http.clone());
+        reload::register(config, "gateway.clients", move |new| {
+            let gateway = Gateway { enabled: true, ..new.gateway.clone() };
+            // No key at all is no mistake here: it lets nobody in who was not before.
+            let listed = read_api_keys(&Gateway { open: true, ..gateway }, &http)?;
+            keys.write().replace(listed);
+            Ok(())
+        });
+    }
+    Ok(keys)
+}
+
+fn read_api_keys(gateway: &Gateway, http: &Http) -> Result<ApiKeys, InvalidSetting> {
     if gateway.enabled && gateway.clients.is_empty() {
         may_be_open("gateway.clients", http.listen, gateway.open)?;
     }

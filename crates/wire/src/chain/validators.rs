@@ -62,7 +62,7 @@ pub struct ValidatorSet {
     /// The stake of each member and of all before it together. It is empty in a set without stakes.
     running_stakes: Vec<u64>,
     builders: Vec<Identity>,
-    /// The members whose datagrams another key than their own secures, in ascending order.
+    /// The members and builders whose datagrams another key than their own secures, in ascending order.
     network_keys: Vec<Identity>,
 }
 
@@ -133,10 +133,10 @@ impl ValidatorSet {
         Ok(self)
     }
 
-    /// The same set, in which these members have these [network keys](Self::network_key).
+    /// The same set, in which these members or builders have these [network keys](Self::network_key).
     pub fn with_network_keys(mut self, keys: impl IntoIterator<Item = Identity>) -> Self {
         self.network_keys =
-            keys.into_iter().filter(|named| self.contains(named.validator)).collect();
+            keys.into_iter().filter(|named| self.named_key(named.validator).is_some()).collect();
         self.network_keys.sort_unstable_by_key(|named| named.validator);
         self
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use larkspur_gateway::ArchiveConfig;
 use larkspur_protocol::NodeSettings;
-use larkspur_text::json::NetworkJson;
+use larkspur_text::json::{Hex, NetworkJson};
 use larkspur_wire::{Network, RETENTION, Validator};
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +54,13 @@ pub struct Config {
     pub key_password_file: Option<PathBuf>,
     /// The number that the chain has given this process's key. A gateway needs none.
     pub validator: Option<u32>,
+    /// The validator's public key, if its secret half is not in `key_file`. The consensus client then
+    /// signs the votes. It is unset by default, because that takes a client which can, and a chain that
+    /// names network keys. Set it wherever the key also guards stake. See `journal/network-keys.md`.
+    pub validator_key: Option<Hex<32>>,
+    /// Files with further secret keys, which validator sets may name as this process's network key.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub network_key_files: Vec<PathBuf>,
     /// Where a node keeps its verdicts and its custody.
     #[serde(default = "default_data_dir")]
     pub data_dir: PathBuf,
@@ -124,6 +131,8 @@ impl Config {
             key_file,
             key_password_file: None,
             validator: validator.map(|number| number.0),
+            validator_key: None,
+            network_key_files: Vec::new(),
             data_dir,
             custody_s: default_custody_s(),
             on_denial: None,
@@ -151,7 +160,8 @@ impl Config {
         let jwt =
             if let Chain::JwtSecretFile(file) = &mut config.chain { Some(file) } else { None };
         let others = jwt.into_iter().chain(&mut config.discovery.peers_file);
-        let others = others.chain(&mut config.key_password_file);
+        let others =
+            others.chain(&mut config.key_password_file).chain(&mut config.network_key_files);
         let tls =
             config.http.tls.iter_mut().flat_map(|it| [&mut it.certificate_file, &mut it.key_file]);
         let others =
@@ -242,6 +252,11 @@ impl Config {
                 (1..=1_000_000).contains(&net.member_down_mbit),
                 "network.member_down_mbit",
                 "must be from 1 to 1000000",
+            ),
+            (
+                self.validator_key.is_none() || matches!(self.chain, Chain::JwtSecretFile(_)),
+                "validator_key",
+                "needs a consensus client to sign the votes, and a development chain has none",
             ),
             (net.committee > 0, "network.committee", "must not be 0"),
             (

@@ -1,0 +1,111 @@
+//! Blobs that the chain itself gives its builder, ahead of their slots.
+//!
+//! Invariant: a header is signed here only for the slot that is open, and only for the blob that
+//! [`OwnBlobs::close`] then returns. So the builder publishes under that header, or under none.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use larkspur_grid::{Context, Grid};
+use larkspur_runtime::compute::compute;
+use larkspur_wire::{Header, Keys};
+use tokio::sync::watch;
+
+/// Why a blob was not taken. Nothing has been signed for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "each message says what its variant means")]
+pub enum BlobRefusal {
+    #[error(
+        "the slot has started, or names another address, or an earlier run may have signed a header for it"
+    )]
+    Closed,
+    #[error("a header has been signed for another blob in this slot")]
+    OtherBlob,
+    #[error(transparent)]
+    TooLong(#[from] larkspur_grid::Error),
+}
+
+/// Where a consensus client and a builder's publishing loop meet.
+pub struct OwnBlobs {
+    keys: Arc<dyn Keys>,
+    turn: watch::Sender<Turn>,
+}
+
+#[derive(Default)]
+struct Turn {
+    /// Every earlier slot is closed.
+    slot: u64,
+    is_open: bool,
+    given: Option<(Bytes, Arc<Grid>)>,
+}
+
+impl Turn {
+    fn is_open_for(&self, slot: u64) -> bool {
+        self.is_open && self.slot == slot
+    }
+}
+
+impl OwnBlobs {
+    /// No slot is open yet. Headers will be signed with `keys`.
+    pub fn new(keys: Arc<dyn Keys>) -> Self {
+        Self { keys, turn: watch::Sender::default() }
+    }
+
+    /// Lets `slot` be given a blob. The builder must have recorded durably that it may sign in it.
+    pub fn open(&self, slot: u64) {
+        let before = self.turn.send_replace(Turn { slot, is_open: true, given: None });
+        assert!(!before.is_open && before.slot <= slot, "a slot is opened once");
+    }
+
+    /// Closes every slot before `next`, and returns any blob of the open one, with its grid.
+    pub fn close(&self, next: u64) -> Option<(Bytes, Arc<Grid>)> {
+        self.turn.send_replace(Turn { slot: next, ..Turn::default() }).given
+    }
+
+    /// Makes `blob` that of the slot of `context`, and signs its header. It waits until that slot is
+    /// opened or closed. To repeat a blob is harmless.
+    pub async fn give(&self, context: Context, blob: Bytes) -> Result<Header, BlobRefusal> {
+        let (slot, bytes) = (context.slot, blob.clone());
+        // Every cell is hashed, however short the blob.
+        let grid = compute(context.side.capacity_bytes(), move || Grid::commit(context, &bytes));
+        let grid = Arc::new(grid.await?);
+        let commitment = *grid.manifest().commitment();
+        _ = self.turn.subscribe().wait_for(|turn| turn.slot > slot || turn.is_open_for(slot)).await;
+        let mut outcome = Err(BlobRefusal::Closed);
+        self.turn.send_modify(|turn| {
+            if turn.is_open_for(slot) {
+                let (_, first) = turn.given.get_or_insert((blob, grid));
+                let is_first = *first.manifest().commitment() == commitment;
+                outcome = is_first.then_some(()).ok_or(BlobRefusal::OtherBlob);
+            }
+        });
+        outcome.map(|()| Header::sign(&*self.keys, &context, commitment))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_grid::Side;
+    use larkspur_wire::SecretKey;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn only_the_first_blob_of_the_open_slot_is_signed() {
+        let blobs = OwnBlobs::new(Arc::new(SecretKey::from_seed(&[1; 32])));
+        let network = larkspur_wire::Network {
+            side: Side::MIN,
+            ..larkspur_wire::Network::full_size([2; 32])
+        };
+        let context =
+            |slot| larkspur_chain_view::testing::slot(slot, <_>::default()).context(&network);
+        let give = |slot, text: &'static str| blobs.give(context(slot), text.into());
+        blobs.open(5);
+        assert_eq!(give(4, "late").await, Err(BlobRefusal::Closed));
+        let header = give(5, "first").await.unwrap();
+        assert_eq!(give(5, "other").await, Err(BlobRefusal::OtherBlob));
+        assert_eq!(give(5, "first").await, Ok(header));
+        assert_eq!(blobs.close(6).unwrap().0, "first");
+        assert_eq!(give(5, "other").await, Err(BlobRefusal::Closed));
+    }
+}

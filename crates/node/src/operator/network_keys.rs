@@ -1,0 +1,58 @@
+//! The keys that secure a process's datagrams, and whether they are those that the chain has named.
+
+use std::sync::Arc;
+
+use larkspur_chain_view::finding::{Check, Finding, Outcome};
+use larkspur_chain_view::snapshot::Snapshot;
+use larkspur_chain_view::state::NodeState;
+use larkspur_text::json::Hex;
+use larkspur_wire::{KeyRing, Validator};
+
+use super::config::Config;
+use super::{key, reload};
+use crate::error::InvalidSetting;
+
+const SETTING: &str = "network_key_files";
+
+/// The key with this `seed`, and the network keys. A reload takes up those that are then listed.
+pub(super) fn ring(config: &Config, seed: &[u8; 32]) -> Result<Arc<KeyRing>, InvalidSetting> {
+    let ring = Arc::new(KeyRing::from_seed(seed));
+    let shared = ring.clone();
+    let load = move |config: &Config| {
+        let password = config.key_password_file.as_deref();
+        let seeds = config.network_key_files.iter().map(|file| key::read(file, password));
+        let seeds: Result<Vec<_>, _> = seeds.collect();
+        shared.set_network_keys(&seeds.map_err(|error| InvalidSetting::new(SETTING, error))?);
+        Ok(())
+    };
+    load(config)?;
+    reload::register(config, SETTING, load);
+    Ok(ring)
+}
+
+/// Keeps the check `keys` up to date, so that an operator hears of a missing key before it is needed.
+pub(super) async fn watch(me: Validator, ring: Arc<KeyRing>, state: NodeState) {
+    loop {
+        let news = state.wait_for(|snapshot| {
+            let finding = judge(me, &ring, snapshot)?;
+            (snapshot.findings.get(&Check::Keys) != Some(&finding)).then_some(finding)
+        });
+        let finding = news.await;
+        if finding.outcome == Outcome::Failed {
+            tracing::error!("{}", finding.message);
+        }
+        state.update(|snapshot| _ = snapshot.findings.insert(Check::Keys, finding));
+    }
+}
+
+fn judge(me: Validator, ring: &KeyRing, snapshot: &Snapshot) -> Option<Finding> {
+    let sets = snapshot.schedule.sets.range(snapshot.schedule.latest_set()?.first_slot()..);
+    let mut named = sets.filter_map(|(first_slot, set)| Some((first_slot, set.network_key(me)?)));
+    Some(match named.find(|(_, key)| ring.get(key).is_none()) {
+        None => Check::Keys.passed("it has every network key that the chain has named for it"),
+        Some((first_slot, key)) => Check::Keys.failed(format!(
+            "from slot {first_slot} peers hear it only under the key {}: add that to `{SETTING}`, and send SIGHUP",
+            Hex(key.0)
+        )),
+    })
+}

@@ -1,0 +1,143 @@
+//! Which slots a builder's process publishes in, and with what blob.
+//!
+//! Invariant: of all the runs and processes that have a builder's key, one at most signs in a slot.
+//! Runs are told apart by their disk and by the chain, and processes by the address in the announcement.
+
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::time::Duration;
+
+use larkspur_builder::{OfferServer, OwnBlobs};
+use larkspur_chain_view::state::NodeState;
+use larkspur_protocol::{DiskError, Input};
+use larkspur_runtime::{InputSender, slot_start, system_time};
+use larkspur_wire::{Addresses, Validator};
+use tokio::task::{block_in_place, spawn_blocking};
+use tokio::time::{sleep, timeout};
+
+use super::taken::Taken;
+use crate::disk_watch::HUNG_AFTER;
+
+/// How long a builder waits after its disk has failed.
+const SAVE_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+/// What a builder publishes from.
+pub(super) struct Publishing {
+    pub offers: Arc<OfferServer>,
+    pub own_blobs: Arc<OwnBlobs>,
+    pub taken: Taken,
+    /// The address that its socket is bound to.
+    pub bound: SocketAddr,
+}
+
+/// Whether `named` is the address of a process that is `bound` so, and has these `public` addresses.
+fn is_own(named: SocketAddr, bound: SocketAddr, public: Addresses) -> bool {
+    let named = SocketAddr::new(named.ip().to_canonical(), named.port());
+    // A host sends to an address of its own from that address. Connecting sends nothing, and binding
+    // would prove nothing on a host that may bind any address, as those with failover often may.
+    let is_local = || {
+        let socket = UdpSocket::bind((bound.ip(), 0))?;
+        socket.connect(named)?;
+        socket.local_addr().map(|source| source.ip().to_canonical() == named.ip())
+    };
+    public.contains(named) || (named.port() == bound.port() && is_local().unwrap_or(false))
+}
+
+/// Gives a builder its blob at the start of each of its slots.
+///
+/// An earlier run may have signed a header already. So it leaves alone the slots that it has `taken`
+/// on before, those that the chain had announced, and those that had begun, when this run started.
+/// Any one rule is enough while the sources of the others, the disk, the client or the clock, are wrong.
+pub(super) async fn publish(
+    me: Validator,
+    Publishing { offers, own_blobs, mut taken, bound }: Publishing,
+    state: NodeState,
+    send_input: InputSender,
+) {
+    let mut started_at = system_time();
+    let mut first = state.wait_for(|snapshot| snapshot.schedule.first_slot_after_join).await;
+    let mut stood_by = false;
+    loop {
+        own_blobs.close(first);
+        let next = state.wait_for(|snapshot| {
+            started_at = started_at.min(system_time());
+            let mut ahead = snapshot.schedule.slots.range(first..).map(|(_, info)| info);
+            ahead.find(|it| it.start > started_at && it.builder.validator == me).cloned()
+        });
+        let info = next.await;
+        first = info.slot.saturating_add(1);
+        let (slot, named) = (info.slot, info.builder.address);
+        let stands_by = !is_own(named, bound, state.read(|snapshot| snapshot.location.protocol));
+        match (std::mem::replace(&mut stood_by, stands_by), stands_by) {
+            (false, true) => {
+                tracing::warn!(slot, %named, "standing by: the chain names another address")
+            }
+            (true, false) => {
+                tracing::warn!(slot, %named, "taking over: the chain names this address")
+            }
+            _ => {}
+        }
+        if stands_by {
+            continue;
+        }
+        if !taken.add(&info) {
+            tracing::warn!(slot = info.slot, "no blob, since an earlier run may have signed one");
+            state.update(|snapshot| snapshot.taken_earlier = Some(info.slot));
+            continue;
+        }
+        let start = slot_start(info.start, system_time);
+        save(&taken, &state).await;
+        own_blobs.open(slot);
+        start.await;
+        let given = own_blobs.close(first);
+        // A slot that is announced after its deadline would only use up the payloads that wait.
+        if system_time() < info.deadline() {
+            let bundle = || offers.next_blob(info.start, Vec::new()).into();
+            let input = match given {
+                Some((bytes, grid)) => Input::CommittedBlob { bytes, grid },
+                None => Input::Blob { slot, bytes: block_in_place(bundle) },
+            };
+            if send_input(input).is_err() {
+                return;
+            }
+        }
+    }
+}
+
+/// Saves what a builder has `taken` on, however long its disk fails. That shows in its health.
+async fn save(taken: &Taken, state: &NodeState) {
+    let note = |trouble| state.update(|snapshot| snapshot.builder_disk = trouble);
+    loop {
+        let taken = taken.clone();
+        let mut saving = spawn_blocking(move || taken.save());
+        let outcome = match timeout(HUNG_AFTER, &mut saving).await {
+            Ok(outcome) => outcome,
+            Err(_) => {
+                note(Some(DiskError::Hung));
+                saving.await
+            }
+        };
+        let Err(error) = outcome.expect("saving does not panic") else { return note(None) };
+        if state.read(|snapshot| snapshot.builder_disk.is_none()) {
+            tracing::error!(%error, "cannot write in `data_dir`, and will not publish until that ends");
+        }
+        note(Some(error.into()));
+        sleep(SAVE_AGAIN_AFTER).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_builder_knows_its_public_and_local_addresses_and_no_others() {
+        let address = |text: &str| text.parse::<SocketAddr>().unwrap();
+        let (bound, public) = (address("0.0.0.0:9300"), address("192.0.2.7:40000").into());
+        let named = ["192.0.2.7:40000", "[::ffff:192.0.2.7]:40000", "127.0.0.1:9300"];
+        assert_eq!(named.map(|text| is_own(address(text), bound, public)), [true; 3]);
+        let others = ["192.0.2.8:40000", "127.0.0.1:9301"];
+        assert_eq!(others.map(|text| is_own(address(text), bound, public)), [false; 2]);
+        assert!(!is_own(address("127.0.0.2:9300"), address("127.0.0.1:9300"), public));
+    }
+}

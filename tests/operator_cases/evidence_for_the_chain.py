@@ -1,0 +1,52 @@
+"""A builder signs two blobs in one slot. The client gets evidence, which another process checks."""
+
+import json
+import os
+import shutil
+from typing import Any
+
+import by_hand
+from fleet import Fleet, Member
+from harness import about, call, check, folder, passed, wait_for
+from upsets import next_announcement
+
+SIZE = 8
+fleet = Fleet(size=SIZE, gateways=0, meet_first=True)
+port = by_hand.configure("twin", SIZE, SIZE, about(fleet.nodes[0].port)["record"], up_mbit=100)
+shutil.copy(folder / "builder.key", folder / "twin.key")
+# It claims the builder's address, and so does not stand by.
+claim, config = f"[link]\npublic_port = {fleet.chain.builder['address'].split(':')[1]}", folder / "twin.toml"
+config.write_text(config.read_text().replace("[link]", claim))
+twin = Member("twin", port, "builder")
+twin.start()
+fleet.chain.add(twin.api)
+wait_for("the second process knows the validators", lambda: twin.metric("peers") >= SIZE)
+
+
+def ask(member: Member, path: str, body: bytes | None = None) -> Any:
+    return call(member.port, f"/chain/v1/{path}", body, {"Authorization": f"Bearer {member.api.token()}"})
+
+
+streams = {node: node.api.events("evidence") for node in fleet.nodes}
+slot = next_announcement(fleet)["slot"]
+headers = [json.loads(ask(builder, f"blobs/{slot}", os.urandom(30_000))[1]) for builder in (fleet.builder, twin)]
+entry = {"slot": slot, "offence": "equivocation"}
+witnesses = wait_for(
+    "a node has seen both headers",
+    lambda: [node for node in fleet.nodes if entry in node.api.call("/chain/v1/evidence")],
+)
+witness, judge = witnesses[0], fleet.builder
+event = next(event for _, event in streams[witness] if entry.items() <= event.items())
+check(all(header["signed_header"][2:] in event["evidence"] for header in headers), "its event has both")
+evidence = bytes.fromhex(event["evidence"][2:])
+check(ask(judge, f"evidence/{slot}", evidence[:149] + evidence[1:149])[0] == 422, "one header twice proves nothing")
+fleet.wait_slots()
+for node in fleet.nodes:
+    for kept in node.api.call("/chain/v1/evidence"):
+        status, answer = ask(judge, f"evidence/{slot}", ask(node, f"evidence/{slot}/{kept['offence']}")[1])
+        check(status == 200 and kept.items() <= json.loads(answer).items(), f"{node.name} proves {kept['offence']}")
+witness.kill()
+witness.start()
+check(ask(witness, f"evidence/{slot}/equivocation") == (200, evidence), "evidence outlives a restart")
+check(ask(witness, "evidence/999/equivocation")[0] == 404, "and another slot has none")
+passed()
