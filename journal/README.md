@@ -94,6 +94,13 @@ since changed, which [Plain names](names.md) translates.
 - [What broke on real machines](real-machines.md), and [the full size with the second protocol](full-size.md)
 - [Real processes on one machine, against earlier versions](real-processes.md)
 
+## Adoption by a chain
+
+- [The chain's own blobs, and evidence against a builder](chains-own-data.md)
+- [Network keys, and votes that the client signs](network-keys.md)
+- [A standby builder](standby-builder.md)
+- [Why a secret committee does not stop floods](secret-committee.md)
+
 ## The lab and the attacks
 
 - [The simulator](simulator.md)

@@ -4,7 +4,7 @@
 
 **Cause.** The committee is public 8 s before the slot, and a full link drops samples before any process sees them.
 
-**Open.** No node can mend its own full link, so nothing was tried there. It takes wider links, filtering upstream, or a chain that keeps its committee secret until it votes. Members would then have to prove their seats to get their larger quotas, which shows them to colluders as soon as they ask.
+**Open.** No node can mend its own full link, so nothing was tried there. It takes wider links, or filtering upstream. [A secret committee](../secret-committee.md) would not help.
 
 **On the default link** the same flood fills under two thirds of a downlink, and all 13 members passed (simulated, scaled down). A larger flood fills any link, so the bug stays open.
 
