@@ -46,7 +46,7 @@ class Member:
         self.net, self.role, self.number, self.up_mbit = net, role, number, up_mbit
         self.folder, self.processes = net.folder / f"{role}{number}{'-second' if original else ''}", []
         self.port, self.link, self.discovery, self.consensus = (net.new_port() for _ in range(4))
-        self.dialled_at, self.public_port = self.consensus, self.link
+        self.dialled_at = self.consensus
         self.node_url = f"http://127.0.0.1:{self.port}"
         self.folder.mkdir(parents=True)
         self.identity = original.identity if original else {"validator": str(number), "key": self.keygen("node.key")}
@@ -80,8 +80,7 @@ confirm = "always"
 network = {{ chain = "{self.net.chain}", grid = {GRID}, committee = {self.net.committee}, \
 samples = 75, colluders_max = 0.33{timing} }}
 chain.jwt_secret_file = "jwt.hex"
-link = {{ listen = "127.0.0.1:{self.link}", public_port = {self.public_port}, \
-up_mbit = {self.up_mbit}, down_mbit = 1000 }}
+link = {{ listen = "127.0.0.1:{self.link}", up_mbit = {self.up_mbit}, down_mbit = 1000 }}
 discovery = {{ listen = "127.0.0.1:{self.discovery}", boot = {json.dumps(self.net.boot)} }}
 http.listen = "127.0.0.1:{self.port}"
 gateway.enabled = {json.dumps(self.role == "node")}

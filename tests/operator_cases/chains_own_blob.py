@@ -12,6 +12,8 @@ CAPACITY = 32 << 10
 fleet = Fleet(size=6, meet_first=True)
 node, blob = fleet.nodes[1], os.urandom(CAPACITY)
 slot = next_announcement(fleet)["slot"]
+fleet.chain.announce(fleet.builder.api, fleet.chain.slots[-1])
+fleet.chain.announce(node.api, fleet.chain.slots[-1])
 
 
 def give(data: bytes, to: Member = fleet.builder, number: str = slot) -> tuple[int, Any]:

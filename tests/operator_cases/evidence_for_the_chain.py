@@ -14,11 +14,11 @@ SIZE = 8
 fleet = Fleet(size=SIZE, gateways=0, meet_first=True)
 port = by_hand.configure("twin", SIZE, SIZE, about(fleet.nodes[0].port)["record"], up_mbit=100)
 shutil.copy(folder / "builder.key", folder / "twin.key")
-# It claims the builder's address, and so does not stand by.
-claim, config = f"[link]\npublic_port = {fleet.chain.builder['address'].split(':')[1]}", folder / "twin.toml"
-config.write_text(config.read_text().replace("[link]", claim))
 twin = Member("twin", port, "builder")
 twin.start()
+announce, as_twin = fleet.chain.announce, {"builder": fleet.chain.builder | about(twin.port)["contact"]}
+# Its client lies about the announced address, so that it does not stand by.
+fleet.chain.announce = lambda member, slot: announce(member, slot | as_twin if member is twin.api else slot)
 fleet.chain.add(twin.api)
 wait_for("the second process knows the validators", lambda: twin.metric("peers") >= SIZE)
 
@@ -28,7 +28,10 @@ def ask(member: Member, path: str, body: bytes | None = None) -> Any:
 
 
 streams = {node: node.api.events("evidence") for node in fleet.nodes}
+fleet.wait_slots()
 slot = next_announcement(fleet)["slot"]
+for builder in fleet.builder, twin:
+    fleet.chain.announce(builder.api, fleet.chain.slots[-1])
 headers = [json.loads(ask(builder, f"blobs/{slot}", os.urandom(30_000))[1]) for builder in (fleet.builder, twin)]
 entry = {"slot": slot, "offence": "equivocation"}
 witnesses = wait_for(
