@@ -34,13 +34,10 @@ fn builder(criterion: &mut Criterion) {
     for threads in [8, 1] {
         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
         group.bench_function(format!("commit/{threads} cores"), |bencher| {
-            let commit = |()| pool.install(|| Grid::commit(CONTEXT, &blob).unwrap());
-            bencher.iter_batched(|| (), commit, BatchSize::PerIteration);
+            let commit = |blob| pool.install(|| Grid::of_blob(CONTEXT, blob).unwrap());
+            bencher.iter_batched(|| blob.clone(), commit, BatchSize::PerIteration);
         });
         let new_encoder = || pool.install(|| StrandEncoder::new(layout(4), &blob));
-        group.bench_function(format!("new encoder/{threads} cores"), |bencher| {
-            bencher.iter_batched(|| (), |()| new_encoder(), BatchSize::PerIteration);
-        });
         group.bench_function(format!("512 parity strands/{threads} cores"), |bencher| {
             let strands = |encoder: &mut StrandEncoder| pool.install(|| encoder.strands(512..1024));
             bencher.iter_batched_ref(new_encoder, strands, BatchSize::PerIteration);

@@ -4,12 +4,13 @@
 //! codeword is for custodians to find out.
 
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use rayon::prelude::*;
 
 use crate::code;
 use crate::commitment::Context;
+use crate::committer;
 use crate::error::{Error, Result};
 use crate::geometry::{Axis, CELL_BYTES, Column, LineId, Position, Row, Side};
 use crate::hash::{Domain, Hash};
@@ -117,10 +118,11 @@ impl fmt::Debug for Cells {
 }
 
 /// All the cells of a slot, with their manifest.
-#[derive(Debug)]
 pub struct Grid {
     manifest: Arc<Manifest>,
-    cells: Cells,
+    cells: OnceLock<Cells>,
+    /// What `cells` are made from when they are first needed, unless they were given.
+    blob: Box<dyn AsRef<[u8]> + Send + Sync>,
     /// The cells under the rows' roots, if they are not those under the columns' roots.
     row_cells: Option<Cells>,
 }
@@ -129,6 +131,17 @@ impl Grid {
     /// Extends a blob and commits to it.
     pub fn commit(context: Context, blob: &[u8]) -> Result<Self> {
         Self::commit_cells(context, blob.len(), extend(context.side, blob)?)
+    }
+
+    /// Commits to a blob as [`Self::commit`] does, in much less time and memory. It keeps the blob, and
+    /// extends it again if a cell or a line is ever asked for. An honest builder needs none.
+    pub fn of_blob(
+        context: Context,
+        blob: impl AsRef<[u8]> + Send + Sync + 'static,
+    ) -> Result<Self> {
+        context.side.check_fits(blob.as_ref().len())?;
+        let manifest = Arc::new(committer::manifest(context, blob.as_ref()));
+        Ok(Self { manifest, cells: OnceLock::new(), blob: Box::new(blob), row_cells: None })
     }
 
     /// Commits to `cells` as they are, as the extension of a blob of `length` bytes.
@@ -164,7 +177,20 @@ impl Grid {
             let columns = (0..side.half()).into_par_iter();
             columns.map(|column| challenge.fingerprint(&gather(used_rows, column))).collect()
         });
-        Ok(Self { manifest: Arc::new(manifest), cells, row_cells })
+        Ok(Self {
+            manifest: Arc::new(manifest),
+            cells: cells.into(),
+            blob: Box::new([]),
+            row_cells,
+        })
+    }
+
+    fn cells(&self) -> &Cells {
+        self.cells.get().unwrap_or_else(|| {
+            // Made outside the lock: a pool thread that waits for others may pick up another call of this.
+            let cells = extend(self.manifest.context().side, (*self.blob).as_ref());
+            self.cells.get_or_init(|| cells.expect("the blob has been found to fit"))
+        })
     }
 
     /// The roots and fingerprints, and through them the commitment.
@@ -177,7 +203,7 @@ impl Grid {
     /// # Panics
     /// If the position is outside the grid.
     pub fn cell(&self, position: Position) -> &[u8] {
-        self.cells.cell(position)
+        self.cells().cell(position)
     }
 
     /// A copy of a line as it was committed, whether or not it would pass.
@@ -187,10 +213,16 @@ impl Grid {
     pub fn line(&self, id: LineId) -> Line {
         let cells = match (id.axis(), &self.row_cells) {
             (Axis::Row, Some(row_cells)) => row_cells,
-            _ => &self.cells,
+            _ => self.cells(),
         };
         let copy: Vec<Cell> = cells.line(id).copied().collect();
         Line::unchecked(&self.manifest, id, copy.into_flattened())
+    }
+}
+
+impl fmt::Debug for Grid {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Grid").field("manifest", &self.manifest).finish_non_exhaustive()
     }
 }
 

@@ -45,6 +45,7 @@
 
 pub mod code;
 mod commitment;
+mod committer;
 mod error;
 mod fingerprint;
 mod geometry;

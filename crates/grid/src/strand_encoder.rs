@@ -22,7 +22,7 @@ const BLOCKS_KEPT: usize = 2;
 /// for every strand.
 const BLOCK_STRANDS_MIN: usize = 64;
 
-/// A run of strands, held as the run of shards of each data column.
+/// A run of parity strands, held as the run of shards of each data column.
 struct Block {
     strands: Range<usize>,
     columns: Vec<Vec<u8>>,
@@ -31,26 +31,24 @@ struct Block {
 /// Makes the strands of one blob.
 pub struct StrandEncoder {
     layout: StrandLayout,
-    data: Arc<Block>,
+    blob: Box<dyn AsRef<[u8]> + Send + Sync>,
     parity: Mutex<VecDeque<Arc<Block>>>,
 }
 
 impl StrandEncoder {
-    /// Copies the blob, and does no coding yet.
+    /// [`Self::of_blob`] with a copy of `blob`.
+    pub fn new(layout: StrandLayout, blob: &[u8]) -> Self {
+        Self::of_blob(layout, blob.to_vec())
+    }
+
+    /// Keeps the blob, and does no work yet.
     ///
     /// # Panics
     /// If the blob does not fit the layout's rows.
-    pub fn new(layout: StrandLayout, blob: &[u8]) -> Self {
-        let (half, column_bytes) = (layout.side().half(), layout.used_rows() * CELL_BYTES);
-        assert!(blob.len() <= half * column_bytes, "the layout has too few rows for the blob");
-        let copy_column = |column| {
-            let mut bytes = blob.chunks(column_bytes).nth(column).unwrap_or_default().to_vec();
-            bytes.resize(column_bytes, 0);
-            bytes
-        };
-        let columns = (0..half).into_par_iter().map(copy_column).collect();
-        let data = Arc::new(Block { strands: 0..layout.needed(), columns });
-        Self { layout, data, parity: Mutex::default() }
+    pub fn of_blob(layout: StrandLayout, blob: impl AsRef<[u8]> + Send + Sync + 'static) -> Self {
+        let room = layout.side().half() * layout.used_rows() * CELL_BYTES;
+        assert!(blob.as_ref().len() <= room, "the layout has too few rows for the blob");
+        Self { layout, blob: Box::new(blob), parity: Mutex::default() }
     }
 
     /// How the blob is cut.
@@ -66,18 +64,34 @@ impl StrandEncoder {
         assert!(indexes.end <= self.layout.strand_count(), "the layout has no such strand");
         let shard_bytes = self.layout.shard_bytes();
         // The blocks are found in order, so that each is coded once.
-        let blocks: Vec<_> = indexes.map(|index| (index, self.block_with(index))).collect();
-        let strand = |(index, block): (usize, Arc<Block>)| {
-            let offset = (index - block.strands.start) * shard_bytes;
-            let shards = block.columns.iter().map(|column| &column[offset..][..shard_bytes]);
-            shards.collect::<Vec<_>>().concat()
+        let block = |index| (index >= self.layout.needed()).then(|| self.block_with(index));
+        let blocks: Vec<_> = indexes.map(|index| (index, block(index))).collect();
+        let strand = |(index, block): (usize, Option<Arc<Block>>)| {
+            let mut strand = Vec::with_capacity(self.layout.strand_bytes());
+            for column in 0..self.layout.side().half() {
+                let (shards, first) = match &block {
+                    Some(block) => (&block.columns[column][..], block.strands.start),
+                    None => (self.data_column(column), 0),
+                };
+                strand.extend_from_slice(
+                    shards.chunks(shard_bytes).nth(index - first).unwrap_or_default(),
+                );
+                strand.resize((column + 1) * shard_bytes, 0);
+            }
+            strand
         };
         blocks.into_par_iter().map(strand).collect()
     }
 
+    /// The blob's bytes in one data column, without the zeros that follow them.
+    fn data_column(&self, column: usize) -> &[u8] {
+        let column_bytes = self.layout.used_rows() * CELL_BYTES;
+        (*self.blob).as_ref().chunks(column_bytes).nth(column).unwrap_or_default()
+    }
+
     fn block_with(&self, strand: usize) -> Arc<Block> {
         let has_strand = |block: &&Arc<Block>| block.strands.contains(&strand);
-        if let Some(block) = self.parity().iter().chain([&self.data]).find(has_strand) {
+        if let Some(block) = self.parity().iter().find(has_strand) {
             return Arc::clone(block);
         }
         // Coded without the lock: a pool thread that waits for others picks up more work, which
@@ -94,8 +108,10 @@ impl StrandEncoder {
         let (needed, shard_bytes) = (self.layout.needed(), self.layout.shard_bytes());
         let size = needed.next_power_of_two().max(BLOCK_STRANDS_MIN);
         let start = strand - (strand - needed) % size;
-        let encode = |data: &Vec<u8>| code::encode(needed, shard_bytes, data, start..start + size);
-        let columns = self.data.columns.par_iter().map(encode).collect();
+        let encode = |column| {
+            code::encode(needed, shard_bytes, self.data_column(column), start..start + size)
+        };
+        let columns = (0..self.layout.side().half()).into_par_iter().map(encode).collect();
         Block { strands: start..start + size, columns }
     }
 

@@ -103,6 +103,18 @@ impl<const N: usize> Tree<N> {
     }
 }
 
+impl LineTree {
+    /// The parent of each two `nodes`.
+    pub fn parents(nodes: &[Hash]) -> Vec<Hash> {
+        Self::DOMAIN.hash_chunks::<64>(nodes.as_flattened())
+    }
+
+    /// The root of the tree over two or more `leaves`, without its other nodes.
+    pub fn root_of(leaves: &[Hash]) -> Hash {
+        (1..leaves.len().ilog2()).fold(Self::parents(leaves), |nodes, _| Self::parents(&nodes))[0]
+    }
+}
+
 /// A Merkle tree of [`ShortHash`]es.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ShortTree(Tree<{ size_of::<ShortHash>() }>);

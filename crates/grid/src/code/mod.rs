@@ -6,6 +6,7 @@
 //! memory that encoding and decoding need depends on `k`, and not on how long the code is.
 
 mod decoder;
+mod extender;
 mod field;
 mod kernel;
 mod shards;
@@ -13,6 +14,7 @@ mod shards;
 use std::ops::Range;
 
 pub use decoder::decode;
+pub(crate) use extender::Extender;
 pub(crate) use field::Symbol;
 pub(crate) use kernel::Task;
 use shards::Shards;

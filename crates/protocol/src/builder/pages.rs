@@ -28,7 +28,7 @@ pub(super) fn commit(env: &mut Env, context: Context, blob: Bytes, grid: Option<
     work.add(Op::Commit, context.side.get().pow(2));
     work.add(Op::Sign, 1);
     env.compute(Job::new(work, move || {
-        let commit = || Arc::new(Grid::commit(context, &blob).expect("the blob fits"));
+        let commit = || Arc::new(Grid::of_blob(context, blob).expect("the blob fits"));
         let grid = grid.unwrap_or_else(commit);
         let header = Header::sign(&*keys, &context, *grid.manifest().commitment());
         let coded = Pages::new(grid.manifest());

@@ -68,7 +68,7 @@ impl StrandFlow {
             ready: VecDeque::new(),
             sent: 0,
         };
-        flow.encode(env, recipients, 1, move || StrandEncoder::new(layout, &blob));
+        flow.encode(env, recipients, 1, move || StrandEncoder::of_blob(layout, blob));
         flow
     }
 
