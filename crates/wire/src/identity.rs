@@ -123,12 +123,12 @@ impl Keys for SecretKey {
 
 /// Hashes fixed-length `parts` in a domain of their own.
 pub fn digest(domain: &str, parts: &[&[u8]]) -> Hash {
-    let mut hasher = blake3::Hasher::new();
-    hasher.update(&[domain.len() as u8]).update(domain.as_bytes());
-    for part in parts {
-        hasher.update(part);
-    }
-    hasher.finalize().into()
+    // One call of `hash` has much less to set up than a `Hasher`.
+    let mut input = Vec::with_capacity(2 * blake3::BLOCK_LEN);
+    input.push(domain.len() as u8);
+    input.extend_from_slice(domain.as_bytes());
+    parts.iter().for_each(|part| input.extend_from_slice(part));
+    blake3::hash(&input).into()
 }
 
 #[cfg(test)]

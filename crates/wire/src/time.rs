@@ -41,8 +41,14 @@ impl Time {
     }
 
     /// The first of several optional times.
+    #[inline]
     pub fn earliest(times: impl IntoIterator<Item = Option<Time>>) -> Option<Time> {
-        times.into_iter().flatten().min()
+        // A node asks this for every datagram, and `flatten` would copy the array several times.
+        let mut first = None;
+        for time in times {
+            first = first.zip(time).map_or(first.or(time), |(first, time)| Some(time.min(first)));
+        }
+        first
     }
 }
 

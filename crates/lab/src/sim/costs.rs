@@ -48,7 +48,7 @@ fn unit_ns(op: Op) -> f64 {
 
 /// The time that `work` takes one core.
 pub(super) fn of(work: Work) -> Duration {
-    if work == Work::default() {
+    if Op::ALL.iter().fold(0, |any, &op| any | work.get(op)) == 0 {
         return Duration::ZERO;
     }
     nanos(Op::ALL.into_iter().map(|op| work.get(op) as f64 * unit_ns(op)).sum())

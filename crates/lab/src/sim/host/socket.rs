@@ -37,6 +37,12 @@ impl Socket {
         self.buffered.front().or(self.landing.front()).map_or(NEVER, |(at, ..)| *at)
     }
 
+    /// Has the starts of the next few datagrams fetched into the cache.
+    pub(super) fn prefetch(&self) {
+        let next = self.buffered.iter().chain(&self.landing).take(8);
+        next.for_each(|(.., bytes)| prefetch(bytes.as_ptr(), bytes.len().min(128)));
+    }
+
     /// Lets in all that has arrived by `now`, and drops what finds the buffer full.
     pub(super) fn fill(&mut self, now: Duration) {
         while let Some(arrival) = self.landing.pop_front_if(|(at, ..)| *at <= now) {
