@@ -168,4 +168,6 @@ def scenarios(is_prebuilt: bool) -> Iterator[Step]:
             script = f'out=$(mktemp -d); trap \'rm -rf "$out"\' EXIT; {program} sim "$@" --out "$out"'
             command = ["bash", "-c", script, "sim", str(path), *scale, *flags, "--threads", THREADS]
             own = tuple(mark for mark in marked if mark.mode in ("", mode))
-            yield Step(f"scenario/{path.stem}/{mode}", command, needs=(build,), marks=own, guessed_cpu_s=guess)
+            # The other mode's many short steps are left to fill the processors at the end.
+            name, goes_early = f"scenario/{path.stem}/{mode}", mode == "default"
+            yield Step(name, command, needs=(build,), marks=own, guessed_cpu_s=guess, goes_early=goes_early)

@@ -18,7 +18,7 @@ from .step import THREADS, Lane, Outcome, Step
 BRIEF_S = 10
 # A computing step gets a thread for so many seconds of CPU, so that none is left running alone at the end.
 CPU_S_PER_THREAD = 200
-THREADS_MAX = 10
+THREADS_MAX = 16
 # Computing steps seldom keep all their threads busy, so the lane starts this many for each processor.
 THREADS_PER_CORE = 1.4
 # A real-time step is given this many times the processors that it uses on average, since it works in bursts.
@@ -81,10 +81,10 @@ class Scheduler:
     def now_s(self) -> float:
         return time.monotonic() - self.began
 
-    def urgency(self, step: Step) -> tuple[bool, bool, float]:
+    def urgency(self, step: Step) -> tuple[bool, bool, bool, float]:
         cost = self.costs[step.name]
         length_s = cost.cpu_s if step.lane is Lane.COMPUTING else cost.wall_s
-        return step.name in self.needed, length_s <= BRIEF_S, length_s
+        return step.name in self.needed, length_s <= BRIEF_S, step.goes_early, length_s
 
     def threads(self, step: Step) -> int:
         wanted = math.ceil(self.costs[step.name].cpu_s / CPU_S_PER_THREAD)
@@ -140,9 +140,10 @@ class Scheduler:
 
     def start(self, step: Step, share: list[int]) -> None:
         threads, niceness, environment = self.threads(step), 0, {**os.environ, **step.environment}
-        # Others wait for a build, so it gets every processor that it can use. Next come the long steps.
+        # Others wait for a build, so it gets every processor that it can use. Next come the steps whose threads
+        # wait for each other, since one that is kept from its processor holds up the rest, and then the long steps.
         if step.lane is Lane.COMPUTING and step.name not in self.needed:
-            niceness = 10 if threads > 1 else 15
+            niceness = 15 if threads == 1 else 5 if THREADS in step.command else 10
             limit = str(max(threads, min(4, len(share))))
             environment |= {"RAYON_NUM_THREADS": limit, "RUST_TEST_THREADS": limit}
 

@@ -42,6 +42,8 @@ class Step:
     marks: tuple[Mark, ...] = ()
     # The seconds of CPU that it is taken to need until it has been recorded.
     guessed_cpu_s: float = 120
+    # Whether it goes before longer steps, so that its failure shows in the first half of a run.
+    goes_early: bool = False
 
     def is_named_by(self, pattern: str) -> bool:
         """Whether `pattern` matches whole parts of its name, or of `bug/NAME` for one of its bugs."""
