@@ -9,18 +9,20 @@
 //!
 //! Invariant: an answer was made after its question, whoever passes it on or repeats it.
 
+use std::cmp::Reverse;
+
 use discv5::Enr;
 use futures_util::future::join_all;
 use larkspur_chain_view::progress::Progress;
 use larkspur_grid::Hash;
 use larkspur_protocol::AddressBook;
-use larkspur_wire::{Keys, Network, PublicKey, Share, Signature, Validator, ValidatorSet, digest};
+use larkspur_wire::{Keys, Network, PublicKey, Signature, Validator, ValidatorSet, digest};
 
 use super::service::Service;
 use super::{record, referral};
 
 pub(super) const PROTOCOL: &[u8] = b"larkspur/progress/1";
-/// The most validators that are asked. Where as many may collude, none is.
+/// The most validators that are asked, the richest first. Where all of those may collude, none is.
 const VALIDATORS_ASKED: usize = 256;
 /// How many are first asked for the records of others.
 const REFERRERS: usize = 4;
@@ -48,8 +50,10 @@ impl Service {
         (set, me): (&ValidatorSet, Validator),
         peers: &AddressBook,
     ) -> Option<Progress> {
-        let validators = set.len() as u32;
-        if network.colluders_max.of(validators) as usize >= VALIDATORS_ASKED {
+        let colluding = network.colluders_max.of_stake(set.total_stake());
+        let mut stakes = Vec::from_iter(set.stakes());
+        stakes.sort_unstable();
+        if colluding >= stakes.iter().rev().take(VALIDATORS_ASKED).sum() {
             return None;
         }
         // discv5's table has only a part of the set, and its look-ups keep to the same few records.
@@ -62,34 +66,48 @@ impl Service {
         let proven = records.iter().filter(|record| self.reaches_proven(record, peers));
         let asked = proven.filter_map(|record| {
             let validator = record::contacts(record).next()?.validator;
-            Some((record, set.network_key(validator).filter(|_| validator != me)?))
+            Some((record, set.network_key(validator).filter(|_| validator != me)?, set.stake(validator)))
         });
-        let ask = async |record: &Enr, key| {
+        let mut asked = Vec::from_iter(asked);
+        asked.sort_by_key(|&(.., stake)| Reverse(stake));
+        let ask = async |record: &Enr, key, stake| {
             let report = self.report_of(record, &network.chain, Some(key)).await?;
             self.informants.note(record, self.address_of(record), peers);
-            Some(report)
+            Some((report, stake))
         };
-        let asks: Vec<_> = asked.take(VALIDATORS_ASKED).map(|(peer, key)| ask(peer, key)).collect();
+        let asks: Vec<_> = asked
+            .into_iter()
+            .take(VALIDATORS_ASKED)
+            .map(|(peer, key, stake)| ask(peer, key, stake))
+            .collect();
         let reports = Vec::from_iter(join_all(asks).await.into_iter().flatten());
-        let (begun, decided) = reports.iter().map(|report| (report.begun, report.decided)).unzip();
+        let (begun, decided) = reports
+            .iter()
+            .map(|&(report, stake)| ((report.begun, stake), (report.decided, stake)))
+            .unzip();
         Some(Progress {
-            begun: past_the_colluders(begun, validators, network.colluders_max)?,
-            decided: past_the_colluders(decided, validators, network.colluders_max)?,
+            begun: past_the_colluders(begun, colluding)?,
+            decided: past_the_colluders(decided, colluding)?,
         })
     }
 }
 
-/// How far a set of `validators` has got, of whom some have reported these `slots`. An attacker can
-/// choose who is heard. So it is no earlier than the reports of more of the whole set than may collude,
-/// of whom one is honest, nor than a third of all reports. A few that are ahead do not count.
-fn past_the_colluders<T: Ord + Copy>(
-    mut slots: Vec<T>,
-    validators: u32,
-    colluders_max: Share,
-) -> Option<T> {
-    slots.sort_unstable();
-    let honest = slots.get(colluders_max.of(validators) as usize)?;
-    Some(*honest.max(slots.iter().rev().nth(slots.len() / 3)?))
+/// How far a set has got, whose validators have made these `reports`, each with its stake. An attacker
+/// can choose who is heard. So it is no earlier than the reports of more stake than may be `colluding`,
+/// of which one is honest, nor than a third of all reports by stake. A few that are ahead do not count.
+fn past_the_colluders<T: Ord + Copy>(mut reports: Vec<(T, u64)>, colluding: u64) -> Option<T> {
+    reports.sort_unstable();
+    let is_past = |limit: u64| {
+        let mut sum = 0;
+        move |(_, stake): &&(T, u64)| {
+            sum += stake;
+            sum > limit
+        }
+    };
+    let third = reports.iter().map(|(_, stake)| stake).sum::<u64>() / 3;
+    let (honest, _) = reports.iter().find(is_past(colluding))?;
+    let (common, _) = reports.iter().rfind(is_past(third))?;
+    Some(*honest.max(common))
 }
 
 /// The answer to another node's `question`, by a node that has got so far on `chain`.
@@ -126,10 +144,25 @@ fn signed(question: &[u8], report: &[u8]) -> Hash {
 #[cfg(test)]
 mod tests {
     use larkspur_wire::SecretKey;
+    use larkspur_wire::Share;
 
     use super::*;
 
     const SHARE: Share = Network::COLLUDERS_MAX;
+
+    fn among_equals(slots: Vec<u64>, validators: u32, share: Share) -> Option<u64> {
+        past_the_colluders(
+            slots.into_iter().map(|slot| (slot, 1)).collect(),
+            share.of(validators).into(),
+        )
+    }
+
+    #[test]
+    fn many_cheap_keys_cannot_make_a_set_seem_behind() {
+        let cheap = vec![(1, 1); 200];
+        assert_eq!(past_the_colluders(cheap.clone(), 340), None);
+        assert_eq!(past_the_colluders([cheap, vec![(2, 300)]].concat(), 340), Some(2));
+    }
 
     #[test]
     fn a_report_counts_only_under_the_validators_key_and_for_this_question() {
@@ -153,7 +186,7 @@ mod tests {
             let colluders = validators * 6 / 10;
             for honest in 0..=validators - colluders {
                 let slots = [vec![2; honest], vec![1; colluders]].concat();
-                let slot = past_the_colluders(slots, validators as u32, SHARE);
+                let slot = among_equals(slots, validators as u32, SHARE);
                 assert_eq!(slot, (honest > 0).then_some(2), "{honest} of {validators}");
             }
         }
@@ -161,7 +194,7 @@ mod tests {
 
     #[test]
     fn reports_that_could_all_be_colluders_do_not_speak_for_a_set() {
-        let slot = |reports, validators| past_the_colluders(vec![1; reports], validators, SHARE);
+        let slot = |reports, validators| among_equals(vec![1; reports], validators, SHARE);
         assert_eq!([slot(2, 8), slot(12, 10_000), slot(1, 1)], [None, None, Some(1)]);
         assert_eq!([slot(4, 7), slot(7, 12), slot(VALIDATORS_ASKED, 10_000)], [None; 3]);
     }
@@ -169,11 +202,7 @@ mod tests {
     #[test]
     fn a_few_validators_that_are_ahead_do_not_put_a_404_off() {
         let slot = |behind, right, ahead| {
-            past_the_colluders(
-                [vec![1; behind], vec![2; right], vec![3; ahead]].concat(),
-                100,
-                SHARE,
-            )
+            among_equals([vec![1; behind], vec![2; right], vec![3; ahead]].concat(), 100, SHARE)
         };
         assert_eq!([slot(60, 35, 0), slot(0, 70, 30), slot(0, 0, 0)], [Some(2), Some(2), None]);
     }

@@ -99,7 +99,12 @@ impl Participants {
             |validator: Validator| Identity { validator, key: public_keys[validator.0 as usize] };
         let set = |first_slot| {
             let members = population.validators_of(first_slot).into_iter().map(identity);
-            Arc::new(ValidatorSet::new(first_slot, members).expect("each has a key of its own"))
+            let with_stake = |member: Identity| (member, population.stake(member.validator.0));
+            let set = match population.is_staked() {
+                true => ValidatorSet::staked(first_slot, members.map(with_stake)),
+                false => ValidatorSet::new(first_slot, members),
+            };
+            Arc::new(set.expect("each has a key of its own"))
         };
         let changes = population.scenario().churn.changes(population.scenario().slots);
         let sets = [0].into_iter().chain(changes).map(set).collect();

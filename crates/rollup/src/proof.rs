@@ -13,7 +13,6 @@ use larkspur_grid::{self as grid, Context, Hash, Inclusion, Manifest, Side};
 use larkspur_text::json::{Decimal, Hex, Object};
 use larkspur_wire::{
     Header, HeaderId, PublicKey, SecretKey, Signature, Validator, ValidatorSet, Vote, VoteError,
-    draw_committee,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
@@ -176,7 +175,7 @@ impl Proof {
         if trusted.header.is_some_and(|accepted| accepted != id) {
             return Err(ProofError::OtherHeader);
         }
-        let committee = draw_committee(trusted.randomness, validators.numbers(), trusted.committee);
+        let committee = validators.draw_committee(trusted.randomness, trusted.committee);
         let mut last = None;
         for &(voter, signature) in votes {
             let vote = Vote { slot: context.slot, voter, available: Some(id), signature };
@@ -188,8 +187,11 @@ impl Proof {
                 return Err(ProofError::Vote(voter.0));
             }
         }
-        if self.votes() < trusted.quorum.max(1) {
-            return Err(ProofError::TooFewVotes(self.votes(), trusted.quorum.max(1)));
+        let has_voted =
+            |holder: &&Validator| votes.binary_search_by_key(*holder, |&(voter, _)| voter).is_ok();
+        let seats = committee.iter().filter(has_voted).count();
+        if seats < trusted.quorum.max(1) {
+            return Err(ProofError::TooFewVotes(seats, trusted.quorum.max(1)));
         }
         self.inclusion.verify(context, &header.commitment, self.offset, &self.payload)?;
         let range = self.offset as u64..(self.offset + self.payload.len()) as u64;

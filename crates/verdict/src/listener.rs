@@ -7,14 +7,15 @@
 use crate::Moment;
 use crate::count::Count;
 use crate::ground::{Ground, Silence};
+use crate::stake_count::Counter;
 use crate::window::{Tally, Window};
 
 /// What one node has heard in one roll call, and the best ground that it has passed on.
 #[derive(Clone, Debug)]
-pub struct Listener {
+pub struct Listener<C = Count> {
     silence: Silence,
     /// The count, until it has passed.
-    count: Option<Count>,
+    count: Option<C>,
     /// The window, from when it is opened until anything has passed.
     window: Option<Window>,
     /// The latest tally, and the end of its window.
@@ -22,9 +23,9 @@ pub struct Listener {
     ground: Option<Ground>,
 }
 
-impl Listener {
+impl<C: Counter> Listener<C> {
     /// A listener that takes this `count`, and has no window yet.
-    pub fn new(count: Count, silence: Silence) -> Self {
+    pub fn new(count: C, silence: Silence) -> Self {
         let count = Some(count);
         Self { silence, count, window: None, tally: None, ground: None }
     }
@@ -46,7 +47,7 @@ impl Listener {
     }
 
     /// The count, if it is still being taken.
-    pub fn count(&mut self) -> Option<&mut Count> {
+    pub fn count(&mut self) -> Option<&mut C> {
         self.count.as_mut()
     }
 

@@ -18,6 +18,17 @@ pub const SEED_SHARD_BYTES_MAX: usize = 1408;
 /// A band with few custodians may by chance have very few honest ones, and then it is slow. More
 /// custodians make that rarer, but need wider bands, so each must receive more.
 pub const BAND_CUSTODIANS: u32 = 64;
+/// In a set with stakes, the custodians of a band that are honest and up, on average, in thousandths of
+/// [`BAND_CUSTODIANS`]. That is 19, and the weakest of 128 bands then has about 9.
+pub const HONEST_CUSTODIANS_THOUSANDTHS: u16 = 300;
+/// [`larkspur_verdict::DOWN_MAX`] in thousandths, for rules that are worked out in integers.
+pub const DOWN_THOUSANDTHS: u16 = (1000.0 * larkspur_verdict::DOWN_MAX) as u16;
+/// The most column bands that a validator keeps for another reason than its stake. Four of 128 fit a home
+/// link, and a builder who withholds half of the bands can serve only one such validator in 18.
+pub const BANDS_OF_POOREST_MAX: u16 = 4;
+/// The fewest seats drawn by stake that other nodes count. With fewer, the honest members too often
+/// have too few by chance, so those nodes count custodians.
+pub const SEATS_COUNTED_MIN: usize = 300;
 
 /// The most datagrams that one request for pages or cells is answered with: a burst of 20 KB.
 pub const REQUEST_DATAGRAMS_MAX: u16 = 16;

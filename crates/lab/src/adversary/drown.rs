@@ -91,9 +91,11 @@ fn targets(participants: &Participants, group: &Group, slot: u64) -> Vec<Who> {
         (chain.slot(slot).context(&chain.network), Who::Builder(population.builder_of(slot)));
     let count = if group.drown_count == 0 { usize::MAX } else { group.drown_count };
     let custodians = || {
-        participants
-            .honest_view()
-            .custodians(&context, participants.chain().validators(context.slot))
+        participants.honest_view().custodians(
+            &participants.chain().network,
+            &context,
+            participants.chain().validators(context.slot),
+        )
     };
     let bands = || weakest_bands(population, &context, &custodians()).into_iter();
     let numbers = |(_, honest): (Band, Vec<Validator>)| honest.into_iter().map(|peer| peer.0);

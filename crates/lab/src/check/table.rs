@@ -12,10 +12,10 @@ use super::slot::{Node, Slot};
 use crate::records::{RecordsError, Run};
 
 const FILE: &str = "nodes.csv";
-const HEADER: &str = "slot,node,role,committee,steady,victim,verdict,durable_ms,ground,sampled_ms,confirmed_ms,up_bytes,down_bytes";
+const HEADER: &str = "slot,node,role,committee,steady,victim,verdict,durable_ms,ground,sampled_ms,confirmed_ms,up_bytes,down_bytes,stake";
 
 fn row(node: &Node) -> String {
-    let Node { slot, number, standing, .. } = node;
+    let Node { slot, number, standing, stake, .. } = node;
     let role = if standing.honest { "honest" } else { "malicious" };
     let [committee, steady, victim] =
         [standing.committee, standing.steady, standing.victim].map(u8::from);
@@ -25,7 +25,7 @@ fn row(node: &Node) -> String {
         .map(|time| time.map_or_else(String::new, |ms| ms.to_string()));
     let (up, down) = (node.up_bytes().values().sum::<u64>(), node.down_bytes());
     format!(
-        "{slot},{number},{role},{committee},{steady},{victim},{verdict},{ground},{sampled},{confirmed},{up},{down}"
+        "{slot},{number},{role},{committee},{steady},{victim},{verdict},{ground},{sampled},{confirmed},{up},{down},{stake:.9}"
     )
 }
 

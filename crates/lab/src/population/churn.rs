@@ -1,8 +1,8 @@
 //! Who is a validator when, by the scenario's `[churn]` table.
 //!
 //! The set has `network.nodes` places. In each epoch after the first, some of them pass to
-//! newcomers, who are numbered on from there. A newcomer joins the group of the node that it
-//! replaces, so every set has the scenario's share of each. All nodes run from boot to end.
+//! newcomers, who are numbered on from there. A newcomer has the group and the stake of the node
+//! that it replaces, so every set has the scenario's share of each. All nodes run from boot to end.
 
 use larkspur_wire::Validator;
 
@@ -21,6 +21,10 @@ impl Population {
                 self.terms[leaver as usize].end = first_slot;
                 self.terms.push(first_slot..u64::MAX);
                 self.groups.push(self.groups[leaver as usize]);
+                self.stakes.push(self.stake(leaver));
+                if self.scenario.links.classes_by_stake {
+                    self.places.pass_class_on(leaver);
+                }
             }
         }
     }

@@ -4,7 +4,7 @@ use larkspur_grid::Side;
 use larkspur_protocol::LinkRates;
 use larkspur_sizing::capacity;
 use larkspur_sizing::capacity::Shortfall;
-use larkspur_wire::{BAND_CUSTODIANS, Network, Share};
+use larkspur_wire::{BAND_CUSTODIANS, Network, Share, column_bands};
 
 use super::Population;
 use crate::rng::secret;
@@ -25,6 +25,17 @@ impl Population {
             timing: self.timing(),
             member_down_mbit: (downlinks.fold(f64::MAX, f64::min).round() as u32).max(1),
         }
+    }
+
+    /// Whether a set without stakes would have wider bands than it need, and than some uplinks carry. A
+    /// network that trusts silence keeps them, since it would lose that ground with stakes.
+    pub(super) fn needs_narrow_bands(&self) -> bool {
+        let (network, validators) = (self.network(), self.scenario.network.nodes as u32);
+        let bands = |validators| column_bands(network.side, validators, network.band_custodians);
+        let needed_mbit = capacity::custodian_link(&network, validators).up_bits_per_s as f64 / 1e6;
+        !network.trusts_silence()
+            && (2..bands(u32::MAX)).contains(&bands(validators))
+            && self.scenario.links.classes.iter().any(|class| class.up_mbit < needed_mbit)
     }
 
     /// Checks the builder's link and each class of node as an operator's process would. The lab

@@ -1,10 +1,11 @@
 //! Where everybody is, what link they have, and which nodes a placement takes.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
-use super::{Population, Who};
+use super::{Population, Who, stakes};
 use crate::rng::{SeededRng, apportion};
-use crate::scenario::{Latency, Placement, Scenario, ScenarioError};
+use crate::scenario::{Latency, Placement, Scenario, ScenarioError, Stake};
 use crate::world::World;
 
 #[derive(Debug)]
@@ -21,15 +22,22 @@ pub(super) struct Places {
 
 impl Places {
     pub(super) fn new(scenario: &Scenario, world: &World) -> Result<Self, ScenarioError> {
-        let deal = |purpose, weights: &[f64]| {
+        let deck = |weights: &[f64]| -> Vec<u16> {
             let counts = apportion(scenario.network.nodes, weights).into_iter().enumerate();
-            let deck = counts.flat_map(|(index, count)| std::iter::repeat_n(index as u16, count));
-            SeededRng::new(scenario.seed, purpose, 0).choose(deck.collect(), usize::MAX)
+            counts.flat_map(|(index, count)| std::iter::repeat_n(index as u16, count)).collect()
         };
+        let deal = |purpose, weights: &[f64]| {
+            SeededRng::new(scenario.seed, purpose, 0).choose(deck(weights), usize::MAX)
+        };
+        let by_stake =
+            |deck: Vec<u16>| stakes::ranks(scenario).into_iter().map(|rank| deck[rank]).collect();
         let shares: Vec<f64> = scenario.links.classes.iter().map(|class| class.share).collect();
         let mut places = Self {
             cities: deal("cities", &city_weights(scenario, world)?),
-            classes: deal("classes", &shares),
+            classes: match scenario.links.classes_by_stake {
+                true => by_stake(deck(&shares)),
+                false => deal("classes", &shares),
+            },
             builders: Vec::new(),
             turns: Vec::new(),
         };
@@ -48,6 +56,11 @@ impl Places {
             self.builders.len() - 1
         });
         self.turns.push(builder as u32);
+    }
+
+    /// Gives the next newcomer the link of the node that it replaces.
+    pub(super) fn pass_class_on(&mut self, leaver: u32) {
+        self.classes.push(self.classes[leaver as usize]);
     }
 
     pub(super) fn class(&self, node: u32) -> usize {
@@ -108,7 +121,7 @@ impl Population {
         }
     }
 
-    /// Takes `share` of all nodes out of `candidates`, or as many as the placement holds.
+    /// Takes `share` of the stake out of `candidates`, or as many as the placement holds.
     pub(super) fn place(
         &self,
         mut candidates: Vec<u32>,
@@ -133,9 +146,21 @@ impl Population {
                 let builder = self.city(Who::Builder(self.builder_of(0)));
                 candidates = rng.choose(candidates, usize::MAX);
                 candidates.sort_by_cached_key(|&node| self.one_way(builder, city(node)));
-                candidates.truncate(count);
             }
+            Placement::Richest => candidates.sort_by_key(|&node| Reverse(self.stake(node))),
+            Placement::Poorest => candidates.sort_by_key(|&node| self.stake(node)),
         }
-        rng.choose(candidates, count)
+        let is_ordered = matches!(
+            placement,
+            Placement::NearestBuilder | Placement::Richest | Placement::Poorest
+        );
+        if self.scenario.network.stake == Stake::Equal {
+            candidates.truncate(if is_ordered { count } else { usize::MAX });
+            return rng.choose(candidates, count);
+        }
+        self.take_stake(
+            if is_ordered { candidates } else { rng.choose(candidates, usize::MAX) },
+            share,
+        )
     }
 }

@@ -4,15 +4,14 @@ use larkspur_wire::Silence;
 
 use super::Population;
 use crate::records::{Mode, Setup};
-
-/// A count is owed once the steady honest nodes exceed `colluders_max` by this share of all nodes.
-const COUNT_MARGIN: f64 = 0.25;
+use crate::scenario::Stake;
 
 impl Population {
     /// The description of this run, of the scenario called `name`, for its records.
     pub fn setup(&self, mode: Mode, name: &str, hosts: u32) -> Setup {
         let network = self.scenario.network;
-        let counting = network.colluders_max + COUNT_MARGIN;
+        let counting = network.counted_from();
+        let total_stake: u64 = self.stakes[..network.nodes].iter().sum();
         Setup {
             mode,
             scenario: name.into(),
@@ -23,7 +22,9 @@ impl Population {
             grid: network.grid as u32,
             samples: network.samples as u32,
             trusts_silence: network.silence == Silence::Trust,
-            counted_from: (counting * network.nodes as f64 - 1e-6).ceil() as u32,
+            counted_from: (counting * total_stake as f64 - 1e-6).ceil() as u64,
+            stakes: if network.stake == Stake::Equal { Vec::new() } else { self.stakes.clone() },
+            total_stake,
             timing: self.timing(),
             hosts,
             expect: self.scenario.expect.clone(),

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use larkspur_grid::{Axis, Context, LineId, Manifest, pages_needed};
 use larkspur_wire::{
-    Band, Cells, Cookie, Datagram, Declined, Fetch, Message, Page, PublicKey, REQUEST_DATAGRAMS_MAX,
+    Cells, Cookie, Datagram, Declined, Fetch, KeptBands, Message, Page, REQUEST_DATAGRAMS_MAX,
 };
 
 use crate::records::{Audited, Tag, evidence, position};
@@ -50,10 +50,9 @@ pub struct Audit {
 }
 
 impl Audit {
-    /// Starts to audit the node with the key `custodian`, when the slot of `context` is `age` old.
-    pub fn new(now: Duration, context: Context, custodian: &PublicKey, age: Duration) -> Self {
-        let bands = [Axis::Row, Axis::Column].map(|axis| Band::assigned(&context, custodian, axis));
-        let lines: Vec<LineId> = bands.into_iter().flat_map(Band::lines).collect();
+    /// Starts to audit a node that keeps these `bands`, when the slot of `context` is `age` old.
+    pub fn new(now: Duration, context: Context, bands: [KeptBands; 2], age: Duration) -> Self {
+        let lines: Vec<LineId> = bands.into_iter().flat_map(KeptBands::lines).collect();
         Self {
             context,
             age,

@@ -82,8 +82,9 @@ impl Audits {
     ) {
         let chain = participants.chain();
         let context = chain.slot(round.slot).context(&chain.network);
-        let key = participants.identity(Who::Node(node)).expect("a node has a key").key;
-        self.0.push((address, node, Audit::new(now, context, &key, round.age)));
+        let identity = participants.identity(Who::Node(node)).expect("a node has a key");
+        let bands = chain.validators(round.slot).bands_of(&chain.network, &context, identity);
+        self.0.push((address, node, Audit::new(now, context, bands, round.age)));
     }
 
     /// When to call [`Audits::advance`] again, or [`NEVER`] if all have ended.

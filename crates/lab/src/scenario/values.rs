@@ -186,6 +186,10 @@ pub enum Placement {
     Committee,
     /// The victims of the slot in which a fault starts, or of the last slot if it starts after that.
     Victims,
+    /// Those with the most stake.
+    Richest,
+    /// Those with the least.
+    Poorest,
 }
 
 impl FromStr for Placement {
@@ -198,9 +202,11 @@ impl FromStr for Placement {
             ("nearest-builder", _) => Ok(Self::NearestBuilder),
             ("committee", _) => Ok(Self::Committee),
             ("victims", _) => Ok(Self::Victims),
+            ("richest", _) => Ok(Self::Richest),
+            ("poorest", _) => Ok(Self::Poorest),
             _ => Err(not(
                 text,
-                "a placement (random, nearest-builder, region:NAME, committee or victims)",
+                "a placement (random, nearest-builder, region:NAME, richest, poorest, committee or victims)",
             )),
         }
     }
@@ -214,6 +220,40 @@ impl fmt::Display for Placement {
             Self::Region(region) => write!(f, "region:{region}"),
             Self::Committee => f.write_str("committee"),
             Self::Victims => f.write_str("victims"),
+            Self::Richest => f.write_str("richest"),
+            Self::Poorest => f.write_str("poorest"),
+        }
+    }
+}
+
+/// How the stake is shared among the nodes.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Stake {
+    /// All have the same.
+    #[default]
+    Equal,
+    /// The nth richest has 1 / n to this power.
+    Zipf(f64),
+}
+
+impl FromStr for Stake {
+    type Err = ValueError;
+
+    fn from_str(text: &str) -> Result<Self, ValueError> {
+        let exponent = text.strip_prefix("zipf:").and_then(|exponent| exponent.parse().ok());
+        match exponent {
+            Some(exponent @ 0.0..=10.0) => Ok(Self::Zipf(exponent)),
+            _ if text == "equal" => Ok(Self::Equal),
+            _ => Err(not(text, "a stake (equal, or zipf:S with S from 0 to 10)")),
+        }
+    }
+}
+
+impl fmt::Display for Stake {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Equal => f.write_str("equal"),
+            Self::Zipf(exponent) => write!(f, "zipf:{exponent}"),
         }
     }
 }

@@ -164,7 +164,9 @@ impl Disk {
         let Lane { requests, next_at: None, free_at } = &self.lanes[lane] else { return };
         let Some((at, request)) = requests.front() else { return };
         let written = match request {
-            DiskRequest::SaveCustody(custody) => copying(custody),
+            DiskRequest::SaveCustody(custody) | DiskRequest::SaveSomeBands(custody) => {
+                copying(custody)
+            }
             DiskRequest::HoldColumns(columns) => copying(columns),
             _ => Duration::ZERO,
         };
@@ -189,7 +191,10 @@ impl Disk {
 }
 
 fn syncs_for_sure(request: &DiskRequest) -> bool {
-    matches!(request, DiskRequest::RecordVerdict(_) | DiskRequest::SaveCustody(_))
+    matches!(
+        request,
+        DiskRequest::RecordVerdict(_) | DiskRequest::SaveCustody(_) | DiskRequest::SaveSomeBands(_)
+    )
 }
 
 fn copying(custody: &Custody) -> Duration {

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use larkspur_grid::Axis;
 use larkspur_wire::{Message, SlotInfo, Validator};
 use rand::RngExt;
-use rand::seq::SliceRandom;
 
 use super::inventory::Entry;
 use super::serve::is_assigned_server;
@@ -77,9 +76,9 @@ impl NodeFetcher {
         };
         let context = self.info.context(&env.network());
         let custodians =
-            self.custodians.get_or_insert_with(|| env.view().custodians(&context, validators));
+            self.custodians.get_or_insert_with(|| env.custodians(&context, validators));
         let mut peers = custodians.of(env.view(), band);
-        peers.shuffle(&mut env.rng);
+        custodians.shuffle(&mut env.rng, &mut peers, |&peer| peer);
         peers
     }
 }

@@ -1,15 +1,15 @@
-//! Which lines of one band a node has on its disk.
+//! Which lines of its bands a node has on its disk.
 
 use fixedbitset::FixedBitSet;
 use larkspur_grid::LineId;
-use larkspur_wire::Band;
+use larkspur_wire::KeptBands;
 
 use crate::machine::Custody;
 
-/// The band that a node must hold along one axis of one slot, and how much of it is on disk.
+/// The bands that a node must hold along one axis of one slot, and how much of them is on disk.
 #[derive(Debug)]
 pub(super) struct Holding {
-    pub band: Band,
+    pub bands: KeptBands,
     /// Whether the disk has yet to be asked what an earlier run left there.
     pub is_unchecked: bool,
     /// Whether its file may have lines under another header than the slot's: it has shown some, or
@@ -24,15 +24,15 @@ pub(super) struct Holding {
 }
 
 impl Holding {
-    /// A band of which nothing is known to be on disk.
-    pub fn new(band: Band, is_unchecked: bool) -> Self {
-        let lines = FixedBitSet::with_capacity(band.width.into());
-        Self { band, is_unchecked, may_be_rival: false, is_unsure: false, lines, saves: 0 }
+    /// Bands of which nothing is known to be on disk.
+    pub fn new(bands: KeptBands, is_unchecked: bool) -> Self {
+        let lines = FixedBitSet::with_capacity(bands.width().into());
+        Self { bands, is_unchecked, may_be_rival: false, is_unsure: false, lines, saves: 0 }
     }
 
     /// The place of `line` in the band, if it belongs here.
     fn place(&self, line: LineId) -> Option<usize> {
-        self.band.contains(line).then(|| usize::from(line.index() % self.band.width))
+        self.bands.place_of_line(line)
     }
 
     /// Notes whether those of `custody`'s lines that belong here are held.
@@ -66,7 +66,7 @@ impl Holding {
 
     /// The lines of the band that are not held.
     pub fn lacking(&self) -> impl Iterator<Item = LineId> {
-        self.band.lines().filter(|&line| !self.has(line))
+        self.bands.lines().filter(|&line| !self.has(line))
     }
 
     pub fn is_whole(&self) -> bool {
@@ -80,7 +80,7 @@ impl Holding {
 
     /// Whether `custody` has any line of this band.
     pub fn overlaps(&self, custody: &Custody) -> bool {
-        custody.lines.iter().any(|line| self.band.contains(line.id()))
+        custody.lines.iter().any(|line| self.bands.contains(line.id()))
     }
 
     pub fn add(&mut self, custody: &Custody) {

@@ -69,7 +69,7 @@ impl Builder {
             if self.upcoming.len() == SLOTS_LIVE_MAX {
                 self.upcoming.pop_front();
             }
-            let custodians = env.view().custodians(&info.context(&env.network()), &info.validators);
+            let custodians = env.custodians(&info.context(&env.network()), &info.validators);
             self.upcoming.push_back((info, custodians));
         }
     }

@@ -44,7 +44,7 @@ impl Publisher {
         grid: Option<Arc<Grid>>,
     ) -> Self {
         let context = info.context(&env.network());
-        let mut recipients = Recipients::new(env, &context, &custodians);
+        let mut recipients = Recipients::new(env, &context, &info.validators, &custodians);
         let layout = larkspur_wire::seeding::layout(&context, context.side.used_rows(blob.len()));
         let layout = layout.expect("the blob fits");
         Self {

@@ -1,11 +1,14 @@
 //! The custodians of one slot, as the builder sees them.
 //!
 //! Invariant: who is sent what does not depend on anything that the builder hears. Recipients are
-//! drawn evenly from all validators whose address it has, so colluders get their share of its
+//! drawn by stake from all validators whose address it has, so colluders get their share of its
 //! uplink and no more, whatever they do to its downlink.
 
+use std::collections::BTreeSet;
+
 use larkspur_grid::{Axis, Context};
-use larkspur_wire::{Band, Validator};
+use larkspur_wire::{Band, Validator, ValidatorSet};
+use rand::RngExt;
 use rand::seq::SliceRandom;
 use rustc_hash::FxHashMap;
 
@@ -15,33 +18,71 @@ use crate::tuning::builder::DONE_SHARE;
 
 /// Whom the builder sends to next in one slot, and who has said "done".
 pub(super) struct Recipients {
-    /// Everybody that can be reached, in the secret order in which they take turns.
+    /// Everybody that can be reached, in the secret order in which they take turns. In a set with stakes
+    /// it has only those who have had one.
     distributors: Vec<Validator>,
     turns_taken: usize,
-    /// The column band of each custodian that has not said "done".
-    undone: FxHashMap<Validator, u16>,
-    /// For each column band, how many more custodians must say "done".
-    awaited: Vec<usize>,
+    /// In a set with stakes, everybody's next turn.
+    staked_turns: BTreeSet<Turn>,
+    /// The weight and the column bands of each custodian that has not said "done".
+    undone: FxHashMap<Validator, (u64, Vec<u16>)>,
+    /// For each column band, how much more of its weight must say "done".
+    awaited: Vec<u64>,
     bands_awaited: usize,
 }
 
+/// A validator's next turn as a distributor. Its turns come at even gaps from a secret first one, so
+/// among any number of turns it has its share to within one.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Turn {
+    due: u128,
+    gap: u128,
+    validator: Validator,
+}
+
 impl Recipients {
-    pub fn new(env: &mut Env, context: &Context, custodians: &Custodians) -> Self {
+    pub fn new(
+        env: &mut Env,
+        context: &Context,
+        validators: &ValidatorSet,
+        custodians: &Custodians,
+    ) -> Self {
         let (mut distributors, mut awaited) = (Vec::new(), Vec::new());
         let mut undone = FxHashMap::default();
         for band in Band::all(context, Axis::Column) {
             let all = custodians.all(band);
-            undone.extend(all.iter().map(|&member| (member, band.index)));
-            awaited.push((DONE_SHARE * all.len() as f64).ceil() as usize);
-            distributors.extend(custodians.of(env.view(), band));
+            for &member in all {
+                undone
+                    .entry(member)
+                    .or_insert((custodians.weight(member), Vec::new()))
+                    .1
+                    .push(band.index);
+            }
+            let weight: u64 = all.iter().map(|&member| custodians.weight(member)).sum();
+            awaited.push((DONE_SHARE * weight as f64).ceil() as u64);
+            distributors.extend(custodians.at_home().of(env.view(), band));
         }
+        let first_turn = |validator| {
+            let gap = (1 << 96) / u128::from(validators.stake(validator));
+            Turn { due: env.rng.random_range(0..gap), gap, validator }
+        };
+        let staked_turns = match validators.is_staked() {
+            true => distributors.drain(..).map(first_turn).collect(),
+            false => BTreeSet::new(),
+        };
         distributors.shuffle(&mut env.rng);
         let bands_awaited = awaited.iter().filter(|&&count| count > 0).count();
-        Self { distributors, turns_taken: 0, undone, awaited, bands_awaited }
+        Self { distributors, turns_taken: 0, staked_turns, undone, awaited, bands_awaited }
     }
 
     /// Who is to distribute the next strand or page.
     pub fn next_distributor(&mut self) -> Option<Validator> {
+        if let Some(turn @ Turn { due, gap, validator }) = self.staked_turns.pop_first() {
+            self.staked_turns.insert(Turn { due: due + gap, ..turn });
+            self.distributors.extend((due < gap).then_some(validator));
+            self.turns_taken += 1;
+            return Some(validator);
+        }
         let place = self.turns_taken.checked_rem(self.distributors.len())?;
         self.turns_taken += 1;
         Some(self.distributors[place])
@@ -54,10 +95,12 @@ impl Recipients {
 
     /// Notes that `peer` says that it has rebuilt its columns.
     pub fn done(&mut self, peer: Validator) {
-        let Some(band) = self.undone.remove(&peer) else { return };
-        let awaited = &mut self.awaited[usize::from(band)];
-        self.bands_awaited -= usize::from(*awaited == 1);
-        *awaited = awaited.saturating_sub(1);
+        let Some((weight, bands)) = self.undone.remove(&peer) else { return };
+        for band in bands {
+            let awaited = &mut self.awaited[usize::from(band)];
+            self.bands_awaited -= usize::from((1..=weight).contains(awaited));
+            *awaited = awaited.saturating_sub(weight);
+        }
         debug_assert_eq!(self.bands_awaited, self.awaited.iter().filter(|&&it| it > 0).count());
     }
 

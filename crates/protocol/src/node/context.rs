@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use larkspur_grid::Context;
-use larkspur_wire::{Band, Message, SlotInfo, Time, Validator};
+use larkspur_wire::{Band, KeptBands, Message, Network, SlotInfo, Time, Validator};
 
 use super::quota::Quota;
 use super::timers::Timers;
@@ -21,8 +21,10 @@ pub(super) struct SlotContext {
     /// The same, [placed](Env::place) on the steady clock.
     pub info: Arc<SlotInfo>,
     pub context: Context,
-    /// This node's column band.
-    pub band: Band,
+    /// The network's parameters, as they hold [among](Network::among) this slot's validators.
+    pub network: Network,
+    /// This node's column bands.
+    pub kept: KeptBands,
     pub in_committee: bool,
     pub custodians: Custodians,
     /// Until when the restart guard keeps the verdict from the disk, if it lets it go at all.
@@ -41,9 +43,9 @@ impl SlotContext {
         (from == self.info.builder.validator).then_some(()).ok_or(Dropped::Misdirected)
     }
 
-    /// What this node owes `asker` in this slot.
-    pub fn quota(&self, env: &Env, asker: Validator) -> Quota {
-        let band = (self.band, self.custodians.all(self.band).len());
+    /// What this node owes `asker` in this slot, of one of its bands.
+    pub fn quota(&self, env: &Env, band: Band, asker: Validator) -> Quota {
+        let band = (band, self.custodians.crowd(band, env.me().validator));
         Quota::new(&env.network(), &self.info, band, asker, env.me().validator)
     }
 }

@@ -42,7 +42,8 @@ pub struct Quota {
 }
 
 impl Quota {
-    /// What `custodian` owes `asker`, where it is one of so many `custodians` of `band`.
+    /// What `custodian` owes `asker`, where its [crowd](crate::peers::Custodians::crowd) in `band` is so many
+    /// `custodians`.
     pub fn new(
         network: &Network,
         info: &SlotInfo,

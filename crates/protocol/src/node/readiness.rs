@@ -19,7 +19,7 @@
 use std::fmt;
 
 use larkspur_verdict::{Class, DOWN_MAX, Ground, Premises, Reach, reach};
-use larkspur_wire::{Network, Reason, Time, VERSION, ValidatorSet};
+use larkspur_wire::{Network, Reason, Time, VERSION, Validator, ValidatorSet};
 use strum::VariantNames;
 
 use super::settings::NodeSettings;
@@ -113,6 +113,8 @@ pub struct Readiness {
     /// How many of them are in the view. If too few of those reach this node where it now is for
     /// colluders to be the cause, it is only those that do.
     known: u32,
+    /// Whether they have enough stake for a count, if the slot has a roll call by stake.
+    can_count_stake: Option<bool>,
     network: Network,
     /// Whether the node trusts silence, and is sure enough of its own address to hear it.
     may_use_silence: bool,
@@ -130,23 +132,32 @@ impl Readiness {
         knew_by: Time,
         admission: Result<(), Abstention>,
     ) -> Self {
-        let bands = env.network().premises(validators.len(), 0).bands;
-        let needs_old_peers = Premises::has_roll_call(bands) && env.network().trusts_silence();
+        let network = env.network().among(validators);
+        let bands = network.bands(validators);
+        let needs_old_peers = Premises::has_roll_call(bands) && network.trusts_silence();
         let knew_by = if needs_old_peers { knew_by } else { Time(u64::MAX) };
-        let (met, settled) = (
-            env.met_peers(validators, knew_by).count(),
-            env.settled_peers(validators, knew_by).count(),
-        );
+        // A view is measured by its stake. The node's own counts too, beyond that of one validator.
+        let (me, is_validator) = (env.me().validator, validators.contains(env.me().validator));
+        let measure = |peers: &mut dyn Iterator<Item = Validator>| {
+            validators.equivalent_of(peers.chain([me])).saturating_sub(is_validator.into())
+        };
+        let met = measure(&mut env.met_peers(validators, knew_by));
+        let settled = measure(&mut env.settled_peers(validators, knew_by));
         let is_reached = can_reach_custodians(&env.network(), settled as f64 / met.max(1) as f64);
+        let known = if is_reached { met } else { settled };
+        let answering = (1.0 - DOWN_MAX) * (known + 1) as f64 / validators.len() as f64;
         Self {
             slot,
-            is_validator: validators.contains(env.me().validator),
+            is_validator,
             admission,
             version: validators.version(),
             validators: validators.len() as u32,
-            known: if is_reached { met } else { settled } as u32,
-            network: env.network(),
-            may_use_silence: settings.trusts_silence(&env.network())
+            known: known as u32,
+            can_count_stake: validators
+                .count_limits(&network)
+                .map(|limits| limits.is_likely_to_pass(answering)),
+            network,
+            may_use_silence: settings.trusts_silence(&network)
                 && env.own_address().given().are_sure(),
             may_hold: settings.holdable_bytes != Some(0),
         }
@@ -180,7 +191,9 @@ impl Readiness {
         let premises = self.network.premises(self.validators as usize, known as usize);
         let Reach { held, counted, silence } =
             reach(&premises, Class::Member, self.network.silence);
-        let has_roll_call = Premises::has_roll_call(premises.bands);
+        let counted = self.can_count_stake.unwrap_or(counted);
+        let has_roll_call =
+            Premises::has_roll_call(premises.bands) || self.can_count_stake.is_some();
         let share = f64::from(known + 1) / f64::from(self.validators);
         let can_fetch = can_reach_custodians(&self.network, share);
         let held = held && can_fetch && (self.may_hold || !has_roll_call);

@@ -12,10 +12,11 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use fixedbitset::FixedBitSet;
 use larkspur_grid::Context;
-use larkspur_wire::{Band, Contact, Validator, ValidatorSet};
+use larkspur_wire::{Contact, Network, Validator, ValidatorSet};
 use rand::{Rng, RngExt};
 use rustc_hash::FxHashMap;
 
+use super::Custodians;
 use crate::tuning::endpoint::ROSTERS_KEPT;
 
 /// A fixed list of contacts whose addresses are trusted.
@@ -23,14 +24,12 @@ use crate::tuning::endpoint::ROSTERS_KEPT;
 pub struct AddressBook {
     contacts: Vec<Contact>,
     places: FxHashMap<Validator, u32>,
-    rosters: Mutex<VecDeque<(RosterKey, Arc<Roster>)>>,
+    rosters: Mutex<VecDeque<(RosterKey, Custodians)>>,
 }
 
 /// What a cached roster was computed for: a slot's context, and the first slot of its validator
 /// set.
 type RosterKey = (Context, u64);
-/// Who keeps each band in one slot.
-type Roster = FxHashMap<Band, Vec<Validator>>;
 
 impl AddressBook {
     /// A book of these contacts, in this order.
@@ -49,9 +48,9 @@ impl AddressBook {
         Some(&self.contacts[self.place(validator)?])
     }
 
-    /// How many of `validators` it has an address for.
+    /// How many of `validators` it has an address for, [measured by stake](ValidatorSet::equivalent_of).
     pub fn count_among(&self, validators: &ValidatorSet) -> usize {
-        self.contacts.iter().filter(|contact| validators.contains(contact.validator)).count()
+        validators.equivalent_of(self.contacts.iter().map(|contact| contact.validator))
     }
 
     fn place(&self, validator: Validator) -> Option<usize> {
@@ -63,19 +62,18 @@ impl AddressBook {
         self.places.get(&validator).map(|&place| place as usize)
     }
 
-    fn roster(&self, context: &Context, validators: &ValidatorSet) -> Arc<Roster> {
+    fn roster(
+        &self,
+        network: &Network,
+        context: &Context,
+        validators: &ValidatorSet,
+    ) -> Custodians {
         let mut rosters = self.rosters.lock().unwrap_or_else(PoisonError::into_inner);
         let key = (*context, validators.first_slot());
         if let Some((_, roster)) = rosters.iter().find(|(known, _)| *known == key) {
             return roster.clone();
         }
-        let mut roster = Roster::default();
-        for member in validators.iter() {
-            for band in Band::both_assigned(context, &member.key) {
-                roster.entry(band).or_default().push(member.validator);
-            }
-        }
-        let roster = Arc::new(roster);
+        let roster = Custodians::new(network, context, validators);
         rosters.truncate(ROSTERS_KEPT - 1);
         rosters.push_front((key, roster.clone()));
         roster
@@ -146,15 +144,21 @@ impl View {
         self.address(peer).filter(|_| self.is_validated(peer))
     }
 
-    /// One of [`View::peers`], at random, without going through them all.
+    /// One of [`View::peers`], at random and by stake, without going through them all.
     pub fn draw(&self, rng: &mut impl Rng, among: &ValidatorSet) -> Option<Validator> {
-        let (before, after) = among.numbers().split_at(rng.random_range(0..among.len()));
+        let first = among.owner_of(rng.random_range(0..among.total_stake() as usize) as u64);
+        let (before, after) = among.numbers().split_at(among.index_of(first)?);
         after.iter().chain(before).copied().find(|&peer| self.is_validated(peer))
     }
 
     /// Who keeps which band in the slot of `context`, whose validators are `validators`.
-    pub fn custodians(&self, context: &Context, validators: &ValidatorSet) -> Custodians {
-        Custodians(self.book.roster(context, validators))
+    pub fn custodians(
+        &self,
+        network: &Network,
+        context: &Context,
+        validators: &ValidatorSet,
+    ) -> Custodians {
+        self.book.roster(network, context, validators)
     }
 
     /// Adds a peer whose address has been checked, or moves a known one.
@@ -232,21 +236,5 @@ impl View {
     fn learned_contacts(&self) -> impl Iterator<Item = &Contact> {
         let validated = self.learned.values().filter(|learned| learned.credit_bytes.is_none());
         validated.map(|learned| &learned.contact)
-    }
-}
-
-/// Who keeps which band in one slot.
-#[derive(Clone, Debug)]
-pub struct Custodians(Arc<Roster>);
-
-impl Custodians {
-    /// The custodians of `band` whose address `view` has validated. A node is not in its own view.
-    pub fn of(&self, view: &View, band: Band) -> Vec<Validator> {
-        self.all(band).iter().copied().filter(|&peer| view.is_validated(peer)).collect()
-    }
-
-    /// Every custodian of `band`, in ascending order, whether or not it is known or up.
-    pub fn all(&self, band: Band) -> &[Validator] {
-        self.0.get(&band).map_or(&[], Vec::as_slice)
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! Silence proves nothing: a node may be busy, flooded or out of reach. So a reader that finds no
 //! header polls a secret sample of the slot's validators, and believes that there is none only if
-//! clearly more of them say so than can be colluding.
+//! clearly more of them say so than can be colluding. In a set with stakes the sample is drawn by stake, and a
+//! validator counts as often as it has been drawn.
 //!
 //! Invariant: only a validator that has said "absent" counts towards absence. One that is silent,
 //! busy or at an unknown address does not.
@@ -10,15 +11,15 @@
 use std::collections::BTreeMap;
 
 use larkspur_wire::{Declined, Share, Time, Validator, ValidatorSet};
-use rand::Rng;
 use rand::seq::IndexedRandom;
+use rand::{Rng, RngExt};
 
 use crate::tuning::reader::{ABSENCE_POLL_SIZE, PROBE_AGAIN};
 
 /// A poll of some validators on whether they hold anything of a slot.
 pub(super) struct AbsencePoll {
-    /// Each validator in the sample, with the latest thing that it has said.
-    answers: BTreeMap<Validator, Option<Declined>>,
+    /// Each validator in the sample, with its number of draws and the latest thing that it has said.
+    answers: BTreeMap<Validator, (usize, Option<Declined>)>,
     colluders_max: Share,
     /// When next to ask those that have not said "absent".
     pub due_at: Time,
@@ -26,8 +27,16 @@ pub(super) struct AbsencePoll {
 
 impl AbsencePoll {
     pub fn new(rng: &mut impl Rng, validators: &ValidatorSet, colluders_max: Share) -> Self {
-        let sample = validators.numbers().sample(rng, ABSENCE_POLL_SIZE);
-        let answers = sample.map(|&validator| (validator, None)).collect();
+        let sample: Vec<_> = if validators.is_staked() {
+            let draw = |_| validators.owner_of(rng.random_range(0..validators.total_stake()));
+            (0..ABSENCE_POLL_SIZE).map(draw).collect()
+        } else {
+            validators.numbers().sample(rng, ABSENCE_POLL_SIZE).copied().collect()
+        };
+        let mut answers = BTreeMap::new();
+        sample
+            .into_iter()
+            .for_each(|validator| answers.entry(validator).or_insert((0, None)).0 += 1);
         Self { answers, colluders_max, due_at: Time::default() }
     }
 
@@ -37,23 +46,27 @@ impl AbsencePoll {
             return Vec::new();
         }
         self.due_at = now + PROBE_AGAIN;
-        let open = self.answers.iter().filter(|(_, said)| **said != Some(Declined::Absent));
+        let open = self.answers.iter().filter(|(_, (_, said))| *said != Some(Declined::Absent));
         open.map(|(&validator, _)| validator).collect()
     }
 
     /// Notes what `peer` has said, if it is in the sample.
     pub fn heard(&mut self, peer: Validator, reason: Declined) {
-        self.answers.entry(peer).and_modify(|said| *said = Some(reason));
+        self.answers.entry(peer).and_modify(|(_, said)| *said = Some(reason));
     }
 
     /// The size of the sample.
     pub fn asked(&self) -> usize {
-        self.answers.len()
+        self.answers.values().map(|(draws, _)| draws).sum()
     }
 
     /// How many of the sample last gave this `reason`.
     pub fn count(&self, reason: Declined) -> usize {
-        self.answers.values().filter(|said| **said == Some(reason)).count()
+        self.answers
+            .values()
+            .filter(|(_, said)| *said == Some(reason))
+            .map(|(draws, _)| draws)
+            .sum()
     }
 
     /// Whether the share that says "absent" is at least halfway from the colluders' to all. That

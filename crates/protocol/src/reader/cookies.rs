@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_wire::{Cookie, Datagram, Message, SlotInfo, Time, Validator};
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha12Rng;
 use rustc_hash::FxHashMap;
 
@@ -85,7 +85,7 @@ impl CookieJar {
         let others =
             others.into_iter().flat_map(|peer| self.others_of(peer).map(move |at| (peer, at)));
         let mut places: Vec<_> = own.chain(others).collect();
-        places.shuffle(&mut self.rng);
+        self.custodians.shuffle(&mut self.rng, &mut places, |&(peer, _)| peer);
         let probes_max = self.probes.len() + PROBES;
         for (peer, address) in places {
             let has_room = self.probes.len() < probes_max;

@@ -34,6 +34,9 @@ pub const ROUND_GAP_MAX: Duration = ms(240);
 pub const FIRST_GAPS_IN_SLACK: u32 = 4;
 /// The slack of the first pages, which keeps their second round from duplicating their first.
 pub const PAGE_SLACK: Duration = ms(900);
+/// In a set with stakes, the most mates that get a chunk before the relay turns to the next. It is more
+/// than a band has among 10,000 equals.
+pub const FRONT_MATES_MAX: usize = 96;
 /// How long after it has enough chunks a node still relays new ones, for mates that lost some.
 pub const RELAY_LINGER: Duration = ms(40);
 /// How long a strand is given to arrive before it counts against the supply.

@@ -9,7 +9,11 @@ use larkspur_wire::{Band, Contact, Identity, SecretKey, Validator};
 use crate::support::{Population, TestNet, ms};
 
 fn custodians(population: &Population, view: &View, axis: Axis) -> Vec<(Band, Validator)> {
-    let custodians = view.custodians(&population.context(0), population.chain.validators(0));
+    let custodians = view.custodians(
+        &population.chain.network,
+        &population.context(0),
+        population.chain.validators(0),
+    );
     let of = |band| custodians.of(view, band).into_iter().map(move |peer| (band, peer));
     let mut all: Vec<_> = Band::all(&population.context(0), axis).flat_map(of).collect();
     all.sort_by_key(|&(_, peer)| peer);

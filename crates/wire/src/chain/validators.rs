@@ -11,10 +11,15 @@
 //! itself, and no two nodes need agree on it.
 
 use std::fmt;
+use std::sync::{Arc, OnceLock};
 
-use larkspur_grid::Hash;
+use larkspur_grid::{Context, Hash};
+use larkspur_verdict::{Premises, Stakes};
 
+use crate::assignment::Band;
 use crate::chain::committee::{draw_committee, draw_seats};
+use crate::chain::slot::Network;
+use crate::duties::{Duties, KeptBands};
 use crate::identity::{Identity, PublicKey, Validator};
 use crate::limits::VERSION;
 
@@ -61,10 +66,23 @@ pub struct ValidatorSet {
     keys: Vec<PublicKey>,
     /// The stake of each member and of all before it together. It is empty in a set without stakes.
     running_stakes: Vec<u64>,
+    duties: CachedDuties,
     builders: Vec<Identity>,
     /// The members and builders whose datagrams another key than their own secures, in ascending order.
     network_keys: Vec<Identity>,
 }
+
+/// A set's duties on the first network that it was asked about. They are no part of its value.
+#[derive(Clone, Default)]
+struct CachedDuties(OnceLock<Arc<Duties>>);
+
+impl PartialEq for CachedDuties {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl Eq for CachedDuties {}
 
 impl ValidatorSet {
     /// The set of `members`, given in any order, that takes over at `first_slot`.
@@ -92,6 +110,7 @@ impl ValidatorSet {
             numbers,
             keys,
             running_stakes,
+duties: CachedDuties::default(),
             builders,
             network_keys,
         })
@@ -229,7 +248,14 @@ impl ValidatorSet {
 
     /// The stake of these `validators` together. None may be given twice.
     pub fn stake_of(&self, validators: impl IntoIterator<Item = Validator>) -> u64 {
-        validators.into_iter().map(|validator| self.stake(validator)).sum()
+        validators.into_iter().map(|validator| self.stake(validator)).fold(0, u64::saturating_add)
+    }
+
+    /// How many members of the mean stake have as much as these `validators`, rounded down. In a set
+    /// without stakes that is their number.
+    pub fn equivalent_of(&self, validators: impl IntoIterator<Item = Validator>) -> usize {
+        let stake = u128::from(self.stake_of(validators));
+        (stake * self.len() as u128 / u128::from(self.total_stake())) as usize
     }
 
     /// The stake of all members.
@@ -258,6 +284,28 @@ impl ValidatorSet {
             true => draw_seats(randomness, &self.numbers, &self.running_stakes, size),
             false => draw_committee(randomness, &self.numbers, size),
         }
+    }
+
+    /// How many column bands its members keep on `network`, if they have stakes.
+    pub fn duties(&self, network: &Network) -> Option<Arc<Duties>> {
+        let work_out = || Arc::new(Duties::new(network, self));
+        let cached = self.is_staked().then(|| self.duties.0.get_or_init(work_out))?;
+        Some(if cached.are_for(network) { cached.clone() } else { work_out() })
+    }
+
+    /// The limits of its counts on `network`, if it has stakes and its slots have a roll call.
+    pub fn count_limits(&self, network: &Network) -> Option<Arc<Stakes>> {
+        let duties = self.duties(network)?;
+        Premises::has_roll_call(network.bands(self)).then(|| duties.stakes(self))
+    }
+
+    /// The row and the column bands that `node` keeps in the slot of `context`, if it is a member.
+    pub fn bands_of(&self, network: &Network, context: &Context, node: Identity) -> [KeptBands; 2] {
+        let [row, home] = Band::both_assigned(context, &node.key).map(KeptBands::from);
+        let count = self
+            .duties(network)
+            .and_then(|duties| Some(duties.bands_at(self.index_of(node.validator)?)));
+        [row, count.map_or(home, |count| KeptBands::drawn(context, &node.key, count))]
     }
 
     fn stake_at(&self, index: usize) -> u64 {

@@ -72,7 +72,7 @@ impl Decoy {
 
     fn spread(&mut self, env: &mut Env, Rival(publication, mut pieces): Rival) {
         let (slot, context) = (self.info.slot, self.info.context(&env.network()));
-        let custodians = env.view().custodians(&context, &self.info.validators);
+        let custodians = env.custodians(&context, &self.info.validators);
         let coded = Pages::new(publication.grid.manifest());
         let count = page_count(context.side).min(pages_needed(context.side) * 5 / 4 + 2);
         for band in Band::all(&context, Axis::Column) {

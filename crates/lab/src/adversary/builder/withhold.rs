@@ -118,7 +118,6 @@ impl Withholding {
 
     fn honest_custodians(&self, env: &Env, band: Band) -> Vec<Validator> {
         let mut all = env
-            .view()
             .custodians(&self.info.context(&env.network()), &self.info.validators)
             .of(env.view(), band);
         all.retain(|peer| self.population.is_honest_node(peer.0));
@@ -268,7 +267,7 @@ pub(super) fn commit(
 impl BuilderStrategy for Withholding {
     fn publish(&mut self, env: &mut Env, _: &mut Builder, _: u64, blob: Bytes) {
         let (context, population) = (self.info.context(&env.network()), self.population.clone());
-        let custodians = env.view().custodians(&context, &self.info.validators);
+        let custodians = env.custodians(&context, &self.info.validators);
         let (reserve, keys) = (reserve_of(&population, &context, &custodians), env.keys_for_job());
         // An adversary has all the cores that it wants.
         env.compute(Job::new(Work::default(), move || {

@@ -8,7 +8,7 @@ use larkspur_grid::{Axis, Context};
 use larkspur_protocol::tuning::roll_call::schedule;
 use larkspur_protocol::{Custody, DiskReply, Env, Input, Party, roll_call};
 use larkspur_verdict::{Class, ROUND_TRIP_MAX};
-use larkspur_wire::{Band, Hop, Keys, Message, SlotInfo, Time, Validator};
+use larkspur_wire::{Band, Hop, KeptBands, Keys, Message, SlotInfo, Time, Validator};
 
 use super::lane_stock::LaneStock;
 use crate::adversary::targets::weakest_bands;
@@ -25,7 +25,8 @@ const WAITING_MAX: usize = 8192;
 pub(super) struct SlotState {
     pub info: Arc<SlotInfo>,
     pub context: Context,
-    /// The node's column band.
+    /// The node's column bands, and its home band.
+    pub kept: KeptBands,
     pub band: Band,
     /// The node's columns, once they are on disk. From then on only `deny` may say that it lacks
     /// them.
@@ -37,14 +38,14 @@ pub(super) struct SlotState {
 impl SlotState {
     pub fn new(env: &Env, info: Arc<SlotInfo>) -> Self {
         let context = info.context(&env.network());
-        let band = Band::assigned(&context, &env.me().key, Axis::Column);
-        Self { info, context, band, columns: None, stock: LaneStock::default() }
+        let [_, kept] = info.validators.bands_of(&env.network(), &context, env.me());
+        Self { info, context, kept, band: kept.home(), columns: None, stock: LaneStock::default() }
     }
 
     pub fn observe(&mut self, input: &Input) {
         if let Input::Disk(DiskReply::CustodySaved { custody, .. }) = input
             && custody.slot() == self.info.slot
-            && custody.lines.iter().map(|line| line.id()).eq(self.band.lines())
+            && custody.lines.iter().map(|line| line.id()).eq(self.kept.lines())
         {
             self.columns = Some(custody.clone());
         }
@@ -130,12 +131,10 @@ impl Attacker<'_> {
         Some(Band::assigned(&self.current.context, key, Axis::Column))
     }
 
-    /// The honest custodians of the node's own column band that it mistreats.
-    pub fn honest_mates(&self) -> Vec<Validator> {
-        let view = self.env.view();
-        let mut mates = view
-            .custodians(&self.current.context, &self.current.info.validators)
-            .of(view, self.current.band);
+    /// The honest custodians of one of the node's own column bands that it mistreats.
+    pub fn honest_mates(&self, band: Band) -> Vec<Validator> {
+        let custodians = self.env.custodians(&self.current.context, &self.current.info.validators);
+        let mut mates = custodians.of(self.env.view(), band);
         mates.retain(|&mate| self.is_honest(mate) && self.mistreats(Party::Peer(mate)));
         mates
     }
@@ -147,7 +146,7 @@ impl Attacker<'_> {
         let mut bands = weakest_bands(
             &self.memory.population,
             context,
-            &self.env.view().custodians(context, validators),
+            &self.env.custodians(context, validators),
         );
         bands.truncate((share * bands.len() as f64).ceil() as usize);
         bands
@@ -177,7 +176,7 @@ impl Attacker<'_> {
     /// The other colluders that keep `band`.
     pub fn colluders_in(&self, band: Band) -> Vec<Validator> {
         let (view, SlotState { context, info, .. }) = (self.env.view(), self.current);
-        let mut custodians = view.custodians(context, &info.validators).of(view, band);
+        let mut custodians = self.env.custodians(context, &info.validators).of(view, band);
         custodians.retain(|peer| self.memory.population.group(peer.0).is_some());
         custodians
     }

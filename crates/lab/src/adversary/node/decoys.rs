@@ -27,7 +27,7 @@ impl Decoys {
             return;
         }
         let SlotState { info, context, .. } = attacker.current;
-        let custodians = attacker.env.view().custodians(context, &info.validators);
+        let custodians = attacker.env.custodians(context, &info.validators);
         for &peer in custodians.all(Band::of_lane(context, piece.lane())) {
             if info.in_committee(peer) && attacker.is_honest(peer) {
                 // A piece that is marked as relayed is not passed on.

@@ -56,7 +56,13 @@ pub(super) struct Incitement {
 
 impl Strategy for Incitement {
     fn begin(&mut self, attacker: &mut Attacker) {
-        self.mates = attacker.honest_mates().into_iter().map(Party::Peer).collect();
+        self.mates = attacker
+            .current
+            .kept
+            .iter()
+            .flat_map(|band| attacker.honest_mates(band))
+            .map(Party::Peer)
+            .collect();
     }
 
     fn hear(&mut self, attacker: &mut Attacker, from: Party, message: Message) -> Option<Message> {

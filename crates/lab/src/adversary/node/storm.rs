@@ -24,9 +24,9 @@ const CHATTER: &[u8] = &[0; 143];
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Request {
     /// A sample that is within the quota.
-    OwedSample,
-    Sample,
-    Lane,
+    OwedSample(Band),
+    Sample(Band),
+    Lane(Band),
     Subscription,
     /// A request for repair that only takes up the recipient's downlink.
     Chatter,
@@ -50,7 +50,7 @@ impl Storm {
         let late = group.storm_ms.map(|ms| info.start + Duration::from_millis(ms));
         let chatting = group.chatters_ms.map(|ms| info.start + Duration::from_millis(ms));
         let mut wanted = Vec::new();
-        for (peer, quota) in quotas(attacker, focus) {
+        for (band, peer, quota) in quotas(attacker, focus) {
             let owed = if group.spends_quota && !is_member { quota.samples } else { 0 };
             let crowds = group.crowds_samples && !is_member;
             let spends_lanes = match is_member {
@@ -58,15 +58,15 @@ impl Storm {
                 false => group.spends_rows && quota.place < ASSIGNED_SERVERS,
             };
             wanted.extend([
-                (Request::OwedSample, peer, owed, early),
-                (Request::Sample, peer, crowds.into(), early),
-                (Request::Lane, peer, if spends_lanes { LANES_EACH } else { 0 }, early),
+                (Request::OwedSample(band), peer, owed, early),
+                (Request::Sample(band), peer, crowds.into(), early),
+                (Request::Lane(band), peer, if spends_lanes { LANES_EACH } else { 0 }, early),
                 (Request::Subscription, peer, group.storm.into(), late),
             ]);
         }
         let chatter = usize::from(chatting[0] < chatting[1]);
-        let members = info.committee.iter().filter(|&&member| attacker.is_honest(member));
-        wanted.extend(members.map(|&member| (Request::Chatter, member, chatter, chatting)));
+        let members = info.members().filter(|&member| attacker.is_honest(member));
+        wanted.extend(members.map(|member| (Request::Chatter, member, chatter, chatting)));
 
         let mut plan = Vec::new();
         for (request, peer, count, [from, until]) in wanted {
@@ -77,7 +77,7 @@ impl Storm {
         }
         plan.sort_unstable();
         // An honest node may be sent all the samples that it is owed, so those excuse nothing.
-        let is_harmless = |request| matches!(request, Request::Chatter | Request::OwedSample);
+        let is_harmless = |request| matches!(request, Request::Chatter | Request::OwedSample(_));
         let draws_answers = !plan.iter().all(|&(.., request)| is_harmless(request));
         Self { plan: plan.into(), draws_answers }
     }
@@ -92,8 +92,8 @@ impl Storm {
         let now = attacker.env.now();
         let (_, peer, request) = self.plan.pop_front_if(|(at, ..)| *at <= now)?;
         let message = match request {
-            Request::OwedSample | Request::Sample => ask(attacker, peer, 1)?,
-            Request::Lane => ask(attacker, peer, LANE_WIDTH as u8)?,
+            Request::OwedSample(band) | Request::Sample(band) => ask(attacker, band, 1)?,
+            Request::Lane(band) => ask(attacker, band, LANE_WIDTH as u8)?,
             Request::Subscription => subscribe(attacker),
             Request::Chatter => Message::Repair {
                 slot: attacker.slot(),
@@ -112,15 +112,15 @@ impl Storm {
 }
 
 /// The honest custodians in `focus` that the attacker can reach, and what each of them owes it.
-fn quotas(attacker: &Attacker, focus: &[(Band, Vec<Validator>)]) -> Vec<(Validator, Quota)> {
+fn quotas(attacker: &Attacker, focus: &[(Band, Vec<Validator>)]) -> Vec<(Band, Validator, Quota)> {
     let (env, SlotState { info, context, .. }) = (&attacker.env, attacker.current);
-    let custodians = env.view().custodians(context, &info.validators);
+    let custodians = env.custodians(context, &info.validators);
     let mut quotas = Vec::new();
     for &(band, ref honest) in focus {
-        let band = (band, custodians.all(band).len());
-        let quota = |peer| Quota::new(&env.network(), info, band, env.me().validator, peer);
+        let crowd = |peer| (band, custodians.crowd(band, peer));
+        let quota = |peer| Quota::new(&env.network(), info, crowd(peer), env.me().validator, peer);
         let reachable = honest.iter().filter(|&&peer| env.view().is_validated(peer));
-        quotas.extend(reachable.map(|&peer| (peer, quota(peer))));
+        quotas.extend(reachable.map(|&peer| (band, peer, quota(peer))));
     }
     quotas
 }

@@ -42,7 +42,7 @@ impl StreamHoard {
         if tricks.hoards_ms == 0 || !info.in_committee(me) || !attacker.memory.has_streams {
             return Self::default();
         }
-        let custodians = attacker.env.view().custodians(context, &info.validators);
+        let custodians = attacker.env.custodians(context, &info.validators);
         let focus = attacker.weakest_bands(group.focus_share);
         let is_target =
             |&peer: &Validator| attacker.is_honest(peer) && attacker.mistreats(Party::Peer(peer));

@@ -46,9 +46,12 @@ struct Member {
 
 impl Streamer {
     pub fn plan(attacker: &Attacker) -> Self {
-        let (share, own) = (attacker.memory.group.streams().bait_share, attacker.current.band);
-        let baits =
-            share == 1.0 || attacker.weakest_bands(share).iter().any(|(band, _)| *band == own);
+        let (share, own) = (attacker.memory.group.streams().bait_share, attacker.current.kept);
+        let baits = share == 1.0
+            || attacker
+                .weakest_bands(share)
+                .iter()
+                .any(|(band, _)| own.place_of_band(band.index).is_some());
         Self { baits, ..Self::default() }
     }
 

@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 
 use larkspur_grid::Axis;
-use larkspur_verdict::{Count, DOWN_MAX, Premises};
+use larkspur_verdict::{Count, Counter, DOWN_MAX, Premises, StakeCount};
 use larkspur_wire::{Band, HeaderId, Message, Poll, Question, Time, Validator};
 use rand::RngExt;
 
@@ -16,11 +16,28 @@ use crate::archive::inventory::Entry;
 use crate::endpoint::Env;
 use crate::tuning::blobs::ROUND_GAP;
 
+/// The yeses so far.
+#[derive(Debug)]
+enum Yeses {
+    /// By heads, of which so many may crash.
+    Heads(Count, u32),
+    /// By stake, whose limits allow for crashes already.
+    Stake(StakeCount),
+}
+
+impl Yeses {
+    fn counter(&mut self) -> &mut dyn Counter {
+        match self {
+            Self::Heads(count, _) => count,
+            Self::Stake(count) => count,
+        }
+    }
+}
+
 /// The custodians' word that they have their columns of one blob.
 #[derive(Debug)]
 pub(super) struct Receipts {
-    count: Count,
-    crashes: u32,
+    yeses: Yeses,
     poll: Poll,
     /// Those who have not said "yes".
     awaited: BTreeSet<Validator>,
@@ -35,17 +52,20 @@ impl Receipts {
     /// A count that has yet to poll anybody. A slot with no roll call has none.
     pub fn new(env: &mut Env, entry: &Entry, header: HeaderId) -> Option<Self> {
         let (info, context) = (&entry.info, entry.context(env));
-        let custodians = env.view().custodians(&context, &info.validators);
+        let custodians = env.custodians(&context, &info.validators);
         let premises = env.network().premises(info.validators.len(), 0);
-        Premises::has_roll_call(premises.bands).then_some(())?;
+        Premises::has_roll_call(context.bands).then_some(())?;
         let numbers = |band| custodians.all(band).iter().map(|it| it.0).collect();
         let bands = Band::all(&context, Axis::Column).map(numbers).collect();
-        let mut count = Count::of_custodians(&mut env.rng, &premises, bands);
+        let crashes = (DOWN_MAX * f64::from(premises.validators)).ceil() as u32;
+        let mut yeses = match info.validators.count_limits(&env.network()) {
+            Some(limits) => Yeses::Stake(StakeCount::new(&mut env.rng, limits, bands)),
+            None => Yeses::Heads(Count::of_custodians(&mut env.rng, &premises, bands), crashes),
+        };
         let (header, nonce) = (header.tag(), env.rng.random());
         Some(Self {
-            awaited: std::iter::from_fn(|| count.next_to_poll()).map(Validator).collect(),
-            count,
-            crashes: (DOWN_MAX * f64::from(premises.validators)).ceil() as u32,
+            awaited: std::iter::from_fn(|| yeses.counter().next_to_poll()).map(Validator).collect(),
+            yeses,
             poll: Poll { slot: info.slot, question: Question::Custodian, header, nonce },
             unsent: Vec::new(),
             turns: 0,
@@ -66,7 +86,10 @@ impl Receipts {
             return false;
         }
         self.turn_at = env.now() + env.timing().slot() * 2u32.saturating_pow(self.turns / 2);
-        self.count.passes_without(self.crashes)
+        match &self.yeses {
+            Yeses::Heads(count, crashes) => count.passes_without(*crashes),
+            Yeses::Stake(count) => count.passes(),
+        }
     }
 
     pub fn wake_at(&self) -> Option<Time> {
@@ -81,7 +104,7 @@ impl Receipts {
 
     pub fn said_yes(&mut self, from: Validator, nonce: u32) {
         if nonce == self.poll.nonce && self.awaited.remove(&from) {
-            self.count.said_yes(from.0);
+            self.yeses.counter().said_yes(from.0);
         }
     }
 }

@@ -13,7 +13,9 @@
 use std::collections::BTreeMap;
 
 use larkspur_grid::{Axis, LineId};
-use larkspur_wire::{ASSIGNED_SERVERS, Band, Fetch, Message, Network, SlotInfo, Time, Validator};
+use larkspur_wire::{
+    ASSIGNED_SERVERS, Band, Fetch, Message, Network, SlotInfo, Time, Validator, WHOLE_WEIGHT,
+};
 use rustc_hash::FxHashMap;
 
 use super::{BandCache, Request};
@@ -36,6 +38,10 @@ pub fn is_assigned_server(
         mix = (mix ^ mix >> 31).wrapping_mul(multiplier);
     }
     let bands = u64::from(info.context(network).bands);
+    if let Some(duties) = info.validators.duties(network) {
+        let weight = info.validators.index_of(server).map_or(0, |index| duties.weight_at(index));
+        return (mix >> 16) % WHOLE_WEIGHT < ASSIGNED_SERVERS * bands * weight;
+    }
     (mix >> 32) % (info.validators.len() as u64) < ASSIGNED_SERVERS * bands
 }
 
@@ -116,8 +122,8 @@ fn terms(
     peer: Validator,
     request: &Request,
 ) -> Option<(Need, usize)> {
-    let (info, band) = (&entry.info, entry.holding(Axis::Column).band);
-    if !band.contains(request.source()?)
+    let (info, bands) = (&entry.info, entry.holding(Axis::Column).bands);
+    if !bands.contains(request.source()?)
         || !is_assigned_server(&env.network(), info, env.me().validator, peer)
     {
         return None;
@@ -127,10 +133,11 @@ fn terms(
     if env.now() >= info.deadline() && rows.any(|row| is_for_row(request.cells, row)) {
         // Enough to get the band's cells twice: bare, two columns to a datagram, and then, if the
         // row has failed its check, with a proof for each column.
-        let owed = usize::from(band.width / 2 + band.width);
+        let owed = usize::from(bands.width() / 2 + bands.width());
         return Some((Need::Row, owed.checked_sub(request.datagrams_left())?));
     }
-    let owed = pairs_owed_to_member(band, cache.any(info.slot)?.manifest.layout().used_rows());
+    let used_rows = cache.any(info.slot)?.manifest.layout().used_rows();
+    let owed = bands.count() * pairs_owed_to_member(bands.home(), used_rows);
     Some((Need::Blob, owed.checked_sub(1)?)).filter(|_| info.in_committee(peer))
 }
 

@@ -16,7 +16,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use larkspur_grid::{Column, Line, LineId, Position};
-use larkspur_wire::{Cells, LANE_WIDTH, Message, Validator};
+use larkspur_wire::{Band, Cells, LANE_WIDTH, Message, Validator};
 use rustc_hash::FxHashMap;
 
 use crate::endpoint::Env;
@@ -47,7 +47,8 @@ pub(in crate::node) struct SampleServer {
     extras_served: usize,
     /// Whether this node has itself found a band dead or late.
     has_needed_rows: bool,
-    cells_asked: FxHashMap<Validator, u16>,
+    /// The cells that each asker has asked for, of each band.
+    cells_asked: FxHashMap<(Validator, u16), u16>,
 }
 
 impl SampleServer {
@@ -72,18 +73,21 @@ impl SampleServer {
     ) -> Result<(), Dropped> {
         let network = env.network();
         let columns = first.column.0..first.column.0.saturating_add(count.into());
-        let is_ours = |column| slot.band.contains(LineId::Column(Column(column)));
+        let band = Band::of_line(&slot.context, LineId::Column(first.column));
+        let is_kept = slot.kept.place_of_band(band.index).is_some();
+        let is_ours = |column| band.contains(LineId::Column(Column(column)));
         let is_in_grid = usize::from(first.row.0) < network.side.get();
-        if !is_in_grid || u16::from(count) > LANE_WIDTH || !columns.clone().all(is_ours) {
+        if !is_kept || !is_in_grid || u16::from(count) > LANE_WIDTH || !columns.clone().all(is_ours)
+        {
             return Err(Dropped::Misdirected);
         }
         let honest_max =
-            samples_in_band(&network, &slot.context) + ROWS_MAX * usize::from(slot.band.width);
-        let asked = self.cells_asked.entry(asker).or_default();
+            samples_in_band(&network, &slot.context) + ROWS_MAX * usize::from(band.width);
+        let asked = self.cells_asked.entry((asker, band.index)).or_default();
         if usize::from(*asked) + columns.len() > honest_max {
             return Err(Dropped::OverBudget);
         }
-        let quota = slot.quota(env, asker);
+        let quota = slot.quota(env, band, asker);
         let is_member = slot.info.in_committee(asker);
         for (column, earlier) in columns.zip(usize::from(*asked)..) {
             let queue = match earlier < quota.cells() {
@@ -140,9 +144,9 @@ fn answer(
         return None;
     }
     let CellRequest { asker, position, .. } = queue.pop_first()?;
+    let place = columns.binary_search_by_key(&LineId::Column(position.column), |line| line.id());
     let (column, first) =
-        (&columns[usize::from(position.column.0) % columns.len()], position.row.0);
-    debug_assert_eq!(column.id(), LineId::Column(position.column));
+        (&columns[place.expect("only requests for these columns are held")], position.row.0);
     let proven = column.prove(first, 1).into();
     Some((asker, Message::Cells(Cells { slot, line: column.id(), first, count: 1, proven })))
 }

@@ -184,7 +184,7 @@ impl Sampler {
     fn begin_rows(&mut self, env: &mut Env, slot: &SlotContext) {
         self.has_begun_rows = true;
         let band = |it: &Position| Band::of_line(&slot.context, LineId::Column(it.column));
-        let late: Vec<_> = self.missing.iter().map(band).chain([slot.band]).collect();
+        let late: Vec<_> = self.missing.iter().map(band).chain([slot.kept.home()]).collect();
         for position in &self.missing {
             if self.rows.iter().all(|repair| repair.row() != position.row) {
                 self.rows.push(RowRepair::new(env, slot, position.row, &late));

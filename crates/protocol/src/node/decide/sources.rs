@@ -23,7 +23,9 @@ impl SampleSources {
         let band = Band::of_line(&slot.context, column);
         self.custodians.entry(band).or_insert_with(|| {
             let mut custodians = slot.custodians.of(env.view(), band);
-            custodians.sort_by_cached_key(|&it| lot(&slot.info, env.me().validator, it));
+            custodians.sort_by_cached_key(|&peer| {
+                slot.custodians.rank(peer, lot(&slot.info, env.me().validator, peer).into())
+            });
             custodians
         })
     }

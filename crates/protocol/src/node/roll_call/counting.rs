@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use larkspur_grid::Axis;
-use larkspur_verdict::{Count, DOWN_MAX, Premises, Question};
+use larkspur_verdict::{Count, Counter, DOWN_MAX, Premises, Question, SeatCount, StakeCount};
 use larkspur_wire::{Band, HeaderTag, Message, Poll, Validator};
 use rand::RngExt;
 
@@ -16,6 +16,9 @@ use crate::endpoint::Env;
 use crate::node::context::{Addressed, SlotContext};
 use crate::node::timers::{Timer, Timers};
 use crate::tuning::roll_call::{MEMBERS_POLLED_FIRST, QUIET_SHARE, QUIET_YESES_MIN, Schedule};
+
+/// A count by heads, by stake or by seats.
+pub(super) type AnyCount = Box<dyn Counter + Send>;
 
 /// The polls of one count.
 pub(super) struct Counting {
@@ -35,17 +38,29 @@ impl Counting {
         slot: &SlotContext,
         header: HeaderTag,
         (premises, schedule): (Premises, &Schedule),
-    ) -> (Self, Count) {
+    ) -> (Self, AnyCount) {
         let class = class_of(&slot.info, env.me().validator);
         let numbers = |peers: &[Validator]| peers.iter().map(|peer| peer.0).collect();
-        let question = class.counts(premises.committee);
-        let count = if question == Question::Member {
-            Count::of_members(&mut env.rng, &premises, numbers(&slot.info.committee))
-        } else {
-            let bands = Band::all(&slot.context, Axis::Column);
-            let bands = bands.map(|band| numbers(slot.custodians.all(band))).collect();
-            Count::of_custodians(&mut env.rng, &premises, bands)
-                .outlasting(premises.crashes_outlasted(class, env.network().silence))
+        let question = slot.info.question_of(class);
+        let bands = || {
+            Band::all(&slot.context, Axis::Column)
+                .map(|band| numbers(slot.custodians.all(band)))
+                .collect()
+        };
+        let count: AnyCount = match (question, slot.info.validators.count_limits(&slot.network)) {
+            (Question::Member, None) => {
+                Box::new(Count::of_members(&mut env.rng, &premises, numbers(&slot.info.committee)))
+            }
+            (Question::Member, Some(limits)) => {
+                Box::new(SeatCount::new(&mut env.rng, &limits, numbers(&slot.info.committee)))
+            }
+            (Question::Custodian, None) => Box::new(
+                Count::of_custodians(&mut env.rng, &premises, bands())
+                    .outlasting(premises.crashes_outlasted(class, env.network().silence)),
+            ),
+            (Question::Custodian, Some(limits)) => {
+                Box::new(StakeCount::new(&mut env.rng, limits, bands()))
+            }
         };
         let counting = Self {
             poll: Poll { slot: slot.info.slot, question, header, nonce: env.rng.random() },
@@ -62,7 +77,7 @@ impl Counting {
         &mut self,
         env: &Env,
         timers: &Timers,
-        count: &mut Count,
+        count: &mut AnyCount,
     ) -> Option<Addressed> {
         let (polled, yeses) = count.progress();
         if self.poll.question == Question::Member && polled >= MEMBERS_POLLED_FIRST + 2 * yeses {
@@ -81,14 +96,14 @@ impl Counting {
     }
 
     /// Whether `count` has had about the yeses that the validators who are honest and up would give.
-    pub fn is_quiet(&self, count: &Count) -> bool {
+    pub fn is_quiet(&self, count: &AnyCount) -> bool {
         let ((polled, yeses), all) = (count.progress(), f64::from(self.premises.validators));
         let honest = 1.0 - f64::from(self.premises.colluders) / all - DOWN_MAX;
         yeses >= QUIET_YESES_MIN && yeses as f64 >= QUIET_SHARE * honest * polled as f64
     }
 
     /// Whether `count` has had fewer yeses than colluders alone could have given.
-    pub fn is_failing(&self, count: &Count) -> bool {
+    pub fn is_failing(&self, count: &AnyCount) -> bool {
         let (polled, yeses) = count.progress();
         yeses * (self.premises.validators as usize) < polled * self.premises.colluders as usize
     }

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 
 use larkspur_verdict::Standing;
 use larkspur_wire::{HeaderTag, Message, Poll, Validator};
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 
 use crate::machine::Dropped;
 use crate::node::context::Addressed;
@@ -14,15 +14,19 @@ use crate::node::context::Addressed;
 /// The polls of one class of listeners, in the order in which they came.
 #[derive(Default)]
 pub(super) struct Polls {
-    pollers: FxHashSet<Validator>,
+    /// How many polls each has sent.
+    pollers: FxHashMap<Validator, u8>,
     kept: VecDeque<(Validator, Poll)>,
 }
 
 impl Polls {
-    /// Keeps the poll of a peer that has not polled before.
-    pub fn keep(&mut self, from: Validator, poll: Poll) -> Result<(), Dropped> {
-        let is_first = self.pollers.insert(from);
-        is_first.then(|| self.kept.push_back((from, poll))).ok_or(Dropped::OverBudget)
+    /// Keeps the poll of a peer that has sent fewer than `most` before.
+    pub fn keep(&mut self, from: Validator, poll: Poll, most: usize) -> Result<(), Dropped> {
+        let polls = self.pollers.entry(from).or_default();
+        *polls = polls.saturating_add(1);
+        (usize::from(*polls) <= most)
+            .then(|| self.kept.push_back((from, poll)))
+            .ok_or(Dropped::OverBudget)
     }
 
     /// The next "yes" that a node with this `standing` owes.

@@ -8,7 +8,7 @@
 
 use std::iter;
 
-use larkspur_wire::{Band, Hop, MANIFEST_LANE, Message, Page, Piece, Time};
+use larkspur_wire::{Hop, KeptBands, MANIFEST_LANE, Message, Page, Piece, Time};
 use rustc_hash::FxHashMap;
 
 /// A piece or a page.
@@ -83,9 +83,9 @@ impl LaneChunks {
     }
 }
 
-/// A [`LaneChunks`] for each lane of this node's band, and one for the manifest.
+/// A [`LaneChunks`] for each lane of this node's bands, and one for the manifest.
 pub(super) struct ChunkStore {
-    band: Band,
+    kept: KeptBands,
     lanes: Vec<LaneChunks>,
     pages: LaneChunks,
     lanes_incomplete: usize,
@@ -93,11 +93,11 @@ pub(super) struct ChunkStore {
 }
 
 impl ChunkStore {
-    pub fn new(band: Band) -> Self {
-        let lanes: Vec<_> = band.lanes().map(|_| LaneChunks::default()).collect();
+    pub fn new(kept: KeptBands) -> Self {
+        let lanes: Vec<_> = kept.lanes().map(|_| LaneChunks::default()).collect();
         let lanes_incomplete = lanes.len();
         Self {
-            band,
+            kept,
             lanes,
             pages: LaneChunks::default(),
             lanes_incomplete,
@@ -109,7 +109,7 @@ impl ChunkStore {
     pub fn of(&self, lane: u8) -> Option<&LaneChunks> {
         match lane {
             MANIFEST_LANE => Some(&self.pages),
-            _ => self.lanes.get(usize::from(lane.checked_sub(self.band.lanes().start)?)),
+            _ => self.lanes.get(self.kept.place_of_lane(lane)?),
         }
     }
 
@@ -125,7 +125,7 @@ impl ChunkStore {
     /// Every lane that cannot be decoded yet, with its chunks.
     pub fn incomplete(&self) -> impl Iterator<Item = (u8, &LaneChunks)> {
         let all =
-            iter::once((MANIFEST_LANE, &self.pages)).chain(self.band.lanes().zip(&self.lanes));
+            iter::once((MANIFEST_LANE, &self.pages)).chain(self.kept.lanes().zip(&self.lanes));
         all.filter(|(_, held)| held.completed_at().is_none())
     }
 
@@ -139,7 +139,7 @@ impl ChunkStore {
         let (lane, index) = chunk.id();
         let held = match lane {
             MANIFEST_LANE => &mut self.pages,
-            _ => &mut self.lanes[usize::from(lane - self.band.lanes().start)],
+            _ => &mut self.lanes[self.kept.place_of_lane(lane).expect("the lane is kept")],
         };
         assert_eq!(*held.needed.get_or_insert(needed), needed, "a lane has one code");
         // Well past what is needed, a chunk is not worth its memory.

@@ -23,6 +23,7 @@ use crate::endpoint::Env;
 use crate::machine::{Dropped, EventKind, Op};
 use crate::node::context::{Addressed, SlotContext};
 use crate::node::timers::{Timer, Timers};
+use crate::peers::Custodians;
 use crate::tuning::spread::{
     DISTRIBUTOR_SHARES_MAX, FIRST_GAPS_IN_SLACK, PAGE_SLACK, ROUND_GAP_MAX, ROUND_GAP_MIN, ROUNDS,
     ROUNDS_SPARE, ROUNDS_THIN, THIN_VIEW,
@@ -69,6 +70,8 @@ pub(super) struct Distributor {
     /// The other tasks, by when their next round is due.
     waiting: BTreeMap<(Time, TaskKey), Task>,
     custodians: Vec<Seats>,
+    /// In a set with stakes, the weights, and the custodians whose home each band is.
+    weighted: Option<(Custodians, Vec<Seats>)>,
 }
 
 impl Distributor {
@@ -86,7 +89,7 @@ impl Distributor {
             return Err(Dropped::Malformed);
         }
         let is_known = self.arriving.contains_key(&index);
-        if !is_known && self.arriving.len() >= tasks_max(slot, layout.strand_count()) {
+        if !is_known && self.arriving.len() >= tasks_max(env, slot, layout.strand_count()) {
             return Err(Dropped::OverBudget);
         }
         let arriving = self.arriving.entry(index).or_insert(Some(Vec::new()));
@@ -118,7 +121,7 @@ impl Distributor {
 
     /// Begins to distribute a page from the builder, which has verified.
     pub fn add_page(&mut self, env: &mut Env, slot: &SlotContext, page: &Page) {
-        if self.pages_taken < tasks_max(slot, page_count(slot.context.side)) {
+        if self.pages_taken < tasks_max(env, slot, page_count(slot.context.side)) {
             self.pages_taken += 1;
             // The first pages suffice if everybody is honest. The rest can take their time only if
             // a large blob keeps the slot waiting anyway.
@@ -154,8 +157,20 @@ impl Distributor {
                 env.work.add(Op::CheckProof, seats.len() / 5);
                 self.custodians.push(seats);
             }
+            if slot.custodians.is_weighted() {
+                let homes = slot.custodians.at_home();
+                let at_home = |(band, seats): (Band, &Seats)| {
+                    let is_home =
+                        |(_, peer): &(u32, Validator)| homes.all(band).binary_search(peer).is_ok();
+                    seats.iter().copied().filter(is_home).collect()
+                };
+                let bands = Band::all(&slot.context, Axis::Column).zip(&self.custodians);
+                self.weighted = Some((slot.custodians.clone(), bands.map(at_home).collect()));
+            }
         }
-        let known = self.custodians.iter().map(Vec::len).sum();
+        let each_once = self.weighted.as_ref().map_or(&self.custodians, |(_, homes)| homes);
+        let known =
+            slot.info.validators.equivalent_of(each_once.iter().flatten().map(|&(_, peer)| peer));
         let rounds =
             if is_spare { ROUNDS_SPARE } else { rounds(known, slot.info.validators.len()) };
         let offset = usize::from(env.rng.random::<u16>());
@@ -177,7 +192,11 @@ impl Distributor {
         loop {
             let mut entry = self.ready.first_entry().filter(|it| it.key().0 < rounds)?;
             let ((round, age), task) = (*entry.key(), entry.get_mut());
-            if let Some(addressed) = task.next_in_round(now, round, &self.custodians) {
+            let (weights, custodians) = match (&self.weighted, &task.payload) {
+                (Some((weights, homes)), Payload::Page(_)) => (Some(weights), homes),
+                (weighted, _) => (weighted.as_ref().map(|(weights, _)| weights), &self.custodians),
+            };
+            if let Some(addressed) = task.next_in_round(now, round, custodians, weights) {
                 return Some(addressed);
             }
             let task = Task { sent: 0, ..entry.remove() };
@@ -206,6 +225,7 @@ impl Task {
         now: Time,
         round: usize,
         custodians: &[Seats],
+        weights: Option<&Custodians>,
     ) -> Option<Addressed> {
         if self.sent == 0 {
             self.round_began = now;
@@ -226,8 +246,7 @@ impl Task {
                     }
                     Payload::Page(it) => ((MANIFEST_LANE, it.index()), Message::Page(it.clone())),
                 };
-                let first = band.partition_point(|&(seat, _)| seat < order::start(chunk));
-                return Some((band[(first + round) % band.len()].1, message));
+                return Some((order::relay(band, weights, chunk, round), message));
             }
         }
         None
@@ -253,6 +272,8 @@ fn rounds(known: usize, validators: usize) -> usize {
 
 /// How many of a slot's `count` strands or pages one node takes on. A builder must not be able to
 /// spend a node's uplink on many times its share.
-fn tasks_max(slot: &SlotContext, count: usize) -> usize {
-    DISTRIBUTOR_SHARES_MAX * count.div_ceil(slot.info.validators.len())
+fn tasks_max(env: &Env, slot: &SlotContext, count: usize) -> usize {
+    let set = &slot.info.validators;
+    let [own, all] = [set.stake(env.me().validator), set.total_stake()].map(u128::from);
+    DISTRIBUTOR_SHARES_MAX * (count as u128 * own).div_ceil(all) as usize
 }

@@ -124,7 +124,7 @@ impl Spread {
             distributor: Distributor::default(),
             pieces: PieceVerifier::default(),
             pages: PageVerifier::default(),
-            store: ChunkStore::new(slot.band),
+            store: ChunkStore::new(slot.kept),
             supply: SupplyMeter::default(),
             relay: Relay::new(has_streams),
             repair_client: RepairClient::new(slot),
@@ -164,7 +164,7 @@ impl Spread {
     pub fn columns_rebuilt(&mut self, env: &mut Env, slot: &SlotContext, columns: Columns) {
         match columns {
             Ok(custody) => {
-                env.note(slot.info.slot, EventKind::ColumnsRebuilt(slot.band.index));
+                env.note(slot.info.slot, EventKind::ColumnsRebuilt(slot.kept.home().index));
                 self.milestones.push_back(Milestone::ColumnsRebuilt(custody));
             }
             Err(evidence) => {
@@ -251,11 +251,11 @@ impl Spread {
         let Some(strand) = self.distributor.receive_seed(env, slot, seed)? else { return Ok(()) };
         // With only one band, the distributor is an honest custodian of all the strand's pieces. It
         // relays them itself, which saves a hop and every duplicate.
-        let hop = if slot.band.is_only { Hop::ToRelay } else { Hop::ToMate };
-        for lane in slot.band.lanes() {
+        let hop = if slot.kept.home().is_only { Hop::ToRelay } else { Hop::ToMate };
+        for lane in slot.kept.lanes() {
             self.receive_piece(env, slot, env.me().validator, strand.piece(lane, hop))?;
         }
-        if !slot.band.is_only {
+        if !slot.kept.home().is_only {
             self.distributor.add_strand(env, slot, strand, slack);
         }
         Ok(())
@@ -269,7 +269,7 @@ impl Spread {
         from: Validator,
         piece: Piece,
     ) -> Result<(), Dropped> {
-        if !slot.band.lanes().contains(&piece.lane()) {
+        if slot.kept.place_of_lane(piece.lane()).is_none() {
             return Err(Dropped::Unverifiable);
         }
         let chunk = Chunk::Piece(piece.clone());
@@ -287,7 +287,7 @@ impl Spread {
         if piece.hop() == Hop::ToRelay && may_ask {
             self.take_on(env, slot, from, chunk.id());
         }
-        if !was_complete && piece.lane() == slot.band.lanes().start {
+        if !was_complete && slot.kept.place_of_lane(piece.lane()) == Some(0) {
             self.supply.observe(env.now(), piece.strand(), &self.store.lanes()[0]);
         }
         if !was_complete && self.store.band_completed_at().is_some() {
@@ -358,7 +358,7 @@ impl Spread {
         let round = match from == slot.info.builder.validator || from == env.me().validator {
             true => Some(0),
             false => order::seat(env, slot, from)
-                .map(|seat| order::round(seat, chunk, slot.custodians.all(slot.band).len())),
+                .map(|seat| order::round(seat, chunk, self.mates.crowd(env, chunk.0))),
         };
         let is_kept = self.store.of(chunk.0).is_some_and(|held| held.get(chunk.1).is_some());
         if let Some(round) = round.filter(|&round| is_kept && round < ROUNDS_ACCEPTED) {

@@ -5,12 +5,15 @@
 //! round from there, one custodian a round. So a custodian can tell roughly in which round it is
 //! due to be asked, and a colluding distributor cannot have a whole band relay one piece. Nobody
 //! else learns the order: a colluding relay that knew who comes after it could silence just those.
+//!
+//! In a set with stakes, each custodian's distance from the starting point is divided by its weight.
 
 use larkspur_wire::{Validator, digest};
 
 use super::chunks::ChunkId;
 use crate::endpoint::Env;
 use crate::node::context::SlotContext;
+use crate::peers::Custodians;
 
 /// The seat that this node and `peer` give each other in this slot.
 pub(super) fn seat(env: &Env, slot: &SlotContext, peer: Validator) -> Option<u32> {
@@ -25,8 +28,28 @@ pub(super) fn start((lane, index): ChunkId) -> u32 {
     (u32::from(index) * 257 + u32::from(lane)).wrapping_mul(0x9e37_79b9)
 }
 
-/// About the round in which the custodian at `seat` is asked to relay `chunk`, in a band of so
-/// many `custodians`.
+/// Who is asked to relay `chunk` in this `round`, which must be below the number of `seats`. Those are in
+/// ascending order.
+pub(super) fn relay(
+    seats: &[(u32, Validator)],
+    weights: Option<&Custodians>,
+    chunk: ChunkId,
+    round: usize,
+) -> Validator {
+    let Some(weights) = weights else {
+        let first = seats.partition_point(|&(seat, _)| seat < start(chunk));
+        return seats[(first + round) % seats.len()].1;
+    };
+    let rank = |&(seat, peer): &(u32, Validator)| {
+        (weights.rank(peer, seat.wrapping_sub(start(chunk))), peer)
+    };
+    let mut ranks: Vec<_> = seats.iter().map(rank).collect();
+    let (_, &mut (_, peer), _) = ranks.select_nth_unstable(round);
+    peer
+}
+
+/// About the round in which the custodian at `seat` is asked to relay `chunk`, if its
+/// [crowd](Custodians::crowd) is so many `custodians`.
 pub(super) fn round(seat: u32, chunk: ChunkId, custodians: usize) -> usize {
     ((u64::from(seat.wrapping_sub(start(chunk))) * custodians as u64) >> u32::BITS) as usize
 }

@@ -31,10 +31,10 @@ pub(super) fn job(
     known: Custody,
     check_column: ColumnCheck,
 ) -> Job {
-    let (band, mut work) = (slot.band, Work::default());
+    let (kept, mut work) = (slot.kept, Work::default());
     let mut columns = lanes.len() * layout.lane_width();
     work.add(Op::Decode, lanes.len() * layout.needed() * layout.piece_bytes());
-    if band.is_only {
+    if kept.home().is_only {
         work.add(Op::ExtendStrand, columns * known.manifest.layout().column_bytes());
         columns *= 2;
     }
@@ -44,10 +44,10 @@ pub(super) fn job(
     let lanes: Vec<Vec<Chunk>> = lanes.iter().map(pieces).collect();
     Job::new(work, move || {
         let mut halves: Vec<_> = lanes.iter().flat_map(|lane| decode(layout, lane)).collect();
-        if band.is_only {
+        if kept.home().is_only {
             halves.extend(parity_columns(known.manifest.layout(), &halves));
         }
-        let lines = band.lines().zip(&halves);
+        let lines = kept.lines().zip(&halves);
         let lines = lines.map_while(|(id, half)| check_column(&known.manifest, id, half).ok());
         let passed = Custody { lines: lines.map(Arc::new).collect(), ..known };
         let slot = passed.slot();

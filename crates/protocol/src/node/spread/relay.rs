@@ -103,7 +103,7 @@ impl Relay {
                 |it: &&LaneChunks| it.completed_at().is_none_or(|at| env.now() < at + RELAY_LINGER);
             let chunk = store.of(lane).filter(is_needed).and_then(|held| held.get(index));
             if let (true, Some(chunk)) = (self.wanted.remove(&id), chunk) {
-                self.begin(turn, chunk, mates.relay_order(env));
+                self.begin(turn, chunk, mates.relay_order(env, lane));
             }
         }
     }
@@ -118,11 +118,16 @@ impl Relay {
         }
     }
 
-    fn begin(&mut self, turn: Turn, chunk: &Chunk, RelayOrder { mut front, mut back }: RelayOrder) {
+    fn begin(
+        &mut self,
+        turn: Turn,
+        chunk: &Chunk,
+        RelayOrder { mut front, mut back, room }: RelayOrder,
+    ) {
         let is_piece = matches!(chunk, Chunk::Piece(_));
         self.pieces_begun += u32::from(is_piece);
         if self.has_streams && (!is_piece || self.pieces_begun <= FIRST_RELAYS) {
-            front.splice(..0, back.drain(..));
+            front.splice(..0, back.drain(back.len().saturating_sub(room)..));
         }
         let message = chunk.message(Hop::ToMate);
         self.backs.insert(turn, (message.clone(), back));

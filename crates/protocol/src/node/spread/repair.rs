@@ -12,7 +12,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use larkspur_wire::{Hop, Message, Time, Validator};
+use larkspur_wire::{Band, Hop, Message, Time, Validator};
 use rand::seq::IteratorRandom;
 use rustc_hash::FxHashMap;
 
@@ -67,7 +67,13 @@ impl RepairClient {
             let is_starved = is_starved(held);
             if is_starved || is_probe_due {
                 let settled = if is_starved { Duration::ZERO } else { PROBE_SETTLED };
-                self.ask_mates(slot, &mates.pick_for_repair(env, PROBE_MATES), lane, held, settled);
+                self.ask_mates(
+                    slot,
+                    &mates.pick_for_repair(env, lane, PROBE_MATES),
+                    lane,
+                    held,
+                    settled,
+                );
             }
         }
     }
@@ -116,7 +122,10 @@ impl RepairServer {
         have: &[u8],
     ) -> Result<(), Dropped> {
         let served = self.served.entry(mate).or_default();
-        let quota = REPAIR_CHUNKS * slot.band.lanes().len();
+        let is_shared = |lane| {
+            slot.custodians.all(Band::of_lane(&slot.context, lane)).binary_search(&mate).is_ok()
+        };
+        let quota = REPAIR_CHUNKS * slot.kept.lanes().filter(|&lane| is_shared(lane)).count();
         let budget = quota - *served;
         if budget == 0 {
             return Err(Dropped::OverBudget);

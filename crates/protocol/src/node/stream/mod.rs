@@ -26,7 +26,7 @@ use std::sync::Arc;
 
 use larkspur_grid::Context;
 use larkspur_verdict::Premises;
-use larkspur_wire::{Band, Message, Piece, SlotInfo, Time, Validator};
+use larkspur_wire::{Band, KeptBands, Message, Piece, SlotInfo, Time, Validator};
 
 pub(super) use self::member::Decoded;
 use self::member::Member;
@@ -50,7 +50,8 @@ struct Terms {
     /// The slot, placed on the steady clock.
     info: Arc<SlotInfo>,
     context: Context,
-    /// This node's column band.
+    /// This node's column bands, and its home band, from whose pieces its own stream starts.
+    kept: KeptBands,
     band: Band,
     custodians: Custodians,
 }
@@ -89,18 +90,23 @@ impl Streams {
     /// The streams of a slot that is being announced, if it has any. With one or two bands it has none,
     /// since a node's own columns are the blob.
     pub fn new(env: &Env, slot: &SlotContext, settings: NodeSettings) -> Option<Self> {
-        if env.network().trusts_silence() || !Premises::has_roll_call(slot.context.bands) {
+        if slot.network.trusts_silence() || !Premises::has_roll_call(slot.context.bands) {
             return None;
         }
-        let SlotContext { context, band, .. } = *slot;
-        let terms =
-            Terms { info: slot.info.clone(), context, band, custodians: slot.custodians.clone() };
+        let SlotContext { context, kept, .. } = *slot;
+        let terms = Terms {
+            info: slot.info.clone(),
+            context,
+            kept,
+            band: kept.home(),
+            custodians: slot.custodians.clone(),
+        };
         let member = || Box::new(Member::new(env, &terms, settings.column_check()));
         Some(Self {
             settings,
             server: Server::default(),
             member: (slot.in_committee && settings.holdable_bytes != Some(0)).then(member),
-            start: Start::new(&env.network(), slot.info.validators.len()),
+            start: Start::among(&slot.network, &slot.info.validators),
             phase: Phase::Preparing(0),
             step_at: slot.info.start - LANDMARKS_PINGED_BEFORE[0],
             is_streamed: None,
@@ -153,7 +159,9 @@ impl Streams {
         if usize::from(piece.used_rows()) > DOWNLOADED_ROWS_MAX {
             self.is_streamed.get_or_insert(true);
         }
-        self.member.iter_mut().for_each(|member| member.own_piece(env, &self.terms, &piece));
+        if self.terms.band.lanes().contains(&piece.lane()) {
+            self.member.iter_mut().for_each(|member| member.own_piece(env, &self.terms, &piece));
+        }
         self.server.add(piece);
     }
 

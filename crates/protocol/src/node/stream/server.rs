@@ -10,7 +10,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use larkspur_wire::{Listed, Message, Piece, SPLIT, Streamed, Time, Validator, Want};
+use larkspur_wire::{Band, Listed, Message, Piece, SPLIT, Streamed, Time, Validator, Want};
 use rustc_hash::FxHashMap;
 
 use super::Terms;
@@ -111,7 +111,7 @@ impl Server {
             account.bitmaps += 1;
             self.reply(id, Message::Has { slot, lane, strands: strands.into() });
         }
-        let custodians = terms.custodians.all(terms.band).len();
+        let custodians = terms.custodians.size(Band::of_lane(&terms.context, lane));
         let owed = self.needed.map_or(0, |needed| pieces_owed(needed, custodians));
         let account = self.accounts.get_mut(&id).expect("it has just been found");
         let left = owed.saturating_sub(account.pieces).min(count.into()) as u8;
@@ -137,7 +137,7 @@ impl Server {
         if terms.info.in_committee(member) && self.drawn.insert(member) {
             env.work.add(Op::DrawLot, 24);
             let lanes = lanes_owed(&terms.info, &terms.context, &terms.custodians, member);
-            let ours = lanes.into_iter().filter(|lane| terms.band.lanes().contains(lane));
+            let ours = lanes.into_iter().filter(|&lane| terms.kept.place_of_lane(lane).is_some());
             self.accounts.extend(ours.map(|lane| ((member, lane), Account::default())));
         }
     }

@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use larkspur_verdict::{Class, DOWN_MAX, reach};
-use larkspur_wire::Network;
+use larkspur_wire::{Network, ValidatorSet};
 
 use crate::tuning::stream::{COUNT_MARGIN, STARTS_AT_LATEST, STARTS_BY, SUPPLY_SETTLED};
 
@@ -23,8 +23,17 @@ pub(super) struct Start {
 }
 
 impl Start {
-    /// The rule for a slot with so many `validators`.
-    pub fn new(network: &Network, validators: usize) -> Self {
+    /// The rule for a slot with these `validators`.
+    pub fn among(network: &Network, validators: &ValidatorSet) -> Self {
+        let mut start = Self::new(network, validators.len());
+        if let Some(limits) = validators.count_limits(network) {
+            start.honest_make_a_count = limits.is_likely_to_pass(1.0 - start.colluders - DOWN_MAX);
+        }
+        start
+    }
+
+    /// The same for so many `validators` without stakes.
+    fn new(network: &Network, validators: usize) -> Self {
         let colluders = network.colluders_max.get();
         // `reach` takes the share that may be down off those whom a node knows.
         let honest = validators as f64 * (1.0 - colluders - DOWN_MAX).max(0.0) / (1.0 - DOWN_MAX);

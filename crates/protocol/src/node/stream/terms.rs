@@ -16,5 +16,5 @@ pub fn lanes_owed(
     member: Validator,
 ) -> Vec<u8> {
     let Some(key) = info.validators.key(member) else { return Vec::new() };
-    streaming::lanes_owed(context, (member, key), |band| custodians.all(band).len())
+    streaming::lanes_owed(context, (member, key), |band| custodians.size(band))
 }

@@ -26,8 +26,10 @@ impl Stage {
         let node = (2..NODES).find(|who| !members.contains(who)).unwrap();
         let band = net.population.column_band(node, 0);
         let view = net.population.setup(node, |_| true).view;
-        let (lane, custodians): (_, Custodians) =
-            (band.lanes().start, view.custodians(&context, &info.validators));
+        let (lane, custodians): (_, Custodians) = (
+            band.lanes().start,
+            view.custodians(&net.population.network, &context, &info.validators),
+        );
         let is_owed = |&member: &Who| {
             lanes_owed(&info, &context, &custodians, Validator(member as u32)).contains(&lane)
         };

@@ -66,7 +66,7 @@ enum Duty {
 impl Witnessing {
     /// The duty in a slot that has a roll call, and is being announced now.
     pub fn new(env: &Env, info: &SlotInfo, start: Start) -> Self {
-        let duty = if env.network().trusts_silence() {
+        let duty = if env.network().among(&info.validators).trusts_silence() {
             let speaker = |class| Speaker::new(class, info, start);
             Duty::Speak(Box::new([Class::Member, Class::Other].map(speaker)))
         } else {

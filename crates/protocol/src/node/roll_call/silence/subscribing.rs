@@ -9,7 +9,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use larkspur_grid::{Axis, Context};
-use larkspur_verdict::{Exposure, Limit, Listener, Premises, ROUND_TRIP_MAX, Start, Window};
+use larkspur_verdict::{
+    Counter, Exposure, Limit, Listener, Premises, ROUND_TRIP_MAX, Start, Window,
+};
 use larkspur_wire::{Band, HeaderTag, Message, SlotInfo, Time, Validator};
 use rand::RngExt;
 
@@ -93,7 +95,7 @@ impl Subscriber {
         &mut self,
         env: &mut Env,
         slot: &SlotContext,
-        listener: &mut Listener,
+        listener: &mut Listener<impl Counter>,
         seems_out: bool,
     ) {
         let now = env.now();

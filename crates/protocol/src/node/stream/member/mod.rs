@@ -47,7 +47,7 @@ use crate::node::settings::ColumnCheck;
 use crate::tuning::spread::THIN_VIEW;
 use crate::tuning::stream::{
     CROWDED_SHARE, DEAF_AFTER, DELAYS, FLOW_PAUSE, FLOWS_UNTIL, LANES_WORTH_KEPT, ROUND_TRIP_MAX,
-    STRANDS_IN_JOB, TICK,
+    SOURCES_PER_SIZE, STRANDS_IN_JOB, TICK,
 };
 
 /// One member's stream of one slot's blob.
@@ -103,9 +103,13 @@ impl Member {
         let (mut all, mut known) = (0, Vec::new());
         for lane in lanes_owed(info, context, custodians, env.me().validator) {
             let band = Band::of_lane(context, lane);
-            let peers = custodians.of(env.view(), band);
+            let mut peers = custodians.of(env.view(), band);
             all += custodians.all(band).len();
             known.extend(&peers);
+            if custodians.is_weighted() {
+                custodians.shuffle(&mut env.rng, &mut peers, |&peer| peer);
+                peers.truncate(SOURCES_PER_SIZE * custodians.size(band));
+            }
             self.lanes.push(Lane::new(lane, peers));
         }
         self.pings = Pings::new(env, &self.lanes);

@@ -117,8 +117,7 @@ impl Planner<'_> {
             (self.lanes.iter().map(|lane| lane.count as f32).sum::<f32>() / half).min(needed);
         // A lane with the usual number of honest custodians has all that it could want of them. Each one
         // fewer costs it a share of what is still to come.
-        let custodians =
-            self.terms.info.validators.len() as f32 / f32::from(self.terms.context.bands);
+        let custodians = self.terms.custodians.sizes() as f32 / f32::from(self.terms.context.bands);
         let enough = HONEST_SHARE_MIN as f32 * custodians;
         let score = |lane: &Lane| {
             let working = match self.terms.band.lanes().contains(&lane.index) {
@@ -154,7 +153,7 @@ impl Planner<'_> {
     fn ask(&mut self, env: &mut Env, place: usize, most: usize, pass: Pass) -> Option<f32> {
         let (now, needed, lane) = (env.now(), self.needed, &mut self.lanes[place]);
         let band = Band::of_lane(&self.terms.context, lane.index);
-        let owed = pieces_owed(needed, self.terms.custodians.all(band).len());
+        let owed = pieces_owed(needed, self.terms.custodians.size(band));
         let is_ending = lane.count + LAST_PIECES > needed;
         // Only a lane that has run out of trusted custodians tries a new one, so a narrow link tries few. It
         // begins at a place of its own, so that members do not all try the same ones.

@@ -1,0 +1,70 @@
+//! Each node's stake, by the scenario's `network.stake`, and the seats that it wins.
+
+use larkspur_wire::{DevChain, Validator, draw_committee, draw_seats};
+
+use super::Population;
+use crate::rng::SeededRng;
+use crate::scenario::{Scenario, Stake};
+
+/// The stake of the richest node. The poorest has at least 1.
+const RICHEST: f64 = 1e12;
+
+/// Each node's place among the scenario's nodes by stake, from 0 for the richest.
+pub(super) fn ranks(scenario: &Scenario) -> Vec<usize> {
+    let ranks = (0..scenario.network.nodes).collect();
+    SeededRng::new(scenario.seed, "stakes", 0).choose(ranks, usize::MAX)
+}
+
+/// The stake of each of the scenario's nodes.
+pub(super) fn deal(scenario: &Scenario) -> Vec<u64> {
+    let Stake::Zipf(exponent) = scenario.network.stake else {
+        return vec![1; scenario.network.nodes];
+    };
+    let stake = |rank: usize| (RICHEST / ((rank + 1) as f64).powf(exponent)).ceil() as u64;
+    ranks(scenario).into_iter().map(stake).collect()
+}
+
+impl Population {
+    /// The stake of `node`, in the slots of which it is a validator.
+    pub fn stake(&self, node: u32) -> u64 {
+        self.stakes[node as usize]
+    }
+
+    /// Whether the chain names stakes. It names equal ones only where an operator is advised to: where
+    /// the links cannot carry the wide bands of a set without stakes.
+    pub fn is_staked(&self) -> bool {
+        self.scenario.network.stake != Stake::Equal
+            || self.newcomers == 0 && self.needs_narrow_bands()
+    }
+
+    /// The holder of each seat of `slot`, in order.
+    pub(super) fn seats(&self, slot: u64) -> Vec<u32> {
+        let randomness = DevChain::randomness(&self.chain_seed(), slot);
+        let size = self.scenario.network.committee as u32;
+        let mut validators = self.validators_of(slot);
+        let seats = if self.is_staked() {
+            let add = |sum: &mut u64, member: &Validator| {
+                *sum += self.stake(member.0);
+                Some(*sum)
+            };
+            draw_seats(
+                randomness,
+                &validators,
+                &Vec::from_iter(validators.iter().scan(0, add)),
+                size,
+            )
+        } else {
+            validators.extend((self.nodes()..).take(self.newcomers as usize).map(Validator));
+            draw_committee(randomness, &validators, size)
+        };
+        seats.into_iter().map(|holder| holder.0).filter(|&node| node < self.nodes()).collect()
+    }
+
+    /// Takes `candidates` in their order, passing over those that would bring them above `share` of the stake.
+    pub(super) fn take_stake(&self, mut candidates: Vec<u32>, share: f64) -> Vec<u32> {
+        let mut left = (share * self.stakes.iter().sum::<u64>() as f64) as u64;
+        candidates
+            .retain(|&node| left.checked_sub(self.stake(node)).map(|rest| left = rest).is_some());
+        candidates
+    }
+}

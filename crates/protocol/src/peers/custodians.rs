@@ -1,0 +1,144 @@
+//! Who keeps which band in one slot, and how a band's work is shared among its custodians.
+//!
+//! Without stakes the custodians of a band are equals. With stakes each has a
+//! [weight](larkspur_wire::Duties::weight_at), and whoever picks among them goes by that.
+//!
+//! Invariant: splitting a stake over more keys does not raise its weight.
+
+use std::sync::Arc;
+
+use larkspur_grid::{Axis, Context};
+use larkspur_wire::{Band, Network, Validator, ValidatorSet};
+use rand::seq::SliceRandom;
+use rand::{Rng, RngExt};
+use rustc_hash::FxHashMap;
+
+/// Some validators that pass chunks on to each other.
+#[derive(Debug, Default)]
+struct Group {
+    /// In ascending order.
+    members: Vec<Validator>,
+    weight: u64,
+    /// The sum of the squares of their weights.
+    squares: u128,
+}
+
+impl Group {
+    fn add(&mut self, member: Validator, weight: u64) {
+        self.members.push(member);
+        self.weight += weight;
+        self.squares += u128::from(weight).pow(2);
+    }
+
+    fn size(&self) -> usize {
+        (u128::from(self.weight).pow(2) / self.squares) as usize
+    }
+}
+
+#[derive(Debug, Default)]
+struct Roster {
+    bands: FxHashMap<Band, Group>,
+    /// Those whose home each column band is, and everybody's weight. Both are empty without stakes.
+    homes: FxHashMap<Band, Group>,
+    weights: FxHashMap<Validator, u64>,
+    /// The sizes of all column bands together.
+    sizes: usize,
+}
+
+/// Who keeps which band in one slot.
+#[derive(Clone, Debug)]
+pub struct Custodians {
+    roster: Arc<Roster>,
+    is_at_home: bool,
+}
+
+impl Custodians {
+    pub(super) fn new(network: &Network, context: &Context, validators: &ValidatorSet) -> Self {
+        let (mut roster, duties) = (Roster::default(), validators.duties(network));
+        for (index, member) in validators.iter().enumerate() {
+            let weight = duties.as_ref().map_or(1, |duties| duties.weight_at(index));
+            let [row, columns] = validators.bands_of(network, context, member);
+            for band in row.iter().chain(columns.iter()) {
+                roster.bands.entry(band).or_default().add(member.validator, weight);
+            }
+            if duties.is_some() {
+                roster.homes.entry(columns.home()).or_default().add(member.validator, weight);
+                roster.weights.insert(member.validator, weight);
+            }
+        }
+        let columns = roster.bands.iter().filter(|(band, _)| band.axis == Axis::Column);
+        roster.sizes = columns.map(|(_, group)| group.size()).sum();
+        Self { roster: Arc::new(roster), is_at_home: false }
+    }
+
+    /// The same with each validator in its [home band](larkspur_wire::KeptBands::home) alone, which is
+    /// how the pages of the manifest travel.
+    pub fn at_home(&self) -> Self {
+        Self { roster: self.roster.clone(), is_at_home: self.is_weighted() }
+    }
+
+    /// Whether the slot's set has stakes.
+    pub fn is_weighted(&self) -> bool {
+        !self.roster.weights.is_empty()
+    }
+
+    /// The custodians of `band` whose address `view` has validated. A node is not in its own view.
+    pub fn of(&self, view: &super::View, band: Band) -> Vec<Validator> {
+        self.all(band).iter().copied().filter(|&peer| view.is_validated(peer)).collect()
+    }
+
+    /// Every custodian of `band`, in ascending order, whether or not it is known or up.
+    pub fn all(&self, band: Band) -> &[Validator] {
+        self.group(band).map_or(&[], |group| &group.members)
+    }
+
+    /// The *size* of `band`: the number of equals among whom its weight would be spread as evenly, which
+    /// is Kish's effective sample size. Cheap keys raise it by their weight, and not by their number.
+    pub fn size(&self, band: Band) -> usize {
+        self.group(band).map_or(0, Group::size)
+    }
+
+    /// The sizes of all column bands together. Without stakes that is the number of validators.
+    pub fn sizes(&self) -> usize {
+        self.roster.sizes
+    }
+
+    /// The weight of `custodian` in each of its bands. It is never 0.
+    pub fn weight(&self, custodian: Validator) -> u64 {
+        self.roster.weights.get(&custodian).copied().unwrap_or(1)
+    }
+
+    /// The *crowd* of `custodian` in `band`: how many of its weight would weigh as much as the band.
+    /// Among equals that is their number.
+    pub fn crowd(&self, band: Band, custodian: Validator) -> usize {
+        let weight = self.group(band).map_or(0, |group| group.weight);
+        weight.div_ceil(self.weight(custodian)).min(u32::MAX.into()) as usize
+    }
+
+    /// What orders custodians that have each drawn a uniform `lot`. The least goes first.
+    pub fn rank(&self, custodian: Validator, lot: u32) -> u64 {
+        // Positive floats are in the order of their bits.
+        ((f64::from(lot) + 1.0) / self.weight(custodian) as f64).to_bits()
+    }
+
+    /// Puts `items` in a random order, in which each is first as often as the weight of its `custodian` says.
+    pub fn shuffle<T>(
+        &self,
+        rng: &mut impl Rng,
+        items: &mut [T],
+        custodian: impl Fn(&T) -> Validator,
+    ) {
+        if !self.is_weighted() {
+            return items.shuffle(rng);
+        }
+        items.sort_by_cached_key(|item| {
+            let wait = (1.0 - rng.random::<f64>()).ln().abs();
+            (wait / self.weight(custodian(item)) as f64).to_bits()
+        });
+    }
+
+    fn group(&self, band: Band) -> Option<&Group> {
+        let is_home = self.is_at_home && band.axis == Axis::Column;
+        if is_home { &self.roster.homes } else { &self.roster.bands }.get(&band)
+    }
+}
