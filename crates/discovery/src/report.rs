@@ -66,7 +66,11 @@ impl Service {
         let proven = records.iter().filter(|record| self.reaches_proven(record, peers));
         let asked = proven.filter_map(|record| {
             let validator = record::contacts(record).next()?.validator;
-            Some((record, set.network_key(validator).filter(|_| validator != me)?, set.stake(validator)))
+            Some((
+                record,
+                set.network_key(validator).filter(|_| validator != me)?,
+                set.stake(validator),
+            ))
         });
         let mut asked = Vec::from_iter(asked);
         asked.sort_by_key(|&(.., stake)| Reverse(stake));

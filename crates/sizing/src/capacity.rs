@@ -11,7 +11,7 @@ use larkspur_grid::Side;
 use larkspur_protocol::LinkRates;
 use larkspur_protocol::tuning::blobs::PIECE_OVERHEAD;
 use larkspur_verdict::{Class, DOWN_MAX, reach};
-use larkspur_wire::{Network, Share, column_bands};
+use larkspur_wire::{Network, Share, Validator, ValidatorSet, column_bands};
 
 /// The part of a slot in which pieces can be relayed. The rest goes to hops, samples and syncs.
 const RELAYING_TIME: Duration = Duration::from_secs(2);
@@ -49,6 +49,57 @@ pub fn custodian_link(network: &Network, validators: u32) -> LinkRates {
     let one_copy = 8.0 * band_bytes as f64 * PIECE_OVERHEAD / RELAYING_TIME.as_secs_f64();
     // The honest custodians relay to all the custodians, and each gets most pieces twice.
     LinkRates::new((one_copy / honest_share(network)) as u64, (2.0 * one_copy) as u64)
+}
+
+/// The least link with which `validator` keeps up in `set`, whether or not that has stakes.
+pub fn link_in_set(network: &Network, set: &ValidatorSet, validator: Validator) -> LinkRates {
+    let Some(kept) = bands_by_stake(network, set, validator) else {
+        return custodian_link(network, set.len() as u32);
+    };
+    let (bands, share) =
+        (network.bands(set), set.stake(validator) as f64 / set.total_stake() as f64);
+    let one_band = custodian_link(network, if bands > 1 { u32::MAX } else { 1 });
+    // Its share of the strands goes to every validator if there is one band. Otherwise it goes to every
+    // band, in twice the rounds that it takes on average to meet an honest relay.
+    let bands_sent = match bands {
+        1 => (share * set.len() as f64).max(1.0),
+        _ => f64::from(kept) + share * f64::from(bands) * 2.0 / honest_share(network),
+    };
+    LinkRates::new(
+        (bands_sent * one_band.up_bits_per_s as f64) as u64,
+        u64::from(kept) * one_band.down_bits_per_s,
+    )
+}
+
+/// Checks that `validator` can keep the promises in `set` with this `link`.
+pub fn check_in_set(
+    network: &Network,
+    set: &ValidatorSet,
+    validator: Validator,
+    link: LinkRates,
+) -> Result<(), Shortfall> {
+    let Some(kept) = bands_by_stake(network, set, validator) else {
+        return check_custodian(network, set.len() as u32, link);
+    };
+    check_honest_share(network, set.len() as u32)?;
+    let whose = format!(
+        "a validator with {:.3}% of the stake keeps {} of the {} columns, and so",
+        100.0 * set.stake(validator) as f64 / set.total_stake() as f64,
+        usize::from(kept) * network.side.get() / usize::from(network.bands(set)),
+        network.side.get()
+    );
+    let needs = |network: &Network| link_in_set(network, set, validator);
+    check_rate(network, Resource::Uplink, &whose, link.up_bits_per_s, |network| {
+        needs(network).up_bits_per_s
+    })?;
+    check_rate(network, Resource::Downlink, &whose, link.down_bits_per_s, |network| {
+        needs(network).down_bits_per_s
+    })
+}
+
+/// How many column bands `validator` keeps, if it has a stake in `set`.
+fn bands_by_stake(network: &Network, set: &ValidatorSet, validator: Validator) -> Option<u16> {
+    Some(set.duties(network)?.bands_at(set.index_of(validator)?))
 }
 
 /// Checks that a custodian with this `link` can keep the promises among so many `validators`.

@@ -246,20 +246,26 @@ pub struct IdentityJson {
     /// It is only read, since no checker of votes needs it.
     #[serde(default, skip_serializing)]
     network_key: Option<Hex<32>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    stake: Option<Decimal<u64>>,
 }
 
 impl From<Identity> for IdentityJson {
     fn from(Identity { validator, key }: Identity) -> Self {
-        Self { validator: Decimal(validator.0), key: Hex(key.0), network_key: None }
+        Self { validator: Decimal(validator.0), key: Hex(key.0), network_key: None, stake: None }
     }
 }
 
 impl From<&ValidatorSet> for ValidatorSetJson {
     fn from(set: &ValidatorSet) -> Self {
+        let member = |(member, stake): (Identity, u64)| IdentityJson {
+            stake: set.is_staked().then_some(Decimal(stake)),
+            ..member.into()
+        };
         Self {
             first_slot: Decimal(set.first_slot()),
             version: Decimal(set.version()),
-            validators: set.iter().map(Into::into).collect(),
+            validators: set.iter().zip(set.stakes()).map(member).collect(),
             builders: set.builders().iter().map(|&it| it.into()).collect(),
         }
     }
@@ -273,8 +279,17 @@ impl TryFrom<ValidatorSetJson> for ValidatorSet {
             validator: Validator(it.validator.0),
             key: PublicKey(it.key.0),
         };
-        Self::new(text.first_slot.0, text.validators.iter().map(member))?
-            .with_version(text.version.0)
+        let has_stake = |party: &&IdentityJson| party.stake.is_some();
+        if let Some(builder) = text.builders.iter().find(has_stake) {
+            return Err(Contradiction::StakedBuilder(member(builder).validator));
+        }
+        let with_stake =
+            |party: &IdentityJson| (member(party), party.stake.map_or(0, |stake| stake.0));
+        let set = match text.validators.iter().find(has_stake) {
+            Some(_) => Self::staked(text.first_slot.0, text.validators.iter().map(with_stake))?,
+            None => Self::new(text.first_slot.0, text.validators.iter().map(member))?,
+        };
+        set.with_version(text.version.0)
             .with_builders(text.builders.iter().map(member))
             .map(|set| set.with_network_keys(text.network_keys()))
     }
@@ -334,7 +349,10 @@ impl SlotJson {
     pub fn with(self, validators: Arc<ValidatorSet>) -> SlotInfo {
         let mut committee: Vec<_> = self.committee.iter().map(|it| Validator(it.0)).collect();
         committee.sort_unstable();
-        committee.dedup();
+        // With stakes, a member is listed once for each of its seats.
+        if !validators.is_staked() {
+            committee.dedup();
+        }
         let BuilderJson { validator, key, address } = self.builder;
         SlotInfo {
             slot: self.slot.0,

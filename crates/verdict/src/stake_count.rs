@@ -25,7 +25,7 @@ pub const STAKED_POLLS_MAX: usize = 3;
 /// datagram cannot fail a count.
 const SHARE_PER_POLL: f64 = 0.01;
 /// Seats are reckoned as drawn from so many units of stake, without replacement.
-const UNITS: u32 = 1 << 24;
+const UNITS: u32 = 16_000_000;
 
 /// What a [`Listener`](crate::Listener) needs of a count, of whichever kind.
 pub trait Counter {
@@ -203,7 +203,8 @@ impl SeatCount {
     pub fn new(rng: &mut impl Rng, stakes: &Stakes, holders: Vec<Peer>) -> Self {
         let (Stakes { bands, colluding, .. }, seats) = (stakes, holders.len() as u32);
         // With a unit more for each seat, no draw is less likely to be a colluder's than with replacement.
-        let colluders = ((colluding * f64::from(UNITS)).ceil() as u32 + seats).min(UNITS);
+        let colluders =
+            seats.saturating_add((colluding * f64::from(UNITS)).ceil() as u32).min(UNITS);
         let premises =
             Premises { validators: UNITS, colluders, committee: seats, known: 0, bands: *bands };
         let count = Count::of_members(rng, &premises, (0..seats).collect());
@@ -213,7 +214,10 @@ impl SeatCount {
 
 impl Counter for SeatCount {
     fn next_to_poll(&mut self) -> Option<Peer> {
-        while self.repeats.is_empty() {
+        for _ in 0..self.holders.len() {
+            if !self.repeats.is_empty() {
+                break;
+            }
             let seat = self.count.next_to_poll()?;
             let holder = self.holders[seat as usize];
             match self.awaited.entry(holder).or_insert(Some(Vec::new())) {

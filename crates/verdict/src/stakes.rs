@@ -55,14 +55,20 @@ impl Stakes {
             Self { holders, total, bands, colluding, total_limit: 1.0, lead_limit: 1.0 };
         // The two tests share a budget, and the builder chooses the unheld bands after the assignment.
         let surprise = odds::ln_choose(bands.into(), stakes.unheld() as u32) - ln_budget(2.0);
-        stakes.total_limit = stakes.most_without_unheld_bands(surprise) + DOWN_MAX;
-        stakes.lead_limit = (2.0 * stakes.variance_of_lead() * surprise).sqrt() + DOWN_MAX;
+        stakes.total_limit = stakes.most_without_unheld_bands(surprise) + DOWN_MAX + ROUNDING;
+        stakes.lead_limit =
+            (2.0 * stakes.variance_of_lead() * surprise).sqrt() + DOWN_MAX + ROUNDING;
         stakes
     }
 
-    /// The share of the stake above which yeses pass, whichever bands they come from.
+    /// The share of the stake from which yeses pass, whichever bands they come from.
     pub fn total_limit(&self) -> f64 {
         self.total_limit
+    }
+
+    /// The lead from which the poorer half of the bands and one more pass, together.
+    pub fn lead_limit(&self) -> f64 {
+        self.lead_limit
     }
 
     /// Whether a count passes in which this share has said "yes", and the bands have these `leads`.
@@ -70,7 +76,7 @@ impl Stakes {
         let mut leads = leads.to_vec();
         leads.sort_unstable_by(f64::total_cmp);
         let least_lead: f64 = leads[..self.unheld()].iter().sum();
-        said_yes > self.total_limit + ROUNDING || least_lead > self.lead_limit + ROUNDING
+        said_yes >= self.total_limit || least_lead >= self.lead_limit
     }
 
     /// Whether a count would probably pass if a random part of the stake, of this `share`, said "yes".
@@ -81,7 +87,7 @@ impl Stakes {
             share * (1.0 - self.colluding).powi(2) + (1.0 - share) * self.colluding.powi(2);
         // The poorer half of the bands falls short by 0.8 deviations each.
         let shortfall = 0.4 * (squares * scatter * f64::from(self.bands)).sqrt();
-        share > self.total_limit || (share - self.colluding) / 2.0 - shortfall > self.lead_limit
+        share >= self.total_limit || (share - self.colluding) / 2.0 - shortfall >= self.lead_limit
     }
 
     fn unheld(&self) -> usize {

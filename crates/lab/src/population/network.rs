@@ -43,7 +43,18 @@ impl Population {
     pub fn check_capacity(&self) -> Result<(), Shortfall> {
         let (network, links) = (self.network(), &self.scenario.links);
         let link = |up: f64, down: f64| LinkRates::new((up * 1e6) as u64, (down * 1e6) as u64);
-        for class in &links.classes {
+        if let Some(set) = self.staked_set() {
+            for &validator in set.numbers() {
+                let class = links.classes[self.places.class(validator.0)];
+                capacity::check_in_set(
+                    &network,
+                    &set,
+                    validator,
+                    link(class.up_mbit, class.down_mbit),
+                )?;
+            }
+        }
+        for class in links.classes.iter().filter(|_| !self.is_staked()) {
             capacity::check_custodian(
                 &network,
                 self.nodes(),

@@ -1,6 +1,8 @@
 //! Each node's stake, by the scenario's `network.stake`, and the seats that it wins.
 
-use larkspur_wire::{DevChain, Validator, draw_committee, draw_seats};
+use larkspur_wire::{
+    DevChain, Identity, PublicKey, Validator, ValidatorSet, digest, draw_committee, draw_seats,
+};
 
 use super::Population;
 use crate::rng::SeededRng;
@@ -35,6 +37,16 @@ impl Population {
     pub fn is_staked(&self) -> bool {
         self.scenario.network.stake != Stake::Equal
             || self.newcomers == 0 && self.needs_narrow_bands()
+    }
+
+    /// The first set if it has stakes, with keys that only stand in for the nodes' own, which are slow to make.
+    pub(super) fn staked_set(&self) -> Option<ValidatorSet> {
+        let member = |validator: Validator| {
+            let key = PublicKey(digest("larkspur lab stand-in key", &[&validator.0.to_le_bytes()]));
+            (Identity { validator, key }, self.stake(validator.0))
+        };
+        let members = self.is_staked().then(|| self.validators_of(0))?.into_iter().map(member);
+        Some(ValidatorSet::staked(0, members).expect("each has a key of its own"))
     }
 
     /// The holder of each seat of `slot`, in order.

@@ -174,6 +174,8 @@ impl Session {
             "it starts more than a minute from now"
         } else if info.committee.len() > network.committee as usize {
             "its committee is larger than the network's"
+        } else if info.validators.is_staked() && info.committee.len() < network.committee as usize {
+            "its set has stakes, so its committee must list a member once for each of the network's seats"
         } else if !info.committee.iter().all(|&member| info.validators.contains(member)) {
             "its committee has a member that is not in its validator set"
         } else {

@@ -8,6 +8,7 @@ mod limit;
 mod listener;
 mod pings;
 mod reach;
+mod stakes;
 mod timetable;
 mod window;
 mod witness;

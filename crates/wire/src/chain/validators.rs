@@ -44,6 +44,9 @@ pub enum Contradiction {
     /// A set's stakes add up to 2^64 or more.
     #[error("the sum of the stakes does not fit 64 bits: give them in a larger unit")]
     TooMuchStake,
+    /// This builder is given a stake, although it is no validator.
+    #[error("builder {} is no validator, and cannot have a stake", .0.0)]
+    StakedBuilder(Validator),
 }
 
 /// The validators of every slot from [`ValidatorSet::first_slot`] until the next set's.
@@ -110,7 +113,7 @@ impl ValidatorSet {
             numbers,
             keys,
             running_stakes,
-duties: CachedDuties::default(),
+            duties: CachedDuties::default(),
             builders,
             network_keys,
         })
