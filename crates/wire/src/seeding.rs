@@ -11,14 +11,20 @@ use bytes::Bytes;
 use larkspur_grid::{Context, ShortTree, Strand, StrandEncoder, StrandLayout, code};
 use rayon::prelude::*;
 
+use crate::chain::slot::Network;
 use crate::cursor::Cursor;
 use crate::datagram::chunk::{Hop, Piece, StrandProof};
 use crate::datagram::message::Seed;
 use crate::identity::{Keys, Validator};
 use crate::limits::{BATCH_STRANDS, LANE_WIDTH, SEED_SHARD_BYTES_MAX, SPLIT};
 
-/// The least share of the validators that is honest and up, for the promises to hold.
+/// The least share of the validators that is honest and up, for the promises to hold on any network.
 pub const HONEST_SHARE_MIN: f64 = 0.35;
+
+/// The share of the validators that is honest and up in the worst slot that `network` must pass.
+pub fn honest_share(network: &Network) -> f64 {
+    HONEST_SHARE_MIN + (Network::COLLUDERS_MAX.get() - network.colluders_max.get()).max(0.0)
+}
 
 /// How many strands or pages the builder sends at once, at full speed, if `needed` of them rebuild
 /// the data. They are enough for a network in which everybody is honest, with a margin for loss.
@@ -27,10 +33,10 @@ pub fn burst(needed: usize) -> usize {
 }
 
 /// How many strands the builder must send for `needed` of them to reach honest distributors all but
-/// surely, if as few as [`HONEST_SHARE_MIN`] are honest. The margin of five standard deviations
+/// surely, if as few as the [`honest_share`] are honest. The margin of five standard deviations
 /// also covers the few pieces that a band with few honest custodians misses.
-pub fn worst_case(needed: usize) -> usize {
-    ((needed + 5 * needed.isqrt() + 5) as f64 / HONEST_SHARE_MIN) as usize
+pub fn worst_case(network: &Network, needed: usize) -> usize {
+    ((needed + 5 * needed.isqrt() + 5) as f64 / honest_share(network)) as usize
 }
 
 /// The layout of a blob that uses `used_rows` rows, if the grid has so many.

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use larkspur_wire::{Time, seeding};
 
+use crate::endpoint::Env;
 use crate::tuning::builder::{SEEDING_PAUSE, SEEDING_SPAN, SPARE_TIME};
 
 /// When each of a sequence of coded items may leave. Any `needed` of them suffice.
@@ -23,15 +24,19 @@ pub(super) struct Departures {
     /// The index of the item that, on average, completes a network with as few honest nodes as the
     /// promises allow.
     last_needed: usize,
+    /// The index of the first item that even such a network should not need.
+    first_spare: usize,
 }
 
 impl Departures {
-    /// Departures whose pause is longer by `extra_pause`, for items that nothing waits for so soon.
-    pub fn new(start: Time, needed: usize, extra_pause: Duration) -> Self {
-        let burst = seeding::burst(needed);
-        let step = (SEEDING_SPAN - SEEDING_PAUSE) / (seeding::worst_case(needed) - burst) as u32;
-        let last_needed = (needed as f64 / seeding::HONEST_SHARE_MIN) as usize;
-        Self { start, needed, pause: SEEDING_PAUSE + extra_pause, step, last_needed }
+    /// Departures that begin now. Their pause is longer by `extra_pause`, for items that nothing waits
+    /// for so soon.
+    pub fn new(env: &Env, needed: usize, extra_pause: Duration) -> Self {
+        let (start, network) = (env.now(), env.network());
+        let first_spare = seeding::worst_case(&network, needed);
+        let step = (SEEDING_SPAN - SEEDING_PAUSE) / (first_spare - seeding::burst(needed)) as u32;
+        let last_needed = (needed as f64 / seeding::honest_share(&network)) as usize;
+        Self { start, needed, pause: SEEDING_PAUSE + extra_pause, step, last_needed, first_spare }
     }
 
     /// How many items go at once.
@@ -42,7 +47,7 @@ impl Departures {
     /// The earliest time at which item `index` may leave.
     pub fn due(&self, index: usize) -> Time {
         let Some(later) = index.checked_sub(seeding::burst(self.needed)) else { return self.start };
-        let spare = index.saturating_sub(seeding::worst_case(self.needed));
+        let spare = index.saturating_sub(self.first_spare);
         let paced = self.step * (later - spare) as u32;
         self.start + self.pause + paced + SPARE_TIME * spare as u32 / self.needed as u32
     }

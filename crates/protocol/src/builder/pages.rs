@@ -47,8 +47,8 @@ pub(super) struct PageFlow {
 
 impl PageFlow {
     /// Starts to send `pages`, beside strands that take at least `strands_time` to leave.
-    pub fn start(now: Time, context: &Context, pages: Vec<Page>, strands_time: Duration) -> Self {
-        let departures = Departures::new(now, pages_needed(context.side), strands_time / 3);
+    pub fn start(env: &Env, context: &Context, pages: Vec<Page>, strands_time: Duration) -> Self {
+        let departures = Departures::new(env, pages_needed(context.side), strands_time / 3);
         Self { pages, departures, sent: 0 }
     }
 

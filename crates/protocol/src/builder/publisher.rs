@@ -84,7 +84,7 @@ impl Publisher {
             }
             Err(Ok(done)) if done.publication.grid.manifest().context() == &self.context => {
                 let beside = self.strands.least_time();
-                self.pages = Some(PageFlow::start(env.now(), &self.context, done.pages, beside));
+                self.pages = Some(PageFlow::start(env, &self.context, done.pages, beside));
                 env.note(self.slot(), EventKind::Published(Box::new(done.publication)));
             }
             _ => {}

@@ -61,7 +61,7 @@ impl StrandFlow {
         let mut flow = Self {
             context,
             layout,
-            departures: Departures::new(env.now(), layout.needed(), Duration::ZERO),
+            departures: Departures::new(env, layout.needed(), Duration::ZERO),
             strand_time,
             encoder: None,
             batches_made: 0,

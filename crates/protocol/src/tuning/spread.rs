@@ -13,7 +13,8 @@ pub const GREETING_SPAN: Duration = ms(1400);
 
 /// How many times its even share of a slot's strands, or of its pages, a node distributes.
 pub const DISTRIBUTOR_SHARES_MAX: usize = 6;
-/// A distributor's rounds. They leave a band that is a fifth honest without 3% of the pieces.
+/// A distributor's rounds if 60% may collude. They leave a band that is a fifth honest without 3% of the
+/// pieces. A network with more honest validators takes fewer in proportion.
 pub const ROUNDS: usize = 14;
 /// A distributor's rounds in a thin view, where a band that is a fifth honest may seem only a
 /// seventh so.

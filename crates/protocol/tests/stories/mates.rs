@@ -17,6 +17,13 @@ const NODES: usize = 160;
 const NODE: Who = 80;
 const PROBE_FIRST: Duration = PROBE_GAP.saturating_add(PROBE_SETTLED);
 
+/// A network in which most may collude, so that distributors make all their rounds.
+fn population() -> Population {
+    let mut population = Population::new(NODES);
+    population.network.colluders_max = larkspur_wire::Network::COLLUDERS_MAX;
+    population
+}
+
 struct Stage {
     net: TestNet,
     fixtures: Fixtures,
@@ -27,7 +34,7 @@ struct Stage {
 impl Stage {
     /// A node whose uplink takes about 5 ms for a piece. It has heard from nobody.
     fn new() -> Self {
-        let mut population = Population::new(NODES);
+        let mut population = population();
         population.chain.network.committee = 16;
         let fixtures = Fixtures::new(&population, 0, &blob(0));
         let (band, mates) = (population.column_band(NODE, 0), population.mates(NODE, 0));
@@ -123,7 +130,7 @@ fn only_the_builder_and_the_named_distributor_can_have_a_piece_relayed() {
 
 #[test]
 fn every_custodian_that_an_honest_distributor_asks_relays_the_piece() {
-    let mut net = TestNet::new(Population::new(NODES));
+    let mut net = TestNet::new(population());
     let fixtures = Fixtures::new(&net.population, 0, &blob(0));
     net.population.nodes().for_each(|who| net.start_node(who, |_| true));
     let hop = |sent: &Sent| match sent.message() {

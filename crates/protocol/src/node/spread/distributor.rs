@@ -14,7 +14,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use larkspur_grid::{Axis, page_count, pages_needed};
 use larkspur_wire::seeding::{self, ProvenStrand, SeedShape};
-use larkspur_wire::{Band, Hop, MANIFEST_LANE, Message, Page, Seed, Time, Validator, lanes_sent};
+use larkspur_wire::{
+    Band, Hop, MANIFEST_LANE, Message, Network, Page, Seed, Time, Validator, lanes_sent,
+};
 use rand::RngExt;
 use rustc_hash::FxHashMap;
 
@@ -115,7 +117,8 @@ impl Distributor {
         strand: ProvenStrand,
         slack: Duration,
     ) {
-        let is_spare = usize::from(strand.index) >= seeding::worst_case(strand.layout.needed());
+        let first_spare = seeding::worst_case(&env.network(), strand.layout.needed());
+        let is_spare = usize::from(strand.index) >= first_spare;
         self.begin(env, slot, Payload::Strand(Box::new(strand)), slack, is_spare);
     }
 
@@ -171,8 +174,8 @@ impl Distributor {
         let each_once = self.weighted.as_ref().map_or(&self.custodians, |(_, homes)| homes);
         let known =
             slot.info.validators.equivalent_of(each_once.iter().flatten().map(|&(_, peer)| peer));
-        let rounds =
-            if is_spare { ROUNDS_SPARE } else { rounds(known, slot.info.validators.len()) };
+        let rounds = rounds(&env.network(), known, slot.info.validators.len());
+        let rounds = if is_spare { rounds.min(ROUNDS_SPARE) } else { rounds };
         let offset = usize::from(env.rng.random::<u16>());
         let lanes = lanes_sent(&slot.context);
         let task = Task { payload, slack, rounds, lanes, offset, round_began: env.now(), sent: 0 };
@@ -265,9 +268,13 @@ impl Task {
 
 /// The rounds of a distributor that has the addresses of `known` of all `validators`. Those that
 /// it lacks may all be honest, and then it takes more rounds to find a relay.
-fn rounds(known: usize, validators: usize) -> usize {
+///
+/// Where more are honest, fewer rounds leave a weak band without as few pieces.
+fn rounds(network: &Network, known: usize, validators: usize) -> usize {
     let is_thin = ((known + 1) as f64) < THIN_VIEW * validators as f64;
-    if is_thin { ROUNDS_THIN } else { ROUNDS }
+    let most = if is_thin { ROUNDS_THIN } else { ROUNDS };
+    let share = seeding::HONEST_SHARE_MIN / seeding::honest_share(network);
+    (share * most as f64).round() as usize
 }
 
 /// How many of a slot's `count` strands or pages one node takes on. A builder must not be able to
