@@ -30,8 +30,8 @@ use crate::machine::{Dropped, EventKind, Op};
 use crate::node::context::{Addressed, Estimate, SlotContext};
 use crate::node::timers::Timer;
 use crate::tuning::sampling::{
-    ANSWERS_PAUSE, ASK_BURST_MAX, ASKING_COMMITTEE, ASKING_OTHERS, Asking, RETRY_CUSTODIANS,
-    RETRY_REQUESTS, ROWS_MAX,
+    ANSWERS_PAUSE, ASK_BURST_MAX, ASKING_COMMITTEE, ASKING_OTHERS, Asking, LAST_CUSTODIANS_MIN,
+    RETRY_CUSTODIANS, RETRY_REQUESTS, ROWS_MAX,
 };
 
 /// This node's samples of one slot: which are missing, and whom it has asked for them.
@@ -111,7 +111,10 @@ impl Sampler {
             // The fewer samples are missing, the more custodians each can be asked of.
             let affordable = (RETRY_REQUESTS / self.missing.len()).clamp(1, RETRY_CUSTODIANS);
             (self.retried_at, self.asked_before, self.answered_at) = (env.now(), self.asked, None);
-            self.ask(env, slot, affordable.min(2 * self.asked));
+            let is_prompt = env.now() <= estimate.out_at + self.asking.patience * 3 / 2;
+            let is_tail = is_prompt && self.missing.len() <= self.asking.few;
+            let least = if is_tail { LAST_CUSTODIANS_MIN } else { 0 };
+            self.ask(env, slot, affordable.min(least.max(2 * self.asked)));
         }
         if self.rows_at(slot).is_some_and(|at| at <= env.now()) {
             self.begin_rows(env, slot);
