@@ -25,6 +25,8 @@ struct Landmark {
     /// The turn of its latest ping, and when that left if it has had no pong.
     turn: Option<u8>,
     pinged: Option<Time>,
+    /// The same for the ping before, since a queue can be longer than the time between two.
+    pinged_before: Option<Time>,
     round_trip: Option<Duration>,
 }
 
@@ -43,8 +45,14 @@ impl Pings {
     pub fn new(env: &mut Env, lanes: &[Lane]) -> Self {
         let sources =
             lanes.iter().flat_map(|lane| lane.sources.iter().map(|of| (of.peer, lane.index)));
-        let landmark =
-            |(peer, lane)| Landmark { peer, lane, turn: None, pinged: None, round_trip: None };
+        let landmark = |(peer, lane)| Landmark {
+            peer,
+            lane,
+            turn: None,
+            pinged: None,
+            pinged_before: None,
+            round_trip: None,
+        };
         let landmarks = sources.sample(&mut env.rng, LANDMARKS).into_iter().map(landmark).collect();
         Self { landmarks, ..Self::default() }
     }
@@ -59,7 +67,7 @@ impl Pings {
         let place = self.sent % self.landmarks.len();
         let landmark = &mut self.landmarks[place];
         let turn = landmark.turn.map_or(Some(*PING_TURNS.start()), |turn| turn.checked_add(1))?;
-        (landmark.turn, landmark.pinged) = (Some(turn), Some(now));
+        (landmark.turn, landmark.pinged_before) = (Some(turn), landmark.pinged.replace(now));
         self.sent += 1;
         let (lane, strands) = (landmark.lane, Vec::new());
         let ping = Want { slot, turn, lane, count: 0, ttl_ms: 0, wants_bitmap: false, strands };
@@ -68,10 +76,13 @@ impl Pings {
 
     /// Takes a pong.
     pub fn ponged(&mut self, now: Time, from: (Validator, u8), turn: u8) -> Option<()> {
-        let is_it =
-            |mark: &&mut Landmark| (mark.peer, mark.lane) == from && mark.turn == Some(turn);
-        let landmark = self.landmarks.iter_mut().find(is_it)?;
-        let took = now.since(landmark.pinged.take()?);
+        let landmark = self.landmarks.iter_mut().find(|mark| (mark.peer, mark.lane) == from)?;
+        let pinged = match landmark.turn?.checked_sub(turn)? {
+            0 => landmark.pinged.take(),
+            1 => landmark.pinged_before.take(),
+            _ => None,
+        };
+        let took = now.since(pinged?);
         self.delays.extend(landmark.round_trip.map(|least| (now, took.saturating_sub(least))));
         landmark.round_trip = Some(landmark.round_trip.map_or(took, |least| least.min(took)));
         Some(())
