@@ -12,7 +12,8 @@
 //!   It is the same rule with one group, and takes a tenth of the polls.
 //!
 //! Those who have said "yes" may crash, and a builder can serve just the ones that will. So a count of
-//! custodians [takes off](Count::outlasting) as many yeses as they would have given, if all kept the poorer bands.
+//! custodians [takes all of those off](Count::surviving) the yeses of the poorer bands. A network that
+//! trusts silence has no polls to spare for that, and its members take off [a share](Count::outlasting).
 //!
 //! Invariant: the order is drawn once, and never depends on what has been heard. So each prefix of it
 //! is a fair sample.
@@ -21,7 +22,9 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 use rustc_hash::FxHashMap;
 
+use crate::ground::Silence;
 use crate::premises::{Premises, ln_budget};
+use crate::timetable::Class;
 use crate::{Peer, odds};
 
 /// The yeses that one listener has had from the custodians of every band, or from the committee.
@@ -35,6 +38,8 @@ pub struct Count {
     unheld: u32,
     /// How many honest peers may crash after they have said "yes".
     crashes: u32,
+    /// How many yeses come off for crashes, however few peers have been polled.
+    crashed: u32,
     ln_budget: f64,
     order: Vec<Peer>,
     /// The round and the group of each peer that has been polled, and has not said "yes".
@@ -72,6 +77,24 @@ impl Count {
         Self { crashes, ..self }
     }
 
+    /// The same count, which passes only if the blob would survive any so many `crashes`. That is a
+    /// bound, also against an adversary who sees the order, and takes nearly twice the polls.
+    #[must_use]
+    pub fn surviving(self, crashes: u32) -> Self {
+        Self { crashed: crashes, ..self }
+    }
+
+    /// The same count of custodians, with the allowance for crashes that a listener of this `class`
+    /// makes in a network with that setting for `silence`.
+    #[must_use]
+    pub fn allowing_for_crashes(self, premises: &Premises, class: Class, silence: Silence) -> Self {
+        let crashes = premises.crashes_outlasted(class, silence);
+        match silence {
+            Silence::Ignore => self.surviving(crashes),
+            Silence::Trust => self.outlasting(crashes),
+        }
+    }
+
     fn new(
         rng: &mut impl Rng,
         premises: &Premises,
@@ -94,6 +117,7 @@ impl Count {
             sizes: groups.iter().map(|group| group.len() as u32).collect(),
             unheld,
             crashes: 0,
+            crashed: 0,
             // Every round is a further try.
             ln_budget: ln_budget - (rounds.max(1) as f64).ln(),
             order,
@@ -119,6 +143,24 @@ impl Count {
         (self.polled, self.polled - self.awaited.len())
     }
 
+    /// About how many polls the count takes, if each has a "yes" by the chance `yes_share`. It is `None` if
+    /// all of them may be too few. This sets the pace of the polls, and no verdict rests on it.
+    pub fn polls_needed(&self, yes_share: f64) -> Option<usize> {
+        let (groups, unheld) = (self.sizes.len() as f64, f64::from(self.unheld));
+        let is_enough = |&polls: &usize| {
+            let each = polls as f64 / groups;
+            // The poorer half of the groups falls short by 0.8 deviations each, and an unlucky
+            // listener by two deviations of their sum besides.
+            let deviation = (each * yes_share * (1.0 - yes_share)).sqrt();
+            let shortfall = deviation * (0.4 * groups + 2.0 * unheld.sqrt());
+            let turns = each * unheld;
+            let lasting = ((yes_share * turns - shortfall) as u32).saturating_sub(self.crashed);
+            odds::ln_at_least(lasting, turns as u32, self.colluders, self.validators)
+                <= self.ln_budget
+        };
+        (0..=self.order.len()).step_by(self.sizes.len()).find(is_enough)
+    }
+
     /// Takes a "yes" to the listener's header, and says whether it was awaited.
     pub fn said_yes(&mut self, peer: Peer) -> bool {
         let place = self.awaited.remove(&peer);
@@ -127,7 +169,7 @@ impl Count {
 
     /// Whether the yeses so far show that honest nodes hold the blob.
     pub fn passes(&self) -> bool {
-        self.passes_without(0)
+        self.passes_without(self.crashed)
     }
 
     /// Whether they show that even after so many of those who said "yes" have `crashed`, whichever.

@@ -74,7 +74,7 @@ impl Premises {
         ln_budget(f64::from(self.committee + 1)) - self.ln_choices()
     }
 
-    /// How many crashes the count of custodians of a listener of this `class` must [outlast](crate::Count::outlasting).
+    /// How many crashes the count of custodians of a listener of this `class` must [allow for](crate::Count::allowing_for_crashes).
     ///
     /// That is all who may be down, unless the network trusts `silence`. Its members cannot stream a blob
     /// whose count fails, so they allow for only as many as a lead of a quarter leaves room for, which

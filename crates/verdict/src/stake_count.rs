@@ -37,6 +37,10 @@ pub trait Counter {
     fn said_yes(&mut self, peer: Peer) -> bool;
     /// Whether the yeses so far show that honest nodes hold the blob.
     fn passes(&self) -> bool;
+    /// See [`Count::polls_needed`]. A count by stake makes no forecast.
+    fn polls_needed(&self, _yes_share: f64) -> Option<usize> {
+        None
+    }
     /// Takes the listener's own "yes", for which it sends no poll, and says whether that counts. It does
     /// only by stake, where one validator may be much of the whole.
     fn holds_own_columns(&mut self, _listener: Peer) -> bool {
@@ -45,6 +49,10 @@ pub trait Counter {
 }
 
 impl Counter for Count {
+    fn polls_needed(&self, yes_share: f64) -> Option<usize> {
+        Count::polls_needed(self, yes_share)
+    }
+
     fn next_to_poll(&mut self) -> Option<Peer> {
         Count::next_to_poll(self)
     }
@@ -63,6 +71,10 @@ impl Counter for Count {
 }
 
 impl<C: Counter + ?Sized> Counter for Box<C> {
+    fn polls_needed(&self, yes_share: f64) -> Option<usize> {
+        C::polls_needed(self, yes_share)
+    }
+
     fn next_to_poll(&mut self) -> Option<Peer> {
         C::next_to_poll(self)
     }
@@ -213,6 +225,10 @@ impl SeatCount {
 }
 
 impl Counter for SeatCount {
+    fn polls_needed(&self, yes_share: f64) -> Option<usize> {
+        self.count.polls_needed(yes_share)
+    }
+
     fn next_to_poll(&mut self) -> Option<Peer> {
         for _ in 0..self.holders.len() {
             if !self.repeats.is_empty() {

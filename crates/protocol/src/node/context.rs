@@ -60,4 +60,6 @@ pub(super) struct Estimate {
     pub supply: Option<f64>,
     /// When the data is *out*: when custodians began to have their columns, or are expected to.
     pub out_at: Time,
+    /// Whether datagrams queue on their way to this node, as on a shared host. Only a member can tell.
+    pub is_crowded: bool,
 }

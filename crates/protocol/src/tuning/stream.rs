@@ -21,6 +21,8 @@ pub const STARTS_BY: Duration = ms(1300);
 /// The same on a crowded host, and on a network with so few colluders that the honest validators alone make a
 /// count. In either case a count that is going to pass has done so by then.
 pub const STARTS_AT_LATEST: Duration = ms(2000);
+/// The same on a crowded host whose supply allows a count. The yeses for seven members on one host take that long.
+pub const STARTS_WHEN_CROWDED: Duration = ms(2900);
 /// A host counts as crowded while it has a queue, and once that has cut the member's rate to this share. To feign
 /// that, a flood must fill the link for a quarter of a second.
 pub const CROWDED_SHARE: f32 = 0.5;

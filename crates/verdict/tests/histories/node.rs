@@ -33,8 +33,8 @@ pub fn play(rng: &mut ChaCha8Rng, world: &World, bug: Option<Bug>) -> Option<(Gr
         let members = sample(rng, validators as usize, committee as usize);
         Count::of_members(rng, &peers.premises, members.iter().map(|it| it as u32).collect())
     } else {
-        let crashes = peers.premises.crashes_outlasted(world.class, world.silence);
-        Count::of_custodians(rng, &peers.premises, peers.bands()).outlasting(crashes)
+        let count = Count::of_custodians(rng, &peers.premises, peers.bands());
+        count.allowing_for_crashes(&peers.premises, world.class, world.silence)
     };
     let listener = Listener::new(count, world.silence);
     let last_noes = vec![f64::NEG_INFINITY; validators as usize];

@@ -166,7 +166,7 @@ fn count_of(
     bands: Vec<Vec<Peer>>,
 ) -> Count {
     Count::of_custodians(&mut rng(1), premises, bands)
-        .outlasting(premises.crashes_outlasted(class, silence))
+        .allowing_for_crashes(premises, class, silence)
 }
 
 /// Which honest custodians of the withheld bands a builder serves.
@@ -275,10 +275,41 @@ fn a_node_outside_a_small_committee_does_not_count_on_holders_that_are_few_enoug
 }
 
 #[test]
-#[ignore = "known bug admitted-1: passes_on_holders_that_then_crash"]
 fn a_count_whose_polls_the_builder_sees_does_not_pass_on_holders_that_then_crash() {
     let listener = (Class::Member, Silence::Ignore, PREMISES);
     assert!(!passes_on_holders_that_then_crash(listener, (500, Served::AsPolled), 1));
+}
+
+#[test]
+#[ignore = "known bug admitted-1: passes_on_holders_that_then_crash"]
+fn a_count_that_the_builder_sees_survives_crashes_where_silence_is_trusted() {
+    let listener = (Class::Member, Silence::Trust, PREMISES);
+    assert!(!passes_on_holders_that_then_crash(listener, (500, Served::AsPolled), 1));
+}
+
+#[test]
+fn a_count_passes_within_the_polls_that_it_forecasts() {
+    let forecast = |percent, class, yes_share| {
+        let premises = sized(10_000, percent);
+        let mut count = match class {
+            Class::Member => {
+                count_of((class, Silence::Ignore), &premises, draw_bands(&premises, 1))
+            }
+            Class::Other => Count::of_members(&mut rng(1), &premises, (0..400).collect()),
+        };
+        let (needed, mut rng) =
+            (larkspur_verdict::Counter::polls_needed(&Box::new(count.clone()), yes_share)?, rng(2));
+        for _ in 0..needed {
+            let peer = count.next_to_poll().unwrap();
+            assert!(!rng.random_bool(yes_share) || count.said_yes(peer));
+        }
+        assert!(count.passes(), "{percent}% collude, {class:?}, {yes_share}");
+        Some(needed)
+    };
+    let cases = [(60, 0.98), (60, 0.93), (60, 0.7), (34, 0.98), (34, 0.6)];
+    let forecasts = |class| cases.map(|(percent, yes_share)| forecast(percent, class, yes_share));
+    assert_eq!(forecasts(Class::Member), [Some(4480), Some(5760), None, Some(2432), Some(8576)]);
+    assert_eq!(forecasts(Class::Other), [Some(85), Some(138), None, Some(37), Some(317)]);
 }
 
 #[test]

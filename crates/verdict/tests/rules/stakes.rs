@@ -143,3 +143,9 @@ fn one_yes_stands_for_all_the_seats_of_a_member_whenever_it_comes() {
     polls(&mut early);
     assert_eq!((early.progress(), early.passes()), ((400, 394), true));
 }
+
+#[test]
+fn a_count_of_seats_forecasts_its_polls_and_a_count_by_stake_does_not() {
+    assert_eq!(seats((0..100).collect()).polls_needed(1.0), Some(39));
+    assert_eq!(count_of(&[(10, 1, 4)]).polls_needed(1.0), None);
+}

@@ -1,21 +1,29 @@
 //! Sending the polls of a [`Count`].
 //!
 //! A node polls for yeses from when it has the header until the count passes, on a [`Schedule`]. A
-//! member of a large network polls faster while yeses come.
+//! member of a large network polls faster while yeses come, and while it is polling [ahead](super::ahead).
+//! Once everybody has had a turn it asks again those who have not answered, since a poll or a "yes" may be lost.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use larkspur_grid::Axis;
-use larkspur_verdict::{Count, Counter, DOWN_MAX, Premises, Question, SeatCount, StakeCount};
-use larkspur_wire::{Band, HeaderTag, Message, Poll, Validator};
+use larkspur_verdict::{
+    Count, Counter, DOWN_MAX, Peer, Premises, Question, ROUND_TRIP_MAX, SeatCount, StakeCount,
+};
+use larkspur_wire::{Band, HeaderTag, Message, Poll, Time, Validator};
 use rand::RngExt;
+use rustc_hash::FxHashSet;
 
+use super::ahead::Ahead;
 use super::class_of;
 use super::pace::Pace;
 use crate::endpoint::Env;
-use crate::node::context::{Addressed, SlotContext};
+use crate::node::context::{Addressed, Estimate, SlotContext};
 use crate::node::timers::{Timer, Timers};
-use crate::tuning::roll_call::{MEMBERS_POLLED_FIRST, QUIET_SHARE, QUIET_YESES_MIN, Schedule};
+use crate::tuning::roll_call::{
+    MEMBERS_POLLED_FIRST, POLL_REPEATS, QUIET_SHARE, QUIET_YESES_MIN, STEP, Schedule,
+};
 
 /// A count by heads, by stake or by seats.
 pub(super) type AnyCount = Box<dyn Counter + Send>;
@@ -29,6 +37,16 @@ pub(super) struct Counting {
     /// The time between two polls, and the same while the count is not failing.
     gap: Duration,
     hasty_gap: Duration,
+    ahead: Option<Ahead>,
+    /// How many more times it may ask those who have not answered, and who is left this time.
+    repeats: usize,
+    repeating: VecDeque<Peer>,
+    polled_at: Time,
+    /// Whether every peer has had its turn.
+    is_through: bool,
+    /// Whom it has polled since it last began to ask, and who has said "yes".
+    polled: Vec<Peer>,
+    answered: FxHashSet<Peer>,
 }
 
 impl Counting {
@@ -55,8 +73,11 @@ impl Counting {
                 Box::new(SeatCount::new(&mut env.rng, &limits, numbers(&slot.info.committee)))
             }
             (Question::Custodian, None) => Box::new(
-                Count::of_custodians(&mut env.rng, &premises, bands())
-                    .outlasting(premises.crashes_outlasted(class, env.network().silence)),
+                Count::of_custodians(&mut env.rng, &premises, bands()).allowing_for_crashes(
+                    &premises,
+                    class,
+                    env.network().silence,
+                ),
             ),
             (Question::Custodian, Some(limits)) => {
                 Box::new(StakeCount::new(&mut env.rng, limits, bands()))
@@ -68,8 +89,20 @@ impl Counting {
             pace: Pace::new(Timer::Poll, schedule.poll_gap, env.now()),
             gap: schedule.poll_gap,
             hasty_gap: schedule.hasty_poll_gap.unwrap_or(schedule.poll_gap),
+            ahead: schedule.polls_ahead.then(|| Ahead::new(&env.network(), class, &count)),
+            repeats: if schedule.polls_ahead { POLL_REPEATS } else { 0 },
+            repeating: VecDeque::new(),
+            polled_at: env.now(),
+            is_through: false,
+            polled: Vec::new(),
+            answered: FxHashSet::default(),
         };
         (counting, count)
+    }
+
+    /// Takes note of how the slot seems to be going.
+    pub fn expect(&mut self, now: Time, estimate: &Estimate, count: &AnyCount) {
+        self.ahead.iter_mut().for_each(|ahead| ahead.revise(now, estimate, count));
     }
 
     /// The next poll of `count`, if one is due.
@@ -79,15 +112,65 @@ impl Counting {
         timers: &Timers,
         count: &mut AnyCount,
     ) -> Option<Addressed> {
-        let (polled, yeses) = count.progress();
-        if self.poll.question == Question::Member && polled >= MEMBERS_POLLED_FIRST + 2 * yeses {
+        let is_ahead = self.gate(env.now(), timers, count)?;
+        if self.is_through && self.repeating.is_empty() {
+            self.begin_repeat(env.now(), timers)?;
+        }
+        self.pace.set_gap(if !is_ahead && self.is_failing(count) {
+            self.gap
+        } else {
+            self.hasty_gap
+        });
+        let mut turns =
+            std::iter::from_fn(|| count.next_to_poll().or_else(|| self.repeating.pop_front()));
+        let is_known = |&peer: &u32| env.view().is_validated(Validator(peer));
+        let peer = self.pace.take_turn(env.now(), timers).then(|| turns.find(is_known))?;
+        let Some(peer) = peer else {
+            self.is_through = true;
+            timers.set(Timer::Poll, (self.repeats > 0).then(|| env.now() + STEP));
+            return None;
+        };
+        self.polled.push(peer);
+        self.polled_at = env.now();
+        self.ahead.iter_mut().filter(|_| is_ahead).for_each(|ahead| ahead.polled(env.now()));
+        Some((Validator(peer), Message::Poll(self.poll)))
+    }
+
+    /// Whether the next poll belongs to a batch that goes ahead, or `None` if it must wait.
+    fn gate(&mut self, now: Time, timers: &Timers, count: &AnyCount) -> Option<bool> {
+        let ((polled, yeses), is_failing) = (count.progress(), self.is_failing(count));
+        if let Some(ahead) = &mut self.ahead {
+            if polled < ahead.polls() && !self.is_through {
+                return Some(true);
+            }
+            if let Some(ends_at) = ahead.pause_ends_at(is_failing).filter(|&at| now < at) {
+                timers.set(Timer::Poll, ends_at);
+                return None;
+            }
+            if !is_failing && !self.is_through {
+                ahead.add_batch(count);
+                return Some(true);
+            }
+        }
+        let is_earned = polled < MEMBERS_POLLED_FIRST + 2 * yeses;
+        (self.poll.question == Question::Custodian || is_earned).then_some(false)
+    }
+
+    /// Begins to ask again, if it still may and the last poll has had time for its answer.
+    fn begin_repeat(&mut self, now: Time, timers: &Timers) -> Option<()> {
+        let (left, due_at) = (self.repeats.checked_sub(1)?, self.polled_at + ROUND_TRIP_MAX);
+        if now < due_at {
+            timers.set(Timer::Poll, due_at);
             return None;
         }
-        self.pace.set_gap(if self.is_failing(count) { self.gap } else { self.hasty_gap });
-        let mut turns = std::iter::from_fn(|| count.next_to_poll());
-        let is_known = |&peer: &u32| env.view().is_validated(Validator(peer));
-        let peer = self.pace.take_turn(env.now(), timers).then(|| turns.find(is_known))??;
-        Some((Validator(peer), Message::Poll(self.poll)))
+        let unanswered = self.polled.drain(..).filter(|peer| !self.answered.contains(peer));
+        (self.repeats, self.repeating) = (left, unanswered.collect());
+        Some(())
+    }
+
+    /// Notes that `peer` need not be asked again.
+    pub fn said_yes(&mut self, peer: Peer) {
+        self.answered.insert(peer);
     }
 
     /// Whether a "yes" with this `nonce` answers its polls.

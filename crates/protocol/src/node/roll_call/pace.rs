@@ -29,7 +29,8 @@ impl Pace {
     pub fn take_turn(&mut self, now: Time, timers: &Timers) -> bool {
         self.due = self.due.max(now - CATCH_UP_MAX);
         if self.due > now {
-            timers.set(self.timer, timers.get(self.timer).unwrap_or(self.due.max(now + STEP)));
+            let next_burst = self.due.max(now + STEP);
+            timers.set(self.timer, Time::earliest([timers.get(self.timer), Some(next_burst)]));
             return false;
         }
         self.due = self.due + self.gap;

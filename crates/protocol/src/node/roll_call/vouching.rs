@@ -1,6 +1,6 @@
 //! Answering the polls of other nodes' counts.
 //!
-//! A poll is kept until this node can say "yes" to it, so that nobody has to ask twice.
+//! A poll is kept until this node can say "yes" to it, so that nobody has to guess when to ask.
 
 use std::collections::VecDeque;
 

@@ -84,7 +84,9 @@ pub(super) enum Priority {
     Forward,
     /// Further copies, in case the first went to colluders.
     Redundant,
-    /// Relayed copies for the mates that give nothing, and then repair.
+    /// Relayed copies for the mates that give nothing.
+    Back,
+    /// Those, and then repair.
     Spare,
     /// Repair alone, which is all that a starved mate has while streams fill the uplink.
     Repair,
@@ -204,6 +206,7 @@ impl Spread {
             Priority::Forward => (distributor.next_message(env.now(), &slot.timers, ROUNDS_URGENT))
                 .or_else(|| relay.next_for_front(env, mates, store)),
             Priority::Redundant => distributor.next_message(env.now(), &slot.timers, usize::MAX),
+            Priority::Back => relay.next_for_back(),
             Priority::Spare => relay.next_for_back().or_else(|| self.repair_server.next_answer()),
             Priority::Repair => self.repair_server.next_answer(),
         }

@@ -133,6 +133,16 @@ impl Streams {
         self.is_streamed != Some(false)
     }
 
+    /// Whether members' pieces go before other nodes' samples and spare copies, at `now`.
+    pub fn have_priority(&self, now: Time) -> bool {
+        self.is_streamed() && self.start.have_priority(now.since(self.terms.info.start))
+    }
+
+    /// Whether this node is a member whose pings show a queue at its own end.
+    pub fn is_crowded(&self) -> bool {
+        self.member.as_ref().is_some_and(|member| member.is_crowded())
+    }
+
     /// Takes a message of the streams.
     pub fn receive(
         &mut self,

@@ -6,13 +6,18 @@
 //!
 //! Only congestion at its own end puts it off. That makes a healthy slot look poor and its count slow, and a
 //! stream would then keep the yeses from every node on the host.
+//!
+//! Where the honest alone make a count, no member starts early. Colluders could make its supply look poor, and on a
+//! narrow link its stream would then crowd out the yeses.
 
 use std::time::Duration;
 
 use larkspur_verdict::{Class, DOWN_MAX, reach};
 use larkspur_wire::{Network, ValidatorSet};
 
-use crate::tuning::stream::{COUNT_MARGIN, STARTS_AT_LATEST, STARTS_BY, SUPPLY_SETTLED};
+use crate::tuning::stream::{
+    COUNT_MARGIN, STARTS_AT_LATEST, STARTS_BY, STARTS_WHEN_CROWDED, SUPPLY_SETTLED,
+};
 
 /// What decides when the members of one slot begin.
 #[derive(Clone, Copy)]
@@ -42,13 +47,22 @@ impl Start {
         Self { colluders, honest_make_a_count }
     }
 
+    /// Whether streams go before other bulk on a custodian's uplink, at this `age` of the slot. Where a
+    /// count is sure to pass, only colluders stream early, and they would hold up every node's samples.
+    pub fn have_priority(self, age: Duration) -> bool {
+        !self.honest_make_a_count || age >= STARTS_AT_LATEST
+    }
+
     /// Whether a member that no count has settled begins, at this `age` of the slot.
     pub fn is_due(self, age: Duration, supply: Option<f64>, is_crowded: bool) -> bool {
         let is_below = |least| supply.is_some_and(|supply| supply < least);
         let is_hopeless = is_below(self.colluders);
         let is_unlikely = age >= SUPPLY_SETTLED && is_below(self.colluders + COUNT_MARGIN);
-        let is_overdue = age >= STARTS_BY && !self.honest_make_a_count;
-        age >= STARTS_AT_LATEST || !is_crowded && (is_hopeless || is_unlikely || is_overdue)
+        let is_overdue = age >= STARTS_BY;
+        let may_be_early = !is_crowded && !self.honest_make_a_count;
+        let latest =
+            if is_crowded && !is_hopeless { STARTS_WHEN_CROWDED } else { STARTS_AT_LATEST };
+        age >= latest || may_be_early && (is_hopeless || is_unlikely || is_overdue)
     }
 }
 
@@ -75,6 +89,8 @@ mod tests {
     fn a_crowded_host_puts_the_start_off_but_not_for_good() {
         let start = Start::new(&Network::full_size([0; 32]), 10_000);
         assert!(!start.is_due(STARTS_BY, Some(0.5), true));
-        assert!(start.is_due(STARTS_AT_LATEST, Some(1.0), true));
+        assert!(start.is_due(STARTS_AT_LATEST, Some(0.5), true));
+        assert!(!start.is_due(STARTS_AT_LATEST, Some(1.0), true));
+        assert!(start.is_due(STARTS_WHEN_CROWDED, Some(1.0), true));
     }
 }
