@@ -16,8 +16,9 @@ use super::packet::Packet;
 use super::router::Location;
 use crate::population::Who;
 
-/// With fewer groups due than this, waking other threads costs more than it saves.
-const PARALLEL_GROUPS_MIN: usize = 4;
+/// With fewer groups due than this, and fewer packets, waking other threads costs more than it saves.
+const PARALLEL_GROUPS_MIN: usize = 16;
+const PARALLEL_PACKETS_MIN: usize = 64;
 /// Neighbouring hosts are run as a group. A host that decodes takes a thousand times longer than one
 /// that relays, so groups must stay small and many enough to steal.
 const GROUP_HOSTS_MAX: usize = 16;
@@ -113,6 +114,7 @@ impl Engine {
         let groups_min = GROUPS_PER_THREAD_MIN * rayon::current_num_threads();
         let size = (hosts.len() / groups_min).clamp(1, GROUP_HOSTS_MAX);
         let mut dealt = shared.router.take(number, hosts.len().div_ceil(size), size);
+        let packets: usize = dealt.iter().flatten().map(Vec::len).sum();
         let (mut due, until_ns) = (Vec::new(), until.as_nanos() as u64);
         for (index, (hosts, next_ns)) in
             hosts.chunks_mut(size).zip(next_ns.chunks_mut(size)).enumerate()
@@ -124,7 +126,7 @@ impl Engine {
             }
         }
         let run = |group: Group| group.run(shared, until);
-        if due.len() < PARALLEL_GROUPS_MIN {
+        if due.len() < PARALLEL_GROUPS_MIN && packets < PARALLEL_PACKETS_MIN {
             due.into_iter().for_each(run);
         } else {
             due.into_par_iter().with_max_len(1).for_each(run);
@@ -153,7 +155,7 @@ impl Group<'_> {
         let is_due =
             |&index: &usize| counts[index] > 0 || Duration::from_nanos(next_ns[index]) < until;
         let mut due = Vec::from_iter((0..hosts.len()).filter(is_due)).into_iter().peekable();
-        let mut outgoing = Outgoing::with_capacity(2 * OUTPUTS_PER_FLUSH);
+        let mut outgoing = Outgoing::with_capacity(2 * OUTPUTS_PER_FLUSH.min(counts.iter().sum()));
         while let Some(index) = due.next() {
             due.peek().inspect(|&&next| prefetch_value(&hosts[next]));
             outgoing.host = index;
