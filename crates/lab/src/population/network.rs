@@ -4,7 +4,7 @@ use larkspur_grid::Side;
 use larkspur_protocol::LinkRates;
 use larkspur_sizing::capacity;
 use larkspur_sizing::capacity::Shortfall;
-use larkspur_wire::{BAND_CUSTODIANS, Network, Share, column_bands};
+use larkspur_wire::{Network, Share, column_bands};
 
 use super::Population;
 use crate::rng::secret;
@@ -20,7 +20,7 @@ impl Population {
             committee: sizes.committee as u32,
             samples: sizes.samples as u32,
             colluders_max: Share::at_least(sizes.colluders_max).expect("the scenario is valid"),
-            band_custodians: BAND_CUSTODIANS,
+            band_custodians: sizes.band_custodians,
             silence: sizes.silence,
             timing: self.timing(),
             member_down_mbit: (downlinks.fold(f64::MAX, f64::min).round() as u32).max(1),
