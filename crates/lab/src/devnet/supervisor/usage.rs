@@ -50,6 +50,13 @@ fn cpu_ms(pid: u32) -> Option<f64> {
     Some(ticks as f64 * 1e3 / rustix::param::clock_ticks_per_second() as f64)
 }
 
+/// How long a process's event loop has been ready to run so far, and had no processor. The simulator
+/// gives each node cores of its own, so all of this time is the host's doing.
+fn queued_ms(pid: u32) -> Option<f64> {
+    let text = fs::read_to_string(format!("/proc/{pid}/schedstat")).ok()?;
+    Some(text.split_whitespace().nth(1)?.parse::<f64>().ok()? / 1e6)
+}
+
 fn pss_mib(pid: u32) -> Option<f64> {
     Some(kib(&format!("/proc/{pid}/smaps_rollup"), "Pss:")? as f64 / 1024.0)
 }
@@ -78,7 +85,7 @@ impl Meter {
         let is_new = !path.exists();
         let mut table = File::options().create(true).append(true).open(&path).map_err(at(&path))?;
         if is_new {
-            writeln!(table, "slot,node_cpu_ms,node_pss_mib").map_err(at(&path))?;
+            writeln!(table, "slot,node_cpu_ms,node_pss_mib,node_queued_ms").map_err(at(&path))?;
         }
         let (config, ordered) = mpsc::channel();
         Ok(Self { config, thread: thread::spawn(move || measure(ordered, table)) })
@@ -95,17 +102,27 @@ impl Meter {
     }
 }
 
+/// The mean by which `counter` has grown for `pids` since the `last` readings, which it replaces.
+fn growth(
+    last: &mut BTreeMap<u32, f64>,
+    pids: &[u32],
+    counter: fn(u32) -> Option<f64>,
+) -> Option<f64> {
+    let readings = pids.iter().filter_map(|&pid| Some((pid, counter(pid)?))).collect();
+    let before = std::mem::replace(last, readings);
+    mean(last.iter().filter_map(|(pid, ms)| Some(ms - before.get(pid)?)))
+}
+
 fn measure(config: impl IntoIterator<Item = (u64, Vec<u32>)>, mut table: File) -> Usage {
-    let (mut before, mut slots) = (BTreeMap::new(), Vec::new());
+    let (mut last_cpu, mut last_queued, mut slots) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
     for (next_slot, pids) in config {
-        let after: BTreeMap<u32, f64> =
-            pids.iter().filter_map(|&pid| Some((pid, cpu_ms(pid)?))).collect();
-        let cpu_ms = mean(after.iter().filter_map(|(pid, ms)| Some(ms - before.get(pid)?)));
+        let cpu_ms = growth(&mut last_cpu, &pids, cpu_ms);
+        let queued_ms = growth(&mut last_queued, &pids, queued_ms);
+        let queued_ms = queued_ms.map_or_else(String::new, |ms| format!("{ms:.1}"));
         if let Some((cpu_ms, pss_mib)) = cpu_ms.zip(mean(pids.into_iter().filter_map(pss_mib))) {
-            _ = writeln!(table, "{},{cpu_ms:.1},{pss_mib:.2}", next_slot - 1);
+            _ = writeln!(table, "{},{cpu_ms:.1},{pss_mib:.2},{queued_ms}", next_slot - 1);
             slots.push((cpu_ms, pss_mib));
         }
-        before = after;
     }
     let cpu_ms_per_slot = mean(slots.iter().map(|slot| slot.0));
     Usage { cpu_ms_per_slot, pss_mib: mean(slots.iter().map(|slot| slot.1)) }
