@@ -5,28 +5,26 @@
 //! nothing extra and still fits a real 1,500 B packet, hosts need not agree on the time, and a
 //! receiver may read its socket late without adding to the delay.
 //!
-//! That lets a busy process wake only once a [`TICK`], however many datagrams pass, and at the
-//! same instants as its neighbours. A node with nothing to send sleeps through [`GATHERING`] too.
-//! The price is up to that much extra delay on each hop: a datagram is never handed over early.
+//! A process sleeps by the runtime's own [`Batching`], as it does in the simulator, and wakes besides
+//! to let datagrams out of its uplink. A datagram is never handed over early.
 //!
 //! Only a sender that is in a partition says so, in a trailer. To anybody outside the lab, its
 //! datagrams are then malformed, which cuts it off from them as well.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
-use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4};
-use std::num::NonZero;
 use std::os::fd::AsFd;
 use std::rc::Rc;
 use std::time::Duration;
+use std::{io, mem};
 
 use bytes::Bytes;
 use larkspur_protocol::Input;
-use larkspur_runtime::{Received, Socket, Transport, Waker, system_time};
+use larkspur_runtime::{Batching, Received, Sleep, Socket, Transport, Waker, system_time};
 use larkspur_wire::Time;
 use rustc_hash::FxHashMap;
-use rustix::thread::set_current_timer_slack;
+use rustix::net::sockopt::set_socket_recv_buffer_size;
 
 use super::clock::Clock;
 use crate::adversary::ports;
@@ -34,17 +32,13 @@ use crate::link::{Dropped, Flight, Link};
 use crate::participants::Participants;
 use crate::population::Who;
 
-/// The time between a node's wake-ups. It is within the lead by which a machine paces its uplink,
-/// so the link does not idle for it.
-const TICK: Duration = Duration::from_millis(4);
-/// The time between a builder's wake-ups. It is shorter than a node's, since there is only one
-/// builder and every slot waits for it.
-const BUILDER_TICK: Duration = Duration::from_millis(1);
-/// How long a node lets datagrams gather after it has taken some in, unless it wakes anyway. On a
-/// crowded host every wake-up starts with cold caches, and costs as much as three datagrams.
-const GATHERING: Duration = Duration::from_millis(12);
-/// How late the kernel may wake a process, if that lets one interrupt wake several.
-const TIMER_SLACK_NS: u64 = 200_000;
+/// How much earlier or later than it is through a node's uplink a datagram may leave. While that is
+/// full, the node then wakes no more often than its pacer has it wake anyway.
+const LEEWAY: Duration = Duration::from_millis(2);
+/// The same for a builder, since there is only one and every slot waits for it.
+const BUILDER_LEEWAY: Duration = Duration::from_micros(500);
+/// The least time between two wake-ups for arrivals. It spares the readers that share a supervisor.
+const ARRIVALS_GAP: Duration = Duration::from_millis(1);
 /// Datagrams that may be on the path to one receiver: more than 300 ms of a builder's link.
 const FLYING_MAX: usize = 1 << 14;
 /// The most datagrams taken from a socket in one round. A flood can refill it as fast as it is read,
@@ -123,8 +117,11 @@ pub(super) struct Shaper<'a> {
     is_behind: bool,
     /// When the last round that handed something over began.
     handed_at: Duration,
-    tick: Duration,
-    gathering: Duration,
+    /// Whether the turn since the last sleep has read a datagram, and whether it has handed one over.
+    has_read: bool,
+    has_handed: bool,
+    batching: Batching,
+    leeway: Duration,
 }
 
 impl<'a> Shaper<'a> {
@@ -151,7 +148,13 @@ impl<'a> Shaper<'a> {
         if has_both {
             socket.send_from(own_ip);
         }
-        set_current_timer_slack(NonZero::new(TIMER_SLACK_NS))?;
+        let batching = if matches!(who, Who::Node(_)) {
+            let rmem_max = participants.population().scenario().machines.rmem_max;
+            set_socket_recv_buffer_size(&socket, rmem_max)?;
+            Batching::frugal(socket.buffer_bytes()?)
+        } else {
+            Batching::EAGER
+        };
         let tap = Tap { link, drops: BTreeMap::new(), lag_max: Duration::ZERO };
         Ok(Self {
             socket,
@@ -168,8 +171,10 @@ impl<'a> Shaper<'a> {
             round: None,
             is_behind: false,
             handed_at: Duration::ZERO,
-            gathering: if matches!(who, Who::Node(_)) { GATHERING } else { Duration::ZERO },
-            tick: if matches!(who, Who::Builder(_)) { BUILDER_TICK } else { TICK },
+            has_read: false,
+            has_handed: false,
+            batching,
+            leeway: if matches!(who, Who::Builder(_)) { BUILDER_LEEWAY } else { LEEWAY },
         })
     }
 
@@ -187,6 +192,7 @@ impl<'a> Shaper<'a> {
         for (port, socket) in std::iter::once((0, &mut self.socket)).chain(side_ports) {
             for count in 1..=ROUND_MAX {
                 let Some(mut datagram) = socket.receive()? else { break };
+                self.has_read = true;
                 let left = now.saturating_sub(system_now.since(datagram.at));
                 if count == ROUND_MAX {
                     (self.is_behind, read_until) = (true, read_until.min(left));
@@ -233,8 +239,7 @@ impl<'a> Shaper<'a> {
 
     /// Sends what is through the uplink by the middle of the coming tick.
     fn release(&mut self, now: Duration) {
-        while let Some((_, to, bytes)) = self.leaving.pop_front_if(|it| it.0 <= now + self.tick / 2)
-        {
+        while let Some((_, to, bytes)) = self.leaving.pop_front_if(|it| it.0 <= now + self.leeway) {
             let (port, to) = ports::split(to);
             match self.port(port) {
                 Ok(socket) => socket.send(to, bytes),
@@ -254,16 +259,11 @@ impl<'a> Shaper<'a> {
         Ok(self.side_ports.get_mut(&port).unwrap_or(&mut self.socket))
     }
 
-    fn tick_after(&self, at: Duration) -> Duration {
-        let tick_us = self.tick.as_micros() as u64;
-        Duration::from_micros((at.as_micros() as u64 / tick_us + 1) * tick_us)
-    }
-
-    fn next_due(&self) -> Option<Duration> {
+    /// When the next datagram that has been read may be due.
+    fn next_arrival(&self) -> Option<Duration> {
         let flying = self.flying.first_key_value().map(|(key, _)| key.0);
-        let incoming = self.landing.front().map(|it| it.0).or(flying);
-        let incoming = incoming.map(|at| at.max(self.handed_at + self.gathering));
-        incoming.into_iter().chain(self.leaving.front().map(|it| it.0)).min()
+        let due = self.landing.front().map(|(through, _)| *through).or(flying)?;
+        Some(due.max(self.handed_at + ARRIVALS_GAP))
     }
 }
 
@@ -289,6 +289,7 @@ impl Transport for Shaper<'_> {
         };
         let waited = self.clock.now().saturating_sub(through);
         (tap.lag_max, self.handed_at) = (tap.lag_max.max(waited), now);
+        self.has_handed = true;
         Ok(Some(Input::Datagram { from: datagram.from, bytes: datagram.bytes, waited }))
     }
 
@@ -308,11 +309,18 @@ impl Transport for Shaper<'_> {
 
     fn wait(&mut self, waker: &Waker, until: Option<Time>) -> io::Result<()> {
         let now = self.clock.now();
-        let timer = until.map(|until| now + until.since(self.now()));
-        let due = self.next_due().into_iter().chain(timer).min();
-        let wait = due.map(|due| self.tick_after(due.max(now)).saturating_sub(now));
-        // What arrives now is rarely due within a tick, so it can wait in the kernel till then.
-        let watches = wait.is_none_or(|wait| wait > self.gathering + 2 * self.tick);
+        let timer = until.map(|until| until.since(self.now()));
+        let (has_read, has_handed) =
+            (mem::take(&mut self.has_read), mem::take(&mut self.has_handed));
+        // What reaches the socket has yet to cross its path, so it may gather there after any read. The
+        // machine's own gathering holds back those that are through the downlink.
+        let Sleep { timeout, watches_socket: watches } =
+            self.batching.sleep(has_read || has_handed, timer);
+        let is_expecting = self.batching.sleep(has_handed, timer).watches_socket;
+        let arrival = self.next_arrival().filter(|_| is_expecting);
+        let departure = self.leaving.front().map(|(through, ..)| *through + self.leeway);
+        let link = arrival.into_iter().chain(departure).map(|due| due.saturating_sub(now));
+        let wait = link.chain(timeout).min();
         if !self.socket.has_unread() {
             waker.wait(watches.then(|| self.socket.as_fd()), wait)?;
         }
