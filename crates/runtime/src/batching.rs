@@ -49,6 +49,11 @@ impl Batching {
         Self { gathering, timer_delay: Duration::from_micros(1500) }
     }
 
+    /// How long datagrams may gather in the socket.
+    pub fn gathering(self) -> Duration {
+        self.gathering
+    }
+
     /// The sleep after a turn that emptied the socket, if the machine's next timer is due in `timer`.
     pub fn sleep(self, took_datagrams: bool, timer: Option<Duration>) -> Sleep {
         let timer = timer.map(|timer| timer + self.timer_delay);

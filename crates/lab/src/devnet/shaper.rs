@@ -13,15 +13,15 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
+use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4};
 use std::os::fd::AsFd;
 use std::rc::Rc;
 use std::time::Duration;
-use std::{io, mem};
 
 use bytes::Bytes;
 use larkspur_protocol::Input;
-use larkspur_runtime::{Batching, Received, Sleep, Socket, Transport, Waker, system_time};
+use larkspur_runtime::{Batching, Received, Socket, Transport, Waker, system_time};
 use larkspur_wire::Time;
 use rustc_hash::FxHashMap;
 use rustix::net::sockopt::set_socket_recv_buffer_size;
@@ -37,8 +37,6 @@ use crate::population::Who;
 const LEEWAY: Duration = Duration::from_millis(2);
 /// The same for a builder, since there is only one and every slot waits for it.
 const BUILDER_LEEWAY: Duration = Duration::from_micros(500);
-/// The least time between two wake-ups for arrivals. It spares the readers that share a supervisor.
-const ARRIVALS_GAP: Duration = Duration::from_millis(1);
 /// Datagrams that may be on the path to one receiver: more than 300 ms of a builder's link.
 const FLYING_MAX: usize = 1 << 14;
 /// The most datagrams taken from a socket in one round. A flood can refill it as fast as it is read,
@@ -117,9 +115,6 @@ pub(super) struct Shaper<'a> {
     is_behind: bool,
     /// When the last round that handed something over began.
     handed_at: Duration,
-    /// Whether the turn since the last sleep has read a datagram, and whether it has handed one over.
-    has_read: bool,
-    has_handed: bool,
     batching: Batching,
     leeway: Duration,
 }
@@ -148,9 +143,8 @@ impl<'a> Shaper<'a> {
         if has_both {
             socket.send_from(own_ip);
         }
-        let batching = if matches!(who, Who::Node(_)) {
-            let rmem_max = participants.population().scenario().machines.rmem_max;
-            set_socket_recv_buffer_size(&socket, rmem_max)?;
+        let batching = if let Who::Node(node) = who {
+            set_socket_recv_buffer_size(&socket, participants.population().rmem_max(node))?;
             Batching::frugal(socket.buffer_bytes()?)
         } else {
             Batching::EAGER
@@ -171,8 +165,6 @@ impl<'a> Shaper<'a> {
             round: None,
             is_behind: false,
             handed_at: Duration::ZERO,
-            has_read: false,
-            has_handed: false,
             batching,
             leeway: if matches!(who, Who::Builder(_)) { BUILDER_LEEWAY } else { LEEWAY },
         })
@@ -192,7 +184,6 @@ impl<'a> Shaper<'a> {
         for (port, socket) in std::iter::once((0, &mut self.socket)).chain(side_ports) {
             for count in 1..=ROUND_MAX {
                 let Some(mut datagram) = socket.receive()? else { break };
-                self.has_read = true;
                 let left = now.saturating_sub(system_now.since(datagram.at));
                 if count == ROUND_MAX {
                     (self.is_behind, read_until) = (true, read_until.min(left));
@@ -259,11 +250,12 @@ impl<'a> Shaper<'a> {
         Ok(self.side_ports.get_mut(&port).unwrap_or(&mut self.socket))
     }
 
-    /// When the next datagram that has been read may be due.
+    /// When to wake for the next datagram that has been read. It is a little late, so that one wake-up
+    /// sees it off the path and through the downlink.
     fn next_arrival(&self) -> Option<Duration> {
         let flying = self.flying.first_key_value().map(|(key, _)| key.0);
         let due = self.landing.front().map(|(through, _)| *through).or(flying)?;
-        Some(due.max(self.handed_at + ARRIVALS_GAP))
+        Some((due + self.leeway / 4).max(self.handed_at + self.batching.gathering()))
     }
 }
 
@@ -289,7 +281,6 @@ impl Transport for Shaper<'_> {
         };
         let waited = self.clock.now().saturating_sub(through);
         (tap.lag_max, self.handed_at) = (tap.lag_max.max(waited), now);
-        self.has_handed = true;
         Ok(Some(Input::Datagram { from: datagram.from, bytes: datagram.bytes, waited }))
     }
 
@@ -310,17 +301,12 @@ impl Transport for Shaper<'_> {
     fn wait(&mut self, waker: &Waker, until: Option<Time>) -> io::Result<()> {
         let now = self.clock.now();
         let timer = until.map(|until| until.since(self.now()));
-        let (has_read, has_handed) =
-            (mem::take(&mut self.has_read), mem::take(&mut self.has_handed));
-        // What reaches the socket has yet to cross its path, so it may gather there after any read. The
-        // machine's own gathering holds back those that are through the downlink.
-        let Sleep { timeout, watches_socket: watches } =
-            self.batching.sleep(has_read || has_handed, timer);
-        let is_expecting = self.batching.sleep(has_handed, timer).watches_socket;
-        let arrival = self.next_arrival().filter(|_| is_expecting);
         let departure = self.leaving.front().map(|(through, ..)| *through + self.leeway);
-        let link = arrival.into_iter().chain(departure).map(|due| due.saturating_sub(now));
-        let wait = link.chain(timeout).min();
+        let link =
+            self.next_arrival().into_iter().chain(departure).map(|due| due.saturating_sub(now));
+        let wait = link.chain(self.batching.sleep(false, timer).timeout).min();
+        // What reaches the socket now has yet to cross its path, so it can gather there till then.
+        let watches = wait.is_none_or(|wait| wait > self.batching.gathering().max(self.leeway));
         if !self.socket.has_unread() {
             waker.wait(watches.then(|| self.socket.as_fd()), wait)?;
         }

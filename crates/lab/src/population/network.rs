@@ -8,6 +8,10 @@ use larkspur_wire::{Network, Share, column_bands};
 
 use super::Population;
 use crate::rng::secret;
+use crate::scenario::{Machines, Target};
+
+/// The slots whose committees decide on what machines their members run.
+const FIRST_SLOTS: u64 = 8;
 
 impl Population {
     /// What every node of the run is told about the network.
@@ -36,6 +40,21 @@ impl Population {
         !network.trusts_silence()
             && (2..bands(u32::MAX)).contains(&bands(validators))
             && self.scenario.links.classes.iter().any(|class| class.up_mbit < needed_mbit)
+    }
+
+    /// The committees of the run's first few slots, which in most runs are all.
+    pub fn first_committees(&self) -> impl Iterator<Item = Vec<u32>> {
+        (0..FIRST_SLOTS)
+            .filter(|&slot| self.scenario.has_slot(slot))
+            .map(|slot| self.committee(slot))
+    }
+
+    /// The `net.core.rmem_max` of a node's machine.
+    pub fn rmem_max(&self, node: u32) -> usize {
+        let Machines { rmem_max, rmem_max_for, .. } = self.scenario.machines;
+        let has_it = rmem_max_for == Target::All
+            || self.first_committees().any(|committee| committee.contains(&node));
+        if has_it { rmem_max } else { Machines::default().rmem_max }
     }
 
     /// Checks the builder's link and each class of node as an operator's process would. The lab
