@@ -1,7 +1,8 @@
 //! Which host runs whom, and on which port.
 //!
 //! A hosts file has a line for each host: `NAME[:PORT] [WEIGHT]`. Nodes are dealt out in proportion
-//! to the weights, which are 1 unless given, and each host gets its share of every kind of node.
+//! to the weights, which are 1 unless given, and each host gets its share of every kind of node,
+//! and of each of the first committees.
 //! The builders run on the first host. They need it to themselves in a large run, so with eight
 //! hosts or more its weight is 0 unless given.
 //!
@@ -10,7 +11,7 @@
 //! get blocks in a row.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, TcpListener, ToSocketAddrs};
 
@@ -88,22 +89,64 @@ impl Hosts {
         self.0[host].weight.map_or(u64::from(!for_builders), u64::from)
     }
 
+    /// The load on `host` of so many nodes, for its weight.
+    fn load(&self, host: usize, nodes: usize) -> u64 {
+        ((nodes as u64) << 20) / self.weight(host)
+    }
+
     /// Everybody, host by host.
     fn deal(&self, population: &Population) -> Result<Vec<Vec<Who>>, HostsError> {
-        let mut hands = vec![Vec::new(); self.count()];
-        // The next node goes to the host that will then be least loaded.
-        let load = |host, nodes: usize| Reverse((((nodes as u64) << 20) / self.weight(host), host));
-        let takers = (0..self.count()).filter(|&host| self.weight(host) > 0);
-        let mut next: BinaryHeap<_> = takers.map(|host| load(host, 1)).collect();
+        let kind = |node| (node >= population.nodes(), !population.is_honest(node));
         let mut nodes: Vec<u32> = (0..population.members()).collect();
-        nodes.sort_by_key(|&node| (node >= population.nodes(), !population.is_honest(node)));
-        for node in nodes {
-            let Reverse((_, host)) = next.pop().ok_or(HostsError::Empty)?;
-            hands[host].push(Who::Node(node));
-            next.push(load(host, hands[host].len() + 1));
+        nodes.sort_by_key(|&node| kind(node));
+        let mut places = BTreeMap::<_, VecDeque<usize>>::new();
+        for (&node, host) in nodes.iter().zip(self.places(nodes.len())?) {
+            places.entry(kind(node)).or_default().push_back(host);
         }
-        hands[0].splice(..0, (0..population.builders()).map(Who::Builder));
+
+        // A member that streams takes in ten times another node's packets, and by chance some hosts
+        // would have four times their share of members. So members choose their places first.
+        let mut slots_of = BTreeMap::<u32, BTreeSet<usize>>::new();
+        let mut members_on = Vec::new();
+        for (slot, committee) in population.first_committees().enumerate() {
+            committee
+                .into_iter()
+                .for_each(|node| _ = slots_of.entry(node).or_default().insert(slot));
+            members_on.push(vec![0; self.count()]);
+        }
+        let mut members: Vec<_> = slots_of.into_iter().collect();
+        members.sort_by_key(|(node, slots)| (kind(*node), Reverse(slots.len())));
+        let mut host_of = BTreeMap::new();
+        for (node, slots) in members {
+            let free = places.get_mut(&kind(node)).expect("every node has a place");
+            let load =
+                |host| slots.iter().map(|&slot| self.load(host, members_on[slot][host] + 1)).max();
+            let best = (0..free.len()).min_by_key(|&place| load(free[place]));
+            let host = best.and_then(|place| free.remove(place)).expect("every node has a place");
+            slots.iter().for_each(|&slot| members_on[slot][host] += 1);
+            host_of.insert(node, host);
+        }
+
+        let mut hands = vec![Vec::new(); self.count()];
+        hands[0].extend((0..population.builders()).map(Who::Builder));
+        for node in nodes {
+            let host = host_of.remove(&node).or_else(|| places.get_mut(&kind(node))?.pop_front());
+            hands[host.expect("every node has a place")].push(Who::Node(node));
+        }
         Ok(hands)
+    }
+
+    /// The hosts of `count` places. Each is on the host that will then be least loaded.
+    fn places(&self, count: usize) -> Result<Vec<usize>, HostsError> {
+        let place = |host, nth| Reverse((self.load(host, nth), host, nth));
+        let takers = (0..self.count()).filter(|&host| self.weight(host) > 0);
+        let mut next: BinaryHeap<_> = takers.map(|host| place(host, 1)).collect();
+        let take = |_| {
+            let Reverse((_, host, nth)) = next.pop().ok_or(HostsError::Empty)?;
+            next.push(place(host, nth + 1));
+            Ok(host)
+        };
+        (0..count).map(take).collect()
     }
 }
 
@@ -179,8 +222,6 @@ impl Layout {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
     use crate::scenario::Scenario;
     use crate::world::World;
@@ -213,6 +254,23 @@ mod tests {
         let all: BTreeSet<_> = layouts[3].addresses.values().chain(chains).collect();
         assert_eq!(all.len(), 1100 + 1 + 8);
         assert_eq!(layouts[0].nodes().count(), 0);
+    }
+
+    #[test]
+    fn no_host_has_more_than_its_share_of_any_committee() {
+        let scenario = Scenario::parse("[[malicious]]\nshare = 0.6").unwrap();
+        let population = Population::new(scenario, World::built_in()).unwrap();
+        let hands = Hosts::parse(&"10.0.0.1\n".repeat(241)).unwrap().deal(&population).unwrap();
+        for committee in population.first_committees() {
+            for hand in &hands {
+                let members = hand
+                    .iter()
+                    .filter_map(|who| who.node())
+                    .filter(|node| committee.contains(node));
+                let honest = members.clone().filter(|&node| population.is_honest(node));
+                assert!(members.count() <= 2 && honest.count() <= 1);
+            }
+        }
     }
 
     #[test]
