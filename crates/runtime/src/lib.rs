@@ -50,6 +50,7 @@ pub use self::clock::{sleep_until_wall, slot_start, steady_now, system_time};
 use self::handle::{Command, Inbox};
 pub use self::handle::{Handle, InputSender, Stopped, Waker};
 pub use self::observer::Observer;
+pub use self::screener::Screener;
 pub use self::senders::sender_count;
 pub use self::socket::{Received, Refusals, Socket, bind_udp};
 pub use self::transport::{Transport, Udp};

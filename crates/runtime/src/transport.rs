@@ -164,8 +164,13 @@ impl Transport for Udp {
     }
 
     fn screen(&mut self, screen: Option<Box<Screen>>, deliver: InputSender) {
-        self.screener = screen.and_then(|screen| {
-            Screener::start(self.socket.share(), *screen, deliver)
+        self.screener = screen.and_then(|mut screen| {
+            let sift = move |Received { from, bytes, .. }| {
+                if screen.admits(&bytes) {
+                    _ = deliver(Input::datagram(from, bytes));
+                }
+            };
+            Screener::start(&self.socket, sift)
                 .inspect_err(|error| tracing::warn!(%error, "the event loop reads while it seeds"))
                 .ok()
         });

@@ -19,6 +19,7 @@ mod clock;
 mod hosts;
 mod member;
 mod plan;
+mod screening;
 mod shaper;
 mod supervisor;
 

@@ -17,20 +17,22 @@ use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4};
 use std::os::fd::AsFd;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use larkspur_protocol::Input;
-use larkspur_runtime::{Batching, Received, Socket, Transport, Waker, system_time};
+use larkspur_protocol::{Input, Screen};
+use larkspur_runtime::{Batching, InputSender, Received, Socket, Transport, Waker, system_time};
 use larkspur_wire::Time;
 use rustc_hash::FxHashMap;
 use rustix::net::sockopt::set_socket_recv_buffer_size;
 
 use super::clock::Clock;
+use super::screening::Screening;
 use crate::adversary::ports;
 use crate::link::{Dropped, Flight, Link};
 use crate::participants::Participants;
-use crate::population::Who;
+use crate::population::{Population, Who};
 
 /// How much earlier or later than it is through a node's uplink a datagram may leave. While that is
 /// full, the node then wakes no more often than its pacer has it wake anyway.
@@ -93,7 +95,12 @@ impl Tap {
 
 /// A [`Transport`] over a shaped link, with a skewed clock.
 pub(super) struct Shaper<'a> {
+    population: Arc<Population>,
+    who: Who,
+    shaping: bool,
     socket: Socket,
+    /// What reads the socket in this thread's place, while a builder seeds.
+    screening: Option<Screening>,
     /// An adversary's [side ports](ports), each opened when it is first used.
     side_ports: BTreeMap<u16, Socket>,
     clock: Clock,
@@ -128,8 +135,7 @@ impl<'a> Shaper<'a> {
         cities: &'a Cities,
         clock: Clock,
     ) -> io::Result<Self> {
-        let link = Link::new(participants.population(), who);
-        let link = if shaping { link } else { link.unshaped() };
+        let link = idle_link(participants.population(), who, shaping);
         let any = SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0));
         let mut address = participants.contact(who).map_or(any, |contact| contact.address);
         let own_ip = address.ip();
@@ -151,7 +157,11 @@ impl<'a> Shaper<'a> {
         };
         let tap = Tap { link, drops: BTreeMap::new(), lag_max: Duration::ZERO };
         Ok(Self {
+            population: participants.population().clone(),
+            who,
+            shaping,
             socket,
+            screening: None,
             side_ports: BTreeMap::new(),
             clock,
             skew_us: participants.population().clock_offset_us(who),
@@ -183,7 +193,11 @@ impl<'a> Shaper<'a> {
         self.is_behind = false;
         for (port, socket) in std::iter::once((0, &mut self.socket)).chain(side_ports) {
             for count in 1..=ROUND_MAX {
-                let Some(mut datagram) = socket.receive()? else { break };
+                let datagram = match &self.screening {
+                    Some(screening) if !socket.has_unread() => screening.receive(),
+                    _ => socket.receive()?,
+                };
+                let Some(mut datagram) = datagram else { break };
                 let left = now.saturating_sub(system_now.since(datagram.at));
                 if count == ROUND_MAX {
                     (self.is_behind, read_until) = (true, read_until.min(left));
@@ -294,6 +308,13 @@ impl Transport for Shaper<'_> {
         }
     }
 
+    fn screen(&mut self, screen: Option<Box<Screen>>, _: InputSender) {
+        self.screening = screen.map(|screen| {
+            let link = idle_link(&self.population, self.who, self.shaping);
+            Screening::start(&self.socket, link, *screen).expect("a thread can be started")
+        });
+    }
+
     fn flush(&mut self) {
         self.release(self.clock.now());
     }
@@ -304,14 +325,21 @@ impl Transport for Shaper<'_> {
         let departure = self.leaving.front().map(|(through, ..)| *through + self.leeway);
         let link =
             self.next_arrival().into_iter().chain(departure).map(|due| due.saturating_sub(now));
-        let wait = link.chain(self.batching.sleep(false, timer).timeout).min();
+        let look = self.screening.is_some().then_some(Screening::LOOK_EVERY);
+        let wait = link.chain(self.batching.sleep(false, timer).timeout).chain(look).min();
         // What reaches the socket now has yet to cross its path, so it can gather there till then.
-        let watches = wait.is_none_or(|wait| wait > self.batching.gathering().max(self.leeway));
+        let watches = look.is_none()
+            && wait.is_none_or(|wait| wait > self.batching.gathering().max(self.leeway));
         if !self.socket.has_unread() {
             waker.wait(watches.then(|| self.socket.as_fd()), wait)?;
         }
         Ok(())
     }
+}
+
+fn idle_link(population: &Population, who: Who, shaping: bool) -> Link {
+    let link = Link::new(population, who);
+    if shaping { link } else { link.unshaped() }
 }
 
 fn with_side(bytes: Bytes, side: u64) -> Bytes {

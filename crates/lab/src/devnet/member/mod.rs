@@ -7,6 +7,7 @@ mod disk;
 mod local_faults;
 mod tracer;
 
+use std::hint::black_box;
 use std::io::{self, Read, Write};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -37,6 +38,9 @@ use crate::scenario::Drown;
 /// The hidden subcommand under which a program that calls [`run`](super::run) must pass its one
 /// argument to [`run_member`].
 pub const SUBCOMMAND: &str = "devnet-member";
+
+/// The memory that a builder's slot takes, in blobs: the blob, its grid, and the strands under way.
+const BUILDER_BLOBS_OF_MEMORY: usize = 10;
 
 /// What a member is told on its command line.
 #[derive(Debug, Serialize, Deserialize)]
@@ -223,6 +227,8 @@ fn supply_blobs(
     offers: &OfferServer,
     handle: &Handle<dyn Machine>,
 ) {
+    // A builder that has been up for a while has its memory. A virtual machine is slow to give it.
+    black_box(vec![1_u8; BUILDER_BLOBS_OF_MEMORY * population.network().side.capacity_bytes()]);
     let now = clock.now();
     let slots =
         (population.slot_at(now)..).take_while(|&slot| population.scenario().has_slot(slot));
