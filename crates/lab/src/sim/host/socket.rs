@@ -6,13 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur_grid::memo::Receipt;
-use larkspur_runtime::SOCKET_BUFFER_BYTES;
 
 use crate::sim::calendar::prefetch;
 use crate::timer_queue::NEVER;
-
-/// The room that Linux grants, where `net.core.rmem_max` is as the documents ask.
-pub(super) const GRANTED_BYTES: usize = 2 * SOCKET_BUFFER_BYTES;
 
 /// A datagram, with when it is through the downlink, where it claims to be from, and the receipt for its MAC.
 type Arrival = (Duration, SocketAddr, Receipt, Bytes);
@@ -23,10 +19,15 @@ pub(super) struct Socket {
     landing: VecDeque<Arrival>,
     buffered: VecDeque<Arrival>,
     buffered_bytes: usize,
+    granted_bytes: usize,
     drops: u64,
 }
 
 impl Socket {
+    pub(super) fn new(granted_bytes: usize) -> Self {
+        Self { granted_bytes, ..Self::default() }
+    }
+
     /// Adds a datagram that will be through the downlink after all the others.
     pub(super) fn expect(&mut self, arrival: Arrival) {
         self.landing.push_back(arrival);
@@ -46,7 +47,7 @@ impl Socket {
     /// Lets in all that has arrived by `now`, and drops what finds the buffer full.
     pub(super) fn fill(&mut self, now: Duration) {
         while let Some(arrival) = self.landing.pop_front_if(|(at, ..)| *at <= now) {
-            if self.buffered_bytes < GRANTED_BYTES {
+            if self.buffered_bytes < self.granted_bytes {
                 self.buffered_bytes += footprint(&arrival.3);
                 self.buffered.push_back(arrival);
             } else {
