@@ -11,7 +11,7 @@ mod own_blobs;
 mod queue;
 
 pub use self::denial::Fallback;
-pub use self::offer::{OFFER_STANDS, Offer, Sender, Standing, hash_payload};
+pub use self::offer::{Offer, Sender, Standing, hash_payload, offer_stands};
 pub use self::offer_server::{
     Gateways, LAST_LARGE_HEADER, OfferServer, SLOT_START_HEADER, offer_url,
 };

@@ -6,10 +6,12 @@ use bytes::Bytes;
 use larkspur_http::Party;
 use larkspur_rollup::bundle::Payload;
 use larkspur_runtime::compute::compute;
-use larkspur_wire::{SLOT, Time};
+use larkspur_wire::{Time, Timing};
 
 /// How long an offer stands. By then its gateway has renewed it, or has gone to another builder.
-pub const OFFER_STANDS: Duration = SLOT.saturating_mul(2);
+pub fn offer_stands(timing: Timing) -> Duration {
+    2 * timing.slot()
+}
 
 /// An offer of some payload.
 #[derive(Clone, Copy, Debug)]

@@ -33,7 +33,7 @@ use larkspur_http::uploads::{Uploads, drain};
 use larkspur_rollup::bundle::{Digest, Table, pack, payload_bytes_max};
 use larkspur_runtime::{steady_now, tasks};
 use larkspur_text::json::Hex;
-use larkspur_wire::{Decision, Keys, PublicKey, SecretKey, Time};
+use larkspur_wire::{Decision, Keys, PublicKey, SecretKey, Time, Timing};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::denial::{Fallback, Outcome, Outcomes};
@@ -70,14 +70,14 @@ impl OfferServer {
     /// and `fallback` is the largest blob that members can fetch whole before the deadline.
     pub fn start(
         address: SocketAddr,
-        side: Side,
+        (side, timing): (Side, Timing),
         seed: &[u8; 32],
         gateways: Gateways,
         fallback: impl Into<Fallback>,
     ) -> io::Result<Arc<Self>> {
         let uploads = Uploads::new(payload_bytes_max(side), 8);
         let gateways = Mutex::new(gateways);
-        let queue = Mutex::new(Queue::new(side));
+        let queue = Mutex::new(Queue::new(side, timing));
         let outcomes = Mutex::new(Outcomes::new(SecretKey::from_seed(seed).public()));
         let server =
             Arc::new(Self { gateways, uploads, queue, fallback: fallback.into(), outcomes });
@@ -212,7 +212,7 @@ mod tests {
     use larkspur_wire::{Identity, Network, SlotInfo, Validator, ValidatorSet};
 
     use super::*;
-    use crate::OFFER_STANDS;
+    use crate::offer_stands;
 
     #[test]
     fn after_a_slot_without_a_blob_the_builder_keeps_to_the_published_downlink() {
@@ -223,9 +223,14 @@ mod tests {
         let fallback_mib = |member_down_mbit| {
             let network = Network { member_down_mbit, ..Network::full_size([0; 32]) };
             let (address, fallback) = (([127, 0, 0, 1], 0).into(), Fallback::AsPublished(network));
-            let server =
-                OfferServer::start(address, network.side, &[1; 32], Gateways::Any, fallback)
-                    .unwrap();
+            let server = OfferServer::start(
+                address,
+                (network.side, network.timing),
+                &[1; 32],
+                Gateways::Any,
+                fallback,
+            )
+            .unwrap();
             assert_eq!(server.blob_bytes_max(), 32 << 20);
             server.heed(&Decision { info: info.clone(), previous: None, accepted: None });
             server.blob_bytes_max() >> 20
@@ -236,12 +241,14 @@ mod tests {
     #[test]
     fn an_offer_lapses_while_the_builder_is_suspended() {
         let address = ([127, 0, 0, 1], 0).into();
-        let server = OfferServer::start(address, Side::MIN, &[1; 32], Gateways::Any, 0).unwrap();
+        let server =
+            OfferServer::start(address, (Side::MIN, Timing::DEFAULT), &[1; 32], Gateways::Any, 0)
+                .unwrap();
         let sender = Sender { gateway: Party::Key([2; 32]), client: 0 };
         let payload = Payload::new(vec![7; 100].into());
         let offer = Offer { sender, start: None, standing: Standing::default() };
         server.queue().offer(payload.digest, Some(payload), offer, steady_now()).unwrap();
-        FEIGNED_SUSPENSION.set(OFFER_STANDS);
+        FEIGNED_SUSPENSION.set(offer_stands(<_>::default()));
         assert!(server.next_blob(Time(0), Vec::new()).len() < 100);
     }
 }

@@ -27,9 +27,9 @@ use larkspur_http::Party;
 use larkspur_rollup::bundle::{
     Digest, ENTRIES_MAX, ENTRY_BYTES, HEAD_BYTES, Payload, charged_bytes,
 };
-use larkspur_wire::{SLOT, Time};
+use larkspur_wire::{Time, Timing};
 
-use super::offer::{OFFER_STANDS, Offer, Refusal, Sender};
+use super::offer::{Offer, Refusal, Sender, offer_stands};
 
 /// How many full blobs may wait.
 const BLOBS_MAX: usize = 5;
@@ -88,6 +88,7 @@ impl Backlogs {
 #[derive(Debug)]
 pub struct Queue {
     side: Side,
+    timing: Timing,
     /// The most bytes that each of the next blobs may have.
     next_blobs: [usize; BLOBS_AHEAD_MAX],
     waiting: HashMap<Digest, Waiting>,
@@ -101,11 +102,11 @@ pub struct Queue {
 }
 
 impl Queue {
-    /// An empty queue for blobs of a grid with this `side`.
-    pub fn new(side: Side) -> Self {
+    /// An empty queue for blobs of a grid with this `side`, on a chain with this `timing`.
+    pub fn new(side: Side, timing: Timing) -> Self {
         let (waiting, serials, follows, leads, taken) = Default::default();
         let next_blobs = [side.capacity_bytes(); BLOBS_AHEAD_MAX];
-        Self { side, next_blobs, waiting, serials, follows, leads, taken }
+        Self { side, timing, next_blobs, waiting, serials, follows, leads, taken }
     }
 
     /// Limits the next `blobs` blobs to `bytes` each, until this is called again.
@@ -153,7 +154,7 @@ impl Queue {
         {
             return Err(Refusal::TooLarge);
         }
-        self.waiting.retain(|_, waiting| now < waiting.offered + OFFER_STANDS);
+        self.waiting.retain(|_, waiting| now < waiting.offered + offer_stands(self.timing));
         let (cost, room) =
             (charged_bytes(self.side, payload.bytes.len()), self.next_blobs.iter().sum());
         let mut total = self.waiting.values().map(|waiting| waiting.cost).sum::<usize>();
@@ -181,12 +182,12 @@ impl Queue {
 
     /// Takes the payloads of the slot that begins at `start`, in order of arrival.
     pub fn take(&mut self, start: Time, now: Instant) -> Vec<Payload> {
-        self.waiting.retain(|_, waiting| now < waiting.offered + OFFER_STANDS);
-        self.taken.retain(|_, (taken, _)| start.since(*taken) < OFFER_STANDS);
-        self.leads.retain(|(led, ..)| start.since(*led) < SLOT * LARGE_EVERY_MAX);
+        self.waiting.retain(|_, waiting| now < waiting.offered + offer_stands(self.timing));
+        self.taken.retain(|_, (taken, _)| start.since(*taken) < offer_stands(self.timing));
+        self.leads.retain(|(led, ..)| start.since(*led) < self.timing.slot() * LARGE_EVERY_MAX);
         let room = self.blob_bytes_max() - HEAD_BYTES;
         let stands = |waiting: &&Waiting| {
-            waiting.offer.start.is_none_or(|named| start.since(named) < OFFER_STANDS)
+            waiting.offer.start.is_none_or(|named| start.since(named) < offer_stands(self.timing))
         };
         let (large, mut small): (Vec<_>, Vec<_>) =
             self.fitting().filter(stands).partition(|waiting| waiting.bytes() > room / 2);
@@ -229,7 +230,7 @@ impl Queue {
         self.taken
             .extend(chosen.iter().map(|taken| (taken.payload.digest, (start, taken.offer.sender))));
         self.follow(
-            start + SLOT,
+            start + self.timing.slot(),
             chosen.iter().map(|taken| taken.payload.bytes.len()).max().unwrap_or(0),
         );
         chosen.into_iter().map(|taken| taken.payload).collect()
@@ -242,7 +243,8 @@ impl Queue {
         large: &[&'a Waiting],
         small: &[&Waiting],
     ) -> Option<&'a Waiting> {
-        let (room, slot) = (self.blob_bytes_max() - HEAD_BYTES, start.0 / SLOT.as_micros() as u64);
+        let (room, slot) =
+            (self.blob_bytes_max() - HEAD_BYTES, start.0 / self.timing.slot().as_micros() as u64);
         let (backlogs, small_bytes) = (
             Backlogs::of(small.iter().copied()),
             small.iter().map(|waiting| waiting.bytes()).sum::<usize>(),
@@ -250,14 +252,15 @@ impl Queue {
         let crowds = |bytes: usize| bytes > room / 2 && bytes + small_bytes > room;
         let before = self
             .follows
-            .filter(|(next, _)| start.since(*next) < SLOT / 2)
+            .filter(|(next, _)| start.since(*next) < self.timing.slot() / 2)
             .map(|(_, bytes)| ENTRY_BYTES + bytes);
         let last_large = |Waiting { offer, .. }: &Waiting| {
             offer.standing.last_large.max(self.last_lead(room / 2, |sender| sender == offer.sender))
         };
         let has_earned = |last: Time, share: usize| {
             let slots = (room / share.max(1)).min(LARGE_EVERY_MAX as usize) as u32;
-            last == Time(0) || start.since(last) + SLOT / 2 >= SLOT * slots
+            last == Time(0)
+                || start.since(last) + self.timing.slot() / 2 >= self.timing.slot() * slots
         };
         let may_crowd = |waiting: &Waiting| {
             let [gateways, clients] = backlogs.rivals(waiting.offer.sender);

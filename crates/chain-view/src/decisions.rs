@@ -1,6 +1,6 @@
-//! The chain's decisions of the last hour, and the gaps among them.
+//! The chain's decisions of the custody period, and the gaps among them.
 //!
-//! The hour is counted in slots, as custody counts it. So it does not end while the chain is halted.
+//! The period is counted in slots, as custody counts it. So it does not end while the chain is halted.
 //!
 //! Decisions may arrive in any order, and more than once. Invariant: the slot numbers that two
 //! decisions settle never overlap, so each number has at most one decision that speaks for it.
@@ -8,12 +8,17 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use larkspur_wire::{Decision, RETENTION, SLOT};
+use larkspur_wire::{Decision, Timing};
 
 /// How many decisions are *recent*, so that the one before each is asked for.
-const RECENT_MAX: usize = (RETENTION.as_secs() / SLOT.as_secs()) as usize + 1;
-/// How many are kept. One beyond the hour shows that nothing is missing after it.
-pub const DECISIONS_KEPT: usize = RECENT_MAX + 1;
+const fn recent_max(timing: Timing) -> usize {
+    timing.slots_in(timing.custody()) + 1
+}
+
+/// How many are kept. One beyond the custody period shows that nothing is missing after it.
+pub const fn decisions_kept(timing: Timing) -> usize {
+    recent_max(timing) + 1
+}
 
 /// For how many new slots refusals are remembered. A refused decision may name a `previous` that no
 /// client can send, and that must not keep the node from asking for the true one.
@@ -59,7 +64,7 @@ impl Decisions {
         }
         self.refused.remove(&slot);
         self.taken.insert(slot, decision.clone());
-        while self.taken.len() > DECISIONS_KEPT {
+        while self.taken.len() > decisions_kept(decision.info.timing) {
             self.taken.pop_first();
         }
         Ok(true)
@@ -104,7 +109,8 @@ impl Decisions {
     /// The last slot of each gap in the last hour, newest first. Then come the slots that only
     /// a refused decision names, and last those whose decision was refused.
     pub fn missing(&self) -> impl Iterator<Item = u64> {
-        let recent = self.taken.values().rev().take(RECENT_MAX);
+        let count = self.latest().map_or(0, |latest| recent_max(latest.info.timing));
+        let recent = self.taken.values().rev().take(count);
         let gaps = recent.filter_map(|it| it.previous).filter(|it| !self.taken.contains_key(it));
         let named = self.refused.values().rev().flatten().copied();
         let wanted = gaps.chain(named.filter(|slot| self.settling(*slot).is_none()));
@@ -126,7 +132,11 @@ impl Decisions {
     }
 
     fn is_recent(&self, decision: &Decision) -> bool {
-        self.taken.keys().rev().nth(RECENT_MAX - 1).is_none_or(|first| *first <= decision.info.slot)
+        self.taken
+            .keys()
+            .rev()
+            .nth(recent_max(decision.info.timing) - 1)
+            .is_none_or(|first| *first <= decision.info.slot)
     }
 }
 

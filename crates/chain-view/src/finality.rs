@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use larkspur_wire::{SLOT, Time};
+use larkspur_wire::Time;
 use tokio::time::Instant;
 
 /// How many pauses are kept. With three, one outage does not pass for the chain's habit.
@@ -16,17 +16,19 @@ const PAUSES_KEPT: usize = 3;
 pub struct Finality {
     /// How far the announcements were ahead of the latest decision when it came, and when that was.
     latest: Option<(Duration, Instant)>,
-    /// The times between the last few batches of decisions.
+    /// The times between the last few batches of decisions, less a slot's length.
     pauses: VecDeque<Duration>,
     /// The last slot that the client has said to be decided, as of which time, and when it said so.
     declared: Option<(u64, Time, Instant)>,
 }
 
 impl Finality {
-    /// Notes a decision that is later than any before it, and `lag` behind the announcements.
-    pub fn advance(&mut self, lag: Duration) {
+    /// Notes a decision that is later than any before it, and `lag` behind the announcements, on a chain
+    /// whose slots last for `slot`.
+    pub fn advance(&mut self, lag: Duration, slot: Duration) {
         let before = self.latest.replace((lag, Instant::now()));
-        self.pauses.extend(before.map(|(_, at)| at.elapsed()).filter(|pause| *pause > SLOT / 2));
+        let pause = before.map(|(_, at)| at.elapsed()).filter(|pause| *pause > slot / 2);
+        self.pauses.extend(pause.map(|pause| pause.saturating_sub(slot)));
         self.pauses.drain(..self.pauses.len().saturating_sub(PAUSES_KEPT));
     }
 
@@ -47,6 +49,6 @@ impl Finality {
         let mut pauses = Vec::from_iter(self.pauses.iter().copied());
         pauses.sort_unstable();
         let usual = pauses.get(pauses.len().saturating_sub(1) / 2).copied().unwrap_or_default();
-        self.latest.map_or(Duration::ZERO, |(lag, _)| lag) + usual.saturating_sub(SLOT)
+        self.latest.map_or(Duration::ZERO, |(lag, _)| lag) + usual
     }
 }

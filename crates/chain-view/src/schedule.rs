@@ -4,17 +4,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_wire::{NOTICE, RETENTION, SLOT, SlotInfo, Time, ValidatorSet};
+use larkspur_wire::{SlotInfo, Time, Timing, ValidatorSet};
 use tokio::time::Instant;
 
-/// How long after its start a slot is remembered: a little longer than it is served.
-const SLOTS_KEPT: Duration = RETENTION.saturating_add(SLOT).saturating_add(SLOT);
 /// How far a node's clock may be behind the chain's.
 const CLOCK_BEHIND_MAX: Duration = Duration::from_secs(2);
 
-/// The announcements of the last hour, and when the next is due.
+/// The announcements of the custody period, and when the next is due.
 #[derive(Debug, Default)]
 pub struct Schedule {
+    /// The chain's timing.
+    pub timing: Timing,
     /// The slots, by number.
     pub slots: BTreeMap<u64, Arc<SlotInfo>>,
     /// The validator sets of the slots in `slots` and of slots to come, by first slot.
@@ -69,7 +69,7 @@ impl Schedule {
     pub(crate) fn join(&mut self, now: Time, slots: &[Arc<SlotInfo>]) {
         (self.next_start_min, self.announced_at) = (None, None);
         if slots.is_empty() {
-            self.expect_no_slot_before(now, now + NOTICE);
+            self.expect_no_slot_before(now, now + self.timing.notice());
         }
         slots.iter().for_each(|info| self.insert(now, info));
         let after = slots.iter().map(|info| info.slot.saturating_add(1)).max();
@@ -80,7 +80,7 @@ impl Schedule {
     pub(crate) fn announce(&mut self, now: Time, info: &Arc<SlotInfo>) {
         if self.slots.last_key_value().is_none_or(|(&newest, _)| newest < info.slot) {
             self.announced_at = Some(Instant::now());
-            let is_early = info.start.since(now) > NOTICE + CLOCK_BEHIND_MAX;
+            let is_early = info.start.since(now) > info.timing.notice() + CLOCK_BEHIND_MAX;
             self.early_announcements = if is_early { self.early_announcements + 1 } else { 0 };
         }
         self.insert(now, info);
@@ -95,11 +95,13 @@ impl Schedule {
     }
 
     fn insert(&mut self, now: Time, info: &Arc<SlotInfo>) {
-        self.expect_no_slot_before(now, info.start + SLOT);
+        self.expect_no_slot_before(now, info.end());
         self.sets.insert(info.validators.first_slot(), info.validators.clone());
         self.slots.insert(info.slot, info.clone());
+        // A slot is remembered for a little longer than it is served.
+        let kept_for = info.timing.custody() + 2 * info.timing.slot();
         while let Some(oldest) = self.slots.first_entry()
-            && oldest.get().start + SLOTS_KEPT < info.start
+            && oldest.get().start + kept_for < info.start
         {
             self.sets = self.sets.split_off(&oldest.remove().validators.first_slot());
         }

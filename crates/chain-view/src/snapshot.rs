@@ -9,7 +9,7 @@ use larkspur_protocol::readiness::{Abstention, Grounds};
 use larkspur_protocol::{AddressBook, Backlog, DiskError};
 use larkspur_runtime::Refusals;
 use larkspur_wire::{
-    Addresses, Evidence, Ground, HeaderId, NOTICE, Offence, SLOT, Time, Validator, Verdict, Vote,
+    Addresses, Evidence, Ground, HeaderId, Offence, Time, Timing, Validator, Verdict, Vote,
 };
 
 use crate::confirmation::Confirmation;
@@ -22,7 +22,9 @@ use crate::progress::Progress;
 use crate::schedule::Schedule;
 
 /// How late a consensus client may be with an announcement, and its host's report still be right.
-pub const CLIENT_LAG_MAX: Duration = Duration::from_secs(4);
+pub fn client_lag_max(timing: Timing) -> Duration {
+    timing.notice() / 2
+}
 
 /// The outcome of a node's readiness test, for the next slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -105,12 +107,16 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
-    /// How far the chain has got by this host's consensus client. A slot is announced 8 s early, so it
-    /// counts as begun 4 s later, or sooner if the clock shows that it starts within 4 s of `now`.
+    /// How far the chain has got by this host's consensus client. A slot counts as begun half the
+    /// notice after its announcement, or sooner if the clock shows that it starts that soon after `now`.
     pub fn progress(&self, now: Time) -> Option<Progress> {
         let latest = self.schedule.slots.values().next_back()?;
-        let is_ahead = now + CLIENT_LAG_MAX < latest.start
-            && self.schedule.announced_at.is_some_and(|at| at.elapsed() < NOTICE - CLIENT_LAG_MAX);
+        let lag = client_lag_max(latest.timing);
+        let is_ahead = now + lag < latest.start
+            && self
+                .schedule
+                .announced_at
+                .is_some_and(|at| at.elapsed() < latest.timing.notice() - lag);
         // Not the slot before it in `slots`: the client may have missed an announcement.
         let begun = latest.slot.saturating_sub(is_ahead.into());
         let decided = self.decisions.latest().map(|latest| latest.info.slot);
@@ -119,13 +125,14 @@ impl Snapshot {
 
     /// The same for others to rely on. There is none while the next announcement is overdue.
     pub fn reported_progress(&self, now: Time) -> Option<Progress> {
-        self.progress(now).filter(|_| self.schedule.is_current(now + CLIENT_LAG_MAX))
+        self.progress(now)
+            .filter(|_| self.schedule.is_current(now + client_lag_max(self.schedule.timing)))
     }
 
     /// The first slot of `builder` that is not over at `now`, and for which an earlier run may have
     /// signed a header. This one publishes nothing in it.
     pub fn skipped_slot(&self, builder: Validator, now: Time) -> Option<u64> {
-        let open = self.schedule.slots.values().rev().take_while(|info| now < info.start + SLOT);
+        let open = self.schedule.slots.values().rev().take_while(|info| now < info.end());
         let own = open.filter(|info| info.builder.validator == builder).map(|info| Some(info.slot));
         own.filter(|&slot| slot < self.schedule.first_slot_after_join || slot == self.taken_earlier)
             .last()?

@@ -13,7 +13,7 @@ use larkspur_protocol::{
 };
 use larkspur_runtime::{Observer, system_time, watch};
 use larkspur_wire::{
-    Decision, Evidence, Ground, HeaderId, SyncedVerdict, Time, Validator, Verdict, Vote,
+    Decision, Evidence, Ground, HeaderId, SyncedVerdict, Time, Timing, Validator, Verdict, Vote,
 };
 use tokio::sync::broadcast;
 
@@ -63,6 +63,18 @@ impl Default for NodeState {
 }
 
 impl NodeState {
+    /// The state of a process that has heard nothing yet, on a chain with this `timing`.
+    pub fn new(timing: Timing) -> Self {
+        let state = Self::default();
+        state.update(|snapshot| snapshot.schedule.timing = timing);
+        state
+    }
+
+    /// The chain's timing.
+    pub fn timing(&self) -> Timing {
+        self.read(|snapshot| snapshot.schedule.timing)
+    }
+
     /// Takes in `all` that the log holds, if it could give that, and says whether it could.
     pub fn restore_verdicts(&self, all: Result<Vec<SyncedVerdict>, DiskError>) -> bool {
         self.snapshot.send_modify(|snapshot| {
@@ -191,7 +203,7 @@ impl NodeState {
                 if snapshot.decisions.latest().is_some_and(|latest| latest.info.slot == slot) {
                     let announced = snapshot.schedule.slots.values().next_back();
                     let lag = announced.map(|it| it.start.since(decision.info.start));
-                    snapshot.finality.advance(lag.unwrap_or_default());
+                    snapshot.finality.advance(lag.unwrap_or_default(), decision.info.timing.slot());
                 }
             }
             outcome == Ok(true)

@@ -16,11 +16,14 @@ use std::time::{Duration, Instant};
 use discv5::Enr;
 use futures_util::future::join_all;
 use larkspur_runtime::{bind_udp, steady_now, system_time};
-use larkspur_wire::{Cursor, SLOT, Time, put_address};
+use larkspur_wire::{Cursor, Time, put_address};
 use tokio::net::UdpSocket;
 use tokio::time::timeout;
 
 use super::service::Service;
+
+/// The period in which the answers to probes are counted against their limit.
+const COUNTED_FOR: Duration = Duration::from_secs(12);
 
 pub(super) const PROTOCOL: &[u8] = b"larkspur/probe/1";
 const CLOCK: u8 = 0;
@@ -168,7 +171,7 @@ impl Helper {
 
     /// The answer to `request`. A node that `is_busy` with a slot takes no load.
     pub fn answer(&mut self, request: &[u8], is_busy: bool) -> Option<Vec<u8>> {
-        if self.counted_from.elapsed() >= SLOT {
+        if self.counted_from.elapsed() >= COUNTED_FOR {
             *self = Self::new();
         }
         let mut input = Cursor::new(request);

@@ -16,16 +16,19 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use discv5::Enr;
 use futures_util::future::join_all;
 use larkspur_chain_view::state::NodeState;
 use larkspur_grid::Hash;
-use larkspur_wire::SLOT;
 use tokio::time::{Instant, sleep};
 
 use super::service::Service;
 use super::twin_claims::{Claim, LOOK_EVERY, REGISTER_EVERY, Token, decode, encode};
+
+/// How often the other addresses of its own key are asked for their claims.
+const CHALLENGE_EVERY: Duration = Duration::from_secs(12);
 
 pub(super) const PROTOCOL: &[u8] = b"larkspur/twin/1";
 /// Looks for a twin through the `boot` nodes. Gives the address of one to which this process must give way.
@@ -80,7 +83,7 @@ async fn challenge(service: &Service, first_slot: impl Fn() -> u64) -> SocketAdd
         let token = rand::random();
         let ask = |&other| service.talk_to_own_key(other, PROTOCOL, request(&token, &own));
         let answers = join_all(others.iter().map(ask)).await;
-        due = Instant::now() + SLOT;
+        due = Instant::now() + CHALLENGE_EVERY;
         for (&address, answer) in others.iter().zip(answers) {
             let theirs = answer.and_then(|answer| Claim::checked(&answer, &service.key, &token));
             match twins.claim().zip(theirs) {
@@ -222,6 +225,6 @@ mod tests {
 
         let twin = own_addresses(&*claimant(1, elder, false).await);
         victim.twins.note(victim.twins.own, &twin);
-        assert_eq!(timeout(5 * SLOT, challenge(&victim, || 9)).await, Ok(twin[0]));
+        assert_eq!(timeout(5 * CHALLENGE_EVERY, challenge(&victim, || 9)).await, Ok(twin[0]));
     }
 }

@@ -8,9 +8,12 @@ use hashlink::LruCache;
 use larkspur_chain_view::state::NodeState;
 use larkspur_grid::Hash;
 use larkspur_runtime::system_time;
-use larkspur_wire::{Cursor, Keys, NOTICE, SecretKey, Signature, Time, digest, put_address};
+use larkspur_wire::{Cursor, Keys, SecretKey, Signature, Time, digest, put_address};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
+
+/// The pause after which a process no longer claims its key.
+const CLAIM_LASTS: Duration = Duration::from_secs(8);
 
 /// How often a node looks whether it has anything to ask.
 pub(super) const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -115,7 +118,7 @@ impl Twins {
 
     /// This process's claim. A pause ends it, so that a standby which has taken over is the one to go on.
     pub fn claim(&self) -> Option<Claim> {
-        self.claim.lock().filter(|(_, at)| at.elapsed() < NOTICE).map(|(claim, _)| claim)
+        self.claim.lock().filter(|(_, at)| at.elapsed() < CLAIM_LASTS).map(|(claim, _)| claim)
     }
 
     /// Keeps the claim up to date, for ever.

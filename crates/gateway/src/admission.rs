@@ -11,16 +11,15 @@ use larkspur_grid::Side;
 use larkspur_http::Party;
 use larkspur_http::ration::{Claim, Ration};
 use larkspur_rollup::bundle::charged_bytes;
-use larkspur_wire::SLOT;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::quota::Quota;
 use super::refusal::PutRefusal;
 
-/// After this long without a confirmation, besides the time that the chain takes to decide, a queue
+/// After so many slots without a confirmation, besides the time that the chain takes to decide, a queue
 /// counts as stuck. It covers one failed slot.
-const STUCK_AFTER: Duration = SLOT.saturating_mul(3);
+const STUCK_SLOTS: u32 = 3;
 
 /// One in so many bytes of a blob is kept for short puts, which fit beside the large ones that wait.
 const RESERVE_ONE_IN: usize = 8;
@@ -40,6 +39,8 @@ pub struct Client {
 #[derive(Debug)]
 pub(super) struct Admission {
     side: Side,
+    /// The length of a slot.
+    slot: Duration,
     /// How long a put may take before the client is told to try elsewhere.
     pub patience: Duration,
     /// Builders learn which payloads share a client, and nothing else about it.
@@ -50,14 +51,15 @@ pub(super) struct Admission {
 }
 
 impl Admission {
-    pub fn new(side: Side, patience: Duration) -> Self {
-        assert!(patience >= 2 * SLOT, "a put needs a slot to wait for and a slot to be in");
+    pub fn new(side: Side, slot: Duration, patience: Duration) -> Self {
+        assert!(patience >= 2 * slot, "a put needs a slot to wait for and a slot to be in");
         // Busy clients leave the last of these blobs to a quiet one. One alone gets a third of them.
-        let blobs = (patience.as_secs() / SLOT.as_secs() + 1) as usize;
+        let blobs = (patience.as_millis() / slot.as_millis() + 1) as usize;
         let reserve = side.capacity_bytes() / RESERVE_ONE_IN;
         let bytes = Ration::new("puts", blobs * side.capacity_bytes() + reserve, 0.5);
         Self {
             side,
+            slot,
             patience,
             pseudonyms: RandomState::new(),
             bytes,
@@ -93,15 +95,15 @@ impl Admission {
         finality: impl Fn() -> Duration,
     ) -> Result<T, PutRefusal> {
         let (began, mut put) = (Instant::now(), std::pin::pin!(put));
-        let mut pause = STUCK_AFTER;
+        let mut pause = STUCK_SLOTS * self.slot;
         loop {
             tokio::select! {
                 biased;
                 outcome = &mut put => return outcome.inspect(|_| *self.progress.lock() = (Instant::now(), false)),
-                () = sleep(pause) => pause = SLOT / 12,
+                () = sleep(pause) => pause = self.slot / 12,
             }
             let (served_at, is_stuck) = &mut *self.progress.lock();
-            *is_stuck |= began.max(*served_at).elapsed() > STUCK_AFTER + finality();
+            *is_stuck |= began.max(*served_at).elapsed() > STUCK_SLOTS * self.slot + finality();
         }
     }
 }

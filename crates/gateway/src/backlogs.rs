@@ -6,13 +6,12 @@
 //!
 //! Invariants:
 //! - An upload waits only for shallower ones, so some upload always runs.
-//! - None waits here for longer than [`GATHERING`] and [`NOTICE`] together.
+//! - None waits here for longer than [`GATHERING`] and a slot's notice together.
 
 use std::collections::HashSet;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use larkspur_wire::NOTICE;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -26,6 +25,8 @@ pub(super) struct Backlogs {
     window: usize,
     /// The bytes that the wide lane carries at a time.
     width: usize,
+    /// How long before its start a slot is announced, which is all the time that an upload has.
+    notice: Duration,
     /// In order of arrival.
     uploads: Mutex<Vec<Upload>>,
 }
@@ -41,8 +42,8 @@ struct Upload {
 }
 
 impl Backlogs {
-    pub fn new(window: usize, width: usize) -> Self {
-        Self { window, width, uploads: Mutex::default() }
+    pub fn new(window: usize, width: usize, notice: Duration) -> Self {
+        Self { window, width, notice, uploads: Mutex::default() }
     }
 
     /// Adds an upload, and waits while it must give way. It counts until the result is dropped.
@@ -74,11 +75,11 @@ impl Backlogs {
             it.client != client
                 && it.depth + beside.div_ceil(sharers) <= depth
                 && it.came <= came + GATHERING
-                && it.came.elapsed() < NOTICE
+                && it.came.elapsed() < self.notice
         };
         let next = || self.uploads().iter().rfind(goes_first).cloned();
         while let Some(mut other) = next() {
-            _ = timeout_at(other.came + NOTICE, other.end.changed()).await;
+            _ = timeout_at(other.came + self.notice, other.end.changed()).await;
         }
         presence
     }

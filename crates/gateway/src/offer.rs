@@ -11,12 +11,11 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use larkspur_builder::{LAST_LARGE_HEADER, SLOT_START_HEADER, Standing, offer_url};
-use larkspur_grid::Side;
 use larkspur_http::Party;
 use larkspur_http::ration::{Claim, Ration};
 use larkspur_http::tls::SelfSigned;
 use larkspur_rollup::bundle::{Digest, Payload};
-use larkspur_wire::{PublicKey, SLOT, SlotInfo};
+use larkspur_wire::{Network, PublicKey, SlotInfo, Timing};
 use reqwest::StatusCode;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::{Instant, timeout};
@@ -29,14 +28,14 @@ const OFFERS_MAX: usize = 64;
 const WINDOW_BYTES_MIN: usize = 128 << 10;
 /// How many windows the wide lane of an [`Uplink`] carries. It is half a blob, or 5.4 s of 25 Mbit/s.
 const WIDE_WINDOWS: usize = 8;
-/// An upload that takes so long needs all the time from a slot's announcement to its start, or more.
-const SLOW_UPLOAD: Duration = Duration::from_secs(7);
-/// How long uploads go one at a time after most of those to some builder have been slow.
-const NARROW_FOR: Duration = SLOT.saturating_mul(5);
+/// An upload is slow if it takes this share of the time from a slot's announcement to its start.
+const SLOW_SHARE: f64 = 0.875;
+/// For how many slots uploads go one at a time after most of those to some builder have been slow.
+const NARROW_SLOTS: u32 = 5;
 /// How long a builder may take to say whether it has a payload already.
 const RENEWAL_TIMEOUT: Duration = Duration::from_secs(4);
-/// How long an upload to a builder may take.
-const UPLOAD_TIMEOUT: Duration = SLOT.saturating_mul(2);
+/// How many slots an upload to a builder may take.
+const UPLOAD_SLOTS_MAX: u32 = 2;
 /// How many different failures are logged in one outage. A builder chooses what they say.
 const WARNINGS_MAX: usize = 16;
 const UNLISTED: &str = "this node's key is not in its `gateways`";
@@ -90,6 +89,7 @@ pub struct OfferPorts {
     identity: SelfSigned,
     /// The [`Uplink::window`] of each link.
     window: usize,
+    timing: Timing,
     narrow_until: NarrowUntil,
     latest: Mutex<Option<Link>>,
     outage: Mutex<Option<Outage>>,
@@ -122,6 +122,7 @@ struct Link {
 struct Uplink {
     /// The length of the longest short upload.
     window: usize,
+    timing: Timing,
     backlogs: Backlogs,
     short: Ration,
     /// The uploads that are next in the wide lane, of which each client has one lane's worth at most.
@@ -153,13 +154,13 @@ struct Turn<'a> {
 }
 
 impl Uplink {
-    fn new(window: usize, narrow_until: NarrowUntil) -> Self {
+    fn new(window: usize, timing: Timing, narrow_until: NarrowUntil) -> Self {
         let width = WIDE_WINDOWS * window;
         let (short, next) =
             (Ration::new("uploads", 2 * window, 1.0), Ration::new("uploads", 2 * width, 1.0));
         let (wide, tally) = (Semaphore::new(width), Mutex::default());
-        let backlogs = Backlogs::new(window, width);
-        Self { window, backlogs, short, next, wide, tally, narrow_until }
+        let backlogs = Backlogs::new(window, width, timing.notice());
+        Self { window, timing, backlogs, short, next, wide, tally, narrow_until }
     }
 
     /// Waits until `client` may upload so many `bytes`.
@@ -190,12 +191,13 @@ impl Uplink {
 
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
-        let mut tally = lock(&self.uplink.tally);
-        if self.began.elapsed() >= SLOW_UPLOAD {
+        let (mut tally, timing) = (lock(&self.uplink.tally), self.uplink.timing);
+        if self.began.elapsed() >= timing.notice().mul_f64(SLOW_SHARE) {
             tally.slow_bytes += self.bytes;
             tally.slow_uploads += 1;
             if tally.slow_uploads > 1 && tally.slow_bytes > tally.prompt_bytes {
-                *lock(&self.uplink.narrow_until) = Some(Instant::now() + NARROW_FOR);
+                *lock(&self.uplink.narrow_until) =
+                    Some(Instant::now() + NARROW_SLOTS * timing.slot());
             }
         } else if self.is_answered {
             tally.prompt_bytes += self.bytes;
@@ -231,14 +233,15 @@ impl Builders for OfferPorts {
             match send(Bytes::new(), RENEWAL_TIMEOUT).await? {
                 StatusCode::NOT_FOUND => {
                     let mut turn = uplink.turn(client, payload.bytes.len()).await;
-                    let status = send(payload.bytes.clone(), UPLOAD_TIMEOUT).await;
+                    let status =
+                        send(payload.bytes.clone(), UPLOAD_SLOTS_MAX * info.timing.slot()).await;
                     turn.is_answered = status.is_ok();
                     status
                 }
                 status => Ok(status),
             }
         };
-        let why = match timeout(UPLOAD_TIMEOUT, exchange).await {
+        let why = match timeout(UPLOAD_SLOTS_MAX * info.timing.slot(), exchange).await {
             Ok(Ok(status)) if let Some(answer) = Answer::from_status(status) => {
                 *self.outage() = None;
                 return answer;
@@ -272,7 +275,8 @@ impl Builders for OfferPorts {
 
     fn are_out_of_reach(&self) -> bool {
         let is_lasting = |outage: &Outage| {
-            outage.latest >= outage.first + SLOT && outage.latest.elapsed() < 2 * SLOT
+            outage.latest >= outage.first + self.timing.slot()
+                && outage.latest.elapsed() < 2 * self.timing.slot()
         };
         self.outage().as_ref().is_some_and(is_lasting)
     }
@@ -283,19 +287,30 @@ impl OfferPorts {
     pub fn new(seed: &[u8; 32]) -> Self {
         let (narrow_until, latest, outage) = Default::default();
         let identity = SelfSigned::new(seed);
-        Self { identity, window: WINDOW_BYTES_MIN, narrow_until, latest, outage }
+        Self {
+            identity,
+            window: WINDOW_BYTES_MIN,
+            timing: Timing::DEFAULT,
+            narrow_until,
+            latest,
+            outage,
+        }
     }
 
-    /// Has it take uploads of up to a sixteenth of a blob of `side` for short.
-    pub fn for_grid(self, side: Side) -> Self {
-        Self { window: self.window.max(side.capacity_bytes() / 16), ..self }
+    /// Has it follow the timing of `network`, and take uploads of up to a sixteenth of its blobs for short.
+    pub fn for_network(self, network: &Network) -> Self {
+        Self {
+            window: self.window.max(network.side.capacity_bytes() / 16),
+            timing: network.timing,
+            ..self
+        }
     }
 
     /// Records that a payload could not be offered, and warns once of each cause in an outage.
     fn note_failure(&self, why: &str) {
         let (mut outage, now) = (self.outage(), Instant::now());
         // Failures that are far apart say nothing of the time between them.
-        outage.take_if(|it| now >= it.latest + 2 * SLOT);
+        outage.take_if(|it| now >= it.latest + 2 * self.timing.slot());
         let outage =
             outage.get_or_insert(Outage { first: now, latest: now, warnings: HashSet::new() });
         outage.latest = now;
@@ -313,7 +328,7 @@ impl OfferPorts {
                 .redirect(reqwest::redirect::Policy::none())
                 .tls_backend_preconfigured(self.identity.client_of(builder));
             let http = http.build().expect("this client has nothing to load");
-            let uplink = Arc::new(Uplink::new(self.window, self.narrow_until.clone()));
+            let uplink = Arc::new(Uplink::new(self.window, self.timing, self.narrow_until.clone()));
             Link { builder, http, in_progress: Arc::new(Semaphore::new(OFFERS_MAX)), uplink }
         };
         latest.get_or_insert_with(connect).clone()

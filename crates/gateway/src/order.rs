@@ -14,12 +14,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_http::Party;
-use larkspur_wire::SLOT;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::refusal::PutRefusal;
+
+/// How long an upload keeps its place in its client's order.
+const UPLOAD_WAIT_MAX: Duration = Duration::from_secs(12);
 
 /// The pause between two confirmations, in which a client can act on the first.
 const PAUSE: Duration = Duration::from_millis(20);
@@ -77,7 +79,7 @@ impl InLine<'_> {
     /// when it ends, so that it holds up nobody who shares its key or its address.
     pub async fn during<T>(self, upload: impl Future<Output = T>) -> (Self, T) {
         let (lines, client, mut upload) = (self.lines, self.client, std::pin::pin!(upload));
-        if let Ok(body) = timeout(SLOT, &mut upload).await {
+        if let Ok(body) = timeout(UPLOAD_WAIT_MAX, &mut upload).await {
             return (self, body);
         }
         drop(self);
@@ -188,7 +190,7 @@ mod tests {
         let (lines, began) = (Lines::default(), Instant::now());
         let stalled = lines.join(1).during(sleep(60 * SECOND));
         let (_, (answer, at)) = tokio::join!(stalled, put(&lines, 1, false, (1, Ok(()))));
-        assert_eq!((answer, at - began), (Ok(()), SLOT + PAUSE));
+        assert_eq!((answer, at - began), (Ok(()), UPLOAD_WAIT_MAX + PAUSE));
     }
 
     #[tokio::test(start_paused = true)]

@@ -9,12 +9,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use larkspur_builder::{OFFER_STANDS, Standing};
+use larkspur_builder::{Standing, offer_stands};
 use larkspur_chain_view::state::NodeState;
 use larkspur_http::Party;
 use larkspur_rollup::bundle::{Digest, Payload, payload_bytes_max};
 use larkspur_rollup::commitment::Place;
-use larkspur_wire::{Network, RETENTION, SLOT, SlotInfo, Time};
+use larkspur_wire::{Network, SlotInfo, Time, Timing};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -30,13 +30,19 @@ use super::retrieval::ledger::Ledger;
 use super::trails::{Trail, Trails};
 
 /// How long to leave a builder that does not answer alone.
-const OFFER_AGAIN_AFTER: Duration = Duration::from_secs(2);
+fn offer_again_after(timing: Timing) -> Duration {
+    timing.notice() / 4
+}
+
 /// How long before a slot an offer that stands may still be renewed. If a renewal reached an older
 /// builder just after it had taken the payload, it would be a new offer, and publish it twice.
-const RENEWAL_MARGIN: Duration = Duration::from_secs(2);
+fn renewal_margin(timing: Timing) -> Duration {
+    timing.notice() / 4
+}
+
 /// How old a blob may be, for a put of a payload that it holds to be confirmed from it. Gateways on
-/// other archives then have the other half of its hour to get that payload.
-const REPEATS_WITHIN: Duration = Duration::from_secs(RETENTION.as_secs() / 2);
+/// other archives then have at least as long again to get that payload.
+const REPEATS_WITHIN: Duration = Duration::from_mins(30);
 /// How long after a hang-up its quota is saved. A process that was stopping has ended by then.
 const SAVE_HANG_UP_AFTER: Duration = Duration::from_secs(2);
 
@@ -78,7 +84,7 @@ impl Gateway {
         let (state, ledger) = (ledger.state.clone(), Arc::new(ledger));
         let keeper = Arc::new(Keeper::new(ledger.clone(), everything));
         let finder = Finder::new(ledger.clone(), keeper.clone(), clock.clone());
-        let admission = Admission::new(network.side, patience);
+        let admission = Admission::new(network.side, network.timing.slot(), patience);
         Self {
             network,
             state,
@@ -198,7 +204,7 @@ impl Gateway {
             self.state.read(|snapshot| Some(snapshot.schedule.slots.get(&place.slot)?.start));
         if let Some(start) = start.filter(|_| place.bytes().len() > self.payload_bytes_max() / 2) {
             let mut last_large = self.last_large.lock();
-            last_large.retain(|_, last| start.since(*last) < RETENTION);
+            last_large.retain(|_, last| start.since(*last) < self.network.timing.custody());
             last_large.entry(client).and_modify(|last| *last = start.max(*last)).or_insert(start);
         }
     }
@@ -220,7 +226,10 @@ impl Gateway {
         let slot = self.keeper.recent_listing(payload.digest, REPEATS_WITHIN)?;
         let was_archived = self.finder.is_archived(payload.digest).await;
         // If that blob cannot be read, a second copy is better than none.
-        let place = timeout(SLOT, self.keeper.confirm(slot, payload)).await.ok()?.ok()?;
+        let place = timeout(self.network.timing.slot(), self.keeper.confirm(slot, payload))
+            .await
+            .ok()?
+            .ok()?;
         self.trails.forget(payload.digest);
         Some((place, was_archived))
     }
@@ -257,21 +266,22 @@ impl Gateway {
     ) -> Result<Place, PutRefusal> {
         let (give_up, digest) = (Instant::now() + self.admission.patience, payload.digest);
         // A little less, since the last repeat's patience began just before it was resumed.
-        let patience = self.admission.patience - OFFER_AGAIN_AFTER;
+        let patience = self.admission.patience - offer_again_after(self.network.timing);
         let mut trail = self.trails.resume(digest, self.ledger.latest_decided(), patience);
         let mut is_newcomer = true;
         loop {
             // The ledger does not answer for slots before its origin, so nothing is put there.
             let origin = self.ledger.known_origin();
             let first = trail.map_or(0, |trail| trail.unseen).max(origin);
-            let next = timeout(2 * SLOT, self.next_slot(first, trail)).await;
+            let next = timeout(2 * self.network.timing.slot(), self.next_slot(first, trail)).await;
             let (info, is_open) = next.map_err(|_| self.why_no_slot(origin))?;
             let builder = info.builder.key;
             let mut current =
                 trail.unwrap_or(Trail { unseen: info.slot, lapses: Time(0), builder });
             if is_open {
                 // That is noted first, since the client may hang up while the offer is on its way.
-                (current.lapses, current.builder) = (info.start + OFFER_STANDS, builder);
+                (current.lapses, current.builder) =
+                    (info.start + offer_stands(info.timing), builder);
                 self.trails.note(party, digest, current);
                 let answer = tokio::select! {
                     biased;
@@ -292,7 +302,7 @@ impl Gateway {
                     return Err(refusal);
                 }
                 // An older builder counts from when the offer arrived, which may have been late.
-                current.lapses = current.lapses.max((self.clock)() + OFFER_STANDS);
+                current.lapses = current.lapses.max((self.clock)() + offer_stands(info.timing));
                 is_newcomer = false;
                 self.trails.note(party, digest, current);
             }
@@ -328,9 +338,9 @@ impl Gateway {
     ) -> Result<Answer, PutRefusal> {
         let give_up = (self.clock)() + (give_up - Instant::now());
         // This slot and the next are then the last that the client will wait for.
-        let is_urgent = info.deadline() + 2 * SLOT > give_up;
+        let is_urgent = info.deadline() + 2 * self.network.timing.slot() > give_up;
         // A put that ends before this slot is decided should not use up a large payload's turn.
-        let last_large = match give_up < info.start + SLOT / 2 {
+        let last_large = match give_up < info.start + self.network.timing.slot() / 2 {
             true => info.start,
             false => self.last_large.lock().get(&client).copied().unwrap_or_default(),
         };
@@ -340,8 +350,10 @@ impl Gateway {
                 Answer::None if self.builders.are_out_of_reach() => {
                     return Err(PutRefusal::NoBuilder);
                 }
-                Answer::None if (self.clock)() + OFFER_AGAIN_AFTER < info.start => {
-                    sleep(OFFER_AGAIN_AFTER).await;
+                Answer::None
+                    if (self.clock)() + offer_again_after(self.network.timing) < info.start =>
+                {
+                    sleep(offer_again_after(self.network.timing)).await;
                 }
                 answer => return Ok(answer),
             }
@@ -362,14 +374,15 @@ impl Gateway {
                 // A slot whose announcement was missed may have taken the offer. It is looked for first.
                 let follows_unheard = before.replace(info).is_some_and(|it| {
                     first.max(it.slot + 1) < slot
-                        && it.start + SLOT < lapses
-                        && it.start + 2 * SLOT <= info.start
+                        && it.start + self.network.timing.slot() < lapses
+                        && it.start + 2 * self.network.timing.slot() <= info.start
                 });
                 if follows_unheard {
                     return Some((info.clone(), false));
                 }
                 let is_covered = info.start < lapses && builder == Some(info.builder.key);
-                let arrives_by = if is_covered { now + RENEWAL_MARGIN } else { now };
+                let arrives_by =
+                    if is_covered { now + renewal_margin(self.network.timing) } else { now };
                 let is_open = arrives_by < info.start && decided < Some(slot);
                 (is_open || is_covered).then(|| (info.clone(), is_open))
             })

@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use larkspur_http::http::Problem;
-use larkspur_wire::SLOT;
 use reqwest::StatusCode;
 
 use crate::retrieval::finder::GetRefusal;
+
+/// When a client is told to try again if the network has failed its put.
+const RETRY_AFTER: Duration = Duration::from_secs(12);
 
 /// Why a put did not succeed. It may be repeated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -40,7 +42,7 @@ impl From<PutRefusal> for Problem {
         let (status, wait) = match refusal {
             PutRefusal::QuotaSpent(wait) => (StatusCode::TOO_MANY_REQUESTS, wait),
             // Room comes back a blob at a time.
-            _ => (StatusCode::SERVICE_UNAVAILABLE, SLOT),
+            _ => (StatusCode::SERVICE_UNAVAILABLE, RETRY_AFTER),
         };
         Self::new(status, refusal).retry_after(wait)
     }

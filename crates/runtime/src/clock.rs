@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use larkspur_wire::{NOTICE, Time};
+use larkspur_wire::Time;
 use rustix::time::{ClockId, clock_gettime};
 
 /// The least change of the wall clock that a machine is told of. Smaller ones add up until they reach it.
@@ -54,14 +54,18 @@ pub async fn sleep_until_wall(at: Time, clock: impl Fn() -> Time) {
     }
 }
 
-/// A wait for the `start` of a slot that is being announced as this is called.
+/// A wait for the `start` of a slot that is being announced as this is called, with this `notice`.
 ///
 /// The wall `clock` says when that is now, and so does the announcement. If it is set meanwhile, it is
 /// followed only between those two. So a clock that is put right counts, and one that strays does not.
-pub fn slot_start(start: Time, clock: impl Fn() -> Time) -> impl Future<Output = ()> {
+pub fn slot_start(
+    start: Time,
+    notice: Duration,
+    clock: impl Fn() -> Time,
+) -> impl Future<Output = ()> {
     let steady = || tokio::time::Instant::now() + suspended();
     let (began, by_clock) = (steady(), start.since(clock()));
-    let (earliest, latest) = (began + by_clock.min(NOTICE), began + by_clock.max(NOTICE));
+    let (earliest, latest) = (began + by_clock.min(notice), began + by_clock.max(notice));
     async move {
         loop {
             let now = steady();
@@ -145,6 +149,8 @@ impl StepWatch {
 
 #[cfg(test)]
 mod tests {
+    use larkspur_wire::NOTICE;
+
     use super::*;
 
     impl StepWatch {
@@ -201,7 +207,7 @@ mod tests {
             let ahead_s = ahead_s[began.elapsed().as_secs().clamp(1, 3) as usize - 1];
             Time((announced + began.elapsed()).0.strict_add_signed(ahead_s * 1_000_000))
         };
-        slot_start(announced + NOTICE, clock).await;
+        slot_start(announced + NOTICE, NOTICE, clock).await;
         began.elapsed()
     }
 

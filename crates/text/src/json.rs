@@ -11,7 +11,7 @@ use std::sync::Arc;
 use larkspur_grid::Side;
 use larkspur_wire::{
     Contact, Contradiction, Identity, Network, PublicKey, Reason, Share, Silence, SlotBuilder,
-    SlotInfo, Time, Validator, ValidatorSet,
+    SlotInfo, Time, Timing, TimingError, Validator, ValidatorSet,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
@@ -135,7 +135,7 @@ impl From<ContactJson> for Contact {
 
 /// The JSON form of a [`Network`]. It is used in TOML too, so its small numbers are not strings.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(deny_unknown_fields, remote = "Self")]
 pub struct NetworkJson {
     chain: Hex<32>,
     #[serde(serialize_with = "write_side", deserialize_with = "read_side")]
@@ -149,6 +149,37 @@ pub struct NetworkJson {
     silence: Silence,
     #[serde(default = "default_member_down_mbit")]
     member_down_mbit: u32,
+    slot_ms: Option<u64>,
+    deadline_ms: Option<u64>,
+    notice_ms: Option<u64>,
+    custody_s: Option<u64>,
+}
+
+impl NetworkJson {
+    /// The timing that it describes, with a default for each key that is left out, if that is possible.
+    fn timing(&self) -> Result<Timing, TimingError> {
+        let default = Timing::DEFAULT;
+        Timing::new(
+            self.slot_ms.unwrap_or(default.slot().as_millis() as u64),
+            self.deadline_ms.unwrap_or(default.deadline().as_millis() as u64),
+            self.notice_ms,
+            self.custody_s.unwrap_or(default.custody().as_secs()),
+        )
+    }
+}
+
+impl Serialize for NetworkJson {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, serializer)
+    }
+}
+
+/// Reads the fields as derived, and then refuses an impossible timing.
+impl<'de> Deserialize<'de> for NetworkJson {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let json = Self::deserialize(deserializer)?;
+        json.timing().map(|_| json).map_err(de::Error::custom)
+    }
 }
 
 fn default_member_down_mbit() -> u32 {
@@ -194,6 +225,10 @@ impl From<Network> for NetworkJson {
             colluders_max: network.colluders_max,
             silence: network.silence,
             member_down_mbit: network.member_down_mbit,
+            slot_ms: Some(network.timing.slot().as_millis() as u64),
+            deadline_ms: Some(network.timing.deadline().as_millis() as u64),
+            notice_ms: Some(network.timing.notice().as_millis() as u64),
+            custody_s: Some(network.timing.custody().as_secs()),
         }
     }
 }
@@ -209,7 +244,7 @@ impl From<NetworkJson> for Network {
             colluders_max: json.colluders_max,
             silence: json.silence,
             member_down_mbit: json.member_down_mbit,
-            timing: <_>::default(),
+            timing: json.timing().expect("an impossible timing is refused when it is read"),
         }
     }
 }
@@ -345,8 +380,8 @@ impl SlotJson {
         self.slot.0
     }
 
-    /// Makes the [`SlotInfo`], given the slot's validator set.
-    pub fn with(self, validators: Arc<ValidatorSet>) -> SlotInfo {
+    /// Makes the [`SlotInfo`], given the slot's validator set and the chain's timing.
+    pub fn with(self, validators: Arc<ValidatorSet>, timing: Timing) -> SlotInfo {
         let mut committee: Vec<_> = self.committee.iter().map(|it| Validator(it.0)).collect();
         committee.sort_unstable();
         // With stakes, a member is listed once for each of its seats.
@@ -357,7 +392,7 @@ impl SlotJson {
         SlotInfo {
             slot: self.slot.0,
             start: Time(self.start_unix_us.0),
-            timing: <_>::default(),
+            timing,
             randomness: self.randomness.0,
             validators,
             committee,

@@ -11,8 +11,11 @@ use std::time::Duration;
 const PHASE_MS_MIN: u64 = 1000;
 /// The longest slot, in milliseconds. Times within a slot travel as 16 bits.
 const SLOT_MS_MAX: u64 = 60_000;
-/// The custody periods that a chain may choose, in seconds: from an hour to 30 days.
-const CUSTODY_S: RangeInclusive<u64> = 3600..=30 * 24 * 3600;
+/// The shortest custody period, in seconds.
+const CUSTODY_S_MIN: u64 = 3600;
+/// The most slots in a custody period: a day of the default ones. Every process keeps the announcement and
+/// the votes of each in memory, and a join lists them all.
+const CUSTODY_SLOTS_MAX: u64 = 7200;
 
 /// A chain's timing. Every timer that depends on the chain derives from it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,7 +53,7 @@ impl Timing {
     /// | slot | 2 s | 60 s |
     /// | deadline | 1 s | 1 s less than the slot |
     /// | notice | 1 s | the slot |
-    /// | custody | an hour | 30 days |
+    /// | custody | an hour | 7,200 slots |
     pub fn new(
         slot_ms: u64,
         deadline_ms: u64,
@@ -83,8 +86,8 @@ impl Timing {
             custody_s: within(
                 "custody_s",
                 custody_s,
-                CUSTODY_S,
-                "custody lasts from an hour to 30 days",
+                CUSTODY_S_MIN..=CUSTODY_SLOTS_MAX * slot_ms / 1000,
+                "custody lasts from an hour to 7,200 slots",
             )?,
         })
     }

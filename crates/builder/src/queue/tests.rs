@@ -1,3 +1,5 @@
+use larkspur_wire::SLOT;
+
 use super::*;
 use crate::Standing;
 
@@ -20,7 +22,7 @@ fn start(slot: u32) -> Time {
 impl Bench {
     /// A builder that has never built, whose `slot` follows a blob whose longest payload had `before` bytes.
     fn following(slot: u32, before: usize) -> Self {
-        let mut queue = Queue::new(Side::MIN);
+        let mut queue = Queue::new(Side::MIN, Timing::DEFAULT);
         queue.follow(start(slot), before);
         Self { queue, now: Instant::now(), serial: 0, slot, standing: Standing::default() }
     }
@@ -186,7 +188,7 @@ fn a_payload_that_a_small_blob_cannot_take_waits_and_holds_up_nobody() {
 
 #[test]
 fn an_offer_counts_once_and_lapses_unless_it_is_renewed() {
-    let (mut queue, now) = (Queue::new(Side::MIN), Instant::now());
+    let (mut queue, now) = (Queue::new(Side::MIN, Timing::DEFAULT), Instant::now());
     let sender = Sender { gateway: Party::Key([1; 32]), client: 0 };
     let [kept, left] = ["kept", "left"].map(|text| Payload::new(text.into()));
     let offer = Offer { sender, start: None, standing: Standing::default() };
@@ -194,7 +196,7 @@ fn an_offer_counts_once_and_lapses_unless_it_is_renewed() {
         queue.offer(payload.digest, Some(payload.clone()), offer, now).unwrap();
     }
     assert_eq!(queue.offer(kept.digest, None, offer, now + SLOT), Ok(()));
-    assert_eq!(queue.take(start(1), now + OFFER_STANDS), [kept]);
+    assert_eq!(queue.take(start(1), now + offer_stands(Timing::DEFAULT)), [kept]);
     assert_eq!(queue.bytes(), 0);
 }
 

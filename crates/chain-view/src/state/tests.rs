@@ -3,7 +3,7 @@ use larkspur_wire::{NOTICE, RETENTION, Reason, SLOT, SlotInfo, Validator};
 
 use super::*;
 use crate::log_copy::Untellable;
-use crate::snapshot::CLIENT_LAG_MAX;
+use crate::snapshot::client_lag_max;
 use crate::testing::{BUILDER, slot};
 
 fn available(slot: u64) -> DueVerdict {
@@ -74,8 +74,8 @@ async fn no_clock_keeps_a_slot_from_counting_as_begun_four_seconds_after_its_ann
     state.input(start - NOTICE, &Input::Slot(slot(7, start).into()));
     let begun = |now| state.read(|snapshot| snapshot.progress(now)).unwrap().begun;
     // The second is a client that is late, or a host that was suspended.
-    assert_eq!([begun(start - NOTICE), begun(start - CLIENT_LAG_MAX)], [6, 7]);
-    tokio::time::sleep(NOTICE - CLIENT_LAG_MAX).await;
+    assert_eq!([begun(start - NOTICE), begun(start - client_lag_max(<_>::default()))], [6, 7]);
+    tokio::time::sleep(NOTICE - client_lag_max(<_>::default())).await;
     assert_eq!(begun(Time(0)), 7);
 }
 

@@ -1,6 +1,7 @@
 use std::future::{pending, ready};
 
 use futures_util::future::join_all;
+use larkspur_wire::SLOT;
 use tokio::time::timeout;
 
 use super::*;
@@ -8,7 +9,7 @@ use super::*;
 const BLOB: usize = Side::MIN.capacity_bytes();
 
 fn admission() -> Admission {
-    Admission::new(Side::MIN, Duration::from_secs(64))
+    Admission::new(Side::MIN, SLOT, Duration::from_secs(64))
 }
 
 fn client(key: u8) -> Client {

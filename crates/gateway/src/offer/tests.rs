@@ -3,7 +3,8 @@ use std::net::TcpListener;
 
 use larkspur_builder::{Gateways, OfferServer};
 use larkspur_chain_view::testing;
-use larkspur_wire::{Keys, SecretKey, SlotBuilder, Time};
+use larkspur_grid::Side;
+use larkspur_wire::{Keys, SLOT, SecretKey, SlotBuilder, Time};
 
 use super::*;
 
@@ -12,7 +13,8 @@ async fn an_offer_needs_a_gateway_that_the_builder_lists_and_the_builder_that_th
     let key = |seed| SecretKey::from_seed(&[seed; 32]).public();
     let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
     let listed = Gateways::Only([key(2)].into());
-    let server = OfferServer::start(address, Side::MIN, &[1; 32], listed, 4096).unwrap();
+    let server =
+        OfferServer::start(address, (Side::MIN, Timing::DEFAULT), &[1; 32], listed, 4096).unwrap();
     let offer = async |gateway, builder| {
         let builder = SlotBuilder { key: key(builder), address, ..testing::BUILDER };
         let info = SlotInfo { builder, ..testing::slot(0, Time(0)) };
@@ -28,7 +30,9 @@ async fn an_offer_needs_a_gateway_that_the_builder_lists_and_the_builder_that_th
 #[tokio::test]
 async fn a_late_offer_is_not_taken_twice_nor_after_the_slot_that_follows_its_own() {
     let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
-    let server = OfferServer::start(address, Side::MIN, &[1; 32], Gateways::Any, 4096).unwrap();
+    let server =
+        OfferServer::start(address, (Side::MIN, Timing::DEFAULT), &[1; 32], Gateways::Any, 4096)
+            .unwrap();
     let (ports, key) = (OfferPorts::new(&[2; 32]), SecretKey::from_seed(&[1; 32]).public());
     let start = |slot: u32| Time(0) + SLOT * slot;
     let offer = async |slot: u32| {
@@ -52,7 +56,9 @@ async fn a_late_offer_is_not_taken_twice_nor_after_the_slot_that_follows_its_own
 #[tokio::test]
 async fn a_builder_takes_the_large_payload_whose_sender_has_been_longest_without() {
     let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
-    let server = OfferServer::start(address, Side::MIN, &[1; 32], Gateways::Any, 4096).unwrap();
+    let server =
+        OfferServer::start(address, (Side::MIN, Timing::DEFAULT), &[1; 32], Gateways::Any, 4096)
+            .unwrap();
     let (ports, key) = (OfferPorts::new(&[2; 32]), SecretKey::from_seed(&[1; 32]).public());
     let builder = SlotBuilder { key, address, ..testing::BUILDER };
     let info = SlotInfo { builder, ..testing::slot(9, Time(0) + 9 * SLOT) };
@@ -85,7 +91,8 @@ async fn bytes_in_time(
     link_mbit: f64,
     flow_mbit: f64,
 ) -> Vec<usize> {
-    let (uplink, began) = (Uplink::new(BLOB / 16, narrow_until.clone()), Instant::now());
+    let (uplink, began) =
+        (Uplink::new(BLOB / 16, Timing::DEFAULT, narrow_until.clone()), Instant::now());
     let (running, ended) = (Cell::new(0.0), RefCell::new(Vec::new()));
     let upload = async |(client, bytes): (u64, usize)| {
         let (mut turn, mut mbit) = (uplink.turn(client, bytes).await, bytes as f64 * 8e-6);
@@ -129,7 +136,7 @@ async fn so_it_is_whatever_their_sizes_and_order_and_the_uplink_is_not_left_idle
 
 #[tokio::test(start_paused = true)]
 async fn an_upload_that_stalls_holds_a_busy_client_back_for_one_notice_at_most() {
-    let (uplink, began) = (Uplink::new(BLOB / 16, <_>::default()), Instant::now());
+    let (uplink, began) = (Uplink::new(BLOB / 16, Timing::DEFAULT, <_>::default()), Instant::now());
     let _stalled = uplink.turn(1, BLOB / 4).await;
     let upload = async |_| {
         let _turn = uplink.turn(0, BLOB / 32).await;
@@ -161,7 +168,7 @@ async fn uploads_that_fill_the_link_do_not_all_miss_slot_after_slot() {
         for _ in 0..4 {
             assert!(in_time(&narrow_until, puts, 5.0, 5.0).await * percent >= 12, "{percent}%");
         }
-        tokio::time::sleep(NARROW_FOR).await;
+        tokio::time::sleep(NARROW_SLOTS * SLOT).await;
         assert_eq!(in_time(&narrow_until, (7, BLOB * 7 / 100), 1000.0, 4.0).await, 7);
     }
 }

@@ -10,8 +10,8 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use larkspur_chain_view::decisions::DECISIONS_KEPT;
-use larkspur_wire::{RETENTION, SLOT, Time};
+use larkspur_chain_view::decisions::decisions_kept;
+use larkspur_wire::{Time, Timing};
 use rangemap::RangeInclusiveSet;
 use tokio::time::Instant;
 
@@ -20,6 +20,7 @@ use super::record::Record;
 
 /// What is known of the ledger, as of one moment.
 pub(super) struct Catalogue {
+    timing: Timing,
     /// The slot at which the ledger says that it begins. Without one, that is the chain's first.
     pub origin: Option<u64>,
     settled: RangeInclusiveSet<u64>,
@@ -40,9 +41,10 @@ pub(super) struct Catalogue {
 }
 
 impl Catalogue {
-    pub fn new(volume_slots: u64) -> Self {
+    pub fn new(volume_slots: u64, timing: Timing) -> Self {
         let (settled, recent, pending, disputed) = Default::default();
         Self {
+            timing,
             origin: None,
             first_told: u64::MAX,
             settled,
@@ -68,7 +70,11 @@ impl Catalogue {
 
     /// The first recent slot that is settled, and after which no other can have started by `time`.
     pub fn current_at(&self, time: Time) -> Option<u64> {
-        let current = self.recent.values().rev().take_while(|record| time < record.start + SLOT);
+        let current = self
+            .recent
+            .values()
+            .rev()
+            .take_while(|record| time < record.start + self.timing.slot());
         current.last().map(|record| record.slot())
     }
 
@@ -88,8 +94,8 @@ impl Catalogue {
         self.recent.insert(record.slot(), record);
         let latest = self.recent.values().next_back().map_or(Time(0), |record| record.start);
         while let Some((&slot, oldest)) = self.recent.first_key_value()
-            && oldest.start + RETENTION + SLOT < latest
-            && (slot < self.first_told || self.recent.len() >= DECISIONS_KEPT)
+            && oldest.start + self.timing.custody() + self.timing.slot() < latest
+            && (slot < self.first_told || self.recent.len() >= decisions_kept(self.timing))
         {
             self.recent.pop_first();
         }
@@ -118,6 +124,8 @@ impl Catalogue {
 
 #[cfg(test)]
 mod tests {
+    use larkspur_wire::SLOT;
+
     use super::*;
 
     fn empty(settles: RangeInclusive<u64>) -> Arc<Record> {
@@ -127,7 +135,7 @@ mod tests {
 
     #[test]
     fn a_missed_slot_is_a_gap_until_its_record_comes_and_a_skipped_one_never_is() {
-        let mut catalogue = Catalogue { origin: Some(2), ..Catalogue::new(100) };
+        let mut catalogue = Catalogue { origin: Some(2), ..Catalogue::new(100, Timing::DEFAULT) };
         [empty(7..=9), empty(3..=5)].into_iter().for_each(|record| catalogue.add(record));
         assert_eq!(catalogue.gaps(None, 9), [2..=2, 6..=6]);
         assert_eq!([6, 8].map(|slot| catalogue.settling(slot..=slot).is_some()), [false, true]);
@@ -138,7 +146,7 @@ mod tests {
 
     #[test]
     fn the_latest_record_speaks_only_until_the_next_slot_can_start() {
-        let (mut catalogue, record) = (Catalogue::new(100), empty(0..=4));
+        let (mut catalogue, record) = (Catalogue::new(100, Timing::DEFAULT), empty(0..=4));
         let next_start = record.start + SLOT;
         catalogue.add(record);
         assert_eq!(catalogue.current_at(Time(next_start.0 - 1)), Some(4));

@@ -18,7 +18,7 @@ use larkspur_protocol::{
 };
 use larkspur_rollup::bundle::Table;
 use larkspur_runtime::{Transport, Udp, Waker};
-use larkspur_wire::{Contact, Decision, Network, SLOT, SecretKey, Time};
+use larkspur_wire::{Contact, Decision, Network, SecretKey, Time};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 
@@ -253,7 +253,8 @@ impl Custodians for Peers {
             self.state.wait_until_idle().await;
         }
         // The others try again, with the peers that are known by then.
-        let patience = if matches!(class, ReadClass::Get) { GET_PATIENCE } else { SLOT };
+        let patience =
+            if matches!(class, ReadClass::Get) { GET_PATIENCE } else { self.network.timing.slot() };
         let header = Some(decision.header().expect("only accepted blobs are read"));
         let (slot, setbacks) = (decision.info.clone(), self.setbacks.clone());
         let longer = setbacks.patience(patience, slot.slot, &bytes);
@@ -352,6 +353,8 @@ mod tests {
     use larkspur_grid::Side;
     use larkspur_runtime::system_time;
     use larkspur_wire::{BAND_CUSTODIANS, Contact};
+
+    use larkspur_wire::SLOT;
 
     use super::*;
 

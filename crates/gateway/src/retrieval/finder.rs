@@ -26,7 +26,6 @@ use larkspur_rollup::bundle::{Digest, Payload};
 use larkspur_rollup::commitment::{Commitment, Place};
 use larkspur_rollup::proof::{Proof, TableColumns};
 use larkspur_runtime::compute::compute;
-use larkspur_wire::SLOT;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -55,8 +54,8 @@ const READ_BYTES_MIN: usize = 1 << 20;
 const VOLUMES_AT_ONCE: u32 = 16;
 /// How long a get may search, however many places it has to try.
 const PATIENCE: Duration = Duration::from_secs(60);
-/// How long a get waits for the ledger to grow: for the next slot to start, and to be decided.
-const LEDGER_PATIENCE: Duration = SLOT.saturating_mul(2);
+/// For how many slots a get waits for the ledger to grow: for the next slot to start, and to be decided.
+const LEDGER_WAIT_SLOTS: u32 = 2;
 /// Segments of one payload that are asked of the archive at once.
 const SEGMENTS_AT_ONCE: usize = 8;
 /// How many false listings are remembered, at 40 bytes each. One more has them all forgotten.
@@ -234,7 +233,8 @@ impl Finder {
         while horizon.reached(&catalogue.borrow_and_update()).is_none() {
             let grown = catalogue.borrow().grown;
             let delay = self.ledger.state.read(|snapshot| snapshot.finality.delay());
-            let give_up = (grown + LEDGER_PATIENCE + delay).min(query.asked + FINALITY_MAX);
+            let give_up = (grown + LEDGER_WAIT_SLOTS * self.ledger.timing().slot() + delay)
+                .min(query.asked + FINALITY_MAX);
             if timeout_at(give_up, horizon.news(&mut catalogue)).await.is_err() {
                 return false;
             }
@@ -268,7 +268,7 @@ impl Finder {
         mut refusal: GetRefusal,
     ) -> Result<Found> {
         let mut catalogue = self.ledger.catalogue.subscribe();
-        let give_up = Instant::now() + LEDGER_PATIENCE;
+        let give_up = Instant::now() + LEDGER_WAIT_SLOTS * self.ledger.timing().slot();
         let (mut tried, mut searched) = (BTreeSet::new(), BTreeSet::new());
         let may_hold = |slot: &u64| query.place.is_none_or(|place| place.slot == *slot);
         loop {

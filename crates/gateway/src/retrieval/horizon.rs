@@ -12,17 +12,14 @@ use std::future::pending;
 use std::time::Duration;
 
 use larkspur_chain_view::progress::Progress;
-use larkspur_chain_view::snapshot::CLIENT_LAG_MAX;
+use larkspur_chain_view::snapshot::client_lag_max;
 use larkspur_chain_view::state::NodeState;
 use larkspur_runtime::watch;
-use larkspur_wire::{SLOT, Time};
+use larkspur_wire::Time;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::catalogue::Catalogue;
 use crate::Clock;
-
-/// How much later than another gateway's client one of the hosts that report may pass a decision on.
-const DECISION_LAG_MAX: Duration = SLOT;
 
 /// What one get has learnt of its horizon so far.
 pub(super) struct Horizon<'a> {
@@ -50,7 +47,7 @@ impl<'a> Horizon<'a> {
             clock,
             asked: Instant::now(),
             own_begun: own.unwrap_or_default().begun,
-            own_time: clock() + CLIENT_LAG_MAX,
+            own_time: clock() + client_lag_max(state.timing()),
             round: None,
             first_report: None,
             last_decided: None,
@@ -102,7 +99,8 @@ impl<'a> Horizon<'a> {
         if self.last_decided.is_some() {
             return pending().await;
         }
-        sleep_until(self.asked + DECISION_LAG_MAX).await;
+        // A host that reports may pass a decision on up to a slot later than another gateway's client.
+        sleep_until(self.asked + self.state.timing().slot()).await;
         loop {
             let own = self.state.read(|snapshot| {
                 let declared = snapshot.finality.declared_since(self.asked, self.own_time)?;

@@ -12,7 +12,6 @@ use std::time::Duration;
 use futures_util::TryStreamExt;
 use larkspur_rollup::bundle::{Digest, Payload};
 use larkspur_rollup::commitment::Place;
-use larkspur_wire::{RETENTION, SLOT};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -239,7 +238,7 @@ impl Keeper {
                 _ = archive.receipts(0).await;
             }
             self.notes().is_unlistable = archive.is_unlistable();
-            sleep(if is_refused { SLOT } else { PAUSE }).await;
+            sleep(if is_refused { self.ledger.timing().slot() } else { PAUSE }).await;
         }
     }
 
@@ -248,7 +247,7 @@ impl Keeper {
         let archive = &self.ledger.archive;
         loop {
             _ = self.ledger.origin().await;
-            sleep(SLOT).await;
+            sleep(self.ledger.timing().slot()).await;
             let origin = self.ledger.catalogue.borrow().origin;
             if let Some(origin) = origin
                 && archive
@@ -272,11 +271,11 @@ impl Keeper {
                     match self.ledger.archive.receipts(slot).await {
                         Ok(stored) if own.is_subset(&stored) => break,
                         Ok(_) => break self.suspect(slot),
-                        Err(_) => sleep(SLOT).await,
+                        Err(_) => sleep(self.ledger.timing().slot()).await,
                     }
                 }
             }
-            sleep(24 * RETENTION).await;
+            sleep(Duration::from_hours(24)).await;
         }
     }
 
@@ -318,7 +317,11 @@ impl Keeper {
             let start = snapshot.decisions.get(slot)?.info.start;
             let now = snapshot.schedule.slots.values().next_back().map_or(start, |info| info.start);
             let is_latest = snapshot.decisions.latest()?.info.slot == slot;
-            Some((now.since(start) + SLOT > RETENTION, !is_latest, slot))
+            Some((
+                now.since(start) + self.ledger.timing().slot() > self.ledger.timing().custody(),
+                !is_latest,
+                slot,
+            ))
         })
     }
 
@@ -383,7 +386,7 @@ impl Keeper {
                 Ok(())
             };
             _ = count.await;
-            sleep(SLOT).await;
+            sleep(self.ledger.timing().slot()).await;
         }
     }
 
@@ -446,7 +449,8 @@ impl Keeper {
                     Ok(()) => (0, AUDIT_AGAIN_AFTER),
                     Err(_) => (
                         failures(slot) + 1,
-                        AUDIT_AGAIN_AFTER.min(SLOT * (1 << failures(slot).min(8))),
+                        AUDIT_AGAIN_AFTER
+                            .min(self.ledger.timing().slot() * (1 << failures(slot).min(8))),
                     ),
                 };
             tried.insert(slot, (failures, Instant::now() + wait));
@@ -457,7 +461,7 @@ impl Keeper {
     /// before it. The first round starts anywhere, so that frequent restarts leave no part out.
     async fn check_history(&self, mut skipped_share: f64) {
         loop {
-            sleep(SLOT).await;
+            sleep(self.ledger.timing().slot()).await;
             let listed = self.ledger.archive.recorded_slots().try_collect::<BTreeSet<_>>().await;
             let Ok(mut slots) = listed else { continue };
             // An archive that goes back loses whole runs of records, to which no other leads.

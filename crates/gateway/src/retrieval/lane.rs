@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_runtime::tasks;
-use larkspur_wire::SLOT;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
@@ -24,7 +23,7 @@ const SMALL_BYTES_MAX: usize = 64 << 10;
 const BYTES_PER_S_MIN: f64 = 4096.0;
 /// How long a failure is reported, whatever succeeds meanwhile. What has failed is tried again sooner,
 /// so a store that fails only some requests shows as failing without a break.
-const FAILURE_LASTS: Duration = SLOT.saturating_mul(2);
+const FAILURE_LASTS: Duration = Duration::from_secs(24);
 
 /// The reads from a store, or the writes to it.
 pub(super) struct Lane {

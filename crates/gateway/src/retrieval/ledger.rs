@@ -18,7 +18,7 @@ use larkspur_chain_view::decisions::Contradiction;
 use larkspur_chain_view::state::NodeState;
 use larkspur_runtime::compute::compute;
 use larkspur_runtime::watch;
-use larkspur_wire::{Certificate, Decision, RETENTION, Time};
+use larkspur_wire::{Certificate, Decision, Time, Timing};
 use tokio::time::{sleep, timeout};
 
 use super::archive::{Archive, ArchiveError, blocks_around};
@@ -61,6 +61,11 @@ pub struct Ledger {
 }
 
 impl Ledger {
+    /// The chain's timing.
+    pub fn timing(&self) -> Timing {
+        self.archive.network.timing
+    }
+
     /// The ledger in `archive`, whose index has volumes of `volume_slots`. It reads nothing yet.
     pub fn new(
         archive: Archive,
@@ -68,7 +73,7 @@ impl Ledger {
         custodians: Arc<dyn Custodians>,
         volume_slots: u64,
     ) -> Self {
-        let catalogue = watch::Sender::new(Catalogue::new(volume_slots));
+        let catalogue = watch::Sender::new(Catalogue::new(volume_slots, archive.network.timing));
         Self { archive, catalogue, state, notebook: Notebook::default(), custodians }
     }
 
@@ -177,7 +182,7 @@ impl Ledger {
     pub(super) fn has_unvetted(&self, catalogue: &Catalogue) -> bool {
         let told: Vec<_> = self.state.read(|snapshot| snapshot.decisions.iter().cloned().collect());
         let latest = catalogue.recent.values().next_back().map_or(Time(0), |record| record.start);
-        told.iter().filter(|it| latest.since(it.info.start) < RETENTION).any(|it| {
+        told.iter().filter(|it| latest.since(it.info.start) < self.timing().custody()).any(|it| {
             catalogue.is_settled(it.info.slot) && catalogue.settling(it.settles()).is_none()
         })
     }
@@ -410,8 +415,11 @@ impl Ledger {
     pub(super) fn first_served(&self) -> Option<u64> {
         self.state.read(|snapshot| {
             let latest = snapshot.schedule.slots.values().next_back()?.start;
-            let served =
-                snapshot.schedule.slots.values().find(|info| latest.since(info.start) < RETENTION);
+            let served = snapshot
+                .schedule
+                .slots
+                .values()
+                .find(|info| latest.since(info.start) < self.timing().custody());
             Some(served?.slot)
         })
     }

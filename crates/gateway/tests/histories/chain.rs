@@ -66,7 +66,8 @@ impl Chain {
 
     pub fn of(network: Network, bug: Option<Bug>) -> Arc<Self> {
         let (slots, decisions, custody, published) = Default::default();
-        let (queue, are_custodians_down, spoils_blobs) = (Queue::new(network.side), false, false);
+        let (queue, are_custodians_down, spoils_blobs) =
+            (Queue::new(network.side, network.timing), false, false);
         let truth = Truth {
             slots,
             decisions,
@@ -119,7 +120,8 @@ impl Chain {
 
     /// Hands over to a builder that has never built, and that has read the table of `blob` if it is given.
     pub fn change_builder(&self, blob: Option<&[Payload]>) {
-        let (mut queue, mut truth) = (Queue::new(self.network.side), self.truth());
+        let (mut queue, mut truth) =
+            (Queue::new(self.network.side, self.network.timing), self.truth());
         if let Some((blob, last)) = blob.zip(truth.slots.last()) {
             queue.follow(
                 last.start + SLOT,

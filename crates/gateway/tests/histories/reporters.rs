@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_chain_view::progress::{Progress, furthest};
-use larkspur_chain_view::snapshot::CLIENT_LAG_MAX;
+use larkspur_chain_view::snapshot::client_lag_max;
 use larkspur_wire::{NOTICE, SLOT};
 use rand::RngExt;
 use rand::rngs::StdRng;
@@ -32,7 +32,7 @@ impl Reporter {
         let heard_by = chain.now() - self.lag;
         let progress = {
             let truth = chain.truth();
-            let begun_by = heard_by + NOTICE - CLIENT_LAG_MAX;
+            let begun_by = heard_by + NOTICE - client_lag_max(<_>::default());
             let begun = truth.slots.iter().rfind(|info| info.start <= begun_by)?.slot + self.ahead;
             let decided_by = heard_by - self.decisions_lag;
             let decided = truth.decisions.iter().rfind(|(_, at)| *at <= decided_by);

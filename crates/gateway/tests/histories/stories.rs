@@ -117,7 +117,7 @@ async fn a_decision_that_comes_just_before_the_next_slot_does_not_publish_a_payl
 async fn after_days_of_full_tables_the_index_has_every_digest_and_no_other() {
     let days: u64 = std::env::var("DAYS").map_or(1, |days| days.parse().unwrap());
     let archive = Archive::new(Arc::new(InMemory::new()), NETWORK);
-    let (mut catalogue, mut rng) = (Catalogue::new(VOLUME_SLOTS), rng());
+    let (mut catalogue, mut rng) = (Catalogue::new(VOLUME_SLOTS, <_>::default()), rng());
     // One digest is in every table, so that its entries fill several pages.
     let (common, mut samples) = (Digest(rng.random()), Vec::new());
     for slot in 0..days * 7200 {

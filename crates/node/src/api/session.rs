@@ -14,11 +14,11 @@ use larkspur_runtime::{InputSender, system_time};
 use larkspur_store::Folder;
 use larkspur_text::json::{Hex, SlotJson};
 use larkspur_wire::{
-    Contradiction, Identity, Network, SLOT, SLOT_NUMBER_MAX, SlotInfo, ValidatorSet,
+    Contradiction, Identity, Network, SLOT_NUMBER_MAX, SlotInfo, Timing, ValidatorSet,
 };
 
-/// How many slots are kept to compare later input with: somewhat more than an hour's.
-const SLOTS_KEPT: usize = 320;
+/// How many announcements are remembered beyond those of the custody period.
+const SLOTS_SPARE: usize = 20;
 /// How far ahead a slot may start. One wrong start time would otherwise block all later slots.
 pub(super) const NOTICE_MAX: Duration = Duration::from_secs(60);
 
@@ -82,7 +82,9 @@ impl Session {
         if told.is_none() && !joining {
             return Err(must_join("the node has not joined since it started"));
         }
-        let before = told.clone().unwrap_or_else(|| Announcements::new(self.api.me));
+        let before = told
+            .clone()
+            .unwrap_or_else(|| Announcements::new(self.api.me, self.api.network.timing));
         let before = before.with_sets(&sets).map_err(refuse)?;
         // A client that joins again may well list more than the hour.
         let slots = slots.into_iter().filter(|text| !before.registry.has_forgotten(text.slot()));
@@ -167,7 +169,8 @@ impl Session {
     /// Gives a slot its validator set, and checks what can be checked of one slot alone.
     fn complete(&self, text: SlotJson, registry: &Registry) -> Result<Arc<SlotInfo>, Problem> {
         let set = registry.set_of(text.slot()).ok_or(Conflict::NoSet(text.slot()));
-        let (info, network) = (text.with(set.map_err(refuse)?.clone()), &self.api.network);
+        let (info, network) =
+            (text.with(set.map_err(refuse)?.clone(), self.api.network.timing), &self.api.network);
         let fault = if info.slot > SLOT_NUMBER_MAX {
             "its number does not fit the 32 bits that datagrams have for it"
         } else if info.start > system_time() + NOTICE_MAX {
@@ -195,8 +198,8 @@ fn refuse(conflict: Conflict) -> Problem {
 enum Conflict {
     #[error("slot {0} has been announced with other values")]
     Differs(u64),
-    #[error("slot {1} does not start at least 12 s after slot {0}")]
-    TooClose(u64, u64),
+    #[error("slot {1} does not start at least {seconds} s after slot {0}, as this node's `network.slot_ms` demands", seconds = .2.as_secs_f64())]
+    TooClose(u64, u64, Duration),
     #[error("slot {0} has no validator set; post one to /chain/v1/validators first")]
     NoSet(u64),
     #[error("`previous` skips slot {0}, which has been announced")]
@@ -212,11 +215,12 @@ enum Conflict {
 struct Announcements {
     slots: BTreeMap<u64, Arc<SlotInfo>>,
     registry: Registry,
+    timing: Timing,
 }
 
 impl Announcements {
-    fn new(me: impl Into<Option<Identity>>) -> Self {
-        Self { slots: BTreeMap::new(), registry: Registry::new(me, <_>::default()) }
+    fn new(me: impl Into<Option<Identity>>, timing: Timing) -> Self {
+        Self { timing, slots: BTreeMap::new(), registry: Registry::new(me, timing) }
     }
 
     fn with_sets(mut self, sets: &[Arc<ValidatorSet>]) -> Result<Self, Conflict> {
@@ -238,14 +242,14 @@ impl Announcements {
             let before = self.slots.range(..info.slot).next_back().map(|(_, it)| (it, &info));
             let after = self.slots.range(info.slot..).next().map(|(_, it)| (&info, it));
             let mut neighbours = before.into_iter().chain(after);
-            if let Some((first, second)) = neighbours.find(|(a, b)| b.start < a.start + SLOT) {
-                return Err(Conflict::TooClose(first.slot, second.slot));
+            if let Some((first, second)) = neighbours.find(|(a, b)| b.start < a.end()) {
+                return Err(Conflict::TooClose(first.slot, second.slot, self.timing.slot()));
             }
             self.slots.insert(info.slot, info.clone());
             self.registry.add_slot(&info)?;
             new.push(info);
         }
-        while self.slots.len() > SLOTS_KEPT {
+        while self.slots.len() > self.timing.slots_in(self.timing.custody()) + SLOTS_SPARE {
             self.slots.pop_first();
         }
         Ok((self, new))
@@ -257,6 +261,8 @@ mod tests {
     use larkspur_chain_view::testing;
     use larkspur_wire::Time;
 
+    use larkspur_wire::SLOT;
+
     use super::*;
 
     fn slot(slot: u64, randomness: u8) -> Arc<SlotInfo> {
@@ -266,7 +272,7 @@ mod tests {
 
     #[test]
     fn a_slot_may_be_repeated_skipped_or_late_but_never_changed_or_squeezed_in() {
-        let (told, _) = Announcements::new(testing::BUILDER.identity())
+        let (told, _) = Announcements::new(testing::BUILDER.identity(), Timing::DEFAULT)
             .with(vec![slot(1, 0), slot(3, 0)])
             .unwrap();
         let new = |slots| told.clone().with(slots).map(|(_, new)| new);
@@ -274,7 +280,7 @@ mod tests {
         assert_eq!(new(vec![slot(4, 0), slot(3, 9)]), Err(Conflict::Differs(3)));
         assert_eq!(new(vec![slot(2, 0), slot(0, 0)]), Ok(vec![slot(2, 0), slot(0, 0)]));
         let at = |start| Arc::new(SlotInfo { start, ..SlotInfo::clone(&slot(2, 0)) });
-        assert_eq!(new(vec![at(slot(1, 0).start)]), Err(Conflict::TooClose(1, 2)));
-        assert_eq!(new(vec![at(slot(3, 0).start)]), Err(Conflict::TooClose(2, 3)));
+        assert_eq!(new(vec![at(slot(1, 0).start)]), Err(Conflict::TooClose(1, 2, SLOT)));
+        assert_eq!(new(vec![at(slot(3, 0).start)]), Err(Conflict::TooClose(2, 3, SLOT)));
     }
 }

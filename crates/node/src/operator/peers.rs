@@ -18,7 +18,7 @@ use larkspur_discovery::Service;
 use larkspur_protocol::{AddressBook, Endpoint, Machine, Role};
 use larkspur_runtime::{Handle, system_time};
 use larkspur_store::RealFolder;
-use larkspur_wire::{Contact, SLOT, Time};
+use larkspur_wire::{Contact, Time};
 use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::sleep;
 
@@ -144,7 +144,7 @@ pub(super) async fn save(folder: RealFolder, remembered: Arc<AddressBook>, state
 pub(super) async fn save_records(folder: RealFolder, service: Arc<Service>, state: NodeState) {
     let mut saved = Vec::new();
     loop {
-        sleep(SLOT).await;
+        sleep(state.timing().slot()).await;
         state.wait_until_idle().await;
         let peers = state.read(|snapshot| snapshot.peers.clone());
         let mut records = service.informants.among(&peers, service.discv5().table_entries_enr());

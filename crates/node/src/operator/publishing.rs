@@ -85,7 +85,7 @@ pub(super) async fn publish(
             state.update(|snapshot| snapshot.taken_earlier = Some(info.slot));
             continue;
         }
-        let start = slot_start(info.start, system_time);
+        let start = slot_start(info.start, info.timing.notice(), system_time);
         save(&taken, &state).await;
         own_blobs.open(slot);
         start.await;

@@ -8,7 +8,7 @@ use larkspur_chain_view::snapshot::Snapshot;
 use larkspur_chain_view::state::NodeState;
 use larkspur_protocol::{Confirm, Input};
 use larkspur_runtime::InputSender;
-use larkspur_wire::{Ground, SLOT, Validator, Verdict};
+use larkspur_wire::{Ground, Validator, Verdict};
 
 /// How many of the newest verdicts may have had a confirmation pending. One that is still coming at its
 /// slot's end can take three minutes more.
@@ -19,7 +19,7 @@ const VERDICTS_RESUMED: usize = 20;
 fn is_custody_over(snapshot: &Snapshot, slot: u64, retention: Duration) -> bool {
     let known = snapshot.schedule.slots.keys().chain(snapshot.log.verdicts.keys());
     let later: BTreeSet<_> = known.filter(|&&it| it > slot).collect();
-    later.len() as u64 > retention.as_secs().div_ceil(SLOT.as_secs())
+    later.len() > snapshot.schedule.timing.slots_in(retention)
 }
 
 /// Starts again the confirmations that this node may have been busy with when it last stopped.
@@ -67,7 +67,7 @@ mod tests {
     use larkspur_grid::Commitment;
     use larkspur_protocol::BlobLabel;
     use larkspur_runtime::Observer;
-    use larkspur_wire::{HeaderId, Heard, RETENTION, Reason, SlotInfo, SyncedVerdict, Time};
+    use larkspur_wire::{HeaderId, Heard, RETENTION, Reason, SLOT, SlotInfo, SyncedVerdict, Time};
 
     use super::*;
 

@@ -132,9 +132,14 @@ pub fn run_member(config: &str) -> Result<()> {
         let (population, handle) = (population.clone(), handle.clone());
         let address = participants.contact(who).expect("a builder has a contact").address;
         let side = participants.chain().network.side;
-        let offers =
-            OfferServer::start(address, side, &seed, Gateways::Any, small_blob_bytes(&population))
-                .map_err(doing(address))?;
+        let offers = OfferServer::start(
+            address,
+            (side, population.timing()),
+            &seed,
+            Gateways::Any,
+            small_blob_bytes(&population),
+        )
+        .map_err(doing(address))?;
         let heeding = offers.clone();
         let following = ChainClient(config.chain).follow_decisions(move |decision| {
             heeding.heed(&decision);

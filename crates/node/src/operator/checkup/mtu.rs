@@ -7,7 +7,8 @@ use larkspur_chain_view::state::NodeState;
 use larkspur_grid::{Side, proven_page_bytes};
 use larkspur_protocol::{Event, EventKind, Input, Output};
 use larkspur_runtime::Observer;
-use larkspur_wire::{HEADERS_BYTES, Header, SLOT, Time};
+use larkspur_wire::{HEADERS_BYTES, Header, Time};
+use std::time::Duration;
 
 /// What a packet with a page has besides the page, its path and the header: IP and UDP, the envelope,
 /// and the message's own fields.
@@ -39,12 +40,12 @@ impl PathMtu {
 impl Period {
     /// What a period shows that ends `now`, with an accepted blob. A short one shows no fault, since a
     /// client that catches up sends many decisions at once.
-    fn judge(&self, now: Time, page_packet: usize) -> Option<Finding> {
+    fn judge(&self, now: Time, page_packet: usize, slot: Duration) -> Option<Finding> {
         let longest = self.longest_packet;
         if self.has_header || longest >= page_packet {
             return Some(Check::Mtu.passed("long packets get in"));
         }
-        (longest > 0 && now.since(self.began?) >= SLOT / 2).then(|| {
+        (longest > 0 && now.since(self.began?) >= slot / 2).then(|| {
             Check::Mtu.failed(format!(
                 "the chain accepted a blob, but no header came, nor any packet over {longest} bytes: \
                  if a tunnel or a firewall drops long packets or fragments, let 1,500 bytes through"
@@ -66,8 +67,9 @@ impl Observer for PathMtu {
                 // Nobody sends a header to a node that is not in the set.
                 let is_owed =
                     self.state.read(|now| now.outlook.is_some_and(|own| own.is_validator));
-                if let Some(finding) =
-                    ended.judge(now, self.page_packet).filter(|_| is_owed && accepted.is_some())
+                if let Some(finding) = ended
+                    .judge(now, self.page_packet, self.state.timing().slot())
+                    .filter(|_| is_owed && accepted.is_some())
                 {
                     self.state.update(|snapshot| _ = snapshot.findings.insert(Check::Mtu, finding));
                 }
@@ -87,13 +89,15 @@ impl Observer for PathMtu {
 mod tests {
     use larkspur_chain_view::finding::Outcome;
 
+    use larkspur_wire::SLOT;
+
     use super::*;
 
     #[test]
     fn only_a_whole_slot_of_short_packets_without_a_header_fails_the_mtu_check() {
         let outcome = |longest_packet, has_header, length| {
             let period = Period { began: Some(Time(0)), longest_packet, has_header };
-            period.judge(Time(0) + length, 1325).map(|finding| finding.outcome)
+            period.judge(Time(0) + length, 1325, SLOT).map(|finding| finding.outcome)
         };
         assert_eq!(outcome(1280, false, SLOT), Some(Outcome::Failed));
         assert_eq!(outcome(1280, true, SLOT), Some(Outcome::Passed));

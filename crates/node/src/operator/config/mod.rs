@@ -9,7 +9,7 @@ use std::time::Duration;
 use larkspur_gateway::ArchiveConfig;
 use larkspur_protocol::NodeSettings;
 use larkspur_text::json::{Hex, NetworkJson};
-use larkspur_wire::{Network, RETENTION, Validator};
+use larkspur_wire::{Network, Timing, Validator};
 use serde::{Deserialize, Serialize};
 
 pub use self::sections::*;
@@ -64,9 +64,9 @@ pub struct Config {
     /// Where a node keeps its verdicts and its custody.
     #[serde(default = "default_data_dir")]
     pub data_dir: PathBuf,
-    /// For how many seconds a node keeps and serves its lines of a blob.
-    #[serde(default = "default_custody_s")]
-    pub custody_s: u32,
+    /// For how many seconds a node keeps and serves its lines of a blob, if that is less than
+    /// `network.custody_s`. Only tests have a use for it.
+    pub custody_s: Option<u64>,
     /// A key that has been removed. It is still read, so that the error can say what to do.
     #[serde(default, skip_serializing)]
     pub on_denial: Option<String>,
@@ -112,10 +112,6 @@ fn default_data_dir() -> PathBuf {
     "data".into()
 }
 
-fn default_custody_s() -> u32 {
-    RETENTION.as_secs() as u32
-}
-
 impl Config {
     /// A configuration with every default.
     pub fn new(
@@ -134,7 +130,7 @@ impl Config {
             validator_key: None,
             network_key_files: Vec::new(),
             data_dir,
-            custody_s: default_custody_s(),
+            custody_s: None,
             on_denial: None,
             silence: None,
             randomness_lead_s: None,
@@ -198,7 +194,7 @@ impl Config {
             (lead_s, _) => lead_s.unwrap_or(0),
         };
         Ok(NodeSettings {
-            retention: Some(Duration::from_secs(self.custody_s.into())),
+            retention: self.custody_s.map(Duration::from_secs),
             ignores_silence: self.silence == Some(Silence::Ignore),
             randomness_lead: Duration::from_secs(lead_s.into()),
             confirm: self.confirm.into(),
@@ -231,18 +227,28 @@ impl Config {
         let (Self { link, gateway, .. }, net) = (self, Network::from(self.network));
         let (is_rate, rate) = (|mbit| (0.1..=1e6).contains(&mbit), "must be from 0.1 to 1000000");
         let samples_max = net.side.get().pow(2) as u32 / 2;
+        // A put needs a slot to wait for and a slot to be in, and then that slot's deadline.
+        let least_s =
+            (2 * net.timing.slot() + net.timing.deadline()).as_millis().div_ceil(1000) as u64;
+        let patience_s = least_s..=160.max(2 * least_s);
+        let patience_rule = format!("must be from {least_s} to {}", patience_s.end());
         let rules = [
             (self.on_denial.is_none(), "on_denial", ON_DENIAL_ADVICE),
-            (self.custody_s <= 3600, "custody_s", "must be at most 3600: no older slot is served"),
+            (
+                self.custody_s <= Some(net.timing.custody().as_secs()),
+                "custody_s",
+                "must be at most `network.custody_s`: no older slot is served",
+            ),
+            (
+                self.custody_s.is_none() || net.timing.custody() == Timing::DEFAULT.custody(),
+                "custody_s",
+                "must be left out: it would cut short what `network.custody_s` promises",
+            ),
             (self.randomness_lead_s <= Some(1800), "randomness_lead_s", "must be at most 1800"),
             (is_rate(link.up_mbit), "link.up_mbit", rate),
             (is_rate(link.down_mbit), "link.down_mbit", rate),
             (is_rate(gateway.read_mbit), "gateway.read_mbit", rate),
-            (
-                (28..=160).contains(&gateway.patience_s),
-                "gateway.patience_s",
-                "must be from 28 to 160",
-            ),
+            (patience_s.contains(&gateway.patience_s), "gateway.patience_s", &patience_rule),
             (
                 self.holdable_bytes.is_none_or(|it| it == 0 || it >= 1024),
                 "holdable_bytes",

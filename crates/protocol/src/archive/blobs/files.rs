@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use larkspur_grid::Commitment;
-use larkspur_wire::{Band, HeaderId, Time};
+use larkspur_wire::{Band, HeaderId, Time, Timing};
 
 use super::confirmer::Cause;
 use crate::archive::Archive;
@@ -19,7 +19,7 @@ use crate::archive::inventory::Entry;
 use crate::archive::serve::Shelf;
 use crate::endpoint::Env;
 use crate::machine::{BlobLabel, Custody, DiskError, DiskRequest, EventKind};
-use crate::tuning::archive::{RETRY_MAX, SCRUB_PASS_SLOTS};
+use crate::tuning::archive::{RETRY_MAX, scrub_pass_slots};
 use crate::tuning::blobs::FAILED_READS_MAX;
 
 /// What is known of the file of one slot's blob.
@@ -142,11 +142,11 @@ impl BlobFiles {
     }
 
     /// Gives a few blobs their turn to be read back, from the newest to the oldest.
-    fn take_turns(&mut self) {
+    fn take_turns(&mut self, timing: Timing) {
         if self.to_scrub.is_empty() {
             let older = self.files.range(..self.scrubbed).rev();
             let in_turn = older.chain(self.files.iter().rev()).map(|(&slot, _)| slot);
-            self.to_scrub.extend(in_turn.take(self.files.len().div_ceil(SCRUB_PASS_SLOTS)));
+            self.to_scrub.extend(in_turn.take(self.files.len().div_ceil(scrub_pass_slots(timing))));
             self.scrubbed = self.to_scrub.back().copied().unwrap_or(0);
         }
     }
@@ -167,7 +167,7 @@ impl Archive {
         listed: &Result<Vec<(u64, Option<BlobLabel>)>, DiskError>,
     ) {
         self.blobs.files.is_listing = false;
-        self.blobs.files.take_turns();
+        self.blobs.files.take_turns(self.inventory.timing);
         let Ok(listed) = listed else { return };
         let is_gone = |slot: &u64| listed.binary_search_by_key(slot, |it| it.0).is_err();
         for slot in self.blobs.files.slots().filter(is_gone).collect::<Vec<_>>() {
@@ -198,7 +198,7 @@ impl Archive {
             }
         }
         if std::mem::take(&mut self.blobs.files.is_unlisted) {
-            self.blobs.files.take_turns();
+            self.blobs.files.take_turns(self.inventory.timing);
         }
         self.review_soon(env);
     }
