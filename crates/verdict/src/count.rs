@@ -34,6 +34,8 @@ pub struct Count {
     colluders: u32,
     /// How many peers each group has.
     sizes: Vec<u32>,
+    /// The same, in ascending order.
+    sorted_sizes: Vec<u32>,
     /// How many groups have no honest "yes" if the blob cannot be rebuilt.
     unheld: u32,
     /// How many honest peers may crash after they have said "yes".
@@ -111,10 +113,14 @@ impl Count {
                 .filter_map(move |(peers, group)| Some((*peers.get(round)?, (round as u32, group))))
         });
         let (order, places) = turns.unzip();
+        let sizes: Vec<_> = groups.iter().map(|group| group.len() as u32).collect();
+        let mut sorted_sizes = sizes.clone();
+        sorted_sizes.sort_unstable();
         Self {
             validators: premises.validators,
             colluders: premises.colluders,
-            sizes: groups.iter().map(|group| group.len() as u32).collect(),
+            sizes,
+            sorted_sizes,
             unheld,
             crashes: 0,
             crashed: 0,
@@ -193,7 +199,9 @@ impl Count {
         // It is in units of 1 / `all`, so that it is whole.
         let lead = |(&yeses, turns)| i64::from(yeses) * all - turns * colluders;
         let lead: i64 = least(yeses.iter().zip(turns()).map(lead).collect());
-        let (fewest, most) = (least(turns().collect()), -least(turns().map(|it| -it).collect()));
+        let ascending = self.sorted_sizes.iter().map(|&size| i64::from(size.min(rounds)));
+        let fewest: i64 = ascending.clone().take(self.unheld as usize).sum();
+        let most = ascending.rev().take(self.unheld as usize).sum();
         let reached = u64::from(rounds) * self.sizes.len() as u64;
         let crashes = (u64::from(self.crashes) * reached).div_ceil(self.order.len() as u64);
         let crashes = crashed.max(self.crashes.min(crashes as u32));
