@@ -257,7 +257,7 @@ impl Contents {
         for chunk in &self.head {
             let part = within(chunk.len());
             if !part.is_empty() {
-                bytes.extend(&chunk.bytes()[part]);
+                chunk.append_to(&mut bytes, part);
             }
         }
         bytes.extend(&self.tail[within(self.tail.len())]);

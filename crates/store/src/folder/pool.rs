@@ -4,6 +4,7 @@
 //! files a slot. Even those come to tens of gigabytes an hour, so a pool can keep them in a
 //! temporary file, where it reuses the room of those that every folder has deleted.
 
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 use std::{fs, io};
@@ -90,14 +91,16 @@ impl Chunk {
         self.length
     }
 
-    pub(super) fn bytes(&self) -> Vec<u8> {
+    /// Appends a `part` of its bytes to `output`.
+    pub(super) fn append_to(&self, output: &mut Vec<u8>, part: Range<usize>) {
         match (self.place.wait(), &self.pool.0.spill) {
-            (Place::Memory(bytes), _) => bytes.clone(),
+            (Place::Memory(bytes), _) => output.extend_from_slice(&bytes[part]),
             (Place::Spilled { offset }, file) => {
-                let mut bytes = vec![0; self.length];
+                let (start, offset) = (output.len(), offset + part.start as u64);
+                output.resize(start + part.len(), 0);
                 let file = file.as_ref().expect("only a pool with a file spills");
-                file.read_exact_at(&mut bytes, *offset).expect("the host's own disk has failed");
-                bytes
+                file.read_exact_at(&mut output[start..], offset)
+                    .expect("the host's own disk has failed");
             }
         }
     }
