@@ -6,57 +6,88 @@
 //!
 //! Invariant: the manifest is the one that [`Grid::commit`](crate::Grid::commit) gives.
 
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
 use rayon::prelude::*;
 
 use crate::code::Extender;
 use crate::commitment::Context;
-use crate::geometry::{CELL_BYTES, Column};
+use crate::geometry::{CELL_BYTES, Column, Side};
 use crate::hash::{Domain, Hash};
 use crate::layout::Layout;
 use crate::manifest::Manifest;
 use crate::tree::LineTree;
 
-/// How many adjacent columns one task takes. It also hashes each row's subtree over them.
-const STRIP_COLUMNS: usize = 4;
+/// How many adjacent lines one task takes. Their cells are gathered from the other axis in runs of so
+/// many, and a task for columns also hashes each row's subtree over them.
+const STRIP_LINES: usize = 4;
+
+const _: () = assert!(Side::MIN.half().is_multiple_of(STRIP_LINES));
+
+type Strip = [Extender; STRIP_LINES];
+
+/// The memory that earlier commitments have used, which is about the size of the largest blob. Fresh
+/// pages take a quarter of a commitment's time, and more threads hardly get them any sooner.
+static SPARE: Mutex<Vec<Strip>> = Mutex::new(Vec::new());
+
+fn spare() -> MutexGuard<'static, Vec<Strip>> {
+    SPARE.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Adjacent lines of `half` cells, from one of these `runs` of cells for each place along them.
+fn gather<'a>(half: usize, runs: impl Iterator<Item = &'a [u8]>) -> Strip {
+    let mut strip = spare().pop().unwrap_or_default();
+    strip.iter_mut().for_each(|line| line.reset(half, CELL_BYTES));
+    for mut cells in runs.map(|run| run.chunks(CELL_BYTES)) {
+        strip.iter_mut().for_each(|line| line.push(cells.next().unwrap_or_default()));
+    }
+    strip
+}
+
+/// The cells of `line` that the strip with this `index` crosses, as far as the line goes.
+fn run(line: &[u8], index: usize) -> &[u8] {
+    line.chunks(STRIP_LINES * CELL_BYTES).nth(index).unwrap_or_default()
+}
 
 /// The manifest of a `blob` that fits the grid.
 pub(crate) fn manifest(context: Context, blob: &[u8]) -> Manifest {
     let (half, layout) = (context.side.half(), Layout::new(context.side, blob.len()));
     let data_column = |column: usize| &blob[layout.blob_range(Column(column as u16))];
-    let extender = || Extender::new(half, CELL_BYTES);
 
-    let extend_row = |row: usize| {
-        let mut cells = extender();
-        cells.load(
-            (0..half)
-                .map(|column| data_column(column).chunks(CELL_BYTES).nth(row).unwrap_or_default()),
-        );
-        cells.extend();
-        cells
+    let extend_rows = |index| {
+        let mut rows = gather(half, (0..half).map(|column| run(data_column(column), index)));
+        rows.iter_mut().for_each(Extender::extend);
+        rows
     };
-    let parity_rows: Vec<_> = (0..layout.used_rows()).into_par_iter().map(extend_row).collect();
+    let row_strips = 0..layout.used_rows().div_ceil(STRIP_LINES);
+    let parity_rows: Vec<Strip> =
+        row_strips.into_par_iter().with_max_len(1).map(extend_rows).collect();
 
     let domain = context.bind(Domain::CELL);
-    let hash_column = |cells: &mut Extender, column: usize| {
-        match column.checked_sub(half) {
-            None => cells.load(data_column(column).chunks(CELL_BYTES)),
-            Some(index) => cells.load(
-                parity_rows.iter().map(|row| &row.bytes()[index * CELL_BYTES..][..CELL_BYTES]),
-            ),
-        }
+    let hash_column = |cells: &mut Extender| {
+        cells.pad();
         let upper = domain.hash_chunks::<CELL_BYTES>(cells.bytes());
         cells.extend();
         [upper, domain.hash_chunks::<CELL_BYTES>(cells.bytes())].concat()
     };
-    let width = STRIP_COLUMNS.min(2 * half);
-    let hash_strip = |cells: &mut Extender, strip: usize| {
-        let columns = strip * width..(strip + 1) * width;
-        let leaves: Vec<_> = columns.map(|column| hash_column(cells, column)).collect();
+    let hash_columns = |index: usize| {
+        let mut columns;
+        if let Some(index) = index.checked_sub(half / STRIP_LINES) {
+            columns = gather(half, parity_rows.iter().flatten().map(|row| run(row.bytes(), index)));
+        } else {
+            columns = gather(half, std::iter::empty());
+            for (cells, column) in columns.iter_mut().zip(index * STRIP_LINES..) {
+                data_column(column).chunks(CELL_BYTES).for_each(|cell| cells.push(cell));
+            }
+        }
+        let leaves: Vec<_> = columns.iter_mut().map(hash_column).collect();
+        spare().push(columns);
         let column_roots: Vec<_> = leaves.iter().map(|leaves| LineTree::root_of(leaves)).collect();
         (across(leaves), column_roots)
     };
-    let strips = (0..2 * half / width).into_par_iter().map_init(extender, hash_strip);
+    let strips = (0..2 * half / STRIP_LINES).into_par_iter().with_max_len(1).map(hash_columns);
     let (subtrees, column_roots): (Vec<_>, Vec<_>) = strips.unzip();
+    spare().extend(parity_rows);
     let subtrees = subtrees.into_par_iter().chunks(8).map(across).collect();
 
     let roots = [across(subtrees), column_roots.concat()].concat();

@@ -43,16 +43,18 @@ fn main() {
         ("commonware RS BLAKE3 2x", |name, blob| reed_solomon::<Blake3>(name, blob, 2)),
         ("larkspur 4x", larkspur),
     ];
-    println!("ms on {} threads: median (least to most)", rayon::current_num_threads());
+    println!("ms on {} threads: median (least to most), and the first call", rayon::current_num_threads());
     contenders
         .iter()
         .filter(|(name, _)| name.contains(&wanted))
         .for_each(|(name, run)| run(name, &blob));
 }
 
-/// Runs `work` once to warm up, and then at least three times and for at least two seconds.
+/// Runs `work` once with nothing warmed up, and then at least three times and for at least two seconds.
 fn time<T>(name: &str, step: &str, work: impl Fn() -> T) -> T {
+    let began = Instant::now();
     let (result, mut times) = (work(), Vec::new());
+    let first = began.elapsed().as_millis();
     while times.len() < 3 || times.iter().sum::<Duration>() < Duration::from_secs(2) {
         let began = Instant::now();
         let _kept = std::hint::black_box(work());
@@ -61,7 +63,7 @@ fn time<T>(name: &str, step: &str, work: impl Fn() -> T) -> T {
     times.sort();
     let [median, least, most] =
         [times.len() / 2, 0, times.len() - 1].map(|at| times[at].as_secs_f64() * 1e3);
-    println!("{name} {step}: {median:.1} ({least:.1} to {most:.1})");
+    println!("{name} {step}: {median:.1} ({least:.1} to {most:.1}), {first}");
     result
 }
 

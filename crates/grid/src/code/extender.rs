@@ -3,6 +3,7 @@
 use super::kernel::{BLOCK_BYTES, Task};
 
 /// `k` shards, which are either data or its first `k` parity shards.
+#[derive(Default)]
 pub(crate) struct Extender {
     shard_bytes: usize,
     buffer: Vec<u8>,
@@ -12,27 +13,31 @@ pub(crate) struct Extender {
 }
 
 impl Extender {
-    /// Room for `k` shards, which must be a power of two.
-    pub fn new(k: usize, shard_bytes: usize) -> Self {
+    /// Drops its shards, and makes room for `k`, which must be a power of two.
+    pub fn reset(&mut self, k: usize, shard_bytes: usize) {
         assert!(k.is_power_of_two() && shard_bytes.is_multiple_of(BLOCK_BYTES));
-        let buffer = Vec::<u8>::with_capacity(k * shard_bytes + BLOCK_BYTES);
-        let start = buffer.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
-        Self { shard_bytes, buffer, start, end: start + k * shard_bytes }
+        self.buffer.clear();
+        self.buffer.reserve_exact(k * shard_bytes + BLOCK_BYTES);
+        self.start = self.buffer.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
+        (self.shard_bytes, self.end) = (shard_bytes, self.start + k * shard_bytes);
+        self.buffer.resize(self.start, 0);
     }
 
-    /// Takes up to `k` shards of data. Those that are short or missing are padded with zeros.
-    pub fn load<'a>(&mut self, shards: impl Iterator<Item = &'a [u8]>) {
-        self.buffer.resize(self.start, 0);
-        for shard in shards {
-            let end = self.buffer.len() + self.shard_bytes;
-            self.buffer.extend_from_slice(shard);
-            self.buffer.resize(end, 0);
-        }
+    /// Takes the next shard of data, and pads it with zeros if it is short.
+    pub fn push(&mut self, shard: &[u8]) {
+        let end = self.buffer.len() + self.shard_bytes;
+        self.buffer.extend_from_slice(shard);
+        self.buffer.resize(end, 0);
+    }
+
+    /// Takes zeros for all the data that it still lacks.
+    pub fn pad(&mut self) {
         self.buffer.resize(self.end, 0);
     }
 
-    /// Replaces the data by its shards from `k` to `2 * k`.
+    /// Pads the data, and replaces it by its shards from `k` to `2 * k`.
     pub fn extend(&mut self) {
+        self.pad();
         let (shards, shard_bytes) = (&mut self.buffer[self.start..], self.shard_bytes);
         let first_point = shards.len() / shard_bytes;
         Task::Interpolate { shards, shard_bytes, first_point: 0 }.run();
