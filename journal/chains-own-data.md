@@ -9,7 +9,7 @@ And when a builder signed two headers, the client got one ID and no signature, w
 |---|---|
 | Take the blob at the slot's start, and answer once the builder has committed | The header comes too late to bid with, and the upload is on the deadline's path. |
 | Make it the first payload of the bundle | The header then depends on the gateways' offers, so those close early. Not built: a client can make a bundle itself. |
-| **Take it between announcement and start, commit at once, and keep the grid** | Chosen. The commitment leaves the critical path too. It holds the grid, 128 MiB at full size, for up to the notice. |
+| **Take it between announcement and start, commit at once, and keep the commitment** | Chosen. The commitment leaves the critical path too. |
 
 Signing early must not open a way to a second header. So a slot is opened to blobs only after the builder has synced that it takes the slot on, and one lock decides
 both which blob is first and whether the slot has closed. The signature is made after that decision. A slot that is given a blob carries no rollup's payloads.

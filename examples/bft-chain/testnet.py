@@ -53,7 +53,7 @@ class Member:
         if original:
             shutil.copy(original.folder / "node.key", self.folder)
         # Its Larkspur process's key, and more lines for that process's configuration.
-        self.key_file, self.key, self.settings = "node.key", self.identity["key"], ""
+        self.key_file, self.settings = "node.key", ""
         self.block_data = self.folder / "block-data"
         if role == "builder":
             self.block_data.mkdir()
@@ -64,8 +64,8 @@ class Member:
 
     def use_network_key(self):
         """Keeps the validator's key from its node. The chain's process then signs the votes."""
-        self.key_file, self.key = "network.key", self.keygen("network.key")
-        self.identity["network_key"] = self.key
+        self.key_file = "network.key"
+        self.identity["network_key"] = self.keygen(self.key_file)
         self.settings += f'validator_key = "{self.identity["key"]}"\n'
 
     def start_larkspur(self):
@@ -121,7 +121,7 @@ gateway.enabled = {json.dumps(self.role == "node")}
             self.exit_if_failed()
             with contextlib.suppress(OSError, ValueError, http.client.HTTPException):
                 about = json.load(direct.open(f"http://127.0.0.1:{self.port}/v1/node", timeout=1))
-                if about.get("key") == self.key:
+                if about.get("key") == self.identity["key"]:
                     return about["record"]
             time.sleep(0.05)
 

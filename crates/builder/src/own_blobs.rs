@@ -67,7 +67,7 @@ impl OwnBlobs {
     pub async fn give(&self, context: Context, blob: Bytes) -> Result<Header, BlobRefusal> {
         let (slot, bytes) = (context.slot, blob.clone());
         // Every cell is hashed, however short the blob.
-        let grid = compute(context.side.capacity_bytes(), move || Grid::commit(context, &bytes));
+        let grid = compute(context.side.capacity_bytes(), move || Grid::of_blob(context, bytes));
         let grid = Arc::new(grid.await?);
         let commitment = *grid.manifest().commitment();
         _ = self.turn.subscribe().wait_for(|turn| turn.slot > slot || turn.is_open_for(slot)).await;
