@@ -19,8 +19,6 @@ use crate::limits::LANE_WIDTH;
 pub const REQUEST_TURNS: RangeInclusive<u8> = 0..=127;
 /// The same for its pings, which are requests for no pieces.
 pub const PING_TURNS: RangeInclusive<u8> = 240..=255;
-/// The bitmaps that a custodian owes a member for one lane: one, and another against loss.
-pub const BITMAPS_OWED: u8 = 2;
 
 /// The lanes that make the blob: half of all.
 pub fn lanes_needed(context: &Context) -> usize {

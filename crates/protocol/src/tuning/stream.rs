@@ -17,7 +17,8 @@ pub const COUNT_MARGIN: f64 = 0.25;
 pub const SUPPLY_SETTLED: Duration = ms(700);
 /// When a member that no count has settled starts anyway. Colluders can make a slot look healthy until
 /// its count is due, so this is what they gain by that, and it must leave time for the whole blob.
-pub const STARTS_BY: Duration = ms(1300);
+/// It is when the median member's count passes in a healthy slot.
+pub const STARTS_BY: Duration = ms(1050);
 /// The same on a crowded host, and on a network with so few colluders that the honest validators alone make a
 /// count. In either case a count that is going to pass has done so by then.
 pub const STARTS_AT_LATEST: Duration = ms(2000);
@@ -33,15 +34,12 @@ pub const STALL: Duration = ms(1000);
 
 /// The time between two rounds of planning.
 pub const TICK: Duration = ms(5);
-/// How long after a strand is first seen nearly every lane has its piece.
-pub const SETTLED: Duration = ms(500);
-/// When in a slot the builder has sent all that the worst tolerated adversary makes necessary.
-pub const FLOWS_UNTIL: Duration = ms(2600);
-/// How long after the last new strand was relayed to a member it takes the flow to have ended before that.
-pub const FLOW_PAUSE: Duration = ms(200);
-/// How often working custodians must have lacked a strand, and four times as often as they had it, before it is
-/// asked for last. Colluding distributors can show a member strands that no honest custodian has.
-pub const MISSES_DOUBTED: u8 = 8;
+/// The share of a lane below which the strands that a custodian could still be asked for call for a new bitmap.
+/// The lane's other custodians take about so many while one request is open.
+pub const BITMAP_LOW_SHARE: f32 = 0.12;
+/// How long a custodian that has nothing to offer is left idle before it is asked for its bitmap alone: while its
+/// lane is growing, and once that is complete.
+pub const POLL_GAPS: [Duration; 2] = [ms(60), ms(400)];
 /// How long a custodian may hold a request. It gets a piece or two through a full uplink, and is also how
 /// long a colluder can sit on a lease.
 pub const TTL: Duration = ms(200);
@@ -49,8 +47,8 @@ pub const TTL: Duration = ms(200);
 pub const ROUND_TRIP_GUESS: Duration = ms(250);
 /// The longest round trip that is believed. Colluders would otherwise lengthen their leases at will.
 pub const ROUND_TRIP_MAX: Duration = ms(400);
-/// The time after its round trip at which a request is no longer counted on.
-pub const OVERDUE: Duration = ms(120);
+/// The time after its round trip and its `ttl` from which a request's pieces earn next to no trust.
+pub const OVERDUE: Duration = ms(30);
 /// The time after its round trip and its `ttl` at which it has lapsed: a full queue, and jitter.
 pub const LAPSED: Duration = ms(130);
 /// How long after an answer's last datagram the others are waited for, which jitter may have put behind it.
@@ -61,6 +59,8 @@ pub const LATE: Duration = ms(60);
 pub const DEAF_AFTER: Duration = ms(150);
 /// The most pieces that one request asks for. A custodian earns that by delivering as many.
 pub const WINDOW_MAX: u8 = 32;
+/// The most that a custodian's first request asks for. A far member that begins late has only four round trips.
+pub const WINDOW_FIRST: u8 = 4;
 /// The most strands that one request lists.
 pub const LIST_MAX: usize = 72;
 /// The pause before a custodian that is not working is tried again. It doubles with each failure.
@@ -69,15 +69,18 @@ pub const RETRY_PAUSE: Duration = ms(200);
 pub const LAST_PIECES: usize = 24;
 /// The strands whose missing pieces one job computes: about 3 ms of work.
 pub const STRANDS_IN_JOB: usize = 16;
-/// The share of the member's rate up to which it asks in the lanes beyond those that it needs.
-pub const SPARE_SHARE: f32 = 0.9;
+/// The share of a lane by which a member whose link is full keeps its best lane ahead of the last that it needs.
+/// The lanes then end over about the time that a disk takes to write them.
+pub const STAGGER: f32 = 0.2;
 
 // The member's rate.
 
 /// The bytes that a piece takes on the link, with the siblings that it needs on average.
 pub const PIECE_LINK_BYTES: f32 = 1140.0;
-/// The time that an answer is expected to spend in queues, on top of the round trip.
-pub const QUEUEING: Duration = ms(40);
+/// The longest time whose unused rate a member saves up.
+pub const BUDGET_SAVED: Duration = ms(20);
+/// The most that a member asks for beyond its rate in place of pieces that have not come, as a share of that rate.
+pub const REFUND_SHARE: f32 = 0.6;
 /// The least rate, in bytes a second, from which a member that has backed off can still recover in a slot.
 pub const RATE_MIN: f32 = 500_000.0;
 /// The most that a member asks for, as a multiple of the fastest arrivals so far.
@@ -110,18 +113,33 @@ pub const DELAYS: Range<Duration> = ms(25)..ms(100);
 pub const LANES_WORTH_KEPT: usize = 4;
 /// How many pieces a member that has been away may take at once. That covers its round trips. With no limit,
 /// colluders could stay away for two seconds and then take the whole uplink.
-pub const BURST_PIECES: u64 = 16;
+pub const BURST_PIECES: u64 = 6;
 /// How many of a relay's first pieces go to all its mates before any stream, which puts it in their fronts.
-pub const FIRST_RELAYS: u32 = 4;
+pub const FIRST_RELAYS: u32 = 3;
+/// How many more a mate gets before any stream for each piece that it brings. Honest mates bring each other
+/// about as many as they get.
+pub const RELAYS_EARNED: u32 = 4;
+/// The share of the uplink in which relaying goes before distributing, while streams compete for it. A distributor
+/// is busy for a second, and would otherwise earn nothing from its mates meanwhile.
+pub const RELAY_SHARE: f64 = 0.3;
+/// How long a relay holds a piece back for each round before its own, while streams compete for its uplink.
+/// An honest relay is about three rounds behind the last, whose copy takes about three times this to arrive.
+pub const ROUND_WAIT: Duration = ms(25);
+/// For how long after a streamed piece they are taken to compete.
+pub const CONTENDED_FOR: Duration = ms(300);
 /// Until when in a slot the relay's back goes before the streams. A healthy slot has its columns by then.
 pub const BACK_UNTIL: Duration = ms(900);
-/// The share of the uplink in which pongs, bitmaps and notices go before relaying. Honest members cause
+/// The supply below which it does not: so many give nothing that the back is mostly colluders.
+pub const BACK_SUPPLY: f64 = 0.6;
+/// The share of the uplink in which pongs and notices go before relaying. Honest members cause
 /// less than that.
-pub const REPLY_SHARE: f64 = 0.05;
-/// The share in which repair goes before the streams.
-pub const REPAIR_SHARE: f64 = 0.06;
+pub const REPLY_SHARE: f64 = 0.025;
+/// The share in which repair goes before the streams, for the mates that have brought pieces.
+pub const EARNED_REPAIR_SHARE: f64 = 0.05;
+/// The further share in which it does for any mate.
+pub const REPAIR_SHARE: f64 = 0.015;
 /// The share in which other nodes' samples do, so that their rounds of asking get answers.
-pub const SAMPLES_SHARE: f64 = 0.12;
+pub const SAMPLES_SHARE: f64 = 0.04;
 /// How long before the deadline all the samples that are owed must have left. The last of them are
 /// nearly all colluders' claims. They go before the streams as soon as they would otherwise miss that.
 pub const SAMPLES_LEAVE_BEFORE: Duration = ms(150);

@@ -268,7 +268,7 @@ fn spare_lanes_make_up_for_pieces_that_no_custodian_streams() {
 
 #[test]
 fn strands_that_colluding_distributors_show_only_to_members_do_not_stop_them() {
-    let mut net = hostile();
+    let (mut net, mut misled) = (hostile(), BTreeMap::<_, usize>::new());
     let (members, mut seeds) = (honest_members(&net), BTreeMap::<u16, Vec<_>>::new());
     let layout = seeding::layout(&net.population.context(0), SIDE / 2).unwrap();
     let shape = seeding::SeedShape::of(&layout);
@@ -276,6 +276,12 @@ fn strands_that_colluding_distributors_show_only_to_members_do_not_stop_them() {
         net.run_for(ms(5));
         for sent in std::mem::take(&mut net.sent) {
             let to = net.population.at(sent.to).filter(|&to| colludes(to));
+            if let (Some(Message::Want(want)), None) = (sent.message(), to)
+                && members.iter().all(|&member| net.population.address(member) != sent.to)
+                && want.strands.iter().any(|entry| seeds.contains_key(&entry.strand))
+            {
+                *misled.entry((sent.from, sent.to)).or_default() += 1;
+            }
             let (Some(Message::Seed(seed)), Some(distributor)) = (sent.message(), to) else {
                 continue;
             };
@@ -291,6 +297,9 @@ fn strands_that_colluding_distributors_show_only_to_members_do_not_stop_them() {
         }
     }
     assert!(seeds.len() > layout.needed(), "the decoys did not fill the members' own lanes");
+    // A small blob leaves time for any number of wasted requests, and a full one does not. Only the first
+    // request to a custodian, which brings its bitmap, has to be a guess.
+    assert_eq!(misled.values().max(), Some(&1), "an honest custodian was asked for decoys again");
     assert_members_pass(&net, Ground::Held);
 }
 
@@ -317,6 +326,8 @@ fn pieces_of_another_blob_than_the_manifest_names_are_not_held() {
                     net.say(from, member, shown.sample(position))
                 }
                 Some(Message::Want(want)) => {
+                    let (lane, all) = (want.lane, vec![u8::MAX; strands.len() / 8]);
+                    net.say(from, member, Message::Has { slot: 0, lane, strands: all.into() });
                     for entry in want.strands.iter().take(want.count.into()) {
                         let piece =
                             strands[usize::from(entry.strand)].piece(want.lane, Hop::ToMate);

@@ -14,7 +14,7 @@ use larkspur_wire::{Band, Listed, Message, Piece, SPLIT, Streamed, Time, Validat
 use rustc_hash::FxHashMap;
 
 use super::Terms;
-use super::terms::{BITMAPS_OWED, PING_TURNS, REQUEST_TURNS, lanes_owed, pieces_owed};
+use super::terms::{PING_TURNS, REQUEST_TURNS, lanes_owed, pieces_owed};
 use crate::endpoint::Env;
 use crate::machine::{Dropped, Op};
 use crate::node::context::Addressed;
@@ -27,10 +27,11 @@ type AccountId = (Validator, u8);
 /// A request that is being served.
 struct Request {
     turn: u8,
-    /// How many more pieces it may get.
-    left: u8,
-    /// The rest of its list, next last.
+    /// The pieces that it is still to get, next last.
     list: Vec<Listed>,
+    wants_bitmap: bool,
+    /// Whether it lists a piece that is at hand, and the member has had all that it is owed.
+    is_refused: bool,
     ends: Time,
 }
 
@@ -39,17 +40,23 @@ struct Request {
 struct Account {
     level: u64,
     pieces: usize,
-    bitmaps: u8,
     /// The turns of its latest request and of its latest ping.
     turns: [Option<u8>; 2],
     request: Option<Request>,
 }
 
+/// The pieces of one of this node's lanes.
+#[derive(Default)]
+struct Stock {
+    pieces: FxHashMap<u16, Piece>,
+    /// A bit for the strand of each.
+    bitmap: Vec<u8>,
+}
+
 /// Serves the pieces of this node's lanes to the members.
 #[derive(Default)]
 pub(super) struct Server {
-    /// The pieces of each lane, by strand.
-    pieces: FxHashMap<u8, FxHashMap<u16, Piece>>,
+    stocks: FxHashMap<u8, Stock>,
     /// How many rebuild a lane, once a piece has told.
     needed: Option<usize>,
     /// An account for each lane that is owed to a member who has asked.
@@ -59,8 +66,9 @@ pub(super) struct Server {
     /// The accounts that have a request, by level and by the request's end.
     by_level: BTreeSet<(u64, AccountId)>,
     by_end: BTreeSet<(Time, AccountId)>,
-    /// The level of the latest account to be sent a piece.
+    /// The level of the latest account to have had its turn.
     level: u64,
+    /// Pongs, and then the notices that requests have run out of time.
     replies: VecDeque<Addressed>,
 }
 
@@ -68,9 +76,12 @@ impl Server {
     /// Keeps a piece of one of this node's lanes, which has verified.
     pub fn add(&mut self, piece: Piece) {
         let needed = *self.needed.insert(SPLIT * usize::from(piece.used_rows()));
-        let pieces = self.pieces.entry(piece.lane()).or_default();
-        if pieces.len() < LANES_WORTH_KEPT * needed {
-            pieces.insert(piece.strand(), piece);
+        let (stock, strand) = (self.stocks.entry(piece.lane()).or_default(), piece.strand());
+        if stock.pieces.len() < LANES_WORTH_KEPT * needed {
+            let byte = usize::from(strand / 8);
+            stock.bitmap.resize(stock.bitmap.len().max(byte + 1), 0);
+            stock.bitmap[byte] |= 1 << (strand % 8);
+            stock.pieces.insert(strand, piece);
         }
     }
 
@@ -100,33 +111,22 @@ impl Server {
         }
         *last = Some(turn);
         if is_ping {
-            self.replies.push_back((member, Message::Spent { slot, turn, lane, is_busy: false }));
+            self.replies.push_front((member, Message::Spent { slot, turn, lane, is_busy: false }));
             return Ok(());
         }
         self.close(id);
-        let bitmap = wants_bitmap.then(|| self.bitmap(lane)).flatten();
-        let account = self.accounts.get_mut(&id).expect("it has just been found");
-        account.level = account.level.max(self.level.saturating_sub(burst_bytes()));
-        if let Some(strands) = bitmap.filter(|_| account.bitmaps < BITMAPS_OWED) {
-            account.bitmaps += 1;
-            self.reply(id, Message::Has { slot, lane, strands: strands.into() });
-        }
         let custodians = terms.custodians.size(Band::of_lane(&terms.context, lane));
         let owed = self.needed.map_or(0, |needed| pieces_owed(needed, custodians));
         let account = self.accounts.get_mut(&id).expect("it has just been found");
-        let left = owed.saturating_sub(account.pieces).min(count.into()) as u8;
+        account.level = account.level.max(self.level.saturating_sub(burst_bytes()));
+        let stock = self.stocks.entry(lane).or_default();
         list.truncate(LIST_MAX);
-        list.retain(|entry| {
-            self.pieces.get(&lane).is_some_and(|of| of.contains_key(&entry.strand))
-        });
-        if left == 0 || list.is_empty() {
-            let is_busy = !list.is_empty();
-            self.reply(id, Message::Spent { slot, turn, lane, is_busy });
-            return Ok(());
-        }
+        list.retain(|entry| stock.pieces.contains_key(&entry.strand));
+        let is_refused = !list.is_empty() && account.pieces >= owed;
+        list.truncate(owed.saturating_sub(account.pieces).min(count.into()));
         list.reverse();
         let ends = env.now() + Duration::from_millis(ttl_ms.into());
-        account.request = Some(Request { turn, left, list, ends });
+        account.request = Some(Request { turn, list, wants_bitmap, is_refused, ends });
         self.by_level.insert((account.level, id));
         self.by_end.insert((ends, id));
         Ok(())
@@ -142,14 +142,6 @@ impl Server {
         }
     }
 
-    /// A bit for each strand whose piece of `lane` this node has, if they rebuild the lane.
-    fn bitmap(&self, lane: u8) -> Option<Vec<u8>> {
-        let pieces = self.pieces.get(&lane).filter(|pieces| Some(pieces.len()) >= self.needed)?;
-        let mut bits = vec![0; usize::from(*pieces.keys().max()?) / 8 + 1];
-        pieces.keys().for_each(|strand| bits[usize::from(strand / 8)] |= 1 << (strand % 8));
-        Some(bits)
-    }
-
     /// Takes the account's request, if it has one, out of the queues.
     fn close(&mut self, id: AccountId) -> Option<Request> {
         let account = self.accounts.get_mut(&id)?;
@@ -159,42 +151,49 @@ impl Server {
         Some(request)
     }
 
-    /// Queues a reply for an account that has no request. It does not wait its turn, but is paid for.
-    fn reply(&mut self, id: AccountId, message: Message) {
-        let account = self.accounts.get_mut(&id).expect("only an account is answered");
-        debug_assert!(account.request.is_none(), "its level is not in the queue");
-        account.level += link_bytes(&message) as u64;
-        self.replies.push_back((id.0, message));
-    }
-
-    /// The next pong, bitmap, or notice that a request has ended.
+    /// The next pong, or notice that a request has run out of time. These do not wait their turn.
     pub fn next_reply(&mut self, now: Time, slot: u64) -> Option<Addressed> {
-        while let Some(&(_, id @ (_, lane))) = self.by_end.first().filter(|(ends, _)| *ends <= now)
-        {
-            let Request { turn, .. } = self.close(id).expect("it is in the queue");
-            self.reply(id, Message::Spent { slot, turn, lane, is_busy: true });
-        }
+        self.expire(now, slot);
         self.replies.pop_front()
     }
 
-    /// The next reply, or else the next piece.
+    /// The next answer for the account whose turn it is, or else the next reply.
     pub fn next_answer(&mut self, now: Time, slot: u64) -> Option<Addressed> {
-        self.next_reply(now, slot).or_else(|| self.next_piece())
+        self.expire(now, slot);
+        self.next_in_turn(slot).or_else(|| self.replies.pop_front())
     }
 
-    /// The next piece, for the account with the lowest level.
-    fn next_piece(&mut self) -> Option<Addressed> {
+    /// Ends the requests whose time is over, and charges each account for its notice.
+    fn expire(&mut self, now: Time, slot: u64) {
+        while let Some(&(_, id @ (member, lane))) =
+            self.by_end.first().filter(|(ends, _)| *ends <= now)
+        {
+            let Request { turn, .. } = self.close(id).expect("it is in the queue");
+            let notice = Message::Spent { slot, turn, lane, is_busy: true };
+            self.accounts.entry(id).or_default().level += link_bytes(&notice) as u64;
+            self.replies.push_back((member, notice));
+        }
+    }
+
+    /// The next datagram for the account with the lowest level. A bitmap goes just before the request's
+    /// last datagram, so that it is fresh when the member makes its next request.
+    fn next_in_turn(&mut self, slot: u64) -> Option<Addressed> {
         let (level, id @ (member, lane)) = self.by_level.pop_first()?;
         let account = self.accounts.get_mut(&id).expect("it is in the queue");
         let request = account.request.as_mut().expect("it is in the queue");
-        let Listed { strand, siblings } = request.list.pop().expect("an empty request has ended");
-        request.left -= 1;
-        let is_last = request.left == 0 || request.list.is_empty();
-        let piece = Streamed::new(&self.pieces[&lane][&strand], siblings, request.turn, is_last);
-        let message = Message::Streamed(piece);
+        let (stock, turn) = (&self.stocks[&lane], request.turn);
+        let is_bitmap = request.list.len() <= 1 && std::mem::take(&mut request.wants_bitmap);
+        let is_last = request.list.len() <= 1 && !is_bitmap;
+        let message = if is_bitmap {
+            Message::Has { slot, lane, strands: stock.bitmap.clone().into() }
+        } else if let Some(Listed { strand, siblings }) = request.list.pop() {
+            account.pieces += 1;
+            Message::Streamed(Streamed::new(&stock.pieces[&strand], siblings, turn, is_last))
+        } else {
+            Message::Spent { slot, turn, lane, is_busy: request.is_refused }
+        };
         self.level = self.level.max(level);
         account.level += link_bytes(&message) as u64;
-        account.pieces += 1;
         if is_last {
             self.close(id);
         } else {

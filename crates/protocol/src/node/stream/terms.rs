@@ -1,9 +1,7 @@
 //! What a custodian owes a member's stream, by the rules of [`larkspur_wire::streaming`].
 
 use larkspur_grid::Context;
-pub use larkspur_wire::streaming::{
-    BITMAPS_OWED, PING_TURNS, REQUEST_TURNS, lanes_needed, pieces_owed,
-};
+pub use larkspur_wire::streaming::{PING_TURNS, REQUEST_TURNS, lanes_needed, pieces_owed};
 use larkspur_wire::{SlotInfo, Validator, streaming};
 
 use crate::peers::Custodians;

@@ -8,7 +8,7 @@ use larkspur_wire::{Time, Validator};
 use rustc_hash::FxHashMap;
 
 use super::source::{End, Source, Standing};
-use super::strands::{Sightings, StrandSet};
+use super::strands::{StrandSet, Strands};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum Stage {
@@ -32,13 +32,16 @@ pub(super) struct Lane {
     pub count: usize,
     pub pieces: FxHashMap<u16, Bytes>,
     pub have: StrandSet,
+    /// The strands of the open requests that are counted on.
     pub leased: StrandSet,
-    /// The leased strands whose request is overdue.
-    pub stale: StrandSet,
-    /// The strands that a custodian has lately lacked.
-    pub cold: StrandSet,
+    /// The strands of the other open requests.
+    pub doubtful: StrandSet,
+    /// The strands of the requests that have lapsed.
+    pub lapsed: StrandSet,
     /// The pieces that its open requests are expected to bring.
     pub expected: f32,
+    /// The pieces that requests were expected to bring and have not, since this was last taken.
+    pub shortfall: f32,
     /// How many probes it has made.
     pub probed: usize,
 }
@@ -76,52 +79,41 @@ impl Lane {
         is_new
     }
 
-    /// Ends the request of the source at `place`, frees its leases, and notes what the source lacked.
-    pub fn end_request(&mut self, now: Time, place: usize, end: End, sightings: &mut Sightings) {
+    /// Ends the request of the source at `place`. Its strands are free after the next [`Self::review`].
+    pub fn end_request(&mut self, now: Time, place: usize, end: End) {
         let Some(request) = self.sources[place].end(now, end) else { return };
-        // What a custodian lacks is believed if it is trusted, or has delivered and has not stalled.
-        let is_believed = request.leases == request.list.len()
-            || request.got() > 0
-            || self.sources[place].is_live() && !request.is_overdue;
-        for (at, &strand) in request.list.iter().enumerate() {
-            if at < request.leases {
-                self.leased.set(strand, false);
-                self.stale.set(strand, false);
-            }
-            if at < request.reached && is_believed {
-                self.cold.set(strand, !self.have.contains(strand));
-            }
-            if at < request.reached && request.got() > 0 {
-                sightings.tried(strand, self.have.contains(strand));
-            }
+        // Pieces that an outage has lost may well have been sent.
+        self.shortfall += if end == End::Outage { 0.0 } else { request.shortfall() };
+        if end == End::Lapsed {
+            request.leases().for_each(|strand| self.lapsed.set(strand, true));
         }
     }
 
-    /// Ends the requests whose time is over, and gives the bytes a second that the others stand for.
-    /// `deaf_at` is when the member last had trouble with its own link.
-    pub fn review(&mut self, now: Time, deaf_at: Time, sightings: &mut Sightings) -> f32 {
-        let mut load = 0.0;
-        self.expected = 0.0;
-        for place in 0..self.sources.len() {
-            let source = &mut self.sources[place];
-            match source.review(now, deaf_at) {
-                None => {}
-                Some(Standing::Expected(pieces)) => {
-                    load += pieces * source.weight();
-                    self.expected += if source.request.as_ref().is_some_and(|open| open.leases > 0)
-                    {
-                        pieces
-                    } else {
-                        0.0
-                    };
-                }
-                Some(Standing::Overdue) => {
-                    let strands = source.request.iter().flat_map(|open| &open.list[..open.leases]);
-                    strands.for_each(|&strand| self.stale.set(strand, true));
-                }
-                Some(Standing::Over(end)) => self.end_request(now, place, end, sightings),
+    /// Marks the strands of the open request at `place`, from which so many `pieces` are expected.
+    pub fn lease(&mut self, place: usize, pieces: f32, strands: &mut Strands) {
+        let Some(request) = &self.sources[place].request else { return };
+        let is_counted_on = request.is_trusted && pieces > 0.0;
+        for strand in request.leases().filter(|&strand| !self.have.contains(strand)) {
+            if !is_counted_on {
+                self.doubtful.set(strand, true);
+            } else if !self.leased.contains(strand) {
+                self.leased.set(strand, true);
+                strands.expect(strand);
             }
         }
-        load
+        self.expected += if is_counted_on { pieces } else { 0.0 };
+    }
+
+    /// Ends the requests whose time is over, and marks the strands of the others anew.
+    /// `deaf_at` is when the member last had trouble with its own link.
+    pub fn review(&mut self, now: Time, deaf_at: Time, strands: &mut Strands) {
+        (self.expected, self.leased, self.doubtful) = Default::default();
+        for place in 0..self.sources.len() {
+            match self.sources[place].review(now, deaf_at) {
+                None => {}
+                Some(Standing::Expected(pieces)) => self.lease(place, pieces, strands),
+                Some(Standing::Over(end)) => self.end_request(now, place, end),
+            }
+        }
     }
 }

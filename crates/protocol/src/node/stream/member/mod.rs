@@ -2,7 +2,7 @@
 //!
 //! | Module | What it does |
 //! |---|---|
-//! | `strands` | knows which strands exist |
+//! | `strands` | counts each strand's pieces across the lanes |
 //! | `trees` | checks pieces, and says how much proof each still needs |
 //! | `source` | keeps one custodian's request, and what it has earned |
 //! | `lane` | keeps a lane's pieces and leases |
@@ -25,6 +25,7 @@ mod strands;
 mod trees;
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur_grid::{PIECE_BYTES_MAX, StrandLayout};
@@ -36,7 +37,7 @@ use self::pings::Pings;
 use self::planner::Planner;
 use self::rate::Rate;
 use self::source::{Arrival, End};
-use self::strands::{Sightings, StrandSet};
+use self::strands::{StrandSet, Strands};
 use self::trees::Trees;
 use super::Terms;
 use super::terms::{PING_TURNS, lanes_needed, lanes_owed};
@@ -46,15 +47,15 @@ use crate::node::context::Addressed;
 use crate::node::settings::ColumnCheck;
 use crate::tuning::spread::THIN_VIEW;
 use crate::tuning::stream::{
-    CROWDED_SHARE, DEAF_AFTER, DELAYS, FLOW_PAUSE, FLOWS_UNTIL, LANES_WORTH_KEPT, ROUND_TRIP_MAX,
-    SOURCES_PER_SIZE, STRANDS_IN_JOB, TICK,
+    BUDGET_SAVED, CROWDED_SHARE, DEAF_AFTER, DELAYS, LANES_WORTH_KEPT, PIECE_LINK_BYTES,
+    REFUND_SHARE, ROUND_TRIP_MAX, SOURCES_PER_SIZE, STRANDS_IN_JOB, TICK,
 };
 
 /// One member's stream of one slot's blob.
 pub(super) struct Member {
     /// The lanes of its own band, and then those that it is owed.
     lanes: Vec<Lane>,
-    sightings: Sightings,
+    strands: Strands,
     /// How the blob is cut and what has verified of it, once the builder has said the former.
     blob: Option<(StrandLayout, Trees)>,
     /// The header and the manifest.
@@ -64,6 +65,9 @@ pub(super) struct Member {
     mendable: Vec<u16>,
     pings: Pings,
     rate: Rate,
+    /// How many more pieces the rate let it ask for when it last made requests, and when that was.
+    budget: f32,
+    planned_at: Time,
     was_limited: bool,
     is_congested: bool,
     outbox: VecDeque<Addressed>,
@@ -80,13 +84,15 @@ impl Member {
         let asked_of_members = 1_000_000 * u64::from(env.network().member_down_mbit);
         Self {
             lanes: terms.band.lanes().map(|lane| Lane::new(lane, Vec::new())).collect(),
-            sightings: Sightings::default(),
+            strands: Strands::new(lanes_needed(&terms.context)),
             blob: None,
             known: None,
             check_column,
             mendable: Vec::new(),
             pings: Pings::default(),
             rate: Rate::new(env.link().down_bits_per_s.max(asked_of_members) as f32 / 8.0),
+            budget: 0.0,
+            planned_at: Time::ZERO,
             was_limited: false,
             is_congested: false,
             outbox: VecDeque::new(),
@@ -134,7 +140,7 @@ impl Member {
         }
     }
 
-    /// Takes a new piece of its own band, which shows that its strand exists.
+    /// Takes a new piece of its own band, whose proof also serves the strand's pieces in other lanes.
     pub fn own_piece(&mut self, env: &mut Env, terms: &Terms, piece: &Piece) {
         self.learn_rows(terms, piece.used_rows().into());
         // The builder can sign pieces of another length than its manifest says.
@@ -145,15 +151,16 @@ impl Member {
             (piece.strand(), usize::from(piece.lane() - terms.band.lanes().start));
         let origin = Origin { used_rows: piece.used_rows(), proof: piece.proof() };
         // A lane that is complete stops relaying, so what its distributors still send reaches few.
-        let is_relayed = self.sightings.count < layout.needed() || piece.hop() != Hop::ToRelay;
+        let is_relayed = piece.hop() != Hop::ToRelay || self.strands.own.count() < layout.needed();
         let has_room = self.lanes[place].pieces.len() < LANES_WORTH_KEPT * layout.needed();
         if is_relayed
-            && !self.sightings.own.contains(strand)
+            && !self.strands.own.contains(strand)
             && trees
                 .verify(env, terms, (strand, piece.lane()), piece.proven(), Some(&origin))
                 .is_some()
         {
-            self.sightings.see_own(env.now(), strand);
+            self.strands.own.set(strand, true);
+            self.strands.seen.set(strand, true);
         }
         if has_room {
             self.keep(terms, place, strand, Streamed::new(piece, 0, 0, false).proven);
@@ -172,7 +179,7 @@ impl Member {
             (self.layout().map_or(0, |layout| layout.needed()), &mut self.lanes[place]);
         let was_gathering = lane.stage == Stage::Gathering;
         let is_new = lane.keep(strand, piece, needed);
-        let lanes = &mut self.sightings.lanes[usize::from(strand)];
+        let lanes = &mut self.strands.lanes[usize::from(strand)];
         *lanes += u8::from(is_new);
         if is_new && usize::from(*lanes) == lanes_needed(&terms.context) {
             self.mendable.push(strand);
@@ -203,7 +210,7 @@ impl Member {
         for lane in self.lanes.iter_mut().filter(|lane| lane.stage == Stage::Full).take(lacking) {
             // A strand that few lanes have will not be completed in time to help.
             let is_wanted = |&strand: &u16| {
-                let lanes = usize::from(self.sightings.lanes[usize::from(strand)]);
+                let lanes = usize::from(self.strands.lanes[usize::from(strand)]);
                 !is_whole
                     && (half.div_ceil(4)..half).contains(&lanes)
                     && !lane.have.contains(strand)
@@ -257,14 +264,15 @@ impl Member {
         let lane = &mut self.lanes[at];
         match lane.sources[place].piece(now, turn, strand, is_last) {
             Arrival::Stray => {}
-            Arrival::Listed { is_filled } => {
-                self.sightings.see(strand);
+            Arrival::Listed { is_filled, surplus } => {
+                self.budget -= surplus;
+                self.strands.seen.set(strand, true);
                 if is_filled {
-                    lane.end_request(now, place, End::Served, &mut self.sightings);
+                    lane.end_request(now, place, End::Served);
                 }
             }
             Arrival::Late => {
-                lane.end_request(now, place, End::Lapsed, &mut self.sightings);
+                lane.end_request(now, place, End::Lapsed);
                 lane.sources[place].was_late(now);
             }
             Arrival::Unlisted => self.ban(now, from),
@@ -276,7 +284,7 @@ impl Member {
         for lane in &mut self.lanes {
             if let Some(place) = lane.place(peer) {
                 lane.sources[place].is_banned = true;
-                lane.end_request(now, place, End::Lapsed, &mut self.sightings);
+                lane.end_request(now, place, End::Lapsed);
             }
         }
     }
@@ -295,7 +303,7 @@ impl Member {
                 self.pings.ponged(now, (from, lane), turn).map_or(self.heard_at, |()| now);
         } else if let Some(end) = self.lanes[at].sources[place].spent(turn, is_busy) {
             self.heard_at = now;
-            self.lanes[at].end_request(now, place, end, &mut self.sightings);
+            self.lanes[at].end_request(now, place, end);
         }
         Ok(())
     }
@@ -303,8 +311,12 @@ impl Member {
     /// Takes a custodian's bitmap. A false one spoils only the requests to that custodian.
     pub fn has(&mut self, from: Validator, lane: u8, strands: &[u8]) -> Result<(), Dropped> {
         let (at, place) = self.place(from, lane)?;
+        let bytes = self.layout().map_or(0, |layout| layout.strand_count() / 8);
+        let (has, layout) =
+            (StrandSet::from_bitmap(&strands[..bytes.min(strands.len())]), self.layout());
         let source = &mut self.lanes[at].sources[place];
-        source.has = source.is_live().then(|| Box::new(StrandSet::from_bitmap(strands)));
+        source.is_complete = layout.is_some_and(|layout| has.count() >= layout.needed());
+        source.has = Some(Box::new(has));
         Ok(())
     }
 
@@ -337,15 +349,11 @@ impl Member {
     /// Ends the requests whose time is over, and makes new ones, once in each tick.
     pub fn plan(&mut self, env: &mut Env, terms: &Terms) {
         let now = env.now();
-        while let Some(strand) = self.sightings.settle(now) {
-            self.lanes.iter_mut().for_each(|lane| lane.cold.set(strand, false));
-        }
+        self.strands.expect_none();
         if self.is_congested || now.since(self.heard_at) > DEAF_AFTER {
             self.deaf_at = now;
         }
-        let load =
-            self.lanes.iter_mut().map(|lane| lane.review(now, self.deaf_at, &mut self.sightings));
-        let load = load.sum();
+        self.lanes.iter_mut().for_each(|lane| lane.review(now, self.deaf_at, &mut self.strands));
         env.work
             .add(Op::DrawLot, self.lanes.iter().map(|lane| lane.sources.len()).sum::<usize>() / 20);
         let is_whole = self.compute(env, terms);
@@ -355,21 +363,23 @@ impl Member {
         else {
             return;
         };
-        // Colluding distributors can fill its own lane early, with strands that no other has.
-        let is_short = self.lanes[0].count < layout.needed();
-        let is_flowing = (is_short || now.since(self.sightings.grew_at) < FLOW_PAUSE)
-            && now < terms.info.start + FLOWS_UNTIL;
+        // Answers to requests that leave together must not overflow a short queue, so little is saved up.
+        let pieces_in = |time: Duration| self.rate.get() * time.as_secs_f32() / PIECE_LINK_BYTES;
+        let earned = pieces_in(now.since(std::mem::replace(&mut self.planned_at, now)));
+        // What colluders fail to send is asked of others. If they all fail at once, that time is lost.
+        let shortfall: f32 =
+            self.lanes.iter_mut().map(|lane| std::mem::take(&mut lane.shortfall)).sum();
+        let refund = shortfall.min(REFUND_SHARE * earned);
+        self.budget = (self.budget + earned + refund).min(pieces_in(BUDGET_SAVED));
         let planner = Planner {
             terms,
             lanes: &mut self.lanes,
-            sightings: &self.sightings,
+            strands: &mut self.strands,
             trees,
             outbox: &mut self.outbox,
             needed: layout.needed(),
-            is_flowing,
             is_busy: self.rate.is_busy(),
-            rate: self.rate.get(),
-            load,
+            budget: &mut self.budget,
         };
         self.was_limited = planner.plan(env);
     }

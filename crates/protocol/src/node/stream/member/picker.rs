@@ -1,145 +1,85 @@
 //! Choosing the strands that one request lists.
 //!
-//! A custodian sends the first pieces of the list that it has. A long list is more surely filled, but
-//! all of it is leased. So the likeliest strands go first, until they should fill the request.
+//! A request lists only what the custodian's bitmap shows, so an honest custodian fills it. The strands
+//! that are least likely to come twice go first. Until a custodian has sent a bitmap, the member guesses
+//! that it has what the member's own band has.
+
+use std::array;
 
 use rand::RngExt;
 
 use super::lane::Lane;
-use super::strands::{Sightings, StrandSet, WORDS};
+use super::strands::{StrandSet, Strands, WORDS};
 use crate::endpoint::Env;
-use crate::tuning::stream::LIST_MAX;
 
-/// How far around the highest strand that has been seen others are guessed at.
-const GUESSED: [usize; 2] = [192, 96];
-
-/// A kind of strands that a lane lacks.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Kind {
-    /// In the member's own lane for long enough to have reached every lane.
-    Settled,
-    /// In its own lane since lately. The oldest are the likeliest.
-    Fresh,
-    /// Leased to a request that is overdue.
-    Stale,
-    /// Streamed in some other lane, and not in its own.
-    Rumoured,
-    /// Lately lacked by another custodian.
-    Cold,
-    /// Lacked by most custodians that were asked, in whichever lane.
-    Doubted,
-    /// Not seen in any lane, and near the builder's latest.
-    Unseen,
-    /// In the custodian's bitmap, and seen, so that its piece needs little proof.
-    HeldSeen,
-    /// In the bitmap.
-    Held,
-    /// In the bitmap, and leased to a request that is overdue.
-    HeldStale,
-    /// In the bitmap, and leased to a request that is not.
-    HeldLeased,
+/// How likely a piece is to be wasted, because it also comes in another way. The least is first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Risk {
+    /// Nobody has been asked for it, or whoever was has said that it will not come.
+    None,
+    /// A request for it has lapsed. A colluder may still answer that.
+    Lapsed,
+    /// Enough other lanes are about to have its strand.
+    Covered,
+    /// It is in an open request that is slow, or whose custodian is not trusted.
+    Doubtful,
+    /// It is in an open request that is counted on.
+    Leased,
 }
 
-/// What a request is for.
-pub(super) struct Wish<'a> {
-    pub count: usize,
-    /// The custodian's bitmap.
-    pub has: Option<&'a StrandSet>,
-    /// Whether it may list strands whose leases are overdue, and even those whose leases are not.
-    pub takes_stale: bool,
-    pub takes_leased: bool,
-    /// Whether it may guess at strands that have not been seen.
-    pub guesses: bool,
-    /// Whether it leases nothing, and so must differ from other requests by chance.
-    pub is_probe: bool,
+impl Risk {
+    const ALL: [Self; 5] = [Self::None, Self::Lapsed, Self::Covered, Self::Doubtful, Self::Leased];
+
+    /// Word number `at` of the strands whose risk in `lane` is higher than this.
+    fn exceeded(self, at: usize, lane: &Lane, strands: &Strands) -> u64 {
+        let sets = [&lane.lapsed, &strands.covered, &lane.doubtful, &lane.leased];
+        sets[self as usize..].iter().fold(0, |word, set| word | set.0[at])
+    }
 }
 
-impl Wish<'_> {
-    /// The kinds that it takes, each with the usual chance that the custodian has such a piece.
-    fn kinds(&self) -> impl Iterator<Item = (Kind, f32)> {
-        let kinds = match self.has {
-            Some(_) => [
-                Some((Kind::HeldSeen, 1.0)),
-                Some((Kind::Held, 1.0)),
-                self.takes_stale.then_some((Kind::HeldStale, 1.0)),
-                self.takes_leased.then_some((Kind::HeldLeased, 1.0)),
-                None,
-                None,
-                None,
-            ],
-            None => [
-                Some((Kind::Settled, 0.9)),
-                Some((Kind::Fresh, 0.55)),
-                Some((Kind::Rumoured, 0.35)),
-                Some((Kind::Cold, 0.35)),
-                self.takes_stale.then_some((Kind::Stale, 0.6)),
-                Some((Kind::Doubted, 0.15)),
-                self.guesses.then_some((Kind::Unseen, 0.12)),
-            ],
-        };
-        kinds.into_iter().flatten()
-    }
+/// The strands of one request.
+#[derive(Default)]
+pub(super) struct Picked {
+    pub list: Vec<u16>,
+    /// How many others the custodian could be asked for that are in no open request.
+    pub left: usize,
+}
 
-    /// Word number `at` of the strands of this `kind`. No strand is of two kinds.
-    fn word(&self, kind: Kind, at: usize, lane: &Lane, sightings: &Sightings) -> u64 {
-        let (seen, settled, cold) =
-            (sightings.seen.0[at], sightings.settled.0[at], lane.cold.0[at]);
-        let (lacking, has) = (!lane.have.0[at], self.has.map_or(0, |has| has.0[at]));
-        let (free, leased) = (lacking & !lane.leased.0[at], lacking & lane.leased.0[at]);
-        let (doubted, likely) = (free & sightings.doubted.0[at], free & !sightings.doubted.0[at]);
-        let stale = leased & lane.stale.0[at];
-        let is_recent = 64 * (at + 1) + GUESSED[0] > sightings.frontier.into();
-        match kind {
-            Kind::Settled => likely & settled & !cold,
-            Kind::Fresh => likely & sightings.own.0[at] & !settled & !cold,
-            Kind::Rumoured => likely & seen & !sightings.own.0[at] & !cold,
-            Kind::Stale => stale & seen,
-            Kind::Cold => likely & seen & cold,
-            Kind::Doubted => doubted & seen,
-            Kind::Unseen if is_recent => free & !seen,
-            Kind::Unseen => 0,
-            Kind::HeldSeen => free & has & seen,
-            Kind::Held => free & has & !seen,
-            Kind::HeldStale => stale & has,
-            Kind::HeldLeased => leased & !stale & has,
-        }
-    }
-
-    /// The list, and how many of its pieces the custodian should have.
-    pub fn pick(&self, env: &mut Env, lane: &Lane, sightings: &Sightings) -> (Vec<u16>, f32) {
-        let ahead = (usize::from(sightings.frontier) + GUESSED[1]).div_ceil(64).min(WORDS);
-        let (words, enough) = match self.has {
-            Some(_) => (WORDS, self.count as f32),
-            None => (ahead, 1.3 * self.count as f32 + 1.0),
-        };
-        // Lanes that begin at different places ask for a strand at different times, and the later ones
-        // then need less of its proof.
-        let own_place = env.rng.random_range(0..=usize::from(sightings.frontier));
-        // Colluders can make every strand look unlikely, and must not lengthen the leases by that.
-        let longest = if self.is_probe { 16 } else { LIST_MAX.min(2 * self.count + 3) };
-        let (mut list, mut expected) = (Vec::new(), 0.0);
-        for (kind, usual) in self.kinds() {
-            let is_in_order = matches!(kind, Kind::Fresh | Kind::Unseen) && !self.is_probe;
-            let from = if is_in_order { 0 } else { own_place };
-            for at in (0..words).map(|step| (from / 64 + step) % words) {
+/// Up to `count` of the `offered` strands that `lane` lacks, with no more than this `risk`.
+pub(super) fn pick(
+    env: &mut Env,
+    (lane, strands): (&Lane, &Strands),
+    offered: &StrandSet,
+    count: usize,
+    risk: Risk,
+) -> Picked {
+    let within = |risk: Risk| {
+        let word = |at: usize| offered.0[at] & !lane.have.0[at] & !risk.exceeded(at, lane, strands);
+        StrandSet(array::from_fn(word))
+    };
+    let mut wanted = within(risk);
+    let Some(last) = wanted.0.iter().rposition(|&word| word != 0) else { return Picked::default() };
+    // Lanes that begin at different places ask for a strand at different times, and the later ones
+    // then need less of its proof.
+    let from = env.rng.random_range(0..64 * (last + 1));
+    let (mut list, all) = (Vec::new(), StrandSet([u64::MAX; WORDS]));
+    'full: for risk in Risk::ALL.into_iter().filter(|&other| other <= risk) {
+        // A strand that other lanes have too needs less proof, and helps to compute their pieces.
+        for preferred in [&strands.own, &strands.seen, &all] {
+            for at in (from / 64..=last).chain(0..from / 64) {
+                let word = wanted.0[at] & preferred.0[at] & !risk.exceeded(at, lane, strands);
+                wanted.0[at] &= !word;
                 let shift = from as u32 % 64;
-                let mut bits = self.word(kind, at, lane, sightings).rotate_right(shift);
+                let mut bits = word.rotate_right(shift);
                 while bits != 0 {
-                    let strand = 64 * at as u16 + ((bits.trailing_zeros() + shift) % 64) as u16;
+                    list.push(64 * at as u16 + ((bits.trailing_zeros() + shift) % 64) as u16);
                     bits &= bits - 1;
-                    list.push(strand);
-                    expected += match kind {
-                        Kind::Settled | Kind::Fresh | Kind::Rumoured => {
-                            sightings.odds(strand, usual)
-                        }
-                        _ => usual,
-                    };
-                    if expected >= enough || list.len() == longest {
-                        return (list, expected);
+                    if list.len() >= count {
+                        break 'full;
                     }
                 }
             }
         }
-        (list, expected)
     }
+    Picked { left: within(Risk::Lapsed).count().saturating_sub(list.len()), list }
 }

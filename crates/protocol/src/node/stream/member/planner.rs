@@ -2,40 +2,40 @@
 //!
 //! The blob is whole when the weakest of the lanes that it needs is. So the lanes are ranked by what
 //! they have and by how many work for them, the best that make the blob are *chosen*, and each request
-//! goes to the chosen lane that is furthest behind. What the link has to spare goes to the others,
+//! goes to the chosen lane that is furthest behind. The best are kept a little ahead, so that the disk can write
+//! them while the rest still come. What the link has to spare goes to the others,
 //! whose pieces [make up](super::mending) for those that weak lanes lack.
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use larkspur_wire::seeding::HONEST_SHARE_MIN;
 use larkspur_wire::{Band, Message, Want};
 
 use super::lane::{Lane, Stage};
-use super::picker::Wish;
+use super::picker::{Picked, Risk, pick};
 use super::source::Source;
-use super::strands::Sightings;
+use super::strands::Strands;
 use super::trees::Trees;
 use crate::endpoint::Env;
 use crate::machine::Op;
 use crate::node::context::Addressed;
 use crate::node::stream::Terms;
 use crate::node::stream::terms::{lanes_needed, pieces_owed};
-use crate::tuning::ms;
-use crate::tuning::stream::{LAST_PIECES, PIECE_LINK_BYTES, SPARE_SHARE, TICK, TTL};
+use crate::tuning::stream::{BITMAP_LOW_SHARE, LAST_PIECES, STAGGER, TTL};
 
 /// The most pieces that a request asks for in a lane that is not behind the others.
-const STAKE: f32 = 6.0;
+const STAKE: f32 = 8.0;
 
 /// What a round of requests is for. They are made in this order.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Pass {
     /// What the chosen lanes lack.
     Need,
-    /// More of that, against loss and overdue leases.
-    Haste,
     /// What the spare lanes lack.
     Spare,
+    /// What the chosen lanes have asked of others, against loss and stalling, once custodians are complete.
+    Haste,
     /// Custodians that are not trusted, or not yet tried, in all lanes.
     Retry,
 }
@@ -44,18 +44,15 @@ enum Pass {
 pub(super) struct Planner<'a> {
     pub terms: &'a Terms,
     pub lanes: &'a mut [Lane],
-    pub sightings: &'a Sightings,
+    pub strands: &'a mut Strands,
     pub trees: &'a Trees,
     pub outbox: &'a mut VecDeque<Addressed>,
     /// The pieces that rebuild a lane.
     pub needed: usize,
-    /// Whether the builder's strands are still coming.
-    pub is_flowing: bool,
     /// Whether the link is too busy for pieces that may well come twice.
     pub is_busy: bool,
-    /// The bytes a second that may be asked for, and those that the open requests stand for.
-    pub rate: f32,
-    pub load: f32,
+    /// How many more pieces the member's rate lets it expect. A request may overdraw that.
+    pub budget: &'a mut f32,
 }
 
 impl Planner<'_> {
@@ -69,26 +66,23 @@ impl Planner<'_> {
             places.iter().copied().filter(|&at| self.lanes[at].stage == Stage::Gathering).collect()
         };
         let (all, chosen, spare) = (open(&ranked), open(&ranked[..half]), open(&ranked[half..]));
-        // Answers to requests that leave together must not overflow a short queue.
-        let mut burst = (2.0 * self.rate * TICK.as_secs_f32() / PIECE_LINK_BYTES).max(1.0);
-        let (mut hasty, mut is_limited) = (chosen.clone(), false);
-        for pass in [Pass::Need, Pass::Haste, Pass::Spare, Pass::Retry] {
-            let (mut places, share) = match pass {
-                Pass::Need => (chosen.clone(), 1.0),
-                Pass::Haste => (hasty.clone(), 1.0),
-                Pass::Spare => (spare.clone(), SPARE_SHARE),
-                Pass::Retry if self.is_busy => break,
-                Pass::Retry => (all.clone(), 1.0),
-            };
-            while let Some(next) = self.next_lane(pass, &places) {
-                if self.load >= share * self.rate || burst <= 0.0 {
-                    match pass {
-                        Pass::Spare if burst > 0.0 => is_limited = true,
-                        _ => return is_limited || pass != Pass::Retry,
-                    }
-                    break;
+        let mut handicaps = vec![0.0; self.lanes.len()];
+        for (rank, &place) in ranked.iter().enumerate() {
+            handicaps[place] = STAGGER * (rank * self.needed) as f32 / half as f32;
+        }
+        let passes = [
+            (Pass::Need, chosen),
+            (Pass::Spare, spare),
+            (Pass::Haste, all.clone()),
+            (Pass::Retry, all),
+        ];
+        for (pass, mut places) in passes {
+            let mut candidates = vec![None; self.lanes.len()];
+            while let Some(next) = self.next_lane(pass, &places, &handicaps) {
+                if *self.budget <= 0.0 {
+                    return true;
                 }
-                let lane = &self.lanes[places[next]];
+                let (place, lane) = (places[next], &self.lanes[places[next]]);
                 let lacking = (self.needed - lane.count) as f32;
                 let extra =
                     if pass == Pass::Haste { 4.0 + lacking.min(LAST_PIECES as f32) } else { 0.0 };
@@ -96,18 +90,16 @@ impl Planner<'_> {
                 // Only a lane that lags, and is far from its end, stakes much on one custodian.
                 let lag = if pass == Pass::Spare { 0.0 } else { (mean - lane.level()).max(0.0) };
                 let most = room.min(lag + STAKE).min(1.0 + lacking / STAKE).ceil() as usize;
-                if let Some(pieces) = self.ask(env, places[next], most, pass) {
-                    burst -= pieces;
-                    continue;
-                }
-                let place = places.remove(next);
-                // A lane that has run out of custodians or of strands gains nothing by haste, until its end.
-                if pass == Pass::Need && room > 0.0 && lacking >= LAST_PIECES as f32 {
-                    hasty.retain(|&other| other != place);
+                let sources =
+                    candidates[place].get_or_insert_with(|| free_sources(env, lane, pass));
+                let mut sources = std::iter::from_fn(|| sources.pop()).take_while(|_| most > 0);
+                match sources.find_map(|at| self.ask(env, (place, at), most, pass)) {
+                    Some(pieces) => *self.budget -= pieces,
+                    None => _ = places.remove(next),
                 }
             }
         }
-        is_limited
+        false
     }
 
     /// The places of the lanes that can still pass, best first.
@@ -140,76 +132,82 @@ impl Planner<'_> {
     }
 
     /// Which of the lanes at `places` gets the next request of this `pass`.
-    fn next_lane(&self, pass: Pass, places: &[usize]) -> Option<usize> {
+    fn next_lane(&self, pass: Pass, places: &[usize], handicaps: &[f32]) -> Option<usize> {
         (0..places.len()).min_by_key(|&at| match pass {
             Pass::Retry => self.lanes[places[at]].probed,
-            Pass::Need | Pass::Haste => self.lanes[places[at]].level() as usize,
+            Pass::Need | Pass::Haste => {
+                (self.lanes[places[at]].level() + handicaps[places[at]]) as usize
+            }
             Pass::Spare => at,
         })
     }
 
-    /// Makes one request for `most` pieces at most, if the lane at `place` has a custodian and strands
-    /// for it. Gives the pieces that are expected of it.
-    fn ask(&mut self, env: &mut Env, place: usize, most: usize, pass: Pass) -> Option<f32> {
+    /// Asks the source `at` of the lane at `place` for `most` pieces at most, or only for its bitmap, unless
+    /// neither is of use. Gives the pieces that are expected of it.
+    fn ask(
+        &mut self,
+        env: &mut Env,
+        (place, at): (usize, usize),
+        most: usize,
+        pass: Pass,
+    ) -> Option<f32> {
         let (now, needed, lane) = (env.now(), self.needed, &mut self.lanes[place]);
         let band = Band::of_lane(&self.terms.context, lane.index);
-        let owed = pieces_owed(needed, self.terms.custodians.size(band));
-        let is_ending = lane.count + LAST_PIECES > needed;
-        // Only a lane that has run out of trusted custodians tries a new one, so a narrow link tries few. It
-        // begins at a place of its own, so that members do not all try the same ones.
-        let own_place = env.me().validator.0 as usize;
-        let rank = |at: usize, source: &Source| match source.is_untried() {
-            true => (pass != Pass::Retry, ((at + own_place) % lane.sources.len()) as u32),
-            // A lane's last pieces are found sooner in a bitmap than by trying.
-            false if is_ending && source.has.is_none() => {
-                (pass == Pass::Retry, source.cost(ms(200)))
-            }
-            false => (pass == Pass::Retry, source.cost(ms(100))),
-        };
-        let is_fit = |source: &Source| {
-            let is_in_pass = source.is_untried() || source.is_trusted() != (pass == Pass::Retry);
-            most > 0 && is_in_pass && source.room(now, owed) > 0
-        };
-        let fit = lane.sources.iter().enumerate().filter(|(_, source)| is_fit(source));
-        let (at, _) = fit.min_by_key(|&(at, source)| rank(at, source))?;
         let source = &lane.sources[at];
-        let is_probe = !source.is_trusted();
-        let unclaimed = self.sightings.count.saturating_sub(lane.count);
-        let most = if is_probe { most.min(1 + unclaimed / (3 * lane.sources.len())) } else { most };
-        let wish = Wish {
-            count: most.min(source.room(now, owed)),
-            has: source.has.as_deref(),
-            takes_stale: !is_probe && (pass == Pass::Haste || pass == Pass::Need && !self.is_busy),
-            takes_leased: pass == Pass::Haste && is_ending,
-            guesses: self.is_flowing || self.sightings.count < needed,
-            is_probe,
+        let room = source.room(pieces_owed(needed, self.terms.custodians.size(band)));
+        let (is_ending, is_probe) = (lane.count + LAST_PIECES > needed, !source.is_trusted());
+        let unclaimed = || self.strands.own.count().saturating_sub(lane.count);
+        let most =
+            if is_probe { most.min(1 + unclaimed() / (2 * lane.sources.len())) } else { most };
+        let count = Some(most.min(room)).filter(|&count| count > 0)?;
+        let risk = match pass {
+            Pass::Haste if is_ending => Risk::Leased,
+            Pass::Haste => Risk::Doubtful,
+            _ if is_probe && !self.is_busy => Risk::Doubtful,
+            _ => Risk::Lapsed,
         };
-        let (mut list, found) = wish.pick(env, lane, self.sightings);
-        list.retain(|&strand| usize::from(strand) < self.trees.strand_count());
-        env.work.add(Op::DrawLot, 4 + list.len() / 4);
-        let may_be_complete = !self.is_flowing || self.sightings.count >= needed;
-        // Colluding distributors can fill the lists with strands that no honest custodian has.
-        let is_guessing = 3 * lane.count > 2 * needed || found < 0.5 || source.has_missed();
-        let wants_bitmap = wish.has.is_none() && may_be_complete && is_guessing && source.is_live();
-        if found < 0.5 && (self.is_flowing || list.is_empty() && !wants_bitmap) {
-            return None;
-        }
-        let count = wish.count.min(found.max(1.0).ceil() as usize) as u8;
-        let ttl: Duration = if pass == Pass::Haste || is_ending { TTL / 2 } else { TTL };
+        let offered = source.has.as_deref().unwrap_or(&self.strands.own);
+        let Picked { list, left } = pick(env, (lane, self.strands), offered, count, risk);
+        env.work.add(Op::DrawLot, 1 + list.len());
+        let wants_bitmap = match list.is_empty() {
+            // Haste has the first call on a complete custodian.
+            true if source.is_complete == (pass == Pass::Haste) || is_probe => {
+                source.is_worth_polling(now).then_some(true)?
+            }
+            true => return None,
+            false if source.has.is_none() => true,
+            false => !source.is_complete && (left as f32) < BITMAP_LOW_SHARE * needed as f32,
+        };
+        let count = list.len().clamp(1, count) as u8;
         let strands = list.iter().map(|&strand| self.trees.entry(strand, lane.index)).collect();
-        let source = &mut lane.sources[at];
-        let (turn, pieces) = source.ask(now, count, ttl, list);
-        let leases = source.request.as_ref().map_or(&[][..], |open| &open.list[..open.leases]);
-        for &strand in leases {
-            lane.leased.set(strand, true);
-            lane.stale.set(strand, false);
-        }
-        lane.expected += if leases.is_empty() { 0.0 } else { pieces };
-        let (slot, ttl_ms) = (self.terms.info.slot, ttl.as_millis() as u16);
+        let (turn, pieces) = lane.sources[at].ask(now, count, TTL, list);
+        lane.lease(at, pieces, self.strands);
+        let (slot, ttl_ms) = (self.terms.info.slot, TTL.as_millis() as u16);
         let want = Want { slot, turn, lane: lane.index, count, ttl_ms, wants_bitmap, strands };
-        self.outbox.push_back((source.peer, Message::Want(want)));
-        self.load += pieces * source.weight();
+        self.outbox.push_back((lane.sources[at].peer, Message::Want(want)));
         lane.probed += usize::from(is_probe);
         Some(pieces)
     }
+}
+
+/// The places of the sources of `lane` that may be asked in this `pass`, the best last.
+///
+/// Only a lane that has run out of trusted custodians tries a new one, so a narrow link tries few. It
+/// begins at a place of its own, so that members do not all try the same ones.
+fn free_sources(env: &Env, lane: &Lane, pass: Pass) -> Vec<usize> {
+    let is_in_pass = |source: &Source| match pass {
+        Pass::Need | Pass::Spare => source.is_trusted() || source.is_untried(),
+        Pass::Haste => source.is_trusted() && source.is_complete,
+        Pass::Retry => !source.is_trusted(),
+    };
+    let is_fit = |&at: &usize| lane.sources[at].is_free(env.now()) && is_in_pass(&lane.sources[at]);
+    let mut places: Vec<_> = (0..lane.sources.len()).filter(is_fit).collect();
+    let own_place = env.me().validator.0 as usize;
+    places.sort_by_cached_key(|&at| {
+        Reverse(match lane.sources[at].is_untried() {
+            true => (pass != Pass::Retry, ((at + own_place) % lane.sources.len()) as u32),
+            false => (pass == Pass::Retry, lane.sources[at].cost()),
+        })
+    });
+    places
 }

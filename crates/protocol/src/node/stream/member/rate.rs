@@ -70,12 +70,11 @@ impl Rate {
             queue.saturating_sub(DELAYS.start).div_duration_f32(DELAYS.end - DELAYS.start);
         let is_full = mean > PLATEAU_SHARE * peak && peak > RATE_MIN;
         if is_full && (was_limited || severity > 0.0) {
-            // What it asks for beyond the link's rate only makes up for requests that bring nothing. Answers
-            // lag by a round trip or more, so it backs off gently, and never far below that rate.
-            let most = if self.limit.is_none() { 1.1 } else { RATE_AHEAD };
+            // Answers lag by a round trip or more, so it backs off gently, and never far below that rate.
             let gently = RATE_DECAY[0].powf(1.0 + 2.0 * severity.min(1.0));
+            let least = 0.94 - 0.14 * severity.min(1.0);
             self.limit = Some(peak);
-            self.rate = (self.rate.min(most * peak) * gently).max(self.rate.min(0.9 * peak));
+            self.rate = (self.rate.min(1.1 * peak) * gently).max(self.rate.min(least * peak));
         } else if severity > 0.0 {
             self.limit = Some(self.fastest);
             self.rate *= RATE_DECAY[0].min(RATE_DECAY[1].powf(severity.min(1.0)));
@@ -84,7 +83,7 @@ impl Rate {
             self.rate = self.rate.max(self.guess.min(2.0 * limit));
         } else if was_limited {
             // Colluders leave much of the link idle whenever they stop answering, and that is soon made up.
-            let idle = self.limit.map_or(1.0, |limit| 0.6 * (1.0 - mean / limit));
+            let idle = self.limit.map_or(1.0, |limit| 1.0 - mean / limit);
             self.rate *= RATE_GROWTH[1].max(RATE_GROWTH[0].powf(idle));
         }
         self.rate = self.rate.min(self.guess.max(RATE_AHEAD * self.fastest)).max(RATE_MIN);

@@ -1,7 +1,7 @@
 //! One custodian of one lane, as a member's stream sees it: its request, and what it has earned.
 //!
 //! Nothing but verified pieces earns anything. A custodian that has delivered none is only *probed*: it
-//! is asked for a piece or two, which are leased to it only the first time. One that stops delivering goes back to that,
+//! is asked for a few pieces, which are not counted on. One that stops delivering goes back to that,
 //! after a pause that doubles. So an outage is not for good, and a colluder soon costs little.
 //!
 //! Invariant: a piece earns credit only if it was listed in the open request, and only once.
@@ -14,8 +14,8 @@ use super::strands::StrandSet;
 use crate::node::stream::terms::REQUEST_TURNS;
 use crate::tuning::ms;
 use crate::tuning::stream::{
-    LAPSED, LATE, OVERDUE, PIECE_LINK_BYTES, QUEUEING, REORDERING, RETRY_PAUSE, ROUND_TRIP_GUESS,
-    ROUND_TRIP_MAX, WINDOW_MAX,
+    LAPSED, LATE, OVERDUE, POLL_GAPS, REORDERING, RETRY_PAUSE, ROUND_TRIP_GUESS, ROUND_TRIP_MAX,
+    WINDOW_FIRST, WINDOW_MAX,
 };
 
 /// The pieces beyond those asked for that a custodian may send, since a network can duplicate a datagram.
@@ -26,17 +26,18 @@ const COPIES_BORNE: u16 = 4;
 pub(super) struct Request {
     sent: Time,
     count: u8,
+    /// How many pieces the member's rate has been charged for.
+    expected: f32,
     ttl: Duration,
     pub list: Vec<u16>,
-    /// How many strands at the head of the list are asked of nobody else meanwhile.
-    pub leases: usize,
+    /// Whether the custodian was trusted when it was asked.
+    pub is_trusted: bool,
     /// A bit for each place in the list whose piece has come.
     came: u128,
-    /// How far down the list the custodian has got.
-    pub reached: usize,
     /// When it ends, if its last datagram has come before some of the others.
     closes: Option<Time>,
-    pub is_overdue: bool,
+    /// Whether an honest custodian's last datagram should have come by now.
+    is_overdue: bool,
     /// Whether a piece came before it was overdue.
     was_prompt: bool,
 }
@@ -44,6 +45,16 @@ pub(super) struct Request {
 impl Request {
     pub fn got(&self) -> u8 {
         self.came.count_ones() as u8
+    }
+
+    /// The strands that the custodian sends if it has all that are listed.
+    pub fn leases(&self) -> impl Iterator<Item = u16> {
+        self.list.iter().copied().take(self.count.into())
+    }
+
+    /// How many fewer pieces have come than were expected.
+    pub fn shortfall(&self) -> f32 {
+        (self.expected - f32::from(self.got())).max(0.0)
     }
 
     /// How well it went, from 0 to 1. A colluder must not stay trusted by a piece at the last moment.
@@ -73,15 +84,13 @@ pub(super) enum End {
 pub(super) enum Standing {
     /// So many more pieces are expected of it.
     Expected(f32),
-    /// It has just ceased to be counted on.
-    Overdue,
     Over(End),
 }
 
 /// What a verified piece was to its sender's requests.
 pub(super) enum Arrival {
-    /// The open request has asked for it, and perhaps for no more.
-    Listed { is_filled: bool },
+    /// The open request has asked for it, and perhaps for no more. So much of it is beyond what was expected.
+    Listed { is_filled: bool, surplus: f32 },
     /// It is a copy, or has only just missed its request. It earns nothing.
     Stray,
     /// It came long after its request, when another had been asked in its place.
@@ -92,9 +101,11 @@ pub(super) enum Arrival {
 
 pub(super) struct Source {
     pub peer: Validator,
-    pub request: Option<Box<Request>>,
+    pub request: Option<Request>,
     /// The strands that it has said that it has.
     pub has: Option<Box<StrandSet>>,
+    /// Whether those rebuild the lane.
+    pub is_complete: bool,
     pub is_banned: bool,
     /// The quickest answer so far.
     round_trip: Option<Duration>,
@@ -127,6 +138,7 @@ impl Source {
             peer,
             request: None,
             has: None,
+            is_complete: false,
             is_banned: false,
             round_trip: None,
             latency: ROUND_TRIP_GUESS,
@@ -134,7 +146,7 @@ impl Source {
             excused_turn: 0,
             unanswered: COPIES_BORNE,
             delivered: 0,
-            odds: 0.6,
+            odds: 0.4,
             works: 0.8,
             window: 2,
             empties: 0,
@@ -149,11 +161,6 @@ impl Source {
         self.round_trip.unwrap_or(ROUND_TRIP_GUESS)
     }
 
-    /// The bytes a second that each piece which is expected of it stands for.
-    pub fn weight(&self) -> f32 {
-        PIECE_LINK_BYTES / (self.round_trip() + QUEUEING).as_secs_f32()
-    }
-
     /// Whether it has delivered, and still answers. One that has delivered much is forgiven another lapse.
     pub fn is_live(&self) -> bool {
         self.delivered > 0 && !self.is_banned && self.lapses < 2 + u8::from(self.delivered > 16)
@@ -161,28 +168,34 @@ impl Source {
 
     /// Whether it is trusted with leases. A colluder that sits on one keeps those strands from the honest.
     pub fn is_trusted(&self) -> bool {
-        self.is_live() && self.works >= 0.55 && self.odds >= 0.3
+        self.is_live() && self.works >= 0.55
     }
 
-    /// Whether its last request brought nothing.
-    pub fn has_missed(&self) -> bool {
-        self.empties > 0
+    /// Whether its bitmap is old enough to be worth a request by itself. A complete one changes little.
+    pub fn is_worth_polling(&self, now: Time) -> bool {
+        now >= self.ended_at + POLL_GAPS[usize::from(self.is_complete)]
     }
 
+    /// Whether nothing speaks for or against it yet.
     pub fn is_untried(&self) -> bool {
-        self.turn == 0
+        self.ended_at == Time::ZERO
     }
 
-    /// How many pieces it may be asked for now, if it owes a member so many in all.
-    pub fn room(&self, now: Time, owed: usize) -> usize {
-        let is_free = self.request.is_none() && self.idle_until <= now && !self.is_banned;
-        let may_ask = is_free && self.turn < *REQUEST_TURNS.end();
-        if may_ask { owed.saturating_sub(self.delivered.into()).min(self.window.into()) } else { 0 }
+    /// Whether it may be given a request now.
+    pub fn is_free(&self, now: Time) -> bool {
+        let is_idle = self.request.is_none() && self.idle_until <= now;
+        is_idle && !self.is_banned && self.turn < *REQUEST_TURNS.end()
     }
 
-    /// About the time that a piece takes by way of it, if every attempt also costs this `wait`.
-    pub fn cost(&self, wait: Duration) -> u32 {
-        ((self.latency + wait).as_millis() as f32 / (self.odds * self.odds)) as u32
+    /// How many pieces it may be asked for at once, if it owes a member so many in all.
+    pub fn room(&self, owed: usize) -> usize {
+        let window = if self.is_untried() { WINDOW_FIRST } else { self.window };
+        owed.saturating_sub(self.delivered.into()).min(window.into())
+    }
+
+    /// About the time that a piece takes by way of it, with a pause after each attempt that fails.
+    pub fn cost(&self) -> u32 {
+        ((self.latency + RETRY_PAUSE / 2).as_millis() as f32 / (self.odds * self.odds)) as u32
     }
 
     /// What it is worth to its lane, where 1 is a custodian that works and is at the usual distance.
@@ -191,7 +204,7 @@ impl Source {
         let nearness = 0.55 / (self.round_trip().as_secs_f32() + 0.4);
         match self.is_live() {
             true => (1.25 * self.works).min(1.0) * nearness,
-            false if self.ended_at == Time::ZERO => untried,
+            false if self.is_untried() => untried,
             false => 0.0,
         }
     }
@@ -199,16 +212,14 @@ impl Source {
     /// Opens a request. Gives its turn, and how many pieces are expected of it.
     pub fn ask(&mut self, now: Time, count: u8, ttl: Duration, list: Vec<u16>) -> (u8, f32) {
         debug_assert!(self.request.is_none() && list.len() <= u128::BITS as usize);
-        let leases = match self.is_trusted() {
-            true => list.len(),
-            false if self.is_untried() => list.len().min(count.into()),
-            false => 0,
-        };
-        let request = Request { sent: now, count, ttl, list, leases, ..Request::default() };
-        self.request = Some(Box::new(request));
+        let (is_trusted, pieces) = (self.is_trusted(), list.len().min(count.into()) as u16);
+        let expected = f32::from(pieces) * self.odds;
+        let request =
+            Request { sent: now, count, expected, ttl, list, is_trusted, ..Request::default() };
+        self.request = Some(request);
         self.turn += 1;
-        self.unanswered += u16::from(count);
-        (self.turn, f32::from(count) * self.odds)
+        self.unanswered += pieces;
+        (self.turn, expected)
     }
 
     /// Starts the open request's time anew, because it is only now leaving.
@@ -244,26 +255,24 @@ impl Source {
         }
         request.came |= 1 << place;
         request.was_prompt |= !request.is_overdue;
-        request.reached = request.reached.max(place + 1);
         let is_filled = request.got() >= request.count;
         if is_last && !is_filled {
-            (request.reached, request.closes) = (request.list.len(), Some(now + REORDERING));
+            request.closes = Some(now + REORDERING);
         }
         self.delivered += 1;
         // Only a listed piece shows the round trip. Any other answer could have left before the request.
         let took = now.since(request.sent).min(ROUND_TRIP_MAX);
         self.round_trip = Some(self.round_trip.map_or(took, |least| least.min(took)));
-        Arrival::Listed { is_filled }
+        Arrival::Listed {
+            is_filled,
+            surplus: (f32::from(request.got()) - request.expected).clamp(0.0, 1.0),
+        }
     }
 
     /// Takes its word that the request of `turn` gets nothing more, and says how that has ended.
-    pub fn spent(&mut self, turn: u8, is_busy: bool) -> Option<End> {
-        let request = self.request.as_mut().filter(|_| turn == self.turn)?;
-        if is_busy {
-            return Some(End::Busy);
-        }
-        request.reached = request.list.len();
-        Some(End::Served)
+    pub fn spent(&self, turn: u8, is_busy: bool) -> Option<End> {
+        let end = if is_busy { End::Busy } else { End::Served };
+        (self.request.is_some() && turn == self.turn).then_some(end)
     }
 
     /// Where the open request stands, if there is one. `deaf_at` is when the member last had trouble with its own link.
@@ -271,44 +280,65 @@ impl Source {
         let round_trip = self.round_trip();
         let request = self.request.as_mut()?;
         let age = now.since(request.sent);
+        let is_excused = request.sent <= deaf_at;
+        request.is_overdue = !is_excused && age > round_trip + request.ttl + OVERDUE;
         Some(match request.closes {
             Some(at) if at <= now => Standing::Over(End::Served),
-            Some(_) => Standing::Expected(0.0),
             None if age > round_trip + request.ttl + LAPSED => {
-                Standing::Over(if request.sent <= deaf_at { End::Outage } else { End::Lapsed })
+                Standing::Over(if is_excused { End::Outage } else { End::Lapsed })
             }
-            None if age <= round_trip + OVERDUE => {
-                Standing::Expected(f32::from(request.count - request.got()) * self.odds)
+            None if age <= round_trip + request.ttl => {
+                let left = request.leases().count().saturating_sub(request.got().into());
+                Standing::Expected(left as f32 * self.odds)
             }
-            None if std::mem::replace(&mut request.is_overdue, true) => Standing::Expected(0.0),
-            None => Standing::Overdue,
+            _ => Standing::Expected(0.0),
         })
     }
 
     /// Ends the open request, if there is one, and sets the terms of the next by how it went.
-    pub fn end(&mut self, now: Time, end: End) -> Option<Box<Request>> {
+    pub fn end(&mut self, now: Time, end: End) -> Option<Request> {
         let request = self.request.take()?;
+        // Decoys make the first guess miss, which is not the custodian's fault.
+        if self.turn == 1
+            && self.has.is_some()
+            && end == End::Served
+            && request.got() == 0
+            && !request.is_overdue
+        {
+            return Some(request);
+        }
         self.ended_at = now;
         if end == End::Outage {
             self.excused_turn = self.turn;
+            return Some(request);
+        }
+        if request.list.is_empty() && request.is_trusted && end != End::Lapsed {
+            // It was only for a bitmap.
             return Some(request);
         }
         let got = request.got();
         self.latency = (self.latency + now.since(request.sent)) / 2;
         self.odds = (0.6 * self.odds + 0.4 * f32::from(got) / f32::from(request.count)).max(0.1);
         self.works = 0.65 * self.works + 0.35 * request.merit();
-        self.delays = if request.was_prompt { 0 } else { self.delays + u8::from(got > 0) };
+        // An honest uplink is taken up by distributing for a second, and then is as good as before.
+        if request.was_prompt && self.delays == 0 {
+            self.works = self.works.max(0.6);
+        }
+        self.delays = match request.was_prompt {
+            true => self.delays.saturating_sub(1),
+            false => self.delays + u8::from(got > 0),
+        };
         self.empties = if got == 0 { self.empties + 1 } else { 0 };
         self.lapses = match end {
             End::Lapsed => self.lapses.saturating_add(1),
             _ if got == 0 && !self.is_live() => self.lapses,
             _ => 0,
         };
-        let earned = (2 + self.delivered).min(WINDOW_MAX.into()) as u8;
+        let earned = (3 + self.delivered).min(WINDOW_MAX.into()) as u8;
         self.window = match end {
             End::Served if got > 0 => (2 * got).max(self.window).min(earned),
             End::Lapsed => got.max(1),
-            _ => (got + 2).max(self.window - self.window / 3).min(earned),
+            _ => (got + 1).max(self.window / 2).min(earned),
         };
         self.idle_until = now + self.pause();
         Some(request)
@@ -322,13 +352,14 @@ impl Source {
 
     fn pause(&self) -> Duration {
         if !self.is_live() {
-            return RETRY_PAUSE * (1 << self.lapses.max(self.empties.saturating_sub(1)).min(5));
+            return RETRY_PAUSE * (1 << self.lapses.max(self.empties / 2).min(6)) / 2;
         }
         // Overdue pieces mostly come twice. An honest custodian whose uplink is full saves up meanwhile.
         if !self.is_trusted() && self.delays > 0 {
             return RETRY_PAUSE / 2 * (1 << (self.delays - 1).min(5));
         }
-        // An honest custodian lacks the newest pieces now and then, and is soon worth asking again.
-        (ms(10) * u32::from(self.empties).pow(2)).min(2 * RETRY_PAUSE)
+        // An honest custodian's uplink is full now and then, and it is soon worth asking again.
+        // Its bitmap may be just behind its last piece.
+        (ms(10) * u32::from(self.empties).pow(2)).clamp(REORDERING / 2, 2 * RETRY_PAUSE)
     }
 }
