@@ -4,6 +4,8 @@
 //! columns to honest custodians goes before the streams, and so does a share of the other nodes' samples.
 //! Only copies for mates that have given nothing wait behind them.
 
+use larkspur_wire::Message;
+
 use super::context::{Addressed, SlotContext};
 use super::decide::SampleServer;
 use super::share::{DATAGRAM_OVERHEAD_BYTES, Share};
@@ -11,11 +13,13 @@ use super::spread::{Priority, Spread};
 use super::stream::Streams;
 use crate::endpoint::Env;
 use crate::tuning::stream::{
-    BACK_UNTIL, REPAIR_SHARE, SAMPLES_LEAVE_BEFORE, SAMPLES_RUSH_SHARE, SAMPLES_SHARE,
+    BACK_SUPPLY, BACK_UNTIL, EARNED_REPAIR_SHARE, REPAIR_SHARE, SAMPLES_LEAVE_BEFORE,
+    SAMPLES_RUSH_SHARE, SAMPLES_SHARE,
 };
 
 /// The shares of the uplink that streams cannot take.
 pub(super) struct Reserved {
+    earned_repair: Share,
     repair: Share,
     samples: Share,
     /// What samples get once they would otherwise be late.
@@ -25,6 +29,7 @@ pub(super) struct Reserved {
 impl Reserved {
     pub fn new(env: &Env) -> Self {
         Self {
+            earned_repair: Share::new(env, EARNED_REPAIR_SHARE),
             repair: Share::new(env, REPAIR_SHARE),
             samples: Share::new(env, SAMPLES_SHARE),
             rushed_samples: Share::new(env, SAMPLES_RUSH_SHARE),
@@ -44,11 +49,23 @@ impl Reserved {
         let left = (info.deadline() - SAMPLES_LEAVE_BEFORE).since(now).as_secs_f64();
         let is_rush = (sample_server.owed() * cell_bits) as f64 >= left * rate;
         let samples = if is_rush { &mut self.rushed_samples } else { &mut self.samples };
-        let sample = || (now < info.deadline()).then(|| sample_server.next_owed(info.slot))?;
-        let is_early = now < info.start + BACK_UNTIL;
+        let cell =
+            || sample_server.next_owed(info.slot).or_else(|| sample_server.next_extra(info.slot));
+        let sample = || (now < info.deadline()).then(cell)?;
+        let is_early = now < info.start + BACK_UNTIL
+            && spread.supply().is_none_or(|supply| supply >= BACK_SUPPLY);
         (is_early.then(|| spread.next_message(env, slot, Priority::Spare)).flatten())
+            .or_else(|| {
+                self.earned_repair
+                    .take(now, || spread.next_message(env, slot, Priority::EarnedRepair))
+            })
             .or_else(|| self.repair.take(now, || spread.next_message(env, slot, Priority::Repair)))
             .or_else(|| samples.take(now, sample))
             .or_else(|| streams.next_answer(now))
+            .inspect(|(_, message)| {
+                if matches!(message, Message::Streamed(_)) {
+                    spread.streamed(now);
+                }
+            })
     }
 }

@@ -46,10 +46,12 @@ use self::relay::Relay;
 use self::repair::{RepairClient, RepairServer};
 use super::context::{Addressed, SlotContext};
 use super::settings::ColumnCheck;
+use super::share::Share;
 use super::timers::Timer;
 use crate::endpoint::Env;
 use crate::machine::{Custody, DiskRequest, Dropped, EventKind, Op};
 use crate::tuning::spread::ROUNDS_URGENT;
+use crate::tuning::stream::RELAY_SHARE;
 
 /// A step of the spreading that the rest of the slot acts on. Each is reached at most once,
 /// except `Equivocation`.
@@ -90,6 +92,8 @@ pub(super) enum Priority {
     Spare,
     /// Repair alone, which is all that a starved mate has while streams fill the uplink.
     Repair,
+    /// The same, only for mates that have brought pieces.
+    EarnedRepair,
 }
 
 /// This node's part in spreading one slot's data.
@@ -101,6 +105,8 @@ pub(super) struct Spread {
     store: ChunkStore,
     supply: SupplyMeter,
     relay: Relay,
+    /// The share of the uplink in which relaying goes before distributing, where mates' credit must be earned.
+    relay_share: Option<Share>,
     repair_client: RepairClient,
     repair_server: RepairServer,
     /// The header and the manifest, with no lines.
@@ -129,6 +135,7 @@ impl Spread {
             store: ChunkStore::new(slot.kept),
             supply: SupplyMeter::default(),
             relay: Relay::new(has_streams),
+            relay_share: has_streams.then(|| Share::new(env, RELAY_SHARE)),
             repair_client: RepairClient::new(slot),
             repair_server: RepairServer::default(),
             manifest: None,
@@ -159,7 +166,8 @@ impl Spread {
         let held = self.store.of(lane).filter(|_| self.mates.has(from));
         let held = held.ok_or(Dropped::Misdirected)?;
         let settled = Duration::from_millis(settled_ms.into());
-        self.repair_server.serve(env, slot, from, held, (wanted, settled), have)
+        let mate = (from, self.mates.has_delivered(from));
+        self.repair_server.serve(env, slot, mate, held, (wanted, settled), have)
     }
 
     /// Takes in the result of a job.
@@ -203,13 +211,24 @@ impl Spread {
             Priority::Control => (self.done.take())
                 .or_else(|| mates.next_message())
                 .or_else(|| self.repair_client.next_request()),
-            Priority::Forward => (distributor.next_message(env.now(), &slot.timers, ROUNDS_URGENT))
-                .or_else(|| relay.next_for_front(env, mates, store)),
+            Priority::Forward => (self
+                .relay_share
+                .as_mut()
+                .filter(|_| relay.is_contended(env.now())))
+            .and_then(|share| share.take(env.now(), || relay.next_for_front(env, mates, store)))
+            .or_else(|| distributor.next_message(env.now(), &slot.timers, ROUNDS_URGENT))
+            .or_else(|| relay.next_for_front(env, mates, store)),
             Priority::Redundant => distributor.next_message(env.now(), &slot.timers, usize::MAX),
             Priority::Back => relay.next_for_back(),
             Priority::Spare => relay.next_for_back().or_else(|| self.repair_server.next_answer()),
+            Priority::EarnedRepair => self.repair_server.next_earned(),
             Priority::Repair => self.repair_server.next_answer(),
         }
+    }
+
+    /// Notes that the uplink has just served a member's stream, so that needless relaying would delay it.
+    pub fn streamed(&mut self, now: Time) {
+        self.relay.streamed(now);
     }
 
     /// The pieces that have verified since the last call.
@@ -283,7 +302,7 @@ impl Spread {
         let was_complete = self.store.band_completed_at().is_some();
         self.store.insert(env.now(), &chunk, layout.needed());
         if self.mates.delivered(from) {
-            self.relay.promote(from);
+            self.relay.reward(from, slot.custodians.is_weighted());
         }
         self.new_pieces.iter_mut().for_each(|new| new.push(piece.clone()));
         let may_ask = [piece.proof().distributor, slot.info.builder.validator].contains(&from);
@@ -365,7 +384,7 @@ impl Spread {
         };
         let is_kept = self.store.of(chunk.0).is_some_and(|held| held.get(chunk.1).is_some());
         if let Some(round) = round.filter(|&round| is_kept && round < ROUNDS_ACCEPTED) {
-            self.relay.enqueue(chunk, round);
+            self.relay.enqueue(env.now(), chunk, round);
         }
     }
 

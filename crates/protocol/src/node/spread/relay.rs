@@ -14,22 +14,24 @@
 //! have brought it pieces, and the *back* is everybody else. The back gets its copies when
 //! the uplink has nothing better to send.
 //!
-//! Members' streams can starve the back for good. So where there are streams, pages and a relay's first
-//! pieces go to all mates at once, and a mate that brings its first piece gets what it has been waiting for.
+//! Members' streams can starve the back for good, and each copy for the front delays them. So where there are
+//! streams, a mate's place in the front is *credit*: a few pieces to begin with, and a few more for each that it brings.
+//! While streams are being served, a piece also waits in proportion to its round. That gives the copy from an
+//! earlier round time to cancel it, even if the distributor has made all its rounds at once.
 //!
 //! Invariant: a node relays a chunk once at most, and only a chunk that it has verified.
 
 use std::collections::BTreeMap;
 
-use larkspur_wire::{Hop, Message, ROUNDS_ACCEPTED, Validator};
-use rustc_hash::FxHashSet;
+use larkspur_wire::{Hop, Message, ROUNDS_ACCEPTED, Time, Validator};
+use rustc_hash::FxHashMap;
 
 use super::chunks::{Chunk, ChunkId, ChunkStore, LaneChunks};
 use super::mates::{Mates, RelayOrder};
 use crate::endpoint::Env;
 use crate::node::context::Addressed;
 use crate::tuning::spread::RELAY_LINGER;
-use crate::tuning::stream::FIRST_RELAYS;
+use crate::tuning::stream::{CONTENDED_FOR, FIRST_RELAYS, RELAYS_EARNED, ROUND_WAIT};
 
 /// A message, and the mates that are still to get it, next last.
 type Fanout = (Message, Vec<Validator>);
@@ -44,15 +46,18 @@ pub(super) struct Relay {
     /// Chunks that have not been begun. Cancelled ones stay until their turn.
     queue: BTreeMap<Turn, ChunkId>,
     taken_on: u32,
-    /// The chunks in `queue` that have not been cancelled.
-    wanted: FxHashSet<ChunkId>,
+    /// The chunks in `queue` that have not been cancelled, each with the time at which it came.
+    wanted: FxHashMap<ChunkId, Time>,
     /// The chunk that is going to the front of its [`RelayOrder`].
     front: Option<Fanout>,
     /// The chunks that have yet to go to the back of their [`RelayOrder`].
     backs: BTreeMap<Turn, Fanout>,
     /// Whether streams may starve the back.
     has_streams: bool,
-    pieces_begun: u32,
+    /// How many more pieces each mate gets in the front, if streams may. It is [`FIRST_RELAYS`] at first.
+    credits: FxHashMap<Validator, u32>,
+    /// Until when streams are taken to compete for the uplink.
+    contended_until: Time,
     /// The copies that were in the back for mates who have since brought a piece.
     promoted: Vec<Addressed>,
 }
@@ -62,18 +67,41 @@ impl Relay {
         Self { has_streams, ..Self::default() }
     }
 
-    /// Moves the copies that wait for `mate` to the front, because it has brought its first piece.
-    pub fn promote(&mut self, mate: Validator) {
-        for (message, back) in self.backs.values_mut().filter(|_| self.has_streams) {
-            let waiting = back.extract_if(.., |other| *other == mate);
-            self.promoted.extend(waiting.map(|mate| (mate, message.clone())));
+    /// Gives `mate` credit for a piece that it has brought, and spends that on the copies that wait for it.
+    ///
+    /// Where validators have stakes (`is_weighted`), a light one is given few pieces to bring, so one is enough.
+    pub fn reward(&mut self, mate: Validator, is_weighted: bool) {
+        if !self.has_streams {
+            return;
+        }
+        let credit = self.credits.entry(mate).or_insert(FIRST_RELAYS);
+        let may_have_copies_waiting = *credit <= FIRST_RELAYS;
+        *credit = if is_weighted { u32::MAX } else { *credit + RELAYS_EARNED };
+        let mut backs = self.backs.values_mut().take_while(|_| may_have_copies_waiting);
+        while *credit > 0
+            && let Some((message, back)) = backs.next()
+        {
+            if back.extract_if(.., |other| *other == mate).count() > 0 {
+                *credit -= 1;
+                self.promoted.push((mate, message.clone()));
+            }
         }
     }
 
+    /// Notes that the uplink has just served a member's stream.
+    pub fn streamed(&mut self, now: Time) {
+        self.contended_until = now + CONTENDED_FOR;
+    }
+
+    /// Whether streams compete for the uplink.
+    pub fn is_contended(&self, now: Time) -> bool {
+        now < self.contended_until
+    }
+
     /// Takes on a chunk that has just been stored, from this `round` of its distributor.
-    pub fn enqueue(&mut self, id: ChunkId, round: usize) {
+    pub fn enqueue(&mut self, now: Time, id: ChunkId, round: usize) {
         debug_assert!(round < ROUNDS_ACCEPTED, "no honest distributor makes so many rounds");
-        self.wanted.insert(id);
+        self.wanted.insert(id, now);
         self.queue.insert((round, self.taken_on), id);
         self.taken_on += 1;
     }
@@ -96,13 +124,13 @@ impl Relay {
             {
                 return Some(addressed);
             }
-            let (turn, id @ (lane, index)) = self.queue.pop_first()?;
+            let (turn, id @ (lane, index)) = self.pop_due(env.now())?;
             // Shortly after this node has enough chunks of a lane, its mates have too, because they
             // are sent the same ones. From then on it relays no more of that lane.
             let is_needed =
                 |it: &&LaneChunks| it.completed_at().is_none_or(|at| env.now() < at + RELAY_LINGER);
             let chunk = store.of(lane).filter(is_needed).and_then(|held| held.get(index));
-            if let (true, Some(chunk)) = (self.wanted.remove(&id), chunk) {
+            if let (Some(_), Some(chunk)) = (self.wanted.remove(&id), chunk) {
                 self.begin(turn, chunk, mates.relay_order(env, lane));
             }
         }
@@ -118,16 +146,41 @@ impl Relay {
         }
     }
 
+    /// Takes the first chunk from the queue that need not wait for an earlier round's copy.
+    fn pop_due(&mut self, now: Time) -> Option<(Turn, ChunkId)> {
+        let is_contended = self.is_contended(now);
+        let waits = |round: usize, id: &ChunkId| {
+            let is_early = |&came: &Time| now < came + ROUND_WAIT * round as u32;
+            is_contended && self.wanted.get(id).is_some_and(is_early)
+        };
+        self.queue.extract_if(.., |&(round, _), id| !waits(round, id)).next()
+    }
+
     fn begin(
         &mut self,
         turn: Turn,
         chunk: &Chunk,
         RelayOrder { mut front, mut back, room }: RelayOrder,
     ) {
-        let is_piece = matches!(chunk, Chunk::Piece(_));
-        self.pieces_begun += u32::from(is_piece);
-        if self.has_streams && (!is_piece || self.pieces_begun <= FIRST_RELAYS) {
-            front.splice(..0, back.drain(back.len().saturating_sub(room)..));
+        match chunk {
+            Chunk::Piece(_) if self.has_streams => {
+                let mut places = room.saturating_add(front.len());
+                let spends_credit = |&mate: &Validator| {
+                    let credit = self.credits.entry(mate).or_insert(FIRST_RELAYS);
+                    let has_place = *credit > 0 && places > 0;
+                    *credit -= u32::from(has_place);
+                    places -= usize::from(has_place);
+                    has_place
+                };
+                (front, back) = back.into_iter().chain(front).rev().partition(spends_credit);
+                front.reverse();
+                back.reverse();
+            }
+            // Few mates have earned anything when the pages come.
+            Chunk::Page(_) if self.has_streams => {
+                front.splice(..0, back.drain(back.len().saturating_sub(room)..));
+            }
+            _ => {}
         }
         let message = chunk.message(Hop::ToMate);
         self.backs.insert(turn, (message.clone(), back));

@@ -7,7 +7,7 @@
 //! different stripe of the indexes, so the answers do not overlap.
 //!
 //! Invariant: a mate is served a bounded number of chunks in a slot, all of them already held,
-//! and whoever has had least is served first.
+//! and whoever has had least is served first, of the mates that have brought pieces and then of the rest.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -105,8 +105,8 @@ impl RepairClient {
 pub(super) struct RepairServer {
     /// How many chunks each mate has been promised.
     served: FxHashMap<Validator, usize>,
-    /// Keyed by how many the mate had been promised before.
-    answers: BTreeMap<(usize, Validator), Chunk>,
+    /// Keyed by whether the mate had brought no piece, and by how many it had been promised before.
+    answers: BTreeMap<(bool, usize, Validator), Chunk>,
 }
 
 impl RepairServer {
@@ -116,7 +116,7 @@ impl RepairServer {
         &mut self,
         env: &mut Env,
         slot: &SlotContext,
-        mate: Validator,
+        (mate, has_delivered): (Validator, bool),
         held: &LaneChunks,
         (wanted, settled): (u16, Duration),
         have: &[u8],
@@ -138,16 +138,22 @@ impl RepairServer {
         });
         let count = usize::from(wanted).min(REPAIR_CHUNKS).min(budget);
         for chunk in useful.sample(&mut env.rng, count) {
-            self.answers.insert((*served, mate), chunk.clone());
+            self.answers.insert((!has_delivered, *served, mate), chunk.clone());
             *served += 1;
         }
         debug_assert!(*served <= quota);
         Ok(())
     }
 
+    /// The next answer, if that is for a mate that has brought pieces.
+    pub fn next_earned(&mut self) -> Option<Addressed> {
+        self.answers.keys().next().filter(|(is_unearned, ..)| !is_unearned)?;
+        self.next_answer()
+    }
+
     /// The next answer, for whichever mate has had least.
     pub fn next_answer(&mut self) -> Option<Addressed> {
-        self.answers.pop_first().map(|((_, mate), chunk)| (mate, chunk.message(Hop::ToAsker)))
+        self.answers.pop_first().map(|((.., mate), chunk)| (mate, chunk.message(Hop::ToAsker)))
     }
 }
 

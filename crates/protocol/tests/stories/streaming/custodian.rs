@@ -113,6 +113,41 @@ fn a_modest_member_does_not_wait_for_those_that_claim_everything() {
 }
 
 #[test]
+fn requests_for_bitmaps_alone_wait_their_turn() {
+    let mut stage = Stage::new();
+    let (modest, pests) = (stage.owed[0], stage.owed[1..].to_vec());
+    for (turn, &pest) in (0..100).flat_map(|turn| pests.iter().map(move |pest| (turn, pest))) {
+        let (lane, strands) = (stage.lane, Vec::new());
+        let want =
+            Want { slot: 0, turn, lane, count: 1, ttl_ms: 2000, wants_bitmap: true, strands };
+        stage.net.say(pest, stage.node, Message::Want(want));
+    }
+    stage.want(modest, 1, 4);
+    stage.net.run_for(ms(60));
+    assert_eq!(stage.answers(modest), (4, 0));
+}
+
+#[test]
+fn mates_that_bring_nothing_get_only_a_few_pieces_before_the_streams() {
+    let mut stage = Stage::new();
+    stage.owed.clone().into_iter().for_each(|hoarder| stage.want(hoarder, 1, 255));
+    stage.net.run_for(ms(20));
+    let band = stage.net.population.column_band(stage.node, 0);
+    let mates = stage.net.population.mates(stage.node, 0);
+    stage.net.say(mates[0], stage.node, stage.fixtures.piece(band, 20, Hop::ToMate));
+    for strand in 21..30 {
+        stage.net.say(NODES, stage.node, stage.fixtures.piece(band, strand, Hop::ToRelay));
+    }
+    stage.net.run_for(ms(6 * (3 * mates.len() as u64 + 4) + 100));
+    let relayed = |mate| {
+        let is_relayed =
+            |said: &&Message| matches!(said, Message::Piece(piece) if piece.hop() == Hop::ToMate);
+        stage.net.mail(mate).iter().filter(is_relayed).count()
+    };
+    assert_eq!([mates[0], mates[1]].map(relayed), [7, 3]);
+}
+
+#[test]
 fn relaying_goes_before_streams_that_fill_the_uplink() {
     let mut stage = Stage::new();
     stage.owed.clone().into_iter().for_each(|hoarder| stage.want(hoarder, 1, 255));
