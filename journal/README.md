@@ -16,6 +16,7 @@ since changed, which [Plain names](names.md) translates.
 - [Mending: always probe, and ask for stripes](mending.md)
 - [Column bands are four wide](band-width.md)
 - [Custody follows the network's size](network-size.md)
+- [Stake, and scattered bands](stake.md)
 - [The erasure code: our own Reed-Solomon over GF(2^16)](erasure-code.md)
 - [The commitment: Merkle trees and fingerprints](commitment.md)
 

@@ -13,6 +13,8 @@ from .step import THREADS, Lane, Step
 MODES = {"default": [], "trust": ["--silence", "trust", "--down-mbit", "50"]}
 # A scenario with more nodes than this is scaled down to this grid.
 NODES_MAX, GRID = 2000, 64
+# The grids of the scenarios that cost too much by that rule. Each leaves enough nodes for a roll call.
+GRIDS = {"bft-1000": 128, "bft-30000": 16, "staked-poorest": 64, "staked-richest": 64, "staked-victims": 64}
 
 # The Rust suites that use real sockets and clocks. So do the unit tests, but for those of the crates without I/O.
 REAL_TIME_SUITES = {"devnet", "flood", "real_link"}
@@ -156,8 +158,9 @@ def scenarios(is_prebuilt: bool) -> Iterator[Step]:
         network = scenario.get("network", {})
         nodes, grid = network.get("nodes", 10_000), network.get("grid", 512)
         scale = []
-        if nodes > NODES_MAX:
-            nodes, grid, scale = nodes * GRID / grid, GRID, ["--grid", str(GRID)]
+        if nodes > NODES_MAX or path.stem in GRIDS:
+            smaller = GRIDS.get(path.stem, GRID)
+            nodes, grid, scale = nodes * smaller / grid, smaller, ["--grid", str(smaller)]
         # A node's slot takes about 12 ms, and 360 ms if the node fetches a whole blob of the full size.
         guess = nodes * (scenario.get("slots", 5) + 1) * (0.012 + 0.35 * (grid / 512) ** 2)
         if unknown := {mark.mode for mark in marked} - {"", *MODES}:

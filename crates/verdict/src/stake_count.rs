@@ -24,6 +24,8 @@ pub const STAKED_POLLS_MAX: usize = 3;
 /// A validator is polled once more for each such share of the stake or of the seats, so that one lost
 /// datagram cannot fail a count.
 const SHARE_PER_POLL: f64 = 0.01;
+/// The most polls that a count by stake is forecast to take, since the rest may all be to cheap keys.
+const FORECAST_MAX: usize = 10_000;
 /// Seats are reckoned as drawn from so many units of stake, without replacement.
 const UNITS: u32 = 16_000_000;
 
@@ -37,10 +39,8 @@ pub trait Counter {
     fn said_yes(&mut self, peer: Peer) -> bool;
     /// Whether the yeses so far show that honest nodes hold the blob.
     fn passes(&self) -> bool;
-    /// See [`Count::polls_needed`]. A count by stake makes no forecast.
-    fn polls_needed(&self, _yes_share: f64) -> Option<usize> {
-        None
-    }
+    /// See [`Count::polls_needed`].
+    fn polls_needed(&self, yes_share: f64) -> Option<usize>;
     /// Takes the listener's own "yes", for which it sends no poll, and says whether that counts. It does
     /// only by stake, where one validator may be much of the whole.
     fn holds_own_columns(&mut self, _listener: Peer) -> bool {
@@ -127,7 +127,7 @@ impl Custodian {
     /// Adds `factor` times its weight to the lead of each of its bands.
     fn add_to(&self, leads: &mut [f64], factor: f64) {
         let (weight, mut bands) = (self.share / f64::from(self.bands.count_ones()), self.bands);
-        while bands != 0 {
+        for _ in 0..self.bands.count_ones() {
             leads[bands.trailing_zeros() as usize] += factor * weight;
             bands &= bands - 1;
         }
@@ -168,6 +168,10 @@ impl StakeCount {
 }
 
 impl Counter for StakeCount {
+    fn polls_needed(&self, yes_share: f64) -> Option<usize> {
+        self.stakes.is_likely_to_pass(yes_share).then_some(self.custodians.len().min(FORECAST_MAX))
+    }
+
     fn next_to_poll(&mut self) -> Option<Peer> {
         self.unpolled.pop_front().inspect(|&peer| self.mark_polled(peer))
     }

@@ -198,3 +198,83 @@ impl KeptBands {
         Some(band * usize::from(in_each_band) + usize::from(index % in_each_band))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::chain::share::Share;
+    use crate::identity::{Identity, Validator};
+
+    const NETWORK: Network = Network {
+        colluders_max: Share::from_thousandths(340).unwrap(),
+        ..Network::full_size([0; 32])
+    };
+
+    fn set(stakes: impl Iterator<Item = u64>) -> ValidatorSet {
+        let member = |number: u32| Identity {
+            validator: Validator(number),
+            key: PublicKey(digest("key", &[&number.to_le_bytes()])),
+        };
+        ValidatorSet::staked(0, (0..).map(member).zip(stakes)).unwrap()
+    }
+
+    fn kept(set: &ValidatorSet, slot: u64) -> Vec<KeptBands> {
+        let context = Context {
+            chain: [0; 32],
+            slot,
+            randomness: [1; 32],
+            side: NETWORK.side,
+            bands: NETWORK.bands(set),
+        };
+        set.iter().map(|member| set.bands_of(&NETWORK, &context, member)[1]).collect()
+    }
+
+    fn uneven() -> ValidatorSet {
+        set((1..=2000).map(|rank| (1e9 / f64::from(rank).powf(0.7)) as u64))
+    }
+
+    #[test]
+    fn each_kept_line_and_lane_has_its_place() {
+        let kept = kept(&uneven(), 0);
+        assert_eq!([0, 9, 99, 1999].map(|rank| kept[rank].count()), [128, 27, 6, 4]);
+        for bands in kept.into_iter().step_by(9) {
+            assert!(bands.lines().zip(0..).all(|(line, at)| bands.place_of_line(line) == Some(at)));
+            let places = (0..=u8::MAX).filter_map(|lane| Some((lane, bands.place_of_lane(lane)?)));
+            assert!(places.eq(bands.lanes().zip(0..)));
+        }
+    }
+
+    /// The builder withholds, one by one, the band that costs it the least honest stake.
+    #[test]
+    fn a_builder_that_chooses_its_bands_serves_too_little_stake_for_a_count() {
+        for (set, colluders) in
+            [(set([1; 1000].into_iter()), 0..340), (uneven(), 0..88), (uneven(), 600..2000)]
+        {
+            let share = |stake: u64| stake as f64 / set.total_stake() as f64;
+            let colluding = share(set.stake_of(colluders.clone().map(Validator)));
+            assert!((0.33..=0.34).contains(&colluding), "{colluding}");
+            let members = (0..).zip(kept(&set, 1).into_iter().zip(set.stakes()));
+            let mut served: Vec<_> = members
+                .filter(|(number, _)| !colluders.contains(number))
+                .map(|(_, duty)| duty)
+                .collect();
+            let mut held = Vec::from_iter(0..128);
+            while held.len() > 63 {
+                let loss = |&band: &u16| -> u64 {
+                    served
+                        .iter()
+                        .filter(|(kept, _)| kept.place_of_band(band).is_some())
+                        .map(|(_, stake)| stake)
+                        .sum()
+                };
+                held.sort_by_cached_key(loss);
+                let withheld = held.remove(0);
+                served.retain(|(kept, _)| kept.place_of_band(withheld).is_none());
+            }
+            let yeses = colluding + 0.05 + share(served.iter().map(|(_, stake)| stake).sum());
+            let limit = set.count_limits(&NETWORK).unwrap().total_limit();
+            assert!(yeses < limit && limit < 0.55, "{yeses} against {limit}");
+            println!("{yeses:.3} of the stake against a limit of {limit:.3}");
+        }
+    }
+}

@@ -14,8 +14,8 @@ use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 use larkspur_grid::Hash;
 use rustc_hash::FxHashMap;
 
-/// Pairwise secrets that a key remembers before it starts afresh: more than an hour's validators.
-const SECRETS_KEPT: usize = 1 << 17;
+/// The most pairwise secrets that a key remembers, at 66 bytes each. It only has those that it has needed.
+const SECRETS_KEPT: usize = 1_500_000;
 
 /// An Ed25519 public key, which is also its owner's node ID.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -113,11 +113,19 @@ impl Keys for SecretKey {
         }
         let key = self.agree(peer);
         let mut remembered = remembered();
-        if remembered.len() >= SECRETS_KEPT {
-            remembered.clear();
-        }
+        make_room(&mut remembered, SECRETS_KEPT, peer);
         remembered.insert(*peer, key);
         key
+    }
+}
+
+/// Forgets about one secret in 256 if `most` are `remembered`, so that there is room for that of `peer`.
+/// A node goes through all its peers in turn, and would miss every one of them if it forgot all at once.
+fn make_room(remembered: &mut FxHashMap<PublicKey, Option<Hash>>, most: usize, peer: &PublicKey) {
+    let mut forgotten = peer.0[1];
+    while remembered.len() >= most {
+        remembered.retain(|other, _| other.0[0] != forgotten);
+        forgotten = forgotten.wrapping_add(1);
     }
 }
 
@@ -140,6 +148,20 @@ mod tests {
         let [a, b, c] = [1, 2, 3].map(|n| SecretKey::from_seed(&[n; 32]));
         assert_eq!(a.shared(&b.public()), b.shared(&a.public()));
         assert_ne!(a.shared(&b.public()), c.shared(&b.public()));
+    }
+
+    #[test]
+    fn a_few_more_peers_than_fit_cost_only_a_few_agreements() {
+        let (mut remembered, most) = (FxHashMap::default(), 4000);
+        let peers = (0..4100_u32).map(|number| PublicKey(digest("peer", &[&number.to_le_bytes()])));
+        let mut is_missed = |peer: &PublicKey| {
+            if !remembered.contains_key(peer) {
+                make_room(&mut remembered, most, peer);
+            }
+            remembered.insert(*peer, None).is_none()
+        };
+        let misses = [(); 3].map(|()| peers.clone().filter(&mut is_missed).count());
+        assert!(misses[2] < 400 && remembered.len() <= most, "{misses:?}");
     }
 
     #[test]

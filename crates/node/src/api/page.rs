@@ -84,7 +84,9 @@ fn outcome(snapshot: &Snapshot, info: &SlotInfo) -> SlotOutcome {
         confirmation: snapshot.confirmations.get(&slot).map(|it| it.name()),
         decision: decision.map(|(decision, heard)| ChainDecision {
             header: decision.header().map(|header| Hex(header.0)),
-            votes: Decimal(decision.accepted.as_ref().map_or(0, |it| it.votes.len())),
+            votes: Decimal(decision.accepted.as_ref().map_or(0, |accepted| {
+                accepted.votes.iter().map(|&(voter, _)| decision.info.seats(voter)).sum()
+            })),
             after_ms: after_ms(heard),
             length: None,
         }),

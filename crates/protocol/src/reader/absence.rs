@@ -76,3 +76,31 @@ impl AbsencePoll {
         self.count(Declined::Absent) as f64 >= share * self.asked() as f64
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use larkspur_wire::{Identity, PublicKey};
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn cheap_keys_cannot_convince_a_reader_that_there_is_no_blob() {
+        let member = |number: u8| {
+            let identity =
+                Identity { validator: Validator(number.into()), key: PublicKey([number; 32]) };
+            (identity, if number == 0 { 400 } else { 1 })
+        };
+        let set = ValidatorSet::staked(0, (0..=200).map(member)).unwrap();
+        let mut poll = AbsencePoll::new(
+            &mut ChaCha8Rng::seed_from_u64(1),
+            &set,
+            Share::at_least(0.34).unwrap(),
+        );
+        (1..=200).for_each(|number| poll.heard(Validator(number), Declined::Absent));
+        assert!(!poll.is_conclusive());
+        poll.heard(Validator(0), Declined::Absent);
+        assert!(poll.is_conclusive());
+    }
+}

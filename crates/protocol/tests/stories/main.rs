@@ -29,6 +29,7 @@ mod samples;
 mod serving;
 mod slot;
 mod slow_disk;
+mod stakes;
 mod streaming;
 mod support;
 mod validators;

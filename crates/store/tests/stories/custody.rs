@@ -77,6 +77,23 @@ fn a_crash_at_any_step_loses_no_line_that_was_confirmed() {
 }
 
 #[test]
+fn bands_that_are_saved_one_by_one_are_all_kept() {
+    let (folder, band) = (FakeFolder::default(), columns(1));
+    let grid = Grid::commit(*band.manifest.context(), &[7; 1000]).unwrap();
+    let header = Header { commitment: *grid.manifest().commitment(), ..band.header };
+    let (mut store, mut all) = (
+        open(&folder),
+        Custody { header, manifest: grid.manifest().clone().into(), lines: Vec::new() },
+    );
+    for band in Band::all(grid.manifest().context(), Axis::Column) {
+        let lines: Vec<_> = band.lines().map(|id| grid.line(id).into()).collect();
+        all.lines.extend(lines.clone());
+        store.execute(DiskRequest::SaveSomeBands(Custody { lines, ..all.clone() }));
+        assert_eq!(load(&folder, &all), Ok(ids(&all)));
+    }
+}
+
+#[test]
 fn lines_that_come_under_a_second_signature_are_added_to_those_of_the_first() {
     let (folder, band) = (FakeFolder::default(), columns(1));
     let (mut store, mut first, mut second) = (open(&folder), band.clone(), band.clone());

@@ -75,6 +75,30 @@ pub fn assignment() -> Plan {
     plan
 }
 
+pub fn stake() -> Plan {
+    let mut plan = Plan::new(json!({
+            "context": context_json(), "stakes": [[3, "40000"], [40, "900"], [957, "70"]],
+            "colluders_max": 340, "committee": 12, "validator": 0, "key": public_of(0),
+    }));
+    let full = |validator, stakes: Value, colluders_max| {
+        json!({
+        "/context/side": 512, "/validator": validator, "/stakes": stakes, "/colluders_max": colluders_max,
+        })
+    };
+    let uneven = json!([[3, "40000"], [40, "900"], [957, "70"]]);
+    plan.valid("the smallest grid", json!({}));
+    plan.valid("too few for several bands", full(1, json!([[1, "9"], [126, "1"]]), 340));
+    plan.valid("a rich validator keeps every band", full(2, uneven.clone(), 340));
+    plan.valid("a middling one keeps its share", full(3, uneven.clone(), 340));
+    plan.valid("and more if more may collude", full(3, uneven.clone(), 600));
+    plan.valid("a poor one keeps four", full(999, uneven.clone(), 340));
+    plan.valid("or two if more may collude", full(999, uneven, 600));
+    plan.valid("4,000 equals keep three", full(7, json!([[4000, "32"]]), 340));
+    plan.valid("8,192 equals keep one", full(7, json!([[8192, "32"]]), 340));
+    plan.valid("stakes that fill 64 bits", full(7, json!([[255, "72340172838076673"]]), 340));
+    plan
+}
+
 pub fn vote() -> Plan {
     let (slot, id) = (CONTEXT.slot, Some([0xdd; 32]));
     let cast = |validator, slot, id: Option<Hash>| {
@@ -92,6 +116,7 @@ pub fn vote() -> Plan {
     let votes = |votes: &[&Value]| json!({"/votes": votes});
     plan.valid("available", json!({}));
     plan.valid("a repeat counts once", votes(&[&yes, &cast(1, slot, id), &yes]));
+    plan.valid("a vote counts for each seat", json!({"/committee": [1, 5, 5, 5, 21]}));
     plan.invalid("not_in_committee", "a validator with no seat", votes(&[&cast(2, slot, id)]));
     plan.invalid("not_in_committee", "another slot", votes(&[&cast(5, slot + 1, id)]));
     plan.invalid("vote_signature", "another member's name", json!({"/votes/0/validator": 1}));

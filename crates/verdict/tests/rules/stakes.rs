@@ -101,6 +101,14 @@ fn the_richest_are_polled_first_and_more_than_once_and_only_the_polled_count() {
 }
 
 #[test]
+fn a_count_by_stake_is_forecast_to_take_everybody_if_it_is_likely_to_pass() {
+    let count = count_of(&[(5, 7, 4)]);
+    assert_eq!([0.38, 0.4].map(|share| count.polls_needed(share)), [None, Some(5)]);
+    let heads = Count::of_members(&mut rng(1), &PREMISES, (0..400).collect());
+    assert_eq!(Counter::polls_needed(&heads, 1.0), heads.polls_needed(1.0));
+}
+
+#[test]
 fn a_listener_counts_its_own_stake_and_not_its_own_head() {
     let mut count = count_of(&[(5, 7, 4)]);
     assert!(count.holds_own_columns(0) && !count.holds_own_columns(5) && !count.passes());
@@ -145,7 +153,6 @@ fn one_yes_stands_for_all_the_seats_of_a_member_whenever_it_comes() {
 }
 
 #[test]
-fn a_count_of_seats_forecasts_its_polls_and_a_count_by_stake_does_not() {
+fn a_count_of_seats_forecasts_its_polls() {
     assert_eq!(seats((0..100).collect()).polls_needed(1.0), Some(39));
-    assert_eq!(count_of(&[(10, 1, 4)]).polls_needed(1.0), None);
 }

@@ -1,0 +1,88 @@
+//! Whole slots among a few rich validators and many cheap keys, which have a third of the stake.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use larkspur_grid::Axis;
+use larkspur_wire::{Ground, Message, Reason, Share, Silence, ValidatorSet, VoteTally};
+
+use crate::support::{Population, TestNet, Who, blob};
+
+const RICH: Range<Who> = 0..4;
+const CHEAP: Range<Who> = 4..44;
+
+fn population() -> Population {
+    let mut population = Population::new(CHEAP.end);
+    let member = |who| (population.identity(who), if RICH.contains(&who) { 20 } else { 1 });
+    let set = ValidatorSet::staked(0, population.nodes().map(member)).unwrap();
+    population.chain.sets = vec![Arc::new(set)];
+    population.network.colluders_max = Share::at_least(0.34).unwrap();
+    population.network.band_custodians = 10;
+    population.chain.network = population.network;
+    population
+}
+
+/// A slot in which only the builder and the `running` take part.
+fn slot_among(population: Population, running: Range<Who>) -> TestNet {
+    let mut net = TestNet::new(population);
+    running.for_each(|who| net.start_node(who, |_| true));
+    net.start_builder();
+    net.publish(0, blob(0));
+    net.finish();
+    net
+}
+
+fn ground(net: &TestNet, who: Who) -> Option<Ground> {
+    match net.verdict(who, 0).unwrap().reason {
+        Reason::Available(ground) => Some(ground),
+        _ => None,
+    }
+}
+
+#[test]
+fn every_staked_validator_keeps_its_bands_and_votes_with_all_its_seats() {
+    let net = slot_among(population(), 0..CHEAP.end);
+    let (population, info) = (&net.population, net.population.chain.slot(0));
+    let mut tally = VoteTally::new(population.network, info.clone());
+    for who in population.nodes() {
+        assert_eq!(ground(&net, who), Some(Ground::Counted));
+        let [_, kept] = info.validators.bands_of(
+            &population.network,
+            &population.context(0),
+            population.identity(who),
+        );
+        let held = &net.hosts[who].disk.bands[&(0, Axis::Column)].lines;
+        assert!(kept.lines().eq(held.iter().map(|line| line.id())));
+        net.hosts[who].votes.iter().for_each(|vote| tally.add(&*population.keys[0], vote).unwrap());
+    }
+    assert_eq!(tally.available(), info.committee.len());
+    assert!(info.members().count() < info.committee.len());
+    assert!(tally.certificate(info.committee.len()).is_some());
+}
+
+#[test]
+fn four_rich_validators_pass_by_count_although_forty_cheap_keys_are_silent() {
+    let net = slot_among(population(), RICH);
+    assert!(RICH.into_iter().all(|who| ground(&net, who) == Some(Ground::Counted)));
+}
+
+#[test]
+fn cheap_keys_that_are_most_of_a_set_make_neither_a_count_nor_a_silence() {
+    for silence in [Silence::Ignore, Silence::Trust] {
+        let net = slot_among(population().with_silence(silence), CHEAP);
+        for who in CHEAP {
+            assert!(net.hosts[who].disk.bands.contains_key(&(0, Axis::Column)));
+            assert!(matches!(ground(&net, who), None | Some(Ground::Held)));
+        }
+    }
+}
+
+#[test]
+fn cheap_keys_get_only_their_stakes_share_of_the_builders_seeds() {
+    let mut net = slot_among(population(), 0..0);
+    let [rich, cheap] = [RICH, CHEAP].map(|group| {
+        let mail = group.flat_map(|who| net.mail(who));
+        mail.filter(|message| matches!(message, Message::Seed(_))).count() as f64
+    });
+    assert!((0.25..0.42).contains(&(cheap / (rich + cheap))), "{cheap} against {rich}");
+}

@@ -1,0 +1,1 @@
+# Stake, and scattered bands
