@@ -16,34 +16,40 @@ use larkspur_grid::{Axis, Context, LineId};
 use larkspur_verdict::{Stakeholder, Stakes};
 
 use crate::assignment::Band;
-use crate::chain::slot::Network;
-use crate::chain::validators::ValidatorSet;
-use crate::identity::{PublicKey, digest};
+use crate::chain::share::Share;
+use crate::identity::{PublicKey, Validator, digest};
 use crate::limits::{BANDS_OF_POOREST_MAX, DOWN_THOUSANDTHS, HONEST_CUSTODIANS_THOUSANDTHS};
 
 /// The weights of all validators in all of their bands come to about this much.
 pub const WHOLE_WEIGHT: u64 = 1 << 40;
 
+/// All that duties depend on besides the stakes: the number of column bands, and two of the network's parameters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Terms {
+    pub bands: u16,
+    pub band_custodians: u32,
+    pub colluders_max: Share,
+}
+
 /// How many column bands each member of a set with stakes keeps, on one network.
 #[derive(Debug)]
 pub struct Duties {
-    network: Network,
-    bands: u16,
+    pub(crate) terms: Terms,
     /// Each member's number of bands and its weight, in the set's order.
     members: Vec<(u16, u64)>,
     stakes: OnceLock<Arc<Stakes>>,
 }
 
 impl Duties {
-    pub(crate) fn new(network: &Network, set: &ValidatorSet) -> Self {
-        let (bands, total) = (network.bands(set), u128::from(set.total_stake()));
-        let lost = network.colluders_max.thousandths() + DOWN_THOUSANDTHS;
+    pub(crate) fn new(terms: Terms, stakes: impl Iterator<Item = u64> + Clone) -> Self {
+        let (bands, total) = (terms.bands, stakes.clone().map(u128::from).sum::<u128>());
+        let lost = terms.colluders_max.thousandths() + DOWN_THOUSANDTHS;
         let honest = 1000_u16.saturating_sub(lost).max(DOWN_THOUSANDTHS);
-        let custodians = u128::from(network.band_custodians);
+        let custodians = u128::from(terms.band_custodians);
         let places = u128::from(bands)
             * (custodians * u128::from(HONEST_CUSTODIANS_THOUSANDTHS) / u128::from(honest));
         let with_least = |least: u16| {
-            set.stakes().map(move |stake| {
+            stakes.clone().map(move |stake| {
                 let by_stake = (u128::from(stake) * places).div_ceil(total);
                 let kept = by_stake.max(least.into()).min(bands.into());
                 let weight = u128::from(stake) * u128::from(WHOLE_WEIGHT) / total / kept;
@@ -60,14 +66,7 @@ impl Duties {
         let affordable = (7 * honest / 1000).clamp(1, BANDS_OF_POOREST_MAX);
         let least = (1..affordable).find(is_even).unwrap_or(affordable);
         let members = with_least(least).collect();
-        Self { network: *network, bands, members, stakes: OnceLock::new() }
-    }
-
-    /// Whether they are also the duties on `other`.
-    pub(crate) fn are_for(&self, other: &Network) -> bool {
-        let terms =
-            |network: &Network| (network.side, network.band_custodians, network.colluders_max);
-        terms(&self.network) == terms(other)
+        Self { terms, members, stakes: OnceLock::new() }
     }
 
     /// How many column bands the member at this `index` of the set keeps.
@@ -81,16 +80,20 @@ impl Duties {
         self.members[index].1
     }
 
-    /// What a count needs to know of `set`, which must be the one that these are the duties of.
-    pub(crate) fn stakes(&self, set: &ValidatorSet) -> Arc<Stakes> {
+    /// What a count needs to know of the members, whose numbers and `stakes` these must be.
+    pub(crate) fn limits(&self, stakes: impl Iterator<Item = (Validator, u64)>) -> Arc<Stakes> {
         let work_out = || {
-            let members = set.numbers().iter().zip(set.stakes()).zip(&self.members);
+            let members = stakes.zip(&self.members);
             let holders = members.map(|((number, stake), &(bands, _))| Stakeholder {
                 peer: number.0,
                 stake,
                 bands,
             });
-            Arc::new(Stakes::new(holders.collect(), self.bands, self.network.colluders_max.get()))
+            Arc::new(Stakes::new(
+                holders.collect(),
+                self.terms.bands,
+                self.terms.colluders_max.get(),
+            ))
         };
         self.stakes.get_or_init(work_out).clone()
     }
@@ -202,8 +205,9 @@ impl KeptBands {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::chain::share::Share;
-    use crate::identity::{Identity, Validator};
+    use crate::chain::slot::Network;
+    use crate::chain::validators::ValidatorSet;
+    use crate::identity::Identity;
 
     const NETWORK: Network = Network {
         colluders_max: Share::from_thousandths(340).unwrap(),

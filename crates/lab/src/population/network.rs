@@ -31,14 +31,12 @@ impl Population {
         }
     }
 
-    /// Whether a set without stakes would have wider bands than it need, and than some uplinks carry. A
-    /// network that needs silence keeps them, since it would lose that ground with stakes.
+    /// Whether a set without stakes would have wider bands than it need, and than some uplinks carry.
     pub(super) fn needs_narrow_bands(&self) -> bool {
         let (network, validators) = (self.network(), self.scenario.network.nodes as u32);
         let bands = |validators| column_bands(network.side, validators, network.band_custodians);
         let needed_mbit = capacity::custodian_link(&network, validators).up_bits_per_s as f64 / 1e6;
-        (!network.trusts_silence() || self.scenario.network.honest_make_a_count())
-            && (2..bands(u32::MAX)).contains(&bands(validators))
+        (2..bands(u32::MAX)).contains(&bands(validators))
             && self.scenario.links.classes.iter().any(|class| class.up_mbit < needed_mbit)
     }
 

@@ -81,10 +81,8 @@ fn bands_that_are_saved_one_by_one_are_all_kept() {
     let (folder, band) = (FakeFolder::default(), columns(1));
     let grid = Grid::commit(*band.manifest.context(), &[7; 1000]).unwrap();
     let header = Header { commitment: *grid.manifest().commitment(), ..band.header };
-    let (mut store, mut all) = (
-        open(&folder),
-        Custody { header, manifest: grid.manifest().clone().into(), lines: Vec::new() },
-    );
+    let (mut store, mut all) =
+        (open(&folder), Custody { header, manifest: grid.manifest().clone(), lines: Vec::new() });
     for band in Band::all(grid.manifest().context(), Axis::Column) {
         let lines: Vec<_> = band.lines().map(|id| grid.line(id).into()).collect();
         all.lines.extend(lines.clone());

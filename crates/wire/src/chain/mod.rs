@@ -3,6 +3,7 @@
 //! Consensus is somebody else's job. `spec/` says what the chain must provide.
 
 pub mod committee;
+mod custody;
 pub mod decision;
 pub mod dev_chain;
 pub mod share;

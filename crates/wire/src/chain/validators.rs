@@ -13,13 +13,11 @@
 use std::fmt;
 use std::sync::{Arc, OnceLock};
 
-use larkspur_grid::{Context, Hash};
-use larkspur_verdict::{Premises, Stakes};
+use larkspur_grid::Hash;
 
-use crate::assignment::Band;
 use crate::chain::committee::{draw_committee, draw_seats};
-use crate::chain::slot::Network;
-use crate::duties::{Duties, KeptBands};
+
+use crate::duties::{Duties, Terms};
 use crate::identity::{Identity, PublicKey, Validator};
 use crate::limits::VERSION;
 
@@ -289,26 +287,11 @@ impl ValidatorSet {
         }
     }
 
-    /// How many column bands its members keep on `network`, if they have stakes.
-    pub fn duties(&self, network: &Network) -> Option<Arc<Duties>> {
-        let work_out = || Arc::new(Duties::new(network, self));
-        let cached = self.is_staked().then(|| self.duties.0.get_or_init(work_out))?;
-        Some(if cached.are_for(network) { cached.clone() } else { work_out() })
-    }
-
-    /// The limits of its counts on `network`, if it has stakes and its slots have a roll call.
-    pub fn count_limits(&self, network: &Network) -> Option<Arc<Stakes>> {
-        let duties = self.duties(network)?;
-        Premises::has_roll_call(network.bands(self)).then(|| duties.stakes(self))
-    }
-
-    /// The row and the column bands that `node` keeps in the slot of `context`, if it is a member.
-    pub fn bands_of(&self, network: &Network, context: &Context, node: Identity) -> [KeptBands; 2] {
-        let [row, home] = Band::both_assigned(context, &node.key).map(KeptBands::from);
-        let count = self
-            .duties(network)
-            .and_then(|duties| Some(duties.bands_at(self.index_of(node.validator)?)));
-        [row, count.map_or(home, |count| KeptBands::drawn(context, &node.key, count))]
+    /// Its members' duties on these `terms`.
+    pub(crate) fn duties_on(&self, terms: Terms) -> Arc<Duties> {
+        let work_out = || Arc::new(Duties::new(terms, self.stakes()));
+        let cached = self.duties.0.get_or_init(work_out);
+        if cached.terms == terms { cached.clone() } else { work_out() }
     }
 
     fn stake_at(&self, index: usize) -> u64 {
