@@ -10,6 +10,15 @@ export {
 } from "./core/commitment.js";
 export { checkEvidence, type Offence } from "./core/evidence.js";
 export { Grid } from "./core/grid.js";
-export { checkProof, parseProof, type Proof, type ProofPart, type Trust, usualQuorum } from "./core/proof.js";
+export {
+  checkListing,
+  checkProof,
+  parseProof,
+  type Proof,
+  type ProofPart,
+  type Trust,
+  usualQuorum,
+} from "./core/proof.js";
 export { type Reason, Refusal } from "./core/refusal.js";
-export { Api, HttpError } from "./net/api.js";
+export { Api, HttpError, type Listing, type PutStatus } from "./net/api.js";
+export { follow } from "./net/stream.js";

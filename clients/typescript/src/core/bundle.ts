@@ -22,26 +22,33 @@ export function tableBytes(start: Bytes, blobLength: number): number {
   return count <= ENTRIES_MAX && size <= blobLength ? size : 0;
 }
 
+/** An entry of a table, with the place that follows from the entries before it. */
+export interface Entry extends Extent {
+  digest: Bytes;
+}
+
+/** The entries that end within the blob, in order. `start` is the blob up to the end of its table, or more. */
+export function* listedEntries(start: Bytes, blobLength: number): Generator<Entry> {
+  let offset = tableBytes(start, blobLength);
+  for (const entry of cut(start.subarray(TABLE_PREFIX_BYTES, offset), ENTRY_BYTES)) {
+    const length = littleEndian(entry.subarray(32));
+    if (offset + length > blobLength) return;
+    yield { digest: entry.subarray(0, 32), offset, length };
+    offset += length;
+  }
+}
+
 /** Where each payload is said to lie, by its digest in hex. `start` is the blob up to the end of its table, or more. */
 export function parseTable(start: Bytes, blobLength: number): Map<string, Extent> {
   const table = new Map<string, Extent>();
-  let offset = tableBytes(start, blobLength);
-  for (const entry of cut(start.subarray(TABLE_PREFIX_BYTES, offset), ENTRY_BYTES)) {
-    const digest = hex(entry.subarray(0, 32));
-    const length = littleEndian(entry.subarray(32));
-    if (offset + length > blobLength) break;
-    if (!table.has(digest)) table.set(digest, { offset, length });
-    offset += length;
+  for (const { digest, offset, length } of listedEntries(start, blobLength)) {
+    if (!table.has(hex(digest))) table.set(hex(digest), { offset, length });
   }
   return table;
 }
 
 /** Whether the table is all within `start`, and lists this digest at this place. */
-export function lists(
-  start: Bytes,
-  blobLength: number,
-  { digest, offset, length }: Extent & { digest: Bytes },
-): boolean {
+export function lists(start: Bytes, blobLength: number, { digest, offset, length }: Entry): boolean {
   if (tableBytes(start, blobLength) > start.length) return false;
   const listed = parseTable(start, blobLength).get(hex(digest));
   return listed?.offset === offset && listed.length === length;
