@@ -5,9 +5,9 @@ was never put waits for the ledger to get that far, and ends in 503 if that take
 
 **Cause.** The chain's time goes by the most punctual announcement of the hour, and [gateway-45](gateway-45.md) drops only a lone early one.
 
-**Fix.** Under [the new rule](../how-far-the-chain-has-got.md) no time is derived from announcements. An early one holds up 404s until its own slot is decided, and leaves nothing behind.
-While the rule went by the time, letting an announcement lapse after ten minutes gave a wrong 404 (simulated), and was taken out.
+**Fix.** A get now waits for as long as the ledger grows, so it ends in its 404. For an hour that comes later, by as much as the announcement was early.
+[No design can do without that wait](../how-far-the-chain-has-got.md#hosts-that-are-all-behind). Letting an announcement lapse after ten minutes gave a wrong 404, and so did ignoring it (simulated).
 
-**Test.** `early_announcements_put_a_404_off_only_until_their_slots_are_decided`.
+**Test.** `early_announcements_put_a_404_off_by_their_lead_at_most_and_for_an_hour`.
 
 **Found by.** The project's own records.

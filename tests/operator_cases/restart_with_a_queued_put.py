@@ -1,7 +1,5 @@
 """A gateway is restarted while a builder has one of its puts queued. It must not deny what is then published."""
 
-# known bug gateway-76: FAILED: no 404 comes before a 200
-
 import functools
 import os
 import threading

@@ -4,7 +4,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { after, test, type TestContext } from "node:test";
-import { chromium, type Page } from "playwright-core";
+import { chromium, type Locator, type Page } from "playwright-core";
 
 function setting(name: string): string {
   return process.env[name] ?? assert.fail(`${name} is not set`);
@@ -159,4 +159,28 @@ test("the user's accepted header overrules the gateway's", async (t) => {
 test("a commitment that is malformed, or that was never published, is explained", async (t) => {
   assert.match(await verify(await open(t), "0x1234"), /not a commitment/);
   assert.match(await verify(await open(t), flipHex(COMMITMENT)), /no accepted blob has this payload/);
+});
+
+/** Follows the first payload's namespace from its slot on, and gives the rows of the page's list. */
+async function followRollup(page: Page): Promise<Locator> {
+  await page.getByLabel("Namespace").fill(setting("NAMESPACE"));
+  await page.getByLabel("From slot").fill(genuine.slot);
+  await page.keyboard.press("Enter");
+  return page.locator("#payloads tr");
+}
+
+test("a namespace's payloads are listed with none left out, and a click verifies one", async (t) => {
+  const page = await open(t);
+  const rows = await followRollup(page);
+  assert.match(await rows.innerText(), new RegExp(`^${genuine.slot}\\s.*39.1 KiB\\s+✓ None left out`, "s"));
+  await rows.getByTitle(COMMITMENT).click();
+  assert.match(await page.locator("#outcome :is(.good, .bad)").innerText(), /✓ Verified/);
+});
+
+test("a stream that leaves a payload out is caught by the slot's proof", async (t) => {
+  const page = await open(t);
+  const listing = await fetchJson(`v1/namespaces/${setting("NAMESPACE")}/slots/${genuine.slot}`);
+  const body = `data: ${JSON.stringify({ ...listing, commitments: [] })}\n\n`;
+  await page.route("**/stream?*", (route) => route.fulfill({ body }));
+  assert.match(await (await followRollup(page)).innerText(), /None listed.*The proof has another list/s);
 });

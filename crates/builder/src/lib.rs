@@ -13,7 +13,7 @@ mod queue;
 pub use self::denial::Fallback;
 pub use self::offer::{Offer, Sender, Standing, hash_payload, offer_stands};
 pub use self::offer_server::{
-    Gateways, LAST_LARGE_HEADER, OfferServer, SLOT_START_HEADER, offer_url,
+    AFTER_HEADER, Gateways, LAST_LARGE_HEADER, OfferServer, SLOT_START_HEADER, offer_url,
 };
 pub use self::own_blobs::{BlobRefusal, OwnBlobs};
 pub use self::queue::Queue;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur_http::Party;
-use larkspur_rollup::bundle::Payload;
+use larkspur_rollup::bundle::{Digest, Payload};
 use larkspur_runtime::compute::compute;
 use larkspur_wire::{Time, Timing};
 
@@ -40,6 +40,8 @@ pub struct Standing {
     pub is_urgent: bool,
     /// The start of the last slot in which its client had a payload of over half a blob, or zero.
     pub last_large: Time,
+    /// A payload of the same namespace that is not yet published. Only a blob that has it may take this one, after it.
+    pub after: Option<Digest>,
 }
 
 /// Why a payload was not queued.

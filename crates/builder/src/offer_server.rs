@@ -11,6 +11,7 @@
 //! that gateway's others. The header `Larkspur-Slot-Start` names the slot that the offer is for,
 //! by its start in microseconds. Only a blob of that slot, or of one that starts within 24 s, takes it.
 //! `Larkspur-Client-Large` names in the same way the last slot in which that client had a payload of over half a blob.
+//! A dot and a namespace may follow the digest. `Larkspur-After` gives the digest of a payload that this one must follow.
 //!
 //! A 202 promises nothing. The queue is in memory, and gateways go by what they find in blobs.
 
@@ -30,7 +31,8 @@ use larkspur_http::Party;
 use larkspur_http::http::{self, Caller, Problem};
 use larkspur_http::tls::SelfSigned;
 use larkspur_http::uploads::{Uploads, drain};
-use larkspur_rollup::bundle::{Digest, Table, pack, payload_bytes_max};
+use larkspur_rollup::bundle::{Digest, Payload, Table, pack, payload_bytes_max};
+use larkspur_rollup::namespace::PutId;
 use larkspur_runtime::{steady_now, tasks};
 use larkspur_text::json::Hex;
 use larkspur_wire::{Decision, Keys, PublicKey, SecretKey, Time, Timing};
@@ -45,6 +47,9 @@ use crate::offer::hash_payload;
 pub const SLOT_START_HEADER: &str = "larkspur-slot-start";
 /// The header that gives an offer's [`Standing::last_large`].
 pub const LAST_LARGE_HEADER: &str = "larkspur-client-large";
+
+/// The header that gives an offer's [`Standing::after`].
+pub const AFTER_HEADER: &str = "larkspur-after";
 
 /// The gateways from which a builder takes offers.
 #[derive(Clone, Debug)]
@@ -161,15 +166,15 @@ impl OfferServer {
 }
 
 /// Where a gateway offers a payload to the builder at `builder`.
-pub fn offer_url(builder: SocketAddr, client: u64, digest: Digest, is_urgent: bool) -> String {
+pub fn offer_url(builder: SocketAddr, client: u64, id: PutId, is_urgent: bool) -> String {
     let query = if is_urgent { "?urgent" } else { "" };
-    format!("https://{builder}/offers/{client}/{}{query}", Hex(digest.0))
+    format!("https://{builder}/offers/{client}/0x{id}{query}")
 }
 
 async fn offer(
     State(server): State<Arc<OfferServer>>,
     Extension(caller): Extension<Caller>,
-    Path((client, Hex(digest))): Path<(u64, Hex<32>)>,
+    Path((client, id)): Path<(u64, String)>,
     RawQuery(query): RawQuery,
     headers: HeaderMap,
     body: Body,
@@ -179,21 +184,28 @@ async fn offer(
         return Err(drain(body, unknown).await);
     };
     caller.connection.identify(gateway);
-    let digest = Digest(digest);
+    let Some(id) = id.strip_prefix("0x").and_then(PutId::parse) else {
+        return Err(
+            drain(body, Problem::bad_request("the digest or the namespace is malformed")).await
+        );
+    };
     let mut upload = None;
     if !body.is_end_stream() {
         let payload = hash_payload(server.uploads.receive(gateway, body).await?).await;
-        if payload.digest != digest {
+        if payload.digest != id.digest {
             return Err(Problem::bad_request("the digest is not the Keccak-256 of the body"));
         }
-        upload = Some(payload);
+        upload = Some(Payload { namespace: id.namespace, ..payload });
     }
     let time = |name| headers.get(name).and_then(|it| it.to_str().ok()?.parse().ok().map(Time));
     let (is_urgent, last_large) =
         (query.as_deref() == Some("urgent"), time(LAST_LARGE_HEADER).unwrap_or_default());
-    let (sender, standing) = (Sender { gateway, client }, Standing { is_urgent, last_large });
+    let after = headers.get(AFTER_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
+    let after = after.map(|Hex(digest)| Digest(digest));
+    let (sender, standing) =
+        (Sender { gateway, client }, Standing { is_urgent, last_large, after });
     let offer = Offer { sender, start: time(SLOT_START_HEADER), standing };
-    let Err(refusal) = server.queue().offer(digest, upload, offer, steady_now()) else {
+    let Err(refusal) = server.queue().offer(id, upload, offer, steady_now()) else {
         return Ok(StatusCode::ACCEPTED);
     };
     let status = match refusal {

@@ -15,7 +15,9 @@
 //! An offer *names* its slot, by that slot's start, and holds for it and the next. So however late
 //! it arrives, no blob takes it that its gateway is not watching, and none takes it twice.
 //!
-//! Invariants: a digest is queued once, and at most `BLOBS_MAX` blobs' worth is waiting.
+//! Invariants: a digest is queued once in each namespace, and at most `BLOBS_MAX` blobs' worth is waiting.
+
+mod lines;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
@@ -24,9 +26,8 @@ use std::time::Instant;
 
 use larkspur_grid::Side;
 use larkspur_http::Party;
-use larkspur_rollup::bundle::{
-    Digest, ENTRIES_MAX, ENTRY_BYTES, HEAD_BYTES, Payload, charged_bytes,
-};
+use larkspur_rollup::bundle::{ENTRIES_MAX, ENTRY_BYTES, HEAD_BYTES, Payload, charged_bytes};
+use larkspur_rollup::namespace::PutId;
 use larkspur_wire::{Time, Timing};
 
 use super::offer::{Offer, Refusal, Sender, offer_stands};
@@ -53,7 +54,12 @@ struct Waiting {
 impl Waiting {
     /// What it takes of a blob.
     fn bytes(&self) -> usize {
-        ENTRY_BYTES + self.payload.bytes.len()
+        self.payload.packed_bytes()
+    }
+
+    /// The payload that it must follow.
+    fn after(&self) -> Option<PutId> {
+        Some(PutId { digest: self.offer.standing.after?, namespace: self.payload.namespace })
     }
 }
 
@@ -91,14 +97,14 @@ pub struct Queue {
     timing: Timing,
     /// The most bytes that each of the next blobs may have.
     next_blobs: [usize; BLOBS_AHEAD_MAX],
-    waiting: HashMap<Digest, Waiting>,
+    waiting: HashMap<PutId, Waiting>,
     serials: u64,
     /// The start of the slot after the last that is known, and the longest payload of that last one.
     follows: Option<(Time, usize)>,
     /// The recent slots that this builder has begun with a long payload, with whose and how long it was.
     leads: Vec<(Time, Sender, usize)>,
     /// The payloads of the last few blobs, each with its slot's start and its sender.
-    taken: HashMap<Digest, (Time, Sender)>,
+    taken: HashMap<PutId, (Time, Sender)>,
 }
 
 impl Queue {
@@ -131,56 +137,60 @@ impl Queue {
         self.follows = Some((start, bytes));
     }
 
-    /// Takes an `offer` of `digest`. Without an `upload`, it can only renew an earlier one.
+    /// Takes an `offer` of `id`. Without an `upload`, it can only renew an earlier one.
     pub fn offer(
         &mut self,
-        digest: Digest,
+        id: impl Into<PutId>,
         upload: Option<Payload>,
         offer: Offer,
         now: Instant,
     ) -> Result<(), Refusal> {
-        if offer.start.zip(self.taken.get(&digest)).is_some_and(|(start, taken)| start <= taken.0) {
+        let id = id.into();
+        if offer.start.zip(self.taken.get(&id)).is_some_and(|(start, taken)| start <= taken.0) {
             return Ok(());
         }
-        if let Some(waiting) = self.waiting.get_mut(&digest) {
+        if let Some(waiting) = self.waiting.get_mut(&id) {
             (waiting.offered, waiting.offer.start) = (now, waiting.offer.start.max(offer.start));
+            // Whoever else knows a payload must not be able to hold it back.
+            let (standing, mut after) = (&mut waiting.offer.standing, None);
             if waiting.offer.sender.gateway == offer.sender.gateway {
-                waiting.offer.standing = offer.standing;
+                (after, *standing) = (standing.after.and(offer.standing.after), offer.standing);
             }
+            standing.after = after;
             return Ok(());
         }
         let payload = upload.ok_or(Refusal::Unknown)?;
-        if self.next_blobs.iter().all(|room| HEAD_BYTES + ENTRY_BYTES + payload.bytes.len() > *room)
-        {
+        if self.next_blobs.iter().all(|room| HEAD_BYTES + payload.packed_bytes() > *room) {
             return Err(Refusal::TooLarge);
         }
         self.waiting.retain(|_, waiting| now < waiting.offered + offer_stands(self.timing));
         let (cost, room) =
             (charged_bytes(self.side, payload.bytes.len()), self.next_blobs.iter().sum());
         let mut total = self.waiting.values().map(|waiting| waiting.cost).sum::<usize>();
-        if total > room && self.bytes_before(offer.sender) > room {
+        // Those that follow a payload would otherwise keep it out, and wait for it for good.
+        let is_awaited = || self.waiting.values().any(|waiting| waiting.after() == Some(id));
+        if total > room && self.bytes_before(offer.sender) > room && !is_awaited() {
             cov_mark::hit!(offer_is_hopeless);
             return Err(Refusal::Full);
         }
         self.serials += 1;
         self.waiting
-            .insert(digest, Waiting { payload, cost, serial: self.serials, offer, offered: now });
+            .insert(id, Waiting { payload, cost, serial: self.serials, offer, offered: now });
         // The newest payloads of the busiest give way.
         while total + cost > BLOBS_MAX * self.side.capacity_bytes() {
             cov_mark::hit!(offers_outgrow_the_queue);
             let backlogs = Backlogs::of(self.waiting.values());
-            let last = self
-                .waiting
-                .iter()
-                .max_by_key(|(_, waiting)| (backlogs.own(waiting.offer.sender), waiting.serial));
+            let awaited = HashSet::<_>::from_iter(self.waiting.values().filter_map(Waiting::after));
+            let last = self.waiting.iter().max_by_key(|(id, waiting)| {
+                (backlogs.own(waiting.offer.sender), !awaited.contains(id), waiting.serial)
+            });
             let last = *last.expect("the queue is full").0;
-            total -=
-                self.waiting.remove(&last).filter(|_| last != digest).ok_or(Refusal::Full)?.cost;
+            total -= self.waiting.remove(&last).filter(|_| last != id).ok_or(Refusal::Full)?.cost;
         }
         Ok(())
     }
 
-    /// Takes the payloads of the slot that begins at `start`, in order of arrival.
+    /// Takes the payloads of the slot that begins at `start`, in order of arrival, but none before one that it follows.
     pub fn take(&mut self, start: Time, now: Instant) -> Vec<Payload> {
         self.waiting.retain(|_, waiting| now < waiting.offered + offer_stands(self.timing));
         self.taken.retain(|_, (taken, _)| start.since(*taken) < offer_stands(self.timing));
@@ -189,9 +199,18 @@ impl Queue {
         let stands = |waiting: &&Waiting| {
             waiting.offer.start.is_none_or(|named| start.since(named) < offer_stands(self.timing))
         };
-        let (large, mut small): (Vec<_>, Vec<_>) =
-            self.fitting().filter(stands).partition(|waiting| waiting.bytes() > room / 2);
-        let long = small.iter().copied().filter(|waiting| waiting.bytes() > room / 8);
+        let ranks = lines::ranks(self.fitting().filter(stands));
+        let rank = |waiting: &Waiting| ranks.get(&waiting.payload.id());
+        let (mut large, mut small): (Vec<_>, Vec<_>) = self
+            .fitting()
+            .filter(|waiting| rank(waiting).is_some())
+            .partition(|waiting| waiting.bytes() > room / 2);
+        // Only the first of a line can lead a blob.
+        large.retain(|waiting| waiting.after().is_none());
+        let long = small
+            .iter()
+            .copied()
+            .filter(|waiting| waiting.bytes() > room / 8 && waiting.after().is_none());
         let lead = self.large_lead(start, &large, &small).or_else(|| {
             long.min_by_key(|waiting| {
                 (
@@ -207,7 +226,7 @@ impl Queue {
         let served = HashSet::<_>::from_iter(self.taken.values().map(|(_, sender)| *sender));
         // Each sort is stable, so the one before breaks its ties. A busy client's payloads all become urgent, so that counts for nothing.
         small.retain(|waiting| lead.is_none_or(|lead| lead.serial != waiting.serial));
-        small.sort_by_key(|waiting| (served.contains(&waiting.offer.sender), waiting.serial));
+        small.sort_by_key(|waiting| (served.contains(&waiting.offer.sender), rank(waiting)));
         let mut turns = by_bytes_before(lead.into_iter().chain(small), |sender| sender);
         turns.sort_by_key(|waiting| !(waiting.offer.standing.is_urgent && is_modest(waiting)));
         let turns = by_bytes_before(turns, |sender| sender.gateway);
@@ -215,20 +234,23 @@ impl Queue {
         let modest = turns
             .iter()
             .filter(|waiting| is_modest(waiting) && take_from(&mut lane, waiting.bytes()));
+        let mut markers = HashSet::new();
         for waiting in lead.iter().chain(modest).chain(&turns) {
-            if chosen.len() < ENTRIES_MAX
-                && !chosen.contains_key(&waiting.serial)
+            let marker = waiting.payload.namespace.filter(|namespace| !markers.contains(namespace));
+            if chosen.len() + markers.len() + usize::from(marker.is_some()) < ENTRIES_MAX
+                && !chosen.contains_key(&rank(waiting))
+                && waiting.after().is_none_or(|earlier| chosen.contains_key(&ranks.get(&earlier)))
                 && take_from(&mut left, waiting.bytes())
             {
-                chosen.insert(waiting.serial, waiting.payload.digest);
+                chosen.insert(rank(waiting), waiting.payload.id());
+                markers.extend(marker);
             }
         }
 
         self.leads.extend(lead.map(|lead| (start, lead.offer.sender, lead.bytes())));
-        let chosen =
-            Vec::from_iter(chosen.values().filter_map(|digest| self.waiting.remove(digest)));
+        let chosen = Vec::from_iter(chosen.values().filter_map(|id| self.waiting.remove(id)));
         self.taken
-            .extend(chosen.iter().map(|taken| (taken.payload.digest, (start, taken.offer.sender))));
+            .extend(chosen.iter().map(|taken| (taken.payload.id(), (start, taken.offer.sender))));
         self.follow(
             start + self.timing.slot(),
             chosen.iter().map(|taken| taken.payload.bytes.len()).max().unwrap_or(0),

@@ -35,6 +35,17 @@ pub struct Client {
     pub quota: Option<Arc<Quota>>,
 }
 
+/// A name for a [`Client`] that lasts across restarts. It never leaves the gateway.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct ClientId(pub u128);
+
+impl Client {
+    pub(crate) fn id(&self) -> ClientId {
+        let hash = blake3::hash(format!("{:?} {}", self.party, self.name).as_bytes());
+        ClientId(u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer")))
+    }
+}
+
 /// The puts that are waiting at one gateway.
 #[derive(Debug)]
 pub(super) struct Admission {
@@ -68,12 +79,20 @@ impl Admission {
     }
 
     pub fn pseudonym(&self, client: &Client) -> u64 {
-        self.pseudonyms.hash_one((client.party, &client.name))
+        self.pseudonym_of(client.id())
+    }
+
+    pub fn pseudonym_of(&self, client: ClientId) -> u64 {
+        self.pseudonyms.hash_one(client)
     }
 
     /// Takes on a put of `bytes`, for as long as the result is kept.
     pub fn admit(&self, client: &Client, bytes: usize) -> Result<Claim, PutRefusal> {
-        let party = Party::Client(self.pseudonym(client));
+        self.admit_as(client.id(), bytes)
+    }
+
+    pub fn admit_as(&self, client: ClientId, bytes: usize) -> Result<Claim, PutRefusal> {
+        let party = Party::Client(self.pseudonym_of(client));
         // One put of each client is let in, to find out whether the trouble has ended.
         if self.progress.lock().1 && self.bytes.held(party) > 0 {
             cov_mark::hit!(gateway_is_stuck);

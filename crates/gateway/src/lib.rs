@@ -4,7 +4,8 @@
 //! that it has confirmed is in its archive, so killing it loses nothing, and any other gateway with
 //! that archive can take its place.
 //!
-//! - `put` offers a payload to one builder after another, until it has been read back out of a blob
+//! - `put` takes on a put for as long as its client waits, and `durable` one that outlives the process.
+//! - `publish` offers a payload to one builder after another, until it has been read back out of a blob
 //!   that the chain accepted. `offer` talks to the builders, `backlogs` holds a busy client's uploads
 //!   back, and `admission` and `quota` say which
 //!   puts are taken on. `trails` remembers those that are yet to be confirmed.
@@ -14,9 +15,11 @@
 
 mod admission;
 mod backlogs;
+mod durable;
 pub mod notebook;
 pub mod offer;
 mod order;
+mod publish;
 mod put;
 mod quota;
 mod refusal;
@@ -25,6 +28,7 @@ mod shared_work;
 mod trails;
 
 pub use self::admission::Client;
+pub use self::durable::PutStatus;
 pub use self::offer::root_cause;
 pub use self::put::Gateway;
 pub use self::quota::Quota;

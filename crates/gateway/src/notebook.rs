@@ -6,9 +6,12 @@
 //! | `disputes/SLOT` | a record that the consensus client's decision on that slot has contradicted |
 //! | `damaged/SLOT` | none: the archive has lost something of that slot, which could not be mended |
 //! | `quotas/KEY` | a time, and the bytes that the quota of the key with that hash then lacked |
+//! | `offers/TIME` | a put with an offer that lapses then, the first slot that may have it, and its builder |
+//! | `puts/PUT+CLIENT+SERIAL` | none: it has the payload of a durable put that has not ended |
 //! | `probe` | nothing of use: it is written in each slot, to find out whether that works |
 //!
-//! No payload depends on these. A gateway that cannot write them warns, says so at `/health`, and goes on.
+//! No confirmed payload depends on these. A gateway that cannot write them warns, says so at `/health`,
+//! refuses durable puts, and otherwise goes on.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
@@ -18,20 +21,33 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_runtime::compute::compute;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{sleep, timeout};
 
 /// How long the disk is waited for, so that one which hangs stops no put.
 const PATIENCE: Duration = Duration::from_secs(2);
 
-/// Small files of text. Each change is durable once it returns.
+/// How many jobs may run beside the others.
+const ASIDE_MAX: usize = 16;
+/// The end of the name of a file that is not yet whole.
+pub(crate) const DRAFT: &str = ".new";
+
+/// Files. Each change is durable once it returns.
 pub(crate) trait Files: Send + Sync {
     /// The names in `folder`.
     fn list(&self, folder: &str) -> io::Result<Vec<String>>;
     /// The text of a file, which is empty if there is none.
-    fn read(&self, name: &str) -> io::Result<String>;
+    fn read(&self, name: &str) -> io::Result<String> {
+        Ok(String::from_utf8_lossy(&self.load(name)?).into())
+    }
+    /// The bytes of a file, which are none if there is none.
+    fn load(&self, name: &str) -> io::Result<Vec<u8>>;
+    /// Replaces all of a file with `bytes`, or none of it.
+    fn store(&self, name: &str, bytes: &[u8]) -> io::Result<()>;
     fn append(&self, name: &str, text: &str) -> io::Result<()>;
-    fn replace(&self, name: &str, text: &str) -> io::Result<()>;
+    fn replace(&self, name: &str, text: &str) -> io::Result<()> {
+        self.store(name, text.as_bytes())
+    }
     fn remove(&self, name: &str) -> io::Result<()>;
     /// Whether a call can block its thread.
     fn may_block(&self) -> bool {
@@ -41,11 +57,24 @@ pub(crate) trait Files: Send + Sync {
 
 /// Access to some `Files`, one job at a time. The default has none, and so remembers nothing.
 #[derive(Clone, Default)]
-pub struct Notebook(Option<Arc<Mutex<Arc<dyn Files>>>>);
+pub struct Notebook {
+    files: Option<Arc<dyn Files>>,
+    turn: Arc<Mutex<()>>,
+    aside: Option<Arc<Semaphore>>,
+}
 
 impl Notebook {
     pub(crate) fn new(files: Arc<dyn Files>) -> Self {
-        Self(Some(Arc::new(Mutex::new(files))))
+        Self {
+            files: Some(files),
+            turn: Arc::default(),
+            aside: Some(Arc::new(Semaphore::new(ASIDE_MAX))),
+        }
+    }
+
+    /// Whether it remembers anything.
+    pub(crate) fn has_files(&self) -> bool {
+        self.files.is_some()
     }
 
     /// The notebook in `folder`, two levels below the `data_dir` that this process has locked. It is
@@ -60,7 +89,7 @@ impl Notebook {
         &self,
         job: impl Fn(&dyn Files) -> io::Result<T> + Clone + Send + 'static,
     ) -> T {
-        while self.0.is_some() {
+        while self.has_files() {
             match self.work(job.clone()).await {
                 Some(done) => return done,
                 None => sleep(PATIENCE).await,
@@ -75,15 +104,36 @@ impl Notebook {
         &self,
         job: impl FnOnce(&dyn Files) -> io::Result<T> + Send + 'static,
     ) -> Option<T> {
-        let files = self.0.clone()?;
+        let files = self.files.clone()?;
         let done = timeout(PATIENCE, async {
-            let files = files.lock_owned().await;
-            compute(if files.may_block() { usize::MAX } else { 0 }, move || job(&**files)).await
+            run(files, self.turn.clone().lock_owned().await, job).await
         });
         let done = done.await.unwrap_or(Err(ErrorKind::TimedOut.into()));
-        done.inspect_err(|error| tracing::warn!(%error, "the gateway's notes in `data_dir` fail"))
-            .ok()
+        done.inspect_err(warn).ok()
     }
+
+    /// Does a long `job` beside the others, however long it takes. No other job may touch its files.
+    pub(crate) async fn work_aside<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&dyn Files) -> io::Result<T> + Send + 'static,
+    ) -> Option<T> {
+        let turn = self.aside.clone()?.acquire_owned().await;
+        run(self.files.clone()?, turn, job).await.inspect_err(warn).ok()
+    }
+}
+
+/// Does `job`, which keeps its `turn` to its end even if nobody waits for it any more.
+async fn run<T: Send + 'static>(
+    files: Arc<dyn Files>,
+    turn: impl Send + 'static,
+    job: impl FnOnce(&dyn Files) -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    compute(if files.may_block() { usize::MAX } else { 0 }, move || (job(&*files), drop(turn)).0)
+        .await
+}
+
+fn warn(error: &io::Error) {
+    tracing::warn!(%error, "the gateway's notes in `data_dir` fail");
 }
 
 /// The notebook's folder, and `data_dir` as it was when this process locked it.
@@ -117,8 +167,8 @@ impl Files for Folder {
         or_nothing(names)
     }
 
-    fn read(&self, name: &str) -> io::Result<String> {
-        Ok(String::from_utf8_lossy(&or_nothing(fs::read(self.0.join(name)))?).into())
+    fn load(&self, name: &str) -> io::Result<Vec<u8>> {
+        or_nothing(fs::read(self.0.join(name)))
     }
 
     fn append(&self, name: &str, text: &str) -> io::Result<()> {
@@ -130,11 +180,13 @@ impl Files for Folder {
         self.sync_above(&path)
     }
 
-    fn replace(&self, name: &str, text: &str) -> io::Result<()> {
-        let (draft, path) = (format!("{name}.new"), self.0.join(name));
-        self.remove(&draft)?;
-        self.append(&draft, text)?;
-        fs::rename(self.0.join(draft), &path)?;
+    fn store(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let (draft, path) = (self.writable(&format!("{name}{DRAFT}"))?, self.0.join(name));
+        fs::create_dir_all(path.parent().unwrap_or(&self.0))?;
+        let mut file = File::create(&draft)?;
+        let written = file.write_all(bytes).and_then(|()| file.sync_data());
+        written.inspect_err(|_| _ = fs::remove_file(&draft))?;
+        fs::rename(draft, &path)?;
         self.sync_above(&path)
     }
 
@@ -152,7 +204,7 @@ fn or_nothing<T: Default>(outcome: io::Result<T>) -> io::Result<T> {
 #[cfg(test)]
 #[derive(Default)]
 pub(crate) struct Memory(
-    std::sync::Mutex<std::collections::BTreeMap<String, String>>,
+    std::sync::Mutex<std::collections::BTreeMap<String, Vec<u8>>>,
     std::sync::Mutex<bool>,
 );
 
@@ -173,17 +225,17 @@ impl Files for Memory {
         Ok(files.keys().filter_map(|it| Some(it.strip_prefix(&prefix)?.into())).collect())
     }
 
-    fn read(&self, name: &str) -> io::Result<String> {
+    fn load(&self, name: &str) -> io::Result<Vec<u8>> {
         Ok(self.0.lock().unwrap().get(name).cloned().unwrap_or_default())
     }
 
     fn append(&self, name: &str, text: &str) -> io::Result<()> {
-        self.0.lock().unwrap().entry(name.into()).or_default().push_str(text);
+        self.0.lock().unwrap().entry(name.into()).or_default().extend(text.bytes());
         Ok(())
     }
 
-    fn replace(&self, name: &str, text: &str) -> io::Result<()> {
-        self.0.lock().unwrap().insert(name.into(), text.into());
+    fn store(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        self.0.lock().unwrap().insert(name.into(), bytes.into());
         Ok(())
     }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use larkspur_builder::{LAST_LARGE_HEADER, SLOT_START_HEADER, Standing, offer_url};
+use larkspur_builder::{AFTER_HEADER, LAST_LARGE_HEADER, SLOT_START_HEADER, Standing, offer_url};
 use larkspur_http::Party;
 use larkspur_http::ration::{Claim, Ration};
 use larkspur_http::tls::SelfSigned;
@@ -215,12 +215,15 @@ impl Builders for OfferPorts {
         standing: Standing,
     ) -> Answer {
         let builder = info.builder.address;
-        let url = offer_url(builder, client, payload.digest, standing.is_urgent);
+        let url = offer_url(builder, client, payload.id(), standing.is_urgent);
         let Link { http, in_progress, uplink, .. } = self.link_to(info.builder.key);
         let send = async |body: Bytes, timeout| {
             let _turn = in_progress.acquire().await;
             let request = http.put(&url).header(SLOT_START_HEADER, info.start.0);
-            let request = request.header(LAST_LARGE_HEADER, standing.last_large.0);
+            let mut request = request.header(LAST_LARGE_HEADER, standing.last_large.0);
+            if let Some(Digest(after)) = standing.after {
+                request = request.header(AFTER_HEADER, format!("0x{}", hex::encode(after)));
+            }
             let answer = request.timeout(timeout).body(body).send().await?;
             // A connection is used again only if its answer has been read. A long one is not.
             let status = answer.status();
@@ -260,7 +263,7 @@ impl Builders for OfferPorts {
     async fn probe(&self, info: &SlotInfo) {
         let (builder, http) = (info.builder.address, self.link_to(info.builder.key).http);
         let answer = http
-            .put(offer_url(builder, 0, Digest([0; 32]), false))
+            .put(offer_url(builder, 0, Digest([0; 32]).into(), false))
             .timeout(RENEWAL_TIMEOUT)
             .send()
             .await;

@@ -31,6 +31,8 @@ pub enum PutRefusal {
     BeforeOrigin(u64),
     #[error("this gateway's archive is failing; its log says why")]
     NoArchive,
+    #[error("this gateway cannot use its `data_dir`; its log says why")]
+    NoDisk,
     #[error("no accepted blob has taken the payload in time")]
     Late,
     #[error("an earlier put of this batcher has failed, so this one would be out of order")]
@@ -52,6 +54,8 @@ impl From<GetRefusal> for Problem {
     fn from(refusal: GetRefusal) -> Self {
         let status = match refusal {
             GetRefusal::Unknown => StatusCode::NOT_FOUND,
+            GetRefusal::BeforeOrigin(_) => StatusCode::GONE,
+            GetRefusal::Undecided => StatusCode::TOO_EARLY,
             _ => StatusCode::SERVICE_UNAVAILABLE,
         };
         Self::new(status, refusal)

@@ -1,22 +1,33 @@
-//! Where unconfirmed puts stand, so that a repeat goes on from there.
+//! Where unconfirmed puts stand, so that a repeat goes on from there, and so that none is denied.
 //!
 //! A chain may take longer to decide than any client waits. A repeat that began afresh would then
 //! publish the payload again, and be no nearer to its confirmation.
+//!
+//! An offer outlives the process that made it. So its trail is saved in the notebook before it is
+//! made, and the next run recalls it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_http::Party;
 use larkspur_http::ration::{Claim, Ration};
 use larkspur_rollup::bundle::Digest;
+use larkspur_rollup::namespace::PutId;
 use larkspur_wire::{PublicKey, Time};
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::FINALITY_MAX;
+use crate::FINALITY_MAX;
+use crate::notebook::{Files, Notebook};
 
 /// How many trails are kept. Beyond that, the party with most loses its oldest.
 const TRAILS_MAX: usize = 50_000;
+/// The notebook's folder. Each file is named for the time at which its offers lapse.
+const FOLDER: &str = "offers";
+/// Whose the trails of earlier runs are.
+const EARLIER_RUNS: Party = Party::Client(0);
 
 /// The slots that could have a payload, by the offers that have been made of it.
 #[derive(Clone, Copy, Debug)]
@@ -29,69 +40,155 @@ pub(super) struct Trail {
     pub builder: PublicKey,
 }
 
-/// The trails of one gateway, by digest.
+/// The trails of one gateway.
 pub(super) struct Trails {
     places: Ration,
-    trails: Mutex<HashMap<Digest, Entry>>,
+    notebook: Notebook,
+    state: Arc<Mutex<State>>,
+}
+
+#[derive(Default)]
+struct State {
+    entries: BTreeMap<PutId, Entry>,
+    /// The lines that have yet to be written, by file. Offers that are made together share a sync.
+    unsaved: BTreeMap<Time, String>,
+    /// The files that have been written or recalled.
+    files: BTreeSet<Time>,
 }
 
 struct Entry {
     trail: Trail,
-    noted: Instant,
+    /// From then on a repeat starts afresh.
+    expires: Instant,
     /// When a repeat first found that the chain had decided the trail's next slot.
     resumed: Option<Instant>,
+    /// The files with its last two offers. The write of the last may not have ended.
+    files: [Time; 2],
     place: Option<Claim>,
 }
 
 impl Trails {
-    pub fn new() -> Self {
+    pub fn new(notebook: Notebook) -> Self {
         let places = Ration::new("puts whose outcome is not known", TRAILS_MAX, f64::INFINITY);
-        Self { places, trails: Mutex::default() }
+        Self { places, notebook, state: Arc::default() }
     }
 
-    /// Where earlier puts of `digest` have left off, on a chain that has `decided` so far.
+    /// Where earlier puts of `id` have left off, on a chain that has `decided` so far.
     ///
     /// If repeats have got no further for all of `patience` though the chain has decided, that slot
     /// is a gap or cannot be read. The next starts afresh, since a second copy is better than none.
-    pub fn resume(
-        &self,
-        digest: Digest,
-        decided: Option<u64>,
-        patience: Duration,
-    ) -> Option<Trail> {
-        let mut trails = self.trails();
-        let entry = trails.get_mut(&digest).filter(|it| it.noted.elapsed() < FINALITY_MAX)?;
+    pub fn resume(&self, id: PutId, decided: Option<u64>, patience: Duration) -> Option<Trail> {
+        let mut state = self.state.lock();
+        let entry = state.entries.get_mut(&id).filter(|entry| Instant::now() < entry.expires)?;
         let is_stuck = decided >= Some(entry.trail.unseen)
             && entry.resumed.get_or_insert_with(Instant::now).elapsed() >= patience;
         (!is_stuck).then_some(entry.trail)
     }
 
-    pub fn note(&self, party: Party, digest: Digest, trail: Trail) {
-        let mut trails = self.trails();
-        trails.insert(
-            digest,
-            Entry {
-                trail,
-                noted: Instant::now(),
-                resumed: None,
-                place: self.places.seize(party, FINALITY_MAX),
-            },
-        );
-        if trails.len() > 2 * TRAILS_MAX {
-            trails.retain(|_, entry| entry.place.as_ref().is_some_and(|place| !place.is_revoked()));
+    /// Notes `trail` in memory.
+    pub fn note(&self, party: Party, id: PutId, trail: Trail) {
+        let entries = &mut self.state.lock().entries;
+        let files = entries.get(&id).map_or([Time(0); 2], |entry| entry.files);
+        let (expires, place) =
+            (Instant::now() + FINALITY_MAX, self.places.seize(party, FINALITY_MAX));
+        entries.insert(id, Entry { trail, expires, resumed: None, files, place });
+        if entries.len() > 2 * TRAILS_MAX {
+            entries
+                .retain(|_, entry| entry.place.as_ref().is_some_and(|place| !place.is_revoked()));
         }
     }
 
-    /// When the last offer of `digest` lapses, if its outcome is not known.
+    /// Notes the `trail` of an offer that is about to be made, on disk too. A disk that fails stops no put.
+    pub async fn save(&self, party: Party, id: PutId, trail: Trail) {
+        self.note(party, id, trail);
+        if !self.notebook.has_files() {
+            return;
+        }
+        {
+            let State { entries, unsaved, .. } = &mut *self.state.lock();
+            entries.entry(id).and_modify(|entry| entry.files = [trail.lapses, entry.files[0]]);
+            // Each starts a line, so that one which a crash cut short spoils no other.
+            let line = format!("\n{id} {} {}", trail.unseen, hex::encode(trail.builder.0));
+            unsaved.entry(trail.lapses).or_default().push_str(&line);
+            // Lines must not pile up while the disk hangs.
+            unsaved.retain(|lapses, _| trail.lapses.since(*lapses) < Duration::from_mins(2));
+        }
+        let state = self.state.clone();
+        self.notebook.work(move |files| write_unsaved(&state, files)).await;
+    }
+
+    /// Takes in the trails that earlier runs have saved. It is `now` by the wall clock, which says
+    /// only whether a repeat still goes on from one.
+    pub async fn recall(&self, now: Time) {
+        let texts = self.notebook.insist(|files| {
+            let times = files.list(FOLDER)?.into_iter().filter_map(|name| name.parse().ok());
+            let read = |lapses| match files.read(&file(lapses)) {
+                Ok(text) => (lapses, text),
+                // One file on a bad sector must not hide the others.
+                Err(error) => {
+                    tracing::warn!(%error, "some offers of the last run are forgotten");
+                    (lapses, String::new())
+                }
+            };
+            Ok(BTreeMap::from_iter(times.map(Time).map(read)))
+        });
+        for (lapses, text) in texts.await.into_iter().rev() {
+            let expires = Instant::now() + FINALITY_MAX.saturating_sub(now.since(lapses));
+            let mut state = self.state.lock();
+            state.files.insert(lapses);
+            for (id, trail) in text.lines().rev().filter_map(|line| parse(line, lapses)) {
+                state.entries.entry(id).or_insert_with(|| {
+                    let place = self.places.seize(EARLIER_RUNS, FINALITY_MAX);
+                    Entry { trail, expires, resumed: None, files: [lapses; 2], place }
+                });
+            }
+        }
+    }
+
+    /// The trail of `id`, if its outcome is not known.
+    pub fn get(&self, id: PutId) -> Option<Trail> {
+        let state = self.state.lock();
+        Some(state.entries.get(&id).filter(|entry| Instant::now() < entry.expires)?.trail)
+    }
+
+    /// When the last offer of `digest` in any namespace lapses, if its outcome is not known.
     pub fn lapses(&self, digest: Digest) -> Option<Time> {
-        Some(self.trails().get(&digest)?.trail.lapses)
+        let state = self.state.lock();
+        let own =
+            state.entries.range(PutId::from(digest)..).take_while(|(id, _)| id.digest == digest);
+        own.map(|(_, entry)| entry.trail.lapses).max()
     }
 
-    pub fn forget(&self, digest: Digest) {
-        self.trails().remove(&digest);
+    pub fn forget(&self, id: PutId) {
+        self.state.lock().entries.remove(&id);
     }
+}
 
-    fn trails(&self) -> MutexGuard<'_, HashMap<Digest, Entry>> {
-        self.trails.lock()
-    }
+/// Appends the unsaved lines. Whenever that begins a file, those that no trail needs are removed.
+fn write_unsaved(state: &Mutex<State>, files: &dyn Files) -> io::Result<()> {
+    let (unsaved, spent) = {
+        let State { entries, unsaved, files } = &mut *state.lock();
+        let mut spent = BTreeSet::new();
+        if unsaved.keys().any(|lapses| !files.contains(lapses)) {
+            let live = entries.values().filter(|entry| Instant::now() < entry.expires);
+            let needed = live.flat_map(|entry| entry.files).chain(unsaved.keys().copied());
+            spent = &*files - &needed.collect();
+            files.retain(|lapses| !spent.contains(lapses));
+            files.extend(unsaved.keys());
+        }
+        (std::mem::take(unsaved), spent)
+    };
+    unsaved.iter().try_for_each(|(lapses, lines)| files.append(&file(*lapses), lines))?;
+    spent.into_iter().try_for_each(|lapses| files.remove(&file(lapses)))
+}
+
+fn file(lapses: Time) -> String {
+    format!("{FOLDER}/{}", lapses.0)
+}
+
+fn parse(line: &str, lapses: Time) -> Option<(PutId, Trail)> {
+    let mut words = line.split(' ');
+    let (id, unseen) = (PutId::parse(words.next()?)?, words.next()?.parse().ok()?);
+    let builder = PublicKey(hex::decode(words.next()?).ok()?.try_into().ok()?);
+    Some((id, Trail { unseen, lapses, builder }))
 }

@@ -66,6 +66,7 @@ pub(crate) struct Metrics {
     dropped: [IntCounter; Dropped::ALL.len()],
     unsent: IntCounter,
     calls: IntCounterVec,
+    client_bytes: IntCounterVec,
     call_seconds: HistogramVec,
 }
 
@@ -139,6 +140,11 @@ impl Metrics {
             verdict_seconds,
             call_seconds: new.histograms("gateway_call_seconds", "call", &CALL_BUCKETS_S, help),
             calls: new.counters("gateway_calls_total", &["call", "code"], "Puts and gets."),
+            client_bytes: new.counters(
+                "gateway_payload_bytes_total",
+                &["client", "call"],
+                "Bytes put and got, by API key.",
+            ),
             verdicts,
             confirmations,
             votes: new.counter("votes_total", "Votes handed to the chain."),
@@ -153,8 +159,16 @@ impl Metrics {
         }
     }
 
+    /// Counts the `bytes` of a payload that `client` has put or got.
+    pub fn gateway_moved(&self, client: &str, call: &str, bytes: usize) {
+        self.client_bytes.with_label_values(&[client, call]).inc_by(bytes as u64);
+    }
+
     /// Starts each series of a gateway's calls at zero, or its first increase would not be seen.
     pub fn expect_gateway_calls(&self) {
+        for call in ["put", "get"] {
+            self.gateway_moved("", call, 0);
+        }
         for call in ["put", "get", "proof"] {
             let own = if call == "put" { &["408", "413", "429"][..] } else { &["404"] };
             for code in ["200", "400", "401", CLIENT_GAVE_UP, "503"].iter().chain(own) {

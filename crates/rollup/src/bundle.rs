@@ -9,13 +9,19 @@
 //! | 36 each | a payload's Keccak-256 and its length |
 //! | the rest | the payloads in that order, then anything |
 //!
+//! An entry of length 0 whose digest is a [marker](Namespace::marker) puts the entries after it, up to
+//! the next empty one, into that namespace. A reader that knows no namespaces still finds every payload.
+//!
 //! The table is only the builder's claim. Whoever uses it checks the bytes against their digest.
 
+use std::collections::HashSet;
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
 use larkspur_grid::Side;
 use sha3::{Digest as _, Keccak256};
+
+use crate::namespace::{Namespace, PutId};
 
 const MAGIC: [u8; 8] = *b"LARKSPR\x01";
 /// The bytes of a bundle before its first entry.
@@ -60,27 +66,47 @@ pub struct Payload {
     pub digest: Digest,
     /// What the client sent.
     pub bytes: Bytes,
+    /// The namespace in which it is to be listed.
+    pub namespace: Option<Namespace>,
 }
 
 impl Payload {
     /// Hashes `bytes`.
     pub fn new(bytes: Bytes) -> Self {
-        Self { digest: Digest::of(&bytes), bytes }
+        Self { digest: Digest::of(&bytes), bytes, namespace: None }
+    }
+
+    /// What tells its put from others.
+    pub fn id(&self) -> PutId {
+        PutId { digest: self.digest, namespace: self.namespace }
+    }
+
+    /// The most that it adds to a bundle: its bytes, its entry, and a marker.
+    pub fn packed_bytes(&self) -> usize {
+        self.bytes.len() + ENTRY_BYTES * (1 + usize::from(self.namespace.is_some()))
     }
 }
 
-/// Writes a bundle over the start of `blob`, which grows if it has to.
+/// Writes a bundle over the start of `blob`, which grows if it has to. Each namespace gets one run, in
+/// which its payloads keep their order.
 pub fn pack(payloads: &[Payload], blob: &mut Vec<u8>) {
-    let lengths = payloads.iter().map(|payload| ENTRY_BYTES + payload.bytes.len());
+    let mut payloads = Vec::from_iter(payloads);
+    payloads.sort_by_key(|payload| payload.namespace);
+    let mut entries = Vec::new();
+    for run in payloads.chunk_by(|one, next| one.namespace == next.namespace) {
+        entries.extend(run[0].namespace.map(|namespace| (namespace.marker(), &[][..])));
+        entries.extend(run.iter().map(|payload| (payload.digest, &payload.bytes[..])));
+    }
+    let lengths = entries.iter().map(|(_, bytes)| ENTRY_BYTES + bytes.len());
     blob.resize(blob.len().max(HEAD_BYTES + lengths.sum::<usize>()), 0);
     let mut out = &mut blob[..];
     out.put_slice(&MAGIC);
-    out.put_u32_le(payloads.len() as u32);
-    for Payload { digest, bytes } in payloads {
+    out.put_u32_le(entries.len() as u32);
+    for (digest, bytes) in &entries {
         out.put_slice(&digest.0);
         out.put_u32_le(bytes.len() as u32);
     }
-    payloads.iter().for_each(|payload| out.put_slice(&payload.bytes));
+    entries.iter().for_each(|(_, bytes)| out.put_slice(bytes));
 }
 
 /// What a blob says that it holds.
@@ -99,19 +125,7 @@ impl Table {
     /// Reads the table from the start of a blob of `blob_bytes`. A blob that is not a bundle holds
     /// nothing, and only the first entry for a digest counts.
     pub fn parse(start: &[u8], blob_bytes: usize) -> Self {
-        let mut offset = Self::bytes_needed(start);
-        let table = start.get(HEAD_BYTES..offset).unwrap_or_default();
-        let mut entries = Vec::new();
-        for mut entry in table.chunks_exact(ENTRY_BYTES) {
-            let mut digest = Digest([0; 32]);
-            entry.copy_to_slice(&mut digest.0);
-            let end = offset.saturating_add(entry.get_u32_le() as usize);
-            if end > blob_bytes {
-                break;
-            }
-            entries.push((digest, offset as u32..end as u32));
-            offset = end;
-        }
+        let mut entries = Vec::from_iter(Self::in_order(start, blob_bytes));
         entries.sort_by_key(|(digest, _)| *digest);
         entries.dedup_by_key(|(digest, _)| *digest);
         Self { entries }
@@ -129,6 +143,34 @@ impl Table {
         self.entries
             .iter()
             .map(|(digest, bytes)| (*digest, bytes.start as usize..bytes.end as usize))
+    }
+
+    /// The digests that a blob lists in `namespace`, each once and in the table's order. The arguments
+    /// are those of [`Table::parse`], and [`Table::find`] gives the places, none of which is empty.
+    pub fn digests_in(namespace: Namespace, start: &[u8], blob_bytes: usize) -> Vec<Digest> {
+        let (marker, mut is_inside, mut spent) = (namespace.marker(), false, HashSet::new());
+        let own = Self::in_order(start, blob_bytes).filter(|(digest, bytes)| {
+            if bytes.is_empty() {
+                is_inside = *digest == marker;
+            }
+            !bytes.is_empty() && is_inside && spent.insert(*digest)
+        });
+        let table = Self::parse(start, blob_bytes);
+        let has_bytes =
+            |digest: &Digest| table.find(*digest).is_some_and(|bytes| !bytes.is_empty());
+        own.map(|(digest, _)| digest).filter(has_bytes).collect()
+    }
+
+    /// Every entry, up to the first that would end after the blob.
+    fn in_order(start: &[u8], blob_bytes: usize) -> impl Iterator<Item = (Digest, Range<u32>)> {
+        let mut end = Self::bytes_needed(start);
+        let table = start.get(HEAD_BYTES..end).unwrap_or_default();
+        table.chunks_exact(ENTRY_BYTES).map_while(move |mut entry| {
+            let (mut digest, offset) = (Digest([0; 32]), end);
+            entry.copy_to_slice(&mut digest.0);
+            end = offset.saturating_add(entry.get_u32_le() as usize);
+            (end <= blob_bytes).then_some((digest, offset as u32..end as u32))
+        })
     }
 
     fn count(start: &[u8]) -> Option<usize> {
@@ -157,7 +199,7 @@ mod tests {
         let (payloads, mut blob) = (payloads(&["one", "three", "2"]), vec![0xee; 500]);
         pack(&payloads, &mut blob);
         let table = Table::parse(&blob[..Table::bytes_needed(&blob)], blob.len());
-        for Payload { digest, bytes } in payloads {
+        for Payload { digest, bytes, .. } in payloads {
             let range = table.find(digest).unwrap();
             assert_eq!(blob[range.start as usize..range.end as usize], bytes);
         }
@@ -171,6 +213,20 @@ mod tests {
         let table = Table::parse(&blob, blob.len() - 1);
         assert!(table.find(payloads[0].digest).is_some());
         assert!(table.find(payloads[1].digest).is_none());
+    }
+
+    #[test]
+    fn each_namespace_lists_its_own_payloads_in_order_though_another_has_the_same_bytes() {
+        let names = [Some("b"), None, Some("a"), Some("b"), Some("b")];
+        let (mut payloads, mut blob) = (payloads(&["1", "shared", "2", "shared", "3"]), Vec::new());
+        for (payload, name) in payloads.iter_mut().zip(names) {
+            payload.namespace = name.map(|name| name.parse().unwrap());
+        }
+        pack(&payloads, &mut blob);
+        for (name, expected) in [("a", &["2"][..]), ("b", &["1", "shared", "3"]), ("c", &[])] {
+            let expected = Vec::from_iter(expected.iter().map(|text| Digest::of(text.as_bytes())));
+            assert_eq!(Table::digests_in(name.parse().unwrap(), &blob, blob.len()), expected);
+        }
     }
 
     proptest! {

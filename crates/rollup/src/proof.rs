@@ -17,7 +17,8 @@ use larkspur_wire::{
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use super::commitment::{Commitment, Place};
-use crate::bundle::{Digest, Table};
+use crate::bundle::{Digest, HEAD_BYTES, Table};
+use crate::namespace::Namespace;
 
 /// A builder's signed header, and the votes on which the chain accepted it.
 #[derive(Clone, Debug)]
@@ -122,6 +123,8 @@ pub enum ProofError {
     NoTable,
     #[error("table: it does not list these bytes at this offset")]
     NotListed,
+    #[error("slot: the proof is of slot {0}")]
+    OtherSlot(u64),
     #[error("commitment: it proves {0}")]
     OtherCommitment(Box<Commitment>),
 }
@@ -141,6 +144,7 @@ impl ProofError {
             Self::TooFewVotes(..) => "too_few_votes",
             Self::Inclusion(error) | Self::Table(error) => error.reason(),
             Self::NoTable => "no_table",
+            Self::OtherSlot(_) => "other_slot",
             Self::NotListed => "not_listed",
             Self::OtherCommitment(_) => "other_commitment",
         }
@@ -156,7 +160,51 @@ impl Proof {
         self.check(trusted, true)
     }
 
-    fn check(&self, trusted: &Trusted, needs_table: bool) -> Result<(Place, Digest), ProofError> {
+    /// The proof of `start`, which is a blob's first whole columns. It fails if the builder committed to others.
+    pub fn of_start(
+        accepted: AcceptedHeader,
+        manifest: &Manifest,
+        start: Bytes,
+    ) -> Result<Self, grid::Error> {
+        let inclusion = match start.len() {
+            0 => Inclusion { before: vec![], after: vec![], siblings: vec![] },
+            length => Inclusion::prove(manifest, 0..length, &start)?,
+        };
+        Ok(Self { accepted, offset: 0, payload: start, inclusion, table: None })
+    }
+
+    /// Checks that this proves the table of the blob of `slot`, and gives all that it lists in `namespace`.
+    pub fn verify_listing(
+        &self,
+        trusted: &Trusted,
+        namespace: Namespace,
+        slot: u64,
+    ) -> Result<Vec<Commitment>, ProofError> {
+        let (id, AcceptedHeader { context, header, .. }) =
+            (self.check_header(trusted)?, &self.accepted);
+        let (start, length) = (&self.payload, header.commitment.length as usize);
+        if length > 0 {
+            self.inclusion.verify(context, &header.commitment, self.offset, start)?;
+        }
+        let table_bytes = Some(Table::bytes_needed(start)).filter(|bytes| *bytes <= length);
+        if self.offset != 0 || start.len() < HEAD_BYTES.min(length).max(table_bytes.unwrap_or(0)) {
+            return Err(ProofError::NoTable);
+        }
+        if context.slot != slot {
+            return Err(ProofError::OtherSlot(context.slot));
+        }
+        let table = Table::parse(start, length);
+        let commitment = |digest| {
+            Some(Commitment::Generic(
+                Place { slot, header: id, range: table.find(digest)? },
+                digest,
+            ))
+        };
+        Ok(Table::digests_in(namespace, start, length).into_iter().filter_map(commitment).collect())
+    }
+
+    /// Checks the header and the votes for it, and gives its ID.
+    fn check_header(&self, trusted: &Trusted) -> Result<HeaderId, ProofError> {
         let AcceptedHeader { context, builder, header, votes } = &self.accepted;
         let (keys, id, validators) =
             (SecretKey::from_seed(&[0; 32]), header.id(context), &trusted.validators);
@@ -193,6 +241,12 @@ impl Proof {
         if seats < trusted.quorum.max(1) {
             return Err(ProofError::TooFewVotes(seats, trusted.quorum.max(1)));
         }
+        Ok(id)
+    }
+
+    fn check(&self, trusted: &Trusted, needs_table: bool) -> Result<(Place, Digest), ProofError> {
+        let (id, AcceptedHeader { context, header, .. }) =
+            (self.check_header(trusted)?, &self.accepted);
         self.inclusion.verify(context, &header.commitment, self.offset, &self.payload)?;
         let range = self.offset as u64..(self.offset + self.payload.len()) as u64;
         let (place, digest) =

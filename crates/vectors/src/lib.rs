@@ -48,6 +48,8 @@ pub const SUITES: &[Suite] = &[
     Suite { name: "table", plan: rollups::table, check: run::table },
     Suite { name: "commitment", plan: rollups::commitment, check: run::commitment },
     Suite { name: "proof", plan: rollups::proof, check: run::proof },
+    Suite { name: "namespace", plan: rollups::namespace, check: run::namespace },
+    Suite { name: "listing", plan: rollups::listing, check: run::listing },
     Suite { name: "strand", plan: seeding::strand, check: run::strand },
     Suite { name: "stream", plan: seeding::stream, check: run::stream },
     Suite { name: "evidence", plan: evidence::evidence, check: run::evidence },

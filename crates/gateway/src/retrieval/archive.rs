@@ -9,8 +9,10 @@
 //! | `blobs/SLOT/evidence` | the `Evidence` |
 //! | `blobs/SLOT/N` | the bytes of segment N |
 //! | `audits/SLOT` | the blob's header, and the digests that its table lists over other bytes |
-//! | `kept/SLOT/KECCAK`, `kept/SLOT/all`, `kept/SLOT/table` | nothing: the name is a `Receipt` |
+//! | `kept/SLOT/KECCAK`, `kept/SLOT/all`, `kept/SLOT/in-NAMESPACE`, `kept/SLOT/table` | nothing: the name is a `Receipt` |
 //! | `payloads/XX/KECCAK` | the number of a slot whose archived segments have that payload |
+//! | `puts/published/XX/PUT`, `puts/failed/XX/PUT` | how a durable put has ended |
+//! | `copies/XX/KECCAK` | a payload that was fetched from another gateway |
 //! | `everything` | the first slot of which it has yet to be seen whether it was copied whole in time |
 //! | `probes/N` | nothing; they are written to find out whether the store works |
 //! | `once` | nothing; it is written again and again to find out whether the store refuses that |
@@ -25,6 +27,7 @@
 //! - An object that is missing proves nothing.
 
 mod health;
+pub(crate) mod outcomes;
 
 use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
@@ -37,6 +40,7 @@ use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use larkspur_http::Party;
 use larkspur_http::ration::Ration;
 use larkspur_rollup::bundle::Digest;
+use larkspur_rollup::namespace::Namespace;
 use larkspur_wire::{Cursor, Malformed, Network};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -79,6 +83,8 @@ pub(super) enum Receipt {
     Payload(Digest),
     /// For all that the blob lists.
     All,
+    /// For all that it lists in a namespace, and for the table, which proves that list.
+    Namespace(Namespace),
     /// For segment 0, if that is kept only for the table, which proofs of later payloads need.
     Table,
 }
@@ -88,6 +94,7 @@ impl Receipt {
         match self {
             Self::Payload(digest) => hex::encode(digest.0),
             Self::All => "all".into(),
+            Self::Namespace(namespace) => format!("in-{namespace}"),
             Self::Table => "table".into(),
         }
     }
@@ -96,6 +103,9 @@ impl Receipt {
         match name {
             "all" => Some(Self::All),
             "table" => Some(Self::Table),
+            _ if let Some(name) = name.strip_prefix("in-") => {
+                name.parse().ok().map(Self::Namespace)
+            }
             _ => Some(Self::Payload(Digest(hex::decode(name).ok()?.try_into().ok()?))),
         }
     }
@@ -319,13 +329,22 @@ impl Archive {
     }
 
     pub(super) async fn slot_of(&self, digest: Digest) -> Result<u64> {
-        self.decode(&payload_name(digest), |input| input.u64()).await
+        self.decode(&name_in("payloads", digest), |input| input.u64()).await
     }
 
     /// Records that `slot` has the payload with `digest`, which the caller has found in its
     /// archived segments.
     pub(super) async fn put_slot_of(&self, digest: Digest, slot: u64) -> Result<()> {
-        self.write(&payload_name(digest), &slot.to_le_bytes()).await
+        self.write(&name_in("payloads", digest), &slot.to_le_bytes()).await
+    }
+
+    /// Reads the copy of a payload of about so many `bytes`.
+    pub(super) async fn copy(&self, digest: Digest, bytes: usize) -> Result<Bytes> {
+        self.read_sized(&name_in("copies", digest), bytes).await
+    }
+
+    pub(super) async fn put_copy(&self, digest: Digest, payload: &[u8]) -> Result<()> {
+        self.write(&name_in("copies", digest), payload).await
     }
 
     /// Reads a part of the index, all of which consists of 64-bit words.
@@ -476,8 +495,8 @@ fn skip_name(block: &RangeInclusive<u64>) -> String {
     format!("skips/{}-{}", block.start(), block.end())
 }
 
-fn payload_name(digest: Digest) -> String {
-    format!("payloads/{:02x}/{}", digest.0[0], hex::encode(digest.0))
+fn name_in(folder: &str, digest: Digest) -> String {
+    format!("{folder}/{:02x}/{}", digest.0[0], hex::encode(digest.0))
 }
 
 fn checksum(path: &str, content: &[u8]) -> [u8; blake3::OUT_LEN] {

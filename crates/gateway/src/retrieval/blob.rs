@@ -156,8 +156,18 @@ impl Blob {
     /// Reads back all that `receipts` cover, and writes whatever is missing or damaged. Gives the
     /// number of bytes that it has gone through.
     pub async fn restore(&self, receipts: &BTreeSet<Receipt>) -> Result<usize> {
-        let is_owed =
-            |it| receipts.contains(&Receipt::All) || receipts.contains(&Receipt::Payload(it));
+        let (mut digests, mut owes_listings) = (BTreeSet::new(), false);
+        for receipt in receipts {
+            match *receipt {
+                Receipt::Payload(digest) => digests.extend([digest]),
+                Receipt::Namespace(namespace) => {
+                    digests.extend(self.listing().digests_in(namespace));
+                    owes_listings = true;
+                }
+                Receipt::All | Receipt::Table => {}
+            }
+        }
+        let is_owed = |digest| receipts.contains(&Receipt::All) || digests.contains(&digest);
         let owed: Vec<_> = self.listing().table.entries().filter(|it| is_owed(it.0)).collect();
         let mut numbers: BTreeSet<_> =
             owed.iter().flat_map(|(_, bytes)| self.listing().segments_of(bytes)).collect();
@@ -166,8 +176,10 @@ impl Blob {
         let needs_table = numbers.first().is_some_and(|&first| first > 0)
             && (is_noted || self.ledger.decision(self.record.slot()).is_some());
         numbers.extend(needs_table.then_some(0));
+        // That a namespace has nothing in a blob takes a proof too.
+        numbers.extend((owes_listings && !self.segments.is_empty()).then_some(0));
         let bytes = numbers.iter().map(|&number| self.listing().segment(number).len()).sum();
-        if owed.is_empty() {
+        if owed.is_empty() && !owes_listings {
             return Ok(bytes);
         }
         // One part that cannot be had must not keep the others from being mended.

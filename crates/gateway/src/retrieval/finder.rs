@@ -10,6 +10,9 @@
 //! A generic commitment names its slot, so it is denied as soon as that is settled. For all else the
 //! ledger has to reach the get's `Horizon`.
 
+mod copies;
+mod listings;
+
 use std::collections::{BTreeSet, HashSet};
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -29,6 +32,7 @@ use larkspur_runtime::compute::compute;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout, timeout_at};
 
+pub use self::listings::SlotListing;
 use super::archive::{ArchiveError, Receipt};
 use super::catalogue::Catalogue;
 use super::custodians::{READS_MAX, ReadClass, Unread};
@@ -75,12 +79,20 @@ pub enum GetRefusal {
     Unreported,
     #[error("it may be in slot {0}, of which this gateway's ledger has no record")]
     Gap(u64),
+    #[error("this gateway's ledger begins at slot {0}")]
+    BeforeOrigin(u64),
+    #[error("the chain has not decided this slot yet, as far as this gateway has heard")]
+    Undecided,
     #[error("the consensus client contradicts the record of slot {0} in this gateway's ledger")]
     Disputed(u64),
     #[error("this gateway has yet to read its notes in `data_dir`; its log says why")]
     Unrecalled,
     #[error("the custodians did not deliver the payload in time")]
     Unread,
+    #[error(
+        "it may be from before this gateway's ledger, and not all of `archive.sources` have answered"
+    )]
+    Sources,
     #[error("this gateway can neither find the payload nor rule out that it was published: {0}")]
     Archive(#[from] ArchiveError),
     #[error("the builder committed to other bytes than its blob has, so there is no proof")]
@@ -176,7 +188,8 @@ impl Finder {
         let place = if let Commitment::Generic(place, _) = commitment { Some(place) } else { None };
         let query =
             Query { party, digest: commitment.digest(), place, needs_proof, asked: Instant::now() };
-        let mut horizon = Horizon::new(&self.ledger.state, &self.clock);
+        let time_min = self.ledger.pace.lock().time_min();
+        let mut horizon = Horizon::new(&self.ledger.state, &self.clock, time_min);
         let outcome = loop {
             let outcome = timeout(PATIENCE, self.look(&query, &mut horizon)).await;
             match outcome.unwrap_or(Err(GetRefusal::Unread)) {
@@ -382,7 +395,7 @@ impl Finder {
         let (around, evidence) =
             self.read(&record, listing, &whole, query).await?.ok_or_else(refute)?;
         let payload = around.slice(bytes.start - whole.start..bytes.end - whole.start);
-        let Payload { digest, bytes: payload } = hash_payload(payload).await;
+        let Payload { digest, bytes: payload, .. } = hash_payload(payload).await;
         if digest != query.digest {
             return Err(refute());
         }

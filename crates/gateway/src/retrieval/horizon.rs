@@ -31,6 +31,8 @@ pub(super) struct Horizon<'a> {
     /// No slot that this host's clock shows to have begun by then may be missing either. That
     /// covers a client that lags while every other host lies.
     own_time: Time,
+    /// The same by the [pace](super::pace) of its announcements, if that is later.
+    paced_time: Time,
     /// The round of reports that is being waited for.
     round: Option<u64>,
     first_report: Option<Progress>,
@@ -39,8 +41,8 @@ pub(super) struct Horizon<'a> {
 }
 
 impl<'a> Horizon<'a> {
-    /// The horizon of a get that comes now. Nobody is asked until it is needed.
-    pub fn new(state: &'a NodeState, clock: &'a Clock) -> Self {
+    /// The horizon of a get that comes now, which is `time_min` or later. Nobody is asked until it is needed.
+    pub fn new(state: &'a NodeState, clock: &'a Clock, time_min: Time) -> Self {
         let own = state.read(|snapshot| snapshot.progress(clock()));
         Self {
             state,
@@ -48,6 +50,7 @@ impl<'a> Horizon<'a> {
             asked: Instant::now(),
             own_begun: own.unwrap_or_default().begun,
             own_time: clock() + client_lag_max(state.timing()),
+            paced_time: clock().max(time_min) + client_lag_max(state.timing()),
             round: None,
             first_report: None,
             last_decided: None,
@@ -66,7 +69,7 @@ impl<'a> Horizon<'a> {
     /// The horizon, if it is known and the ledger in `catalogue` has got that far.
     pub fn reached(&self, catalogue: &Catalogue) -> Option<u64> {
         let head = *catalogue.recent.keys().next_back()?;
-        let begun = self.begun().zip(catalogue.current_at(self.own_time));
+        let begun = self.begun().zip(catalogue.current_at(self.paced_time));
         let begun = begun.map(|(reported, by_own_clock)| reported.max(by_own_clock));
         [begun, self.last_decided].into_iter().flatten().find(|slot| *slot <= head)
     }

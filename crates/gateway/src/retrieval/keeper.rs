@@ -10,8 +10,9 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::Duration;
 
 use futures_util::TryStreamExt;
-use larkspur_rollup::bundle::{Digest, Payload};
+use larkspur_rollup::bundle::Payload;
 use larkspur_rollup::commitment::Place;
+use larkspur_rollup::namespace::PutId;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -21,6 +22,7 @@ use super::custodians::ReadClass;
 use super::ledger::Ledger;
 use super::receipts::Receipts;
 use super::record::Record;
+use super::wanted::Wanted;
 
 /// The pause after each slot of a round, and before anything that has failed is tried again.
 const PAUSE: Duration = Duration::from_secs(1);
@@ -63,8 +65,7 @@ pub struct ArchiveStatus {
 /// The part of a gateway that fills its archive and looks after it.
 pub struct Keeper {
     ledger: Arc<Ledger>,
-    /// Whether every payload of every blob is kept.
-    everything: bool,
+    wanted: Wanted,
     receipts: Receipts,
     notes: Mutex<Notes>,
 }
@@ -82,9 +83,9 @@ struct Notes {
 
 impl Keeper {
     /// A keeper of `ledger`'s archive. With `everything` it keeps other gateways' payloads too.
-    pub fn new(ledger: Arc<Ledger>, everything: bool) -> Self {
+    pub fn new(ledger: Arc<Ledger>, wanted: Wanted) -> Self {
         let receipts = Receipts::new(ledger.notebook.clone());
-        Self { ledger, everything, receipts, notes: Mutex::default() }
+        Self { ledger, wanted, receipts, notes: Mutex::default() }
     }
 
     /// Waits for the ledger to settle `slot`, and archives `payload` from its blob. If the payload
@@ -99,7 +100,7 @@ impl Keeper {
             }
             catalogue.changed().await.expect("the ledger is a sender");
         };
-        let place = record.place_of(payload.digest).ok_or(record.slot())?;
+        let place = record.place_of_put(payload.id()).ok_or(record.slot())?;
         let blob = self.open(&record);
         loop {
             match blob.confirm(payload, place.bytes()).await {
@@ -112,9 +113,9 @@ impl Keeper {
         Ok(place)
     }
 
-    /// The first slot whose table lists `digest`, among those that started within `age` of the latest.
-    pub fn recent_listing(&self, digest: Digest, age: Duration) -> Option<u64> {
-        self.find_recent(age, |record| Some(record.place_of(digest)?.slot))
+    /// The first slot whose table lists `id`, among those that started within `age` of the latest.
+    pub fn recent_listing(&self, id: PutId, age: Duration) -> Option<u64> {
+        self.find_recent(age, |record| Some(record.place_of_put(id)?.slot))
     }
 
     /// Whether a blob that is younger than `age` lists a payload of `length`.
@@ -202,6 +203,9 @@ impl Keeper {
         let mut started = BTreeMap::new();
         loop {
             let decisions: Vec<_> = changes.borrow().decisions.iter().cloned().collect();
+            if let Some(latest) = changes.borrow().schedule.slots.values().next_back() {
+                self.ledger.pace.lock().note(latest.start - latest.timing.notice());
+            }
             for decision in decisions.iter().rev().cloned() {
                 let (keeper, slot) = (self.clone(), decision.info.slot);
                 // A decision that was taken back may have been given anew.
@@ -220,10 +224,10 @@ impl Keeper {
         }
     }
 
-    /// Whether all of `slot` is wanted, and is not yet owed. If it is, the rounds look after it.
+    /// Whether something of `slot` is wanted, and is not yet owed. If it is, the rounds look after it.
     async fn is_uncopied(&self, slot: u64) -> bool {
-        let is_owed = |receipts: BTreeSet<_>| receipts.contains(&Receipt::All);
-        self.everything && !self.ledger.archive.receipts(slot).await.is_ok_and(is_owed)
+        let is_owed = |receipts| self.wanted.is_covered_by(&receipts);
+        !self.wanted.0.is_empty() && !self.ledger.archive.receipts(slot).await.is_ok_and(is_owed)
     }
 
     /// Tests the store, and finds out when a failing one works again. No put is taken on until then.
@@ -358,7 +362,7 @@ impl Keeper {
     /// to keep everything. The archive says how far that has come, so no absence hides a slot.
     async fn count_missed(&self) {
         let archive = &self.ledger.archive;
-        if !self.everything {
+        if self.wanted.0.is_empty() {
             return;
         }
         loop {
@@ -398,7 +402,7 @@ impl Keeper {
             let start = match archive.insist(|| archive.record(slot)).await {
                 Ok(record) => {
                     if record.blob.is_some()
-                        && !archive.receipts(slot).await?.contains(&Receipt::All)
+                        && !self.wanted.is_covered_by(&archive.receipts(slot).await?)
                     {
                         uncopied.push(slot);
                     }
@@ -421,7 +425,7 @@ impl Keeper {
     /// they could not be told from true ones, and would rule out a 404 for good.
     async fn audit_last_hour(&self) {
         // An archive of everything has the bytes themselves.
-        if self.everything {
+        if self.wanted.0.contains(&Receipt::All) {
             return;
         }
         // For each slot, how often its audit has failed in a row, and when it is next due.
@@ -488,7 +492,8 @@ impl Keeper {
     async fn check(&self, slot: u64) -> Option<Arc<Record>> {
         let is_mendable = self.ledger.decision(slot).is_some();
         let mut trouble = Trouble::Damaged;
-        let outcome = self.restore(slot, self.everything && is_mendable, &mut trouble).await;
+        let outcome =
+            self.restore(slot, !self.wanted.0.is_empty() && is_mendable, &mut trouble).await;
         let mark = format!("damaged/{slot}");
         match &outcome {
             Err(CopyError::Archive(ArchiveError::Unreachable)) if trouble != Trouble::Uncopied => {}
@@ -513,7 +518,7 @@ impl Keeper {
         outcome.ok().flatten()
     }
 
-    /// Makes the archive hold all that it owes for `slot`, and the whole blob if it `wants_all`.
+    /// Makes the archive hold all that it owes for `slot`, and all that is wanted if it `wants_all`.
     /// It sets `trouble` to what a failure would mean.
     async fn restore(
         &self,
@@ -548,16 +553,18 @@ impl Keeper {
         }
         let blob = Blob::new(self.ledger.clone(), record.clone(), ReadClass::Background);
         let bytes = blob.restore(&owed).await;
-        if wants_all && !owed.contains(&Receipt::All) {
+        if wants_all && !self.wanted.is_covered_by(&owed) {
             // A confirmed put that is lost is damage, even in a slot that has yet to be copied whole.
             if matches!(bytes, Ok(_) | Err(CopyError::Archive(ArchiveError::Unreachable))) {
                 *trouble = Trouble::Uncopied;
             }
             // Reading a blob that cannot be written would only load the custodians.
             archive.probe().await?;
-            blob.restore(&[Receipt::All].into()).await?;
-            archive.put_receipt(slot, Receipt::All).await?;
-            self.receipts.add(slot, [Receipt::All]).await;
+            blob.restore(&self.wanted.0).await?;
+            for receipt in &self.wanted.0 {
+                archive.put_receipt(slot, *receipt).await?;
+            }
+            self.receipts.add(slot, self.wanted.0.clone()).await;
         } else {
             let bytes = bytes?;
             if blob.has_written() || had_lost_receipts {

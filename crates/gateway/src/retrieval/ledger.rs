@@ -26,7 +26,9 @@ use super::catalogue::Catalogue;
 use super::custodians::{Custodians, ReadClass, Unread};
 use super::index::Volume;
 use super::lane::REQUESTS_MAX;
+use super::pace::Pace;
 use super::record::{Evidence, Listing, Record, is_valid_vote};
+use super::sources::Sources;
 use crate::notebook::Notebook;
 
 /// The time between two attempts: the shortest, doubling up to the longest.
@@ -57,6 +59,8 @@ pub struct Ledger {
     pub state: NodeState,
     /// What is kept outside the archive.
     pub notebook: Notebook,
+    pub(super) sources: Sources,
+    pub(super) pace: parking_lot::Mutex<Pace>,
     custodians: Arc<dyn Custodians>,
 }
 
@@ -74,12 +78,25 @@ impl Ledger {
         volume_slots: u64,
     ) -> Self {
         let catalogue = watch::Sender::new(Catalogue::new(volume_slots, archive.network.timing));
-        Self { archive, catalogue, state, notebook: Notebook::default(), custodians }
+        Self {
+            archive,
+            catalogue,
+            state,
+            notebook: Notebook::default(),
+            pace: Default::default(),
+            sources: Sources::default(),
+            custodians,
+        }
     }
 
     /// Has the gateway keep its notes in `notebook`, for its next run.
     pub fn with_notebook(self, notebook: Notebook) -> Self {
         Self { notebook, ..self }
+    }
+
+    /// Has the gateway fetch the payloads that it lacks from `sources`.
+    pub fn with_sources(self, sources: Sources) -> Self {
+        Self { sources, ..self }
     }
 
     /// Drops the votes that do not verify, since one of them would spoil each proof of the slot. The
@@ -222,7 +239,11 @@ impl Ledger {
     }
 
     /// The archive's record of `slot`, or the later one which says that the chain skipped it.
-    async fn archived(&self, slot: u64, is_given_up: bool) -> Result<Option<Record>, ArchiveError> {
+    pub(super) async fn archived(
+        &self,
+        slot: u64,
+        is_given_up: bool,
+    ) -> Result<Option<Record>, ArchiveError> {
         let read = |slot| self.if_sound(is_given_up, move || self.archive.record(slot));
         if let Some(record) = read(slot).await? {
             return Ok(Some(record));

@@ -9,17 +9,20 @@
 //! | `informants` | chooses among the lists of peers |
 //! | `custodians` | runs the protocol's readers |
 //! | `store`, `s3` | reach a folder, or S3 |
+//! | `sources` | fetches payloads from other gateways |
 //! | `lane` | bounds the requests to a store in number and time, and notes their failures |
 //! | `record` | what is remembered of a slot, and its encoding |
 //! | `archive` | names the objects in the store, and notices damage to them |
 //! | `index` | says which records list a digest |
 //! | `catalogue` | knows which slots have their record |
+//! | `pace` | remembers the most punctual announcement |
 //! | `ledger` | turns each decision into a record, unless it contradicts one |
 //! | `blob` | copies parts of a blob from the custodians to the archive |
 //! | `receipts` | keeps a copy of the receipts outside the archive |
+//! | `wanted` | says which of others' payloads are kept |
 //! | `keeper` | confirms puts, and checks and mends the archive in the background |
 //! | `horizon` | finds out how far the ledger must reach before a 404 |
-//! | `finder` | answers gets, and makes proofs |
+//! | `finder` | answers gets, lists namespaces, and makes proofs |
 
 pub mod archive;
 mod blob;
@@ -36,7 +39,10 @@ mod informants;
 pub mod keeper;
 mod lane;
 pub mod ledger;
+mod pace;
 mod receipts;
 mod record;
 mod s3;
+pub mod sources;
 pub mod store;
+pub mod wanted;

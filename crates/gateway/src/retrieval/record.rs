@@ -7,7 +7,8 @@ use bytes::{BufMut, Bytes};
 use larkspur_grid::{Layout, Manifest, Side};
 use larkspur_protocol::Retrieved;
 use larkspur_rollup::bundle::{Digest, Table};
-use larkspur_rollup::commitment::Place;
+use larkspur_rollup::commitment::{Commitment, Place};
+use larkspur_rollup::namespace::{Namespace, PutId};
 use larkspur_rollup::proof::AcceptedHeader;
 use larkspur_wire::{
     Cursor, Decision, Header, HeaderId, Malformed, Network, PublicKey, SecretKey, Signature,
@@ -61,6 +62,22 @@ impl Record {
         Some(Place { slot: self.slot(), header: blob.header, range: blob.table.find(digest)? })
     }
 
+    /// The same, if the blob also lists it in the namespace of `id`.
+    pub fn place_of_put(&self, PutId { digest, namespace }: PutId) -> Option<Place> {
+        let (place, blob) = (self.place_of(digest)?, self.blob.as_ref()?);
+        namespace
+            .is_none_or(|namespace| blob.digests_in(namespace).contains(&digest))
+            .then_some(place)
+    }
+
+    /// What the slot's blob lists in `namespace`, in order.
+    pub fn commitments_in(&self, namespace: Namespace) -> Vec<Commitment> {
+        let digests = self.blob.iter().flat_map(|blob| blob.digests_in(namespace));
+        digests
+            .filter_map(|digest| Some(Commitment::Generic(self.place_of(digest)?, digest)))
+            .collect()
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let mut out = Vec::new();
         [*self.settles.start(), self.slot(), self.start.0]
@@ -94,11 +111,19 @@ impl Listing {
         Self { header, layout, table: Table::parse(&table_bytes, layout.length()), table_bytes }
     }
 
+    pub fn digests_in(&self, namespace: Namespace) -> Vec<Digest> {
+        Table::digests_in(namespace, &self.table_bytes, self.layout.length())
+    }
+
+    /// The columns that show the blob's table, or that it has none. They lie in segment 0.
+    pub fn start_columns(&self) -> Range<usize> {
+        self.layout.whole_columns(&(0..self.table_bytes.len().max(1)))
+    }
+
     /// The columns with the table, if a proof of the payload at `bytes` needs them besides its own.
     /// They lie in segment 0.
     pub fn table_columns(&self, bytes: &Range<usize>) -> Option<Range<usize>> {
-        (bytes.start >= self.layout.column_bytes())
-            .then(|| self.layout.whole_columns(&(0..self.table_bytes.len())))
+        (bytes.start >= self.layout.column_bytes()).then(|| self.start_columns())
     }
 
     /// The numbers of the segments that hold `bytes`. A segment is a run of whole columns, and is

@@ -12,6 +12,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
+use larkspur_rollup::namespace::Namespace;
 use larkspur_runtime::tasks;
 use object_store::local::LocalFileSystem;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
@@ -37,11 +38,20 @@ pub struct ArchiveConfig {
     /// measured. It is off because full blobs make 240 GB a day (derived). Turn it on to follow a
     /// rollup whose batcher uses another archive. See `journal/archive.md`.
     pub everything: bool,
+    /// The namespaces whose payloads are kept, whoever put them, with what proves each slot's listing.
+    pub namespaces: Vec<Namespace>,
+    /// The URLs of other gateways, which are asked for payloads that this one lacks. They are not trusted.
+    pub sources: Vec<String>,
 }
 
 impl Default for ArchiveConfig {
     fn default() -> Self {
-        Self { location: "archive".into(), everything: false }
+        Self {
+            location: "archive".into(),
+            everything: false,
+            namespaces: Vec::new(),
+            sources: Vec::new(),
+        }
     }
 }
 

@@ -103,7 +103,7 @@ impl Chain {
     /// Hands the builder an offer that is made at the time `offered`.
     pub fn queue(&self, payload: &Payload, offer: Offer, offered: Instant) -> Answer {
         let queued = self.truth().queue.offer(
-            payload.digest,
+            payload.id(),
             Some(payload.clone()),
             offer,
             offered.into_std(),
@@ -116,6 +116,11 @@ impl Chain {
         let mut truth = self.truth();
         let start = truth.slots.last().map_or(Time(0), |info| info.start);
         truth.queue.take(start, Instant::now().into_std())
+    }
+
+    /// Kills the builder, which comes back with an empty queue.
+    pub fn restart_builder(&self) {
+        self.truth().queue = Queue::new(self.network.side, self.network.timing);
     }
 
     /// Hands over to a builder that has never built, and that has read the table of `blob` if it is given.
@@ -183,7 +188,13 @@ impl Custodians for Chain {
 
 #[async_trait]
 impl Builders for Chain {
-    async fn offer(&self, info: &SlotInfo, client: u64, payload: &Payload, _: Standing) -> Answer {
+    async fn offer(
+        &self,
+        info: &SlotInfo,
+        client: u64,
+        payload: &Payload,
+        said: Standing,
+    ) -> Answer {
         let delay = self.truth().offer_delay;
         sleep(delay).await;
         let mut offered = Instant::now();
@@ -194,7 +205,15 @@ impl Builders for Chain {
         let is_unnamed =
             matches!(self.bug, Some(Bug::OffersOutliveTheirWatch | Bug::LateOffersAreNew));
         let start = (!is_unnamed).then_some(info.start);
-        self.queue(payload, Offer { sender, start, standing: Standing::default() }, offered)
+        self.queue(
+            payload,
+            Offer {
+                sender,
+                start,
+                standing: Standing { after: said.after, ..Standing::default() },
+            },
+            offered,
+        )
     }
 
     fn are_out_of_reach(&self) -> bool {

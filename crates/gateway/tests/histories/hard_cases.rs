@@ -2,6 +2,8 @@
 //!
 //! Each test runs its history twice. The first run lacks the fault, and is the control.
 
+mod durable_puts;
+mod namespaces;
 mod not_found;
 
 use std::collections::BTreeSet;
@@ -35,6 +37,7 @@ use crate::retrieval::finder::GetRefusal;
 use crate::retrieval::index::VOLUME_SLOTS;
 use crate::retrieval::ledger::Ledger;
 use crate::retrieval::store::{Failure, Store};
+use crate::retrieval::wanted::Wanted;
 use crate::{Client, Gateway, PutRefusal, Quota};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -140,9 +143,12 @@ impl World {
         let archive = Archive::new(shelf.clone(), NETWORK);
         let ledger = Ledger::new(archive, NodeState::default(), chain.clone(), setup.volume_slots);
         let ledger = ledger.with_notebook(shelf.notebook.clone());
-        let gateway = Gateway::new(NETWORK, ledger, chain, clock, setup.everything, setup.patience);
+        let namespaces = Vec::from_iter(setup.namespaces.iter().map(|name| name.parse().unwrap()));
+        let wanted = Wanted::new(setup.everything, &namespaces);
+        let gateway = Gateway::new(NETWORK, ledger, chain, clock, wanted, setup.patience);
         let (gateway, mut tasks) = (Arc::new(gateway), JoinSet::new());
         tasks.spawn(gateway.keeper.clone().run());
+        tasks.spawn(gateway.clone().run_puts());
         let (own, world) = (gateway.ledger.clone(), self.chain.clone());
         tasks.spawn(gateway.ledger.state.survey.clone().serve(move || {
             let (hosts, world, own) = (setup.reporters, world.clone(), own.latest_decided());
@@ -161,6 +167,7 @@ impl World {
 #[derive(Clone, Copy)]
 struct Setup {
     everything: bool,
+    namespaces: &'static [&'static str],
     volume_slots: u64,
     patience: Duration,
     decisions_late: Duration,
@@ -179,6 +186,7 @@ struct Setup {
 
 const USUAL: Setup = Setup {
     everything: false,
+    namespaces: &[],
     volume_slots: VOLUME_SLOTS,
     patience: Duration::from_secs(64),
     decisions_late: Duration::ZERO,

@@ -80,6 +80,7 @@ impl Process {
         let (gateway, mut tasks) = (Arc::new(gateway), JoinSet::new());
         let skipped_share = StdRng::seed_from_u64(chain.now().0).random();
         tasks.spawn(gateway.keeper.clone().run_from(skipped_share));
+        tasks.spawn(gateway.clone().run_puts());
         let mut draws = host.reporters_seed.map(|seed| StdRng::seed_from_u64(seed ^ chain.now().0));
         let world = chain.clone();
         tasks.spawn(gateway.ledger.state.survey.clone().serve(move || {

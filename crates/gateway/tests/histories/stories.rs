@@ -154,6 +154,7 @@ async fn after_days_of_full_tables_the_index_has_every_digest_and_no_other() {
 /// A builder's table entry that gives `digest` to a whole blob of other bytes.
 fn false_listing(digest: Digest) -> Payload {
     Payload {
+        namespace: None,
         digest,
         bytes: vec![0; larkspur_rollup::bundle::payload_bytes_max(NETWORK.side)].into(),
     }

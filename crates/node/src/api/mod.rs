@@ -3,7 +3,7 @@
 //! | Routes | For | Served |
 //! |---|---|---|
 //! | `public`: `/health`, `/metrics`, `/v1/...` | operators, readers and newcomers | always |
-//! | `alt_da`: `/put`, `/get` | rollups | by a gateway, to those whom `access` lets in |
+//! | `alt_da`: `/put`, `/get`, with `durable_puts` and `namespaces` | rollups | by a gateway, to those whom `access` lets in |
 //! | `page`: `/`, `/v1/slots` | people with a browser | by a gateway |
 //! | `chain`: `/chain/v1/...` | a consensus client | with a JWT secret |
 //!
@@ -17,11 +17,14 @@ pub(crate) mod chain;
 mod client;
 mod confirmations;
 mod decisions;
+mod durable_puts;
 mod evidence;
 pub mod jwt;
 mod lenient;
+mod namespaces;
 mod notices;
 pub(crate) mod page;
+mod payloads;
 pub(crate) mod public;
 pub(crate) mod session;
 

@@ -25,6 +25,10 @@ use super::evidence::evidence_json;
 
 const TOPICS: [&str; 6] =
     ["verdict", "vote", "unsigned_vote", "confirmation", "handover", "evidence"];
+/// The headers of a stream. A proxy that fills a buffer before it passes anything on would hold votes past
+/// their deadline. nginx and its kin heed the first header, and those that compress heed the second.
+pub(super) const UNBUFFERED: [(&str, &str); 2] =
+    [("x-accel-buffering", "no"), ("cache-control", "no-cache, no-transform")];
 /// A new stream starts with the confirmations of this many of the latest slots. The next slot is
 /// announced while one is still being confirmed, so it takes two.
 const CONFIRMATIONS_REPLAYED: usize = 2;
@@ -120,10 +124,7 @@ async fn events(
         let event = Event::default().event(topic).data(data.to_string());
         std::future::ready(topics.contains(&topic).then_some(Ok::<_, Infallible>(event)))
     });
-    // A proxy that fills a buffer before it passes anything on would hold votes past their deadline.
-    // nginx and its kin heed the first header, and those that compress heed the second.
-    let unbuffered = [("x-accel-buffering", "no"), ("cache-control", "no-cache, no-transform")];
-    Ok((unbuffered, Sse::new(events).keep_alive(KeepAlive::default())))
+    Ok((UNBUFFERED, Sse::new(events).keep_alive(KeepAlive::default())))
 }
 
 /// Whether `notice` is an "available" or a vote whose deadline has passed. A client acts on those as

@@ -35,7 +35,10 @@ struct Slot {
 impl Slot {
     fn new() -> Self {
         let payloads = [noise("one", 1000), noise("two", 700), noise("three", 9000)];
-        let blob = bundle(&payloads);
+        Self::of(bundle(&payloads), payloads)
+    }
+
+    fn of(blob: Vec<u8>, payloads: [Vec<u8>; 3]) -> Self {
         let grid = Grid::commit(CONTEXT, &blob).expect("it fits");
         let header = Header::sign(&key_of(BUILDER), &CONTEXT, *grid.manifest().commitment());
         Self { payloads, blob, grid, header }

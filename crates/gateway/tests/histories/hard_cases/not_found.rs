@@ -143,6 +143,23 @@ async fn a_named_host_that_is_behind_and_answers_first_hides_no_pause() {
     }
 }
 
+/// The inputs are those of a client that has announced two slots early, to a gateway whose clock is right.
+#[tokio::test(start_paused = true)]
+async fn a_client_that_was_punctual_for_a_moment_prevents_a_wrong_404_where_all_hosts_are_behind() {
+    let world = World::new().await;
+    let elsewhere = world.start(&Shelf::new(), USUAL);
+    let running = world.start(&Shelf::new(), Setup { reporters: Some(&[BEHIND]), ..PAUSED });
+    sleep(5 * SLOT - SECOND / 2).await;
+    let (mut state, slots) =
+        (running.gateway.ledger.state.clone(), world.chain.truth().slots.clone());
+    for info in &slots[slots.len() - 2..] {
+        state.input(world.chain.now() - PAUSED.behind, &Input::Slot(info.clone()));
+    }
+    sleep(55 * SLOT).await;
+    elsewhere.put(&batch()).await;
+    assert_eq!(running.get(batch().digest).await, Ok(batch().bytes));
+}
+
 /// This is the assumption that `docs/rollups.md` states, and shows that the other tests can fail.
 #[tokio::test(start_paused = true)]
 async fn only_a_gateway_that_is_behind_together_with_every_other_host_denies_a_confirmed_put() {
@@ -173,7 +190,7 @@ async fn a_host_that_is_far_ahead_gets_a_503_and_holds_no_get_for_long() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn early_announcements_put_a_404_off_only_until_their_slots_are_decided() {
+async fn early_announcements_put_a_404_off_by_their_lead_at_most_and_for_an_hour() {
     let world = World::new().await;
     let running = world.start(&Shelf::new(), USUAL);
     sleep(2 * SLOT).await;
@@ -188,6 +205,11 @@ async fn early_announcements_put_a_404_off_only_until_their_slots_are_decided() 
     }
     let (answer, ()) = tokio::join!(timeout(5 * SLOT, running.get(NEVER_PUT)), sleep(5 * SLOT));
     assert_eq!(answer, Ok(Err(GetRefusal::Unknown)));
+    let since = tokio::time::Instant::now();
+    while since.elapsed() < RETENTION {
+        assert_eq!(timeout(5 * SLOT, running.get(NEVER_PUT)).await, Ok(Err(GetRefusal::Unknown)));
+        sleep(5 * SECOND).await;
+    }
     for _ in 0..12 {
         assert_eq!(timeout(SLOT, running.get(NEVER_PUT)).await, Ok(Err(GetRefusal::Unknown)));
         sleep(5 * SECOND).await;

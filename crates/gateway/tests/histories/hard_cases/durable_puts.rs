@@ -1,0 +1,227 @@
+//! Puts that outlive their gateway's process, and the offers that other puts leave behind.
+
+use std::collections::BTreeMap;
+
+use larkspur_rollup::namespace::Namespace;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use super::*;
+use crate::PutStatus;
+
+const ROLLUPS: u8 = 3;
+
+fn namespace_of(rollup: u8) -> Namespace {
+    format!("rollup-{rollup}").parse().unwrap()
+}
+
+impl Running {
+    async fn queue(&self, payload: &Payload) {
+        let status = self.gateway.put_durably(&client(0), payload.clone()).await;
+        assert!(matches!(status, Ok(PutStatus::Queued { .. })), "{status:?}");
+    }
+
+    async fn status(&self, payload: &Payload) -> Option<PutStatus> {
+        self.gateway.status(payload.id()).await.unwrap()
+    }
+}
+
+impl Shelf {
+    async fn files_in(&self, folder: &'static str) -> Vec<String> {
+        self.notebook.work(|files| files.list(folder)).await.unwrap()
+    }
+}
+
+/// A chain that accepts so large a `share` of its blobs, and hands every other slot or so to a new builder.
+async fn unsteady_world(seed: u64, share: f64) -> World {
+    let (chain, mut rng, mut _task) =
+        (Chain::new(None), StdRng::seed_from_u64(seed), JoinSet::new());
+    let world = chain.clone();
+    _task.spawn(async move {
+        loop {
+            world.announce(0);
+            sleep(NOTICE).await;
+            let payloads = world.take_offers();
+            sleep(3 * SECOND).await;
+            world.decide(rng.random_bool(share).then_some(payloads));
+            if rng.random() {
+                world.change_builder(None);
+            }
+            sleep(SLOT - NOTICE - 3 * SECOND).await;
+        }
+    });
+    sleep(SECOND).await;
+    World { chain, extras: Arc::default(), _task }
+}
+
+/// Offers 90% of each blob for 20 slots, while the gateway and the builders are killed. Gives the number of 202s.
+async fn storm(seed: u64) -> usize {
+    let (world, shelf) = (unsteady_world(seed, 0.95).await, Shelf::with_data_dir());
+    let (mut running, mut rng) = (world.start(&shelf, USUAL), StdRng::seed_from_u64(!seed));
+    let mut acknowledged = BTreeMap::<u8, Vec<Payload>>::new();
+    let (mean_bytes, mut ticks) =
+        (NETWORK.side.capacity_bytes() * 9 / 10 / 24, tokio::time::interval(SLOT / 24));
+    for _ in 0..20 * 24 {
+        ticks.tick().await;
+        let (rollup, length) =
+            (rng.random_range(0..ROLLUPS), rng.random_range(32..2 * mean_bytes - 32));
+        let bytes = (0..length).map(|_| rng.random::<u8>()).collect();
+        let payload = Payload { namespace: Some(namespace_of(rollup)), ..Payload::new(bytes) };
+        if running.gateway.put_durably(&client(rollup), payload.clone()).await.is_ok() {
+            acknowledged.entry(rollup).or_default().push(payload);
+        }
+        sleep(Duration::from_millis(rng.random_range(0..300))).await;
+        match rng.random_range(0..100) {
+            0..2 => running = (drop(running), world.start(&shelf, USUAL)).1,
+            2 => world.chain.restart_builder(),
+            _ => {}
+        }
+    }
+    sleep(20 * SLOT).await;
+    for (rollup, payloads) in &acknowledged {
+        let mut stream = Vec::new();
+        for slot in 0..40 {
+            stream.extend(
+                running
+                    .gateway
+                    .finder
+                    .list_when_settled(namespace_of(*rollup), slot)
+                    .await
+                    .unwrap()
+                    .commitments,
+            );
+        }
+        let mut reported = Vec::new();
+        for payload in payloads {
+            match running.status(payload).await {
+                Some(PutStatus::Published(place)) => {
+                    reported.push(Commitment::Generic(place, payload.digest))
+                }
+                other => panic!("seed {seed}: a put is {other:?}"),
+            }
+        }
+        assert_eq!(stream.len(), reported.len(), "seed {seed}: a payload is there twice");
+        assert!(stream == reported, "seed {seed}: the stream is out of order");
+    }
+    assert_eq!(shelf.files_in("puts").await, [""; 0]);
+    acknowledged.values().map(Vec::len).sum()
+}
+
+#[tokio::test(start_paused = true)]
+async fn durable_puts_are_published_once_and_in_order_under_kills_of_gateways_and_builders() {
+    let mut acknowledged = 0;
+    for seed in 0..40 {
+        acknowledged += storm(seed).await;
+    }
+    println!("{acknowledged} of {} puts were acknowledged", 40 * 20 * 24);
+    assert!(acknowledged > 40 * 20 * 24 / 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_durable_put_behind_one_that_is_being_decided_loses_no_slot() {
+    cov_mark::check!(offer_is_renewed_in_its_turn);
+    let (world, second) = (World::new().await, Payload::new("second".into()));
+    let running =
+        world.start(&Shelf::with_data_dir(), Setup { decisions_late: 5 * SECOND, ..USUAL });
+    running.queue(&batch()).await;
+    world.next_decision().await;
+    let answer = running.gateway.put_durably(&client(0), second.clone()).await;
+    assert_eq!(answer, Ok(PutStatus::Queued { expected_slot: Some(1) }));
+    sleep(2 * SLOT).await;
+    assert!(
+        matches!(running.status(&second).await, Some(PutStatus::Published(place)) if place.slot == 1)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeat_of_either_kind_of_put_gives_the_same_place_at_once_even_after_a_restart() {
+    let (world, shelf) = (World::new().await, Shelf::with_data_dir());
+    let running = world.start(&shelf, USUAL);
+    assert_eq!(running.status(&batch()).await, None);
+    let published = Ok(Ok(PutStatus::Published(running.put(&batch()).await)));
+    assert_eq!(timeout(SECOND, running.gateway.put_durably(&client(0), batch())).await, published);
+    drop(running);
+    let running = world.start_untold(&shelf, USUAL);
+    assert_eq!(timeout(SECOND, running.gateway.put_durably(&client(0), batch())).await, published);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_durable_put_that_no_blob_takes_fails_with_its_cause_and_can_be_put_again() {
+    let (world, shelf) = (unsteady_world(0, 0.0).await, Shelf::with_data_dir());
+    let running = world.start(&shelf, USUAL);
+    running.queue(&batch()).await;
+    sleep(10 * USUAL.patience).await;
+    assert!(matches!(running.status(&batch()).await, Some(PutStatus::Queued { .. })));
+    sleep(4 * SLOT).await;
+    drop(running);
+    let running = world.start(&shelf, USUAL);
+    assert_eq!(
+        running.status(&batch()).await,
+        Some(PutStatus::Failed(PutRefusal::Late.to_string()))
+    );
+    running.queue(&batch()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_durable_put_whose_time_is_up_is_not_failed_while_a_blob_may_have_it() {
+    let world = World::new().await;
+    let running =
+        world.start(&Shelf::with_data_dir(), Setup { decisions_late: 75 * SLOT, ..USUAL });
+    running.queue(&batch()).await;
+    sleep(77 * SLOT).await;
+    assert!(matches!(running.status(&batch()).await, Some(PutStatus::Published(_))));
+    assert_eq!(world.chain.truth().published[&batch().digest], 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_file_fails_its_durable_put_and_holds_up_no_other() {
+    let (world, shelf, second) =
+        (World::new().await, Shelf::with_data_dir(), Payload::new("second".into()));
+    let untold = world.start_untold(&shelf, USUAL);
+    untold.queue(&batch()).await;
+    let file = format!("puts/{}", shelf.files_in("puts").await[0]);
+    untold.queue(&second).await;
+    drop(untold);
+    shelf.notebook.work(move |files| files.append(&file, "rot")).await;
+    let running = world.start(&shelf, USUAL);
+    sleep(2 * SLOT).await;
+    assert!(
+        matches!(running.status(&batch()).await, Some(PutStatus::Failed(cause)) if cause.contains("damaged"))
+    );
+    assert_eq!(Vec::from_iter(world.chain.truth().published.keys().copied()), [second.digest]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_with_no_disk_acknowledges_no_durable_put() {
+    let running = World::new().await.start(&Shelf::new(), USUAL);
+    assert_eq!(running.gateway.put_durably(&client(0), batch()).await, Err(PutRefusal::NoDisk));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restarted_gateway_neither_denies_nor_publishes_twice_what_it_had_offered() {
+    for seed in 0..8 {
+        let (world, shelf) = (unsteady_world(seed, 1.0).await, Shelf::with_data_dir());
+        assert!(timeout(SECOND, world.start(&shelf, USUAL).put(&batch())).await.is_err());
+        sleep(NOTICE - SECOND).await;
+        let running = world.start(&shelf, USUAL);
+        assert!(running.gateway.may_yet_publish(batch().digest));
+        sleep(SECOND).await;
+        assert!(
+            running.gateway.may_yet_publish(batch().digest)
+                && !running.gateway.may_yet_publish(NEVER_PUT)
+        );
+        assert_eq!(running.put(&batch()).await.slot, 0);
+        sleep(3 * SLOT).await;
+        assert_eq!(world.chain.truth().published[&batch().digest], 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_notes_of_offers_that_have_been_confirmed_do_not_pile_up() {
+    let (world, shelf) = (World::new().await, Shelf::with_data_dir());
+    let running = world.start(&shelf, USUAL);
+    for number in 0..10 {
+        running.put(&Payload::new(vec![number].into())).await;
+    }
+    assert_eq!(shelf.files_in("offers").await.len(), 1);
+}
