@@ -28,6 +28,28 @@ On a chain that decides late, the client may declare its last decided slot, as o
 The argument needs neither. They keep two cases that the old rule had right: one client that feeds both a gateway and its named node and stops, and a lagging client beside a lone liar.
 No host sends another its time. Only the time in a call on finality is compared with the gateway's clock.
 
+## Hosts that are all behind
+
+Let the gateway's clock, its client and every reporter be two slots behind. There are two cases.
+
+**The client has been punctual for a moment.** The old rule gave no wrong 404 then, and this one did as it was first built. That is closed again. The gateway carries its most punctual announcement of the last hour forward by the steady clock,
+and the ledger must reach that time too (`pace.rs`). The inputs are exactly those of [gateway-49](bugs/gateway-49.md), where all is well and two announcements were early. They differ only once the ledger has grown by the lead, so a 404 that comes sooner is wrong in one of the two.
+The wait is therefore the least possible. What was a fault in gateway-49 is that it ended in a 503, and now it ends in the 404.
+
+**Nothing has ever been punctual.** No design closes this from the inputs that a gateway has:
+
+1. Take a healthy run, in which a get comes at time t for a payload that is first put just after its 404. The design must give that 404, at some time t + w.
+2. Now delay by d, which is over w plus two slots, all that the gateway hears and all its clocks. Have the get come at t + d, after the put was confirmed elsewhere.
+3. The gateway's inputs are the same, and so is its answer.
+
+A fixed wait w only moves the limit from two slots to w, and costs op-node that much for each of thousands of 404s. Step 2 fails only if the gateway hears from somebody who is not behind, so every other design changes whom it trusts to be current:
+
+| It could also ask | Why it does not |
+|---|---|
+| The next slots' custodians | Who they are follows from randomness that a lagging client has not given. Any validator would do, and can be named in `gateway.nodes`. Unnamed ones could each stop all 404s by reporting too far ahead, unless more answer than may collude. |
+| The chain, by a nonce in a blob | That does break step 2, but costs a put and a slot for each 404, and builders do not know a follower's gateway. |
+| The caller, for the time of the L1 block | op-node sends none. |
+
 ## Options that lost
 
 They lost by argument, but for the two that say otherwise.
@@ -65,6 +87,6 @@ A new gateway denied a payload of five slots before its origin, and served it a 
 | gateway-10, clock-11 | `host_behind`, `host_behind_without_boot`, `own_boot_record` |
 | clock-6, clock-10 | `paused_gateway`, `a_round_that_began_before_a_get_came_does_not_speak_for_it`, `no_clock_keeps_a_slot_from_counting_as_begun_four_seconds_after_its_announcement` |
 | gateway-14, gateway-55 | `a_withheld_batch_gets_its_404_where_finality_takes_three_slots_or_more`, `a_withheld_batch_gets_its_404_on_a_chain_that_decides_whole_epochs` |
-| gateway-45, gateway-56 | `early_announcements_put_a_404_off_only_until_their_slots_are_decided` |
+| gateway-45, gateway-56 | `early_announcements_put_a_404_off_by_their_lead_at_most_and_for_an_hour` |
 | gateway-48 | `unreporting_node` |
 | security-15, security-17 | `only_colluders_heard`, `evicted_clocks`, `restart_without_boot`, and the tests of `discovery/report.rs` |

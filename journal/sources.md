@@ -1,0 +1,18 @@
+# Other gateways give bytes, and never records
+
+## The problem
+
+After the hour, a gateway gave 503 for any payload that its own archive lacked. A rollup's new node could sync only from a copy of somebody's archive folder.
+
+## The design
+
+A commitment has its payload's digest, so bytes need no trust. A gateway asks its sources by the ordinary `/get`, checks the digest, and keeps a copy. It asks before it searches a ledger with gaps, because that search waits 24 s for them to close.
+
+## What a source cannot give
+
+Records were to come from sources too, to close gaps. That lost by argument. No header names an earlier one, so a record cannot be checked against anything that the gateway has. A source that says "this slot had no blob" would cause a wrong 404.
+Asking two does not help, as either may be the liar. Only the consensus client can vouch for an old decision, and the chain interface asks it for the last hour's only. With that decision, a source's proof of the table would make the record. That is not built.
+
+## Results
+
+In `tests/history` a follower derives every batch beside a source that denies, garbles, pads, cuts short and stalls (real, scaled down).
