@@ -8,12 +8,13 @@
 //! Invariant: colluders can steer the supply, and so when polls leave. But they prolong a pause only by
 //! saying "yes".
 
-use larkspur_verdict::{Class, Counter, DOWN_MAX};
-use larkspur_wire::{Network, Time, seeding};
+use larkspur_verdict::{Class, Counter, DOWN_MAX, Premises};
+use larkspur_wire::Time;
 
 use crate::node::context::Estimate;
-use crate::tuning::roll_call::{ANSWERED_SHARE, EBB, EBB_SHARE, OTHERS_POLL_BEFORE, YESES_TAKE};
-use crate::tuning::stream::COUNT_MARGIN;
+use crate::tuning::roll_call::{
+    ANSWERED_SHARE, EBB, EBB_SHARE, OTHERS_POLL_BEFORE, YESES_TAKE, honest_make_a_count,
+};
 
 /// The batches of one count.
 pub(super) struct Ahead {
@@ -38,11 +39,11 @@ pub(super) struct Ahead {
 
 impl Ahead {
     /// The first batch of a `count`, in a slot that is taken to be healthy.
-    pub fn new(network: &Network, class: Class, count: &impl Counter) -> Self {
+    pub fn new(premises: &Premises, class: Class, count: &impl Counter) -> Self {
         let mut ahead = Self {
             class,
-            colluders: network.colluders_max.get(),
-            is_sure: seeding::honest_share(network) >= network.colluders_max.get() + COUNT_MARGIN,
+            colluders: f64::from(premises.colluders) / f64::from(premises.validators),
+            is_sure: honest_make_a_count(premises),
             supply: 1.0,
             first_batch: 0,
             batch_end: 0,
@@ -67,8 +68,7 @@ impl Ahead {
             Class::Member => estimate.is_crowded && now < self.out_at,
             Class::Other => now + OTHERS_POLL_BEFORE < self.out_at,
         };
-        let is_heeded = !self.gives_way;
-        if let Some(supply) = estimate.supply.filter(|&supply| is_heeded && supply != self.supply) {
+        if let Some(supply) = estimate.supply.filter(|&supply| supply != self.supply) {
             self.supply = supply;
             self.first_batch = self.forecast(count);
         }
@@ -80,7 +80,12 @@ impl Ahead {
         }
     }
 
-    /// The number of polls with which the current batch ends. It is 0 if no count is likely to pass.
+    /// Whether the supply is so poor that only colluders' yeses could pass the count. No batch goes then.
+    pub fn is_hopeless(&self) -> bool {
+        self.first_batch == 0
+    }
+
+    /// The number of polls with which the current batch ends.
     pub fn polls(&self) -> usize {
         if self.gives_way { 0 } else { self.first_batch.max(self.batch_end) }
     }
@@ -90,11 +95,9 @@ impl Ahead {
         self.ebbs_at = now + YESES_TAKE;
     }
 
-    /// Until when no poll follows the batch. Yeses that belie a poor supply end the pause, since only
-    /// this node's band may be short of pieces.
-    pub fn pause_ends_at(&self, is_failing: bool) -> Option<Time> {
-        (self.gives_way || self.polls() > 0 || is_failing)
-            .then(|| self.ebbs_at.max(self.out_at + YESES_TAKE))
+    /// Until when no poll follows the batch.
+    pub fn pause_ends_at(&self) -> Time {
+        self.ebbs_at.max(self.out_at + YESES_TAKE)
     }
 
     /// Adds a batch that is enough if yeses come as they have to `count`, and a quarter more at least.
@@ -112,7 +115,8 @@ impl Ahead {
             (false, _) if self.supply <= self.colluders => return 0,
             // Pieces that are late count against the supply, though their senders work.
             (false, _) if self.was_crowded => 1.0,
-            (false, _) => self.supply.max(ANSWERED_SHARE * (1.0 - DOWN_MAX)),
+            (false, Class::Member) => self.supply,
+            (false, Class::Other) => self.supply.max(ANSWERED_SHARE * (1.0 - DOWN_MAX)),
         };
         count.polls_needed(share.min(ANSWERED_SHARE)).unwrap_or(usize::MAX)
     }

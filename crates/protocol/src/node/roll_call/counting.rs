@@ -22,7 +22,7 @@ use crate::endpoint::Env;
 use crate::node::context::{Addressed, Estimate, SlotContext};
 use crate::node::timers::{Timer, Timers};
 use crate::tuning::roll_call::{
-    MEMBERS_POLLED_FIRST, POLL_REPEATS, QUIET_SHARE, QUIET_YESES_MIN, STEP, Schedule,
+    MEMBERS_POLLED_FIRST, QUIET_SHARE, QUIET_YESES_MIN, STEP, Schedule, poll_repeats,
 };
 
 /// A count by heads, by stake or by seats.
@@ -89,8 +89,8 @@ impl Counting {
             pace: Pace::new(Timer::Poll, schedule.poll_gap, env.now()),
             gap: schedule.poll_gap,
             hasty_gap: schedule.hasty_poll_gap.unwrap_or(schedule.poll_gap),
-            ahead: schedule.polls_ahead.then(|| Ahead::new(&env.network(), class, &count)),
-            repeats: if schedule.polls_ahead { POLL_REPEATS } else { 0 },
+            ahead: schedule.polls_ahead.then(|| Ahead::new(&premises, class, &count)),
+            repeats: poll_repeats(env.network().silence),
             repeating: VecDeque::new(),
             polled_at: env.now(),
             is_through: false,
@@ -139,12 +139,12 @@ impl Counting {
     /// Whether the next poll belongs to a batch that goes ahead, or `None` if it must wait.
     fn gate(&mut self, now: Time, timers: &Timers, count: &AnyCount) -> Option<bool> {
         let ((polled, yeses), is_failing) = (count.progress(), self.is_failing(count));
-        if let Some(ahead) = &mut self.ahead {
+        if let Some(ahead) = self.ahead.as_mut().filter(|ahead| !ahead.is_hopeless()) {
             if polled < ahead.polls() && !self.is_through {
                 return Some(true);
             }
-            if let Some(ends_at) = ahead.pause_ends_at(is_failing).filter(|&at| now < at) {
-                timers.set(Timer::Poll, ends_at);
+            if now < ahead.pause_ends_at() {
+                timers.set(Timer::Poll, ahead.pause_ends_at());
                 return None;
             }
             if !is_failing && !self.is_through {
