@@ -62,4 +62,6 @@ pub(super) struct Estimate {
     pub out_at: Time,
     /// Whether datagrams queue on their way to this node, as on a shared host. Only a member can tell.
     pub is_crowded: bool,
+    /// Whether this node is still gathering its samples.
+    pub lacks_samples: bool,
 }

@@ -38,6 +38,9 @@ pub(super) struct Counting {
     gap: Duration,
     hasty_gap: Duration,
     ahead: Option<Ahead>,
+    /// See [`Schedule::samples_first`], and whether its polls are waiting for that now.
+    samples_first: bool,
+    awaits_samples: bool,
     /// How many more times it may ask those who have not answered, and who is left this time.
     repeats: usize,
     repeating: VecDeque<Peer>,
@@ -91,6 +94,8 @@ impl Counting {
             hasty_gap: schedule.hasty_poll_gap.unwrap_or(schedule.poll_gap),
             ahead: schedule.polls_ahead.then(|| Ahead::new(&premises, class, &count)),
             repeats: poll_repeats(env.network().silence),
+            samples_first: schedule.samples_first,
+            awaits_samples: false,
             repeating: VecDeque::new(),
             polled_at: env.now(),
             is_through: false,
@@ -102,6 +107,8 @@ impl Counting {
 
     /// Takes note of how the slot seems to be going.
     pub fn expect(&mut self, now: Time, estimate: &Estimate, count: &AnyCount) {
+        self.awaits_samples =
+            self.samples_first && estimate.lacks_samples && now >= estimate.out_at;
         self.ahead.iter_mut().for_each(|ahead| ahead.revise(now, estimate, count));
     }
 
@@ -153,7 +160,8 @@ impl Counting {
             }
         }
         let is_earned = polled < MEMBERS_POLLED_FIRST + 2 * yeses;
-        (self.poll.question == Question::Custodian || is_earned).then_some(false)
+        let is_due = self.poll.question == Question::Custodian || is_earned;
+        (is_due && !self.awaits_samples).then_some(false)
     }
 
     /// Begins to ask again, if it still may and the last poll has had time for its answer.
