@@ -5,6 +5,7 @@
 //! take, how to damage it, and what to do next. The tests here run each target briefly, on stable
 //! Rust, so that none goes stale.
 
+mod evidence;
 mod fixture;
 mod grid;
 mod operator;
@@ -39,6 +40,7 @@ pub const TARGETS: &[Target] = &[
     target("reader", |input| _ = reader::play(input), reader::scripts),
     target("datagram", wire::datagram, wire::datagrams),
     target("verdict", wire::verdict, wire::verdicts),
+    target("evidence", evidence::accuse, evidence::accusations),
     target("cells", grid::cells, grid::in_order),
     target("manifest", grid::manifest, grid::in_order),
     target("pieces", grid::pieces, grid::in_order),
