@@ -16,12 +16,14 @@ import hmac
 import http.client
 import itertools
 import json
+import math
 import os
 import threading
 import time
 from pathlib import Path
 from urllib.parse import urlsplit
 
+# The default timing. `Chain` goes by what the nodes publish.
 SLOT_S, NOTICE_S, DEADLINE_S, HOUR_SLOTS = 12, 8, 4, 300
 RETRY_S = 0.5
 UNREACHABLE = (OSError, http.client.HTTPException)
@@ -135,7 +137,11 @@ class Chain:
         self.changed = threading.Condition()
         for member in [builder, *nodes]:
             self.add(member)
-        self.genesis = None
+        self.genesis, self.slot_s = None, self.seconds("slot", SLOT_S)
+
+    def seconds(self, name: str, default: float) -> float:
+        """One of the network's times. An older node publishes none."""
+        return float(self.network.get(f"{name}_ms", 1000 * default)) / 1000
 
     def add(self, member):
         self.members.append(member)
@@ -146,7 +152,8 @@ class Chain:
     def join(self, member):
         """Returns how many slots the member is sure to have been told of."""
         announced = len(self.slots)
-        member.join(lambda: (self.sets, self.slots[-HOUR_SLOTS:]))
+        in_custody = math.ceil(self.network.get("custody_s", HOUR_SLOTS * SLOT_S) / self.seconds("slot", SLOT_S))
+        member.join(lambda: (self.sets, self.slots[-in_custody:]))
         return announced
 
     def keep_told(self, member, announced):
@@ -220,9 +227,13 @@ class Chain:
 
     def run_slot(self):
         """Announces and decides the next slot, and returns its votes once the deadline has passed."""
-        self.genesis = self.genesis or int(time.time()) + NOTICE_S + 1
-        start = self.genesis + len(self.slots) * SLOT_S
-        time.sleep(max(0, start - NOTICE_S - time.time()))
+        slot_s, notice_s = self.seconds("slot", SLOT_S), self.seconds("notice", NOTICE_S)
+        self.genesis = self.genesis or int(time.time() + notice_s) + 1
+        if slot_s != self.slot_s and self.slots:
+            self.genesis += (len(self.slots) - 1) * (self.slot_s - slot_s)
+        start, self.slot_s = self.genesis + len(self.slots) * slot_s, slot_s
+        deadline = start + self.seconds("deadline", DEADLINE_S)
+        time.sleep(max(0, start - notice_s - time.time()))
         number, self.next_number = self.next_number, self.next_number + 1
         randomness = os.urandom(32)
         in_force = [it for it in self.sets if int(it["first_slot"]) <= number][-1]
@@ -230,7 +241,7 @@ class Chain:
         committee = draw_committee(randomness, validators, self.network["committee"])
         slot = {
             "slot": str(number),
-            "start_unix_us": str(start * 1_000_000),
+            "start_unix_us": str(round(start * 1000) * 1000),
             "randomness": "0x" + randomness.hex(),
             "committee": [str(validator) for validator in committee],
             "builder": self.builder,
@@ -239,10 +250,10 @@ class Chain:
         with self.changed:
             self.slots.append(slot)
             self.changed.notify_all()
-            accepted = self.changed.wait_for(lambda: self.certificate(number), start + DEADLINE_S - time.time())
+            accepted = self.changed.wait_for(lambda: self.certificate(number), deadline - time.time())
             self.decisions[slot["slot"]] = {"slot": slot, "previous": previous, "accepted": accepted}
             self.changed.notify_all()
-        time.sleep(max(0, start + DEADLINE_S - time.time()))
+        time.sleep(max(0, deadline - time.time()))
         return list(self.votes.get(number, {}).values())
 
 

@@ -72,7 +72,10 @@ export function seedStrand(
   lane: number,
 ) {
   const usedRows = grid.usedRows(blob.length);
-  const sharesOf = columnsOf(grid, blob).map((column) => encode(2 * usedRows, 256, column));
+  const shareBytes = 1024 / grid.laneWidth;
+  const sharesOf = columnsOf(grid, blob).map((column) =>
+    encode(grid.strandsPerRow * usedRows, shareBytes, column),
+  );
   const extended = (j: number) => concat(...sharesOf.map((share) => share(j)));
   const pieceLeaves = (j: number) =>
     cut(extended(j), 1024).map((piece) => {
@@ -100,7 +103,7 @@ export function seedStrand(
   );
   const proven = concat(cut(extended(strand), 1024)[lane]!, pathOf(shortTree, pieceLeaves(strand), lane));
 
-  const data = concat(strandProof, extended(strand).subarray(0, 256 * grid.half));
+  const data = concat(strandProof, extended(strand).subarray(0, shareBytes * grid.half));
   const needed = Math.ceil(data.length / 1408);
   const seedBytes = 64 * Math.ceil(data.length / needed / 64);
   const seeds = range(0, needed + Math.floor((needed + 9) / 16)).map(encode(needed, seedBytes, data));
@@ -120,7 +123,7 @@ export function streamed(piece: ReturnType<typeof seedStrand>["piece"], siblings
 
 /** The lanes that a member is owed, and the pieces that each of their custodians owes it (spec/streaming.md). */
 export function streamOwed(grid: Grid, member: number, key: Bytes, custodians: number[], usedRows: number) {
-  const lanesInBand = grid.side / 4 / custodians.length;
+  const lanesInBand = grid.side / grid.laneWidth / custodians.length;
   const bandOf = (lane: number) => Math.floor(lane / lanesInBand);
   const size = (lane: number) => Math.max(1, custodians[bandOf(lane)]!);
   const weight = (lane: number) => {
@@ -128,12 +131,12 @@ export function streamOwed(grid: Grid, member: number, key: Bytes, custodians: n
     return Math.floor((littleEndian(cut(lots, 2)[lane % 16]!) * 65536) / size(lane));
   };
   const own = assignment(grid, custodians.length, key).columnBand;
-  const lacking = grid.half / 4 - lanesInBand;
-  const lanes = range(0, grid.side / 4)
+  const lacking = grid.half / grid.laneWidth - lanesInBand;
+  const lanes = range(0, grid.side / grid.laneWidth)
     .filter((lane) => bandOf(lane) !== own)
     .sort((a, b) => weight(a) - weight(b) || a - b)
     .slice(0, lacking + Math.ceil(lacking / 5));
-  const needed = 2 * usedRows;
+  const needed = grid.strandsPerRow * usedRows;
   return {
     lanes,
     pieces: lanes.map((lane) => Math.min(Math.ceil((10 * needed) / size(lane)), 2 * needed) + 4),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use criterion::{BatchSize, Criterion, criterion_group, criterion_main};
 use larkspur_grid::*;
 
-const SIDE: Side = Side::MAX;
+const SIDE: Side = Side::FULL;
 const CONTEXT: Context =
     Context { chain: [1; 32], slot: 7, randomness: [2; 32], side: SIDE, bands: 128 };
 const PARITY_COLUMN: LineId = LineId::Column(Column(300));

@@ -1,6 +1,6 @@
 //! What the builder signs, and the circumstances that it is bound to.
 
-use crate::fingerprint::FINGERPRINT_BYTES;
+use crate::fingerprint::fingerprint_bytes;
 use crate::geometry::Side;
 use crate::hash::{Domain, Hash, ShortHash};
 
@@ -73,7 +73,7 @@ fn field<const N: usize>(bytes: &[u8; Commitment::BYTES], offset: usize) -> [u8;
 
 /// The size of a manifest: its roots, and a fingerprint for each data column.
 pub(crate) const fn manifest_bytes(side: Side) -> usize {
-    roots_bytes(side) + side.half() * FINGERPRINT_BYTES
+    roots_bytes(side) + side.half() * fingerprint_bytes(side)
 }
 
 /// The size of the roots of all rows and columns.

@@ -7,7 +7,7 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each message says what its variant and fields mean")]
 pub enum Error {
-    #[error("the grid side must be a power of two from 16 to 512, not {0}")]
+    #[error("the grid side must be a power of two from 16 to 1024, not {0}")]
     BadSide(usize),
     #[error("a blob of {length} bytes does not fit a grid that holds {capacity}")]
     BlobTooLong { length: usize, capacity: usize },

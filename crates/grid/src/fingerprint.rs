@@ -1,13 +1,14 @@
 //! Fingerprints let the holder of one column check that the whole grid is encoded correctly.
 //!
 //! The first half of a column is a matrix `M` of symbols, a cell to each row. Its fingerprint is
-//! `a M b` for each of [`PAIRS`] pairs of vectors, which are drawn from the hash of all line roots.
+//! `a M b` for each of some [`pairs`] of vectors, which are drawn from the hash of all line roots.
 //! That is linear in `M`, so a correct grid's fingerprints are a codeword of the row code. The
 //! builder publishes those of the data columns, and anyone can extend them to any column.
 //!
 //! If `half + 1` columns are not part of one codeword, their parity check is a matrix `S` that is
 //! not zero, and they can all pass only if `a S b = 0` for every pair. One pair does that with
-//! probability below 2^-15, and there are fewer than 2^508 such sets of columns. So for each grid
+//! probability below 2^-15, and there are fewer than 2^508 such sets of columns at the full side.
+//! So for each grid
 //! that a builder tries, all passing columns belong to one blob, except with probability 2^-137.
 //!
 //! This is of the family of ZODA (Evans, Mohnblatt and Angeris, 2025), which checks an encoding
@@ -18,16 +19,20 @@ use crate::code::{self, SHARD_ALIGN_BYTES, Symbol, Task};
 use crate::geometry::{CELL_BYTES, Column, Side};
 use crate::hash::{Domain, Hash};
 
-/// The number of pairs of vectors in a challenge. It is the fewest that give 128 bits of security
-/// at the largest side: 15 * 43 - 508 = 137.
-const PAIRS: usize = 43;
+/// The number of pairs of vectors in a challenge. It is the fewest that give 128 bits of security at
+/// the full side, 15 * 43 - 508 = 137, or else at the largest, 15 * 77 - 1019 = 136.
+const fn pairs(side: Side) -> usize {
+    if side.get() <= Side::FULL.get() { 43 } else { 77 }
+}
 
-pub const FINGERPRINT_BYTES: usize = 2 * PAIRS;
+pub const fn fingerprint_bytes(side: Side) -> usize {
+    size_of::<Symbol>() * pairs(side)
+}
 
 /// A little-endian symbol for each pair.
-pub type Fingerprint = [u8; FINGERPRINT_BYTES];
+pub type Fingerprint = Vec<u8>;
 
-/// The random pairs of vectors from which a grid's fingerprints are taken. They are 43 KiB, so they
+/// The random pairs of vectors from which a grid's fingerprints are taken. They are 43 KiB or more, so they
 /// are drawn again when needed, and not kept.
 pub struct Challenge {
     side: Side,
@@ -38,14 +43,14 @@ impl Challenge {
     /// Draws the challenge of a grid from its `lines_root`, which also binds the context and the
     /// blob's length.
     pub fn new(side: Side, lines_root: &Hash) -> Self {
-        let mut vectors = vec![0; PAIRS * Self::pair_bytes(side)];
+        let mut vectors = vec![0; pairs(side) * Self::pair_bytes(side)];
         Domain::CHALLENGE.expand(lines_root, &mut vectors);
         Self { side, vectors }
     }
 
     /// The fingerprint of a column that starts with `cells`, and is zero from there to its middle.
     pub fn fingerprint(&self, cells: &[u8]) -> Fingerprint {
-        let mut fingerprint = [0; FINGERPRINT_BYTES];
+        let mut fingerprint = vec![0; fingerprint_bytes(self.side)];
         let pairs = self.vectors.chunks_exact(Self::pair_bytes(self.side));
         for (bytes, pair) in fingerprint.as_chunks_mut().0.iter_mut().zip(pairs) {
             let (across, down) = pair.split_at(CELL_BYTES);
@@ -61,21 +66,22 @@ impl Challenge {
     }
 }
 
-/// The fingerprint that `column` must have, given those of the data columns.
-pub fn expected(published: &[Fingerprint], column: Column) -> Fingerprint {
-    const SHARD_BYTES: usize = FINGERPRINT_BYTES.next_multiple_of(SHARD_ALIGN_BYTES);
+/// The fingerprint that `column` must have, given those of the data columns, end to end.
+pub fn expected(side: Side, published: &[u8], column: Column) -> Fingerprint {
+    let published = published.chunks_exact(fingerprint_bytes(side));
+    let shard_bytes = fingerprint_bytes(side).next_multiple_of(SHARD_ALIGN_BYTES);
     let column = usize::from(column.0);
-    if let Some(fingerprint) = published.get(column) {
-        return *fingerprint;
+    if let Some(fingerprint) = published.clone().nth(column) {
+        return fingerprint.to_vec();
     }
-    let mut shards = vec![[0; SHARD_BYTES]; published.len()];
-    for (shard, fingerprint) in shards.iter_mut().zip(published) {
+    let mut shards = vec![0; shard_bytes * side.half()];
+    for (shard, fingerprint) in shards.chunks_exact_mut(shard_bytes).zip(published) {
         for (index, &byte) in fingerprint.iter().enumerate() {
             shard[offset_in_shard(index)] = byte;
         }
     }
-    let shard = code::encode(shards.len(), SHARD_BYTES, shards.as_flattened(), column..column + 1);
-    std::array::from_fn(|index| shard[offset_in_shard(index)])
+    let shard = code::encode(side.half(), shard_bytes, &shards, column..column + 1);
+    (0..fingerprint_bytes(side)).map(|index| shard[offset_in_shard(index)]).collect()
 }
 
 /// Where a byte of a fingerprint goes in a shard of the erasure code, which keeps the low bytes of
@@ -83,4 +89,19 @@ pub fn expected(published: &[Fingerprint], column: Column) -> Fingerprint {
 const fn offset_in_shard(fingerprint_byte: usize) -> usize {
     let (symbol, half) = (fingerprint_byte / 2, fingerprint_byte % 2);
     64 * (symbol / 32) + 32 * half + symbol % 32
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_side_has_enough_pairs_for_128_bits() {
+        for side in (0..16).filter_map(|power| Side::new(1 << power).ok()) {
+            let factor =
+                |chosen: usize| ((side.get() - chosen) as f64 / (chosen + 1) as f64).log2();
+            let log2_sets: f64 = (0..=side.half()).map(factor).sum();
+            assert!(15.0 * pairs(side) as f64 - log2_sets >= 128.0, "{side:?}");
+        }
+    }
 }

@@ -14,9 +14,11 @@ impl Side {
     /// The smallest grid, which holds 32 KiB.
     pub const MIN: Self = Self(16);
     /// The full grid, which holds 32 MiB.
-    pub const MAX: Self = Self(512);
+    pub const FULL: Self = Self(512);
+    /// The largest grid, which holds 128 MiB.
+    pub const MAX: Self = Self(1024);
 
-    /// Accepts a power of two from 16 to 512.
+    /// Accepts a power of two from 16 to 1,024.
     pub fn new(side: usize) -> Result<Self> {
         if !side.is_power_of_two() || !(Self::MIN.get()..=Self::MAX.get()).contains(&side) {
             return Err(Error::BadSide(side));

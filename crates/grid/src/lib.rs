@@ -73,6 +73,6 @@ pub use manifest::{Manifest, VerifiedCells};
 pub use pages::{
     PAGE_SHARD_BYTES, Pages, check_page, page_count, pages_needed, proven_page_bytes, verify_page,
 };
-pub use strand::{PIECE_BYTES_MAX, Strand, StrandLayout};
+pub use strand::{PIECE_BYTES_MAX, STRANDS_MAX, Strand, StrandLayout};
 pub use strand_encoder::StrandEncoder;
 pub use tree::ShortTree;

@@ -8,7 +8,7 @@ use std::fmt;
 use crate::code;
 use crate::commitment::{Commitment, Context, manifest_bytes, roots_bytes};
 use crate::error::{Error, Result, expect_length};
-use crate::fingerprint::{self, Challenge, Fingerprint};
+use crate::fingerprint::{self, Challenge, Fingerprint, fingerprint_bytes};
 use crate::geometry::{CELL_BYTES, Column, LineId, Side};
 use crate::hash::{Domain, Hash};
 use crate::layout::Layout;
@@ -44,7 +44,7 @@ impl Manifest {
         Self::with_commitment(
             context,
             length,
-            [roots.as_flattened(), fingerprints.as_flattened()].concat(),
+            [roots.as_flattened(), &fingerprints.concat()].concat(),
         )
     }
 
@@ -177,9 +177,9 @@ impl Manifest {
     /// its cells in the rows that the blob uses.
     pub(crate) fn check_fingerprint(&self, column: Column, used_cells: &[u8]) -> Result<()> {
         let side = self.context.side;
-        let published = self.bytes[roots_bytes(side)..].as_chunks().0;
+        let published = &self.bytes[roots_bytes(side)..];
         let actual = Challenge::new(side, &self.commitment.lines_root).fingerprint(used_cells);
-        if actual != fingerprint::expected(published, column) {
+        if actual != fingerprint::expected(side, published, column) {
             return Err(Error::WrongFingerprint);
         }
         Ok(())
@@ -206,11 +206,12 @@ impl fmt::Debug for Manifest {
 /// the whole manifest, so only an [`Inclusion`](crate::Inclusion) needs paths in these.
 fn trees(side: Side, bytes: &[u8]) -> (LineTree, LineTree) {
     let (roots, fingerprints) = bytes.split_at(roots_bytes(side));
-    let leaves: Vec<_> = fingerprints.as_chunks().0.iter().map(fingerprint_leaf).collect();
+    let leaves: Vec<_> =
+        fingerprints.chunks_exact(fingerprint_bytes(side)).map(fingerprint_leaf).collect();
     (LineTree::new(roots.as_chunks().0), LineTree::new(&leaves))
 }
 
-pub(crate) fn fingerprint_leaf(fingerprint: &Fingerprint) -> Hash {
+pub(crate) fn fingerprint_leaf(fingerprint: &[u8]) -> Hash {
     Domain::FINGERPRINTS.hash(fingerprint)
 }
 

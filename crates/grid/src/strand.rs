@@ -29,6 +29,9 @@ use crate::tree::ShortTree;
 /// The largest piece, which with its proof still fits a packet.
 pub const PIECE_BYTES_MAX: usize = 1024;
 
+/// The most strands that a blob has: four times what the longest needs. A bit for each fits one datagram.
+pub const STRANDS_MAX: usize = 8192;
+
 /// A piece is hashed in parts of this size, side by side, and then the parts' hashes together.
 /// That takes four steps of the hash function for the largest piece, in place of sixteen.
 const PART_BYTES: usize = 128;
@@ -50,7 +53,7 @@ pub struct StrandLayout {
 
 impl StrandLayout {
     /// A lane has `lane_width` columns, and a cell is cut into `split` shards. Each is 1, 2 or 4,
-    /// and a piece must not exceed [`PIECE_BYTES_MAX`].
+    /// or for a lane 8, and a piece must not exceed [`PIECE_BYTES_MAX`].
     pub fn new(
         context: &Context,
         used_rows: usize,
@@ -60,7 +63,7 @@ impl StrandLayout {
         let (side, part_domain) = (context.side, context.bind(Domain::PIECE_PART));
         let layout = Self { side, used_rows, lane_width, split, part_domain };
         let is_valid = (1..=side.half()).contains(&used_rows)
-            && matches!((lane_width, split), (1 | 2 | 4, 1 | 2 | 4))
+            && matches!((lane_width, split), (1 | 2 | 4 | 8, 1 | 2 | 4))
             && layout.piece_bytes() <= PIECE_BYTES_MAX;
         is_valid.then_some(layout).ok_or(Error::BadStrandLayout { used_rows, lane_width, split })
     }
@@ -85,9 +88,9 @@ impl StrandLayout {
         self.used_rows * self.split
     }
 
-    /// The number of strands: a power of two, and at least eight times what is needed.
+    /// The number of strands: a power of two, and at least eight times what is needed, up to [`STRANDS_MAX`].
     pub fn strand_count(&self) -> usize {
-        (8 * self.needed().next_power_of_two()).max(256)
+        (8 * self.needed().next_power_of_two()).clamp(256, STRANDS_MAX)
     }
 
     /// The number of lanes, and so of pieces in a strand.

@@ -10,9 +10,9 @@ use larkspur_grid::{
     Column, Context, Grid, Line, LineId, Side, Strand, StrandEncoder, StrandLayout,
 };
 use larkspur_verdict::Lot;
-use larkspur_wire::{Keys, LANE_WIDTH, SPLIT, SecretKey};
+use larkspur_wire::{Keys, SecretKey, lane_width, strands_per_row};
 
-const SIDE: Side = Side::MAX;
+const SIDE: Side = Side::FULL;
 const CONTEXT: Context =
     Context { chain: [1; 32], slot: 7, randomness: [2; 32], side: SIDE, bands: 128 };
 
@@ -73,7 +73,8 @@ fn macs() {
 }
 
 fn coding(blob: &[u8]) -> larkspur_grid::Result<()> {
-    let layout = StrandLayout::new(&CONTEXT, SIDE.half(), LANE_WIDTH.into(), SPLIT)?;
+    let layout =
+        StrandLayout::new(&CONTEXT, SIDE.half(), lane_width(SIDE).into(), strands_per_row(SIDE))?;
     let (needed, data) = (layout.needed(), &blob[..layout.strand_bytes()]);
     show("extend a strand, per byte", 99, data.len(), || Strand::extend(layout, 9, data));
     let piece = Strand::extend(layout, 9, data).proven_piece(5);

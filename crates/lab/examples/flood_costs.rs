@@ -69,7 +69,8 @@ impl Probe {
 
 /// What a mate can say over and over. Forged signatures come last, since they end its data.
 fn messages(piece: Piece, page: Page) -> Vec<(&'static str, Message)> {
-    let (slot, lane, column) = (0, piece.lane(), Column(u16::from(piece.lane()) * LANE_WIDTH));
+    let (slot, lane, column) =
+        (0, piece.lane(), Column(u16::from(piece.lane()) * lane_width(larkspur_grid::Side::FULL)));
     let repair =
         |wanted, settled_ms| Message::Repair { slot, lane, wanted, settled_ms, have: Bytes::new() };
     let fetch =

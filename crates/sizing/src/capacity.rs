@@ -7,11 +7,13 @@
 
 use std::time::Duration;
 
-use larkspur_grid::Side;
+use larkspur_grid::{STRANDS_MAX, Side};
 use larkspur_protocol::LinkRates;
 use larkspur_protocol::tuning::blobs::PIECE_OVERHEAD;
 use larkspur_verdict::{Class, DOWN_MAX, reach};
-use larkspur_wire::{Network, Share, Validator, ValidatorSet, column_bands};
+use larkspur_wire::{
+    Network, Share, Timing, Validator, ValidatorSet, column_bands, strands_per_row,
+};
 
 /// The part of a slot in which pieces can be relayed. The rest goes to hops, samples and syncs.
 const RELAYING_TIME: Duration = Duration::from_secs(2);
@@ -46,7 +48,8 @@ pub fn custodian_link(network: &Network, validators: u32) -> LinkRates {
     let bands = column_bands(network.side, validators, network.band_custodians);
     // A band is sent as the upper halves of its columns, and never as more than the blob itself.
     let band_bytes = 2 * network.side.capacity_bytes() / usize::from(bands.max(2));
-    let one_copy = 8.0 * band_bytes as f64 * PIECE_OVERHEAD / RELAYING_TIME.as_secs_f64();
+    let one_copy =
+        8.0 * band_bytes as f64 * PIECE_OVERHEAD / usable_s(network, RELAYING_TIME.as_secs_f64());
     // The honest custodians relay to all the custodians, and each gets most pieces twice.
     LinkRates::new((one_copy / honest_share(network)) as u64, (2.0 * one_copy) as u64)
 }
@@ -127,13 +130,32 @@ pub fn check_custodian(
 /// Checks that a builder with this `link` can get a full blob to the honest validators in time.
 pub fn check_builder(network: &Network, validators: u32, link: LinkRates) -> Result<(), Shortfall> {
     check_honest_share(network, validators)?;
+    let needed = strands_per_row(network.side) * network.side.half();
+    let share_min = STRAND_OVERHEAD * needed as f64 / STRANDS_MAX as f64;
+    if network.side > Side::FULL && honest_share(network) < share_min {
+        let advice = format!(
+            "a blob of this `grid` has too few strands for so many colluders: lower it, or \
+             `colluders_max` to {:.2}",
+            (100.0 * (1.0 - DOWN_MAX - share_min)).floor() / 100.0
+        );
+        return Err(Shortfall { resource: Resource::HonestShare, advice });
+    }
     check_rate(network, Resource::Uplink, "the builder", link.up_bits_per_s, builder_uplink)
 }
 
 /// The least rate at which a builder must send, in bits a second.
 pub fn builder_uplink(network: &Network) -> u64 {
     let bits = 8.0 * network.side.capacity_bytes() as f64 * STRAND_OVERHEAD;
-    (bits / honest_share(network) / SEEDING_TIME.as_secs_f64()) as u64
+    (bits / honest_share(network) / usable_s(network, SEEDING_TIME.as_secs_f64())) as u64
+}
+
+/// The seconds that a step has in a slot of `network`, if it has `default_s` with the default deadline. Hops
+/// and syncs take as long whatever the deadline, so the step gains or loses the whole difference. A chain
+/// that leaves it under a quarter of the deadline must have shorter hops than the world has.
+pub(crate) fn usable_s(network: &Network, default_s: f64) -> f64 {
+    let [deadline_s, usual_s] =
+        [network.timing, Timing::DEFAULT].map(|timing| timing.deadline().as_secs_f64());
+    (default_s + (deadline_s - usual_s)).max(deadline_s / 4.0)
 }
 
 /// The share of the validators that neither collude nor are down, at the least.

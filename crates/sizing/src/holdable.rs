@@ -10,7 +10,7 @@ use larkspur_protocol::{LinkRates, holdable_bytes};
 use larkspur_verdict::Premises;
 use larkspur_wire::{Network, column_bands};
 
-use crate::capacity::{custodian_link, honest_share};
+use crate::capacity::{custodian_link, honest_share, usable_s};
 
 const MIB: f64 = (1 << 20) as f64;
 /// What a downlink of so many Mbit/s streams by the deadline, in bytes. Under attack a member's own
@@ -60,6 +60,13 @@ impl Holdable {
             // A node's own columns are the blob, and `check_custodian` sees that they come in time.
             (usize::MAX, usize::MAX)
         };
+        // Both limits were measured with the default deadline.
+        let scale = usable_s(network, SENDING_S) / SENDING_S;
+        let [by_downlink, by_uplinks] =
+            [by_downlink, by_uplinks].map(|bytes| match network.trusts_silence() {
+                true => (bytes as f64 * scale.min(1.0)) as usize,
+                false => (bytes as f64 * scale) as usize,
+            });
         let limits = [
             (full_bytes, Limit::Grid),
             (by_downlink, Limit::Downlink),

@@ -58,8 +58,8 @@ fn verdict(slot: u64) -> Verdict {
 
 fn columns() -> Result<Custody, larkspur_grid::Error> {
     let context =
-        Context { chain: [0; 32], slot: 0, randomness: [0; 32], side: Side::MAX, bands: 128 };
-    let mut blob = vec![0; Side::MAX.capacity_bytes()];
+        Context { chain: [0; 32], slot: 0, randomness: [0; 32], side: Side::FULL, bands: 128 };
+    let mut blob = vec![0; Side::FULL.capacity_bytes()];
     blake3::Hasher::new().finalize_xof().fill(&mut blob);
     let grid = Grid::commit(context, &blob)?;
     let manifest = grid.manifest().clone();

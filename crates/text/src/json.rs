@@ -168,9 +168,10 @@ impl NetworkJson {
     }
 }
 
+/// Writes every key, with its default if it was left out.
 impl Serialize for NetworkJson {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        Self::serialize(self, serializer)
+        Self::serialize(&Network::from(*self).into(), serializer)
     }
 }
 

@@ -112,6 +112,12 @@ impl Timing {
         Duration::from_secs(self.custody_s as u64)
     }
 
+    /// An `age` of a slot that was chosen for the default deadline, brought forward in proportion if the
+    /// deadline is earlier. A later deadline changes nothing, since waiting longer gains nothing.
+    pub fn hasten(self, age: Duration) -> Duration {
+        age * self.deadline_ms.min(Self::DEFAULT.deadline_ms) / Self::DEFAULT.deadline_ms
+    }
+
     /// The most slots that can start within `span`.
     pub const fn slots_in(self, span: Duration) -> usize {
         span.as_millis().div_ceil(self.slot_ms as u128) as usize

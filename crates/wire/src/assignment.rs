@@ -18,14 +18,14 @@ use std::ops::Range;
 use larkspur_grid::{Axis, Context, LineId, Side};
 
 use crate::identity::{PublicKey, digest};
-use crate::limits::LANE_WIDTH;
+use crate::limits::lane_width;
 
 /// The number of column bands in a slot with so many `validators`: the largest power of two that
 /// leaves each band `custodians` of them on average, up to one band for each lane.
 ///
 /// A network too small for two such bands has one, and every node then keeps the whole blob.
 pub fn column_bands(side: Side, validators: u32, custodians: u32) -> u16 {
-    let lanes = side.get() as u32 / u32::from(LANE_WIDTH);
+    let lanes = side.get() as u32 / u32::from(lane_width(side));
     1 << (validators / custodians.max(1)).clamp(1, lanes).ilog2()
 }
 
@@ -46,6 +46,8 @@ pub struct Band {
     pub width: u16,
     /// Whether it is the only band of its axis, and so has every line.
     pub is_only: bool,
+    /// How many columns a lane of its grid has.
+    pub lane_width: u16,
 }
 
 impl Band {
@@ -55,6 +57,7 @@ impl Band {
             axis,
             index,
             width: Self::width(context, axis),
+            lane_width: lane_width(context.side),
             is_only: Self::count(context, axis) == 1,
         }
     }
@@ -89,7 +92,10 @@ impl Band {
 
     /// The column band that `lane` is part of.
     pub fn of_lane(context: &Context, lane: u8) -> Self {
-        Self::of_line(context, LineId::new(Axis::Column, u16::from(lane) * LANE_WIDTH))
+        Self::of_line(
+            context,
+            LineId::new(Axis::Column, u16::from(lane) * lane_width(context.side)),
+        )
     }
 
     /// The band of `axis` that `node` keeps in the slot of `context`.
@@ -126,8 +132,8 @@ impl Band {
     /// If there is only one band, the lanes of the parity columns are left out: its custodians have
     /// the whole blob, and compute those columns themselves.
     pub fn lanes(self) -> Range<u8> {
-        debug_assert!(self.axis == Axis::Column && self.width.is_multiple_of(LANE_WIDTH));
-        let count = if self.is_only { self.width / 2 } else { self.width } / LANE_WIDTH;
+        debug_assert!(self.axis == Axis::Column && self.width.is_multiple_of(self.lane_width));
+        let count = if self.is_only { self.width / 2 } else { self.width } / self.lane_width;
         (self.index * count) as u8..((self.index + 1) * count) as u8
     }
 }

@@ -14,7 +14,7 @@ use crate::cursor::{Cursor, Malformed};
 use crate::datagram::chunk::{Piece, StrandProof};
 use crate::header::Header;
 use crate::identity::{Keys, PublicKey};
-use crate::limits::{BATCH_STRANDS, SPLIT};
+use crate::limits::{BATCH_STRANDS, strands_per_row};
 use crate::seeding;
 
 const TWO_HEADERS: u8 = 1;
@@ -101,7 +101,10 @@ impl Evidence {
                 // Bad pieces need not be one codeword, so these must be the ones that a decoder takes.
                 let mut lowest = Vec::from_iter(pieces);
                 lowest.sort_unstable_by_key(|piece| piece.strand());
-                for piece in lowest.into_iter().take(SPLIT * usize::from(used_rows)) {
+                for piece in lowest
+                    .into_iter()
+                    .take(strands_per_row(manifest.context().side) * usize::from(used_rows))
+                {
                     out.put_u16_le(piece.strand());
                     piece.proof().encode(&mut out);
                     out.put_slice(piece.proven());

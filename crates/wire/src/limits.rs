@@ -1,12 +1,22 @@
 //! The numbers that are part of the wire format. All nodes of a network must agree on them.
 
-/// Columns in a lane, which is also the narrowest band.
-pub const LANE_WIDTH: u16 = 4;
+use larkspur_grid::{CELL_BYTES, PIECE_BYTES_MAX, Side};
+
+/// Columns in a lane, which is also the narrowest band. No grid has more than 128 lanes.
+pub const fn lane_width(side: Side) -> u16 {
+    if side.get() <= Side::FULL.get() { 4 } else { 8 }
+}
+
+/// How many shards a cell is cut into, and so how many strands each used row of the grid makes.
+/// A piece then has 1,024 B, which with its proof is all that a datagram holds.
+pub const fn strands_per_row(side: Side) -> usize {
+    lane_width(side) as usize * CELL_BYTES / PIECE_BYTES_MAX
+}
+
+/// The most adjacent cells that one request for samples names. They lie within one lane.
+pub const ASK_CELLS_MAX: u16 = 4;
 /// The lane under which a request for repair names the pages of the manifest. No grid has so many.
 pub const MANIFEST_LANE: u8 = u8::MAX;
-/// How many shards a cell is cut into, and so how many strands each used row of the grid makes.
-/// With two, a piece has 1,024 B, which with its proof is all that a datagram holds.
-pub const SPLIT: usize = 2;
 /// Strands under one signature. A node checks a signature per batch, and each piece carries a path
 /// within it.
 pub const BATCH_STRANDS: usize = 32;

@@ -16,7 +16,7 @@ use crate::cursor::Cursor;
 use crate::datagram::chunk::{Hop, Piece, StrandProof};
 use crate::datagram::message::Seed;
 use crate::identity::{Keys, Validator};
-use crate::limits::{BATCH_STRANDS, LANE_WIDTH, SEED_SHARD_BYTES_MAX, SPLIT};
+use crate::limits::{BATCH_STRANDS, SEED_SHARD_BYTES_MAX, lane_width, strands_per_row};
 
 /// The least share of the validators that is honest and up, for the promises to hold on any network.
 pub const HONEST_SHARE_MIN: f64 = 0.35;
@@ -41,7 +41,13 @@ pub fn worst_case(network: &Network, needed: usize) -> usize {
 
 /// The layout of a blob that uses `used_rows` rows, if the grid has so many.
 pub fn layout(context: &Context, used_rows: usize) -> Option<StrandLayout> {
-    StrandLayout::new(context, used_rows, LANE_WIDTH.into(), SPLIT).ok()
+    StrandLayout::new(
+        context,
+        used_rows,
+        lane_width(context.side).into(),
+        strands_per_row(context.side),
+    )
+    .ok()
 }
 
 /// How many seeds a strand has, and how large they are.

@@ -12,7 +12,7 @@ use larkspur_grid::{Axis, Context};
 
 use crate::assignment::Band;
 use crate::identity::{PublicKey, Validator, digest};
-use crate::limits::LANE_WIDTH;
+use crate::limits::lane_width;
 
 /// The turns of a member's requests to one custodian for one lane. Each must be above the last, which
 /// bounds their number and makes a replay useless.
@@ -22,7 +22,7 @@ pub const PING_TURNS: RangeInclusive<u8> = 240..=255;
 
 /// The lanes that make the blob: half of all.
 pub fn lanes_needed(context: &Context) -> usize {
-    context.side.half() / usize::from(LANE_WIDTH)
+    context.side.half() / usize::from(lane_width(context.side))
 }
 
 /// The lanes outside its own band in which `member` is owed pieces: as many as it needs, and about a

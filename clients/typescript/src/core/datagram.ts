@@ -60,6 +60,27 @@ const listed = mapped(
   ({ strand, siblings }) => strand + 4096 * siblings,
 );
 
+/** The same in a list that has a strand whose number does not fit 12 bits. */
+const longListed = struct({ strand: u16, siblings: u8 });
+const isLong = (strands: Value<typeof listed>[]): boolean => strands.some(({ strand }) => strand >= 4096);
+
+const want = mapped(
+  struct({ slot, turn: u8, lane: u8, count: u8, ttlMs: u16, form: u8, entries: rest }),
+  ({ form, entries, ...fields }) => {
+    const strands = readAll(list(form >= 2 ? longListed : listed), entries);
+    demand(
+      form >> 1 === Number(isLong(strands)) && strands.every(({ siblings }) => siblings < 16),
+      "malformed",
+    );
+    return { ...fields, wantsBitmap: form % 2 === 1, strands };
+  },
+  ({ wantsBitmap, strands, ...fields }) => ({
+    ...fields,
+    form: Number(wantsBitmap) + 2 * Number(isLong(strands)),
+    entries: list(isLong(strands) ? longListed : listed).write(strands),
+  }),
+);
+
 const origin = optional(struct({ usedRows: u16, strandProof: fixed(148) }));
 
 /** A request, followed by the zeros that pay for the datagrams that it asks for. */
@@ -116,10 +137,7 @@ const anyMessage = union("kind", {
   Ping: [24, struct({ slot, nonce: u32 })],
   Pong: [25, struct({ slot, nonce: u32 })],
   Astray: [26, struct({ slot, nonce: u32 })],
-  Want: [
-    27,
-    struct({ slot, turn: u8, lane: u8, count: u8, ttlMs: u16, wantsBitmap: flag, strands: list(listed) }),
-  ],
+  Want: [27, want],
   Streamed: [28, struct({ slot, turn: u8, lane: u8, strand: u16, last: flag, origin, proven: rest })],
   Spent: [29, struct({ slot, turn: u8, lane: u8, busy: flag })],
   Has: [30, struct({ slot, lane: u8, strands: rest })],

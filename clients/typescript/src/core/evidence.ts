@@ -13,9 +13,7 @@ import { shortTree } from "./tree.js";
 export type Offence = "equivocation" | "bad_encoding";
 
 const [TWO_HEADERS, BAD_LANE, BAD_PARITY] = [1, 2, 3];
-const LANE_WIDTH = 4;
-const SHARE_BYTES = 256;
-const PIECE_BYTES = LANE_WIDTH * SHARE_BYTES;
+const PIECE_BYTES = 1024;
 const BATCH_STRANDS = 32;
 
 /** Returns the offence that `evidence` proves. The grid's slot and the builder's key must come from the chain. */
@@ -41,8 +39,8 @@ export function checkEvidence(grid: Grid, builderKey: Bytes, evidence: Bytes): O
 function laneColumns(grid: Grid, builderKey: Bytes, input: Cursor): Shard[] {
   const [usedRows, lane] = [uint(2).read(input), uint(2).read(input)];
   demand(usedRows >= 1 && usedRows <= grid.half, "malformed");
-  const [needed, lanes] = [2 * usedRows, grid.side / LANE_WIDTH];
-  const strandCount = Math.max(256, 8 * powerOfTwoAtLeast(needed));
+  const [needed, lanes] = [grid.strandsPerRow * usedRows, grid.side / grid.laneWidth];
+  const strandCount = Math.min(8192, Math.max(256, 8 * powerOfTwoAtLeast(needed)));
   const partKey = grid.key("piece part");
   const pieces: Shard[] = [];
   while (pieces.length < needed) {
@@ -59,10 +57,10 @@ function laneColumns(grid: Grid, builderKey: Bytes, input: Cursor): Shard[] {
     demand(isSigned(builderKey, digest, signature), "piece_signature");
     pieces.push({ index: strand, bytes: piece });
   }
-  const shares = cut(decode(needed, PIECE_BYTES, pieces), SHARE_BYTES);
-  return range(0, LANE_WIDTH).map((offset) => ({
-    index: LANE_WIDTH * lane + offset,
-    bytes: concat(...shares.filter((_, i) => i % LANE_WIDTH === offset)),
+  const shares = cut(decode(needed, PIECE_BYTES, pieces), PIECE_BYTES / grid.laneWidth);
+  return range(0, grid.laneWidth).map((offset) => ({
+    index: grid.laneWidth * lane + offset,
+    bytes: concat(...shares.filter((_, i) => i % grid.laneWidth === offset)),
   }));
 }
 

@@ -3,14 +3,15 @@
 import { type Bytes, cut } from "./bytes.js";
 import { domainKey, keyed } from "./crypto.js";
 import { dot, fromPairs, fromShard, toPairs } from "./field.js";
-import { CELL_BYTES, FINGERPRINT_BYTES, type Grid } from "./grid.js";
-
-const PARTS = FINGERPRINT_BYTES / 2;
+import { CELL_BYTES, type Grid } from "./grid.js";
 
 /** Draws the coefficients from `linesRoot`, and returns the function from a column's used rows to its fingerprint. */
 export function fingerprinter(grid: Grid, linesRoot: Bytes): (usedRows: Bytes) => Bytes {
   const partBytes = CELL_BYTES + grid.side;
-  const parts = cut(keyed(domainKey("challenge"), linesRoot, PARTS * partBytes), partBytes).map((part) => ({
+  const parts = cut(
+    keyed(domainKey("challenge"), linesRoot, (grid.fingerprintBytes / 2) * partBytes),
+    partBytes,
+  ).map((part) => ({
     across: fromShard(part.subarray(0, CELL_BYTES)),
     down: fromPairs(part.subarray(CELL_BYTES)),
   }));

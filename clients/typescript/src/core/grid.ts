@@ -7,7 +7,6 @@ import { demand } from "./refusal.js";
 
 export const CELL_BYTES = 512;
 export const PAGE_BYTES = 1024;
-export const FINGERPRINT_BYTES = 86;
 
 export interface Line {
   axis: "row" | "column";
@@ -20,6 +19,10 @@ export class Grid {
   readonly half: number;
   /** The most bytes that a blob can have. */
   readonly capacity: number;
+  /** The columns in a lane, and the strands that each used row makes. */
+  readonly laneWidth: number;
+  readonly strandsPerRow: number;
+  readonly fingerprintBytes: number;
   readonly manifestBytes: number;
   readonly pagesNeeded: number;
   readonly pageCount: number;
@@ -31,11 +34,14 @@ export class Grid {
     readonly randomness: Bytes,
     readonly side: number,
   ) {
-    demand([16, 32, 64, 128, 256, 512].includes(side), "malformed");
+    demand([16, 32, 64, 128, 256, 512, 1024].includes(side), "malformed");
     this.context = concat(chain, u64(slot), randomness, u16(side));
     this.half = side / 2;
     this.capacity = CELL_BYTES * this.half ** 2;
-    this.manifestBytes = 64 * side + FINGERPRINT_BYTES * this.half;
+    this.laneWidth = side > 512 ? 8 : 4;
+    this.strandsPerRow = this.laneWidth / 2;
+    this.fingerprintBytes = side > 512 ? 154 : 86;
+    this.manifestBytes = 64 * side + this.fingerprintBytes * this.half;
     this.pagesNeeded = Math.ceil(this.manifestBytes / PAGE_BYTES);
     this.pageCount = powerOfTwoAtLeast(Math.max(64, 4.5 * this.pagesNeeded));
     this.cellKey = this.key("cell");

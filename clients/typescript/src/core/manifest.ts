@@ -6,14 +6,14 @@ import { type Bytes, cut, equal, padded, range } from "./bytes.js";
 import { decode, encode, interpolate, type Shard } from "./code.js";
 import { fromPairs, type Symbols, toPairs } from "./field.js";
 import { fingerprinter, fingerprintLeaf } from "./fingerprint.js";
-import { CELL_BYTES, FINGERPRINT_BYTES, type Grid, type Line, PAGE_BYTES } from "./grid.js";
+import { CELL_BYTES, type Grid, type Line, PAGE_BYTES } from "./grid.js";
 import { encodeGridCommitment, type GridCommitment } from "./header.js";
 import { demand } from "./refusal.js";
 import { fullTree, shortTree } from "./tree.js";
 
 const lineRootsOf = (grid: Grid, manifest: Bytes) => cut(manifest.subarray(0, 64 * grid.side), 32);
 const fingerprintsOf = (grid: Grid, manifest: Bytes) =>
-  cut(manifest.subarray(64 * grid.side), FINGERPRINT_BYTES);
+  cut(manifest.subarray(64 * grid.side), grid.fingerprintBytes);
 
 /** Computes the commitment to a manifest, for which it encodes all the pages. */
 export function commitTo(grid: Grid, length: number, manifest: Bytes): GridCommitment {

@@ -22,7 +22,7 @@ use bytes::Bytes;
 use futures_util::future::select_ok;
 use futures_util::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use larkspur_builder::hash_payload;
-use larkspur_grid::Inclusion;
+use larkspur_grid::{Inclusion, Side};
 use larkspur_http::Party;
 use larkspur_http::ration::{Claim, Ration};
 use larkspur_rollup::bundle::{Digest, Payload};
@@ -45,7 +45,7 @@ use crate::shared_work::SharedWork;
 use crate::{Clock, FINALITY_MAX};
 
 /// The memory for payloads that are being read or sent: four whole blobs of the full size, and small
-/// ones beside them. A byte takes two while it is being read.
+/// ones beside them. A byte takes two while it is being read. A larger grid has more in proportion.
 const MEMORY_BYTES_MAX: usize = 144 << 20;
 /// How many times its payload's bytes a proof takes, since it has them in hex too.
 const PROOF_WEIGHT: usize = 4;
@@ -137,7 +137,9 @@ pub struct Finder {
 impl Finder {
     /// A finder that searches `ledger`, and has `keeper` fetch what the archive lacks.
     pub fn new(ledger: Arc<Ledger>, keeper: Arc<Keeper>, clock: Clock) -> Self {
-        let memory = Ration::new("bytes of unread answers", MEMORY_BYTES_MAX, 2.0);
+        let scale =
+            ledger.archive.network.side.capacity_bytes().div_ceil(Side::FULL.capacity_bytes());
+        let memory = Ration::new("bytes of unread answers", scale * MEMORY_BYTES_MAX, 2.0);
         let [readers, volumes] =
             [READS_MAX, VOLUMES_AT_ONCE as usize].map(|count| Ration::new("reads", count, 1.0));
         Self {

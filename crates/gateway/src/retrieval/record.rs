@@ -224,7 +224,7 @@ mod tests {
         #[test]
         fn segments_are_whole_columns_and_give_back_any_bytes(length in 1..3_000_000_usize, a: usize, b: usize) {
             let blob: Bytes = (0..length).map(|index| (index % 251) as u8).collect();
-            let listing = Listing::new(HeaderId([0; 32]), Layout::new(Side::MAX, length), &[]);
+            let listing = Listing::new(HeaderId([0; 32]), Layout::new(Side::FULL, length), &[]);
             let bytes = a % length..a % length + 1 + b % (length - a % length);
             let held: Vec<_> = listing.segments_of(&bytes).map(|it| listing.segment(it)).collect();
             prop_assert!(held.iter().all(|it| listing.layout.whole_columns(it) == *it));

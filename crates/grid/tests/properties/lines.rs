@@ -122,7 +122,7 @@ proptest! {
             Context { slot: 8, ..context },
             Context { chain: [0; 32], ..context },
             Context { randomness: [0; 32], ..context },
-            Context { side: Side::MAX, ..context },
+            Context { side: Side::FULL, ..context },
         ] {
             prop_assert!(Manifest::from_bytes(other, commitment, &bytes).is_err());
         }
@@ -163,7 +163,7 @@ fn at_every_size_all_columns_pass_and_lines_are_rebuilt() {
 
 #[test]
 fn impossible_sides_and_lengths_are_refused() {
-    for side in [0, 8, 48, 1024, 1 << 16 | 16] {
+    for side in [0, 8, 48, 2048, 1 << 16 | 16] {
         assert_eq!(Side::new(side), Err(Error::BadSide(side)));
     }
     let too_long = Grid::commit(context(Side::MIN), &noise(0, Side::MIN.capacity_bytes() + 1));

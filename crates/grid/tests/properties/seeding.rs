@@ -112,7 +112,7 @@ proptest! {
 
 #[test]
 fn a_band_of_the_full_grid_is_seeded() {
-    seed_a_band(Case::full(Side::MAX), (4, 2));
+    seed_a_band(Case::full(Side::FULL), (4, 2));
 }
 
 #[test]
@@ -140,4 +140,9 @@ fn a_layout_whose_pieces_would_not_fit_a_packet_is_refused() {
     for (used_rows, lane_width, split) in [(8, 4, 1), (0, 2, 2), (9, 2, 2), (8, 3, 2), (8, 2, 0)] {
         assert!(StrandLayout::new(&context(Side::MIN), used_rows, lane_width, split).is_err());
     }
+}
+
+#[test]
+fn a_band_of_the_largest_grid_is_seeded() {
+    seed_a_band(Case::full(Side::MAX), (8, 4));
 }

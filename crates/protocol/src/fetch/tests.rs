@@ -17,7 +17,7 @@ struct Search {
 impl Search {
     fn new() -> Self {
         let context =
-            Context { chain: [0; 32], slot: 0, randomness: [0; 32], side: Side::MAX, bands: 128 };
+            Context { chain: [0; 32], slot: 0, randomness: [0; 32], side: Side::FULL, bands: 128 };
         let subject = Subject { context, builder: PublicKey([0; 32]), header: None };
         let mut fetcher = Fetcher::new(subject, 10_000_000, 0);
         let bands = Band::all(&context, Axis::Row).flat_map(|band| [band; 20]);

@@ -4,7 +4,7 @@ use larkspur_grid::{Position, Row};
 use larkspur_protocol::EventKind;
 use larkspur_protocol::quota::Quota;
 use larkspur_protocol::tuning::sampling::{ASKING_OTHERS, EXTRAS_SERVED, ROWS_MAX};
-use larkspur_wire::{Band, LANE_WIDTH, Message, Validator};
+use larkspur_wire::{ASK_CELLS_MAX, Band, Message, Validator};
 
 use crate::support::{Fixtures, Population, TestNet, Who, blob, ms};
 
@@ -66,7 +66,7 @@ impl Custodian {
             self.net.say(
                 asker,
                 self.who,
-                Message::Ask { slot: 0, position, count: LANE_WIDTH as u8 },
+                Message::Ask { slot: 0, position, count: ASK_CELLS_MAX as u8 },
             );
         }
     }
@@ -101,7 +101,7 @@ fn a_member_that_asks_for_rows_after_all_others_have_does_not_wait_for_their_ext
     custodian.ask(&askers, ROWS_MAX);
     custodian.net.run_for(ms(2000));
     let for_rows = custodian.quota(member).for_rows;
-    custodian.ask(&[member], for_rows / usize::from(LANE_WIDTH));
+    custodian.ask(&[member], for_rows / usize::from(ASK_CELLS_MAX));
     custodian.net.run_for(ms(10));
     assert_eq!(custodian.served(member), for_rows);
 }
@@ -115,7 +115,7 @@ fn a_custodian_serves_the_rows_of_other_nodes_once_it_has_needed_one_itself() {
         custodian.net.run_for(ASKING_OTHERS.rows_from + ms(600));
         let served: usize = askers.iter().map(|&it| custodian.served(it)).sum();
         let owed: usize = askers.iter().map(|&it| custodian.quota(it).cells()).sum();
-        (served, owed, askers.len() * 2 * usize::from(LANE_WIDTH))
+        (served, owed, askers.len() * 2 * usize::from(ASK_CELLS_MAX))
     };
     let (served, owed, _) = served_with(0);
     assert_eq!(served, owed + EXTRAS_SERVED);

@@ -104,7 +104,7 @@ fn nobody_takes_part_in_a_slot_of_an_unknown_version_and_all_do_in_the_next() {
 /// The grounds of a node that knows `known` of so many `validators`, on the full grid.
 fn grounds(validators: usize, known: usize, silence: Silence, settings: NodeSettings) -> String {
     let mut population = Population::new(validators);
-    let (side, band_custodians) = (Side::MAX, BAND_CUSTODIANS);
+    let (side, band_custodians) = (Side::FULL, BAND_CUSTODIANS);
     population.network =
         Network { side, band_custodians, committee: 400, silence, ..population.network };
     population.network.colluders_max = Network::COLLUDERS_MAX;

@@ -200,7 +200,7 @@ fn the_newest_slots_are_spared_whatever_the_node_says_and_a_full_disk_still_make
 fn an_hour_at_the_full_size_fits_400_mb() {
     let folder = FakeFolder::new(&Pool::spilling().unwrap());
     let mut store = open(&folder);
-    let bands = [Axis::Row, Axis::Column].map(|axis| band_of(Side::MAX, 1, axis));
+    let bands = [Axis::Row, Axis::Column].map(|axis| band_of(Side::FULL, 1, axis));
     bands.iter().for_each(|band| save(&mut store, band).unwrap());
     assert_eq!(load(&folder, &bands[1]), Ok(ids(&bands[1])));
     assert!(folder.used_bytes() * (slots_kept(Timing::DEFAULT, RETENTION) + 1) <= 400_000_000);

@@ -19,6 +19,8 @@ pub fn strand() -> Plan {
     plan.valid("a data strand in a data lane", json!({}));
     let parity = json!({"/context/side": 128, "/length": 70_000, "/strand": 70, "/lane": 29});
     plan.valid("a parity strand in a parity lane, with a parity seed", parity);
+    let largest = json!({"/context/side": 1024, "/strand": 5, "/lane": 127});
+    plan.valid("the largest grid, whose lanes have eight columns", largest);
     plan.valid("streamed with one sibling", json!({"/siblings": 1}));
     plan.valid("streamed with none", json!({"/siblings": 0}));
     plan.valid("more siblings than the path has", json!({"/siblings": 14}));
@@ -39,6 +41,10 @@ pub fn stream() -> Plan {
         |bands| json!({"/context/side": 512, "/custodians": sizes(bands), "/used_rows": 256});
     plan.valid("the full grid", full(128));
     plan.valid("bands of sixteen lanes", full(8));
+    plan.valid(
+        "the largest grid",
+        json!({"/context/side": 1024, "/custodians": sizes(128), "/used_rows": 512}),
+    );
     plan.valid("another member", json!({"/context/side": 64, "/member": 8, "/key": public_of(8)}));
     plan.valid("bands with few custodians or none", json!({"/custodians": [0, 1, 4, 5]}));
     plan

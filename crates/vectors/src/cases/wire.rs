@@ -68,6 +68,7 @@ pub fn datagram() -> Plan {
             "no more than 16 are paid for",
             within(REQUEST, "0e 09000000 0b00 0000 0002 04 00 00*1200"),
         ),
+        ("a want with long entries", from_peer("1b 09000000 07 05 02 c800 03 030003 ff1f0f")),
         ("a want of nothing", from_peer("1b 09000000 f0 05 00 0000 00")),
         (
             "a streamed piece with its origin",
@@ -89,6 +90,9 @@ pub fn datagram() -> Plan {
         ("the family 6 before 4", from_peer("00 00*17 00 0a000001 0201 01 00*18 00 00*6")),
         ("one family twice", from_peer("00 00*17 00 0a000001 0201 00 00*6 00 00*6")),
         ("half an entry of a list", from_peer("1b 09000000 07 05 02 c800 01 0330 ff")),
+        ("long entries that could be short", from_peer("1b 09000000 07 05 02 c800 02 ff0f0f")),
+        ("sixteen siblings", from_peer("1b 09000000 07 05 02 c800 02 ff1f10")),
+        ("no such form of a want", from_peer("1b 09000000 07 05 02 c800 04 ff1f0f")),
         ("part of an origin", from_peer("1c 09000000 07 05 0300 00 01 0001 dd*147")),
         ("no such reason", within(ANSWER, "10 09000000 02")),
         ("no such hop", within(ANSWER, "41 04 09000000 0300 dd*148")),

@@ -10,6 +10,7 @@ mod pings;
 mod reach;
 mod stakes;
 mod timetable;
+mod timing;
 mod window;
 mod witness;
 

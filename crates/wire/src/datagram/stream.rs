@@ -31,7 +31,7 @@ pub struct Want {
 /// An entry in a [`Want`]'s list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Listed {
-    /// The strand. It is below 4,096, as every strand's number is.
+    /// The strand.
     pub strand: u16,
     /// How many siblings the member lacks on the piece's path, from the leaf up, or
     /// [`Self::WHOLE`]. It is below 16.
@@ -71,8 +71,18 @@ impl Listed {
     pub const WHOLE: u8 = 15;
     const STRAND_BITS: u32 = 12;
 
+    /// Whether it fits two bytes. Only the largest grid has strands whose numbers do not.
+    fn is_short(&self) -> bool {
+        self.strand >> Self::STRAND_BITS == 0
+    }
+
+    fn decode_long(input: &mut Cursor) -> Result<Self, Malformed> {
+        let entry = Self { strand: input.u16()?, siblings: input.u8()? };
+        (entry.siblings <= Self::WHOLE).then_some(entry).ok_or(Malformed)
+    }
+
     fn pack(self) -> u16 {
-        assert!(self.strand >> Self::STRAND_BITS == 0 && self.siblings <= Self::WHOLE, "{self:?}");
+        assert!(self.is_short() && self.siblings <= Self::WHOLE, "{self:?}");
         self.strand | u16::from(self.siblings) << Self::STRAND_BITS
     }
 
@@ -87,20 +97,30 @@ impl Want {
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
         out.put_slice(&[self.turn, self.lane, self.count]);
         out.put_u16_le(self.ttl_ms);
-        out.put_u8(self.wants_bitmap.into());
-        self.strands.iter().for_each(|entry| out.put_u16_le(entry.pack()));
+        let is_long = !self.strands.iter().all(Listed::is_short);
+        out.put_u8(u8::from(self.wants_bitmap) + 2 * u8::from(is_long));
+        for entry in &self.strands {
+            if is_long {
+                out.put_u16_le(entry.strand);
+                out.put_u8(entry.siblings);
+            } else {
+                out.put_u16_le(entry.pack());
+            }
+        }
     }
 
     pub(super) fn decode(input: &mut Cursor) -> Result<Self, Malformed> {
-        Ok(Self {
-            slot: input.slot()?,
-            turn: input.u8()?,
-            lane: input.u8()?,
-            count: input.u8()?,
-            ttl_ms: input.u16()?,
-            wants_bitmap: input.bool()?,
-            strands: input.list(|entry| entry.u16().map(Listed::unpack))?,
-        })
+        let (slot, [turn, lane, count]) = (input.slot()?, input.array()?);
+        let (ttl_ms, form) = (input.u16()?, input.u8()?);
+        let is_long = form >= 2;
+        let strands: Vec<_> = match is_long {
+            true => input.list(Listed::decode_long)?,
+            false => input.list(|entry| entry.u16().map(Listed::unpack))?,
+        };
+        if form > 3 || is_long == strands.iter().all(Listed::is_short) {
+            return Err(Malformed);
+        }
+        Ok(Self { slot, turn, lane, count, ttl_ms, wants_bitmap: form % 2 == 1, strands })
     }
 }
 

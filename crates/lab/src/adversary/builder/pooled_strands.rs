@@ -9,7 +9,7 @@ use std::sync::Arc;
 use larkspur_grid::{Axis, Context, Grid, LineId};
 use larkspur_protocol::Custodians;
 use larkspur_wire::seeding::ProvenStrand;
-use larkspur_wire::{Band, Hop, Keys, LANE_WIDTH, Listed, Piece, SPLIT, Want};
+use larkspur_wire::{Band, Hop, Keys, Listed, Piece, Want, lane_width, strands_per_row};
 
 use super::band_sender::{BandSender, sign_strands};
 use super::reserve::Reserve;
@@ -60,8 +60,8 @@ impl PooledStrands {
         let kept_row = (0..side.half() as u16).rfind(is_kept).unwrap_or_default();
         Arc::new(Self {
             strands: sign_strands(builder_keys, &grid, 0..BandSender::batches(&grid).end),
-            released: (0..side.get() / usize::from(LANE_WIDTH)).map(is_released).collect(),
-            kept_back: kept_row * SPLIT as u16,
+            released: (0..side.get() / usize::from(lane_width(side))).map(is_released).collect(),
+            kept_back: kept_row * strands_per_row(side) as u16,
         })
     }
 

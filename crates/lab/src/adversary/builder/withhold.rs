@@ -18,7 +18,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use larkspur_grid::{Axis, CELL_BYTES, Context, Grid, Line, LineId};
 use larkspur_protocol::{Builder, Computed, Custodians, Env, Input, Job, Party, Role, Work};
-use larkspur_wire::{Band, Cells, Hop, Message, SPLIT, SlotInfo, Time, Validator};
+use larkspur_wire::{Band, Cells, Hop, Message, SlotInfo, Time, Validator, strands_per_row};
 use rustc_hash::FxHashMap;
 
 use super::BuilderStrategy;
@@ -218,7 +218,7 @@ impl Withholding {
             (Some(stock), Message::Piece(piece)) => (stock, piece.strand(), piece.used_rows()),
             _ => return true,
         };
-        let row = strand / SPLIT as u16;
+        let row = strand / strands_per_row(self.population.network().side) as u16;
         let is_released_row = row < used_rows
             && !self.is_forging()
             && stock.reserve.has_released(LineId::new(Axis::Row, row));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use larkspur_protocol::Party;
 use larkspur_protocol::quota::Quota;
-use larkspur_wire::{ASSIGNED_SERVERS, Band, LANE_WIDTH, Message, Time, Validator};
+use larkspur_wire::{ASK_CELLS_MAX, ASSIGNED_SERVERS, Band, Message, Time, Validator};
 
 use super::attacker::{Attacker, SlotState};
 use super::flood::{ask, subscribe};
@@ -93,7 +93,7 @@ impl Storm {
         let (_, peer, request) = self.plan.pop_front_if(|(at, ..)| *at <= now)?;
         let message = match request {
             Request::OwedSample(band) | Request::Sample(band) => ask(attacker, band, 1)?,
-            Request::Lane(band) => ask(attacker, band, LANE_WIDTH as u8)?,
+            Request::Lane(band) => ask(attacker, band, ASK_CELLS_MAX as u8)?,
             Request::Subscription => subscribe(attacker),
             Request::Chatter => Message::Repair {
                 slot: attacker.slot(),

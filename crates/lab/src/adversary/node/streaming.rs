@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use larkspur_grid::Side;
 use larkspur_protocol::Party;
 use larkspur_wire::{Message, Piece, Streamed, Time, Validator, Want};
 use rustc_hash::FxHashMap;
@@ -21,7 +22,7 @@ const LAWFUL: [Answer; 6] =
 const BURST_GAP_US: u64 = 250_000;
 /// The delay by which a forged round trip differs from the true one.
 const FORGED_DELAY: Duration = Duration::from_millis(150);
-/// The size of a bitmap with a bit for every strand.
+/// The size of a bitmap with a bit for every strand of the full grid. The largest has twice as many.
 const BITMAP_BYTES: usize = 512;
 /// The time between a member's two pings before the slot.
 const PING_GAP: Duration = Duration::from_secs(1);
@@ -178,7 +179,8 @@ fn spent(&Want { slot, turn, lane, .. }: &Want, is_busy: bool) -> Message {
 }
 
 fn send_bitmap(attacker: &mut Attacker, peer: Validator, &Want { slot, lane, .. }: &Want) {
-    let mut bits = vec![u8::MAX; BITMAP_BYTES];
+    let scale = attacker.env.network().side.get().div_ceil(Side::FULL.get());
+    let mut bits = vec![u8::MAX; scale * BITMAP_BYTES];
     match attacker.memory.group.streams().bitmaps {
         Bitmaps::Never => return,
         Bitmaps::Full => {}

@@ -87,8 +87,8 @@ mod tests {
         let outcome = |side, bytes| {
             judge_buffer(&Network { side, ..NETWORK }, &Link::default(), bytes).outcome
         };
-        assert_eq!(outcome(Side::MAX, STOCK_BYTES), Outcome::Failed);
-        assert_eq!(outcome(Side::MAX, 2 * SOCKET_BUFFER_BYTES), Outcome::Passed);
+        assert_eq!(outcome(Side::FULL, STOCK_BYTES), Outcome::Failed);
+        assert_eq!(outcome(Side::FULL, 2 * SOCKET_BUFFER_BYTES), Outcome::Passed);
         assert_eq!(outcome(Side::new(64).unwrap(), STOCK_BYTES), Outcome::Passed);
     }
 

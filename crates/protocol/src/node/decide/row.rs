@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use larkspur_grid::{Column, Line, LineId, Manifest, Position, Row};
-use larkspur_wire::{Band, LANE_WIDTH, Message, Time};
+use larkspur_wire::{ASK_CELLS_MAX, Band, Message, Time};
 use rand::seq::SliceRandom;
 
 use super::sources::SampleSources;
@@ -38,7 +38,7 @@ pub(super) struct RowRepair {
 impl RowRepair {
     /// Begins to gather `row` from all bands but the `late` ones.
     pub fn new(env: &mut Env, slot: &SlotContext, row: Row, late: &[Band]) -> Self {
-        let columns = (0..env.network().side.get() as u16).step_by(LANE_WIDTH.into());
+        let columns = (0..env.network().side.get() as u16).step_by(ASK_CELLS_MAX.into());
         let is_late = |column| late.contains(&Band::of_line(&slot.context, column_line(column)));
         let mut lanes: Vec<_> = columns.filter(|&it| !is_late(it)).map(|it| (it, 0)).collect();
         lanes.shuffle(&mut env.rng);
@@ -89,9 +89,9 @@ impl RowRepair {
         self.round_at = env.now() + ROW_PATIENCE;
         self.requests.clear();
         let cells = &self.cells;
-        self.lanes.retain(|&(first, _)| cells.range(first..first + LANE_WIDTH).count() < 2);
+        self.lanes.retain(|&(first, _)| cells.range(first..first + ASK_CELLS_MAX).count() < 2);
         let lacking = env.network().side.half().saturating_sub(cells.len());
-        let mut lanes_wanted = SPARE * lacking.div_ceil(LANE_WIDTH.into()) as f64 + 2.0;
+        let mut lanes_wanted = SPARE * lacking.div_ceil(ASK_CELLS_MAX.into()) as f64 + 2.0;
 
         // A member keeps to the order of its lots, since only its first few custodians owe it rows.
         let trusted = |sources: &SampleSources, (first, asked): (u16, usize)| {
@@ -113,7 +113,7 @@ impl RowRepair {
             (failing[index], lanes_wanted) = (failing[index] - gain, lanes_wanted - gain);
             self.lanes[index].1 += 1;
             let position = Position { row: self.row, column: Column(first) };
-            let ask = Message::Ask { slot: slot.info.slot, position, count: LANE_WIDTH as u8 };
+            let ask = Message::Ask { slot: slot.info.slot, position, count: ASK_CELLS_MAX as u8 };
             self.requests.push_back((peer, ask));
         }
     }

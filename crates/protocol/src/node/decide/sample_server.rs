@@ -16,7 +16,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use larkspur_grid::{Column, Line, LineId, Position};
-use larkspur_wire::{Band, Cells, LANE_WIDTH, Message, Validator};
+use larkspur_wire::{ASK_CELLS_MAX, Band, Cells, Message, Validator};
 use rustc_hash::FxHashMap;
 
 use crate::endpoint::Env;
@@ -77,7 +77,10 @@ impl SampleServer {
         let is_kept = slot.kept.place_of_band(band.index).is_some();
         let is_ours = |column| band.contains(LineId::Column(Column(column)));
         let is_in_grid = usize::from(first.row.0) < network.side.get();
-        if !is_kept || !is_in_grid || u16::from(count) > LANE_WIDTH || !columns.clone().all(is_ours)
+        if !is_kept
+            || !is_in_grid
+            || u16::from(count) > ASK_CELLS_MAX
+            || !columns.clone().all(is_ours)
         {
             return Err(Dropped::Misdirected);
         }

@@ -150,7 +150,7 @@ impl Sampler {
     fn rows_at(&self, slot: &SlotContext) -> Option<Time> {
         let may_begin = !self.has_begun_rows && self.missing.len() <= ROWS_MAX;
         let stalled_at = self.progress_at.filter(|_| may_begin)? + self.asking.row_wait;
-        Some(stalled_at.max(slot.info.start + self.asking.rows_from))
+        Some(stalled_at.max(slot.info.start + slot.info.timing.hasten(self.asking.rows_from)))
     }
 
     /// The chance that a custodian answers, to judge by the supply.

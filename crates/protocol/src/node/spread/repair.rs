@@ -12,6 +12,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use larkspur_grid::Side;
 use larkspur_wire::{Band, Hop, Message, Time, Validator};
 use rand::seq::IteratorRandom;
 use rustc_hash::FxHashMap;
@@ -125,7 +126,10 @@ impl RepairServer {
         let is_shared = |lane| {
             slot.custodians.all(Band::of_lane(&slot.context, lane)).binary_search(&mate).is_ok()
         };
-        let quota = REPAIR_CHUNKS * slot.kept.lanes().filter(|&lane| is_shared(lane)).count();
+        // A lane of the largest grid has four times as many pieces.
+        let scale = slot.context.side.capacity_bytes().div_ceil(Side::FULL.capacity_bytes());
+        let quota =
+            scale * REPAIR_CHUNKS * slot.kept.lanes().filter(|&lane| is_shared(lane)).count();
         let budget = quota - *served;
         if budget == 0 {
             return Err(Dropped::OverBudget);

@@ -172,7 +172,7 @@ impl Streams {
         if self.terms.band.lanes().contains(&piece.lane()) {
             self.member.iter_mut().for_each(|member| member.own_piece(env, &self.terms, &piece));
         }
-        self.server.add(piece);
+        self.server.add(env.network().side, piece);
     }
 
     /// Takes the header and the manifest.

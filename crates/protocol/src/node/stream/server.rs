@@ -10,7 +10,10 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use larkspur_wire::{Band, Listed, Message, Piece, SPLIT, Streamed, Time, Validator, Want};
+use larkspur_grid::Side;
+use larkspur_wire::{
+    Band, Listed, Message, Piece, Streamed, Time, Validator, Want, strands_per_row,
+};
 use rustc_hash::FxHashMap;
 
 use super::Terms;
@@ -74,8 +77,8 @@ pub(super) struct Server {
 
 impl Server {
     /// Keeps a piece of one of this node's lanes, which has verified.
-    pub fn add(&mut self, piece: Piece) {
-        let needed = *self.needed.insert(SPLIT * usize::from(piece.used_rows()));
+    pub fn add(&mut self, side: Side, piece: Piece) {
+        let needed = *self.needed.insert(strands_per_row(side) * usize::from(piece.used_rows()));
         let (stock, strand) = (self.stocks.entry(piece.lane()).or_default(), piece.strand());
         if stock.pieces.len() < LANES_WORTH_KEPT * needed {
             let byte = usize::from(strand / 8);

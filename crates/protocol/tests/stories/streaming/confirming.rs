@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use larkspur_protocol::{Confirm, Endpoint, EventKind, Input, Node, NodeSettings};
-use larkspur_wire::{Ground, LANE_WIDTH, Message, Reason, SLOT, Silence};
+use larkspur_wire::{Ground, Message, Reason, SLOT, Silence, lane_width};
 
 use super::{
     NODES, assert_members_pass, colludes, count_sent, full_blob, honest_members, hostile,
@@ -26,7 +26,9 @@ fn said(net: &TestNet, member: Who) -> Vec<&'static str> {
 fn lanes_downloaded(net: &TestNet, member: Who) -> BTreeSet<u16> {
     let requests = net.sent.iter().filter(|sent| sent.from == member);
     let lane = |message| match message {
-        Message::Fetch(fetch) if !fetch.bare => Some(fetch.line.index() / LANE_WIDTH),
+        Message::Fetch(fetch) if !fetch.bare => {
+            Some(fetch.line.index() / lane_width(larkspur_grid::Side::FULL))
+        }
         _ => None,
     };
     requests.filter_map(|sent| lane(sent.message()?)).collect()
@@ -79,7 +81,8 @@ fn a_download_fetches_only_the_lanes_that_a_stalled_stream_has_left() {
     );
     net.run_for(ms(4000));
     let gathered = net.hosts[member].disk.drafts[&0].lines.iter();
-    let gathered: BTreeSet<_> = gathered.map(|line| line.id().index() / LANE_WIDTH).collect();
+    let gathered: BTreeSet<_> =
+        gathered.map(|line| line.id().index() / lane_width(larkspur_grid::Side::FULL)).collect();
     assert!((2..4).contains(&gathered.len()), "its own lane, and some that it has streamed");
     net.run_for(ms(8000));
     assert_eq!(said(&net, member), ["confirming", "confirmed"]);

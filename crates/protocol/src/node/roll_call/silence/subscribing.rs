@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use larkspur_grid::{Axis, Context};
 use larkspur_verdict::{
-    Counter, Exposure, Limit, Listener, Premises, ROUND_TRIP_MAX, Start, Window,
+    Counter, Exposure, LISTENING_MAX, Limit, Listener, Premises, ROUND_TRIP_MAX, Start, Window,
 };
 use larkspur_wire::{Band, HeaderTag, Message, SlotInfo, Time, Validator};
 use rand::RngExt;
@@ -67,8 +67,10 @@ impl Subscriber {
         known: Vec<Validator>,
         (premises, schedule, start): (Premises, Schedule, Start),
     ) -> Self {
-        let subscribes_at =
-            start.of_listening().start.max(start.earliest() + schedule.subscribes_from);
+        let subscribes_at = start
+            .of_listening()
+            .start
+            .max(start.earliest() + start.timing.hasten(schedule.subscribes_from));
         Self {
             context: slot.context,
             header,
@@ -125,6 +127,9 @@ impl Subscriber {
         let (premises, timetable) =
             (&self.premises, (timetable_of(info, env.me().validator), self.start));
         let window = Window::new(&mut env.rng, premises, timetable, witnesses, (surplus, ping_gap));
+        // However early the deadline is, the leases leave as much time for a round trip and a window.
+        let leases_from =
+            leases_from.saturating_sub(LISTENING_MAX.saturating_sub(self.start.timing.deadline()));
         self.leases_at = env.now().max((self.start.earliest() + leases_from).into());
         self.pings_at = Some(self.leases_at);
         // Ten thousand nodes must not send their batches at the same moments.

@@ -12,7 +12,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use larkspur_grid::{Axis, LineId, StrandLayout};
-use larkspur_wire::LANE_WIDTH;
 
 use super::lane::{Lane, Stage};
 use crate::machine::{Custody, Job, Op, Work};
@@ -47,7 +46,7 @@ pub(super) fn lane_job(
         let column = |(half, index): (&Vec<u8>, u16)| {
             check(&known.manifest, LineId::new(Axis::Column, index), half).map(Arc::new)
         };
-        let columns = halves.iter().zip(u16::from(lane) * LANE_WIDTH..).map(column);
+        let columns = halves.iter().zip(u16::from(lane) * layout.lane_width() as u16..).map(column);
         let lines = columns.collect::<Result<_, _>>().ok();
         let more = wanted.iter().zip(layout.encode_lane(&halves, &wanted));
         let pieces = more.map(|(&strand, piece)| (lane, strand, piece.into())).collect();

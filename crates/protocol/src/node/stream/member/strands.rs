@@ -3,8 +3,8 @@
 //! None of this says what a custodian has. Colluding distributors choose who gets their strands, so only
 //! the custodian's own bitmap does.
 
-/// The words of a set. The largest blob has 4,096 strands.
-pub(super) const WORDS: usize = 64;
+/// The words of a set.
+pub(super) const WORDS: usize = larkspur_grid::STRANDS_MAX / 64;
 
 /// A set of strands, whose words are open so that sets can be combined a word at a time.
 #[derive(Clone)]
