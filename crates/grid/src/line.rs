@@ -22,7 +22,7 @@ pub struct Line {
 
 /// A line's cells and their tree, which its copies share.
 #[derive(PartialEq, Eq)]
-pub(crate) struct Body {
+struct Body {
     cells: Vec<u8>,
     tree: LineTree,
 }
@@ -60,7 +60,9 @@ impl Line {
         let root = manifest.root(id)?;
         expect_length(first_half, side.half_line_bytes())?;
         let key = (manifest.commitment().lines_root, id);
-        if let Some(body) = memo::line(key).filter(|body| body.cells.starts_with(first_half)) {
+        if let Some(body) =
+            memo::line::<Body>(key).filter(|body| body.cells.starts_with(first_half))
+        {
             return Ok(Self { id, side, body });
         }
         let cells = code::encode(side.half(), CELL_BYTES, first_half, 0..side.get());

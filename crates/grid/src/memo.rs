@@ -8,6 +8,7 @@
 //! Invariant: a function gives the same result with a memo as without. Inputs are told apart by a
 //! 128-bit hash that is not cryptographic, so a memo must never see a real adversary's bytes.
 
+use std::any::Any;
 use std::cell::{Cell, OnceCell};
 use std::collections::HashMap;
 use std::sync::atomic::AtomicU64;
@@ -18,7 +19,6 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::geometry::LineId;
 use crate::hash::Hash;
-use crate::line::Body;
 
 thread_local! {
     static INSTALLED: OnceCell<Arc<Memo>> = const { OnceCell::new() };
@@ -30,11 +30,13 @@ pub struct Memo {
     /// Each result has one place, where it replaces whatever was there.
     results: Box<[Entry]>,
     /// The lines that have matched their roots, for as long as anybody holds them.
-    lines: Mutex<HashMap<LineKey, Weak<Body>>>,
+    lines: Mutex<HashMap<LineKey, WeakLine>>,
 }
 
 /// A grid's `lines_root`, and a line of that grid.
 pub(crate) type LineKey = (Hash, LineId);
+
+type WeakLine = Weak<dyn Any + Send + Sync>;
 
 /// A result, and its XOR with its key. There is no lock: an entry that is read while it is being
 /// written fits no key (Hyatt and Mann, *A lockless transposition-table implementation*, 2002).
@@ -74,7 +76,7 @@ impl Memo {
         self.lines().retain(|_, line| line.strong_count() > 0);
     }
 
-    fn lines(&self) -> MutexGuard<'_, HashMap<LineKey, Weak<Body>>> {
+    fn lines(&self) -> MutexGuard<'_, HashMap<LineKey, WeakLine>> {
         self.lines.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
@@ -135,13 +137,14 @@ fn key(inputs: &[&[u8]]) -> u128 {
 }
 
 /// The line that was last given to [`keep_line`] under `key`, if somebody still holds it.
-pub(crate) fn line(key: LineKey) -> Option<Arc<Body>> {
-    INSTALLED.with(|installed| installed.get()?.lines().get(&key)?.upgrade())
+pub(crate) fn line<T: Any + Send + Sync>(key: LineKey) -> Option<Arc<T>> {
+    INSTALLED.with(|installed| installed.get()?.lines().get(&key)?.upgrade()?.downcast().ok())
 }
 
 /// Lets others find a line that has matched its root.
-pub(crate) fn keep_line(key: LineKey, line: &Arc<Body>) {
-    INSTALLED.with(|installed| installed.get()?.lines().insert(key, Arc::downgrade(line)));
+pub(crate) fn keep_line<T: Any + Send + Sync>(key: LineKey, line: &Arc<T>) {
+    let line = Arc::downgrade(line);
+    INSTALLED.with(|installed| installed.get()?.lines().insert(key, line));
 }
 
 #[cfg(test)]
