@@ -43,7 +43,10 @@ fn main() {
         ("commonware RS BLAKE3 2x", |name, blob| reed_solomon::<Blake3>(name, blob, 2)),
         ("larkspur 4x", larkspur),
     ];
-    println!("ms on {} threads: median (least to most), and the first call", rayon::current_num_threads());
+    println!(
+        "ms on {} threads: median (least to most), and the first call",
+        rayon::current_num_threads()
+    );
     contenders
         .iter()
         .filter(|(name, _)| name.contains(&wanted))
@@ -110,17 +113,18 @@ fn kzg(name: &str, blob: &Blob) {
     });
 }
 
-/// 256x256 shares, which begin with a namespace and a byte of flags. The library uses one thread. A
-/// reader can only check the encoding by making it again.
+/// Four squares of 128x128 shares, since the library codes no larger one. It gives each one thread. A share
+/// begins with a namespace and a byte of flags. A reader can only check the encoding by making it again.
 fn celestia(name: &str, blob: &Blob) {
     let prefix = [Namespace::new_v0(b"a rollup").unwrap().as_bytes(), &[0]].concat();
-    let commit = || {
-        let shares = blob.chunks(512).map(|share| [&prefix, &share[prefix.len()..]].concat());
+    let square = |bytes: &[u8]| {
+        let shares = bytes.chunks(512).map(|share| [&prefix, &share[prefix.len()..]].concat());
         let square = ExtendedDataSquare::from_ods(shares.collect()).unwrap();
         (DataAvailabilityHeader::from_eds(&square), square)
     };
-    let (header, _) = time(name, "commit", commit);
-    time(name, "check", || assert_eq!(commit().0, header));
+    let commit = || -> (Vec<_>, Vec<_>) { blob.par_chunks(BLOB_BYTES / 4).map(square).unzip() };
+    let (headers, _) = time(name, "commit", commit);
+    time(name, "check", || assert_eq!(commit().0, headers));
 }
 
 fn shards(factor: u16) -> (Config, Rayon) {
