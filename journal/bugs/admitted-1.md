@@ -20,7 +20,7 @@ At `colluders_max` = 0.34, with a third quiet and 5% down, the count still passe
 Streams had opened a second way. A builder could stream a full blob to the 140 honest members and to no custodian. They vouched because they held it, and every other node said `counted` on 1.4% of the validators.
 A member now vouches only on its own count, and goes on counting after it has passed as `held`. That holds where silence is trusted too.
 
-**Open.** A builder who sees whom a node polls can serve just those, and pass its count. To fool a node that counts members, it must do that for dozens of members with the same 500 crashes (derived).
+**What the margin left open.** A builder who sees whom a node polls can serve just those, and pass its count. To fool a node that counts members, it must do that for dozens of members with the same 500 crashes (derived).
 The strict rule takes all 500 off the yeses however few have been polled, and is a bound. It was built again, in 624124cc. It passes on the same 85% of yeses, but takes 4,000 polls where all are up and 5,200 where 5% are down, for about 2,400.
 Custodians keep a poll, so it can send those before any is answered. All figures are simulated, one slot and one seed each.
 
@@ -33,10 +33,12 @@ Custodians keep a poll, so it can send those before any is answered. All figures
 | Strict, only as fast as yeses come | 2,023 scaled down (`crowded-calm` with idle interfaces), and two members in three had streamed the blob by then | 84% and 100% |
 
 Scaled down is to a grid of 128, with paces in proportion. Crowded is `crowded-calm` at that size with 16,000 packets a second for an interface, at which the first strict form, with streams, had 43% of the members on time, and at full scale 41%.
-No pace kept both groups, because a poll that an interface drops is never repeated. So the margin stays. On hosts with an interface each, the strict rule is both safer and faster. Repeating lost polls might let it have both, and was not tried.
+No pace kept both groups, because a poll that an interface drops is never repeated. So the margin stayed at first. On hosts with an interface each, the strict rule is both safer and faster. 
 It would gain a member's own verdict little, since an attacker who chooses who crashes needs only one crash against `held` ([custody-1](custody-1.md)).
 
-**Where silence is trusted** the margin is as it was. In a small network chance takes up the lead that a count has, so a member takes off only as many as still let it pass with 15% false deniers, or with a whole third at `colluders_max` = 0.34.
+**Fix, by default.** Where silence is ignored the strict rule now applies. [Polls that give way to a queue](../polling-ahead.md#crowded-hosts) keep every node of `crowded-calm` on time at full scale.
+
+**Open, where silence is trusted.** The margin is as it was. In a small network chance takes up the lead that a count has, so a member takes off only as many as still let it pass with 15% false deniers, or with a whole third at `colluders_max` = 0.34.
 With the full margin on the loose bound, 44 of 128 members had missed in `deny-some` at 1,250 validators (simulated, scaled down), and the tight one leaves room for only 42 of those 62.
 This is how many of 2,000 draws a builder wins who can crash 5% (`how_often_a_member_passes_on_holders_that_then_crash`):
 
@@ -60,7 +62,8 @@ Where the committee has under 100 seats, the other nodes count custodians themse
 
 **Test.** `a_count_does_not_pass_on_holders_that_are_few_enough_to_crash` and `a_member_passes_on_no_ground_if_the_holders_are_few_enough_to_crash`. `a_member_of_a_small_network_does_not_count_on_holders_that_are_few_enough_to_crash`,
 `a_node_outside_a_small_committee_does_not_count_on_holders_that_are_few_enough_to_crash` and `a_member_that_holds_a_blob_which_no_custodian_has_does_not_vouch_for_it`.
-Marked: `a_count_whose_polls_the_builder_sees_does_not_pass_on_holders_that_then_crash`.
+`a_count_whose_polls_the_builder_sees_does_not_pass_on_holders_that_then_crash`.
+Marked: `a_count_that_the_builder_sees_survives_crashes_where_silence_is_trusted`.
 
 **Cost.** A healthy slot is about 330 ms slower. On crowded hosts members miss: in `crowded-liar` 7 of 131 did, where none had on that seed, and far more of the other nodes ([checks-2](checks-2.md); simulated, full scale). [The costs](../cost-of-the-fixes.md) has the other runs.
 At 10,000 validators a count needs about 81% to say "yes", so it no longer bears 15% false deniers together with 5% who are down, and needs about 85% of the validators in the view, for three quarters (derived).
