@@ -21,6 +21,7 @@ mod pings;
 mod planner;
 mod rate;
 mod source;
+mod sources;
 mod strands;
 mod trees;
 
