@@ -2,10 +2,13 @@
 
 import os
 import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import by_hand
 from fleet import Fleet, Member
 from harness import about, call, check, folder, passed, wait_for
+from upsets import next_announcement
 
 SIZE = 6
 fleet = Fleet(size=SIZE, meet_first=True)
@@ -33,8 +36,15 @@ def hand_over(builder: Member) -> None:
 
 hand_over(standby)
 hand_over(primary)
+
+# The primary dies with a payload in its queue, and the chain fails over once that slot is empty.
+lost = next_announcement(fleet)["slot"]
+began, waiting = time.time(), ThreadPoolExecutor().submit(call, fleet.gateways[0].port, "/put", os.urandom(5000))
+wait_for("the primary has a payload", lambda: primary.metric("builder_queued_bytes"))
 primary.kill()
-hand_over(standby)
+chain.builder = {**chain.builder, **about(standby.port)["contact"]}
+check(waiting.result()[0] == 200, f"that very put is confirmed, after {time.time() - began:.1f} s")
+check(not chain.decisions[lost]["accepted"] and int(lost) + 1 in published(standby), "at the cost of one turn")
 check(not published(primary) & published(standby), "the two never signed in one slot")
 check(all(node.api.call("/chain/v1/evidence") == [] for node in fleet.nodes), "and no node has evidence of that")
 passed()
