@@ -3,6 +3,7 @@
 import socketserver
 import ssl
 import subprocess
+import sys
 import threading
 
 from fleet import Fleet
@@ -10,13 +11,19 @@ from harness import check, folder, free_port, need, passed, wait_for
 from rollup import put_batches, slots_of
 
 need("openssl")
+PKCS8_PREFIX = "302e020100300506032b657004220420"
 
 
 def openssl(*arguments):
     return subprocess.check_output(["openssl", *arguments], cwd=folder, stderr=subprocess.DEVNULL)
 
 
-openssl("req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=x", "-keyout", "key.pem", "-out", "cert.pem")
+fleet, is_primary = Fleet(), "primary" in sys.argv
+chain, honest = fleet.chain, fleet.chain.builder
+seed = (folder / "builder.key").read_text().strip().removeprefix("0x") if is_primary else "11" * 32
+(folder / "key.der").write_bytes(bytes.fromhex(PKCS8_PREFIX + seed))
+openssl("pkey", "-inform", "DER", "-in", "key.der", "-out", "key.pem")
+openssl("req", "-x509", "-key", "key.pem", "-subj", "/CN=x", "-out", "cert.pem")
 key = openssl("pkey", "-in", "key.pem", "-pubout", "-outform", "DER")[-32:]
 tls, uploads = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), []
 tls.load_cert_chain(folder / "cert.pem", folder / "key.pem")
@@ -37,11 +44,10 @@ socketserver.ThreadingTCPServer.daemon_threads, socketserver.TCPServer.request_q
 server = socketserver.ThreadingTCPServer(("127.0.0.1", port := free_port()), Stall)
 threading.Thread(target=server.serve_forever, daemon=True).start()
 
-fleet = Fleet()
-chain, honest = fleet.chain, fleet.chain.builder
 fleet.sleep_until_next_start()
 stalled = chain.next_number
-chain.builder = {"validator": "900", "key": "0x" + key.hex(), "address": f"127.0.0.1:{port}"}
+number = honest["validator"] if is_primary else "900"
+chain.builder = {"validator": number, "key": "0x" + key.hex(), "address": f"127.0.0.1:{port}"}
 wait_for("the stalling builder's slot is announced", lambda: len(chain.slots) > stalled)
 chain.builder = honest
 

@@ -220,12 +220,12 @@ impl Gateway {
         next.await
     }
 
-    /// Returns when the slot of `info` is decided, and another builder is next. An upload that is
-    /// still running would then only keep its payload from that one.
+    /// Returns when the slot of `info` is decided, and another builder or a standby is next. An upload
+    /// that is still running would then only keep its payload from that one.
     async fn builder_changes(&self, info: &SlotInfo) {
         let changes = self.state.wait_for(|snapshot| {
             let (_, next) = snapshot.schedule.slots.range(info.slot + 1..).next()?;
-            (next.builder.key != info.builder.key)
+            (next.builder != info.builder)
                 .then(|| snapshot.decisions.settling(info.slot))?
                 .map(drop)
         });
