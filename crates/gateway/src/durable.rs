@@ -116,7 +116,9 @@ impl Gateway {
             open.map(|info| info.slot)
                 .or_else(|| snapshot.schedule.slots.keys().next_back()?.checked_add(1))
         });
-        let expected_slot = self.trails.get(id).map(|trail| trail.unseen).or(next_slot);
+        let trail =
+            self.trails.get(id).filter(|trail| (self.clock)().since(trail.lapses) < FINALITY_MAX);
+        let expected_slot = trail.map(|trail| trail.unseen).or(next_slot);
         Ok(PutStatus::Queued { expected_slot })
     }
 

@@ -145,10 +145,9 @@ impl Trails {
         }
     }
 
-    /// The trail of `id`, if its outcome is not known.
+    /// The trail of `id`, however old, if its outcome is not known.
     pub fn get(&self, id: PutId) -> Option<Trail> {
-        let state = self.state.lock();
-        Some(state.entries.get(&id).filter(|entry| Instant::now() < entry.expires)?.trail)
+        Some(self.state.lock().entries.get(&id)?.trail)
     }
 
     /// When the last offer of `digest` in any namespace lapses, if its outcome is not known.
