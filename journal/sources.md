@@ -13,6 +13,12 @@ A commitment has its payload's digest, so bytes need no trust. A gateway asks it
 Records were to come from sources too, to close gaps. That lost by argument. No header names an earlier one, so a record cannot be checked against anything that the gateway has. A source that says "this slot had no blob" would cause a wrong 404.
 Asking two does not help, as either may be the liar. Only the consensus client can vouch for an old decision, and the chain interface asks it for the last hour's only. With that decision, a source's proof of the table would make the record. That is not built.
 
+Nor can a source show that a payload was published. Its proof needs the header that the chain accepted, and a generic commitment has only the one that the batcher chose. So a source that colludes with a batcher can have a follower serve a withheld batch,
+which gateways with the whole ledger deny. An independent check raised this, and it has the same remedy.
+
 ## Results
 
 In `tests/history` a follower derives every batch beside a source that denies, garbles, pads, cuts short and stalls (real, scaled down).
+
+A new follower fetched, checked and kept 200 payloads of 1 MB over loopback, beside a liar. That ran at 64 to 71 MB/s with eight gets at once, and at 14 to 18 MB/s with one (real, three runs each).
+The machine had four times more work than cores, so the goal of 100 MB/s is neither met nor ruled out.

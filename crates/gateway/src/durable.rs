@@ -199,6 +199,14 @@ impl Gateway {
     }
 
     async fn take_up(self: Arc<Self>, ticket: Ticket) {
+        // The last run may have ended between writing the outcome and removing the file. An outcome
+        // from before its last offer is that of an earlier put of the same bytes.
+        if let Some(trail) = self.trails.get(ticket.id)
+            && let Ok(Outcome::Published(place, _)) = self.ledger.archive.outcome(ticket.id).await
+            && place.slot >= trail.unseen
+        {
+            return self.end(ticket).await;
+        }
         let outcome = match self.read_back(ticket).await {
             Some(payload) => {
                 // It has been taken on, so it goes ahead even if it gets no room. The last run's limit bounds these.

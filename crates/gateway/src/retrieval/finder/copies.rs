@@ -103,7 +103,7 @@ impl Finder {
                 let excess = bytes.len().saturating_sub(claimed);
                 (bytes, if excess > 0 { Some(claim(excess).await?) } else { None })
             }
-            Err(ArchiveError::Missing) if is_relayed => return Err(Unfetched::Denied),
+            // Its sources, which are not asked, may have it.
             _ if is_relayed => return Err(Unfetched::Failed),
             _ => {
                 let allowance = Allowance { claimed, bytes_max, more: (&self.memory, party) };

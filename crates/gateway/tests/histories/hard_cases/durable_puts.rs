@@ -225,3 +225,19 @@ async fn the_notes_of_offers_that_have_been_confirmed_do_not_pile_up() {
     }
     assert_eq!(shelf.files_in("offers").await.len(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_outlasts_its_outcome_is_not_published_again_after_a_long_stop() {
+    let (world, shelf) = (World::new().await, Shelf::with_data_dir());
+    let running = world.start(&shelf, USUAL);
+    running.queue(&batch()).await;
+    let file = format!("puts/{}", shelf.files_in("puts").await[0]);
+    sleep(SLOT).await;
+    drop(running);
+    shelf.notebook.work(move |files| files.store(&file, &batch().bytes)).await;
+    sleep(Duration::from_mins(35)).await;
+    let _running = world.start(&shelf, USUAL);
+    sleep(5 * SLOT).await;
+    assert_eq!(shelf.files_in("puts").await, [""; 0]);
+    assert_eq!(world.chain.truth().published[&batch().digest], 1);
+}
