@@ -18,7 +18,9 @@ use larkspur_verdict::{Stakeholder, Stakes};
 use crate::assignment::Band;
 use crate::chain::share::Share;
 use crate::identity::{PublicKey, Validator, digest};
-use crate::limits::{BANDS_OF_POOREST_MAX, DOWN_THOUSANDTHS, HONEST_CUSTODIANS_THOUSANDTHS};
+use crate::limits::{
+    BANDS_OF_POOREST_MAX, BANDS_OF_RICHEST, DOWN_THOUSANDTHS, HONEST_CUSTODIANS_THOUSANDTHS,
+};
 
 /// The weights of all validators in all of their bands come to about this much.
 pub const WHOLE_WEIGHT: u64 = 1 << 40;
@@ -48,10 +50,18 @@ impl Duties {
         let custodians = u128::from(terms.band_custodians);
         let places = u128::from(bands)
             * (custodians * u128::from(HONEST_CUSTODIANS_THOUSANDTHS) / u128::from(honest));
+        // The rich keep more bands only if a quarter of the places would otherwise stay empty.
+        let fills_places = |&most: &u128| {
+            let filled = stakes.clone().map(|stake| (u128::from(stake) * places).min(most * total));
+            4 * filled.sum::<u128>() >= 3 * places * total
+        };
+        let limits =
+            [BANDS_OF_RICHEST, 2 * BANDS_OF_RICHEST].map(|most| u128::from(most.min(bands)));
+        let most = limits.into_iter().find(fills_places).unwrap_or(bands.into());
         let with_least = |least: u16| {
             stakes.clone().map(move |stake| {
                 let by_stake = (u128::from(stake) * places).div_ceil(total);
-                let kept = by_stake.max(least.into()).min(bands.into());
+                let kept = by_stake.max(least.into()).min(most);
                 let weight = u128::from(stake) * u128::from(WHOLE_WEIGHT) / total / kept;
                 (kept as u16, weight.max(1) as u64)
             })
@@ -240,7 +250,7 @@ mod tests {
     #[test]
     fn each_kept_line_and_lane_has_its_place() {
         let kept = kept(&uneven(), 0);
-        assert_eq!([0, 9, 99, 1999].map(|rank| kept[rank].count()), [128, 27, 6, 4]);
+        assert_eq!([0, 9, 99, 1999].map(|rank| kept[rank].count()), [32, 27, 6, 4]);
         for bands in kept.into_iter().step_by(9) {
             assert!(bands.lines().zip(0..).all(|(line, at)| bands.place_of_line(line) == Some(at)));
             let places = (0..=u8::MAX).filter_map(|lane| Some((lane, bands.place_of_lane(lane)?)));
@@ -277,7 +287,7 @@ mod tests {
             }
             let yeses = colluding + 0.05 + share(served.iter().map(|(_, stake)| stake).sum());
             let limit = set.count_limits(&NETWORK).unwrap().total_limit();
-            assert!(yeses < limit && limit < 0.55, "{yeses} against {limit}");
+            assert!(yeses < limit && limit < 0.58, "{yeses} against {limit}");
             println!("{yeses:.3} of the stake against a limit of {limit:.3}");
         }
     }

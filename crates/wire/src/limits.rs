@@ -36,6 +36,9 @@ pub const DOWN_THOUSANDTHS: u16 = (1000.0 * larkspur_verdict::DOWN_MAX) as u16;
 /// The most column bands that a validator keeps for another reason than its stake. Four of 128 fit a home
 /// link, and a builder who withholds half of the bands can serve only one such validator in 18.
 pub const BANDS_OF_POOREST_MAX: u16 = 4;
+/// The most column bands that a validator keeps, unless a few have so much of the stake that the bands would
+/// lack custodians. Their pieces come at about 400 Mbit/s, and twice that overran a link of 1 Gbit/s.
+pub const BANDS_OF_RICHEST: u16 = 32;
 /// The fewest seats drawn by stake that other nodes count. With fewer, the honest members too often
 /// have too few by chance, so those nodes count custodians.
 pub const SEATS_COUNTED_MIN: usize = 300;

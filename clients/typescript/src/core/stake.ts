@@ -45,9 +45,15 @@ export function duties(stakes: Stakes, bands: number, colludersMax: number): Map
   const [total, honest] = [sum(stakes.values()), Math.max(950 - colludersMax, 50)];
   const places = BigInt(bands * Math.floor(19_200 / honest));
   const affordable = Math.min(Math.max(Math.floor((7 * honest) / 1000), 1), 4);
+  const fillsPlaces = (most: number): boolean => {
+    const limit = BigInt(most) * total;
+    const filled = [...stakes.values()].map((stake) => (stake * places < limit ? stake * places : limit));
+    return 4n * sum(filled) >= 3n * places * total;
+  };
+  const most = Math.min([32, 64].find(fillsPlaces) ?? bands, bands);
   for (let least = 1; ; least++) {
     const duty = (stake: bigint): Duty => {
-      const kept = Math.min(Math.max(Number((stake * places + total - 1n) / total), least), bands);
+      const kept = Math.min(Math.max(Number((stake * places + total - 1n) / total), least), most);
       return { kept, weight: (stake * WHOLE_WEIGHT) / total / BigInt(kept) || 1n };
     };
     const all = new Map([...stakes].map(([number, stake]) => [number, duty(stake)]));

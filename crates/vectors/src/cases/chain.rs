@@ -89,6 +89,8 @@ pub fn stake() -> Plan {
     plan.valid("the smallest grid", json!({}));
     plan.valid("too few for several bands", full(1, json!([[1, "9"], [126, "1"]]), 340));
     plan.valid("a rich validator keeps every band", full(2, uneven.clone(), 340));
+    plan.valid("or 32 if the others fill the bands", full(0, json!([[1, "100"], [999, "1"]]), 340));
+    plan.valid("or 64 if they nearly do", full(0, json!([[20, "50"], [999, "1"]]), 340));
     plan.valid("a middling one keeps its share", full(3, uneven.clone(), 340));
     plan.valid("and more if more may collude", full(3, uneven.clone(), 600));
     plan.valid("a poor one keeps four", full(999, uneven.clone(), 340));
