@@ -16,9 +16,16 @@ port = by_hand.configure("twin", SIZE, SIZE, about(fleet.nodes[0].port)["record"
 shutil.copy(folder / "builder.key", folder / "twin.key")
 twin = Member("twin", port, "builder")
 twin.start()
-announce, as_twin = fleet.chain.announce, {"builder": fleet.chain.builder | about(twin.port)["contact"]}
-# Its client lies about the announced address, so that it does not stand by.
-fleet.chain.announce = lambda member, slot: announce(member, slot | as_twin if member is twin.api else slot)
+announce, twins_contact = fleet.chain.announce, about(twin.port)["contact"]
+
+
+def as_told_to_twin(slot: Any) -> Any:
+    """It names the twin's address, so that the twin does not stand by. It also starts a second late, since the
+    builder would stop before its header had left if the twin's blob came first."""
+    return slot | {"builder": slot["builder"] | twins_contact, "start_unix_us": str(int(slot["start_unix_us"]) + 10**6)}
+
+
+fleet.chain.announce = lambda member, slot: announce(member, as_told_to_twin(slot) if member is twin.api else slot)
 fleet.chain.add(twin.api)
 wait_for("the second process knows the validators", lambda: twin.metric("peers") >= SIZE)
 
