@@ -134,7 +134,13 @@ impl Streams {
     }
 
     /// Whether members' pieces go before other nodes' samples and spare copies, at `now`.
-    pub fn have_priority(&self, now: Time) -> bool {
+    ///
+    /// A set with stakes may have a thousand validators at home, whose uplinks colluding members can fill. So there
+    /// they never do once this node `has_counted`, if that shows that no honest member needs a stream.
+    pub fn have_priority(&self, now: Time, has_counted: bool) -> bool {
+        if has_counted && self.start.is_count_sure() && self.terms.custodians.is_weighted() {
+            return false;
+        }
         self.is_streamed() && self.start.have_priority(now.since(self.terms.info.start))
     }
 

@@ -47,6 +47,11 @@ impl Start {
         Self { colluders, honest_make_a_count }
     }
 
+    /// Whether every honest member can count once any node has.
+    pub fn is_count_sure(self) -> bool {
+        self.honest_make_a_count
+    }
+
     /// Whether streams go before other bulk on a custodian's uplink, at this `age` of the slot. Where a
     /// count is sure to pass, only colluders stream early, and they would hold up every node's samples.
     pub fn have_priority(self, age: Duration) -> bool {
