@@ -82,6 +82,8 @@ with ThreadPoolExecutor() as pool:
     posted = dict(zip(ROLLUPS, posting, strict=True))
 for rollup, own in posted.items():
     audit(rollup, own)
+billed = follower.metric('gateway_payload_bytes_total{call="get",client=""}')
+check(billed == sum(len(payload) for own in posted.values() for payload in own.values()), "its metrics have the bytes")
 
 first_id, first = next(iter(posted["red"].items()))
 code, body = call(gateway.port, "/v1/puts?namespace=red", first)

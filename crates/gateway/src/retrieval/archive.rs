@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `origin` | the slot at which the ledger begins, if that is not the chain's first |
 //! | `slots/SLOT` | the `Record`, which is the ledger's entry for that slot |
-//! | `skips/FIRST-LAST` | the number of a slot whose record may say that the chain skipped that [block](blocks_around) of numbers |
+//! | `skips/FIRST-LAST` | the number of a slot whose record may say that the chain skipped that block of numbers |
 //! | `index/VOLUME/head`, `index/VOLUME/N` | which old records list which digests |
 //! | `blobs/SLOT/evidence` | the `Evidence` |
 //! | `blobs/SLOT/N` | the bytes of segment N |
@@ -28,6 +28,7 @@
 
 mod health;
 pub(crate) mod outcomes;
+mod receipt;
 
 use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
@@ -40,12 +41,12 @@ use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use larkspur_http::Party;
 use larkspur_http::ration::Ration;
 use larkspur_rollup::bundle::Digest;
-use larkspur_rollup::namespace::Namespace;
 use larkspur_wire::{Cursor, Malformed, Network};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
+pub(super) use self::receipt::Receipt;
 use super::lane::{LARGE_REQUESTS_MAX, Lane, REQUESTS_MAX, allowance};
 use super::record::{Evidence, Listing, Record};
 use super::store::{Failure, REQUEST_TIMEOUT, Store, explain};
@@ -75,41 +76,6 @@ pub enum ArchiveError {
 }
 
 type Result<T, E = ArchiveError> = std::result::Result<T, E>;
-
-/// A note that some payloads of a slot were archived, by which their loss can be noticed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Receipt {
-    /// For a put that was confirmed.
-    Payload(Digest),
-    /// For all that the blob lists.
-    All,
-    /// For all that it lists in a namespace, and for the table, which proves that list.
-    Namespace(Namespace),
-    /// For segment 0, if that is kept only for the table, which proofs of later payloads need.
-    Table,
-}
-
-impl Receipt {
-    pub fn name(self) -> String {
-        match self {
-            Self::Payload(digest) => hex::encode(digest.0),
-            Self::All => "all".into(),
-            Self::Namespace(namespace) => format!("in-{namespace}"),
-            Self::Table => "table".into(),
-        }
-    }
-
-    pub fn parse(name: &str) -> Option<Self> {
-        match name {
-            "all" => Some(Self::All),
-            "table" => Some(Self::Table),
-            _ if let Some(name) = name.strip_prefix("in-") => {
-                name.parse().ok().map(Self::Namespace)
-            }
-            _ => Some(Self::Payload(Digest(hex::decode(name).ok()?.try_into().ok()?))),
-        }
-    }
-}
 
 /// A connection to an archive.
 pub struct Archive {

@@ -12,6 +12,7 @@
 
 mod copies;
 mod listings;
+mod refusal;
 
 use std::collections::{BTreeSet, HashSet};
 use std::ops::Range;
@@ -33,8 +34,9 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout, timeout_at};
 
 pub use self::listings::SlotListing;
+pub use self::refusal::GetRefusal;
+use self::refusal::completeness;
 use super::archive::{ArchiveError, Receipt};
-use super::catalogue::Catalogue;
 use super::custodians::{READS_MAX, ReadClass, Unread};
 use super::horizon::Horizon;
 use super::index::Volume;
@@ -64,40 +66,6 @@ const LEDGER_WAIT_SLOTS: u32 = 2;
 const SEGMENTS_AT_ONCE: usize = 8;
 /// How many false listings are remembered, at 40 bytes each. One more has them all forgotten.
 const FALSE_LISTINGS_MAX: usize = 200_000;
-
-/// Why a get did not succeed. All but the first may succeed later, or at another gateway.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs, reason = "each variant has its message")]
-pub enum GetRefusal {
-    #[error("the chain has accepted no blob that holds this payload")]
-    Unknown,
-    #[error("too many gets are waiting")]
-    Busy,
-    #[error("this gateway's ledger has not caught up with the chain")]
-    Behind,
-    #[error("no other host has reported how far the chain has got; name some in `gateway.nodes`")]
-    Unreported,
-    #[error("it may be in slot {0}, of which this gateway's ledger has no record")]
-    Gap(u64),
-    #[error("this gateway's ledger begins at slot {0}")]
-    BeforeOrigin(u64),
-    #[error("the chain has not decided this slot yet, as far as this gateway has heard")]
-    Undecided,
-    #[error("the consensus client contradicts the record of slot {0} in this gateway's ledger")]
-    Disputed(u64),
-    #[error("this gateway has yet to read its notes in `data_dir`; its log says why")]
-    Unrecalled,
-    #[error("the custodians did not deliver the payload in time")]
-    Unread,
-    #[error(
-        "it may be from before this gateway's ledger, and not all of `archive.sources` have answered"
-    )]
-    Sources,
-    #[error("this gateway can neither find the payload nor rule out that it was published: {0}")]
-    Archive(#[from] ArchiveError),
-    #[error("the builder committed to other bytes than its blob has, so there is no proof")]
-    Unprovable,
-}
 
 type Result<T, E = GetRefusal> = std::result::Result<T, E>;
 
@@ -516,23 +484,6 @@ impl Finder {
         let first = select_ok([archived.boxed(), in_custody.boxed()]).await.map(|(first, _)| first);
         first.map_err(|()| if has_custodians { GetRefusal::Unread } else { archive_error.into() })
     }
-}
-
-/// Succeeds if the ledger has every slot that could hold a payload which was confirmed, at `place`
-/// or anywhere, before it was asked for. `horizon` is the last of those, if that is known.
-fn completeness(
-    catalogue: &Catalogue,
-    place: Option<&Place>,
-    (first_served, horizon): (Option<u64>, Option<u64>),
-) -> Result<()> {
-    // A ledger that has not begun has no gaps, and yet shows nothing.
-    let horizon = horizon.filter(|slot| Some(*slot) >= catalogue.origin).ok_or(GetRefusal::Behind);
-    let gap = match place {
-        Some(place) if catalogue.is_settled(place.slot) => None,
-        Some(place) => (place.slot <= horizon?).then_some(place.slot),
-        None => catalogue.gaps(first_served, horizon?).last().map(|gap| *gap.end()),
-    };
-    gap.map_or(Ok(()), |slot| Err(GetRefusal::Gap(slot)))
 }
 
 /// The calls of a gateway's only client.

@@ -1,0 +1,135 @@
+//! What can be done only while a blob is in custody: auditing it, and noticing that it was not copied in time.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+use super::{Keeper, PAUSE};
+use crate::retrieval::archive::{ArchiveError, Receipt};
+use crate::retrieval::blob::Blob;
+use crate::retrieval::custodians::ReadClass;
+
+/// How often a recent blob's audit is looked for again, and the longest wait after a failed one.
+const AUDIT_AGAIN_AFTER: Duration = Duration::from_mins(10);
+
+impl Keeper {
+    /// The order in which slots of the last hour are read from the custodians, or `None` for another.
+    /// No backlog holds up the latest. Of the rest the oldest has least time left, but one that may
+    /// run out of it goes last, or the reads would chase the end of the hour and all fail.
+    pub(super) fn turn_of(&self, slot: u64) -> Option<(bool, bool, u64)> {
+        self.ledger.state.read(|snapshot| {
+            let start = snapshot.decisions.get(slot)?.info.start;
+            let now = snapshot.schedule.slots.values().next_back().map_or(start, |info| info.start);
+            let is_latest = snapshot.decisions.latest()?.info.slot == slot;
+            Some((
+                now.since(start) + self.ledger.timing().slot() > self.ledger.timing().custody(),
+                !is_latest,
+                slot,
+            ))
+        })
+    }
+
+    /// Counts each slot whose hour has ended and that was not copied whole, since the archive began
+    /// to keep everything. The archive says how far that has come, so no absence hides a slot.
+    pub(super) async fn count_missed(&self) {
+        let archive = &self.ledger.archive;
+        if self.wanted.0.is_empty() {
+            return;
+        }
+        loop {
+            let count = async {
+                let first = match archive.insist(|| archive.first_uncounted()).await {
+                    Ok(first) => first,
+                    Err(error @ ArchiveError::Unreachable) => return Err(error),
+                    Err(_) => {
+                        let Some(latest) = self.ledger.latest_decided() else { return Ok(()) };
+                        return archive.put_first_uncounted(latest).await;
+                    }
+                };
+                let Some(last) = self.ledger.expired().filter(|last| first <= *last) else {
+                    return Ok(());
+                };
+                let missed = self.uncopied(first, last).await?;
+                archive.put_first_uncounted(last + 1).await?;
+                for slot in &missed {
+                    tracing::error!(
+                        slot,
+                        "a slot's hour has ended, and its payloads are not archived"
+                    );
+                }
+                self.notes().missed += missed.len() as u64;
+                Ok(())
+            };
+            _ = count.await;
+            sleep(self.ledger.timing().slot()).await;
+        }
+    }
+
+    /// The slots from `first` to `last` whose record has a blob, and that were not copied whole.
+    /// Those that have no sound record are reported as gaps or as damaged.
+    async fn uncopied(&self, first: u64, last: u64) -> Result<Vec<u64>, ArchiveError> {
+        let (archive, mut uncopied, mut next) = (&self.ledger.archive, Vec::new(), Some(last));
+        while let Some(slot) = next.filter(|slot| *slot >= first) {
+            let start = match archive.insist(|| archive.record(slot)).await {
+                Ok(record) => {
+                    if record.blob.is_some()
+                        && !self.wanted.is_covered_by(&archive.receipts(slot).await?)
+                    {
+                        uncopied.push(slot);
+                    }
+                    *record.settles.start()
+                }
+                Err(error @ ArchiveError::Unreachable) => return Err(error),
+                Err(_) => self
+                    .ledger
+                    .gaps()
+                    .iter()
+                    .find(|gap| gap.contains(&slot))
+                    .map_or(slot, |gap| *gap.start()),
+            };
+            next = start.checked_sub(1);
+        }
+        Ok(uncopied)
+    }
+
+    /// Reads each blob while that is possible, to find out which of its listings are false. Later
+    /// they could not be told from true ones, and would rule out a 404 for good.
+    pub(super) async fn audit_last_hour(&self) {
+        // An archive of everything has the bytes themselves.
+        if self.wanted.0.contains(&Receipt::All) {
+            return;
+        }
+        // For each slot, how often its audit has failed in a row, and when it is next due.
+        let mut tried = BTreeMap::<u64, (u32, Instant)>::new();
+        loop {
+            let mut due: Vec<_> = self.ledger.catalogue.borrow().recent.values().cloned().collect();
+            let oldest = due.first().map(|it| it.slot());
+            tried.retain(|slot, _| Some(*slot) >= oldest);
+            due.retain(|it| {
+                it.blob.is_some()
+                    && tried.get(&it.slot()).is_none_or(|(_, at)| *at <= Instant::now())
+                    && self.ledger.decision(it.slot()).is_some()
+                    && self.notes().open.get(&it.slot()).is_none_or(|blob| blob.strong_count() == 0)
+            });
+            let failures = |slot| tried.get(&slot).map_or(0, |it| it.0);
+            let next =
+                due.into_iter().min_by_key(|it| (failures(it.slot()), self.turn_of(it.slot())));
+            let Some(record) = next.filter(|_| !self.ledger.archive.is_failing()) else {
+                sleep(PAUSE).await;
+                continue;
+            };
+            let slot = record.slot();
+            let (failures, wait) =
+                match Blob::new(self.ledger.clone(), record, ReadClass::Background).audit().await {
+                    Ok(()) => (0, AUDIT_AGAIN_AFTER),
+                    Err(_) => (
+                        failures(slot) + 1,
+                        AUDIT_AGAIN_AFTER
+                            .min(self.ledger.timing().slot() * (1 << failures(slot).min(8))),
+                    ),
+                };
+            tried.insert(slot, (failures, Instant::now() + wait));
+        }
+    }
+}
