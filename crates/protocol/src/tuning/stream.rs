@@ -15,6 +15,9 @@ pub const COUNT_MARGIN: f64 = 0.25;
 /// From when in a slot the supply is held to that margin. The first readings are rough: one member in ten sees
 /// less than 0.85 in a healthy slot.
 pub const SUPPLY_SETTLED: Duration = ms(700);
+/// How many of its latest 32 pongs must report a poor supply for a member to believe it. Eleven or more are honest
+/// on average.
+pub const POOR_PONGS: u32 = 7;
 /// When a member that no count has settled starts anyway. Colluders can make a slot look healthy until
 /// its count is due, so this is what they gain by that, and it must leave time for the whole blob.
 /// It is when the median member's count passes in a healthy slot.
@@ -111,9 +114,12 @@ pub const DELAYS: Range<Duration> = ms(25)..ms(100);
 
 /// How many times the pieces that rebuild a lane a node keeps for the streams. An honest builder makes fewer.
 pub const LANES_WORTH_KEPT: usize = 4;
-/// How many pieces a member that has been away may take at once. That covers its round trips. With no limit,
-/// colluders could stay away for two seconds and then take the whole uplink.
-pub const BURST_PIECES: u64 = 6;
+/// How many pieces a member that has been away may take at once, before [`CAUGHT_UP_BY`] and after it. The first
+/// covers a late start, and the second its round trips. With no limit, colluders could stay away for two seconds
+/// and then take the whole uplink.
+pub const BURST_PIECES: [u64; 2] = [12, 6];
+/// When in a slot a member that began at [`STARTS_BY`] has made up most of that.
+pub const CAUGHT_UP_BY: Duration = ms(1800);
 /// How many of a relay's first pieces go to all its mates before any stream, which puts it in their fronts.
 pub const FIRST_RELAYS: u32 = 3;
 /// How many more a mate gets before any stream for each piece that it brings. Honest mates bring each other
@@ -123,8 +129,8 @@ pub const RELAYS_EARNED: u32 = 4;
 /// is busy for a second, and would otherwise earn nothing from its mates meanwhile.
 pub const RELAY_SHARE: f64 = 0.3;
 /// How long a relay holds a piece back for each round before its own, while streams compete for its uplink.
-/// An honest relay is about three rounds behind the last, whose copy takes about three times this to arrive.
-pub const ROUND_WAIT: Duration = ms(25);
+/// An honest relay is about three rounds behind the last, whose copy mostly arrives within three times this.
+pub const ROUND_WAIT: Duration = ms(40);
 /// For how long after a streamed piece they are taken to compete.
 pub const CONTENDED_FOR: Duration = ms(300);
 /// Until when in a slot the relay's back goes before the streams. A healthy slot has its columns by then.

@@ -152,6 +152,38 @@ fn members_stream_when_colluders_spread_the_blob_and_then_say_nothing() {
 }
 
 #[test]
+fn a_member_whose_own_band_looks_healthy_begins_early_if_other_bands_report_a_poor_supply() {
+    let begins_early = |is_busy| {
+        let mut net = TestNet::new(population(16, Silence::Ignore));
+        let member = net.population.committee(0)[0];
+        let (shown, band) = (
+            Fixtures::new(&net.population, 0, &full_blob(0)),
+            net.population.column_band(member, 0),
+        );
+        start(&mut net, member, crate::support::LINK);
+        net.begin(0);
+        shown.manifest().for_each(|page| net.say(NODES, member, page));
+        (0..20).for_each(|strand| net.say(NODES, member, shown.piece(band, strand, Hop::ToMate)));
+        for _ in 0..120 {
+            net.run_for(ms(5));
+            for sent in std::mem::take(&mut net.sent) {
+                let Some(Message::Want(Want { slot, turn, lane, count, .. })) = sent.message()
+                else {
+                    continue;
+                };
+                if count > 0 {
+                    return true;
+                }
+                let landmark = net.population.at(sent.to).unwrap();
+                net.say(landmark, member, Message::Spent { slot, turn, lane, is_busy });
+            }
+        }
+        false
+    };
+    assert_eq!([false, true].map(begins_early), [false, true]);
+}
+
+#[test]
 fn a_network_that_trusts_silence_has_no_streams() {
     let mut net = published(population(16, Silence::Trust), |who| !colludes(who));
     net.finish();

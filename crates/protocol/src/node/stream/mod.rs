@@ -203,9 +203,13 @@ impl Streams {
     /// Begins the member's stream if it is time, or if the `supply` shows that a count is unlikely.
     pub fn consider(&mut self, env: &mut Env, archive: &mut Archive, supply: Option<f64>) {
         let age = env.now().since(self.terms.info.start);
+        if supply.is_some() {
+            self.server.is_supply_poor = self.start.is_poor(age, supply);
+        }
         if let (Phase::Waiting, Some(true), Some(member)) =
             (self.phase, self.is_streamed, &mut self.member)
-            && self.start.is_due(age, supply, member.is_crowded())
+            && (self.start.is_due(age, supply, member.is_crowded())
+                || member.hears_of_poor_supply() && self.start.may_be_early(member.is_crowded()))
         {
             cov_mark::hit!(member_begins_to_stream);
             (self.phase, self.step_at) = (Phase::Streaming, self.step_at.min(env.now() + TICK));

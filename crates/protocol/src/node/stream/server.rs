@@ -22,7 +22,9 @@ use crate::endpoint::Env;
 use crate::machine::{Dropped, Op};
 use crate::node::context::Addressed;
 use crate::node::share::link_bytes;
-use crate::tuning::stream::{BURST_PIECES, LANES_WORTH_KEPT, LIST_MAX, PIECE_LINK_BYTES};
+use crate::tuning::stream::{
+    BURST_PIECES, CAUGHT_UP_BY, LANES_WORTH_KEPT, LIST_MAX, PIECE_LINK_BYTES,
+};
 
 /// A member, and one of this node's lanes.
 type AccountId = (Validator, u8);
@@ -42,6 +44,8 @@ struct Request {
 #[derive(Default)]
 struct Account {
     level: u64,
+    /// The bytes that it has been sent out of turn, which are added to its level in its next turn.
+    unpaid: u64,
     pieces: usize,
     /// The turns of its latest request and of its latest ping.
     turns: [Option<u8>; 2],
@@ -59,6 +63,8 @@ struct Stock {
 /// Serves the pieces of this node's lanes to the members.
 #[derive(Default)]
 pub(super) struct Server {
+    /// Whether so few strands reach this node that a count is unlikely. Its pongs say so.
+    pub is_supply_poor: bool,
     stocks: FxHashMap<u8, Stock>,
     /// How many rebuild a lane, once a piece has told.
     needed: Option<usize>,
@@ -114,14 +120,17 @@ impl Server {
         }
         *last = Some(turn);
         if is_ping {
-            self.replies.push_front((member, Message::Spent { slot, turn, lane, is_busy: false }));
+            let pong = Message::Spent { slot, turn, lane, is_busy: self.is_supply_poor };
+            account.unpaid += link_bytes(&pong) as u64;
+            self.replies.push_front((member, pong));
             return Ok(());
         }
         self.close(id);
         let custodians = terms.custodians.size(Band::of_lane(&terms.context, lane));
         let owed = self.needed.map_or(0, |needed| pieces_owed(needed, custodians));
         let account = self.accounts.get_mut(&id).expect("it has just been found");
-        account.level = account.level.max(self.level.saturating_sub(burst_bytes()));
+        let burst = burst_bytes(env.now().since(terms.info.start));
+        account.level = account.level.max(self.level.saturating_sub(burst));
         let stock = self.stocks.entry(lane).or_default();
         list.truncate(LIST_MAX);
         list.retain(|entry| stock.pieces.contains_key(&entry.strand));
@@ -173,7 +182,7 @@ impl Server {
         {
             let Request { turn, .. } = self.close(id).expect("it is in the queue");
             let notice = Message::Spent { slot, turn, lane, is_busy: true };
-            self.accounts.entry(id).or_default().level += link_bytes(&notice) as u64;
+            self.accounts.entry(id).or_default().unpaid += link_bytes(&notice) as u64;
             self.replies.push_back((member, notice));
         }
     }
@@ -196,7 +205,7 @@ impl Server {
             Message::Spent { slot, turn, lane, is_busy: request.is_refused }
         };
         self.level = self.level.max(level);
-        account.level += link_bytes(&message) as u64;
+        account.level += link_bytes(&message) as u64 + std::mem::take(&mut account.unpaid);
         if is_last {
             self.close(id);
         } else {
@@ -206,6 +215,7 @@ impl Server {
     }
 }
 
-fn burst_bytes() -> u64 {
-    BURST_PIECES * PIECE_LINK_BYTES as u64
+/// How far an account that has been idle may be ahead, at this `age` of the slot.
+fn burst_bytes(age: Duration) -> u64 {
+    BURST_PIECES[usize::from(age >= CAUGHT_UP_BY)] * PIECE_LINK_BYTES as u64
 }

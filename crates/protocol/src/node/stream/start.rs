@@ -2,7 +2,8 @@
 //!
 //! A stream takes its downlink and much of every custodian's uplink, and a slot that a count settles needs
 //! none. But colluders can behave well for as long as they like, so nothing that they say may put the start
-//! off beyond a fixed time. A poor supply brings it forward.
+//! off beyond a fixed time. A poor supply brings it forward. Decoys can hide that in a member's own band, so
+//! custodians also report theirs, in their pongs. Colluders who are enough to feign that could cause it too.
 //!
 //! Only congestion at its own end puts it off. That makes a healthy slot look poor and its count slow, and a
 //! stream would then keep the yeses from every node on the host.
@@ -58,16 +59,24 @@ impl Start {
         !self.honest_make_a_count || age >= STARTS_AT_LATEST
     }
 
+    /// Whether a count is unlikely to pass, by a band's `supply` at this `age` of the slot.
+    pub fn is_poor(self, age: Duration, supply: Option<f64>) -> bool {
+        let margin = if age >= SUPPLY_SETTLED { COUNT_MARGIN } else { 0.0 };
+        supply.is_some_and(|supply| supply < self.colluders + margin)
+    }
+
+    /// Whether a member acts on a poor supply, be that its own band's or other bands'.
+    pub fn may_be_early(self, is_crowded: bool) -> bool {
+        !is_crowded && !self.honest_make_a_count
+    }
+
     /// Whether a member that no count has settled begins, at this `age` of the slot.
     pub fn is_due(self, age: Duration, supply: Option<f64>, is_crowded: bool) -> bool {
-        let is_below = |least| supply.is_some_and(|supply| supply < least);
-        let is_hopeless = is_below(self.colluders);
-        let is_unlikely = age >= SUPPLY_SETTLED && is_below(self.colluders + COUNT_MARGIN);
-        let is_overdue = age >= STARTS_BY;
-        let may_be_early = !is_crowded && !self.honest_make_a_count;
+        let is_hopeless = supply.is_some_and(|supply| supply < self.colluders);
         let latest =
             if is_crowded && !is_hopeless { STARTS_WHEN_CROWDED } else { STARTS_AT_LATEST };
-        age >= latest || may_be_early && (is_hopeless || is_unlikely || is_overdue)
+        age >= latest
+            || self.may_be_early(is_crowded) && (self.is_poor(age, supply) || age >= STARTS_BY)
     }
 }
 

@@ -301,7 +301,7 @@ impl Member {
         let (at, place) = self.place(from, lane)?;
         if PING_TURNS.contains(&turn) {
             self.heard_at =
-                self.pings.ponged(now, (from, lane), turn).map_or(self.heard_at, |()| now);
+                self.pings.ponged(now, (from, lane), turn, is_busy).map_or(self.heard_at, |()| now);
         } else if let Some(end) = self.lanes[at].sources[place].spent(turn, is_busy) {
             self.heard_at = now;
             self.lanes[at].end_request(now, place, end);
@@ -340,6 +340,11 @@ impl Member {
         self.rate.tick((downlink.arrived_at(), downlink.bytes()), queue, was_limited);
         self.pings.ping(1);
         self.is_congested = queue > DELAYS.start;
+    }
+
+    /// Whether many custodians of other bands report a poor supply.
+    pub fn hears_of_poor_supply(&self) -> bool {
+        self.pings.report_poor_supply()
     }
 
     /// Whether its own link or host is congested, or has been for a good while.

@@ -14,7 +14,7 @@ use super::lane::Lane;
 use crate::endpoint::Env;
 use crate::node::context::Addressed;
 use crate::node::stream::terms::PING_TURNS;
-use crate::tuning::stream::{DELAY_SPAN, LANDMARKS};
+use crate::tuning::stream::{DELAY_SPAN, LANDMARKS, POOR_PONGS};
 
 /// The fewest pongs that show a queue. Fewer may all be colluders'.
 const PONGS_MIN: usize = 5;
@@ -38,6 +38,8 @@ pub(super) struct Pings {
     due: usize,
     /// The latest pongs: when each came, and its delay.
     delays: VecDeque<(Time, Duration)>,
+    /// A bit for each of the latest pongs, set if it has reported a poor supply.
+    poor: u32,
 }
 
 impl Pings {
@@ -74,8 +76,14 @@ impl Pings {
         Some((landmark.peer, Message::Want(ping)))
     }
 
-    /// Takes a pong.
-    pub fn ponged(&mut self, now: Time, from: (Validator, u8), turn: u8) -> Option<()> {
+    /// Takes a pong, which says whether its sender's supply `is_poor`.
+    pub fn ponged(
+        &mut self,
+        now: Time,
+        from: (Validator, u8),
+        turn: u8,
+        is_poor: bool,
+    ) -> Option<()> {
         let landmark = self.landmarks.iter_mut().find(|mark| (mark.peer, mark.lane) == from)?;
         let pinged = match landmark.turn?.checked_sub(turn)? {
             0 => landmark.pinged.take(),
@@ -83,9 +91,15 @@ impl Pings {
             _ => None,
         };
         let took = now.since(pinged?);
+        self.poor = self.poor << 1 | u32::from(is_poor);
         self.delays.extend(landmark.round_trip.map(|least| (now, took.saturating_sub(least))));
         landmark.round_trip = Some(landmark.round_trip.map_or(took, |least| least.min(took)));
         Some(())
+    }
+
+    /// Whether enough of the latest pongs have reported a poor supply.
+    pub fn report_poor_supply(&self) -> bool {
+        self.poor.count_ones() >= POOR_PONGS
     }
 
     /// The queue at this end, or zero if the pongs do not show one.
