@@ -99,6 +99,8 @@ pub enum Pings {
     Swelling,
     /// Late before the slot and at once within it, which hides a real queue.
     Shrinking,
+    /// At once, with a false report of a poor supply, so that members stream in a healthy slot.
+    Alarming,
 }
 
 /// A bitmap of the strands that a custodian has.

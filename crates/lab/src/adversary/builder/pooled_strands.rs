@@ -67,15 +67,26 @@ impl PooledStrands {
 
     /// The pieces that may be given for `want`, each with the siblings that it asks for.
     pub fn listed(&self, want: &Want) -> Vec<(Piece, u8)> {
-        let Some(&is_released) = self.released.get(usize::from(want.lane)) else {
-            return Vec::new();
-        };
         let find = |entry: &Listed| {
             let strand = self.strands.get(usize::from(entry.strand))?;
-            let is_blob = usize::from(strand.index) < strand.layout.needed();
-            let may_give = is_released || is_blob && strand.index != self.kept_back;
-            may_give.then(|| (strand.piece(want.lane, Hop::ToAsker), entry.siblings))
+            let piece = || (strand.piece(want.lane, Hop::ToAsker), entry.siblings);
+            self.may_give(want.lane, strand).then(piece)
         };
         want.strands.iter().filter_map(find).take(want.count.into()).collect()
+    }
+
+    /// A bit for each strand whose piece of `lane` may be given.
+    pub fn bitmap(&self, lane: u8) -> Vec<u8> {
+        let mut bits = vec![0; self.strands.len().div_ceil(8)];
+        for strand in self.strands.iter().filter(|strand| self.may_give(lane, strand)) {
+            bits[usize::from(strand.index / 8)] |= 1 << (strand.index % 8);
+        }
+        bits
+    }
+
+    fn may_give(&self, lane: u8, strand: &ProvenStrand) -> bool {
+        let is_blob = usize::from(strand.index) < strand.layout.needed();
+        (self.released.get(usize::from(lane)))
+            .is_some_and(|&is_released| is_released || is_blob && strand.index != self.kept_back)
     }
 }

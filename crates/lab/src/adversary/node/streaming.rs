@@ -140,7 +140,8 @@ fn answer_ping(attacker: &mut Attacker, peer: Validator, want: &Want) {
         }
         _ => Duration::ZERO,
     };
-    attacker.send_at(now + delay, to, spent(want, false));
+    let reports_poor_supply = attacker.memory.group.streams().pings == Pings::Alarming;
+    attacker.send_at(now + delay, to, spent(want, reports_poor_supply));
 }
 
 fn next_turn(want: &Want) -> Want {
