@@ -16,7 +16,7 @@
 //! fingerprints of Hendricks, Ganger and Reiter (PODC 2007).
 
 use crate::code::{self, SHARD_ALIGN_BYTES, Symbol, Task};
-use crate::geometry::{CELL_BYTES, Column, Side};
+use crate::geometry::{CELL_BYTES, Side};
 use crate::hash::{Domain, Hash};
 
 /// The number of pairs of vectors in a challenge. It is the fewest that give 128 bits of security at
@@ -33,7 +33,7 @@ pub const fn fingerprint_bytes(side: Side) -> usize {
 pub type Fingerprint = Vec<u8>;
 
 /// The random pairs of vectors from which a grid's fingerprints are taken. They are 43 KiB or more, so they
-/// are drawn again when needed, and not kept.
+/// are not kept with each manifest.
 pub struct Challenge {
     side: Side,
     vectors: Vec<u8>,
@@ -66,22 +66,21 @@ impl Challenge {
     }
 }
 
-/// The fingerprint that `column` must have, given those of the data columns, end to end.
-pub fn expected(side: Side, published: &[u8], column: Column) -> Fingerprint {
+/// The fingerprint that each column must have, given those of the data columns, end to end.
+pub fn expected(side: Side, published: &[u8]) -> Vec<Fingerprint> {
     let published = published.chunks_exact(fingerprint_bytes(side));
     let shard_bytes = fingerprint_bytes(side).next_multiple_of(SHARD_ALIGN_BYTES);
-    let column = usize::from(column.0);
-    if let Some(fingerprint) = published.clone().nth(column) {
-        return fingerprint.to_vec();
-    }
     let mut shards = vec![0; shard_bytes * side.half()];
-    for (shard, fingerprint) in shards.chunks_exact_mut(shard_bytes).zip(published) {
+    for (shard, fingerprint) in shards.chunks_exact_mut(shard_bytes).zip(published.clone()) {
         for (index, &byte) in fingerprint.iter().enumerate() {
             shard[offset_in_shard(index)] = byte;
         }
     }
-    let shard = code::encode(side.half(), shard_bytes, &shards, column..column + 1);
-    (0..fingerprint_bytes(side)).map(|index| shard[offset_in_shard(index)]).collect()
+    let parity = code::encode(side.half(), shard_bytes, &shards, side.half()..side.get());
+    let of_shard = |shard: &[u8]| {
+        (0..fingerprint_bytes(side)).map(|index| shard[offset_in_shard(index)]).collect()
+    };
+    published.map(<[u8]>::to_vec).chain(parity.chunks(shard_bytes).map(of_shard)).collect()
 }
 
 /// Where a byte of a fingerprint goes in a shard of the erasure code, which keeps the low bytes of

@@ -64,17 +64,17 @@ impl Layout {
     }
 }
 
-/// The first half of each parity column, from the first half of each of the `data_columns`.
+/// The used rows of each parity column, from those of each of the `data_columns`.
 ///
-/// # Panics
-/// Unless all the data columns are given, in order.
+/// All of those must be given, in order. Cells that one lacks at its end are zero.
 pub fn parity_columns(layout: Layout, data_columns: &[impl AsRef<[u8]>]) -> Vec<Vec<u8>> {
     let half = data_columns.len();
-    assert!(data_columns.iter().all(|column| column.as_ref().len() == half * CELL_BYTES));
-    let mut parity = vec![vec![0; half * CELL_BYTES]; half];
+    let mut parity = vec![vec![0; layout.column_bytes()]; half];
     for row in (0..layout.column_bytes()).step_by(CELL_BYTES).map(|at| at..at + CELL_BYTES) {
-        let data: Vec<&[u8]> =
-            data_columns.iter().map(|column| &column.as_ref()[row.clone()]).collect();
+        let data: Vec<&[u8]> = data_columns
+            .iter()
+            .map(|column| column.as_ref().get(row.clone()).unwrap_or(&[0; CELL_BYTES]))
+            .collect();
         let cells = code::encode(half, CELL_BYTES, &data.concat(), half..2 * half);
         for (column, cell) in parity.iter_mut().zip(cells.chunks_exact(CELL_BYTES)) {
             column[row.clone()].copy_from_slice(cell);

@@ -54,6 +54,7 @@ mod hash;
 mod inclusion;
 mod layout;
 mod line;
+mod line_body;
 mod manifest;
 pub mod memo;
 mod pages;

@@ -8,31 +8,34 @@ use crate::commitment::Commitment;
 use crate::error::{Error, Result, expect_length};
 use crate::geometry::{Axis, CELL_BYTES, LineId, Side};
 use crate::hash::Hash;
+use crate::line_body::{Body, is_zero};
 use crate::manifest::Manifest;
 use crate::memo;
 use crate::tree::LineTree;
 
 /// All the cells of one line, which match its committed root.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone)]
 pub struct Line {
     id: LineId,
     side: Side,
     body: Arc<Body>,
 }
 
-/// A line's cells and their tree, which its copies share.
-#[derive(PartialEq, Eq)]
-struct Body {
-    cells: Vec<u8>,
-    tree: LineTree,
+/// A root stands for all of its line's cells.
+impl PartialEq for Line {
+    fn eq(&self, other: &Self) -> bool {
+        (self.id, self.side, self.root()) == (other.id, other.side, other.root())
+    }
 }
+
+impl Eq for Line {}
 
 impl Line {
     /// Extends the first half of a line, and checks it against its root.
     ///
     /// A column must also be zero in the rows that the blob does not use, and have the expected
     /// fingerprint. Then it *passes*, and all columns that pass belong to one blob. A row has no
-    /// such guarantee.
+    /// such guarantee. A column may be given without the zero cells at its end.
     pub fn from_data(manifest: &Manifest, id: LineId, first_half: &[u8]) -> Result<Self> {
         let line = Self::from_data_without_fingerprint(manifest, id, first_half)?;
         if let LineId::Column(column) = id {
@@ -40,7 +43,7 @@ impl Line {
             let Commitment { lines_root, fingerprints_root, .. } = manifest.commitment();
             let inputs: [&[u8]; _] =
                 [b"fingerprint", lines_root, fingerprints_root, &column.0.to_le_bytes()];
-            let used_cells = &first_half[..manifest.layout().column_bytes()];
+            let used_cells = line.prefix(manifest.layout().column_bytes());
             let passes = || manifest.check_fingerprint(column, used_cells).is_ok();
             memo::recall_check(&inputs, passes).then_some(()).ok_or(Error::WrongFingerprint)?;
         }
@@ -58,20 +61,33 @@ impl Line {
     ) -> Result<Self> {
         let side = manifest.context().side;
         let root = manifest.root(id)?;
-        expect_length(first_half, side.half_line_bytes())?;
-        let key = (manifest.commitment().lines_root, id);
+        let used_bytes = match id {
+            LineId::Row(_) => side.half_line_bytes(),
+            LineId::Column(_) => manifest.layout().column_bytes(),
+        };
+        let (length, half_bytes) = (first_half.len(), side.half_line_bytes());
+        if id.axis() == Axis::Row || length > half_bytes || !length.is_multiple_of(CELL_BYTES) {
+            expect_length(first_half, half_bytes)?;
+        }
+        // A builder can sign pieces for fewer rows than its manifest has.
+        if length < used_bytes {
+            let padded = [first_half, &vec![0; used_bytes - length]].concat();
+            return Self::from_data_without_fingerprint(manifest, id, &padded);
+        }
+        let (used, unused) = first_half.split_at(used_bytes);
+        let (key, is_tidy) = ((manifest.commitment().lines_root, id), is_zero(unused));
         if let Some(body) =
-            memo::line::<Body>(key).filter(|body| body.cells.starts_with(first_half))
+            memo::line::<Body>(key).filter(|body| is_tidy && body.prefix(used_bytes) == used)
         {
             return Ok(Self { id, side, body });
         }
-        let cells = code::encode(side.half(), CELL_BYTES, first_half, 0..side.get());
-        let line = Self::unchecked(manifest, id, cells);
+        let body =
+            Body::of_data(side, manifest.cell_domain(), if is_tidy { used } else { first_half });
+        let line = Self { id, side, body: Arc::new(body) };
         if line.root() != root {
             return Err(Error::WrongRoot);
         }
-        let unused = &first_half[manifest.layout().column_bytes()..];
-        if matches!(id, LineId::Column(_)) && unused.iter().fold(0, |bits, byte| bits | byte) != 0 {
+        if !is_tidy {
             return Err(Error::DataInUnusedRows);
         }
         memo::keep_line(key, &line.body);
@@ -89,8 +105,8 @@ impl Line {
     }
 
     pub(crate) fn unchecked(manifest: &Manifest, id: LineId, cells: Vec<u8>) -> Self {
-        let tree = LineTree::new(&manifest.cell_domain().hash_chunks::<CELL_BYTES>(&cells));
-        Self { id, side: manifest.context().side, body: Arc::new(Body { cells, tree }) }
+        let side = manifest.context().side;
+        Self { id, side, body: Arc::new(Body::of_cells(side, manifest.cell_domain(), cells)) }
     }
 
     /// Which line this is.
@@ -103,21 +119,29 @@ impl Line {
     /// # Panics
     /// If `index` is not below the grid's side.
     pub fn cell(&self, index: u16) -> &[u8] {
-        &self.body.cells[usize::from(index) * CELL_BYTES..][..CELL_BYTES]
+        self.body.cell(index.into())
     }
 
     /// The first half of the cells, which determines the rest.
     pub fn data(&self) -> &[u8] {
-        &self.body.cells[..self.side.half_line_bytes()]
+        self.prefix(self.side.half_line_bytes())
+    }
+
+    /// The first so many `bytes` of the cells. A column has those of the blob's rows at no cost.
+    ///
+    /// # Panics
+    /// If the line is shorter.
+    pub fn prefix(&self, bytes: usize) -> &[u8] {
+        self.body.prefix(bytes)
     }
 
     /// The root of the line's tree.
     pub fn root(&self) -> Hash {
-        self.body.tree.root()
+        self.body.root()
     }
 
     pub(crate) fn tree(&self) -> &LineTree {
-        &self.body.tree
+        self.body.tree()
     }
 
     /// One cell or an aligned pair, then its path, for [`Manifest::verify`]. Empty unless
@@ -128,7 +152,7 @@ impl Line {
         }
         let mut proven = Vec::with_capacity(self.side.proven_cells_bytes(count));
         (first..first + count).for_each(|index| proven.extend_from_slice(self.cell(index)));
-        self.body.tree.append_path(first.into(), count.into(), &mut proven);
+        self.tree().append_path(first.into(), count.into(), &mut proven);
         proven
     }
 }
@@ -183,10 +207,8 @@ pub fn other_columns<'a>(
             half.extend_from_slice(&cells[usize::from(id.index()) * CELL_BYTES..][..CELL_BYTES]);
         }
     }
-    let passing = halves.into_iter().filter_map(|(id, mut half)| {
-        half.resize(side.half_line_bytes(), 0);
-        Line::from_data(manifest, id, &half).ok()
-    });
+    let passing =
+        halves.into_iter().filter_map(|(id, used)| Line::from_data(manifest, id, &used).ok());
     Ok(passing.collect())
 }
 

@@ -3,6 +3,7 @@
 //! Each node holds all of it (54 KB at the full size), so a cell's proof need only reach its
 //! line's root. A manifest exists only once it has been checked against its commitment.
 
+use std::cell::RefCell;
 use std::fmt;
 
 use crate::code;
@@ -15,6 +16,18 @@ use crate::layout::Layout;
 use crate::memo;
 use crate::pages::{PAGE_SHARD_BYTES, Pages, pages_needed};
 use crate::tree::LineTree;
+
+/// What the columns of the grid with these `roots` of its lines and its fingerprints are checked against.
+struct FingerprintCheck {
+    roots: [Hash; 2],
+    challenge: Challenge,
+    expected: Vec<Fingerprint>,
+}
+
+thread_local! {
+    /// Columns are checked in runs, and working this out takes as long as checking a short one.
+    static LATEST_CHECK: RefCell<Option<FingerprintCheck>> = const { RefCell::new(None) };
+}
 
 /// The roots and fingerprints that a [`Commitment`] commits to.
 #[derive(Clone, PartialEq, Eq)]
@@ -176,13 +189,20 @@ impl Manifest {
     /// Checks that `column` has the fingerprint that the manifest implies for it. `used_cells` are
     /// its cells in the rows that the blob uses.
     pub(crate) fn check_fingerprint(&self, column: Column, used_cells: &[u8]) -> Result<()> {
-        let side = self.context.side;
-        let published = &self.bytes[roots_bytes(side)..];
-        let actual = Challenge::new(side, &self.commitment.lines_root).fingerprint(used_cells);
-        if actual != fingerprint::expected(side, published, column) {
-            return Err(Error::WrongFingerprint);
-        }
-        Ok(())
+        let (side, Commitment { lines_root, fingerprints_root, .. }) =
+            (self.context.side, self.commitment);
+        let roots = [lines_root, fingerprints_root];
+        LATEST_CHECK.with_borrow_mut(|latest| {
+            latest.take_if(|check| check.roots != roots);
+            let check = latest.get_or_insert_with(|| FingerprintCheck {
+                roots,
+                challenge: Challenge::new(side, &lines_root),
+                expected: fingerprint::expected(side, &self.bytes[roots_bytes(side)..]),
+            });
+            let passes =
+                check.challenge.fingerprint(used_cells) == check.expected[usize::from(column.0)];
+            passes.then_some(()).ok_or(Error::WrongFingerprint)
+        })
     }
 }
 

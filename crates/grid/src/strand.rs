@@ -145,7 +145,7 @@ impl StrandLayout {
         shorten(Domain::PIECE.numbered(strand).hash(summary.as_flattened()))
     }
 
-    /// Rebuilds the first half of each of a lane's columns from [`Self::needed`] or more of its
+    /// Rebuilds the used rows of each of a lane's columns from [`Self::needed`] or more of its
     /// pieces, without their paths, each with its strand's index.
     ///
     /// The outcome is only a claim until [`Line::from_data`](crate::Line::from_data) accepts it.
@@ -159,10 +159,9 @@ impl StrandLayout {
         }
         let shards = code::decode(self.needed(), self.piece_bytes(), pieces)?;
         let column = |offset| {
-            let mut data = Vec::with_capacity(self.side.half_line_bytes());
+            let mut data = Vec::with_capacity(self.used_rows * CELL_BYTES);
             let shards = shards.chunks_exact(self.shard_bytes()).skip(offset);
             shards.step_by(self.lane_width).for_each(|shard| data.extend_from_slice(shard));
-            data.resize(self.side.half_line_bytes(), 0);
             data
         };
         Ok((0..self.lane_width).map(column).collect())

@@ -153,7 +153,7 @@ impl Offence {
     }
 }
 
-/// The index of the first of some adjacent columns, and the first half of each.
+/// The index of the first of some adjacent columns, and the used rows of each.
 type Columns = (usize, Vec<Vec<u8>>);
 
 /// Evidence that is being read. Each method takes one part, and checks that it is the builder's.

@@ -198,7 +198,8 @@ fn syncs_for_sure(request: &DiskRequest) -> bool {
 }
 
 fn copying(custody: &Custody) -> Duration {
-    let lines: usize = custody.lines.iter().map(|line| line.data().len()).sum();
+    let lines =
+        custody.lines.len() * custody.manifest.context().side.half() * larkspur_grid::CELL_BYTES;
     Duration::from_nanos((lines + custody.manifest.as_bytes().len()) as u64 * NS_PER_BYTE)
 }
 

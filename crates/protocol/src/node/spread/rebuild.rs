@@ -74,7 +74,7 @@ fn evidence(passed: Custody, lane: Option<&Vec<Chunk>>) -> Evidence {
     Evidence::BadLane { header, manifest, pieces: pieces.collect() }
 }
 
-/// The first half of each column of one lane.
+/// The used rows of each column of one lane.
 fn decode(layout: StrandLayout, pieces: &[Chunk]) -> Vec<Vec<u8>> {
     let pieces = pieces.iter().map(|it| (it.id().1, &it.proven()[..layout.piece_bytes()]));
     layout.decode_lane(pieces).expect("enough distinct pieces have verified")
