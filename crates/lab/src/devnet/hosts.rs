@@ -79,6 +79,17 @@ impl Hosts {
         (1..32).fold(claim(0), |claimed, attempt| claimed.or_else(|_| claim(attempt)))
     }
 
+    /// The host of each node, if a devnet had `count` equal ones for its nodes.
+    pub(crate) fn of_nodes(population: &Population, count: usize) -> Vec<usize> {
+        let hosts =
+            Self(vec![Line { ip: Ipv4Addr::LOCALHOST, port: None, weight: Some(1) }; count]);
+        let mut host_of = vec![0; population.members() as usize];
+        for (host, hand) in hosts.deal(population).into_iter().flatten().enumerate() {
+            hand.iter().filter_map(|who| who.node()).for_each(|node| host_of[node as usize] = host);
+        }
+        host_of
+    }
+
     /// How many hosts there are.
     pub(super) fn count(&self) -> usize {
         self.0.len()

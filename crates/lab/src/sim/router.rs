@@ -16,6 +16,7 @@ use super::calendar::Calendar;
 use super::lock;
 use super::packet::{Packet, owner};
 use super::rack::Rack;
+use crate::devnet::Hosts;
 use crate::population::{Population, Who};
 
 /// With fewer packets than this to deal out, waking other threads costs more than it saves.
@@ -40,8 +41,10 @@ pub(super) struct Router {
     window_ns: u64,
     /// One for each thread.
     calendars: Vec<Sent>,
-    /// The shared network interfaces, if the scenario has any. Nodes are dealt out to them in turn.
+    /// The shared network interfaces, if the scenario has any.
     racks: Vec<Mutex<Rack>>,
+    /// The rack of each node. It is empty if there are no racks.
+    rack_of: Vec<usize>,
 }
 
 /// The packets that one thread has sent. It fills its cache lines, so that threads do not hinder each other.
@@ -54,7 +57,13 @@ impl Router {
         let cities: Vec<u16> =
             population.validators().map(|who| population.city(who) as u16).collect();
         let machines = &population.scenario().machines;
+        let rack_of = match machines.racks {
+            0 => Vec::new(),
+            count if machines.even_racks => Hosts::of_nodes(population, count),
+            count => (0..population.nodes() as usize).map(|node| node % count).collect(),
+        };
         Self {
+            rack_of,
             racks: (0..machines.racks).map(|_| Mutex::new(Rack::new(machines))).collect(),
             nodes: population.nodes(),
             builders: population.builders(),
@@ -147,8 +156,8 @@ pub(super) struct Outbox<'a> {
 impl Outbox<'_> {
     /// Sends a packet with this `payload` to its place, through its receiver's rack if there is one.
     pub(super) fn deliver(&mut self, mut packet: Packet, payload: &[u8]) {
-        let Router { racks, nodes, .. } = self.router;
-        match (packet.place as usize).checked_rem(racks.len()).filter(|_| packet.place < *nodes) {
+        let Router { racks, rack_of, .. } = self.router;
+        match rack_of.get(packet.place as usize).copied() {
             Some(rack) => {
                 packet.bytes = Bytes::copy_from_slice(payload);
                 lock(&racks[rack]).expect(packet);
