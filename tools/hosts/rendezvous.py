@@ -23,14 +23,14 @@ def arguments(description):
     return parser
 
 
-def read_hosts(path):
+def read_hosts(path: str) -> list[str]:
     """The `NAME[:PORT]` of each line."""
     with open(path) as file:
         lines = (line.partition("#")[0].split() for line in file)
         return [words[0] for words in lines if words]
 
 
-def address(host):
+def address(host: str) -> str:
     return socket.gethostbyname(host.partition(":")[0])
 
 
