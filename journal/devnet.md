@@ -33,7 +33,7 @@ inputs 0.5%. The kernel is the cost, and of its parts only the wake-ups are the 
 | at most every 2 ms, each process in its own time (commit 4051d1d) | 44 and 41 ms | 933 and 866 ms |
 | **every 4 ms, all at the same instants** | 34 and 32 ms | 946 and 870 ms |
 
-The tick cannot grow further, because a node paces only 5 ms ahead of its uplink. But a node that is only receiving can
+The tick [has since been removed](a-devnet-that-keeps-time.md). It could not grow further, because a node paces only 5 ms ahead of its uplink. But a node that is only receiving can
 sleep through several ([a-cheap-node.md](a-cheap-node.md)), which came after the figures here.
 
 | Honest node, shaping and records included | Grid 64 | 128 | 256 |

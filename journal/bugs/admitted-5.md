@@ -4,12 +4,12 @@
 
 **Cause.** The builder's one thread read the junk while it seeded.
 
-**Fix.** A builder has since been changed to answer nobody while it seeds. `larkspurd`'s also has a thread that reads the junk, but a devnet's reads through the lab's shaper, and has not.
+**Fix.** A builder answers nobody while it seeds, and another thread reads the junk. `larkspurd` had that first. A devnet's builder now has it too, behind the same
+modelled downlink, and touches its memory before its first slot.
 
-A devnet's builder ran alone at the full size, as the first of two hosts with a weight of 0, under `flooded-builder --local-flood` (real, on ten idle cores, one run). It got 99% of the flood, and seeded 201 MB in its first slot
-and 224 MB in its second. It seeds 226 MB with no flood, and in the lost slots it had seeded 153 and 155. So most of the loss is gone, and a first slot is still 11% short.
-Whether a committee is then on time takes many machines to see. Two earlier tries on busy cores showed nothing.
+Alone at the full size, under `flooded-builder --local-flood`, it seeded 228 MB in each of three first slots, of 229.5 with no flood (real). In the lost slots it had seeded 153 and 155.
+[The runs](../a-devnet-that-keeps-time.md#the-builder). Whether a committee is then on time takes many machines to see. Before the slot the event loop still reads the flood, and its socket drops a third or more.
 
-**Test.** None shows it. `costly_datagrams` floods a real builder, and `flooded-builder` a simulated one, and both pass.
+**Test.** `a_seeding_builders_loop_gets_a_done_and_none_of_the_junk_before_it`.
 
 **Found by.** The project's own records.

@@ -9,7 +9,7 @@
 Two more attempts took honest traffic off the interface, and failed (the same run). With the two cuts in members' pings of [checks-2](checks-2.md), all 17 members missed. So they did when the other nodes also sent no pings
 but those behind their batches, and asked for no rows, which left no such node a way to pass. Colluders still drew 1,800 cells from each node, and the interfaces still dropped 34,000 packets, for 54,000.
 
-**With silence off,** on the default link, 16 of the 17 members held the blob in time (the same run, with the first streams). One miss in 17 is no cure, and the full size was not run.
+**With silence off,** on the default link, 16 of the 17 members held the blob in time (the same run, with the first streams). One miss in 17 is no cure, and at full scale against `ruthless` 26 of 144 did, on interfaces twice as fast ([why](../a-devnet-that-keeps-time.md#what-a-host-must-carry)).
 
 **Test.** `the_deadline_holds_against_the_worst_mix_on_crowded_hosts`, which is marked.
 
