@@ -85,7 +85,9 @@ Nearly all of those packets come within 3.4 s. Without the streams that is 950 a
 | 800 | 13 and 1 | 40,000 | 60,000 |
 
 The worst host sets the p99, so a devnet now gives each host its share of each of its first eight committees. That is the lab's choice of hosts, and no node can tell.
-The figures are means over the busy time, and leave no room for peaks. Against `ruthless` the honest nodes also send 42 GB, which is 250 Mbit/s from each of 400 hosts.
+With 500 interfaces of 90,000 and `even_racks`, **all 144 members were on time** against `ruthless`, with a p99 of 3,386 ms, and 8 honest nodes lacked samples
+(simulated, the same seed, later code with 113 million packets).
+The table has means over the busy time, and leave no room for peaks. Against `ruthless` the honest nodes also send 42 GB, which is 250 Mbit/s from each of 400 hosts.
 The simulator charges a node 216 ms there. A devnet's takes about 1.8 times what is charged, which would keep 1,150 cores busy.
 
 No rule was added for interfaces that carry less. A member cannot hold the blob in fewer than 32,768 datagrams, and colluders choose how many its neighbours get. To stop
