@@ -150,10 +150,12 @@ def scenarios(is_prebuilt: bool) -> Iterator[Step]:
     """Each scenario in each mode.
 
     The program of the test build has debug assertions and overflow checks, and is a quarter slower. It plays a
-    scenario in the modes that its line `# Checked in: MODE...` names.
+    scenario in the modes that its line `# Checked in: MODE...` names, and only its first slot in those that
+    `# One slot in: MODE...` names. Such lines, and marks, may also stand in `scenario-lines/NAME.txt`.
     """
     for path in sorted(Path("scenarios").rglob("*.toml")):
-        source = path.read_text()
+        source, beside = path.read_text(), Path(f"tests/runner/scenario-lines/{path.stem}.txt")
+        source += beside.read_text() if beside.exists() else ""
         scenario, marked = tomllib.loads(source), marks.in_comments(source)
         network = scenario.get("network", {})
         nodes, grid = network.get("nodes", 10_000), network.get("grid", 512)
@@ -170,6 +172,7 @@ def scenarios(is_prebuilt: bool) -> Iterator[Step]:
             program, build = (f"'{suites.TARGET}/debug/larkspur'", SUITES) if is_checked else ('"$LARKSPUR"', RELEASE)
             script = f'out=$(mktemp -d); trap \'rm -rf "$out"\' EXIT; {program} sim "$@" --out "$out"'
             command = ["bash", "-c", script, "sim", str(path), *scale, *flags, "--threads", THREADS]
+            command += ["--slots", "1"] if mode in header(source, "One slot in").split() else []
             own = tuple(mark for mark in marked if mark.mode in ("", mode))
             # The other mode's many short steps are left to fill the processors at the end.
             name, goes_early = f"scenario/{path.stem}/{mode}", mode == "default"
