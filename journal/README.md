@@ -17,6 +17,8 @@ since changed, which [Plain names](names.md) translates.
 - [Column bands are four wide](band-width.md)
 - [Custody follows the network's size](network-size.md)
 - [Stake, and scattered bands](stake.md)
+- [The chain's timing as parameters](timing.md)
+- [128 MiB a slot](largest-grid.md)
 - [The erasure code: our own Reed-Solomon over GF(2^16)](erasure-code.md)
 - [The commitment: Merkle trees and fingerprints](commitment.md)
 
