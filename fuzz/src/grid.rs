@@ -102,8 +102,9 @@ pub fn pieces(input: &[u8]) {
     let halves = layout.decode_lane(pieces.iter().map(|(at, piece)| (*at, &piece[..])));
     for (half, offset) in halves.iter().flatten().zip(0..).filter(|_| all_genuine) {
         let column = LineId::new(Axis::Column, band * layout.lane_width() as u16 + offset);
-        let used_bytes = fixtures.grid.manifest().layout().column_bytes();
-        assert_eq!(half, fixtures.grid.line(column).prefix(used_bytes));
+        let mut padded = half.clone();
+        padded.resize(fixtures.grid.line(column).data().len(), 0);
+        assert_eq!(padded, fixtures.grid.line(column).data());
     }
 }
 
