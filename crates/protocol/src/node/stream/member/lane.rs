@@ -8,7 +8,6 @@ use larkspur_wire::{Time, Validator};
 use rustc_hash::FxHashMap;
 
 use super::source::{End, Source, Standing};
-use super::sources::Sources;
 use super::strands::{StrandSet, Strands};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -28,7 +27,7 @@ pub(super) struct Lane {
     pub index: u8,
     pub stage: Stage,
     /// Its custodians, in ascending order. A lane of the member's own band has none: it is relayed.
-    pub sources: Sources,
+    pub sources: Vec<Source>,
     /// How many different pieces it has, up to those that it needs.
     pub count: usize,
     pub pieces: FxHashMap<u16, Bytes>,
@@ -109,13 +108,12 @@ impl Lane {
     /// `deaf_at` is when the member last had trouble with its own link.
     pub fn review(&mut self, now: Time, deaf_at: Time, strands: &mut Strands) {
         (self.expected, self.leased, self.doubtful) = Default::default();
-        for place in self.sources.active() {
+        for place in 0..self.sources.len() {
             match self.sources[place].review(now, deaf_at) {
                 None => {}
                 Some(Standing::Expected(pieces)) => self.lease(place, pieces, strands),
                 Some(Standing::Over(end)) => self.end_request(now, place, end),
             }
         }
-        self.sources.settle();
     }
 }

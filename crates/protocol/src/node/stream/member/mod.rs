@@ -21,7 +21,6 @@ mod pings;
 mod planner;
 mod rate;
 mod source;
-mod sources;
 mod strands;
 mod trees;
 

@@ -114,7 +114,9 @@ impl Planner<'_> {
         let score = |lane: &Lane| {
             let working = match self.terms.band.lanes().contains(&lane.index) {
                 true => enough,
-                false => lane.sources.worth(),
+                false => {
+                    lane.sources.iter().map(|source| source.worth(HONEST_SHARE_MIN as f32)).sum()
+                }
             };
             match lane.stage {
                 Stage::Gathering => {
