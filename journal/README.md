@@ -21,6 +21,7 @@ since changed, which [Plain names](names.md) translates.
 - [128 MiB a slot](largest-grid.md)
 - [The erasure code: our own Reed-Solomon over GF(2^16)](erasure-code.md)
 - [The commitment: Merkle trees and fingerprints](commitment.md)
+- [The commitment's speed, beside three other libraries](commitment-speed.md)
 
 ## Reaching a verdict
 
@@ -112,6 +113,7 @@ since changed, which [Plain names](names.md) translates.
 ## The lab and the attacks
 
 - [The simulator](simulator.md)
+- [A cheaper simulator](simulator-cost.md)
 - [The devnet: links without root, and power cuts without a power switch](devnet.md)
 - [An hour on the devnet](an-hour-on-the-devnet.md)
 - [Judging a run from its records](checks.md)

@@ -1,0 +1,28 @@
+# The commitment's speed, beside three other libraries
+
+**Problem.** A commitment to 32 MiB took 30 ms on eight cores of a Xeon, where coding and hashing need 9. The aims were 15 ms, and half the time of
+the fastest other library. **The check meets the second. The commitment just misses it, and 15 ms has not been shown.**
+[docs/performance.md](../docs/performance.md#the-commitment) has the comparison.
+
+All times are real, in ms, and are the range of three runs' medians. The machine was an idle AMD EPYC with AVX2, and without AVX-512 or GFNI.
+
+| Design | One thread | Eight |
+|---|---|---|
+| Extend the whole grid, then hash it (`Grid::commit`) | 264 to 284 | 44 to 51, and 35 to 38 in a process that had freed gigabytes before |
+| Keep only the upper right quarter, and hash each column while it is in the cache | 158 to 170 | 35 to 40 |
+| **The same, with its memory kept for the next slot, and four lines gathered at once** (`Grid::of_blob`) | 156 to 169 | 29 to 32 |
+
+An honest builder never reads a cell, so the 128 MiB were written for nothing. The lab reads them all, and a grid now makes them when it is first asked.
+The price is about 33 MiB that a builder keeps between slots. The strands' encoder no longer copies the blob, and makes 1,536 strands in 16 to 19 ms on
+eight threads, or 39 to 42 if the allocator gives it fresh pages.
+
+**What bounds it.** Eight threads are 5.3 times as quick as one. On one core with AVX-512 and GFNI it takes 53 to 67 ms at best, of which coding and
+fingerprints are 41%, hashing 26% and gathering cells 17%. At the same scaling that is 10 to 13 ms on eight (derived). No idle machine of that kind was at
+hand, and one with a load of 66 gave 16 at best. Without GFNI a multiplication takes eight table look-ups, and the 43 fingerprints of each data column take
+nearly twice as many multiplications as the whole code (derived). Karatsuba's method would save a quarter of the look-ups, and was not tried.
+
+The simulator's table still charges a commitment what it cost before, which errs on the slow side.
+
+**What the comparison hides.** The quickest other library, commonware's Reed-Solomon, proves nothing about its encoding to the holder of one shard. Its ZODA
+does, as our fingerprints do, and takes 50 times as long to commit. `celestia-types` codes no square wider than 128 shares, so it got four squares and
+used four threads. `rust_eth_kzg` also makes every cell's proof, which our custodians make from their own lines.

@@ -1,0 +1,48 @@
+# A cheaper simulator
+
+**Problem.** One slot of `hostile-ruthless` at full scale took 1,296 s of CPU and 20 GB: 12 µs for each of 111 million datagrams. Simulations were
+two thirds of CI. The aim was half of that, with every trace hash unchanged. **It was missed: a hostile slot is 1.2 to 1.5 times cheaper.**
+
+All times are real CPU seconds, on a busy AMD EPYC with AVX-512, built with `--profile fast`. Load moves a run by a fifth, so only the pairs that ran
+side by side are good to 5%. Each pair has one trace hash.
+
+| Simulated | Before | After | Memory, GB | Side by side |
+|---|---|---|---|---|
+| `hostile-ruthless`, full scale, one slot cut at 4.1 s | 1,296 | 1,053 | 19.8 to 18.1 | no |
+| `hostile-ruthless --grid 64`, one slot | 53.8 | 35.3 | 0.57 to 0.54 | yes |
+| `attack-late-decoy --grid 64`, silence trusted | 35.8 | 27.1 | 0.73 to 0.64 | yes |
+| `few-300`, one slot, with the memo and the calendar alone | 445 | 294 | 21.9 to 9.7 | no |
+
+Seven more scenarios kept their hashes at grid 16. They have racks, detours, stalls, moves, readers and squatters.
+
+## Where the time went
+
+BLAKE3 had 19% of the full run, allocation and copying 17%, and mailboxes 9%. In `few-300` it was hashing 26%, coding 12% and fresh pages 9%: each node
+has a band of 128 columns, each is a member that streams 32 MiB, and each built the same lines. The rest is some hundred functions that wait for memory.
+A host runs for 5 ms of virtual time, and has left every cache by its next turn.
+
+## What was changed
+
+| Change | Gain |
+|---|---|
+| **A memo** (`grid::memo`). The first node to check a piece, a page, cells, a manifest or a line does so, and others with the same bytes get the result. | With the calendar, 16% to 34%, and over half of `few-300`'s memory. |
+| **A calendar.** Packets and their payloads lie side by side by their window of arrival. Each had taken a lock, a heap and memory of its own. | Not timed alone. |
+| **MACs sixteen at a time,** at a window's end. The packet carries a receipt, which spares its receiver the same hash. | Their share fell from a fifth to 3%. |
+| A count sorts its groups' sizes once. | It fell from 6% to about 2% of `hostile-ruthless --grid 64`. This is not in the table above. |
+
+Every hash is still computed from the real bytes, but once. Bytes that differ in any way are checked for themselves.
+`a_run_with_forgers_is_the_same_when_every_node_computes_every_hash_itself` turns the memo and the receipts off, and compares all records.
+A real node has no memo.
+
+## What lost
+
+| Trial | Result |
+|---|---|
+| MACs in the memo's table | A look-up misses the cache, and the sender's hash remained. |
+| A stack of freed blocks before mimalloc, so that short-lived ones stay in the cache | 3% to 4%, for 200 lines of unsafe code. |
+| A set of a member's active sources, in place of a scan (d7543042) | Nothing at grid 64. The scan's cost had been a pointer to each request. |
+| Running each region for longer than a window, as its distance from the others allows | Not built. A world with round trips of 80 ms has windows seven times as long, and that gained only 30%. |
+| A stand-in for the MAC, as a quick mode | Not built. It could gain 3% now. |
+
+The wrong guess was that the simulator's own structures were the cost. What is left is the nodes' own state, at about 4 µs a datagram with 1,250 nodes
+and 9 with 10,000. No function has over 6%. Fewer datagrams would gain more than anything here.
