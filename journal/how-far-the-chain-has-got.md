@@ -35,12 +35,15 @@ Let the gateway's clock, its client and every reporter be two slots behind. Ther
 **The client has been punctual for a moment.** The old rule gave no wrong 404 then, and this one did as it was first built. That is closed again. The gateway carries its most punctual announcement of the last hour forward by the steady clock,
 and the ledger must reach that time too (`pace.rs`). The inputs are exactly those of [gateway-49](bugs/gateway-49.md), where all is well and two announcements were early. They differ only once the ledger has grown by the lead, so a 404 that comes sooner is wrong in one of the two.
 The wait is therefore the least possible. What was a fault in gateway-49 is that it ended in a 503, and now it ends in the 404.
+A restart forgets that announcement, and so does the end of the hour. The gateway is then in the second case.
 
 **Nothing has ever been punctual.** No design closes this from the inputs that a gateway has:
 
 1. Take a healthy run, in which a get comes at time t for a payload that is first put just after its 404. The design must give that 404, at some time t + w.
 2. Now delay by d, which is over w plus two slots, all that the gateway hears and all its clocks. Have the get come at t + d, after the put was confirmed elsewhere.
 3. The gateway's inputs are the same, and so is its answer.
+
+An independent check attacked this argument, and it held.
 
 A fixed wait w only moves the limit from two slots to w, and costs op-node that much for each of thousands of 404s. Step 2 fails only if the gateway hears from somebody who is not behind, so every other design changes whom it trusts to be current:
 

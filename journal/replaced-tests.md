@@ -419,7 +419,7 @@ It was done by reading, and no test was run. Tests that are new were read only w
 
 | Test | What is less | Judgement |
 |---|---|---|
-| `a_client_that_was_punctual_for_a_moment_prevents_a_wrong_404_...` | It is gone. A gateway whose clock and client are two slots behind, and all of whose reporters are too, denies a confirmed put. One punctual announcement used to prevent that, and `only_a_gateway_that_is_behind_together_with_...` now asserts the wrong 404. | **Weaker.** It demanded the opposite of [gateway-49](bugs/gateway-49.md) on the same inputs. It is a stated assumption, and the histories never draw it. |
+| `a_client_that_was_punctual_for_a_moment_prevents_a_wrong_404_...` | It is gone. A gateway whose clock and client are two slots behind, and all of whose reporters are too, denies a confirmed put. One punctual announcement used to prevent that, and `only_a_gateway_that_is_behind_together_with_...` now asserts the wrong 404. | **Weaker.** It demanded the opposite of [gateway-49](bugs/gateway-49.md) on the same inputs. It has since been [restored](how-far-the-chain-has-got.md#hosts-that-are-all-behind). The test of gateway-49 is weaker in time for that: for an hour a 404 may take as long as the lead. |
 | The tests and cases of a late "available" | They demanded that no record says it. Now the record may, and only the event and the vote must be absent. | **Weaker, by [design](records-and-votes.md).** A client that reads `/verdicts` must go by `vote`. That no crash or backup changes a record is stricter than before. |
 | The older tests of `lab`, `store`'s stories and `keeping`, `flood` and `real_link` | They are as they were, and so trust silence. Most no longer test the default, and nor do the new tests of [custody-53](bugs/custody-53.md). Of the older safety scenarios, none has a control by default that shows that its attack bites. | **A gap.** The default has every scenario, the swarm, `hostile`, the test of determinism and `streamed`. |
 | The other protocol stories, the operator cases and the devnet's tests | They now run with silence off, and a devnet's default downlink is 250 Mbit/s, for 50. Only those that were seen to be about silence still trust it. | **A gap** the other way. Three had been missed (below), and there may be more. |

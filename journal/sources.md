@@ -20,5 +20,9 @@ which gateways with the whole ledger deny. An independent check raised this, and
 
 In `tests/history` a follower derives every batch beside a source that denies, garbles, pads, cuts short and stalls (real, scaled down).
 
-A new follower fetched, checked and kept 200 payloads of 1 MB over loopback, beside a liar. That ran at 64 to 71 MB/s with eight gets at once, and at 14 to 18 MB/s with one (real, three runs each).
-The machine had four times more work than cores, so the goal of 100 MB/s is neither met nor ruled out.
+A new follower fetched, checked and kept 200 payloads of 1 MB from another gateway over loopback, beside a liar (real, three runs each, on 32 shared cores). The goal was 100 MB/s, which one get at a time misses.
+
+| The machine's load average | Eight gets at once, MB/s | One |
+|---|---|---|
+| 56 | 195, 347, 394 | 53, 52, 63 |
+| 127 | 71, 64, 71 | 18, 14, 16 |
