@@ -3,6 +3,7 @@
 With 35% honest no count passes, and only a member that has the whole blob may say "available" without trusting silence. Custodians have
 their columns at about 2.2 s, and a download from then ended at 4.8 to 5.1 s even on a gigabit link. A member gives up at 3.55 s. So it
 takes the *pieces* of half of the lanes from their custodians as those get them. [The specification](../spec/streaming.md) has the rules.
+This entry is of the first design. [A later one](streams-at-their-limit.md) has bitmaps in place of guesses, and newer figures.
 
 Figures are **simulated** at full scale unless labelled: one slot and one seed each, the measured world, links of 25/250 Mbit/s, silence
 ignored, 60% colluding and 5% down. Runs were cut at about 4 s, so they have no audit. A time is the honest members' p99 in ms to a durable

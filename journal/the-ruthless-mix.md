@@ -86,7 +86,7 @@ These have the measured world and the default link, and were cut short near the 
 | The turncoat with the tricks of `worst`, and `drip` | 8105 | 154 of 154 | 2,897 ms |
 
 The small grid misled us twice: it put `drip` above `late`, and no herding above herding. The first mix stays `ruthless`, since it made the most members miss. Its tricks do not add up
-with the turncoat's. Decoys together with it were not run at full scale.
+with the turncoat's. Decoys together with it were not run at full scale. [The mix has since changed](streams-at-their-limit.md#the-strongest-mix).
 
 ## Safety
 

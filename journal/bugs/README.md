@@ -25,7 +25,7 @@ These are suspicions from reading, or things seen once. None has a test that fai
 - A `Streamed` datagram that the network duplicates spends its sender's credit twice, and can displace a true piece. No fuzz target reaches the streams.
 - With skewed clocks, nodes outside the committee can record `unproven` after the deadline: 64 of 687 in `rough` on the default links (simulated, scaled down).
 - A put that is no OP frame, and is refused for a wrong digest, fails the frame behind it (real). A permanent UPnP mapping stays behind when the node's local address changes.
-- Members that [stream](../streaming.md#where-it-stands) have little time to spare at full scale. With strands shown only to them, 2 of 144 missed, and with 6.9 Gbit/s of junk on top of `ruthless`, 40 of 132 (simulated). No scaled-down run shows either.
+- Members that [stream](../streaming.md#where-it-stands) have little time to spare at full scale. With 6.9 Gbit/s of junk on top of `ruthless`, 40 of 132 missed (simulated, before [they asked by bitmaps](../streams-at-their-limit.md)). No scaled-down run shows it.
 - A boot node's report of how far the chain has got is taken on the strength of its discv5 session, which can name any ID. Somebody on the path could forge a report that is behind. A signature by the record's key would close that.
 - In the network of `columns_that_nobody_has_do_not_crowd_out_the_rest_of_their_band`, where half of the columns are left and one node has each, 8 of 200 reads in a row time out after 24 s, with silence trusted or not (a story).
   Each had got only a few cells of one column of the last band from its keeper. The test makes one read, which passes. The cause was not traced.
