@@ -40,6 +40,8 @@ Two were found only by running the scenarios, scaled down to grid 64:
 
 ## Limits
 
+- `late-deadline` misses at full scale: 87% of the committee is on time (simulated). A downlink of 50 Mbit/s carries 53 MB until a member gives up, the
+  blob's pieces alone are 37 MB, and the busiest member took in 52 MB. Before members asked by their custodians' bitmaps, 1% were on time.
 - Custody is counted in slots, so that no clock can delete data. A node therefore cannot take a longer `slot_ms` while shorter slots are in
   custody, and refuses that join. A schedule of timings by slot number would lift this, at the cost of a history that every node must be given.
 - Custody is at most 7,200 slots. Each process keeps their votes in memory, which is 200 MB then, and would be 6 GB for 30 days (derived).
