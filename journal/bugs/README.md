@@ -22,7 +22,6 @@ One file for each bug since 2bef8d9: how it showed, its cause, the fix or what w
 These are suspicions from reading, or things seen once. None has a test that fails.
 
 - A member waits until 2.0 s to stream where the honest alone should make a count. At `colluders_max` = 0.34 in a small network, up to 1.2% of those counts fail (derived).
-- Just above `colluders_max` = 0.35 a member still waits so long, though the roll call no longer takes its count to be sure. One whose count fails then cannot hold a full blob (derived).
 - Colluding landmarks can hold back their pongs from before the slot. A member that is over 170 ms from every honest one then takes its host to be crowded for good, and streams too late (derived).
 - A `Streamed` datagram that the network duplicates spends its sender's credit twice, and can displace a true piece. No fuzz target reaches the streams.
 - With skewed clocks, nodes outside the committee can record `unproven` after the deadline: 64 of 687 in `rough` on the default links (simulated, scaled down).

@@ -16,6 +16,7 @@ use std::time::Duration;
 use larkspur_verdict::{Class, DOWN_MAX, reach};
 use larkspur_wire::{Network, ValidatorSet};
 
+use crate::tuning::roll_call::honest_make_a_count;
 use crate::tuning::stream::{
     COUNT_MARGIN, STARTS_AT_LATEST, STARTS_BY, STARTS_WHEN_CROWDED, SUPPLY_SETTLED,
 };
@@ -44,7 +45,9 @@ impl Start {
         // `reach` takes the share that may be down off those whom a node knows.
         let honest = validators as f64 * (1.0 - colluders - DOWN_MAX).max(0.0) / (1.0 - DOWN_MAX);
         let premises = network.premises(validators, (honest as usize).min(validators - 1));
-        let honest_make_a_count = reach(&premises, Class::Member, network.silence).counted;
+        // That is only the mean case, and a member whose count then fails has no time left to stream.
+        let honest_make_a_count = reach(&premises, Class::Member, network.silence).counted
+            && honest_make_a_count(&premises);
         Self { colluders, honest_make_a_count }
     }
 
@@ -97,6 +100,7 @@ mod tests {
             [waits(0.34, 10_000), waits(0.45, 300), waits(0.6, 10_000)],
             [true, false, false]
         );
+        assert!(!waits(0.36, 10_000), "its count has too little margin to wait for");
     }
 
     #[test]
