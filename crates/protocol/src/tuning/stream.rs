@@ -73,7 +73,7 @@ pub const LAST_PIECES: usize = 24;
 /// The strands whose missing pieces one job computes: about 3 ms of work.
 pub const STRANDS_IN_JOB: usize = 16;
 /// The share of a lane by which a member whose link is full keeps its best lane ahead of the last that it needs.
-/// The lanes then end over about the time that a disk takes to write them.
+/// It is meant to let the disk begin early, and has shown no gain yet: see `journal/streams-at-their-limit.md`.
 pub const STAGGER: f32 = 0.2;
 
 // The member's rate.

@@ -3,7 +3,7 @@
 //! A stream takes its downlink and much of every custodian's uplink, and a slot that a count settles needs
 //! none. But colluders can behave well for as long as they like, so nothing that they say may put the start
 //! off beyond a fixed time. A poor supply brings it forward. Decoys can hide that in a member's own band, so
-//! custodians also report theirs, in their pongs. Colluders who are enough to feign that could cause it too.
+//! custodians also report theirs, in their pongs. A false report starts a stream that is not needed.
 //!
 //! Only congestion at its own end puts it off. That makes a healthy slot look poor and its count slow, and a
 //! stream would then keep the yeses from every node on the host.
