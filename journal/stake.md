@@ -27,6 +27,9 @@ We tried a builder that sees the assignment, and withholds one by one the band t
 
 Both bounds are over the assignment alone, so a builder that sees the polls gains nothing. The price is that a member polls most of the stake, and cannot stop at a sample.
 
+An independent check derived both bounds again, and found one gap. A client that added stakes, and went on drawing its committee by heads, gave cheap keys the seats that other nodes count.
+A node now refuses such a slot.
+
 **Why a set without stakes keeps its bands.** Nodes of two versions would disagree on who keeps what, and an upgrade would lose an hour of custody. Naming stakes is the
 chain's own step, at a slot that all agree on.
 

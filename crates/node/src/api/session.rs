@@ -177,8 +177,8 @@ impl Session {
             "it starts more than a minute from now"
         } else if info.committee.len() > network.committee as usize {
             "its committee is larger than the network's"
-        } else if info.validators.is_staked() && info.committee.len() < network.committee as usize {
-            "its set has stakes, so its committee must list a member once for each of the network's seats"
+        } else if has_wrong_seats(&info, network.committee) {
+            "its set has stakes, so its committee must list the seats that spec/stake.md draws"
         } else if !info.committee.iter().all(|&member| info.validators.contains(member)) {
             "its committee has a member that is not in its validator set"
         } else {
@@ -256,18 +256,39 @@ impl Announcements {
     }
 }
 
+/// Whether the slot's set has stakes, and its `seats` were not drawn by them. Seats that were drawn by
+/// heads would let cheap keys convince the nodes outside the committee.
+fn has_wrong_seats(info: &SlotInfo, seats: u32) -> bool {
+    info.validators.is_staked()
+        && info.committee != info.validators.draw_committee(info.randomness, seats)
+}
+
 #[cfg(test)]
 mod tests {
     use larkspur_chain_view::testing;
-    use larkspur_wire::Time;
-
-    use larkspur_wire::SLOT;
+    use larkspur_wire::{Identity, PublicKey, SLOT, Time, Validator, ValidatorSet};
 
     use super::*;
 
     fn slot(slot: u64, randomness: u8) -> Arc<SlotInfo> {
         let info = testing::slot(slot, Time(0) + SLOT * slot as u32);
         Arc::new(SlotInfo { randomness: [randomness; 32], ..info })
+    }
+
+    #[test]
+    fn a_committee_that_ignores_its_sets_stakes_is_refused() {
+        let member = |number: u8| Identity {
+            validator: Validator(number.into()),
+            key: PublicKey([number; 32]),
+        };
+        let set = ValidatorSet::staked(0, (0..4).map(member).zip([1000, 1, 1, 1])).unwrap();
+        let seated = |committee| SlotInfo {
+            validators: Arc::new(set.clone()),
+            committee,
+            ..SlotInfo::clone(&slot(1, 0))
+        };
+        assert!(has_wrong_seats(&seated(set.numbers().to_vec()), 4));
+        assert!(!has_wrong_seats(&seated(set.draw_committee([0; 32], 4)), 4));
     }
 
     #[test]
