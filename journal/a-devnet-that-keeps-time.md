@@ -55,6 +55,9 @@ The members' sockets dropped 6,000 to 14,000 datagrams in a run. The shaper read
 North America neither does (simulated). A lane has three honest sources here for the 27 of a full network, and we take it that their windows cannot fill so long a path.
 The scenario now has those two regions.
 
+In that form, with the later streams and the stronger `ruthless`, **both members held the blob in all six runs,** which passed every check. The slower one took 3,171, 2,785 and 2,815 ms before
+[short columns](short-columns.md), and 2,785, 2,701 and 2,898 after (real, beside a devnet of five nodes).
+
 ## The builder
 
 A devnet's builder read its floods on its event loop ([admitted-5](bugs/admitted-5.md)), and faulted its memory in during its first slot. It now has the daemon's reading thread, and touches
@@ -89,6 +92,9 @@ With 500 interfaces of 90,000 and `even_racks`, **all 144 members were on time**
 (simulated, the same seed, later code with 113 million packets).
 The table has means over the busy time, and leave no room for peaks. Against `ruthless` the honest nodes also send 42 GB, which is 250 Mbit/s from each of 400 hosts.
 The simulator charges a node 216 ms there. A devnet's takes about 1.8 times what is charged, which would keep 1,150 cores busy.
+
+`tools/hosts/crowd 15 45000` passed `hostile-ruthless --grid 32` in six runs of six, with a p99 of 1,528 to 1,686 ms and no packet dropped by an interface (real, scaled down). That rehearses
+the hosts and the dealing, and not a member's load.
 
 No rule was added for interfaces that carry less. A member cannot hold the blob in fewer than 32,768 datagrams, and colluders choose how many its neighbours get. To stop
 streaming on a crowded host while yeses come might pass `crowded-liar`, but only because its liars go on saying "yes". It was not built.
