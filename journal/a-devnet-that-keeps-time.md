@@ -16,7 +16,7 @@ instant, while the cores idled in between. One that ran a millisecond late set i
 uplink idled. Neither `larkspurd` nor the simulator sleeps like that. The shaper now sleeps by the runtime's `Batching`, as both of those do.
 
 A busy host makes any process late, so the pacer changed too. When it finds that its link has idled, it sends that much further ahead, up to 14 ms, and
-returns to 5 ms as its timers become punctual. A fixed lead of 10 ms was not built: it would make every urgent message wait, and starve the shares of the
+returns to 5 ms as its timers become punctual. That takes a full uplink, so a long lead can last into the next slot. A fixed lead of 10 ms was not built: it would make every urgent message wait, and starve the shares of the
 uplink that are paced 5 ms ahead. On a machine with a load of 40, the old builder had seeded 749 to 882 kB of its 1,176. That may be the
 [lost slot](real-processes.md#a-lost-slot) that was never explained.
 
@@ -53,7 +53,7 @@ The members' sockets dropped 6,000 to 14,000 datagrams in a run. The shaper read
 
 **A second member missed in every one of those runs,** and in the simulator too. With every round trip at 300 ms both miss, and with all nodes in Europe and
 North America neither does (simulated). A lane has three honest sources here for the 27 of a full network, and we take it that their windows cannot fill so long a path.
-The scenario now has those two regions.
+The scenario now has those two regions, and the miss is [verdict-23](bugs/verdict-23.md).
 
 In that form, with the later streams and the stronger `ruthless`, **both members held the blob in all six runs,** which passed every check. The slower one took 3,171, 2,785 and 2,815 ms before
 [short columns](short-columns.md), and 2,785, 2,701 and 2,898 after (real, beside a devnet of five nodes).
