@@ -12,7 +12,7 @@ use larkspur_wire::SlotInfo;
 
 const NAME: &str = "slots-taken";
 const DRAFT: &str = "slots-taken.draft";
-/// How many slots are kept: more than an hour's.
+/// How many slots are kept: far more than can be open at once.
 const KEPT: usize = 320;
 
 /// A builder's record, in its `data_dir`.

@@ -501,3 +501,14 @@ fn no_backup_or_crash_in_a_sync_tells_another_verdict() {
         assert!(restored.is_empty() || restored == told, "{steps} {deadline} {seed}");
     }
 }
+
+#[test]
+fn the_log_keeps_an_hour_of_short_slots() {
+    let mut log = open(&FakeFolder::default()).verdicts;
+    log.set_timing(larkspur_wire::Timing::new(6000, 3000, None, 3600).unwrap());
+    for slot in 0..700 {
+        log.record(yes(slot)).unwrap();
+    }
+    log.execute(DiskRequest::PrepareVerdict);
+    assert_eq!(log.all().unwrap().len(), 620);
+}
