@@ -14,6 +14,8 @@ The node holds both keys meanwhile. In a story of 24 nodes a replacement loses n
 
 **A trap.** A node that lacks its new key must not go on with the old one. Honest peers would not hear it, while colluders still could, which is how to fool a node that trusts silence. It is mute instead, and the check `keys` warns as soon as the set is named.
 
+**Another.** Network keys need not differ, which [let colluders share a seat](bugs/keys-1.md).
+
 **Signing elsewhere.** The node could call a remote signer, but that puts a network call and a second protocol in the daemon. The client has a signer already, so the node emits `unsigned_vote` at the point where it would have signed: after the sync, and
 before the deadline. It is a topic of its own, so an older client never sees a vote without a signature. The client still trusts its node about availability.
 

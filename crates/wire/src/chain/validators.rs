@@ -161,6 +161,11 @@ impl ValidatorSet {
         self
     }
 
+    /// Whether the set names a network key for `number`, and that is not its own key.
+    pub fn has_network_key(&self, number: Validator) -> bool {
+        !self.network_keys.is_empty() && self.network_key(number) != self.named_key(number)
+    }
+
     /// The key that secures the datagrams of a member, or of a builder that the set names. It is the
     /// party's own key unless the set gives it another, which a later set may replace.
     pub fn network_key(&self, number: Validator) -> Option<&PublicKey> {

@@ -8,7 +8,8 @@
 //!
 //! In a set with stakes, each custodian's distance from the starting point is divided by its weight.
 
-use larkspur_wire::{Validator, digest};
+use larkspur_grid::Hash;
+use larkspur_wire::{Validator, ValidatorSet, digest};
 
 use super::chunks::ChunkId;
 use crate::endpoint::Env;
@@ -18,8 +19,19 @@ use crate::peers::Custodians;
 /// The seat that this node and `peer` give each other in this slot.
 pub(super) fn seat(env: &Env, slot: &SlotContext, peer: Validator) -> Option<u32> {
     let secret = env.shared_secret(slot.info.slot, peer)?;
-    let hash = digest("larkspur seat v1", &[&secret, &slot.context.randomness]);
-    Some(u32::from_le_bytes(std::array::from_fn(|index| hash[index])))
+    let pair = [env.me().validator, peer];
+    Some(seat_of(&slot.info.validators, pair, &secret, &slot.context.randomness))
+}
+
+/// The seat of a `pair` that shares `secret`. Many validators can name one network key, and would then
+/// sit in a block that uses up a distributor's rounds. So with such a key their numbers count too.
+fn seat_of(set: &ValidatorSet, mut pair: [Validator; 2], secret: &Hash, randomness: &Hash) -> u32 {
+    pair.sort_unstable();
+    let numbers = pair.map(|party| party.0.to_le_bytes());
+    let has_network_key = pair.iter().any(|&party| set.has_network_key(party));
+    let numbers = if has_network_key { numbers.as_flattened() } else { &[] };
+    let hash = digest("larkspur seat v1", &[secret, randomness, numbers]);
+    u32::from_le_bytes(std::array::from_fn(|index| hash[index]))
 }
 
 /// Where on the circle the rounds of a chunk begin. Multiples of the golden ratio spread a
@@ -52,4 +64,22 @@ pub(super) fn relay(
 /// [crowd](Custodians::crowd) is so many `custodians`.
 pub(super) fn round(seat: u32, chunk: ChunkId, custodians: usize) -> usize {
     ((u64::from(seat.wrapping_sub(start(chunk))) * custodians as u64) >> u32::BITS) as usize
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn validators_that_share_a_network_key_do_not_share_a_seat() {
+        use larkspur_wire::{Identity, PublicKey};
+
+        let party =
+            |number, key| Identity { validator: Validator(number), key: PublicKey([key; 32]) };
+        let set = ValidatorSet::new(0, (0..3).map(|number| party(number, number as u8))).unwrap();
+        let set = set.with_network_keys([party(1, 9), party(2, 9)]);
+        let seat = |pair: [u32; 2]| seat_of(&set, pair.map(Validator), &[7; 32], &[8; 32]);
+        assert_ne!(seat([0, 1]), seat([0, 2]));
+        assert_eq!(seat([0, 1]), seat([1, 0]));
+    }
 }
