@@ -41,14 +41,6 @@ struct Source {
     warned: parking_lot::Mutex<Option<Instant>>,
 }
 
-/// Why the sources gave no payload.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Unfetched {
-    /// Every one of them answered 404.
-    Denied,
-    Failed,
-}
-
 /// The memory for one fetch.
 #[derive(Clone, Copy)]
 pub(super) struct Allowance<'a> {
@@ -93,13 +85,13 @@ impl Sources {
         &self,
         commitment: &Commitment,
         allowance: Allowance<'_>,
-    ) -> Result<Fetched, Unfetched> {
+    ) -> Option<Fetched> {
         let (count, first) = (self.sources.len(), self.preferred.load(Ordering::Relaxed));
         let ask = |number: usize| async move {
             let answer = timeout(TIMEOUT, self.sources[number].fetch(commitment, allowance)).await;
             (number, answer.unwrap_or_else(|_| Err("it is too slow".into())))
         };
-        let (mut asked, mut running, mut why) = (0, FuturesUnordered::new(), Unfetched::Denied);
+        let (mut asked, mut running) = (0, FuturesUnordered::new());
         loop {
             if asked < count {
                 running.push(ask((first + asked) % count));
@@ -108,14 +100,11 @@ impl Sources {
             match timeout(HEDGE_AFTER, running.next()).await {
                 Ok(Some((number, Ok(Some(fetched))))) => {
                     self.preferred.store(number, Ordering::Relaxed);
-                    return Ok(fetched);
+                    return Some(fetched);
                 }
-                Ok(Some((number, Err(cause)))) => {
-                    self.sources[number].warn(&cause);
-                    why = Unfetched::Failed;
-                }
+                Ok(Some((number, Err(cause)))) => self.sources[number].warn(&cause),
                 Ok(Some((_, Ok(None)))) | Err(_) => {}
-                Ok(None) => return Err(why),
+                Ok(None) => return None,
             }
         }
     }

@@ -1,6 +1,7 @@
 //! Answering gets with copies from other gateways, where the ledger or the archive falls short.
 //!
-//! Invariant: a source can turn a refusal into the right bytes, or a 404 into a 503, and nothing else.
+//! Invariant: a source can turn a refusal into bytes with the right digest, and nothing else.
+//! Its 404 counts for nothing.
 
 use bytes::Bytes;
 use larkspur_builder::hash_payload;
@@ -12,7 +13,7 @@ use tokio::time::timeout;
 
 use super::{Finder, GetRefusal, MEMORY_PATIENCE, READ_BYTES_MIN, Result};
 use crate::retrieval::archive::ArchiveError;
-use crate::retrieval::sources::{Allowance, Unfetched};
+use crate::retrieval::sources::Allowance;
 
 impl Finder {
     /// Like [`Finder::get_for`], but what this gateway lacks is fetched from its sources, and kept.
@@ -33,21 +34,18 @@ impl Finder {
             return match own().await {
                 Err(
                     refusal @ (GetRefusal::Archive(_) | GetRefusal::Gap(_) | GetRefusal::Unread),
-                ) => copy.await.map_err(|_| refusal),
+                ) => copy.await.ok_or(refusal),
                 outcome => outcome,
             };
         }
-        let why = match copy.await {
-            Ok(found) => return Ok(found),
-            Err(why) => why,
-        };
+        if let Some(found) = copy.await {
+            return Ok(found);
+        }
         // The ledger denies only from its origin on, and the sources are there for what came before.
         let may_be_earlier =
             matches!(commitment, Commitment::Keccak(_)) && self.ledger.known_origin() > 0;
         match own().await {
-            Err(GetRefusal::Unknown) if may_be_earlier && why == Unfetched::Failed => {
-                Err(GetRefusal::Sources)
-            }
+            Err(GetRefusal::Unknown) if may_be_earlier => Err(GetRefusal::Sources),
             outcome => outcome,
         }
     }
@@ -80,7 +78,7 @@ impl Finder {
         party: Party,
         commitment: &Commitment,
         is_relayed: bool,
-    ) -> Result<(Bytes, Claim), Unfetched> {
+    ) -> Option<(Bytes, Claim)> {
         let (archive, digest) = (&self.ledger.archive, commitment.digest());
         let longest = payload_bytes_max(archive.network.side);
         let length = if let Commitment::Generic(place, _) = commitment {
@@ -92,19 +90,15 @@ impl Finder {
             length.unwrap_or(0).min(longest).max(READ_BYTES_MIN),
             length.unwrap_or(longest).min(longest),
         );
-        let claim = async |bytes| {
-            timeout(MEMORY_PATIENCE, self.memory.claim(party, bytes))
-                .await
-                .map_err(|_| Unfetched::Failed)
-        };
+        let claim =
+            async |bytes| timeout(MEMORY_PATIENCE, self.memory.claim(party, bytes)).await.ok();
         let room = claim(claimed).await?;
         let (bytes, more) = match archive.copy(digest, claimed).await {
             Ok(bytes) if hash_payload(bytes.clone()).await.digest == digest => {
                 let excess = bytes.len().saturating_sub(claimed);
                 (bytes, if excess > 0 { Some(claim(excess).await?) } else { None })
             }
-            // Its sources, which are not asked, may have it.
-            _ if is_relayed => return Err(Unfetched::Failed),
+            _ if is_relayed => return None,
             _ => {
                 let allowance = Allowance { claimed, bytes_max, more: (&self.memory, party) };
                 let fetched = self.ledger.sources.fetch(commitment, allowance).await?;
@@ -114,6 +108,6 @@ impl Finder {
             }
         };
         let has_its_length = length.is_none_or(|length| length == bytes.len());
-        has_its_length.then_some((bytes, more.unwrap_or(room))).ok_or(Unfetched::Failed)
+        has_its_length.then_some((bytes, more.unwrap_or(room)))
     }
 }

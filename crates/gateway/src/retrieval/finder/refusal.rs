@@ -31,7 +31,7 @@ pub enum GetRefusal {
     #[error("the custodians did not deliver the payload in time")]
     Unread,
     #[error(
-        "it may be from before this gateway's ledger, and not all of `archive.sources` have answered"
+        "it may be from before this gateway's ledger, and none of `archive.sources` has given it"
     )]
     Sources,
     #[error("this gateway can neither find the payload nor rule out that it was published: {0}")]
