@@ -42,8 +42,6 @@ impl Timing {
     /// Slots of 12 s that are announced 8 s ahead, a verdict by 4 s, and an hour of custody.
     pub const DEFAULT: Self =
         Self { slot_ms: 12_000, deadline_ms: 4000, notice_ms: 8000, custody_s: 3600 };
-    /// The shortest slot that any chain can have.
-    pub const SLOT_MIN: Duration = Duration::from_millis(2 * PHASE_MS_MIN);
 
     /// The timing with these parameters. With no `notice_ms`, a slot is announced at the deadline of the
     /// slot before it.

@@ -47,3 +47,23 @@ fn a_witness_covers_a_listener_whatever_timing_each_was_given() {
         }
     }
 }
+
+#[test]
+fn a_refusal_gives_the_range_that_the_other_parameters_allow() {
+    let refusal = Timing::new(6000, 5500, None, 3600).unwrap_err().to_string();
+    assert!(
+        refusal.starts_with("deadline_ms is 5500, and must be from 1000 to 5000: "),
+        "{refusal}"
+    );
+}
+
+#[test]
+fn a_part_of_a_slot_counts_as_a_slot() {
+    assert_eq!([24_000, 24_001].map(|span| Timing::DEFAULT.slots_in(ms(span))), [2, 3]);
+}
+
+#[test]
+fn a_listener_whose_clock_is_ahead_leaves_witnesses_most_of_a_short_notice() {
+    let timing = Timing::new(6000, 3000, None, 3600).unwrap();
+    assert_eq!(Start::new(at(-2500), at(-3000), timing).of_listening().start, at(-1125));
+}
