@@ -21,7 +21,8 @@ Times are p99s in ms. None is real.
 | `hostile-worst --silence trust --down-mbit 50` | 3,414, on other seeds | 2,790 | 2,750 | **missed** |
 | All honest nodes' samples in `hostile-*` | about 3,850 | unchanged | 3,300 | **missed** |
 
-These runs precede the move of the streams' latest start from 1.3 to 1.05 s.
+These runs precede the move of the streams' latest start from 1.3 to 1.05 s, and the decoys in `ruthless`. An independent check saw those make a slot look healthy,
+so that a member sends 7,000 to 11,000 polls in vain, where it had sent 2,900.
 
 ## A healthy slot
 
