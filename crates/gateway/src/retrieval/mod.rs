@@ -8,7 +8,7 @@
 //! |---|---|
 //! | `informants` | chooses among the lists of peers |
 //! | `custodians` | runs the protocol's readers |
-//! | `store`, `s3` | reach a folder, or S3 |
+//! | `store`, `s3`, `location` | reach a folder, or S3 |
 //! | `sources` | fetches payloads from other gateways |
 //! | `lane` | bounds the requests to a store in number and time, and notes their failures |
 //! | `record` | what is remembered of a slot, and its encoding |
@@ -39,6 +39,7 @@ mod informants;
 pub mod keeper;
 mod lane;
 pub mod ledger;
+pub mod location;
 mod pace;
 mod receipts;
 mod record;

@@ -19,8 +19,6 @@ use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc};
 
-use super::s3::S3;
-
 /// How long one small request may take, with the store's own retries.
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// The most listings of a folder at once.
@@ -186,25 +184,16 @@ fn sync(folder: &Path) -> io::Result<()> {
     fs::File::open(folder)?.sync_all()
 }
 
-/// Opens the store at `location`. S3's address and keys come from the `AWS_*` variables. A store
-/// that is down is no error here, because a gateway must start and serve without it.
-pub fn open(location: &str, data_dir: &Path) -> Result<Arc<dyn Store>, Failure> {
-    if let Some(path) = location.strip_prefix("s3://") {
-        let text = |text: std::ffi::OsString| text.to_string_lossy().into_owned();
-        let environment = std::env::vars_os().map(|(name, value)| (text(name), text(value)));
-        Ok(Arc::new(S3::open(path, environment)?))
-    } else if location.contains("://") {
-        Err("expected a folder, or s3://BUCKET/PREFIX".into())
-    } else {
-        let root = make_folder(location, data_dir).map_err(|it| format!("{location}: {it}"))?;
-        let files = LocalFileSystem::new_with_prefix(&root)?.with_fsync(true);
-        Ok(Arc::new(Folder {
-            root,
-            files,
-            unsynced: Arc::default(),
-            listings: Arc::new(Semaphore::new(LISTINGS_MAX)),
-        }))
-    }
+/// Opens the store in the folder `location`, which is made if need be.
+pub(super) fn open_folder(location: &str, data_dir: &Path) -> Result<Arc<dyn Store>, Failure> {
+    let root = make_folder(location, data_dir).map_err(|it| format!("{location}: {it}"))?;
+    let files = LocalFileSystem::new_with_prefix(&root)?.with_fsync(true);
+    Ok(Arc::new(Folder {
+        root,
+        files,
+        unsynced: Arc::default(),
+        listings: Arc::new(Semaphore::new(LISTINGS_MAX)),
+    }))
 }
 
 /// Makes an archive's folder, which must outlive `data_dir`: operators wipe that to repair a node.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use larkspur_gateway::retrieval::archive::Archive;
-use larkspur_gateway::retrieval::store;
+use larkspur_gateway::retrieval::location;
 use tokio::runtime::Handle;
 use tokio::task::block_in_place;
 use tokio::time::timeout;
@@ -15,7 +15,7 @@ use crate::error::{InvalidSetting, RunError};
 const TEST_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) fn open(config: &Config) -> Result<Archive, InvalidSetting> {
-    let store = store::open(&config.archive.location, &config.data_dir)
+    let store = location::open(&config.archive.location, &config.data_dir)
         .map_err(|error| InvalidSetting::new("archive.location", error))?;
     Ok(Archive::new(store, config.network.into()))
 }
