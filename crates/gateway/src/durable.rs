@@ -7,26 +7,24 @@
 //! - An acknowledged put has its file, its outcome, or both.
 //! - It fails only once the ledger has shown that no blob took it, unless its cause says otherwise.
 
-pub(crate) mod outbox;
-
 use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_builder::hash_payload;
 use larkspur_http::Party;
-use larkspur_http::ration::Claim;
 use larkspur_rollup::bundle::Payload;
 use larkspur_rollup::commitment::Place;
 use larkspur_rollup::namespace::PutId;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use self::outbox::{FOLDER, Ticket, Unended};
 use crate::FINALITY_MAX;
 use crate::admission::Client;
+use crate::gateway::Gateway;
 use crate::notebook::DRAFT;
+use crate::outbox::{Arrival, FOLDER, Ticket, Unended};
 use crate::publish::Terms;
-use crate::put::{Gateway, REPEATS_WITHIN};
+use crate::put::REPEATS_WITHIN;
 use crate::refusal::PutRefusal;
 use crate::retrieval::archive::ArchiveError;
 use crate::retrieval::archive::outcomes::Outcome;
@@ -55,9 +53,6 @@ pub enum PutStatus {
     /// The gateway has given it up, for this cause.
     Failed(String),
 }
-
-/// A put that has just come, with its share of the bytes that may wait.
-pub(crate) type Arrival = (Ticket, Payload, Claim);
 
 impl Gateway {
     /// Returns once `payload` is on this gateway's disk, unless a recent blob has it already.

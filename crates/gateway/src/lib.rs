@@ -16,9 +16,11 @@
 mod admission;
 mod backlogs;
 mod durable;
+mod gateway;
 pub mod notebook;
 pub mod offer;
 mod order;
+mod outbox;
 mod publish;
 mod put;
 mod quota;
@@ -29,8 +31,8 @@ mod trails;
 
 pub use self::admission::Client;
 pub use self::durable::PutStatus;
+pub use self::gateway::Gateway;
 pub use self::offer::root_cause;
-pub use self::put::Gateway;
 pub use self::quota::Quota;
 pub use self::refusal::PutRefusal;
 pub use self::retrieval::custodians::read_from_custodians;

@@ -14,9 +14,9 @@ use larkspur_rollup::commitment::Place;
 use larkspur_wire::{SlotInfo, Time, Timing};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::durable::outbox::{Ticket, Unended};
+use crate::gateway::Gateway;
 use crate::offer::Answer;
-use crate::put::Gateway;
+use crate::outbox::{Ticket, Unended};
 use crate::refusal::PutRefusal;
 use crate::trails::Trail;
 

@@ -1,34 +1,19 @@
-//! A [`Gateway`], and how it takes on a put whose client waits for the confirmation.
+//! How a [`Gateway`] takes on a put whose client waits for the confirmation.
 
-use std::collections::HashMap;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use larkspur_chain_view::state::NodeState;
 use larkspur_http::Party;
 use larkspur_rollup::bundle::{Digest, Payload, payload_bytes_max};
 use larkspur_rollup::commitment::Place;
-use larkspur_runtime::watch;
-use larkspur_wire::{Network, Time};
-use parking_lot::Mutex;
-use tokio::sync::Notify;
-use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::Clock;
-use super::admission::{Admission, Client};
-use super::durable::Arrival;
-use super::durable::outbox::Outbox;
-use super::offer::Builders;
-use super::order::{InLine, Lines};
+use super::admission::Client;
+use super::gateway::Gateway;
+use super::order::InLine;
 use super::publish::Terms;
 use super::refusal::PutRefusal;
-use super::retrieval::finder::Finder;
-use super::retrieval::keeper::Keeper;
-use super::retrieval::ledger::Ledger;
-use super::retrieval::wanted::Wanted;
-use super::trails::Trails;
 
 /// How old a blob may be, for a put of a payload that it holds to be confirmed from it. Gateways on
 /// other archives then have the other half of its hour to get that payload.
@@ -38,73 +23,7 @@ const RECALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long after a hang-up its quota is saved. A process that was stopping has ended by then.
 const SAVE_HANG_UP_AFTER: Duration = Duration::from_secs(2);
 
-/// A gateway. It works only while its keeper [runs](Keeper::run), and [`Gateway::run_puts`] does.
-pub struct Gateway {
-    pub(crate) network: Network,
-    pub(crate) state: NodeState,
-    pub(crate) clock: Clock,
-    /// The record of the chain's decisions.
-    pub ledger: Arc<Ledger>,
-    /// What confirms puts, and keeps the archive.
-    pub keeper: Arc<Keeper>,
-    /// What answers gets, and makes proofs.
-    pub finder: Finder,
-    pub(crate) admission: Admission,
-    lines: Lines,
-    /// The digests of the puts in progress. Each of those keeps its entry alive.
-    in_progress: Mutex<HashMap<Digest, Weak<()>>>,
-    pub(crate) trails: Trails,
-    /// The start of the last slot in which each client had a payload of over half a blob.
-    pub(crate) last_large: Mutex<HashMap<u64, Time>>,
-    /// Saves the quotas of puts whose clients have hung up. A stop ends it, so the puts that it cuts short are free.
-    late_saves: Mutex<JoinSet<()>>,
-    pub(crate) builders: Arc<dyn Builders>,
-    are_notes_failing: AtomicBool,
-    pub(crate) outbox: Outbox,
-    /// The durable puts that [`Gateway::run_puts`] has yet to take over.
-    pub(crate) arrivals: Mutex<Vec<Arrival>>,
-    pub(crate) has_arrivals: Notify,
-    /// Whether the trails and the outbox have what earlier runs left.
-    pub(crate) is_recalled: watch::Sender<bool>,
-}
-
 impl Gateway {
-    /// A gateway on `ledger`, which archives the payloads of others that are `wanted` too. A
-    /// put waits for `patience` at most.
-    pub fn new(
-        network: Network,
-        ledger: Ledger,
-        builders: Arc<dyn Builders>,
-        clock: Clock,
-        wanted: impl Into<Wanted>,
-        patience: Duration,
-    ) -> Self {
-        let (state, ledger) = (ledger.state.clone(), Arc::new(ledger));
-        let keeper = Arc::new(Keeper::new(ledger.clone(), wanted.into()));
-        let finder = Finder::new(ledger.clone(), keeper.clone(), clock.clone());
-        let admission = Admission::new(network.side, network.timing.slot(), patience);
-        Self {
-            network,
-            state,
-            clock,
-            trails: Trails::new(ledger.notebook.clone()),
-            is_recalled: watch::Sender::new(!ledger.notebook.has_files()),
-            ledger,
-            keeper,
-            finder,
-            admission,
-            lines: Lines::default(),
-            in_progress: Mutex::default(),
-            outbox: Outbox::default(),
-            arrivals: Mutex::default(),
-            has_arrivals: Notify::new(),
-            last_large: Mutex::default(),
-            late_saves: Mutex::default(),
-            builders,
-            are_notes_failing: false.into(),
-        }
-    }
-
     /// The length of the longest payload.
     pub fn payload_bytes_max(&self) -> usize {
         payload_bytes_max(self.network.side)

@@ -19,8 +19,8 @@ use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
 use larkspur_grid::Side;
-use sha3::{Digest as _, Keccak256};
 
+pub use crate::digest::Digest;
 use crate::namespace::{Namespace, PutId};
 
 const MAGIC: [u8; 8] = *b"LARKSPR\x01";
@@ -46,17 +46,6 @@ pub fn charged_bytes(side: Side, bytes: usize) -> usize {
 /// Whether `blob` starts with a table.
 pub fn is_bundle(blob: &[u8]) -> bool {
     Table::count(blob).is_some()
-}
-
-/// The Keccak-256 of a payload, which is how rollups name their data.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Digest(pub [u8; 32]);
-
-impl Digest {
-    /// The digest of `bytes`.
-    pub fn of(bytes: &[u8]) -> Self {
-        Self(Keccak256::digest(bytes).into())
-    }
 }
 
 /// A client's bytes, with their digest.

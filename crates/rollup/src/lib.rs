@@ -6,6 +6,7 @@
 
 pub mod bundle;
 pub mod commitment;
+mod digest;
 pub mod frames;
 pub mod namespace;
 pub mod proof;

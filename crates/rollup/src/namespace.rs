@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::bundle::Digest;
+use crate::digest::Digest;
 
 const MARKER_PREFIX: &[u8; 4] = b"LkNS";
 const NAME_BYTES_MAX: usize = 32 - MARKER_PREFIX.len();

@@ -16,7 +16,7 @@ use larkspur_rollup::namespace::PutId;
 use larkspur_text::json::Decimal;
 use serde_json::{Value, json};
 
-use super::alt_da::{CommitmentInPath, Limits, admit_get};
+use super::limits::{CommitmentInPath, Limits, admit_get};
 use super::payloads::{NamespaceInQuery, Upload, namespace_in};
 
 pub(super) fn routes() -> Router<Arc<Gateway>> {

@@ -21,6 +21,7 @@ mod durable_puts;
 mod evidence;
 pub mod jwt;
 mod lenient;
+pub(crate) mod limits;
 mod namespaces;
 mod notices;
 pub(crate) mod page;

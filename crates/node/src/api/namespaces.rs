@@ -20,7 +20,7 @@ use larkspur_text::json::{Decimal, Hex};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::alt_da::{Limits, admit_get};
+use super::limits::{Limits, admit_get};
 use super::notices::UNBUFFERED;
 
 pub(super) fn routes() -> Router<Arc<Gateway>> {

@@ -12,7 +12,7 @@ use larkspur_rollup::frames::{OP_NODE_FRAME_BYTES_MAX, longest_frame};
 use larkspur_rollup::namespace::Namespace;
 use serde::Deserialize;
 
-use super::alt_da::{Limits, OP_NODE_INPUT_BYTES_MAX};
+use super::limits::{Limits, OP_NODE_INPUT_BYTES_MAX};
 
 #[derive(Deserialize)]
 pub(super) struct PutOptions {

@@ -9,7 +9,7 @@ use larkspur_rollup::frames::OP_NODE_FRAME_BYTES_MAX;
 use larkspur_text::json::Hex;
 use serde::{Deserialize, Serialize};
 
-use crate::api::alt_da::OP_NODE_INPUT_BYTES_MAX;
+use crate::api::limits::OP_NODE_INPUT_BYTES_MAX;
 use crate::error::InvalidSetting;
 
 const NO_ADDRESS: &str = "the record has no IP address or no UDP port; its node must know its own \

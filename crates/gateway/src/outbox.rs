@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use larkspur_rollup::bundle::Digest;
+use larkspur_http::ration::Claim;
+use larkspur_rollup::bundle::{Digest, Payload};
 use larkspur_rollup::namespace::{Namespace, PutId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -36,6 +37,9 @@ impl Ticket {
         (self.client, self.id.namespace, serial)
     }
 }
+
+/// A put that has just come, with its share of the bytes that may wait.
+pub(crate) type Arrival = (Ticket, Payload, Claim);
 
 type InLine = (ClientId, Option<Namespace>, u64);
 
