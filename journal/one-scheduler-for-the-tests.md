@@ -53,6 +53,26 @@ compilers were using too, and the others passed 24 at a time at a load of 50 to 
 - **Reusing a pass while a binary's hash is unchanged.** A run of CI should show that the tests pass, and not that they once did.
 - **More blocks of ports.** 32 cases and one of 256 nodes take about 100 of the 178.
 
+## With a cheaper simulator
+
+These are two whole runs on 32 cores (real), before and after [the simulator's changes](simulator-cost.md). The protocol changed between them too.
+**The 25 minutes are still missed.**
+
+| | Before | At ae9cecda |
+|---|---|---|
+| Steps; minutes | 528; 37.3 | 571; **34.4** |
+| Core-minutes in all | 1,006 | 856 |
+| Scenarios, which are 226 and 248 | 510 | 359 |
+| Rust suites that compute | 245 | 220 |
+| Programs that compute, of which the mutants are 38 and 61 | 128 | 152 |
+| `few-1000` on default settings, in seconds of CPU and of the clock | 3,410; 1,413 | 1,334; 174 |
+| The last scenario on default settings ends at minute | 37 | 21 |
+
+Scenarios on default settings now go first, and a simulation with several threads has a higher priority, because each window waits for its slowest thread.
+They began only at minute 8: the verdict's histories and mutants need no build, and had taken the lane. Link-time optimisation gained those histories 4%.
+
+The reserved cores leave about 615 core-minutes for computing in 25 minutes (derived), and it takes 794. No order of the steps can close that gap.
+
 ## A test in virtual time that still failed at random
 
 A whole run on 8020693f passed 527 of 528 steps. The other was `a_claim_of_nearly_everything_is_not_passed_for_ever_by_smaller_ones`,
