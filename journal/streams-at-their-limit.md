@@ -94,3 +94,22 @@ pieces take under half of the link, because the pace is spent on untried custodi
 
 By 2.8 s bribers still take 0.8 MB of each uplink in relaying and repair. Distributors send 0.25 MB after the lanes are complete, and the manifest takes 0.37.
 Colluders' claims start the rush of samples at about 3.05 s, which then slows any member that is not done.
+
+## All together, on fresh seeds
+
+Simulated at full scale on ae9cecda, with default settings, the measured world, one slot and one seed each. The whole runs passed every check.
+A cut run cannot show `retrievable`. "Before" is 06546123, on other seeds, and its `ruthless` was weaker.
+
+| Scenario | Seed | Members on time | Committee p99, ms | Before | Honest nodes with their samples |
+|---|---|---|---|---|---|
+| `calm` | 7106 | 400 of 400 | 1,105 | 1,437 | 100% |
+| `crowded-calm` | 7107 | 400 of 400 | 2,348 | | 100% |
+| `bft` | 7111 | 234 of 234 | 1,469 | | 100% |
+| `bft-1000` | 7110 | 190 of 190 | 2,147 | | 100% |
+| `hostile-silent` | 7105 | 133 of 133 | 2,611 | 2,660 | 100% |
+| `deny-most` | 7103 | 137 of 137 | 2,882 | 3,272 | 100% |
+| `hostile-liar` | 7104 | 135 of 135 | 2,968 | 3,306 | 100% |
+| `hostile-flood`, cut at 4.1 s | 7102 | 144 of 144 | 3,044 | 3,527 | 98.97%, where it was 99.7% |
+| `hostile-ruthless` | 7101 | 149 of 149 | **3,269** | 3,262 | 99.77% |
+
+Nobody was fooled in `staked-victims` (7108), `victims` (7109) or `eclipse` (7112), each cut at 4.1 s.
