@@ -59,3 +59,13 @@ uplinks for 25 Mbit/s, or for the least that a node of that set accepts.
 ## A lead of the randomness has no default
 
 `randomness_lead_s` was 4 by default, which is wrong for a chain that takes its randomness from an earlier epoch. Only silence rests on it, and a network must now ask for silence, so a node that trusts it refuses to start without that key.
+
+## `eclipse` had passed by luck where silence is trusted
+
+On ae9cecda the scenario fooled one victim under `--silence trust`, where it had fooled none. An independent check ran both programs. With either,
+all nine victims passed the roll call on silence, which is the mode's stated weakness. Before, each had merely lacked 1 to 26 samples, and node 894 just one.
+Asking more custodians (3881ca3e) probably brought that one; we did not bisect. A revert would only have hidden it again.
+
+So the step was wrong, and is now marked to fail in just this way: one node, on `silence`, with every other check passing. The check noted that the
+expected failure of `retrievable` could hide a false confirmation, so `an_eclipse_fools_its_victim_only_where_silence_is_trusted` now asserts that there is none.
+On default settings the scenario is unchanged, and fools nobody.

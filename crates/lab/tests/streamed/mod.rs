@@ -102,7 +102,10 @@ fn an_eclipse_fools_its_victim_only_where_silence_is_trusted() {
     assert_eq!(passes(eclipse(Silence::Ignore)).false_available, 0);
     assert_eq!(without_roll_call(eclipse(Silence::Ignore)).summary.false_available, 1);
     let (trusting, mut grounds) = (simulate(eclipse(Silence::Trust)), Vec::new());
-    watch(&trusting, |slot| grounds.extend(slot.honest().filter_map(|node| node.ground())));
+    watch(&trusting, |slot| {
+        grounds.extend(slot.honest().filter_map(|node| node.ground()));
+        assert!(slot.honest().all(|node| node.confirmed_ms().is_none()));
+    });
     assert_eq!(grounds, [Ground::Silence]);
 }
 
