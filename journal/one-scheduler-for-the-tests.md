@@ -81,3 +81,9 @@ Beside eight parties, the large claim waits for the present round and two more, 
 its branches in a random order, and so decided both who came first and whether the grant or the timeout won the last instant.
 The test is now `biased`, with the same limit and twelve moments of arrival, and passed 400 of 400. The other unit suites of the crates
 with I/O were then run 14 to 100 times each on a busy machine, without their histories, and none failed.
+
+## A process's number is not its identity
+
+On f3242385, `nodes_that_lose_power_as_they_vote_never_change_their_verdicts` found one of its devnet's numbers still in use after the end.
+The supervisor waits for every member, so the number was almost surely another process's. A whole run starts about 1,700 processes and threads
+a second, and 32,768 numbers then come round in 20 s. The tests now know their own processes by the working folder.

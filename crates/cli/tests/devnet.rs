@@ -8,6 +8,7 @@ use std::thread;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde_json::Value;
+use tempfile::TempDir;
 
 const SMALL: &str = "slots = 2
 network = { nodes = 48, grid = 16, committee = 16, samples = 20 }
@@ -23,7 +24,7 @@ fn larkspur(folder: &Path, arguments: &str) -> Command {
     command
 }
 
-fn folder_with(scenario: &str) -> tempfile::TempDir {
+fn folder_with(scenario: &str) -> TempDir {
     let folder = tempfile::tempdir().unwrap();
     fs::write(folder.path().join("s.toml"), scenario).unwrap();
     folder
@@ -43,9 +44,11 @@ fn pids(out: &Path) -> Vec<u64> {
     info["pids"].as_object().unwrap().values().map(|pid| pid.as_u64().unwrap()).collect()
 }
 
-/// An orphan that nobody has waited for has an entry, but no command line.
-fn runs(pid: &u64) -> bool {
-    fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|line| !line.is_empty())
+/// Whether `pid` is a live process of the devnet that was started in `folder`. A busy machine gives
+/// a dead one's number to another within seconds, and an orphan that has ended has no working folder.
+fn runs(pid: &u64, folder: &TempDir) -> bool {
+    let folder = folder.path().canonicalize().unwrap();
+    fs::read_link(format!("/proc/{pid}/cwd")).is_ok_and(|cwd| cwd.starts_with(folder))
 }
 
 fn assert_safe(out: &Path) {
@@ -73,7 +76,7 @@ fn nodes_that_lose_power_as_they_vote_never_change_their_verdicts() {
     let out = folder.path().join("out");
     assert_safe(&out);
     assert!(verdicts(&out) > 48);
-    assert!(!pids(&out).iter().any(runs));
+    assert!(!pids(&out).iter().any(|pid| runs(pid, &folder)));
 }
 
 #[test]
@@ -106,11 +109,11 @@ fn no_process_outlives_its_supervisor() {
         let mut devnet =
             larkspur(folder.path(), "devnet s.toml --out out --slots 0").spawn().unwrap();
         let pids = pids(&folder.path().join("out"));
-        assert!(pids.len() >= 49 && pids.iter().all(runs));
+        assert!(pids.len() >= 49 && pids.iter().all(|pid| runs(pid, &folder)));
         let kill = format!("kill {signal} {}", devnet.id());
         Command::new("sh").args(["-c", &kill]).status().unwrap();
         devnet.wait().unwrap();
-        wait_for(|| (!pids.iter().any(runs)).then_some(()));
+        wait_for(|| (!pids.iter().any(|pid| runs(pid, &folder))).then_some(()));
     }
 }
 
@@ -130,7 +133,7 @@ fn a_host_that_is_started_again_carries_on_from_its_disks() {
     wait_for(|| fs::read_to_string(&lab_journal).ok().filter(|text| text.contains("roster")));
     second.kill().and_then(|()| second.wait()).unwrap();
     let before = pids(&folder.path().join("1"));
-    wait_for(|| (!before.iter().any(runs)).then_some(()));
+    wait_for(|| (!before.iter().any(|pid| runs(pid, &folder))).then_some(()));
     host(1).wait().and_then(|_| first.wait()).unwrap();
 
     larkspur(folder.path(), "check 0 1 --removed-hosts 1@5s-30s --out .").status().unwrap();
