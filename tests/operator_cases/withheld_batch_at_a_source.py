@@ -1,7 +1,5 @@
 """A follower's ledger begins late. Its only source denies everything but a batch that was never published."""
 
-# known bug gateway-77: FAILED: the follower does not serve it
-
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 

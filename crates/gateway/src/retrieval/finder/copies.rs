@@ -1,6 +1,6 @@
 //! Answering gets with copies from other gateways, where the ledger or the archive falls short.
 //!
-//! Invariant: a source can turn a refusal into bytes with the right digest, and nothing else.
+//! Invariant: a source is asked only for a payload that this gateway's own archive shows to be published.
 //! Its 404 counts for nothing.
 
 use bytes::Bytes;
@@ -12,7 +12,6 @@ use larkspur_rollup::commitment::Commitment;
 use tokio::time::timeout;
 
 use super::{Finder, GetRefusal, MEMORY_PATIENCE, READ_BYTES_MIN, Result};
-use crate::retrieval::archive::ArchiveError;
 use crate::retrieval::sources::Allowance;
 
 impl Finder {
@@ -24,52 +23,46 @@ impl Finder {
         commitment: &Commitment,
         is_relayed: bool,
     ) -> Result<(Bytes, Claim)> {
-        let own = || Box::pin(self.get_for(party, commitment));
+        let own = Box::pin(self.get_for(party, commitment)).await;
         if self.ledger.sources.is_empty() {
-            return own().await;
-        }
-        let copy = Box::pin(self.copy(party, commitment, is_relayed));
-        // A search of the ledger waits for its gaps to close, which a rollup that syncs cannot afford for each batch.
-        if !self.may_be_beyond_the_ledger(commitment).await {
-            return match own().await {
-                Err(
-                    refusal @ (GetRefusal::Archive(_) | GetRefusal::Gap(_) | GetRefusal::Unread),
-                ) => copy.await.ok_or(refusal),
-                outcome => outcome,
-            };
-        }
-        if let Some(found) = copy.await {
-            return Ok(found);
+            return own;
         }
         // The ledger denies only from its origin on, and the sources are there for what came before.
         let may_be_earlier =
             matches!(commitment, Commitment::Keccak(_)) && self.ledger.known_origin() > 0;
-        match own().await {
+        match own {
             Err(GetRefusal::Unknown) if may_be_earlier => Err(GetRefusal::Sources),
+            Err(refusal @ (GetRefusal::Archive(_) | GetRefusal::Unread))
+                if self.is_published(commitment).await =>
+            {
+                Box::pin(self.copy(party, commitment, is_relayed)).await.ok_or(refusal)
+            }
             outcome => outcome,
         }
     }
 
-    /// Whether the payload may be in an earlier slot of which the ledger has no record.
-    async fn may_be_beyond_the_ledger(&self, commitment: &Commitment) -> bool {
-        let latest = self.ledger.latest_decided().unwrap_or(u64::MAX);
-        match commitment {
-            Commitment::Generic(place, _) => {
-                let is_settled = self.ledger.catalogue.borrow().is_settled(place.slot);
-                !is_settled
-                    && place.slot < latest
-                    && self.ledger.archive.record(place.slot).await == Err(ArchiveError::Missing)
+    /// Whether this archive shows that an accepted blob has the payload where its table lists it.
+    async fn is_published(&self, commitment: &Commitment) -> bool {
+        let (archive, digest) = (&self.ledger.archive, commitment.digest());
+        let archived = archive.slot_of(digest).await.ok();
+        let slots: Vec<_> = match commitment {
+            Commitment::Generic(place, _) => vec![place.slot],
+            Commitment::Keccak(_) => {
+                self.ledger.catalogue.borrow().index.search(digest).chain(archived).collect()
             }
-            Commitment::Keccak(digest) => {
-                (self.ledger.origin().await != Ok(0)
-                    || self.ledger.gaps().iter().any(|gap| *gap.start() < latest))
-                    && self
-                        .keeper
-                        .recent_listing((*digest).into(), std::time::Duration::MAX)
-                        .is_none()
-                    && !self.is_archived(*digest).await
+        };
+        for slot in slots {
+            if let Ok(record) = archive.record(slot).await
+                && let (Some(place), Some(listing)) = (record.place_of(digest), &record.blob)
+                && [Commitment::Keccak(digest), Commitment::Generic(place, digest)]
+                    .contains(commitment)
+                && (archived == Some(slot)
+                    || archive.audit(slot, listing).await.is_ok_and(|lies| !lies.contains(&digest)))
+            {
+                return true;
             }
         }
+        false
     }
 
     /// The archive's copy of the payload, which is first fetched if it is missing or damaged.
