@@ -13,7 +13,7 @@ use crate::refusal::Refusal;
 use crate::term::{Term, TermId};
 use crate::tree::{Hash, keccak};
 
-/// The compiled contract. `npm run build` in `contracts` writes it, and a test fails if it is stale.
+/// The compiled contract. `contracts/build` writes it, and a test fails if it is stale.
 const CODE: &str = include_str!("Settlement.hex");
 
 /// What the contract keeps of its newest term.

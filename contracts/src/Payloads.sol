@@ -1,0 +1,73 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {Malformed, WrongRoot} from "./Errors.sol";
+import {Tree} from "./Tree.sol";
+
+/// @title The proof of a payload, and the opening of 32 bytes of it.
+/// @dev A proof is a listing, its index and its siblings. A listing is the slot (8 bytes), the header's ID (32),
+/// the offset (4), the length (4), the digest (32) and the root of the chunks (32).
+library Payloads {
+    uint256 private constant LISTING_BYTES = 112;
+    uint256 private constant FIRST_SIBLING = LISTING_BYTES + 2;
+    uint256 private constant DEPTH_MAX = 11;
+    uint256 private constant CHUNK_BYTES = 128;
+
+    /// Whether `proof` has a proof's form, which all other functions here assume. It never reverts.
+    function isWellFormed(bytes calldata proof) internal pure returns (bool) {
+        if (proof.length < FIRST_SIBLING || (proof.length - FIRST_SIBLING) % 32 != 0) return false;
+        uint256 depth = (proof.length - FIRST_SIBLING) / 32;
+        return depth <= DEPTH_MAX && index(proof) >> depth == 0;
+    }
+
+    function slot(bytes calldata proof) internal pure returns (uint64) {
+        return uint64(bytes8(proof));
+    }
+
+    function digest(bytes calldata proof) internal pure returns (bytes32) {
+        return bytes32(proof[48:80]);
+    }
+
+    /// The root to which `proof` leads.
+    function root(bytes calldata proof) internal pure returns (bytes32 hash) {
+        hash = Tree.leaf(Tree.LISTING, proof[:LISTING_BYTES]);
+        uint256 position = index(proof);
+        for (proof = proof[FIRST_SIBLING:]; proof.length > 0; proof = proof[32:]) {
+            hash = Tree.parent(position, hash, bytes32(proof));
+            position /= 2;
+        }
+    }
+
+    /// Up to 32 bytes of the payload at `offset`. `opening` is the chunks that have them, and their siblings.
+    function read(bytes calldata proof, uint256 offset, bytes calldata opening) internal pure returns (bytes calldata) {
+        uint256 length = uint32(bytes4(proof[44:48]));
+        if (offset >= length) {
+            require(opening.length == 0, Malformed());
+            return opening;
+        }
+        uint256 end = min(offset + 32, length);
+        uint256 start = offset - (offset % CHUNK_BYTES);
+        uint256 shown = min(chunks(end) * CHUNK_BYTES, length) - start;
+        require(opening.length >= shown && (opening.length - shown) % 32 == 0, Malformed());
+
+        Tree.Node[] memory leaves = new Tree.Node[](chunks(shown));
+        for (uint256 i = 0; i < leaves.length; ++i) {
+            bytes calldata chunk = opening[i * CHUNK_BYTES:min((i + 1) * CHUNK_BYTES, shown)];
+            leaves[i] = Tree.Node(start / CHUNK_BYTES + i, Tree.leaf(Tree.CHUNK, chunk));
+        }
+        require(Tree.proves(bytes32(proof[80:]), chunks(length), leaves, opening[shown:]), WrongRoot());
+        return opening[offset - start:end - start];
+    }
+
+    function index(bytes calldata proof) private pure returns (uint256) {
+        return uint16(bytes2(proof[LISTING_BYTES:]));
+    }
+
+    function chunks(uint256 length) private pure returns (uint256) {
+        return (length + CHUNK_BYTES - 1) / CHUNK_BYTES;
+    }
+
+    function min(uint256 one, uint256 other) private pure returns (uint256) {
+        return one < other ? one : other;
+    }
+}
