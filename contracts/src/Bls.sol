@@ -8,7 +8,7 @@ import {WrongSignature} from "./Errors.sol";
 /// precompiles' form, with 64 bytes, and with the two halves of a coordinate of G2 the other way round.
 library Bls {
     address private constant MODEXP = address(0x05);
-    address private constant G1_ADD = address(0x0b);
+    uint160 private constant G1_ADD = 0x0b;
     address private constant G2_ADD = address(0x0d);
     address private constant PAIRING = address(0x0f);
     address private constant MAP_TO_G2 = address(0x11);
@@ -35,8 +35,20 @@ library Bls {
         }
     }
 
-    function add(bytes memory point, bytes calldata key) internal view returns (bytes memory) {
-        return run(G1_ADD, bytes.concat(point, PAD, key[:48], PAD, key[48:]));
+    /// Adds `key` to `point`, in place.
+    function addTo(bytes memory point, bytes calldata key) internal view {
+        bool succeeded;
+        assembly ("memory-safe") {
+            let free := mload(0x40)
+            mcopy(free, add(point, 32), 128)
+            mstore(add(free, 128), 0)
+            calldatacopy(add(free, 144), key.offset, 48)
+            mstore(add(free, 192), 0)
+            calldatacopy(add(free, 208), add(key.offset, 48), 48)
+            succeeded := staticcall(gas(), G1_ADD, free, 256, add(point, 32), 128)
+            succeeded := and(succeeded, eq(returndatasize(), 128))
+        }
+        require(succeeded, WrongSignature());
     }
 
     /// Reverts unless `signature` is on `message`, by the key whose negative is `negatedKey`.

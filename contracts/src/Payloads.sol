@@ -28,14 +28,12 @@ library Payloads {
         return bytes32(proof[48:80]);
     }
 
-    /// The root to which `proof` leads.
-    function root(bytes calldata proof) internal pure returns (bytes32 hash) {
-        hash = Tree.leaf(Tree.LISTING, proof[:LISTING_BYTES]);
-        uint256 position = index(proof);
-        for (proof = proof[FIRST_SIBLING:]; proof.length > 0; proof = proof[32:]) {
-            hash = Tree.parent(position, hash, bytes32(proof));
-            position /= 2;
-        }
+    /// Whether `proof` leads to `root`.
+    function leadsTo(bytes calldata proof, bytes32 root) internal pure returns (bool) {
+        uint256[] memory leaf = new uint256[](2);
+        (leaf[0], leaf[1]) = (index(proof), Tree.leaf(Tree.LISTING, proof[:LISTING_BYTES]));
+        bytes calldata siblings = proof[FIRST_SIBLING:];
+        return Tree.proves(root, 1 << (siblings.length / 32), leaf, siblings);
     }
 
     /// Up to 32 bytes of the payload at `offset`. `opening` is the chunks that have them, and their siblings.
@@ -50,10 +48,10 @@ library Payloads {
         uint256 shown = min(chunks(end) * CHUNK_BYTES, length) - start;
         require(opening.length >= shown && (opening.length - shown) % 32 == 0, Malformed());
 
-        Tree.Node[] memory leaves = new Tree.Node[](chunks(shown));
-        for (uint256 i = 0; i < leaves.length; ++i) {
+        uint256[] memory leaves = new uint256[](2 * chunks(shown));
+        for (uint256 i = 0; 2 * i < leaves.length; ++i) {
             bytes calldata chunk = opening[i * CHUNK_BYTES:min((i + 1) * CHUNK_BYTES, shown)];
-            leaves[i] = Tree.Node(start / CHUNK_BYTES + i, Tree.leaf(Tree.CHUNK, chunk));
+            (leaves[2 * i], leaves[2 * i + 1]) = (start / CHUNK_BYTES + i, Tree.leaf(Tree.CHUNK, chunk));
         }
         require(Tree.proves(bytes32(proof[80:]), chunks(length), leaves, opening[shown:]), WrongRoot());
         return opening[offset - start:end - start];

@@ -108,7 +108,7 @@ contract Settlement {
 
     /// No hash is zero, so nothing is proven in a slot that has no root or no payloads.
     function isProven(bytes calldata proof) private view returns (bool) {
-        return Payloads.isWellFormed(proof) && Payloads.root(proof) == receipt[Payloads.slot(proof)].root;
+        return Payloads.isWellFormed(proof) && Payloads.leadsTo(proof, receipt[Payloads.slot(proof)].root);
     }
 
     /// Nobody knows the anchor before the relay, so a certificate that was invalid when it was posted stays so.

@@ -41,29 +41,46 @@ library Terms {
     /// Reverts unless the `end` of a certificate shows that over five sixths of `term` signed `message`.
     function requireQuorum(bytes calldata term, bytes32 message, bytes calldata end) internal view {
         (bytes calldata signature, bytes calldata absentees, bytes calldata siblings) = split(end);
-        requireMembers(term, absentees, siblings);
-
-        uint256 weight = uint64(bytes8(term[66:74]));
-        bytes memory negatedKey = Bls.negate(term[106:]);
-        for (; absentees.length > 0; absentees = absentees[ABSENTEE_BYTES:]) {
-            weight -= uint64(bytes8(absentees[2:10]));
-            negatedKey = Bls.add(negatedKey, absentees[10:ABSENTEE_BYTES]);
-        }
+        uint256 keyedWeight = uint64(bytes8(term[66:74]));
+        uint256 weight = keyedWeight - provenWeight(term, absentees, siblings);
         uint256 totalWeight = uint64(bytes8(term[58:66]));
         require(6 * weight > 5 * totalWeight, NoQuorum());
+
+        bytes memory negatedKey = Bls.negate(term[106:]);
+        for (uint256 i = 0; i < absentees.length / ABSENTEE_BYTES; ++i) {
+            Bls.addTo(negatedKey, absenteeAt(absentees, i)[10:]);
+        }
         Bls.verify(negatedKey, message, signature);
     }
 
-    /// Were an absentee named twice, or from outside the tree, a forger could steer the key.
-    function requireMembers(bytes calldata term, bytes calldata absentees, bytes calldata siblings) private pure {
+    /// The weight of `absentees`. Were one named twice, or from outside the tree, a forger could steer the key.
+    function provenWeight(
+        bytes calldata term,
+        bytes calldata absentees,
+        bytes calldata siblings
+    ) private pure returns (uint256 weight) {
         (uint256 count, bytes32 signersRoot) = (uint16(bytes2(term[56:58])), bytes32(term[74:106]));
-        Tree.Node[] memory leaves = new Tree.Node[](absentees.length / ABSENTEE_BYTES);
-        for (uint256 i = 0; i < leaves.length; ++i) {
-            uint256 index = uint16(bytes2(absentees));
-            require(index < count && (i == 0 || leaves[i - 1].index < index), Malformed());
-            leaves[i] = Tree.Node(index, Tree.leaf(Tree.SIGNER, absentees[:ABSENTEE_BYTES]));
-            absentees = absentees[ABSENTEE_BYTES:];
+        uint256[] memory leaves = new uint256[](2 * (absentees.length / ABSENTEE_BYTES));
+        uint256 lowest = 0;
+        // There are under 2^16 absentees, each with a weight under 2^64.
+        unchecked {
+            for (uint256 i = 0; 2 * i < leaves.length; ++i) {
+                bytes calldata absentee = absenteeAt(absentees, i);
+                uint256 index = uint16(bytes2(absentee));
+                require(lowest <= index && index < count, Malformed());
+                lowest = index + 1;
+                (leaves[2 * i], leaves[2 * i + 1]) = (index, Tree.leaf(Tree.SIGNER, absentee));
+                weight += uint64(bytes8(absentee[2:]));
+            }
         }
         require(Tree.proves(signersRoot, count, leaves, siblings), WrongRoot());
+    }
+
+    /// The absentee number `i`, which the caller knows to be there.
+    function absenteeAt(bytes calldata absentees, uint256 i) private pure returns (bytes calldata absentee) {
+        assembly ("memory-safe") {
+            absentee.offset := add(absentees.offset, mul(i, ABSENTEE_BYTES))
+            absentee.length := ABSENTEE_BYTES
+        }
     }
 }

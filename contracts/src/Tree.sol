@@ -8,12 +8,7 @@ library Tree {
     bytes1 internal constant LISTING = 0x02;
     bytes1 internal constant CHUNK = 0x03;
 
-    struct Node {
-        uint256 index;
-        bytes32 hash;
-    }
-
-    function leaf(bytes1 kind, bytes calldata content) internal pure returns (bytes32 hash) {
+    function leaf(bytes1 kind, bytes calldata content) internal pure returns (uint256 hash) {
         assembly ("memory-safe") {
             let free := mload(0x40)
             mstore(free, kind)
@@ -22,51 +17,52 @@ library Tree {
         }
     }
 
-    /// The parent of the node `own`, which is at `index` in its level, and its sibling `other`.
-    function parent(uint256 index, bytes32 own, bytes32 other) internal pure returns (bytes32 hash) {
-        if (index & 1 == 1) (own, other) = (other, own);
-        assembly ("memory-safe") {
-            let free := mload(0x40)
-            mstore8(free, 0)
-            mstore(add(free, 1), own)
-            mstore(add(free, 33), other)
-            hash := keccak256(free, 65)
-        }
-    }
-
     /// Whether `nodes` are leaves of the tree with this `root` and `count` leaves, by exactly these `siblings`.
-    /// @dev The indexes must be strictly ascending, and below `count`. The nodes are overwritten.
+    /// @dev `nodes` has each leaf's index and then its hash, and is overwritten. The indexes must be strictly
+    /// ascending, and below `count`. In plain Solidity the checks of bounds cost more than the hashes.
     function proves(
         bytes32 root,
         uint256 count,
-        Node[] memory nodes,
+        uint256[] memory nodes,
         bytes calldata siblings
     ) internal pure returns (bool) {
-        // Every number here is bounded by the length of the calldata, or by `count`.
-        unchecked {
-            uint256 known = nodes.length;
-            uint256 used = 0;
-            for (; count > 1; count = (count + 1) / 2) {
-                uint256 above = 0;
-                for (uint256 i = 0; i < known; ++i) {
-                    Node memory node = nodes[i];
-                    bytes32 other;
-                    if (i + 1 < known && nodes[i + 1].index == node.index ^ 1) {
-                        other = nodes[++i].hash;
-                    } else {
+        uint256 used = 0;
+        assembly ("memory-safe") {
+            // A parent is the hash of 65 bytes here: a zero, the left child and the right.
+            let pair := mload(0x40)
+            mstore8(pair, 0)
+            let first := add(nodes, 32)
+            let end := add(first, mul(32, mload(nodes)))
+            for {} gt(count, 1) {
+                count := shr(1, add(count, 1))
+            } {
+                // Each level's nodes are written over those of the level below.
+                let above := first
+                for {
+                    let node := first
+                } lt(node, end) {
+                    above := add(above, 64)
+                } {
+                    let index := mload(node)
+                    let side := mul(32, and(index, 1))
+                    mstore(add(add(pair, 1), side), mload(add(node, 32)))
+                    node := add(node, 64)
+                    switch and(lt(node, end), eq(mload(node), xor(index, 1)))
+                    case 0 {
                         // A read past the end of `siblings` is refused below.
-                        assembly ("memory-safe") {
-                            other := calldataload(add(siblings.offset, used))
-                        }
-                        used += 32;
+                        mstore(sub(add(pair, 33), side), calldataload(add(siblings.offset, used)))
+                        used := add(used, 32)
                     }
-                    node.hash = parent(node.index, node.hash, other);
-                    node.index /= 2;
-                    nodes[above++] = node;
+                    default {
+                        mstore(add(pair, 33), mload(add(node, 32)))
+                        node := add(node, 64)
+                    }
+                    mstore(above, shr(1, index))
+                    mstore(add(above, 32), keccak256(pair, 65))
                 }
-                known = above;
+                end := above
             }
-            return used == siblings.length && (known == 0 || nodes[0].hash == root);
         }
+        return used == siblings.length && (nodes.length == 0 || bytes32(nodes[1]) == root);
     }
 }
