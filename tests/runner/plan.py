@@ -18,7 +18,7 @@ GRIDS = {"bft-1000": 128, "bft-30000": 16, "staked-poorest": 64, "staked-richest
 
 # The Rust suites that use real sockets and clocks. So do the unit tests, but for those of the crates without I/O.
 REAL_TIME_SUITES = {"devnet", "flood", "real_link"}
-CRATES_WITHOUT_IO = {"grid", "protocol", "rollup", "sizing", "text", "vectors", "verdict", "wire"}
+CRATES_WITHOUT_IO = {"grid", "protocol", "rollup", "settlement", "sizing", "text", "vectors", "verdict", "wire"}
 # The unit tests of `gateway` that fill every core.
 UNIT_HISTORIES = "retrieval::histories::"
 # The Rust suites that `quick` runs besides the unit tests. The others simulate or run whole networks.

@@ -17,7 +17,7 @@ mod run;
 
 use std::path::{Path, PathBuf};
 
-use self::cases::{chain, evidence, grid, rollups, seeding, wire};
+use self::cases::{chain, evidence, grid, rollups, seeding, settlement, wire};
 use self::file::{Check, File, Plan};
 
 /// One file of vectors.
@@ -54,6 +54,37 @@ pub const SUITES: &[Suite] = &[
     Suite { name: "stream", plan: seeding::stream, check: run::stream },
     Suite { name: "evidence", plan: evidence::evidence, check: run::evidence },
     Suite { name: "timetable", plan: chain::timetable, check: run::timetable },
+    Suite {
+        name: "settlement/signers",
+        plan: settlement::signers,
+        check: run::settlement::signers,
+    },
+    Suite {
+        name: "settlement/listings",
+        plan: settlement::listings,
+        check: run::settlement::listings,
+    },
+    Suite { name: "settlement/submit", plan: settlement::submit, check: run::settlement::submit },
+    Suite {
+        name: "settlement/verify_payload",
+        plan: settlement::verify_payload,
+        check: run::settlement::verify_payload,
+    },
+    Suite {
+        name: "settlement/read_payload",
+        plan: settlement::read_payload,
+        check: run::settlement::read_payload,
+    },
+    Suite {
+        name: "settlement/validate_certificate",
+        plan: settlement::validate_certificate,
+        check: run::settlement::validate_certificate,
+    },
+    Suite {
+        name: "settlement/validate_read_preimage",
+        plan: settlement::validate_read_preimage,
+        check: run::settlement::validate_read_preimage,
+    },
 ];
 
 impl Suite {

@@ -5,6 +5,7 @@ pub mod evidence;
 pub mod grid;
 pub mod rollups;
 pub mod seeding;
+pub mod settlement;
 pub mod wire;
 
 use larkspur_grid::{Context, Grid, Hash, Manifest, Side};
