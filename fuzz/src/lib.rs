@@ -10,6 +10,7 @@ mod fixture;
 mod grid;
 mod operator;
 mod play;
+mod settlement;
 mod store;
 #[path = "../../crates/protocol/tests/stories/support/mod.rs"]
 mod support;
@@ -41,6 +42,7 @@ pub const TARGETS: &[Target] = &[
     target("datagram", wire::datagram, wire::datagrams),
     target("verdict", wire::verdict, wire::verdicts),
     target("evidence", evidence::accuse, evidence::accusations),
+    target("settlement", settlement::forge, settlement::forgeries),
     target("cells", grid::cells, grid::in_order),
     target("manifest", grid::manifest, grid::in_order),
     target("pieces", grid::pieces, grid::in_order),
