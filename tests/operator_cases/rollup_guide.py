@@ -1,4 +1,4 @@
-"""The commands that docs/rollups.md gives for a devnet work as they are printed, one block after the other.
+"""The commands that docs/rollups.md and docs/clients.md give for a devnet work as printed, one block after the other.
 
 They name fixed ports, so they run in a network namespace. The installation is left out, and the grid is small.
 So that a busy machine does no harm, `sleep` waits for the new gateway, and slot 3 gives way to another if it failed.
@@ -23,7 +23,8 @@ from harness import LARKSPUR, call, check, folder, need, passed, start, wait_for
 
 need("ip", "curl", "openssl")
 subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-blocks = re.findall(r"^```sh\n(.*?)^```", Path("docs/rollups.md").read_text(), re.MULTILINE | re.DOTALL)
+guides = Path("docs/rollups.md").read_text() + Path("docs/clients.md").read_text()
+blocks = re.findall(r"^```sh\n(.*?)^```", guides, re.MULTILINE | re.DOTALL)
 install, devnet, rest = "".join(blocks).split("\n", 2)
 check(install.startswith("cargo install") and devnet.startswith("larkspur devnet"), "the guide begins with a devnet")
 start("devnet", *devnet.partition("#")[0].split()[1:], "--grid", 16)
@@ -47,4 +48,6 @@ said = (folder / "guide.log").read_text(errors="replace")
 check(ended.returncode == 0, "every command succeeds" + (f":\n{said}" if ended.returncode else ""))
 check(said.splitlines().count("same") == rest.count("echo same") > 0, "and each comparison says `same`")
 check("+ larkspur verify proof.json" in said, "the proof was among them")
+last_put = re.findall(r"^\+ commitment=(0x\w+)", said, re.MULTILINE)[-1]
+check(f"{int(last_put[8:24], 16)} {last_put}" in said.splitlines(), "`follow` prints the namespace's payload")
 passed()

@@ -21,4 +21,5 @@ export {
 } from "./core/proof.js";
 export { type Reason, Refusal } from "./core/refusal.js";
 export { Api, HttpError, type Listing, type PutStatus } from "./net/api.js";
+export { Gateways, GatewaysFailed } from "./net/gateways.js";
 export { follow } from "./net/stream.js";

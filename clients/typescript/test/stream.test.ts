@@ -1,24 +1,19 @@
 // Follows a namespace at made-up gateways that fail, cut their streams short and leave slots out.
 
 import assert from "node:assert/strict";
-import { once } from "node:events";
-import { createServer } from "node:http";
-import type { AddressInfo } from "node:net";
 import { test, type TestContext } from "node:test";
-import { Api, follow } from "../src/index.js";
+import { type Api, follow } from "../src/index.js";
+import { serve } from "./server.js";
 
 /** A gateway that answers a stream from some slot with a status, or with the listings of some slots. */
-async function gateway(t: TestContext, answer: (from: number) => number | number[]): Promise<Api> {
-  const server = createServer((request, response) => {
+function gateway(t: TestContext, answer: (from: number) => number | number[]): Promise<Api> {
+  return serve(t, (request, response) => {
     const slots = answer(Number(request.url!.split("from=")[1]));
     if (typeof slots === "number") return response.writeHead(slots).end();
     const listing = (slot: string) => ({ first_slot: slot, slot, header: null, commitments: [] });
     const events = slots.map((slot) => `data: ${JSON.stringify(listing(String(slot)))}\n\n`);
     return response.end(`${events.join("")}data: {"first_sl`);
   });
-  await once(server.listen(0, "127.0.0.1"), "listening");
-  t.after(() => server.close().closeAllConnections());
-  return new Api(new URL(`http://127.0.0.1:${(server.address() as AddressInfo).port}`));
 }
 
 test("a stream has each slot once and in order, though gateways fail, repeat slots and leave them out", async (t) => {

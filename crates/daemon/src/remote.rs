@@ -1,8 +1,9 @@
-//! The options that `put`, `get` and `join` share: which running node to call, and how.
+//! The options that `put`, `get`, `follow` and `join` share: which running node to call, and how.
 
 use std::path::PathBuf;
 
 use clap::Args;
+use larkspur_client::{Gateway, Gateways};
 use larkspur_node::api::{Client, ClientError};
 use larkspur_node::operator::files::read_secret;
 use larkspur_text::json::Hex;
@@ -12,9 +13,10 @@ use crate::exit::{Failure, Outcome};
 /// A running node.
 #[derive(Debug, Args)]
 pub struct Remote {
-    /// The HTTP address of the node or gateway to call
+    /// The HTTP address of the node or gateway to call. For put, get and follow, repeat it to name
+    /// gateways to fail over to
     #[arg(long, value_name = "URL", default_value = "http://127.0.0.1:3100")]
-    pub node: String,
+    pub node: Vec<String>,
     /// The file with your API key for that gateway
     #[arg(long, value_name = "FILE")]
     api_key: Option<PathBuf>,
@@ -26,6 +28,19 @@ pub struct Remote {
 impl Remote {
     /// A connection to it.
     pub fn client(&self) -> Outcome<Client> {
+        match &self.node[..] {
+            [url] => self.connect(url).map(Client),
+            _ => Err(Failure::bad_input("only one --node can be given here")),
+        }
+    }
+
+    /// A client of all the gateways that were named.
+    pub fn gateways(&self) -> Outcome<Gateways> {
+        let first = Gateways::new(self.connect(&self.node[0])?);
+        self.node[1..].iter().try_fold(first, |earlier, url| Ok(earlier.or(self.connect(url)?)))
+    }
+
+    fn connect(&self, url: &str) -> Outcome<Gateway> {
         let key =
             self.api_key.as_deref().map(read_secret).transpose().map_err(Failure::bad_input)?;
         let read = |path: &PathBuf| {
@@ -34,7 +49,7 @@ impl Remote {
         };
         let authorities = self.ca.as_ref().map(read).transpose()?;
         let key = key.map(|key| Hex(key).to_string());
-        Client::new(&self.node, key, authorities.as_deref()).map_err(Failure::bad_input)
+        Gateway::new(url, key, authorities.as_deref()).map_err(Failure::bad_input)
     }
 }
 

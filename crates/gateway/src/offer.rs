@@ -4,7 +4,6 @@
 //! that the client may answer by trying again.
 
 use std::collections::HashSet;
-use std::error::Error;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -15,6 +14,7 @@ use larkspur_http::Party;
 use larkspur_http::ration::{Claim, Ration};
 use larkspur_http::tls::SelfSigned;
 use larkspur_rollup::bundle::{Digest, Payload};
+pub use larkspur_text::root_cause;
 use larkspur_wire::{Network, PublicKey, SlotInfo, Timing};
 use reqwest::StatusCode;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
@@ -344,11 +344,6 @@ impl OfferPorts {
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
-/// The innermost cause of `error`, which is the one that says what happened.
-pub fn root_cause(error: &dyn Error) -> String {
-    error.source().map_or_else(|| error.to_string(), root_cause)
 }
 
 #[cfg(test)]

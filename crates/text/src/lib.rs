@@ -2,3 +2,8 @@
 
 pub mod file;
 pub mod json;
+
+/// The innermost cause of `error`, which is the one that says what happened.
+pub fn root_cause(error: &dyn std::error::Error) -> String {
+    error.source().map_or_else(|| error.to_string(), root_cause)
+}

@@ -2,6 +2,7 @@
 
 mod begin_ledger;
 mod doctor;
+mod follow;
 mod get;
 mod keygen;
 mod node;
@@ -21,6 +22,8 @@ pub enum Command {
     Put(put::Arguments),
     /// Fetch a payload by its commitment, or a slot's blob from its custodians
     Get(get::Arguments),
+    /// Print the commitments of a namespace's payloads, slot after slot
+    Follow(follow::Arguments),
     /// Run one node, and optionally a gateway
     Node(node::Arguments),
     /// Run one builder
@@ -44,6 +47,7 @@ impl Command {
         match self {
             Self::Put(arguments) => put::run(arguments),
             Self::Get(arguments) => get::run(arguments),
+            Self::Follow(arguments) => follow::run(arguments),
             Self::Node(arguments) => node::run(arguments, run_node, connect),
             Self::Builder(arguments) => node::run(arguments, run_builder, connect),
             Self::Gateway(arguments) => node::run(arguments, run_gateway, connect),

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use clap::Args;
 use indicatif::ProgressBar;
+use larkspur_client::{Gateways, Namespace};
 
 use crate::exit::{self, Failure, Outcome};
 use crate::remote::Remote;
@@ -20,11 +21,14 @@ pub struct Arguments {
     // it on for a rollup that uses Keccak commitments. See journal/finding-a-keccak-commitment.md.
     #[arg(long)]
     keccak: bool,
+    /// List it in this namespace
+    #[arg(long, value_name = "NAME")]
+    namespace: Option<Namespace>,
     #[command(flatten)]
     remote: Remote,
 }
 
-pub fn run(Arguments { file, keccak, remote }: Arguments) -> Outcome {
+pub fn run(Arguments { file, keccak, namespace, remote }: Arguments) -> Outcome {
     let mut payload = Vec::new();
     let read = match file.to_str() {
         Some("-") => std::io::stdin().read_to_end(&mut payload),
@@ -34,8 +38,8 @@ pub fn run(Arguments { file, keccak, remote }: Arguments) -> Outcome {
 
     let spinner = ProgressBar::new_spinner().with_message("waiting for an accepted blob");
     spinner.enable_steady_tick(Duration::from_millis(100));
-    let client = remote.client()?;
-    let commitment = if keccak { client.put_keccak(payload) } else { client.put(payload) };
+    let put = if keccak { Gateways::put_keccak } else { Gateways::put };
+    let commitment = put(&remote.gateways()?, payload, namespace);
     spinner.finish_and_clear();
     exit::print(commitment?)
 }

@@ -29,5 +29,7 @@ mod payloads;
 pub(crate) mod public;
 pub(crate) mod session;
 
-pub use self::client::{Client, ClientError};
+pub use larkspur_client::ClientError;
+
+pub use self::client::Client;
 pub use self::public::About;

@@ -1,0 +1,66 @@
+// Puts, gets and verifies at made-up gateways that fail, hang and lie.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test, type TestContext } from "node:test";
+import * as json from "../src/core/json.js";
+import { Gateways, parseCommitment, parseValidatorSet, type Trust } from "../src/index.js";
+import { serve } from "./server.js";
+
+const vectors = new URL("../../../../spec/vectors/proof.json", import.meta.url);
+const { base, cases } = JSON.parse(readFileSync(vectors, "utf8"));
+const commitment = parseCommitment(cases[0].output);
+const payload = new Uint8Array(Buffer.from(base.proof.payload, "base64"));
+
+const always = (t: TestContext, status: number, body: string | Uint8Array = "") =>
+  serve(t, (_, response) => response.writeHead(status).end(body));
+
+test("a get passes bad gateways, and stays with the good one", async (t) => {
+  let lies = 0;
+  const liar = await serve(t, (_, response) => response.end(`lie ${++lies}`));
+  const gateways = new Gateways([
+    liar,
+    await serve(t, () => {}),
+    await always(t, 404),
+    await always(t, 200, payload),
+  ]);
+  assert.deepEqual(
+    [await gateways.get(commitment), await gateways.get(commitment), lies],
+    [payload, payload, 1],
+  );
+});
+
+test("not found takes every gateway", async (t) => {
+  for (const status of [200, 401, 404, 503]) {
+    const gateways = new Gateways([await always(t, 404), await always(t, status)]);
+    await assert.rejects(gateways.get(commitment), { isNotFound: status === 404 });
+  }
+});
+
+test("a put fails over with its namespace", async (t) => {
+  const answer = json.bytes(cases[0].output);
+  const honest = await serve(t, ({ url }, response) =>
+    response.end(url === "/put?namespace=a" ? answer : ""),
+  );
+  const gateways = new Gateways([
+    await always(t, 503),
+    await always(t, 200, answer.slice().fill(0, -32)),
+    honest,
+  ]);
+  assert.deepEqual(await gateways.put(payload, "a"), commitment);
+});
+
+test("a forged proof is passed over", async (t) => {
+  const trust: Trust = {
+    chain: json.bytes(base.chain),
+    validators: parseValidatorSet(base.validators),
+    randomness: json.bytes(base.randomness),
+    votesOnly: true,
+    committee: base.committee,
+    quorum: base.quorum,
+  };
+  const forger = await always(t, 200, JSON.stringify({ ...base.proof, votes: [] }));
+  await assert.rejects(new Gateways([forger]).verify(commitment, trust), /too_few_votes/);
+  const both = new Gateways([forger, await always(t, 200, JSON.stringify(base.proof))]);
+  assert.deepEqual(await both.verify(commitment, trust), commitment);
+});

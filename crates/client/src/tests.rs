@@ -1,0 +1,131 @@
+//! The client against made-up gateways that fail, hang and lie.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use larkspur_rollup::bundle::Digest;
+use larkspur_text::json::Hex;
+use serde_json::{Value, from_value, json};
+
+use crate::{ClientError, Commitment, Gateway, Gateways, HeaderId, Trusted, ValidatorSetJson};
+
+/// A gateway that gives each path a status and a body.
+fn scripted(answer: impl Fn(&str) -> (u16, Vec<u8>) + Send + 'static) -> Gateway {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    std::thread::spawn(move || {
+        for connection in listener.incoming() {
+            let mut input = BufReader::new(connection.unwrap());
+            let lines = input.by_ref().lines().map(Result::unwrap);
+            let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+            let length =
+                head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+            input.read_exact(&mut vec![0; length.unwrap_or(0)]).unwrap();
+            let (status, body) = answer(head[0].split(' ').nth(1).unwrap());
+            let head = format!("HTTP/1.1 {status} -\r\nconnection: close\r\n\r\n");
+            _ = input.get_mut().write_all(&[head.as_bytes(), &body].concat());
+        }
+    });
+    Gateway::new(&address, None, None).unwrap()
+}
+
+fn always(status: u16, body: impl Into<Vec<u8>>) -> Gateway {
+    let body = body.into();
+    scripted(move |_| (status, body.clone()))
+}
+
+/// A gateway whose stream has the slots at these distances from the first, and is then cut short.
+fn streaming(steps: &'static [u64]) -> Gateway {
+    scripted(|path| {
+        let from: u64 =
+            path.strip_prefix("/v1/namespaces/a/stream?from=").unwrap().parse().unwrap();
+        let event = |step| {
+            let slot = u64::to_string(&(from + step));
+            let listing =
+                json!({"first_slot": slot, "slot": slot, "header": null, "commitments": []});
+            format!(":\n\nevent: listing\ndata: {listing}\n\n")
+        };
+        (200, (steps.iter().map(event).collect::<String>() + "data: {\"first_sl").into())
+    })
+}
+
+fn keccak(payload: &str) -> Commitment {
+    Commitment::Keccak(Digest::of(payload.as_bytes()))
+}
+
+#[test]
+fn a_get_passes_bad_gateways_and_stays_with_the_good_one() {
+    let calls = Arc::new(AtomicUsize::new(0));
+    let counted = calls.clone();
+    let liar = scripted(move |_| (200, vec![counted.fetch_add(1, Relaxed) as u8]));
+    let hanging = scripted(|_| {
+        loop {
+            std::thread::park()
+        }
+    });
+    let gateways = Gateways::new(liar).or(hanging).or(always(404, "")).or(always(200, "batch"));
+    for _ in 0..2 {
+        assert_eq!(gateways.get(&keccak("batch")).unwrap(), "batch");
+    }
+    assert_eq!(calls.load(Relaxed), 1);
+}
+
+#[test]
+fn not_found_takes_every_gateway() {
+    let error = |other| Gateways::new(always(404, "")).or(other).get(&keccak("batch")).unwrap_err();
+    assert!(error(always(404, "")).is_not_found());
+    for status in [200, 401, 503] {
+        assert!(!error(always(status, "")).is_not_found());
+    }
+}
+
+#[test]
+fn a_put_fails_over_with_its_namespace() {
+    let route = format!("/put/{}?namespace=a", keccak("batch"));
+    let honest =
+        scripted(move |path| (if path == route { 200 } else { 400 }, keccak("batch").to_bytes()));
+    let gateways =
+        Gateways::new(always(503, "")).or(always(200, keccak("other").to_bytes())).or(honest);
+    assert_eq!(gateways.put_keccak("batch", "a".parse().ok()).unwrap(), keccak("batch"));
+}
+
+#[test]
+fn following_gives_each_slot_once() {
+    let gateways = Gateways::new(always(503, "")).or(streaming(&[0, 2])).or(streaming(&[0, 1, 1]));
+    let slots = gateways.follow("a".parse().unwrap(), 7).map(|listing| listing.unwrap().slot);
+    assert_eq!(Vec::from_iter(slots.take(6)), [7, 8, 9, 10, 11, 12]);
+}
+
+#[test]
+fn following_ends_only_if_all_refuse() {
+    let first =
+        |other| Gateways::new(always(401, "")).or(other).follow("a".parse().unwrap(), 0).try_next();
+    assert!(first(always(410, "")).unwrap_err().is_final());
+    assert!(!first(always(429, "")).unwrap_err().is_final());
+}
+
+#[test]
+fn a_forged_proof_is_passed_over() {
+    let vectors: Value =
+        serde_json::from_str(include_str!("../../../spec/vectors/proof.json")).unwrap();
+    let (base, commitment) = (&vectors["base"], vectors["cases"][0]["output"].as_str().unwrap());
+    let hash = |name| from_value::<Hex<32>>(base[name].clone()).ok().map(|Hex(bytes)| bytes);
+    let validators: ValidatorSetJson = from_value(base["validators"].clone()).unwrap();
+    let trusted = Trusted {
+        chain: hash("chain").unwrap(),
+        validators: validators.try_into().unwrap(),
+        randomness: hash("randomness").unwrap(),
+        header: hash("header_id").map(HeaderId),
+        committee: from_value(base["committee"].clone()).unwrap(),
+        quorum: from_value(base["quorum"].clone()).unwrap(),
+    };
+    let (commitment, mut forged) = (commitment.parse().unwrap(), base["proof"].clone());
+    forged["votes"] = json!([]);
+
+    let forger = Gateways::new(always(200, forged.to_string()));
+    assert!(matches!(forger.verify(&commitment, &trusted), Err(ClientError::Unproven(_))));
+    let both = forger.or(always(200, base["proof"].to_string()));
+    assert_eq!(both.verify(&commitment, &trusted).unwrap().commitment, commitment);
+}
