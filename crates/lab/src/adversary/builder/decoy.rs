@@ -15,8 +15,8 @@ use larkspur_grid::{Axis, Grid, Pages, page_count, pages_needed};
 use larkspur_protocol::{Builder, Computed, Env, EventKind, Job, Party, Publication, Work};
 use larkspur_wire::{Band, Header, Hop, Message, Page, SlotInfo, Time, Validator};
 
-use super::BuilderStrategy;
 use super::band_sender::BandSender;
+use super::strategy::BuilderStrategy;
 use super::withhold::Withholding;
 use crate::population::Population;
 

@@ -12,7 +12,7 @@ use larkspur_protocol::{
 };
 use larkspur_wire::{Message, SlotInfo, Time};
 
-use super::BuilderStrategy;
+use super::strategy::BuilderStrategy;
 use crate::population::Population;
 use crate::rng::mix;
 

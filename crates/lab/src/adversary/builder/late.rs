@@ -6,7 +6,7 @@ use bytes::Bytes;
 use larkspur_protocol::{Builder, Env, Party, Role};
 use larkspur_wire::{Message, SlotInfo, Time};
 
-use super::BuilderStrategy;
+use super::strategy::BuilderStrategy;
 use crate::scenario::BuilderPlan;
 
 /// A builder that holds its blob back until `delay_ms`.

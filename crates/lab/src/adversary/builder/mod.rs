@@ -7,45 +7,20 @@ mod forge;
 mod late;
 mod pooled_strands;
 mod reserve;
+mod strategy;
 mod whole_blob;
 mod withhold;
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use larkspur_protocol::{Builder, Computed, Env, Input, Party, Role};
+use larkspur_protocol::{Builder, Env, Input, Party, Role};
 use larkspur_wire::{Message, SlotInfo, Time};
 
 pub use self::pooled_strands::PooledStrands;
 pub(super) use self::reserve::withheld_columns;
+use self::strategy::BuilderStrategy;
 use crate::population::Population;
 use crate::scenario::{BuilderBehaviour, Tactic};
-
-/// One way to mishandle a slot. `honest` is the builder within, and the defaults leave it be.
-trait BuilderStrategy: Send {
-    /// Takes the slot's blob.
-    fn publish(&mut self, env: &mut Env, honest: &mut Builder, slot: u64, blob: Bytes) {
-        honest.publish(env, slot, blob, None);
-    }
-
-    fn computed(&mut self, env: &mut Env, honest: &mut Builder, result: Computed) {
-        honest.handle(env, Input::Computed(result));
-    }
-
-    fn receive(&mut self, env: &mut Env, honest: &mut Builder, from: Party, message: Message) {
-        honest.receive(env, from, message);
-    }
-
-    fn next_message(&mut self, env: &mut Env, honest: &mut Builder) -> Option<(Party, Message)> {
-        honest.next_message(env)
-    }
-
-    fn tick(&mut self, _: &mut Env) {}
-
-    fn wake_at(&self) -> Option<Time> {
-        None
-    }
-}
 
 struct Honest;
 

@@ -12,7 +12,7 @@ use larkspur_grid::{Grid, Pages, page_count};
 use larkspur_protocol::{Builder, Computed, Env, EventKind, Job, Party, Publication, Work};
 use larkspur_wire::{Header, Hop, Message, Page, SlotInfo, Validator};
 
-use super::BuilderStrategy;
+use super::strategy::BuilderStrategy;
 use crate::population::Population;
 
 pub(super) struct WholeBlob {

@@ -21,10 +21,10 @@ use larkspur_protocol::{Builder, Computed, Custodians, Env, Input, Job, Party, R
 use larkspur_wire::{Band, Cells, Hop, Message, SlotInfo, Time, Validator, strands_per_row};
 use rustc_hash::FxHashMap;
 
-use super::BuilderStrategy;
 use super::band_sender::BandSender;
 use super::forge::{forge, spoil};
 use super::reserve::{Reserve, cells_of};
+use super::strategy::BuilderStrategy;
 use crate::adversary::leak::Leak;
 use crate::population::{Population, Who};
 use crate::scenario::{BuilderBehaviour, BuilderPlan, Tactic};

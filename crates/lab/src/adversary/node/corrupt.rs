@@ -9,8 +9,8 @@ use larkspur_grid::{Axis, CELL_BYTES, LineId, page_count};
 use larkspur_protocol::{Custody, Party};
 use larkspur_wire::{Cells, Fetch, Hop, Message, Page, Piece, Poll};
 
-use super::Strategy;
 use super::attacker::{Attacker, is_unasked_data};
+use super::strategy::Strategy;
 use crate::rng::SeededRng;
 
 /// The most fakes sent in answer to one request. More would only crowd out this node's other

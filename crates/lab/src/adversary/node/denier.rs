@@ -9,8 +9,8 @@ use larkspur_protocol::Party;
 use larkspur_verdict::{Class, WINDOW};
 use larkspur_wire::{Message, Time, Validator};
 
-use super::Strategy;
 use super::attacker::{Attacker, listens_from};
+use super::strategy::Strategy;
 
 /// The part of a window after which it speaks to a listener again, with room for jitter.
 const REPEATS_AFTER: f64 = 0.8;

@@ -7,8 +7,8 @@ use std::time::Duration;
 use larkspur_protocol::Party;
 use larkspur_wire::{Declined, Fetch, Message, Poll};
 
-use super::Strategy;
 use super::attacker::{Attacker, is_claim, is_question, is_request_for_data, is_unasked_data};
+use super::strategy::Strategy;
 use crate::scenario::Claims;
 
 /// The earliest time at which to say "done". The builder would not count one that came before it

@@ -6,9 +6,9 @@ use larkspur_protocol::Party;
 use larkspur_wire::{Band, Hop, Message};
 use rustc_hash::FxHashSet;
 
-use super::Strategy;
 use super::attacker::Attacker;
 use super::free_riders::{BOAST_DELAY, Turncoat};
+use super::strategy::Strategy;
 
 /// Works well for all column bands but the weakest few, and says "done" with the rest.
 ///

@@ -7,8 +7,8 @@ use std::time::Duration;
 use larkspur_protocol::Party;
 use larkspur_wire::Message;
 
-use super::Strategy;
 use super::attacker::Attacker;
+use super::strategy::Strategy;
 use crate::scenario::Delays;
 
 pub(super) struct Slow;

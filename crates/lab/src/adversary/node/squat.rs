@@ -4,10 +4,10 @@
 use larkspur_protocol::Party;
 use larkspur_wire::{Message, REQUEST_DATAGRAMS_MAX, Time, Validator};
 
-use super::Strategy;
 use super::attacker::Attacker;
 use super::flood::fetch;
 use super::free_riders::Liar;
+use super::strategy::Strategy;
 use crate::adversary::squat::{SQUAT_FROM, SQUAT_GAP};
 
 #[derive(Default)]
