@@ -68,6 +68,8 @@ pub enum Answer {
     Drip,
     /// One piece at once, as if it lacked the others.
     One,
+    /// One piece while that still earns trust, and "I lack the others" at the last moment.
+    Tease,
     /// Every other piece, as if the rest were lost.
     Half,
     /// Every piece, when the member has asked elsewhere.
@@ -101,6 +103,11 @@ pub enum Pings {
     Shrinking,
     /// At once, with a false report of a poor supply, so that members stream in a healthy slot.
     Alarming,
+    /// The last from before the slot is held back until the slot's first pieces come, and no later one is
+    /// answered. Until an honest pong is back, the member's link seems to have a queue of a second.
+    Held,
+    /// The same, but all arrive together, with a false report of a poor supply.
+    Massed,
 }
 
 /// A bitmap of the strands that a custodian has.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use larkspur_protocol::Party;
 use larkspur_protocol::quota::Quota;
-use larkspur_wire::{ASK_CELLS_MAX, ASSIGNED_SERVERS, Band, Message, Time, Validator};
+use larkspur_wire::{ASK_CELLS_MAX, ASSIGNED_SERVERS, Band, Hello, Message, Time, Validator};
 
 use super::attacker::{Attacker, SlotState};
 use super::flood::{ask, subscribe};
@@ -28,6 +28,7 @@ enum Request {
     Sample(Band),
     Lane(Band),
     Subscription,
+    Hello,
     /// A request for repair that only takes up the recipient's downlink.
     Chatter,
 }
@@ -49,6 +50,7 @@ impl Storm {
         let early = SAMPLES_MS.map(|ms| info.start - Duration::from_millis(ms));
         let late = group.storm_ms.map(|ms| info.start + Duration::from_millis(ms));
         let chatting = group.chatters_ms.map(|ms| info.start + Duration::from_millis(ms));
+        let greeting = group.hellos_ms.map(|ms| info.start + Duration::from_millis(ms));
         let mut wanted = Vec::new();
         for (band, peer, quota) in quotas(attacker, focus) {
             let owed = if group.spends_quota && !is_member { quota.samples } else { 0 };
@@ -62,6 +64,7 @@ impl Storm {
                 (Request::Sample(band), peer, crowds.into(), early),
                 (Request::Lane(band), peer, if spends_lanes { LANES_EACH } else { 0 }, early),
                 (Request::Subscription, peer, group.storm.into(), late),
+                (Request::Hello, peer, group.hellos.into(), greeting),
             ]);
         }
         let chatter = usize::from(chatting[0] < chatting[1]);
@@ -95,6 +98,10 @@ impl Storm {
             Request::OwedSample(band) | Request::Sample(band) => ask(attacker, band, 1)?,
             Request::Lane(band) => ask(attacker, band, ASK_CELLS_MAX as u8)?,
             Request::Subscription => subscribe(attacker),
+            Request::Hello => {
+                let from = attacker.env.own_address().given().iter().next()?;
+                Hello::new(from, attacker.env.view().validated_address(peer)?).into()
+            }
             Request::Chatter => Message::Repair {
                 slot: attacker.slot(),
                 lane: 0,

@@ -29,6 +29,9 @@ const PING_GAP: Duration = Duration::from_secs(1);
 /// How long after a good answer it answers the next request unseen. The first of these that arrives after
 /// that request has left passes for its round trip.
 const UNSEEN_ANSWERS_MS: [u64; 4] = [8, 20, 50, 110];
+/// When in the slot held pongs arrive, and when massed ones do.
+const HELD_MS: std::ops::Range<u64> = 50..650;
+const MASSED_MS: i64 = 450;
 
 /// One colluder's answers in one slot.
 #[derive(Default)]
@@ -102,6 +105,15 @@ fn answer(attacker: &mut Attacker, peer: Validator, want: &Want, answer: Answer)
     };
     match (answer, pieces.first()) {
         (Answer::Drip | Answer::One, _) => pieces.truncate(1),
+        (Answer::Tease, Some((piece, siblings))) => {
+            let last_moment = leaves_at(attacker, peer, want, Answer::Stall);
+            let piece = Message::Streamed(Streamed::new(piece, *siblings, want.turn, false));
+            // It passes for the round trip, which lengthens the next lease.
+            let in_time = attacker.env.now() + Duration::from_millis(want.ttl_ms.into()) * 3 / 4;
+            attacker.send_at(in_time, Party::Peer(peer), piece);
+            attacker.send_at(last_moment, Party::Peer(peer), spent(want, false));
+            return 1;
+        }
         (Answer::Echo, Some(first)) => pieces = vec![first.clone(); want.count.into()],
         _ => {}
     }
@@ -125,8 +137,15 @@ fn answer(attacker: &mut Attacker, peer: Validator, want: &Want, answer: Answer)
 fn answer_ping(attacker: &mut Attacker, peer: Validator, want: &Want) {
     let (now, to) = (attacker.env.now(), Party::Peer(peer));
     let has_begun = now >= attacker.current.info.start;
-    let delay = match attacker.memory.group.streams().pings {
+    let pings = attacker.memory.group.streams().pings;
+    let delay = match pings {
         Pings::Never => return,
+        Pings::Held | Pings::Massed if has_begun => return,
+        Pings::Held | Pings::Massed if now + PING_GAP * 3 / 2 > attacker.current.info.start => {
+            let drawn = HELD_MS.start + attacker.memory.rng.below(HELD_MS.end - HELD_MS.start);
+            let arrives_ms = if pings == Pings::Held { drawn as i64 } else { MASSED_MS };
+            attacker.at(arrives_ms).since(now + attacker.flight_to(peer))
+        }
         Pings::Swelling if has_begun => FORGED_DELAY,
         Pings::Shrinking if !has_begun => FORGED_DELAY,
         Pings::Early if !has_begun => {
@@ -140,7 +159,7 @@ fn answer_ping(attacker: &mut Attacker, peer: Validator, want: &Want) {
         }
         _ => Duration::ZERO,
     };
-    let reports_poor_supply = attacker.memory.group.streams().pings == Pings::Alarming;
+    let reports_poor_supply = matches!(pings, Pings::Alarming | Pings::Massed);
     attacker.send_at(now + delay, to, spent(want, reports_poor_supply));
 }
 
@@ -152,7 +171,7 @@ fn next_turn(want: &Want) -> Want {
 fn leaves_at(attacker: &Attacker, peer: Validator, want: &Want, answer: Answer) -> Time {
     let now = attacker.env.now();
     match answer {
-        Answer::Stall | Answer::Drip | Answer::Late => {
+        Answer::Stall | Answer::Drip | Answer::Late | Answer::Tease => {
             let wait_ms = i64::from(want.ttl_ms) + attacker.memory.group.streams().lag_ms;
             now + Duration::from_millis(wait_ms.max(0) as u64)
         }
