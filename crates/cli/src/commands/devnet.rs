@@ -51,6 +51,10 @@ pub struct Arguments {
     // because puts, gets and newcomers need the gateway. Turn it on for a run that only measures.
     #[arg(long, conflicts_with = "gateway")]
     no_gateway: bool,
+    /// How many of all the hosts serve a gateway. Each joins the validators, and so changes the
+    /// committees that are dealt out among the hosts
+    #[arg(long, value_name = "N", default_value_t = 0, requires = "hosts")]
+    gateways: u16,
     /// File with one line, `NAME[:PORT] [WEIGHT]`, for each host of a run on several
     #[arg(long, value_name = "FILE", requires_all = ["scenario", "host_index", "start_at"])]
     hosts: Option<PathBuf>,
@@ -105,7 +109,11 @@ impl Arguments {
             gateway: (!self.no_gateway)
                 .then(|| self.gateway.map_or(GatewayAddress::Usual, GatewayAddress::At)),
             // The gateway is a validator too. Hosts must agree, and none knows of another's gateway.
-            newcomers: u32::from(!self.no_gateway && part.is_none()),
+            newcomers: if part.is_some() {
+                self.gateways.into()
+            } else {
+                (!self.no_gateway).into()
+            },
             part,
             world: self.run.world,
             data: self.data.unwrap_or_else(|| out.join("data")),
