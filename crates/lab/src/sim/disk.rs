@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_grid::CELL_BYTES;
+use larkspur_grid::{CELL_BYTES, PIECE_BYTES_MAX};
 use larkspur_protocol::{Custody, DiskReply, DiskRequest, LogEnd, Op, Work};
 use larkspur_store::{FakeFolder, Fault, Pool, Store, VerdictLog};
 use larkspur_wire::{Time, Verdict};
@@ -168,6 +168,10 @@ impl Disk {
                 copying(custody)
             }
             DiskRequest::HoldColumns(columns) => copying(columns),
+            DiskRequest::HoldPieces { pieces, .. } => {
+                Duration::from_nanos((pieces.len() * PIECE_BYTES_MAX) as u64 * NS_PER_BYTE)
+            }
+            DiskRequest::TidyBlob(context) => spreading(context.side.capacity_bytes()),
             _ => Duration::ZERO,
         };
         let (began, syncs) = (*free_at.max(at), syncs_for_sure(request).into());

@@ -27,7 +27,7 @@ use strum::{EnumCount, VariantArray};
 
 pub(crate) use self::clock::SteadyClock;
 pub use self::disk::{
-    BlobLabel, Custody, DiskError, DiskReply, DiskRequest, DueVerdict, LogEnd, Tenure,
+    BlobLabel, Custody, DiskError, DiskReply, DiskRequest, DueVerdict, LanePiece, LogEnd, Tenure,
 };
 pub use self::event::{Backlog, Counters, Dropped, Event, EventKind, Publication};
 pub use self::screen::Screen;

@@ -72,9 +72,10 @@ pub const RETRY_PAUSE: Duration = ms(200);
 pub const LAST_PIECES: usize = 24;
 /// The strands whose missing pieces one job computes: about 3 ms of work.
 pub const STRANDS_IN_JOB: usize = 16;
-/// The share of a lane by which a member whose link is full keeps its best lane ahead of the last that it needs.
-/// It is meant to let the disk begin early, and has shown no gain yet: see `journal/streams-at-their-limit.md`.
-pub const STAGGER: f32 = 0.2;
+/// The share of the blob from which a member writes its pieces as they come. Few get so far in a healthy slot.
+pub const WRITES_FROM_SHARE: f32 = 0.25;
+/// The fewest pieces that are worth a write by themselves.
+pub const PIECES_IN_WRITE: usize = 256;
 
 // The member's rate.
 

@@ -380,14 +380,19 @@ impl Folder for FakeFolder {
 
 impl File for FakeFile {
     fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.append_parts(&[bytes])
+    }
+
+    fn append_parts(&mut self, parts: &[&[u8]]) -> io::Result<()> {
+        let bytes: usize = parts.iter().map(|part| part.len()).sum();
         let mut state = locked(&self.folder.0);
         state.step(true)?;
-        state.unflushed_bytes += bytes.len();
+        state.unflushed_bytes += bytes;
         let mut contents = locked(&self.inode);
-        if contents.tail.is_empty() && bytes.len() >= POOLED_BYTES_MIN {
-            contents.head.push(state.pool.share(bytes));
+        if contents.tail.is_empty() && (bytes >= POOLED_BYTES_MIN || parts.len() > 1) {
+            contents.head.extend(parts.iter().map(|part| state.pool.share(part)));
         } else {
-            contents.tail.extend_from_slice(bytes);
+            parts.iter().for_each(|part| contents.tail.extend_from_slice(part));
         }
         Ok(())
     }

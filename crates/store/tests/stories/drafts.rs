@@ -10,7 +10,7 @@ use larkspur_wire::{Header, SecretKey};
 use crate::{blob, open};
 
 /// Every column of a full blob of `slot`. Each `seed` gives another blob.
-fn columns(side: Side, slot: u64, seed: u64) -> Custody {
+pub fn columns(side: Side, slot: u64, seed: u64) -> Custody {
     let context = Context { chain: [1; 32], slot, randomness: [2; 32], side, bands: 4 };
     let length = side.half() * side.half() * CELL_BYTES;
     let grid = Grid::commit(context, &blob(seed, length)).unwrap();
@@ -21,7 +21,7 @@ fn columns(side: Side, slot: u64, seed: u64) -> Custody {
 }
 
 /// Writes these `indexes` of `all`, and says whether the store calls the blob durable.
-fn write(
+pub fn write(
     store: &mut Store,
     all: &Custody,
     indexes: impl IntoIterator<Item = usize>,
@@ -33,7 +33,7 @@ fn write(
     }
 }
 
-fn reads_back(store: &mut Store, all: &Custody) -> bool {
+pub fn reads_back(store: &mut Store, all: &Custody) -> bool {
     let reply = store.execute(DiskRequest::LoadBlob(*all.manifest.context()));
     matches!(reply, Some(DiskReply::BlobLoaded { result: Ok(read), .. })
         if read.header == all.header && read.lines.len() == all.lines.len())

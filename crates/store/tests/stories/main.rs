@@ -5,6 +5,7 @@ mod custody;
 mod drafts;
 mod net;
 mod node;
+mod piece_logs;
 mod reader;
 mod sizes;
 mod upkeep;

@@ -5,7 +5,7 @@
 
 use crate::archive::Archive;
 use crate::endpoint::Env;
-use crate::machine::Custody;
+use crate::machine::{Custody, LanePiece};
 
 impl Archive {
     /// Notes that a stream gathers the blob of `slot`. No download runs beside it, from the slot's
@@ -29,13 +29,13 @@ impl Archive {
         self.blobs.confirmer.is_pending(slot)
     }
 
-    /// Takes `columns` that have passed their checks, and writes those that the blob still needs.
-    /// [`Archive::held`] has the blob once half of its columns are synced.
-    pub fn hand_columns(&mut self, env: &mut Env, columns: Custody) {
+    /// Takes a stream's new `pieces` for the disk, and any `columns` that it has rebuilt from those so far and
+    /// that have passed. [`Archive::held`] has the blob once the pieces of half of its columns are synced.
+    pub fn hand_streamed(&mut self, env: &mut Env, (columns, pieces): (Custody, Vec<LanePiece>)) {
         let (slot, header) = (columns.slot(), columns.header_id());
         let entry = self.inventory.entries.get_mut(&slot);
         if entry.is_some_and(|entry| entry.claim(header)) && self.held(slot).is_none() {
-            self.blobs.confirmer.drafts.add(columns);
+            self.blobs.confirmer.drafts.add_streamed(columns, Some(pieces));
         } else {
             self.blobs.confirmer.streams.remove(&slot);
         }

@@ -194,8 +194,8 @@ impl Streams {
     /// Takes what the workers have computed for the member.
     pub fn decoded(&mut self, env: &mut Env, archive: &mut Archive, decoded: Decoded) {
         let Some(member) = &mut self.member else { return };
-        if let Some(columns) = member.decoded(&self.terms, decoded) {
-            archive.hand_columns(env, columns);
+        if let Some(passed) = member.decoded(&self.terms, decoded) {
+            archive.hand_streamed(env, passed);
         }
         member.compute(env, &self.terms);
     }
@@ -276,6 +276,9 @@ impl Streams {
                 }
                 member.gauge(env);
                 member.plan(env, &self.terms);
+                if let Some(batch) = member.next_batch(&self.terms) {
+                    archive.hand_streamed(env, batch);
+                }
             }
         }
     }

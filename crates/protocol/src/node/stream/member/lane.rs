@@ -28,8 +28,9 @@ pub(super) struct Lane {
     pub stage: Stage,
     /// Its custodians, in ascending order. A lane of the member's own band has none: it is relayed.
     pub sources: Vec<Source>,
-    /// How many different pieces it has, up to those that it needs.
-    pub count: usize,
+    /// The strands of its first pieces, up to those that it needs. It is rebuilt from these alone, which the
+    /// disk has too: a dishonest builder's other pieces could make other columns.
+    pub basis: Vec<u16>,
     pub pieces: FxHashMap<u16, Bytes>,
     pub have: StrandSet,
     /// The strands of the open requests that are counted on.
@@ -60,9 +61,14 @@ impl Lane {
         self.sources.binary_search_by_key(&peer, |source| source.peer).ok()
     }
 
+    /// How many different pieces it has, up to those that it needs.
+    pub fn count(&self) -> usize {
+        self.basis.len()
+    }
+
     /// The pieces that it has or expects.
     pub fn level(&self) -> f32 {
-        self.count as f32 + self.expected
+        self.count() as f32 + self.expected
     }
 
     /// Keeps a piece if it is new, and says whether it was. So many are `needed`.
@@ -71,9 +77,9 @@ impl Lane {
         if is_new {
             self.have.set(strand, true);
             self.pieces.insert(strand, piece);
-            self.count = needed.min(self.count + 1);
+            self.basis.extend((self.stage == Stage::Gathering).then_some(strand));
         }
-        if self.stage == Stage::Gathering && self.count == needed {
+        if self.stage == Stage::Gathering && self.count() == needed {
             self.stage = Stage::Full;
         }
         is_new

@@ -35,7 +35,7 @@ pub(super) fn lane_job(
     (known, check): (Custody, ColumnCheck),
 ) -> Job {
     let pieces: Vec<_> =
-        lane.pieces.iter().map(|(&strand, piece)| (strand, piece.clone())).collect();
+        lane.basis.iter().map(|&strand| (strand, lane.pieces[&strand].clone())).collect();
     let (lane, mut work) = (lane.index, Work::default());
     work.add(Op::Decode, layout.needed() * layout.piece_bytes());
     work.add(Op::BuildLine, layout.lane_width() * layout.side().get());

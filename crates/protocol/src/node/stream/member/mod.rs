@@ -42,13 +42,14 @@ use self::trees::Trees;
 use super::Terms;
 use super::terms::{PING_TURNS, lanes_needed, lanes_owed};
 use crate::endpoint::Env;
-use crate::machine::{Custody, Dropped, Op};
+use crate::machine::{Custody, Dropped, LanePiece, Op};
 use crate::node::context::Addressed;
 use crate::node::settings::ColumnCheck;
 use crate::tuning::spread::THIN_VIEW;
 use crate::tuning::stream::{
     BUDGET_SAVED, CROWDED_SHARE, DEAF_AFTER, DELAYS, LANES_WORTH_KEPT, PIECE_LINK_BYTES,
-    REFUND_SHARE, ROUND_TRIP_MAX, SOURCES_PER_SIZE, STRANDS_IN_JOB, TICK,
+    PIECES_IN_WRITE, REFUND_SHARE, ROUND_TRIP_MAX, SOURCES_PER_SIZE, STRANDS_IN_JOB, TICK,
+    WRITES_FROM_SHARE,
 };
 
 /// One member's stream of one slot's blob.
@@ -63,6 +64,8 @@ pub(super) struct Member {
     check_column: ColumnCheck,
     /// The strands that have just got pieces in half of the lanes.
     mendable: Vec<u16>,
+    /// The pieces of its lanes' [bases](Lane::basis) that the archive has yet to be given.
+    unwritten: Vec<LanePiece>,
     pings: Pings,
     rate: Rate,
     /// How many more pieces the rate let it ask for when it last made requests, and when that was.
@@ -89,6 +92,7 @@ impl Member {
             known: None,
             check_column,
             mendable: Vec::new(),
+            unwritten: Vec::new(),
             pings: Pings::default(),
             rate: Rate::new(env.link().down_bits_per_s.max(asked_of_members) as f32 / 8.0),
             budget: 0.0,
@@ -178,7 +182,10 @@ impl Member {
         let (needed, lane) =
             (self.layout().map_or(0, |layout| layout.needed()), &mut self.lanes[place]);
         let was_gathering = lane.stage == Stage::Gathering;
-        let is_new = lane.keep(strand, piece, needed);
+        let is_new = lane.keep(strand, piece.clone(), needed);
+        if is_new && was_gathering {
+            self.unwritten.push(LanePiece { lane: lane.index, strand, bytes: piece });
+        }
         let lanes = &mut self.strands.lanes[usize::from(strand)];
         *lanes += u8::from(is_new);
         if is_new && usize::from(*lanes) == lanes_needed(&terms.context) {
@@ -187,8 +194,22 @@ impl Member {
         is_new && was_gathering
     }
 
-    /// Takes what a job has found, and gives the columns that have passed, if it has any.
-    pub fn decoded(&mut self, terms: &Terms, decoded: Decoded) -> Option<Custody> {
+    /// The header and the manifest with the next pieces for the disk, once those are worth a write. A stream
+    /// that a count soon ends writes none, since its verdict would have to wait for them.
+    pub fn next_batch(&mut self, terms: &Terms) -> Option<(Custody, Vec<LanePiece>)> {
+        let whole = lanes_needed(&terms.context) * self.layout()?.needed();
+        let gathered: usize = self.lanes.iter().map(Lane::count).sum();
+        let is_due = gathered as f32 >= WRITES_FROM_SHARE * whole as f32
+            && self.unwritten.len() >= PIECES_IN_WRITE;
+        Some((self.known.clone().filter(|_| is_due)?, std::mem::take(&mut self.unwritten)))
+    }
+
+    /// Takes what a job has found. Gives the columns that have passed, if it has any, with the next pieces for the disk.
+    pub fn decoded(
+        &mut self,
+        terms: &Terms,
+        decoded: Decoded,
+    ) -> Option<(Custody, Vec<LanePiece>)> {
         for (lane, strand, piece) in decoded.pieces {
             if let Some(place) = self.lanes.iter().position(|other| other.index == lane) {
                 self.keep(terms, place, strand, piece);
@@ -197,7 +218,7 @@ impl Member {
         let (index, columns) = decoded.lane?;
         let spoilt = self.lanes.iter_mut().filter(|lane| lane.index == index && columns.is_none());
         spoilt.for_each(|lane| lane.stage = Stage::Spoilt);
-        columns
+        Some((columns?, std::mem::take(&mut self.unwritten)))
     }
 
     /// Starts the jobs that have become possible, and says whether the finished lanes make the blob.

@@ -2,8 +2,7 @@
 //!
 //! The blob is whole when the weakest of the lanes that it needs is. So the lanes are ranked by what
 //! they have and by how many work for them, the best that make the blob are *chosen*, and each request
-//! goes to the chosen lane that is furthest behind. The best are kept a little ahead, so that the disk can write
-//! them while the rest still come. What the link has to spare goes to the others,
+//! goes to the chosen lane that is furthest behind. What the link has to spare goes to the others,
 //! whose pieces [make up](super::mending) for those that weak lanes lack.
 
 use std::cmp::Reverse;
@@ -22,7 +21,7 @@ use crate::machine::Op;
 use crate::node::context::Addressed;
 use crate::node::stream::Terms;
 use crate::node::stream::terms::{lanes_needed, pieces_owed};
-use crate::tuning::stream::{BITMAP_LOW_SHARE, LAST_PIECES, STAGGER, TTL};
+use crate::tuning::stream::{BITMAP_LOW_SHARE, LAST_PIECES, TTL};
 
 /// The most pieces that a request asks for in a lane that is not behind the others.
 const STAKE: f32 = 8.0;
@@ -66,10 +65,6 @@ impl Planner<'_> {
             places.iter().copied().filter(|&at| self.lanes[at].stage == Stage::Gathering).collect()
         };
         let (all, chosen, spare) = (open(&ranked), open(&ranked[..half]), open(&ranked[half..]));
-        let mut handicaps = vec![0.0; self.lanes.len()];
-        for (rank, &place) in ranked.iter().enumerate() {
-            handicaps[place] = STAGGER * (rank * self.needed) as f32 / half as f32;
-        }
         let passes = [
             (Pass::Need, chosen),
             (Pass::Spare, spare),
@@ -78,12 +73,12 @@ impl Planner<'_> {
         ];
         for (pass, mut places) in passes {
             let mut candidates = vec![None; self.lanes.len()];
-            while let Some(next) = self.next_lane(pass, &places, &handicaps) {
+            while let Some(next) = self.next_lane(pass, &places) {
                 if *self.budget <= 0.0 {
                     return true;
                 }
                 let (place, lane) = (places[next], &self.lanes[places[next]]);
-                let lacking = (self.needed - lane.count) as f32;
+                let lacking = (self.needed - lane.count()) as f32;
                 let extra =
                     if pass == Pass::Haste { 4.0 + lacking.min(LAST_PIECES as f32) } else { 0.0 };
                 let room = lacking + extra - lane.expected;
@@ -106,7 +101,7 @@ impl Planner<'_> {
     fn ranked(&self) -> Vec<usize> {
         let (needed, half) = (self.needed as f32, lanes_needed(&self.terms.context) as f32);
         let progress =
-            (self.lanes.iter().map(|lane| lane.count as f32).sum::<f32>() / half).min(needed);
+            (self.lanes.iter().map(|lane| lane.count() as f32).sum::<f32>() / half).min(needed);
         // A lane with the usual number of honest custodians has all that it could want of them. Each one
         // fewer costs it a share of what is still to come.
         let custodians = self.terms.custodians.sizes() as f32 / f32::from(self.terms.context.bands);
@@ -132,12 +127,10 @@ impl Planner<'_> {
     }
 
     /// Which of the lanes at `places` gets the next request of this `pass`.
-    fn next_lane(&self, pass: Pass, places: &[usize], handicaps: &[f32]) -> Option<usize> {
+    fn next_lane(&self, pass: Pass, places: &[usize]) -> Option<usize> {
         (0..places.len()).min_by_key(|&at| match pass {
             Pass::Retry => self.lanes[places[at]].probed,
-            Pass::Need | Pass::Haste => {
-                (self.lanes[places[at]].level() + handicaps[places[at]]) as usize
-            }
+            Pass::Need | Pass::Haste => self.lanes[places[at]].level() as usize,
             Pass::Spare => at,
         })
     }
@@ -155,8 +148,8 @@ impl Planner<'_> {
         let band = Band::of_lane(&self.terms.context, lane.index);
         let source = &lane.sources[at];
         let room = source.room(pieces_owed(needed, self.terms.custodians.size(band)));
-        let (is_ending, is_probe) = (lane.count + LAST_PIECES > needed, !source.is_trusted());
-        let unclaimed = || self.strands.own.count().saturating_sub(lane.count);
+        let (is_ending, is_probe) = (lane.count() + LAST_PIECES > needed, !source.is_trusted());
+        let unclaimed = || self.strands.own.count().saturating_sub(lane.count());
         let most =
             if is_probe { most.min(1 + unclaimed() / (2 * lane.sources.len())) } else { most };
         let count = Some(most.min(room)).filter(|&count| count > 0)?;

@@ -1,0 +1,133 @@
+//! A streamed blob, which the store is given as pieces before it has any column.
+
+use std::ops::Range;
+
+use larkspur_grid::Side;
+use larkspur_protocol::{Custody, DiskError, DiskReply, DiskRequest, LanePiece};
+use larkspur_store::{FakeFolder, Fault, Folder, Store};
+use larkspur_wire::seeding;
+
+use crate::drafts::{columns, reads_back, write};
+use crate::open;
+
+const NAME: &str = "0000000001.blob";
+
+/// Eight lanes, each of which 32 pieces rebuild.
+fn small() -> Custody {
+    columns(Side::new(32).unwrap(), 1, 1)
+}
+
+/// Gives the store the pieces at these `places` in each of `lanes`, and the columns of the lanes that have `passed`.
+/// Each lane has other strands. Says whether the store calls the blob durable.
+fn stream(
+    store: &mut Store,
+    all: &Custody,
+    (lanes, places): (Range<u8>, Range<u16>),
+    passed: Range<usize>,
+) -> Result<bool, DiskError> {
+    let context = all.manifest.context();
+    let layout = seeding::layout(context, context.side.half()).unwrap();
+    let (width, mut pieces) = (layout.lane_width(), Vec::new());
+    for lane in lanes {
+        let lines = all.lines[usize::from(lane) * width..][..width].iter();
+        let halves: Vec<_> =
+            lines.map(|line| line.prefix(context.side.half_line_bytes()).to_vec()).collect();
+        let strands: Vec<_> = places.clone().map(|place| 3 * place + u16::from(lane)).collect();
+        for (&strand, bytes) in strands.iter().zip(layout.encode_lane(&halves, &strands)) {
+            pieces.push(LanePiece { lane, strand, bytes: bytes.into() });
+        }
+    }
+    let lines = all.lines[passed.start * width..passed.end * width].to_vec();
+    let columns = Custody { lines, ..all.clone() };
+    match store.execute(DiskRequest::HoldPieces { pieces, columns }) {
+        Some(DiskReply::ColumnsHeld { result, .. }) => result.map(|header| header.is_some()),
+        other => panic!("a write was answered with {other:?}"),
+    }
+}
+
+/// Streams a part of five lanes, and then the rest of four.
+fn stream_whole(store: &mut Store, all: &Custody) -> Result<bool, DiskError> {
+    assert_ne!(stream(store, all, (2..7, 0..20), 0..0), Ok(true));
+    assert_ne!(stream(store, all, (3..7, 20..32), 3..6), Ok(true));
+    stream(store, all, (0..0, 0..0), 6..7)
+}
+
+#[test]
+fn a_blob_that_was_called_durable_survives_a_power_cut_at_any_step() {
+    let (all, mut held) = (small(), 0);
+    for steps in 0..60 {
+        let folder = FakeFolder::default();
+        let mut store = open(&folder);
+        folder.fail_after(steps);
+        let is_held = stream_whole(&mut store, &all) == Ok(true);
+        store.execute(DiskRequest::TidyBlob(*all.manifest.context()));
+        drop(store);
+        folder.lose_power(steps as u64);
+        let mut store = open(&folder);
+        let is_listed = store.custody.labelled_blobs().unwrap() == [(1, all.header_id())];
+        assert!(is_listed || !is_held, "lost after {steps} steps");
+        assert_eq!(reads_back(&mut store, &all), is_listed, "after {steps} steps");
+        held += usize::from(is_held);
+    }
+    assert!((20..60).contains(&held), "{held} cuts came after the blob was held");
+}
+
+#[test]
+fn a_tidied_log_is_the_file_that_its_columns_would_have_made() {
+    let (all, [streamed, downloaded]) = (small(), [(); 2].map(|()| FakeFolder::default()));
+    let mut store = open(&streamed);
+    assert_eq!(stream_whole(&mut store, &all), Ok(true));
+    store.execute(DiskRequest::TidyBlob(*all.manifest.context()));
+    assert_eq!(write(&mut open(&downloaded), &all, 12..28), Ok(true));
+    assert!(streamed.read(NAME, 1 << 20).unwrap() == downloaded.read(NAME, 1 << 20).unwrap());
+}
+
+#[test]
+fn a_log_is_served_from_a_disk_that_is_too_full_to_tidy_it() {
+    let (all, folder) = (small(), FakeFolder::default());
+    let mut store = open(&folder);
+    assert_eq!(stream_whole(&mut store, &all), Ok(true));
+    folder.set_fault(Some(Fault::Full));
+    store.execute(DiskRequest::TidyBlob(*all.manifest.context()));
+    assert!(reads_back(&mut store, &all));
+}
+
+#[test]
+fn a_download_finishes_what_a_stream_has_logged() {
+    cov_mark::check!(unfinished_log_becomes_columns);
+    let (all, mut store) = (small(), open(&FakeFolder::default()));
+    assert_eq!(stream(&mut store, &all, (0..5, 0..20), 0..0), Ok(false));
+    assert_eq!(stream(&mut store, &all, (0..2, 20..32), 0..2), Ok(false));
+    assert_eq!(write(&mut store, &all, 16..23), Ok(false));
+    assert_eq!(write(&mut store, &all, [30]), Ok(true));
+    assert!(reads_back(&mut store, &all));
+}
+
+#[test]
+fn logged_pieces_of_another_blob_do_not_stand_for_columns_that_were_downloaded() {
+    let (all, mut store) = (small(), open(&FakeFolder::default()));
+    let forged = Custody { lines: columns(Side::new(32).unwrap(), 1, 2).lines, ..all.clone() };
+    assert_eq!(stream(&mut store, &forged, (0..4, 0..32), 0..0), Ok(false));
+    assert_eq!(write(&mut store, &all, 0..16), Ok(true));
+    assert!(reads_back(&mut store, &all));
+}
+
+#[test]
+fn columns_whose_first_pieces_were_dropped_are_written_themselves() {
+    let (all, mut store) = (small(), open(&FakeFolder::default()));
+    assert_eq!(stream(&mut store, &all, (0..4, 0..20), 0..0), Ok(false));
+    store.execute(DiskRequest::DropDraft { slot: 1 });
+    assert_eq!(stream(&mut store, &all, (0..4, 20..32), 0..4), Ok(true));
+    assert!(reads_back(&mut store, &all));
+}
+
+#[test]
+fn lanes_that_pass_all_at_once_leave_little_to_sync() {
+    let (folder, all) = (FakeFolder::default(), columns(Side::new(256).unwrap(), 1, 1));
+    let mut store = open(&folder);
+    assert_eq!(stream(&mut store, &all, (0..32, 0..240), 0..0), Ok(false));
+    folder.take_flushed_bytes();
+    assert_eq!(stream(&mut store, &all, (0..32, 240..256), 0..32), Ok(true));
+    let bytes = folder.take_flushed_bytes();
+    assert!((1..1 << 20).contains(&bytes), "{bytes} bytes of 8 MiB are synced at the end");
+}
