@@ -15,9 +15,9 @@ pub const COUNT_MARGIN: f64 = 0.25;
 /// From when in a slot the supply is held to that margin. The first readings are rough: one member in ten sees
 /// less than 0.85 in a healthy slot.
 pub const SUPPLY_SETTLED: Duration = ms(700);
-/// How many of its latest 32 pongs must report a poor supply for a member to believe it. Eleven or more are honest
-/// on average.
-pub const POOR_PONGS: u32 = 7;
+/// How many landmarks must report a poor supply for a member to believe it, among how many that it pings in a row.
+/// Eleven or more of those are honest on average.
+pub const POOR_REPORTS: [usize; 2] = [7, 32];
 /// When a member that no count has settled starts anyway. Colluders can make a slot look healthy until
 /// its count is due, so this is what they gain by that, and it must leave time for the whole blob.
 /// It is when the median member's count passes in a healthy slot.

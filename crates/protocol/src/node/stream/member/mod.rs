@@ -72,6 +72,8 @@ pub(super) struct Member {
     budget: f32,
     planned_at: Time,
     was_limited: bool,
+    /// When it began to ping in every tick.
+    pinged_from: Option<Time>,
     is_congested: bool,
     outbox: VecDeque<Addressed>,
     /// When a custodian last answered, and when its own link was last congested or silent.
@@ -98,6 +100,7 @@ impl Member {
             budget: 0.0,
             planned_at: Time::ZERO,
             was_limited: false,
+            pinged_from: None,
             is_congested: false,
             outbox: VecDeque::new(),
             heard_at: Time::ZERO,
@@ -271,9 +274,11 @@ impl Member {
         let Streamed { turn, lane: index, strand, is_last, origin, proven, .. } = piece;
         let ((at, place), now) = (self.place(from, index)?, env.now());
         let (lane, blob) = (&mut self.lanes[at], self.blob.as_mut());
+        // A copy needs no check, so one that the network has made costs its sender no credit.
+        let is_copy = lane.pieces.get(&strand).is_some_and(|kept| proven.starts_with(kept));
         let (_, trees) =
-            blob.filter(|_| lane.sources[place].admits_piece()).ok_or(Dropped::OverBudget)?;
-        if trees.verify(env, terms, (strand, index), &proven, origin.as_deref()).is_none() {
+            blob.filter(|_| lane.sources[place].admits_piece(is_copy)).ok_or(Dropped::OverBudget)?;
+        if !is_copy && trees.verify(env, terms, (strand, index), &proven, origin.as_deref()).is_none() {
             cov_mark::hit!(streamed_piece_is_wrong);
             self.ban(now, from);
             return Err(Dropped::Unverifiable);
@@ -357,7 +362,10 @@ impl Member {
         let is_overrun = downlink.overrun_at().is_some_and(|at| now.since(at) < 4 * TICK);
         let queue = if is_overrun { DELAYS.end } else { self.pings.queue(now) };
         let was_limited = std::mem::take(&mut self.was_limited);
-        self.rate.tick((downlink.arrived_at(), downlink.bytes()), queue, was_limited);
+        // Until an honest pong can be back, the pongs may all be colluders'. They must not cut the rate for good.
+        let is_sure = is_overrun || now >= *self.pinged_from.get_or_insert(now) + ROUND_TRIP_MAX;
+        let sure_queue = if is_sure { queue } else { Duration::ZERO };
+        self.rate.tick((downlink.arrived_at(), downlink.bytes()), sure_queue, was_limited);
         self.pings.ping(1);
         self.is_congested = queue > DELAYS.start;
     }

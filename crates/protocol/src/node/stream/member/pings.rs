@@ -8,13 +8,13 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use larkspur_wire::{Message, Time, Validator, Want};
-use rand::seq::IteratorRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::lane::Lane;
 use crate::endpoint::Env;
 use crate::node::context::Addressed;
 use crate::node::stream::terms::PING_TURNS;
-use crate::tuning::stream::{DELAY_SPAN, LANDMARKS, POOR_PONGS};
+use crate::tuning::stream::{DELAY_SPAN, LANDMARKS, POOR_REPORTS};
 
 /// The fewest pongs that show a queue. Fewer may all be colluders'.
 const PONGS_MIN: usize = 5;
@@ -28,6 +28,8 @@ struct Landmark {
     /// The same for the ping before, since a queue can be longer than the time between two.
     pinged_before: Option<Time>,
     round_trip: Option<Duration>,
+    /// Whether its latest pong has reported a poor supply.
+    is_poor: bool,
 }
 
 #[derive(Default)]
@@ -38,8 +40,8 @@ pub(super) struct Pings {
     due: usize,
     /// The latest pongs: when each came, and its delay.
     delays: VecDeque<(Time, Duration)>,
-    /// A bit for each of the latest pongs, set if it has reported a poor supply.
-    poor: u32,
+    /// Whether enough landmarks have reported a poor supply.
+    is_supply_poor: bool,
 }
 
 impl Pings {
@@ -54,8 +56,10 @@ impl Pings {
             pinged: None,
             pinged_before: None,
             round_trip: None,
+            is_poor: false,
         };
-        let landmarks = sources.sample(&mut env.rng, LANDMARKS).into_iter().map(landmark).collect();
+        let mut landmarks: Vec<_> = sources.sample(&mut env.rng, LANDMARKS).into_iter().map(landmark).collect();
+        landmarks.shuffle(&mut env.rng);
         Self { landmarks, ..Self::default() }
     }
 
@@ -91,15 +95,22 @@ impl Pings {
             _ => None,
         };
         let took = now.since(pinged?);
-        self.poor = self.poor << 1 | u32::from(is_poor);
+        landmark.is_poor = is_poor;
         self.delays.extend(landmark.round_trip.map(|least| (now, took.saturating_sub(least))));
         landmark.round_trip = Some(landmark.round_trip.map_or(took, |least| least.min(took)));
+        // Colluders choose when their pongs come, but not where they stand in the order of the pings.
+        let [enough, among] = POOR_REPORTS;
+        let has_enough = |run: &[Landmark]| {
+            run.iter().filter(|mark| mark.is_poor).count() * among >= enough * run.len()
+        };
+        let mut runs = self.landmarks.windows(among.min(self.landmarks.len()));
+        self.is_supply_poor = self.is_supply_poor || is_poor && runs.any(has_enough);
         Some(())
     }
 
-    /// Whether enough of the latest pongs have reported a poor supply.
+    /// Whether enough landmarks have reported a poor supply.
     pub fn report_poor_supply(&self) -> bool {
-        self.poor.count_ones() >= POOR_PONGS
+        self.is_supply_poor
     }
 
     /// The queue at this end, or zero if the pongs do not show one.

@@ -18,9 +18,6 @@ use crate::tuning::stream::{
     WINDOW_FIRST, WINDOW_MAX,
 };
 
-/// The pieces beyond those asked for that a custodian may send, since a network can duplicate a datagram.
-const COPIES_BORNE: u16 = 4;
-
 /// A request that is open.
 #[derive(Default)]
 pub(super) struct Request {
@@ -144,7 +141,7 @@ impl Source {
             latency: ROUND_TRIP_GUESS,
             turn: 0,
             excused_turn: 0,
-            unanswered: COPIES_BORNE,
+            unanswered: 0,
             delivered: 0,
             odds: 0.4,
             works: 0.8,
@@ -227,10 +224,11 @@ impl Source {
         self.request.iter_mut().for_each(|request| request.sent = now);
     }
 
-    /// Counts a piece that has come from it, and says whether it has been asked for so many.
-    pub fn admits_piece(&mut self) -> bool {
-        let is_admitted = !self.is_banned && self.unanswered > 0;
-        self.unanswered -= u16::from(is_admitted);
+    /// Counts a piece that has come from it, and says whether it has been asked for so many. One that `is_copy`
+    /// of a piece at hand is not counted.
+    pub fn admits_piece(&mut self, is_copy: bool) -> bool {
+        let is_admitted = !self.is_banned && (is_copy || self.unanswered > 0);
+        self.unanswered -= u16::from(is_admitted && !is_copy);
         is_admitted
     }
 
