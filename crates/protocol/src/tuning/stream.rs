@@ -40,6 +40,9 @@ pub const TICK: Duration = ms(5);
 /// The share of a lane below which the strands that a custodian could still be asked for call for a new bitmap.
 /// The lane's other custodians take about so many while one request is open.
 pub const BITMAP_LOW_SHARE: f32 = 0.12;
+/// The share of a lane from whose lowest strands a request draws. With fewer, all lanes would ask for a strand at
+/// once, and each with its whole proof.
+pub const SWEEP_SHARE: f32 = 0.25;
 /// How long a custodian that has nothing to offer is left idle before it is asked for its bitmap alone: while its
 /// lane is growing, and once that is complete.
 pub const POLL_GAPS: [Duration; 2] = [ms(60), ms(400)];
@@ -60,11 +63,11 @@ pub const REORDERING: Duration = ms(6);
 pub const LATE: Duration = ms(60);
 /// How long a member must hear no custodian at all before it blames its own link for what lapses.
 pub const DEAF_AFTER: Duration = ms(150);
-/// The most pieces that one request asks for. A custodian earns that by delivering as many.
-pub const WINDOW_MAX: u8 = 32;
+/// The most pieces that a request asks for in a lane that is not behind the others.
+pub const STAKE: f32 = 8.0;
 /// The most that a custodian's first request asks for. A far member that begins late has only four round trips.
-pub const WINDOW_FIRST: u8 = 4;
-/// The most strands that one request lists.
+pub const WINDOW_FIRST: f32 = 4.0;
+/// The most strands that one request lists. A custodian earns that by delivering as many.
 pub const LIST_MAX: usize = 72;
 /// The pause before a custodian that is not working is tried again. It doubles with each failure.
 pub const RETRY_PAUSE: Duration = ms(200);

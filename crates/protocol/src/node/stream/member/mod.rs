@@ -167,7 +167,6 @@ impl Member {
                 .is_some()
         {
             self.strands.own.set(strand, true);
-            self.strands.seen.set(strand, true);
         }
         if has_room {
             self.keep(terms, place, strand, Streamed::new(piece, 0, 0, false).proven);
@@ -276,9 +275,12 @@ impl Member {
         let (lane, blob) = (&mut self.lanes[at], self.blob.as_mut());
         // A copy needs no check, so one that the network has made costs its sender no credit.
         let is_copy = lane.pieces.get(&strand).is_some_and(|kept| proven.starts_with(kept));
-        let (_, trees) =
-            blob.filter(|_| lane.sources[place].admits_piece(is_copy)).ok_or(Dropped::OverBudget)?;
-        if !is_copy && trees.verify(env, terms, (strand, index), &proven, origin.as_deref()).is_none() {
+        let (_, trees) = blob
+            .filter(|_| lane.sources[place].admits_piece(is_copy))
+            .ok_or(Dropped::OverBudget)?;
+        if !is_copy
+            && trees.verify(env, terms, (strand, index), &proven, origin.as_deref()).is_none()
+        {
             cov_mark::hit!(streamed_piece_is_wrong);
             self.ban(now, from);
             return Err(Dropped::Unverifiable);
@@ -292,7 +294,6 @@ impl Member {
             Arrival::Stray => {}
             Arrival::Listed { is_filled, surplus } => {
                 self.budget -= surplus;
-                self.strands.seen.set(strand, true);
                 if is_filled {
                     lane.end_request(now, place, End::Served);
                 }

@@ -3,14 +3,20 @@
 //! A request lists only what the custodian's bitmap shows, so an honest custodian fills it. The strands
 //! that are least likely to come twice go first. Until a custodian has sent a bitmap, the member guesses
 //! that it has what the member's own band has.
+//!
+//! A spare lane's piece is of use only if its strand gets pieces in half of the lanes. So all lanes *sweep* the
+//! strands together, each drawing from the lowest that it lacks, and a spare lane takes those that are nearest to
+//! that. In its last stretch any other lane takes those first that are furthest, since nothing can make up for them.
 
 use std::array;
+use std::cmp::Reverse;
 
-use rand::RngExt;
+use rand::seq::SliceRandom;
 
 use super::lane::Lane;
-use super::strands::{StrandSet, Strands, WORDS};
+use super::strands::{StrandSet, Strands};
 use crate::endpoint::Env;
+use crate::tuning::stream::SWEEP_SHARE;
 
 /// How likely a piece is to be wasted, because it also comes in another way. The least is first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,41 +51,53 @@ pub(super) struct Picked {
     pub left: usize,
 }
 
-/// Up to `count` of the `offered` strands that `lane` lacks, with no more than this `risk`.
+/// What a request is to be.
+pub(super) struct Order {
+    pub count: usize,
+    /// The highest risk that it takes.
+    pub risk: Risk,
+    /// Whether its lane is not expected to be finished, and only makes up for others.
+    pub is_spare: bool,
+    /// The pieces that rebuild a lane.
+    pub needed: usize,
+}
+
+/// The `offered` strands that `lane` lacks and that suit the `order` best.
 pub(super) fn pick(
     env: &mut Env,
     (lane, strands): (&Lane, &Strands),
     offered: &StrandSet,
-    count: usize,
-    risk: Risk,
+    Order { count, risk, is_spare, needed }: Order,
 ) -> Picked {
     let within = |risk: Risk| {
         let word = |at: usize| offered.0[at] & !lane.have.0[at] & !risk.exceeded(at, lane, strands);
         StrandSet(array::from_fn(word))
     };
     let mut wanted = within(risk);
-    let Some(last) = wanted.0.iter().rposition(|&word| word != 0) else { return Picked::default() };
-    // Lanes that begin at different places ask for a strand at different times, and the later ones
-    // then need less of its proof.
-    let from = env.rng.random_range(0..64 * (last + 1));
-    let (mut list, all) = (Vec::new(), StrandSet([u64::MAX; WORDS]));
-    'full: for risk in Risk::ALL.into_iter().filter(|&other| other <= risk) {
-        // A strand that other lanes have too needs less proof, and helps to compute their pieces.
-        for preferred in [&strands.own, &strands.seen, &all] {
-            for at in (from / 64..=last).chain(0..from / 64) {
-                let word = wanted.0[at] & preferred.0[at] & !risk.exceeded(at, lane, strands);
-                wanted.0[at] &= !word;
-                let shift = from as u32 % 64;
-                let mut bits = word.rotate_right(shift);
-                while bits != 0 {
-                    list.push(64 * at as u16 + ((bits.trailing_zeros() + shift) % 64) as u16);
-                    bits &= bits - 1;
-                    if list.len() >= count {
-                        break 'full;
-                    }
-                }
-            }
+    if wanted.is_empty() {
+        return Picked::default();
+    }
+    let word = |at: usize| lane.have.0[at] | lane.leased.0[at] | strands.covered.0[at];
+    let unclaimed = needed.saturating_sub(StrandSet(array::from_fn(word)).count());
+    let sweep = (SWEEP_SHARE * needed as f32) as usize;
+    let mut list = Vec::new();
+    for risk in Risk::ALL.into_iter().filter(|&other| other <= risk) {
+        let room = count - list.len();
+        if room == 0 {
+            break;
         }
+        let word = |at: usize| wanted.0[at] & !risk.exceeded(at, lane, strands);
+        let span = if is_spare { needed } else { unclaimed.min(sweep).max(room) };
+        let mut lowest: Vec<_> = StrandSet(array::from_fn(word)).iter().take(span).collect();
+        lowest.shuffle(&mut env.rng);
+        if is_spare && risk < Risk::Covered {
+            lowest.sort_by_key(|&strand| Reverse(strands.expected(strand)));
+        } else if unclaimed <= sweep {
+            lowest.sort_by_key(|&strand| strands.expected(strand));
+        }
+        lowest.truncate(room);
+        lowest.iter().for_each(|&strand| wanted.set(strand, false));
+        list.extend(lowest);
     }
     Picked { left: within(Risk::Lapsed).count().saturating_sub(list.len()), list }
 }

@@ -58,7 +58,8 @@ impl Pings {
             round_trip: None,
             is_poor: false,
         };
-        let mut landmarks: Vec<_> = sources.sample(&mut env.rng, LANDMARKS).into_iter().map(landmark).collect();
+        let mut landmarks: Vec<_> =
+            sources.sample(&mut env.rng, LANDMARKS).into_iter().map(landmark).collect();
         landmarks.shuffle(&mut env.rng);
         Self { landmarks, ..Self::default() }
     }

@@ -12,7 +12,7 @@ use larkspur_wire::seeding::HONEST_SHARE_MIN;
 use larkspur_wire::{Band, Message, Want};
 
 use super::lane::{Lane, Stage};
-use super::picker::{Picked, Risk, pick};
+use super::picker::{Order, Picked, Risk, pick};
 use super::source::Source;
 use super::strands::Strands;
 use super::trees::Trees;
@@ -21,10 +21,7 @@ use crate::machine::Op;
 use crate::node::context::Addressed;
 use crate::node::stream::Terms;
 use crate::node::stream::terms::{lanes_needed, pieces_owed};
-use crate::tuning::stream::{BITMAP_LOW_SHARE, LAST_PIECES, TTL};
-
-/// The most pieces that a request asks for in a lane that is not behind the others.
-const STAKE: f32 = 8.0;
+use crate::tuning::stream::{BITMAP_LOW_SHARE, LAST_PIECES, STAKE, TTL};
 
 /// What a round of requests is for. They are made in this order.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -84,17 +81,26 @@ impl Planner<'_> {
                 let room = lacking + extra - lane.expected;
                 // Only a lane that lags, and is far from its end, stakes much on one custodian.
                 let lag = if pass == Pass::Spare { 0.0 } else { (mean - lane.level()).max(0.0) };
-                let most = room.min(lag + STAKE).min(1.0 + lacking / STAKE).ceil() as usize;
+                let scale = self.scale(lane);
+                let most = room.min(lag + scale * STAKE).min(1.0 + scale * lacking / STAKE).ceil()
+                    as usize;
+                let is_spare = ranked[half..].contains(&place);
                 let sources =
                     candidates[place].get_or_insert_with(|| free_sources(env, lane, pass));
                 let mut sources = std::iter::from_fn(|| sources.pop()).take_while(|_| most > 0);
-                match sources.find_map(|at| self.ask(env, (place, at), most, pass)) {
+                match sources.find_map(|at| self.ask(env, (place, at), most, (pass, is_spare))) {
                     Some(pieces) => *self.budget -= pieces,
                     None => _ = places.remove(next),
                 }
             }
         }
         false
+    }
+
+    /// How many times larger than usual the requests of `lane` are. They grow once each of its custodians would
+    /// have more than a [`STAKE`] to send, so that a narrow band takes no more round trips than a wide one.
+    fn scale(&self, lane: &Lane) -> f32 {
+        (self.needed as f32 / lane.sources.len().max(1) as f32 / STAKE).max(1.0)
     }
 
     /// The places of the lanes that can still pass, best first.
@@ -142,12 +148,13 @@ impl Planner<'_> {
         env: &mut Env,
         (place, at): (usize, usize),
         most: usize,
-        pass: Pass,
+        (pass, is_spare): (Pass, bool),
     ) -> Option<f32> {
+        let scale = self.scale(&self.lanes[place]);
         let (now, needed, lane) = (env.now(), self.needed, &mut self.lanes[place]);
         let band = Band::of_lane(&self.terms.context, lane.index);
         let source = &lane.sources[at];
-        let room = source.room(pieces_owed(needed, self.terms.custodians.size(band)));
+        let room = source.room(pieces_owed(needed, self.terms.custodians.size(band)), scale);
         let (is_ending, is_probe) = (lane.count() + LAST_PIECES > needed, !source.is_trusted());
         let unclaimed = || self.strands.own.count().saturating_sub(lane.count());
         let most =
@@ -160,7 +167,8 @@ impl Planner<'_> {
             _ => Risk::Lapsed,
         };
         let offered = source.has.as_deref().unwrap_or(&self.strands.own);
-        let Picked { list, left } = pick(env, (lane, self.strands), offered, count, risk);
+        let Picked { list, left } =
+            pick(env, (lane, self.strands), offered, Order { count, risk, is_spare, needed });
         env.work.add(Op::DrawLot, 1 + list.len());
         let wants_bitmap = match list.is_empty() {
             // Haste has the first call on a complete custodian.

@@ -14,8 +14,8 @@ use super::strands::StrandSet;
 use crate::node::stream::terms::REQUEST_TURNS;
 use crate::tuning::ms;
 use crate::tuning::stream::{
-    LAPSED, LATE, OVERDUE, POLL_GAPS, REORDERING, RETRY_PAUSE, ROUND_TRIP_GUESS, ROUND_TRIP_MAX,
-    WINDOW_FIRST, WINDOW_MAX,
+    LAPSED, LATE, LIST_MAX, OVERDUE, POLL_GAPS, REORDERING, RETRY_PAUSE, ROUND_TRIP_GUESS,
+    ROUND_TRIP_MAX, WINDOW_FIRST,
 };
 
 /// A request that is open.
@@ -184,10 +184,14 @@ impl Source {
         is_idle && !self.is_banned && self.turn < *REQUEST_TURNS.end()
     }
 
-    /// How many pieces it may be asked for at once, if it owes a member so many in all.
-    pub fn room(&self, owed: usize) -> usize {
-        let window = if self.is_untried() { WINDOW_FIRST } else { self.window };
-        owed.saturating_sub(self.delivered.into()).min(window.into())
+    /// How many pieces it may be asked for at once, if it owes a member so many in all, and its lane's requests have this `scale`.
+    pub fn room(&self, owed: usize, scale: f32) -> usize {
+        let window = match (self.is_untried(), self.is_trusted()) {
+            (true, _) => scale * WINDOW_FIRST,
+            (false, true) => f32::from(self.window) + (scale - 1.0) * WINDOW_FIRST,
+            (false, false) => self.window.into(),
+        };
+        owed.saturating_sub(self.delivered.into()).min(window as usize).min(LIST_MAX)
     }
 
     /// About the time that a piece takes by way of it, with a pause after each attempt that fails.
@@ -332,9 +336,11 @@ impl Source {
             _ if got == 0 && !self.is_live() => self.lapses,
             _ => 0,
         };
-        let earned = (3 + self.delivered).min(WINDOW_MAX.into()) as u8;
+        let earned = (3 + self.delivered).min(LIST_MAX as u16) as u8;
         self.window = match end {
-            End::Served if got > 0 => (2 * got).max(self.window).min(earned),
+            End::Served if got == request.count => (2 * got).max(self.window).min(earned),
+            // It has been asked only for what it has, so one piece must not keep it a whole window of leases.
+            End::Served if got > 0 => (2 * got).min(earned),
             End::Lapsed => got.max(1),
             _ => (got + 1).max(self.window / 2).min(earned),
         };
@@ -350,7 +356,7 @@ impl Source {
 
     fn pause(&self) -> Duration {
         if !self.is_live() {
-            return RETRY_PAUSE * (1 << self.lapses.max(self.empties / 2).min(6)) / 2;
+            return RETRY_PAUSE * (1 << self.lapses.max(self.empties.saturating_sub(1)).min(6)) / 2;
         }
         // Overdue pieces mostly come twice. An honest custodian whose uplink is full saves up meanwhile.
         if !self.is_trusted() && self.delays > 0 {

@@ -30,6 +30,20 @@ impl StrandSet {
         self.0.iter().map(|word| word.count_ones() as usize).sum()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.iter().all(|&word| word == 0)
+    }
+
+    /// Its strands, in ascending order.
+    pub fn iter(&self) -> impl Iterator<Item = u16> {
+        self.0.iter().zip((0..).step_by(64)).flat_map(|(&word, first): (_, u16)| {
+            let rests = std::iter::successors(Some(word), |rest| Some(rest & rest.wrapping_sub(1)));
+            rests
+                .take_while(|&rest| rest != 0)
+                .map(move |rest| first + rest.trailing_zeros() as u16)
+        })
+    }
+
     pub fn contains(&self, strand: u16) -> bool {
         self.0[usize::from(strand / 64)] >> (strand % 64) & 1 == 1
     }
@@ -42,8 +56,6 @@ impl StrandSet {
 
 /// What a member has of each strand, over all its lanes.
 pub(super) struct Strands {
-    /// Those whose root has verified, so that their pieces need little proof.
-    pub seen: StrandSet,
     /// Those that have reached its own band. Most other bands have them too, unless they are decoys.
     pub own: StrandSet,
     /// For each strand, in how many lanes the member has its piece.
@@ -58,15 +70,25 @@ pub(super) struct Strands {
 impl Strands {
     /// No strands yet, of a blob that `half` lanes make.
     pub fn new(half: usize) -> Self {
-        let (seen, own, covered) = Default::default();
+        let (own, covered) = Default::default();
         let (lanes, expected) = (vec![0; 64 * WORDS], vec![0; 64 * WORDS]);
-        Self { seen, own, lanes, expected, covered, half: half as u8 }
+        Self { own, lanes, expected, covered, half: half as u8 }
     }
 
     /// Forgets which pieces are about to come, so that they can be counted anew.
     pub fn expect_none(&mut self) {
         self.expected.copy_from_slice(&self.lanes);
-        self.covered = StrandSet::default();
+        for (word, lanes) in self.covered.0.iter_mut().zip(self.lanes.chunks(64)) {
+            *word = lanes
+                .iter()
+                .rev()
+                .fold(0, |word, &lanes| word << 1 | u64::from(lanes >= self.half));
+        }
+    }
+
+    /// In how many lanes it has or expects a piece of `strand`.
+    pub fn expected(&self, strand: u16) -> u8 {
+        self.expected[usize::from(strand)]
     }
 
     /// Notes that a piece of `strand` is about to come in one more lane.
