@@ -4,6 +4,7 @@ mod builder;
 mod confirming;
 mod custodian;
 mod declining;
+mod member;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -31,7 +31,7 @@ fn stream(
     for lane in lanes {
         let lines = all.lines[usize::from(lane) * width..][..width].iter();
         let halves: Vec<_> =
-            lines.map(|line| line.prefix(context.side.half_line_bytes()).to_vec()).collect();
+            lines.map(|line| line.prefix(all.manifest.layout().column_bytes()).to_vec()).collect();
         let strands: Vec<_> = places.clone().map(|place| 3 * place + u16::from(lane)).collect();
         for (&strand, bytes) in strands.iter().zip(layout.encode_lane(&halves, &strands)) {
             pieces.push(LanePiece { lane, strand, bytes: bytes.into() });

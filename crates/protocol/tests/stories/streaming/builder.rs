@@ -1,6 +1,7 @@
 //! A member's stream, when the builder signs strands that its blob does not have.
 
 use larkspur_grid::{PIECE_BYTES_MAX, ShortTree, Side, StrandEncoder};
+use larkspur_protocol::Dropped;
 use larkspur_wire::{
     BATCH_STRANDS, Hop, Message, Origin, Silence, StrandProof, Streamed, Validator, seeding,
 };
@@ -16,9 +17,13 @@ fn a_streamed_piece_of_a_strand_beyond_the_last_is_refused() {
     start(&mut net, member, LINK);
     net.begin(0);
     shown.manifest().for_each(|page| net.say(NODES, member, page));
+    let band = net.population.column_band(member, 0);
+    net.say(NODES, member, shown.piece(band, 0, Hop::ToMate));
     net.run_for(ms(1400));
     let request = net.sent.iter().find_map(|sent| match sent.message()? {
-        Message::Want(want) if want.count > 0 => Some((net.population.at(sent.to)?, want)),
+        Message::Want(want) if !want.strands.is_empty() => {
+            Some((net.population.at(sent.to)?, want))
+        }
         _ => None,
     });
     let (colluder, want) = request.unwrap();
@@ -36,6 +41,7 @@ fn a_streamed_piece_of_a_strand_beyond_the_last_is_refused() {
     let piece = Streamed { slot: 0, turn, lane, strand, is_last: true, origin, proven };
     net.say(colluder, member, Message::Streamed(piece));
     net.finish();
+    assert_eq!(net.dropped(member, Dropped::Unverifiable), 1);
     assert!(!net.verdict(member, 0).unwrap().is_available());
 }
 

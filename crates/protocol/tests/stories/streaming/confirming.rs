@@ -127,3 +127,14 @@ fn members_that_have_streamed_make_no_offers_until_the_live_slot_is_over() {
     net.run_for(ms(1000));
     assert!(offers(&net) > 0);
 }
+
+#[test]
+fn a_streamed_blob_is_tidied_once_and_only_after_the_deadline() {
+    let mut net = hostile();
+    let member = honest_members(&net)[0];
+    net.run_until(net.population.chain.slot(0).deadline() - ms(1));
+    assert_members_pass(&net, Ground::Held);
+    assert!(net.hosts[member].disk.tidied.is_empty());
+    net.run_for(ms(3000));
+    assert_eq!(net.hosts[member].disk.tidied, [0]);
+}

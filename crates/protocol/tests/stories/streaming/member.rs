@@ -1,0 +1,105 @@
+//! One member of a slot with streams, among scripted custodians.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use larkspur_protocol::Dropped;
+use larkspur_wire::{Hop, Message, Silence, Time, Want};
+
+use super::{NODES, full_blob, population, start, whole};
+use crate::support::{Fixtures, LINK, TestNet, Who, ms};
+
+/// A slot that has just begun. The member has the manifest, and its own lane looks healthy.
+struct Stage {
+    net: TestNet,
+    member: Who,
+    shown: Fixtures,
+    start: Time,
+}
+
+impl Stage {
+    fn new() -> Self {
+        let mut net = TestNet::new(population(16, Silence::Ignore));
+        let member = net.population.committee(0)[0];
+        let shown = Fixtures::new(&net.population, 0, &full_blob(0));
+        let band = net.population.column_band(member, 0);
+        start(&mut net, member, LINK);
+        net.begin(0);
+        shown.manifest().for_each(|page| net.say(NODES, member, page));
+        (0..20).for_each(|strand| net.say(NODES, member, shown.piece(band, strand, Hop::ToMate)));
+        Self { start: net.now, net, member, shown }
+    }
+
+    /// Runs for a tick, and gives the pings and the requests since the last call.
+    fn wants(&mut self) -> Vec<(Who, Want)> {
+        self.net.run_for(ms(5));
+        let sent = std::mem::take(&mut self.net.sent).into_iter();
+        sent.filter_map(|sent| match sent.message()? {
+            Message::Want(want) => Some((self.net.population.at(sent.to)?, want)),
+            _ => None,
+        })
+        .collect()
+    }
+
+    fn pong(&mut self, (landmark, ping): (Who, Want), is_busy: bool) {
+        let Want { slot, turn, lane, .. } = ping;
+        self.net.say(landmark, self.member, Message::Spent { slot, turn, lane, is_busy });
+    }
+}
+
+#[test]
+fn pongs_that_were_held_back_do_not_keep_a_far_member_from_streaming() {
+    let mut stage = Stage::new();
+    let (mut held_back, mut far) = (stage.wants(), VecDeque::new());
+    held_back.retain(|(landmark, _)| super::colludes(*landmark));
+    while stage.net.now < stage.start + ms(1300) {
+        held_back.pop().into_iter().for_each(|ping| stage.pong(ping, false));
+        for (to, want) in stage.wants() {
+            if want.count > 0 {
+                return;
+            }
+            far.extend((!super::colludes(to)).then_some((stage.net.now + ms(300), (to, want))));
+        }
+        while let Some((_, ping)) = far.pop_front_if(|(due, _)| *due <= stage.net.now) {
+            stage.pong(ping, false);
+        }
+    }
+    panic!("it has taken its host to be crowded");
+}
+
+#[test]
+fn a_few_landmarks_that_bunch_their_reports_do_not_start_a_stream() {
+    let (mut stage, mut few, mut bunch) = (Stage::new(), BTreeSet::new(), Vec::new());
+    for tick in 0..160 {
+        for (to, want) in stage.wants() {
+            assert_eq!(want.count, 0, "it has begun to stream");
+            if few.len() < 5 || few.contains(&to) {
+                few.insert(to);
+                bunch.push((to, want));
+            } else {
+                stage.pong((to, want), false);
+            }
+        }
+        if tick == 100 {
+            assert!(bunch.len() >= 10);
+            bunch.drain(..).for_each(|ping| stage.pong(ping, true));
+        }
+    }
+}
+
+#[test]
+fn pieces_that_the_network_duplicates_displace_no_others() {
+    let mut stage = Stage::new();
+    while stage.net.now < stage.start + ms(2000) {
+        for (to, want) in stage.wants().into_iter().filter(|(_, want)| want.count > 0) {
+            let (lane, strands) =
+                (want.lane, vec![u8::MAX; stage.shown.layout.needed() / 8].into());
+            stage.net.say(to, stage.member, Message::Has { slot: 0, lane, strands });
+            for entry in want.strands.iter().flat_map(|entry| [entry; 6]) {
+                let piece = stage.shown.strands[usize::from(entry.strand)].piece(lane, Hop::ToMate);
+                stage.net.say(to, stage.member, Message::Streamed(whole(&piece, &want)));
+            }
+        }
+    }
+    assert_eq!(stage.net.dropped(stage.member, Dropped::OverBudget), 0);
+    assert!(stage.net.hosts[stage.member].disk.blobs.contains_key(&0));
+}
