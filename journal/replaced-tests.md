@@ -458,3 +458,15 @@ It was done by reading, and no test was run. Tests that are new were read only w
   It is marked to fail there with every standing check passed. Under trust it is unchanged. An independent check read both of these changes, and had this mark tightened.
 - **`tests/outlasting-denial`** had one denied slot of eight accepted, on eight cores that it shared with two other large networks. That is the likely cause, and is not proven: it had passed there once, with six where it needs five (real).
   The runner had taken it for 3 s of CPU, since it counts only processes that are waited for. It now has cores of its own, and is otherwise unchanged.
+
+## Two marks that pinned incidental counts
+
+The marks of `attack-stall` and `eclipse` named a node, a header's hash and the number of cells checked, so any change of the protocol broke them. They are now patterns for whole lines.
+
+| | Before | Now |
+|---|---|---|
+| Which checks fail, that no other does, and the cases that the scenario fixes | pinned | pinned |
+| The ground of each "available" | pinned | pinned |
+| Who says it | in `eclipse` node 894, and in `attack-stall` any 20 members | only victims, and every other honest node has recorded "unavailable" |
+| How many victims say it | 1 of 9, and 20 of 20 | at least one |
+| Cells checked by `no_wrong_bytes` | 8,713 in `attack-stall`, and any number in `eclipse` | at least one |

@@ -7,6 +7,9 @@
 A scenario that breaks an assumption of one mode is no bug there. It must fail in the same way, to show that it bites.
 
     # must fail in MODE: TEXT
+
+A TEXT between two slashes is a regular expression, which must match whole lines. Use one for a figure that any change of
+the protocol may move.
 """
 
 import re
@@ -26,6 +29,11 @@ class Mark:
     text: str
     # The one mode of a scenario to which it applies, or nothing for all.
     mode: str = ""
+
+    def is_in(self, output: str) -> bool:
+        if pattern := re.fullmatch("/(.+)/", self.text):
+            return re.search(f"^(?:{pattern[1]})$", output, re.MULTILINE) is not None
+        return self.text in output
 
 
 def in_comments(source: str) -> tuple[Mark, ...]:

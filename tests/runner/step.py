@@ -61,6 +61,6 @@ class Step:
             advice = f"If {bugs} is fixed, remove its mark and its known issue" if bugs else "It must fail"
             return Outcome.FAILED, f"it passes. {advice}"
         for mark in self.marks:
-            if mark.text not in output:
+            if not mark.is_in(output):
                 return Outcome.FAILED, f"it fails, but without saying {mark.text!r} as its mark does"
         return Outcome.PASSED, f"{bugs} is still there" if bugs else "it fails, as it must"

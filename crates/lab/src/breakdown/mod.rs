@@ -42,6 +42,8 @@ pub struct Breakdown {
     pub waits_of_slowest_ms: Option<[i64; WAITS.len()]>,
     /// What all honest nodes decided, steady or not, and on which grounds.
     pub grounds: ByGroup<Outcomes>,
+    /// The same for those that are no victims of the builder, and for those that are.
+    pub by_victimhood: [Outcomes; 2],
     /// When the members that passed by silence had the whole blob.
     pub confirmations: Histogram,
     /// What a node sent of each kind of message, on average.
@@ -88,10 +90,13 @@ impl Breakdown {
             (ByGroup::<Outcomes>::default(), ByGroup::<Census>::default());
         grounds.add(slot);
         sent.add(slot);
+        let mut by_victimhood = [Outcomes::default(); 2];
+        slot.honest().for_each(|node| by_victimhood[usize::from(node.standing.victim)].add(node));
         Self {
             slot: slot.number,
             timing: slot.timing,
             grounds,
+            by_victimhood,
             confirmations: slot.trusting().map(Node::confirmed_ms).collect(),
             sent_by_kind: sent.per_node(),
             committee: milestones(&committee),

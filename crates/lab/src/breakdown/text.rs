@@ -46,9 +46,14 @@ impl Breakdown {
                 percentiles(times)
             )?;
         }
-        let [voters, others] = [grounds.committee, grounds.others].map(|outcomes| {
+        let told = |outcomes: Outcomes| {
             list(Outcomes::NAMES.into_iter().zip(outcomes.counts()).filter(|&(_, count)| count > 0))
-        });
+        };
+        if self.by_victimhood[1].counts() != [0; 5] {
+            let [rest, victims] = self.by_victimhood.map(told);
+            writeln!(out, "  victims: {victims}; the rest: {rest}")?;
+        }
+        let [voters, others] = [grounds.committee, grounds.others].map(told);
         writeln!(out, "  all honest voters: {voters}; others: {others}")
     }
 

@@ -47,22 +47,24 @@ impl Outcomes {
     pub fn counts(&self) -> [u64; 5] {
         [self.held, self.counted, self.silence, self.unavailable, self.none]
     }
+
+    /// Counts one node.
+    pub fn add(&mut self, node: &Node) {
+        self.confirmed += u64::from(node.confirmed_ms().is_some());
+        *match node.durable().map(|_| node.ground()) {
+            Some(Some(Ground::Held)) => &mut self.held,
+            Some(Some(Ground::Counted)) => &mut self.counted,
+            Some(Some(Ground::Silence)) => &mut self.silence,
+            Some(None) => &mut self.unavailable,
+            None => &mut self.none,
+        } += 1;
+    }
 }
 
 impl ByGroup<Outcomes> {
     /// Counts the honest nodes of `slot`.
     pub fn add(&mut self, slot: &Slot) {
-        for node in slot.honest() {
-            let outcomes = self.of(node);
-            outcomes.confirmed += u64::from(node.confirmed_ms().is_some());
-            *match node.durable().map(|_| node.ground()) {
-                Some(Some(Ground::Held)) => &mut outcomes.held,
-                Some(Some(Ground::Counted)) => &mut outcomes.counted,
-                Some(Some(Ground::Silence)) => &mut outcomes.silence,
-                Some(None) => &mut outcomes.unavailable,
-                None => &mut outcomes.none,
-            } += 1;
-        }
+        slot.honest().for_each(|node| self.of(node).add(node));
     }
 }
 
