@@ -1,17 +1,19 @@
 //! A node's side of the chain service.
 
 use std::net::{SocketAddr, TcpStream};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{io, thread};
 
-use larkspur_node::operator::ChainFeed;
+use larkspur_node::operator::{ChainFeed, Settling};
 use larkspur_protocol::Input;
 use larkspur_runtime::{InputSender, Stopped};
 use larkspur_wire::{
     Contact, Cursor, Decision, Malformed, Network, PublicKey, SlotCodec, Validator, Vote,
 };
 
+use crate::courier;
 use crate::enrolment::{self, Newcomer};
 use crate::frames::{self, Request};
 
@@ -145,6 +147,10 @@ impl ChainFeed for ChainClient {
             decisions(decision);
             Ok(())
         })
+    }
+
+    fn settle(&self, part: Settling) -> Pin<Box<dyn Future<Output = ()> + Send>> {
+        Box::pin(courier::settle(self.0, part, RETRY_AFTER))
     }
 
     fn hand_in(&self, vote: &Vote) {

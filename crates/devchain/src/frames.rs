@@ -5,20 +5,21 @@ use std::sync::Arc;
 
 use bytes::BufMut;
 use larkspur_grid::Side;
+use larkspur_settlement::Registration;
 use larkspur_wire::{
     Contact, Cursor, Decision, HeaderId, Malformed, Network, PublicKey, Share, Signature, Silence,
-    SlotCodec, SlotInfo, Timing, Vote,
+    SlotCodec, SlotInfo, Timing, Validator, Vote,
 };
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 /// The longest frame that the service reads, which is more than any request needs.
-const REQUEST_BYTES_MAX: u32 = 256;
+pub(super) const REQUEST_BYTES_MAX: u32 = 512;
 /// The longest frame that a client reads. It has room for the contacts of half a million
 /// validators.
-const ANSWER_BYTES_MAX: u32 = 64 << 20;
+pub(super) const ANSWER_BYTES_MAX: u32 = 64 << 20;
 
-/// The first and only frame from a client.
+/// The first frame from a client.
 pub(super) enum Request {
     /// Asks for the network's parameters.
     Network,
@@ -34,6 +35,9 @@ pub(super) enum Request {
     Decisions,
     /// Answered by the list of those who have enrolled.
     Newcomers,
+    /// Registers the `signer`, and asks for a frame for each term, and for each share too if the client
+    /// `collects` them. Each further frame from the client is a share.
+    Settle { signer: Option<Box<(Validator, Registration)>>, collects: bool },
 }
 
 impl Request {
@@ -45,6 +49,14 @@ impl Request {
             Self::Follow => vec![3],
             Self::Decisions => vec![9],
             Self::Newcomers => vec![10],
+            Self::Settle { signer, collects } => {
+                let mut out = vec![20, (*collects).into()];
+                if let Some((validator, Registration { key, possession })) = signer.as_deref() {
+                    out.put_u32_le(validator.0);
+                    out.extend(key.iter().chain(&possession.0));
+                }
+                out
+            }
             Self::Vote(vote) => {
                 let mut out = vec![4];
                 out.put_u64_le(vote.slot);
@@ -71,6 +83,20 @@ impl Request {
             })),
             9 => Self::Decisions,
             10 => Self::Newcomers,
+            20 => {
+                let collects = input.bool()?;
+                let mut signers = input.list(|input| {
+                    let (validator, key) = (input.validator()?, input.array()?);
+                    Ok((
+                        validator,
+                        Registration {
+                            key,
+                            possession: larkspur_settlement::Signature(input.array()?),
+                        },
+                    ))
+                })?;
+                Self::Settle { signer: signers.pop().map(Box::new), collects }
+            }
             _ => return Err(Malformed),
         })
     }
@@ -130,8 +156,8 @@ pub(super) fn write(mut stream: impl Write, frame: &[u8]) -> io::Result<()> {
     stream.write_all(&with_length(frame))
 }
 
-/// Writes a frame from the service.
-pub(super) async fn send(stream: &mut TcpStream, frame: &[u8]) -> io::Result<()> {
+/// Writes a frame.
+pub(super) async fn send(stream: &mut (impl AsyncWrite + Unpin), frame: &[u8]) -> io::Result<()> {
     stream.write_all(&with_length(frame)).await
 }
 
@@ -149,9 +175,17 @@ pub(super) fn read_answer<T>(
 
 /// Reads a client's frame.
 pub(super) async fn receive_request(stream: &mut TcpStream) -> io::Result<Request> {
-    let mut frame = room_for(stream.read_u32_le().await?, REQUEST_BYTES_MAX)?;
+    decode_whole(&receive(stream, REQUEST_BYTES_MAX).await?, Request::decode)
+}
+
+/// Reads a frame of up to `bytes_max`.
+pub(super) async fn receive(
+    stream: &mut (impl AsyncRead + Unpin),
+    bytes_max: u32,
+) -> io::Result<Vec<u8>> {
+    let mut frame = room_for(stream.read_u32_le().await?, bytes_max)?;
     stream.read_exact(&mut frame).await?;
-    decode_whole(&frame, Request::decode)
+    Ok(frame)
 }
 
 fn with_length(frame: &[u8]) -> Vec<u8> {

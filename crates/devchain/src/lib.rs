@@ -8,10 +8,12 @@
 //! service is for development only.
 
 mod client;
+mod courier;
 mod enrolment;
 mod finaliser;
 mod frames;
 mod server;
+mod terms;
 #[cfg(test)]
 mod tests;
 

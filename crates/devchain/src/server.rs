@@ -3,10 +3,13 @@
 //! A connection stops being a stranger's to the listener when it brings a valid vote, or when it
 //! asks to follow the chain. The second needs no key, and is shared out by address.
 
+mod settling;
+
 use std::collections::BTreeMap;
 use std::future::pending;
 use std::io;
 use std::net::{SocketAddr, TcpListener};
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -26,6 +29,7 @@ use crate::client::ChainClient;
 use crate::enrolment::{self, Enrolments};
 use crate::finaliser::{Finaliser, slots_kept};
 use crate::frames::{self, Request};
+use crate::terms::Board;
 
 /// How often a service that does not decide copies the list of newcomers.
 const COPY_EVERY: Duration = Duration::from_secs(1);
@@ -46,6 +50,8 @@ pub struct ChainSetup {
     pub newcomers: PathBuf,
     /// Whether other hosts have services of the same chain.
     pub has_other_hosts: bool,
+    /// How many slots a term of settlement has, if the chain names terms. That takes a single host.
+    pub term_slots: Option<NonZeroU64>,
 }
 
 /// Where a chain's decisions are made. Each host of a devnet has a service, and only one decides.
@@ -68,6 +74,7 @@ struct Service {
     setup: ChainSetup,
     tallies: Mutex<BTreeMap<u64, VoteTally>>,
     enrolments: Mutex<Enrolments>,
+    board: tokio::sync::watch::Sender<Board>,
 }
 
 /// Whom a listener is for.
@@ -81,8 +88,8 @@ impl ChainServer {
     /// Serves on `listener`.
     pub fn start(listener: TcpListener, setup: ChainSetup) -> io::Result<Self> {
         let address = listener.local_addr()?;
-        let service =
-            Arc::new(Service { setup, tallies: Mutex::default(), enrolments: Mutex::default() });
+        let (tallies, enrolments, board) = Default::default();
+        let service = Arc::new(Service { setup, tallies, enrolments, board });
         service.load_newcomers();
         let mut listeners = vec![(listener, Callers::ThisHost)];
         if let Deciding::Here(_, Some(listener)) = &service.setup.deciding {
@@ -98,6 +105,9 @@ impl ChainServer {
         }
         if let Deciding::Elsewhere(finaliser) = service.setup.deciding {
             runtime.spawn(service.clone().follow_enrolments(finaliser));
+        }
+        if let Some(slots) = service.setup.term_slots {
+            runtime.spawn(service.clone().name_terms(slots));
         }
         Ok(Self { service, address, runtime: Some(runtime) })
     }
@@ -149,6 +159,12 @@ impl Service {
             _ if callers == Callers::OtherHosts => return Err(io::ErrorKind::Unsupported.into()),
             Request::Network => frames::put_network(&mut answer, &chain.network),
             Request::Peers => book.contacts().iter().for_each(|it| put_contact(&mut answer, it)),
+            Request::Settle { signer, collects } => {
+                connection.identify(address);
+                self.board
+                    .send_modify(|board| board.registrations.extend(signer.map(|boxed| *boxed)));
+                return self.settle(&mut stream, collects).await;
+            }
             Request::Follow => {
                 connection.identify(address);
                 return self.announce(&mut stream).await;

@@ -79,6 +79,7 @@ fn fixture_with(deciding: Deciding) -> Fixture {
         book: Arc::new(AddressBook::new(vec![builder.contact()])),
         newcomers: folder.path().join("newcomers"),
         has_other_hosts: false,
+        term_slots: None,
         clock: Box::new(move || Time(shared.load(Ordering::Relaxed))),
         deciding,
     };

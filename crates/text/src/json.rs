@@ -63,6 +63,24 @@ impl<'de, const N: usize> Deserialize<'de> for Hex<N> {
     }
 }
 
+/// Any number of bytes, written as `0x` and hex.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Data(pub Vec<u8>);
+
+impl Serialize for Data {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(&format_args!("0x{}", hex::encode(&self.0)))
+    }
+}
+
+impl<'de> Deserialize<'de> for Data {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let text = String::deserialize(deserializer)?;
+        let bytes = text.strip_prefix("0x").and_then(|digits| hex::decode(digits).ok());
+        bytes.map(Self).ok_or(de::Error::custom("expected 0x and pairs of hex digits"))
+    }
+}
+
 /// An integer that is written as a string, because many JSON readers round large numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Decimal<T>(pub T);

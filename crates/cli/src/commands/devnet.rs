@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::SocketAddr;
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -55,6 +56,12 @@ pub struct Arguments {
     /// committees that are dealt out among the hosts
     #[arg(long, value_name = "N", default_value_t = 0, requires = "hosts")]
     gateways: u16,
+    /// Has the nodes sign for settlement on Ethereum, in terms of so many slots
+    // A contract can then verify payloads. It is off because each signer downloads and keeps every blob,
+    // which a run that measures the network should not pay for. Turn it on to try a rollup's contracts.
+    // See journal/settlement.md.
+    #[arg(long, value_name = "N", conflicts_with = "hosts")]
+    term_slots: Option<NonZeroU64>,
     /// File with one line, `NAME[:PORT] [WEIGHT]`, for each host of a run on several
     #[arg(long, value_name = "FILE", requires_all = ["scenario", "host_index", "start_at"])]
     hosts: Option<PathBuf>,
@@ -114,6 +121,8 @@ impl Arguments {
             } else {
                 (!self.no_gateway).into()
             },
+            newcomers: u32::from(!self.no_gateway && part.is_none()),
+            term_slots: self.term_slots,
             part,
             world: self.run.world,
             data: self.data.unwrap_or_else(|| out.join("data")),

@@ -7,6 +7,7 @@ mod get;
 mod keygen;
 mod node;
 mod put;
+mod settlement;
 mod verify;
 
 use clap::Subcommand;
@@ -36,6 +37,9 @@ pub enum Command {
     Doctor(doctor::Arguments),
     /// Check, offline, a proof that a payload was published
     Verify(verify::Arguments),
+    /// Let a contract on Ethereum check that payloads were published
+    #[command(subcommand)]
+    Settlement(settlement::Command),
     /// Make a secret key
     Keygen(keygen::Arguments),
 }
@@ -54,6 +58,7 @@ impl Command {
             Self::BeginLedger(arguments) => begin_ledger::run(arguments),
             Self::Doctor(arguments) => doctor::run(arguments),
             Self::Verify(arguments) => verify::run(arguments),
+            Self::Settlement(command) => settlement::run(command),
             Self::Keygen(arguments) => keygen::run(arguments),
         }
     }

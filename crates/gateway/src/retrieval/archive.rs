@@ -13,6 +13,7 @@
 //! | `payloads/XX/KECCAK` | the number of a slot whose archived segments have that payload |
 //! | `puts/published/XX/PUT`, `puts/failed/XX/PUT` | how a durable put has ended |
 //! | `copies/XX/KECCAK` | a payload that was fetched from another gateway |
+//! | `settlement/…` | what proves payloads to Ethereum, as `larkspur-signers` describes |
 //! | `everything` | the first slot of which it has yet to be seen whether it was copied whole in time |
 //! | `probes/N` | nothing; they are written to find out whether the store works |
 //! | `once` | nothing; it is written again and again to find out whether the store refuses that |
@@ -26,6 +27,7 @@
 //! - Neither is written to a store that has yet to show that it can refuse a second write.
 //! - An object that is missing proves nothing.
 
+mod annex;
 mod health;
 pub(crate) mod outcomes;
 mod receipt;

@@ -204,22 +204,39 @@ impl Blob {
         if entries.is_empty() || self.if_sound(|| archive.audit(slot, listing)).await?.is_some() {
             return Ok(());
         }
-        let numbers: BTreeSet<_> =
-            entries.iter().flat_map(|(_, bytes)| listing.segments_of(bytes)).collect();
-        let fetch = async |number: usize| {
-            if let Ok(bytes) = archive.segment(slot, listing, number).await {
-                _ = self.segments[number].content.set(bytes);
-            }
-            self.segment(number).await.map(drop)
-        };
-        // Reads share the link equally, so more at once would slow those that somebody waits for.
-        stream::iter(numbers).map(fetch).buffer_unordered(AT_ONCE / 2).try_collect::<()>().await?;
+        self.fetch(entries.iter().flat_map(|(_, bytes)| listing.segments_of(bytes)).collect())
+            .await?;
         let mut lies = Vec::new();
         for (digest, bytes) in entries {
             let found = hash_payload(self.read(&bytes).await?).await.digest;
             lies.extend((found != digest).then_some(digest));
         }
         Ok(archive.put_audit(slot, listing, &lies).await?)
+    }
+
+    /// The blob up to the end of its last listed payload.
+    pub async fn bundle(&self) -> Result<Bytes, Unread> {
+        let Some(end) = self.listing().table.entries().map(|(_, bytes)| bytes.end).max() else {
+            return Ok(Bytes::new());
+        };
+        self.fetch(self.listing().segments_of(&(0..end)).collect()).await?;
+        self.read(&(0..end)).await
+    }
+
+    /// Brings these segments into memory, from the archive or else from the custodians.
+    async fn fetch(&self, numbers: BTreeSet<usize>) -> Result<(), Unread> {
+        let (archive, slot, listing) = (&self.ledger.archive, self.record.slot(), self.listing());
+        let fetch = async |number: usize| {
+            let content = &self.segments[number].content;
+            if !content.initialized()
+                && let Ok(bytes) = archive.segment(slot, listing, number).await
+            {
+                _ = content.set(bytes);
+            }
+            self.segment(number).await.map(drop)
+        };
+        // Reads share the link equally, so more at once would slow those that somebody waits for.
+        stream::iter(numbers).map(fetch).buffer_unordered(AT_ONCE / 2).try_collect().await
     }
 
     /// Whether anything has had to be written to the archive.

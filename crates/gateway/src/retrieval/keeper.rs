@@ -73,6 +73,8 @@ pub struct Keeper {
 struct Notes {
     /// The blobs that puts are being confirmed from.
     open: HashMap<u64, Weak<Blob>>,
+    /// The blobs that are being read whole, in the background.
+    audited: HashMap<u64, Weak<Blob>>,
     troubles: BTreeMap<u64, Trouble>,
     mended: u64,
     missed: u64,
@@ -100,7 +102,7 @@ impl Keeper {
             catalogue.changed().await.expect("the ledger is a sender");
         };
         let place = record.place_of_put(payload.id()).ok_or(record.slot())?;
-        let blob = self.open(&record);
+        let blob = self.open(&record, ReadClass::Put);
         loop {
             match blob.confirm(payload, place.bytes()).await {
                 Ok(true) => break,
@@ -132,10 +134,12 @@ impl Keeper {
         young.find_map(|record| find(record))
     }
 
-    fn open(&self, record: &Arc<Record>) -> Arc<Blob> {
-        let open = &mut self.notes().open;
+    fn open(&self, record: &Arc<Record>, class: ReadClass) -> Arc<Blob> {
+        let notes = &mut *self.notes();
+        let open =
+            if matches!(class, ReadClass::Put) { &mut notes.open } else { &mut notes.audited };
         open.get(&record.slot()).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let blob = Arc::new(Blob::new(self.ledger.clone(), record.clone(), ReadClass::Put));
+            let blob = Arc::new(Blob::new(self.ledger.clone(), record.clone(), class));
             open.retain(|_, blob| blob.strong_count() > 0);
             open.insert(record.slot(), Arc::downgrade(&blob));
             blob

@@ -25,6 +25,7 @@ mod supervisor;
 
 use std::io;
 use std::net::SocketAddr;
+use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
 use std::sync::Arc;
@@ -64,6 +65,8 @@ pub struct Options {
     pub data: PathBuf,
     /// How many validators besides the scenario's are known to enrol before the first slot.
     pub newcomers: u32,
+    /// How many slots a term of settlement has, if the chain names terms.
+    pub term_slots: Option<NonZeroU64>,
     /// Where this host serves a gateway, if it does.
     #[serde(skip)]
     pub gateway: Option<GatewayAddress>,

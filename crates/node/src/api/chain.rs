@@ -25,7 +25,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::session::{ChainApi, Session, must_join};
-use super::{blobs, confirmations, decisions, evidence, jwt, notices};
+use super::{blobs, confirmations, decisions, evidence, jwt, notices, terms};
 
 /// The longest request body. It has room for an hour of slots, and for a dozen sets of fifty
 /// thousand validators.
@@ -50,6 +50,7 @@ pub(crate) fn routes(api: ChainApi) -> Router {
         .merge(confirmations::routes(session.clone()))
         .merge(blobs::routes(session.clone()))
         .merge(evidence::routes(session.clone()))
+        .merge(terms::routes(session.api.desk.clone()))
         .route_layer(middleware::from_fn_with_state(session, authenticate))
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
 }

@@ -3,7 +3,7 @@
 //! | Routes | For | Served |
 //! |---|---|---|
 //! | `public`: `/health`, `/metrics`, `/v1/...` | operators, readers and newcomers | always |
-//! | `alt_da`: `/put`, `/get`, with `durable_puts` and `namespaces` | rollups | by a gateway, to those whom `access` lets in |
+//! | `alt_da`: `/put`, `/get`, with `durable_puts`, `namespaces` and `settlement` | rollups | by a gateway, to those whom `access` lets in |
 //! | `page`: `/`, `/v1/slots` | people with a browser | by a gateway |
 //! | `chain`: `/chain/v1/...` | a consensus client | with a JWT secret |
 //!
@@ -28,6 +28,8 @@ pub(crate) mod page;
 mod payloads;
 pub(crate) mod public;
 pub(crate) mod session;
+mod settlement;
+mod terms;
 
 pub use larkspur_client::ClientError;
 

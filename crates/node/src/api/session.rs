@@ -11,6 +11,7 @@ use larkspur_gateway::Gateway;
 use larkspur_http::http::Problem;
 use larkspur_protocol::{Input, Registry};
 use larkspur_runtime::{InputSender, system_time};
+use larkspur_signers::Desk;
 use larkspur_store::Folder;
 use larkspur_text::json::{Hex, SlotJson};
 use larkspur_wire::{
@@ -33,6 +34,7 @@ pub(crate) struct ChainApi {
     pub gateway: Option<Arc<Gateway>>,
     /// Where a builder takes the chain's own blobs.
     pub own_blobs: Option<Arc<OwnBlobs>>,
+    pub desk: Arc<Desk>,
     /// Where a node keeps evidence.
     pub folder: Option<Arc<dyn Folder>>,
 }

@@ -4,11 +4,14 @@
 //! which operators run has none of it.
 
 use std::io;
+use std::pin::Pin;
 use std::sync::Arc;
 
 use larkspur_protocol::Output;
 use larkspur_runtime::{InputSender, Observer};
-use larkspur_wire::{Decision, Time, Vote};
+use larkspur_settlement::Registration;
+use larkspur_signers::Desk;
+use larkspur_wire::{Decision, Time, Validator, Vote};
 
 /// The client of a chain.
 pub trait ChainFeed {
@@ -21,6 +24,19 @@ pub trait ChainFeed {
 
     /// Hands a vote to the chain. It must not block.
     fn hand_in(&self, vote: &Vote);
+
+    /// The task that brings the chain's terms and shares to a desk, and takes its own shares to the chain.
+    fn settle(&self, part: Settling) -> Pin<Box<dyn Future<Output = ()> + Send>>;
+}
+
+/// A process's part in settlement.
+pub struct Settling {
+    /// Where it keeps terms and shares.
+    pub desk: Arc<Desk>,
+    /// Its number and its registration, if it is a node.
+    pub signer: Option<(Validator, Registration)>,
+    /// Whether it wants the others' shares, as a gateway does.
+    pub collects: bool,
 }
 
 impl Observer for &dyn ChainFeed {

@@ -27,14 +27,16 @@ mod publishing;
 mod reload;
 mod resume;
 mod signals;
+mod signing;
 mod survey;
 mod taken;
 mod versions;
 
 pub use self::archive::begin_ledger;
-pub use self::chain_feed::ChainFeed;
+pub use self::chain_feed::{ChainFeed, Settling};
 pub use self::checkup::examine;
 pub use self::config::Config;
 pub use self::gateway::run_gateway;
 pub use self::member::{run_builder, run_node};
+pub use self::signing::registration as signer_registration;
 pub use crate::error::{InvalidSetting, RunError};

@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
+use larkspur_rollup::bundle::Digest;
+use larkspur_wire::HeaderId;
 use tokio::time::{Instant, sleep};
 
-use super::{Keeper, PAUSE};
+use super::{Keeper, PAUSE, Trouble};
 use crate::retrieval::archive::{ArchiveError, Receipt};
-use crate::retrieval::blob::Blob;
 use crate::retrieval::custodians::ReadClass;
 
 /// How often a recent blob's audit is looked for again, and the longest wait after a failed one.
@@ -93,6 +95,33 @@ impl Keeper {
         Ok(uncopied)
     }
 
+    /// The blob with this `header` in a recent `slot`, up to the end of its last listed payload, if that can be had now.
+    /// The download is shared with the slot's audit or its copy, so the blob still crosses the link once.
+    pub async fn bundle(&self, slot: u64, header: HeaderId) -> Option<Bytes> {
+        let record = self.ledger.catalogue.borrow().recent.get(&slot).cloned();
+        let record = record.filter(|it| it.blob.as_ref().is_some_and(|blob| blob.header == header));
+        let blob = self.open(&record?, ReadClass::Background);
+        if !self.wanted.0.contains(&Receipt::All) {
+            blob.audit().await.ok()?;
+        } else if self.is_uncopied(slot).await
+            || self.notes().troubles.get(&slot) == Some(&Trouble::Uncopied)
+        {
+            return None;
+        }
+        blob.bundle().await.ok()
+    }
+
+    /// The slot from which the archive has `digest`, and then the recent ones that list it, truly or not.
+    pub async fn slots_listing(&self, digest: Digest) -> Result<Vec<u64>, ArchiveError> {
+        let archived = match self.ledger.archive.slot_of(digest).await {
+            Err(ArchiveError::Missing) => None,
+            slot => Some(slot?),
+        };
+        let catalogue = self.ledger.catalogue.borrow();
+        let recent = catalogue.recent.values().filter_map(|record| record.place_of(digest));
+        Ok(archived.into_iter().chain(recent.map(|place| place.slot)).collect())
+    }
+
     /// Reads each blob while that is possible, to find out which of its listings are false. Later
     /// they could not be told from true ones, and would rule out a 404 for good.
     pub(super) async fn audit_last_hour(&self) {
@@ -120,15 +149,14 @@ impl Keeper {
                 continue;
             };
             let slot = record.slot();
-            let (failures, wait) =
-                match Blob::new(self.ledger.clone(), record, ReadClass::Background).audit().await {
-                    Ok(()) => (0, AUDIT_AGAIN_AFTER),
-                    Err(_) => (
-                        failures(slot) + 1,
-                        AUDIT_AGAIN_AFTER
-                            .min(self.ledger.timing().slot() * (1 << failures(slot).min(8))),
-                    ),
-                };
+            let (failures, wait) = match self.open(&record, ReadClass::Background).audit().await {
+                Ok(()) => (0, AUDIT_AGAIN_AFTER),
+                Err(_) => (
+                    failures(slot) + 1,
+                    AUDIT_AGAIN_AFTER
+                        .min(self.ledger.timing().slot() * (1 << failures(slot).min(8))),
+                ),
+            };
             tried.insert(slot, (failures, Instant::now() + wait));
         }
     }

@@ -5,6 +5,7 @@
 
 mod disk;
 mod local_faults;
+mod signing;
 mod tracer;
 
 use std::hint::black_box;
@@ -148,11 +149,13 @@ pub fn run_member(config: &str) -> Result<()> {
         following.map_err(doing("starting a thread"))?;
         thread::spawn(move || supply_blobs(&population, builder, clock, &offers, &handle));
     }
+    let sign = |node| signing::start(&config, &participants, (node, &seed), handle.clone());
+    let signing = plan.term_slots.and(who.node()).map(sign).transpose()?;
     let following = ChainClient(config.chain)
         .follow(move |input| pass_on(input, &population, who, clock, &handle));
     following.map_err(doing("starting a thread"))?;
     runtime
-        .run(&mut *machine, &mut shaper, &mut (tracer, agreement))
+        .run(&mut *machine, &mut shaper, &mut ((tracer, agreement), signing))
         .map_err(doing("using the network"))
 }
 

@@ -61,6 +61,9 @@ pub struct Config {
     /// Files with further secret keys, which validator sets may name as this process's network key.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub network_key_files: Vec<PathBuf>,
+    /// Files with further secret keys that the node may sign for settlement with. It registers the last.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub signer_key_files: Vec<PathBuf>,
     /// Where a node keeps its verdicts and its custody.
     #[serde(default = "default_data_dir")]
     pub data_dir: PathBuf,
@@ -129,6 +132,7 @@ impl Config {
             validator: validator.map(|number| number.0),
             validator_key: None,
             network_key_files: Vec::new(),
+            signer_key_files: Vec::new(),
             data_dir,
             custody_s: None,
             on_denial: None,
@@ -158,6 +162,7 @@ impl Config {
         let others = jwt.into_iter().chain(&mut config.discovery.peers_file);
         let others =
             others.chain(&mut config.key_password_file).chain(&mut config.network_key_files);
+        let others = others.chain(&mut config.signer_key_files);
         let tls =
             config.http.tls.iter_mut().flat_map(|it| [&mut it.certificate_file, &mut it.key_file]);
         let others =

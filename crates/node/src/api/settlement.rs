@@ -1,0 +1,117 @@
+//! A gateway's terms, certificates and payload proofs, in the form in which the contract takes them.
+
+use std::sync::Arc;
+
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use axum::routing::get;
+use axum::{Extension, Json, Router};
+use larkspur_gateway::{Client, Gateway};
+use larkspur_http::http::Problem;
+use larkspur_relay::{ServedProof, ServedRoot, ServedTerm};
+use larkspur_rollup::commitment::Commitment;
+use larkspur_runtime::compute::compute;
+use larkspur_settlement::{abi, open_payload};
+use larkspur_signers::{Collector, Lacking};
+use larkspur_text::json::{Data, Decimal, Hex};
+use serde::Deserialize;
+
+use super::limits::{CommitmentInPath, Limits, admit_get};
+
+pub(super) fn routes() -> Router<Arc<Gateway>> {
+    Router::new()
+        .route("/v1/settlement/terms/{term}", get(term))
+        .route("/v1/settlement/slots/{slot}", get(root))
+        .route("/v1/settlement/proofs/{commitment}", get(proof))
+}
+
+fn refuse(lacking: impl Into<Lacking>) -> Problem {
+    let lacking = lacking.into();
+    let status = match lacking {
+        Lacking::NoBlob | Lacking::Unlisted => StatusCode::NOT_FOUND,
+        Lacking::Missed => StatusCode::GONE,
+        Lacking::Term | Lacking::NotYet => StatusCode::TOO_EARLY,
+        Lacking::Disputed | Lacking::Archive(_) => StatusCode::SERVICE_UNAVAILABLE,
+    };
+    Problem::new(status, lacking)
+}
+
+async fn term(
+    State(gateway): State<Arc<Gateway>>,
+    Extension(collector): Extension<Arc<Collector>>,
+    Extension(limits): Extension<Arc<Limits>>,
+    Extension(Client { party, .. }): Extension<Client>,
+    path: Result<Path<String>, PathRejection>,
+) -> Result<Json<ServedTerm>, Problem> {
+    let Path(name) = path.map_err(Problem::bad_request)?;
+    let number = (name != "current").then(|| name.parse()).transpose();
+    let number = number.map_err(|_| Problem::bad_request("a term is a number, or `current`"))?;
+    let _call = admit_get(&gateway, &limits, party)?;
+    let term = collector.term(number).await.map_err(refuse)?;
+    let parts =
+        tokio::try_join!(collector.handover(term.number), collector.slots_with_puts(term.number));
+    let (handover, slots) = parts.map_err(refuse)?;
+    Ok(Json(ServedTerm {
+        term: Decimal(term.number),
+        id: Hex(term.id().0),
+        first_slot: Decimal(term.first_slot),
+        expiry_unix_s: Decimal(term.expiry),
+        encoding: Data(term.to_bytes()),
+        handover: handover.map(|certificate| Data(certificate.to_bytes())),
+        slots_with_puts: slots.into_iter().map(Decimal).collect(),
+    }))
+}
+
+async fn root(
+    State(gateway): State<Arc<Gateway>>,
+    Extension(collector): Extension<Arc<Collector>>,
+    Extension(limits): Extension<Arc<Limits>>,
+    Extension(Client { party, .. }): Extension<Client>,
+    path: Result<Path<u64>, PathRejection>,
+) -> Result<Json<ServedRoot>, Problem> {
+    let Path(slot) = path.map_err(Problem::bad_request)?;
+    let _call = admit_get(&gateway, &limits, party)?;
+    let certificate = collector.certificate(slot).await.map_err(refuse)?;
+    Ok(Json(ServedRoot {
+        term: Decimal(certificate.term.number),
+        absent: Decimal(certificate.absentees()),
+        certificate: Data(certificate.to_bytes()),
+    }))
+}
+
+#[derive(Deserialize)]
+struct Opened {
+    offset: Option<u64>,
+}
+
+async fn proof(
+    State(gateway): State<Arc<Gateway>>,
+    Extension(collector): Extension<Arc<Collector>>,
+    Extension(limits): Extension<Arc<Limits>>,
+    Extension(Client { party, .. }): Extension<Client>,
+    path: CommitmentInPath,
+    query: Result<Query<Opened>, QueryRejection>,
+) -> Result<Json<ServedProof>, Problem> {
+    let commitment: Commitment =
+        path.map_err(Problem::bad_request)?.parse().map_err(Problem::bad_request)?;
+    let Query(Opened { offset }) = query.map_err(Problem::bad_request)?;
+    let _call = admit_get(&gateway, &limits, party)?;
+    let proof = collector.prove(&commitment).await.map_err(refuse)?;
+    let (mut calldata, mut opening) = (abi::verify_payload(&proof), None);
+    if let Some(offset) = offset {
+        let found = gateway.finder.get_for(party, &proof.commitment()).await?;
+        let opened = compute(found.0.len(), move || {
+            let (payload, _room) = found;
+            open_payload(&payload, offset)
+        });
+        calldata = abi::read_payload(&proof, offset, &opening.insert(Data(opened.await)).0);
+    }
+    Ok(Json(ServedProof {
+        slot: Decimal(proof.slot()),
+        digest: Hex(proof.digest().0),
+        proof: Data(proof.to_bytes()),
+        opening,
+        calldata: Data(calldata),
+    }))
+}

@@ -1,0 +1,213 @@
+//! What a process has heard from the chain about settlement, and what it has to say to it.
+//!
+//! Nothing here is on disk. After a restart the chain names the terms again.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use larkspur_chain_view::decisions::decisions_kept;
+use larkspur_chain_view::state::NodeState;
+use larkspur_wire::{Decision, Network};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::pacing::in_lull;
+use crate::roster::{Roster, TermJson, Undrawable};
+use crate::share::{Intake, Share, Tally, Topic};
+
+/// The most terms that are kept, at up to 50 kB each. Beyond that the oldest goes, though it has not expired.
+const TERMS_MAX: usize = 1024;
+/// How many shares are verified before the next look at the clock. They take under 100 ms.
+const SHARES_AT_ONCE: usize = 32;
+
+/// Why a term was not taken.
+#[derive(Debug, thiserror::Error)]
+pub enum TermRefusal {
+    /// It has no signers.
+    #[error(transparent)]
+    Undrawable(#[from] Undrawable),
+    /// It differs from the term with this number, or is out of order with it.
+    #[error("it contradicts term {0}, and terms are final")]
+    Contradiction(u64),
+}
+
+/// One process's terms and shares.
+pub struct Desk {
+    pub(crate) network: Network,
+    pub(crate) state: NodeState,
+    terms: watch::Sender<BTreeMap<u64, Arc<Roster>>>,
+    /// The shares that the chain has brought.
+    pub(crate) pool: Mutex<BTreeMap<Topic, Tally>>,
+    outbox: watch::Sender<Outbox>,
+}
+
+/// This process's own shares that are still of use, each with its place in the order of signing.
+#[derive(Default)]
+struct Outbox {
+    shares: VecDeque<(u64, Topic, Share)>,
+    next: u64,
+}
+
+impl Desk {
+    /// The desk of a process that knows `state` of the chain.
+    pub fn new(network: Network, state: NodeState) -> Arc<Self> {
+        let (terms, pool, outbox) = Default::default();
+        Arc::new(Self { network, state, terms, pool, outbox })
+    }
+
+    /// Draws the signers of a term that the chain has named. To repeat one is harmless.
+    pub async fn name_term(&self, named: TermJson) -> Result<Arc<Roster>, TermRefusal> {
+        let chain = self.network.chain;
+        let roster = Arc::new(in_lull(&self.state, move || named.draw(chain)).await?);
+        let (new, mut rival) = (&roster.term, None);
+        self.terms.send_modify(|terms| {
+            let contradicts = |known: &&Arc<Roster>| match known.term.number == new.number {
+                true => **known != roster,
+                false => {
+                    known.term.number.cmp(&new.number) != known.term.first_slot.cmp(&new.first_slot)
+                }
+            };
+            rival = terms.values().find(contradicts).map(|known| known.term.number);
+            if rival.is_none() && terms.insert(new.number, roster.clone()).is_none() {
+                let (term, first_slot, signers) = (new.number, new.first_slot, new.count);
+                tracing::info!(term, first_slot, signers, "the chain has named a term");
+            }
+        });
+        self.forget_the_old();
+        rival.map_or(Ok(roster), |number| Err(TermRefusal::Contradiction(number)))
+    }
+
+    /// Verifies shares that the chain has brought, and keeps those that are new.
+    pub async fn take_shares(self: &Arc<Self>, shares: &[Vec<u8>]) -> Vec<Intake> {
+        self.forget_the_old();
+        let mut intakes = Vec::new();
+        for some in shares.chunks(SHARES_AT_ONCE) {
+            let (desk, some) = (self.clone(), some.to_vec());
+            let take = move || Vec::from_iter(some.iter().map(|share| desk.take_share(share)));
+            intakes.extend(in_lull(&self.state, take).await);
+        }
+        intakes
+    }
+
+    /// This process's shares from the place `from` on, and the place after them. If there are none
+    /// it waits for one, for `patience` at most.
+    pub async fn own_shares(&self, from: u64, patience: Duration) -> (Vec<Share>, u64) {
+        let mut outbox = self.outbox.subscribe();
+        _ = tokio::time::timeout(patience, outbox.wait_for(|outbox| outbox.next != from)).await;
+        let outbox = outbox.borrow();
+        // Such a place is one of an earlier run.
+        let from = if from > outbox.next { 0 } else { from };
+        let later = outbox.shares.iter().filter(|(place, ..)| *place >= from);
+        (later.map(|(.., share)| *share).collect(), outbox.next)
+    }
+
+    /// Waits until the chain has told the process of the slots in custody.
+    pub async fn wait_for_join(&self) {
+        self.state.wait_for(|snapshot| snapshot.schedule.first_slot_after_join).await;
+    }
+
+    pub(crate) fn hand_in(&self, topic: Topic, share: Share) {
+        self.outbox.send_modify(|outbox| {
+            outbox.shares.push_back((outbox.next, topic, share));
+            outbox.next += 1;
+        });
+        self.forget_the_old();
+    }
+
+    /// Waits until there is a term that is `wanted`.
+    pub(crate) async fn wait_for_term(&self, wanted: impl Fn(&Roster) -> bool) {
+        _ = self
+            .terms
+            .subscribe()
+            .wait_for(|terms| terms.values().any(|roster| wanted(roster)))
+            .await;
+    }
+
+    /// The terms that have not expired, in order.
+    pub(crate) fn rosters(&self) -> Vec<Arc<Roster>> {
+        self.terms.borrow().values().cloned().collect()
+    }
+
+    /// The term that signs `slot`.
+    pub(crate) fn roster_of(&self, slot: u64) -> Option<Arc<Roster>> {
+        self.terms.borrow().values().rfind(|roster| roster.term.first_slot <= slot).cloned()
+    }
+
+    pub(crate) fn latest_decision(&self) -> Option<Arc<Decision>> {
+        self.state.read(|snapshot| snapshot.decisions.latest().cloned())
+    }
+
+    /// The slots in custody that have a blob and a term, newest first.
+    pub(crate) fn accepted(&self) -> Vec<(Arc<Decision>, Arc<Roster>)> {
+        let all = self.state.read(|snapshot| Vec::from_iter(snapshot.decisions.iter().cloned()));
+        let accepted = all.into_iter().rev().filter(|decision| decision.accepted.is_some());
+        accepted
+            .filter_map(|decision| Some((decision.clone(), self.roster_of(decision.info.slot)?)))
+            .collect()
+    }
+
+    fn take_share(&self, bytes: &[u8]) -> Intake {
+        let Ok(share @ Share { signer, signature, statement }) = Share::from_bytes(bytes) else {
+            return Intake::Invalid;
+        };
+        let roster =
+            self.terms.borrow().values().rfind(|roster| roster.id == statement.term).cloned();
+        let Some(roster) = roster else { return Intake::Unknown };
+        let topic = Topic::of(&roster, &statement.subject);
+        if let Some(slot) = topic.slot {
+            if slot < self.first_slot_kept()
+                || self.roster_of(slot).is_none_or(|own| own.id != roster.id)
+            {
+                return Intake::Stale;
+            }
+            if !self.state.read(|known| {
+                known.schedule.slots.contains_key(&slot) || known.decisions.get(slot).is_some()
+            }) {
+                return Intake::Unknown;
+            }
+        }
+        if self.pool.lock().get(&topic).is_some_and(|tally| tally.has_heard(signer)) {
+            return Intake::Stale;
+        }
+        match roster.signers.get(signer) {
+            Some(member) if statement.is_signed_by(&member.key, &signature) => {
+                self.pool.lock().entry(topic).or_default().add(share)
+            }
+            _ => Intake::Invalid,
+        }
+    }
+
+    /// The slots before this one have left custody.
+    fn first_slot_kept(&self) -> u64 {
+        let kept = decisions_kept(self.network.timing);
+        self.state.read(|snapshot| {
+            let slots = &snapshot.schedule.slots;
+            let by_decisions = snapshot.decisions.expired().map(|last| last + 1);
+            slots.keys().rev().nth(kept - 1).copied().max(by_decisions).unwrap_or(0)
+        })
+    }
+
+    /// Drops the terms that have expired by the chain's time, and the shares that are of no more use.
+    fn forget_the_old(&self) {
+        let now_s = self.latest_decision().map_or(0, |latest| latest.info.start.0 / 1_000_000);
+        self.terms.send_if_modified(|terms| {
+            while terms.len() > TERMS_MAX
+                || terms.first_key_value().is_some_and(|(_, oldest)| oldest.term.expiry <= now_s)
+            {
+                terms.pop_first();
+            }
+            false
+        });
+        let first_term = self.terms.borrow().keys().next().copied().unwrap_or(u64::MAX);
+        let first_slot = self.first_slot_kept();
+        let is_live = |topic: &Topic| {
+            topic.term >= first_term && topic.slot.is_none_or(|slot| slot >= first_slot)
+        };
+        self.pool.lock().retain(|topic, _| is_live(topic));
+        self.outbox.send_if_modified(|outbox| {
+            outbox.shares.retain(|(_, topic, _)| is_live(topic));
+            false
+        });
+    }
+}
