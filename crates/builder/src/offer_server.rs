@@ -146,6 +146,13 @@ impl OfferServer {
         filler
     }
 
+    /// A bundle for the slot that begins at `start`: the chain's `own` payload, and then those whose turn it is.
+    pub(crate) fn bundle_behind(&self, own: Payload, start: Time) -> Vec<u8> {
+        let (payloads, mut blob) = (self.queue().take_behind(own, start, steady_now()), Vec::new());
+        pack(&payloads, &mut blob);
+        blob
+    }
+
     /// The bytes that are waiting.
     pub fn queued_bytes(&self) -> usize {
         self.queue().bytes()

@@ -1,4 +1,4 @@
-//! Blobs that the chain itself gives its builder, ahead of their slots.
+//! What the chain itself gives its builder ahead of a slot: the whole blob, or its first payload.
 //!
 //! Invariant: a header is signed here only for the slot that is open, and only for the blob that
 //! [`OwnBlobs::close`] then returns. So the builder publishes under that header, or under none.
@@ -7,9 +7,20 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use larkspur_grid::{Context, Grid};
+use larkspur_rollup::bundle::{Digest, Payload};
 use larkspur_runtime::compute::compute;
-use larkspur_wire::{Header, Keys};
-use tokio::sync::watch;
+use larkspur_wire::{Header, Keys, SlotInfo, Time};
+use tokio::sync::{Mutex, watch};
+
+use crate::offer_server::OfferServer;
+
+/// When a blob that begins with the chain's payload takes its last offer.
+///
+/// Gateways upload only once the slot is announced, so a blob that was sealed at once would have
+/// none of their payloads. The rest of the notice is for committing, and for the chain to use the header.
+pub fn sealing_time(info: &SlotInfo) -> Time {
+    info.start - info.timing.notice() / 4
+}
 
 /// Why a blob was not taken. Nothing has been signed for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -28,7 +39,16 @@ pub enum BlobRefusal {
 /// Where a consensus client and a builder's publishing loop meet.
 pub struct OwnBlobs {
     keys: Arc<dyn Keys>,
+    offers: Arc<OfferServer>,
     turn: watch::Sender<Turn>,
+    sealed: Mutex<Option<Sealed>>,
+}
+
+/// The latest bundle that was made for a payload of the chain's. A repeated request gets the same one.
+struct Sealed {
+    slot: u64,
+    own: Digest,
+    bundle: Bytes,
 }
 
 #[derive(Default)]
@@ -46,9 +66,9 @@ impl Turn {
 }
 
 impl OwnBlobs {
-    /// No slot is open yet. Headers will be signed with `keys`.
-    pub fn new(keys: Arc<dyn Keys>) -> Self {
-        Self { keys, turn: watch::Sender::default() }
+    /// No slot is open yet. Headers will be signed with `keys`, and bundles filled from `offers`.
+    pub fn new(keys: Arc<dyn Keys>, offers: Arc<OfferServer>) -> Self {
+        Self { keys, offers, turn: watch::Sender::default(), sealed: Mutex::default() }
     }
 
     /// Lets `slot` be given a blob. The builder must have recorded durably that it may sign in it.
@@ -70,7 +90,7 @@ impl OwnBlobs {
         let grid = compute(context.side.capacity_bytes(), move || Grid::of_blob(context, bytes));
         let grid = Arc::new(grid.await?);
         let commitment = *grid.manifest().commitment();
-        _ = self.turn.subscribe().wait_for(|turn| turn.slot > slot || turn.is_open_for(slot)).await;
+        self.reach(slot).await;
         let mut outcome = Err(BlobRefusal::Closed);
         self.turn.send_modify(|turn| {
             if turn.is_open_for(slot) {
@@ -81,6 +101,38 @@ impl OwnBlobs {
         });
         outcome.map(|()| Header::sign(&*self.keys, &context, commitment))
     }
+
+    /// The bundle to [give](Self::give) for the slot of `info`: the chain's `own` payload, and then as
+    /// many of the offers as fit. No offer is used up for a slot that cannot take the bundle.
+    pub async fn seal(
+        &self,
+        info: &SlotInfo,
+        own: Payload,
+    ) -> Result<Bytes, BlobRefusal> {
+        let (slot, start, digest) = (info.slot, info.start, own.digest);
+        self.reach(slot).await;
+        let mut sealed = self.sealed.lock().await;
+        if !self.turn.borrow().is_open_for(slot) {
+            return Err(BlobRefusal::Closed);
+        }
+        if let Some(earlier) = sealed.as_ref().filter(|earlier| earlier.slot == slot) {
+            let is_repeat = earlier.own == digest;
+            return is_repeat.then(|| earlier.bundle.clone()).ok_or(BlobRefusal::OtherBlob);
+        }
+        if self.turn.borrow().given.is_some() {
+            return Err(BlobRefusal::OtherBlob);
+        }
+        let offers = self.offers.clone();
+        let packing = compute(offers.blob_bytes_max(), move || offers.bundle_behind(own, start));
+        let bundle = Bytes::from(packing.await);
+        *sealed = Some(Sealed { slot, own: digest, bundle: bundle.clone() });
+        Ok(bundle)
+    }
+
+    /// Waits until `slot` is opened or closed.
+    async fn reach(&self, slot: u64) {
+        _ = self.turn.subscribe().wait_for(|turn| turn.slot > slot || turn.is_open_for(slot)).await;
+    }
 }
 
 #[cfg(test)]
@@ -89,10 +141,13 @@ mod tests {
     use larkspur_wire::SecretKey;
 
     use super::*;
+    use crate::offer_server::Gateways;
 
     #[tokio::test]
     async fn only_the_first_blob_of_the_open_slot_is_signed() {
-        let blobs = OwnBlobs::new(Arc::new(SecretKey::from_seed(&[1; 32])));
+        let (address, sizes) = (([127, 0, 0, 1], 0).into(), (Side::MIN, <_>::default()));
+        let offers = OfferServer::start(address, sizes, &[1; 32], Gateways::Any, 0).unwrap();
+        let blobs = OwnBlobs::new(Arc::new(SecretKey::from_seed(&[1; 32])), offers);
         let network = larkspur_wire::Network {
             side: Side::MIN,
             ..larkspur_wire::Network::full_size([2; 32])

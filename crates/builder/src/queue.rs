@@ -192,6 +192,19 @@ impl Queue {
 
     /// Takes the payloads of the slot that begins at `start`, in order of arrival, but none before one that it follows.
     pub fn take(&mut self, start: Time, now: Instant) -> Vec<Payload> {
+        self.take_entries(start, now, ENTRIES_MAX)
+    }
+
+    /// The same for a blob that begins with the chain's `own` payload. The others share what it leaves.
+    pub fn take_behind(&mut self, own: Payload, start: Time, now: Instant) -> Vec<Payload> {
+        let whole = self.next_blobs[0];
+        self.next_blobs[0] = whole.saturating_sub(own.packed_bytes()).max(HEAD_BYTES);
+        let others = self.take_entries(start, now, ENTRIES_MAX - 1);
+        self.next_blobs[0] = whole;
+        [own].into_iter().chain(others).collect()
+    }
+
+    fn take_entries(&mut self, start: Time, now: Instant, entries_max: usize) -> Vec<Payload> {
         self.waiting.retain(|_, waiting| now < waiting.offered + offer_stands(self.timing));
         self.taken.retain(|_, (taken, _)| start.since(*taken) < offer_stands(self.timing));
         self.leads.retain(|(led, ..)| start.since(*led) < self.timing.slot() * LARGE_EVERY_MAX);
@@ -237,7 +250,7 @@ impl Queue {
         let mut markers = HashSet::new();
         for waiting in lead.iter().chain(modest).chain(&turns) {
             let marker = waiting.payload.namespace.filter(|namespace| !markers.contains(namespace));
-            if chosen.len() + markers.len() + usize::from(marker.is_some()) < ENTRIES_MAX
+            if chosen.len() + markers.len() + usize::from(marker.is_some()) < entries_max
                 && !chosen.contains_key(&rank(waiting))
                 && waiting.after().is_none_or(|earlier| chosen.contains_key(&ranks.get(&earlier)))
                 && take_from(&mut left, waiting.bytes())

@@ -321,3 +321,19 @@ fn a_gateway_that_fills_the_express_lane_and_sends_whole_blobs_gets_little_over_
     let (.., percent) = beside_the_express_lane(1, 16);
     assert!(percent <= 55, "{percent}%");
 }
+
+#[test]
+fn gateways_share_what_the_chains_payload_leaves() {
+    let mut bench = Bench::new();
+    for gateway in [1, 1, 1, 2, 2, 2] {
+        bench.offer(gateway, 0, 3000).unwrap();
+    }
+    let mut behind = |slot, bytes| {
+        let own = Payload::new(vec![9; bytes].into());
+        let payloads = bench.queue.take_behind(own, start(slot), bench.now);
+        Vec::from_iter(payloads.iter().map(|payload| payload.bytes[0]))
+    };
+    assert_eq!(behind(98, LARGEST), [9]);
+    assert_eq!(behind(99, LARGEST - 2 * (ENTRY_BYTES + 3000)), [9, 1, 2]);
+    assert_eq!(bench.next_blob().len(), 4);
+}
