@@ -15,7 +15,7 @@
 use std::collections::BTreeMap;
 
 use larkspur_sizing::holdable::Holdable;
-use larkspur_wire::{Network, PublicKey};
+use larkspur_wire::{Network, PublicKey, ValidatorSet};
 
 /// The length of a pause, in slots, after a lone failure. Most of those are a builder's mishap.
 const SHORT_PAUSE: usize = 1;
@@ -38,10 +38,10 @@ pub enum Fallback {
 }
 
 impl Fallback {
-    /// The size among so many `validators`.
-    pub(super) fn bytes(self, validators: u32) -> usize {
+    /// The size among these `validators`.
+    pub(super) fn bytes(self, validators: &ValidatorSet) -> usize {
         match self {
-            Self::AsPublished(network) => Holdable::as_published(&network, validators).bytes,
+            Self::AsPublished(network) => Holdable::as_published_in(&network, validators).bytes,
             Self::Fixed(bytes) => bytes,
         }
     }

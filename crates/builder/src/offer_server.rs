@@ -105,12 +105,12 @@ impl OfferServer {
         if !outcomes.add(slot, outcome) {
             return;
         }
+        // Working the size out takes a pass over the set, and a start brings an hour of decisions.
+        let blobs = outcomes.small_blobs();
+        let bytes = if blobs > 0 { self.fallback.bytes(&decision.info.validators) } else { 0 };
         let mut queue = self.queue();
         let before = queue.blob_bytes_max();
-        queue.keep_small(
-            outcomes.small_blobs(),
-            self.fallback.bytes(decision.info.validators.len() as u32),
-        );
+        queue.keep_small(blobs, bytes);
         match queue.blob_bytes_max() {
             bytes if bytes < before => {
                 tracing::warn!(slot, bytes, "a slot may have been denied, so blobs are kept small");

@@ -104,11 +104,7 @@ impl OwnBlobs {
 
     /// The bundle to [give](Self::give) for the slot of `info`: the chain's `own` payload, and then as
     /// many of the offers as fit. No offer is used up for a slot that cannot take the bundle.
-    pub async fn seal(
-        &self,
-        info: &SlotInfo,
-        own: Payload,
-    ) -> Result<Bytes, BlobRefusal> {
+    pub async fn seal(&self, info: &SlotInfo, own: Payload) -> Result<Bytes, BlobRefusal> {
         let (slot, start, digest) = (info.slot, info.start, own.digest);
         self.reach(slot).await;
         let mut sealed = self.sealed.lock().await;

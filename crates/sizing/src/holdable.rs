@@ -8,9 +8,9 @@ use std::fmt;
 
 use larkspur_protocol::{LinkRates, holdable_bytes};
 use larkspur_verdict::Premises;
-use larkspur_wire::{Network, column_bands};
+use larkspur_wire::{Duties, Network, ValidatorSet, column_bands};
 
-use crate::capacity::{custodian_link, honest_share, usable_s};
+use crate::capacity::{custodian_link, honest_share, link_in_set, usable_s};
 
 const MIB: f64 = (1 << 20) as f64;
 /// What a downlink of so many Mbit/s streams by the deadline, in bytes. Under attack a member's own
@@ -43,18 +43,78 @@ enum Limit {
     Uplinks,
 }
 
+/// What the streams and the relaying of one slot ask of a validator set, and what it has for them.
+struct Load {
+    validators: u32,
+    bands: u16,
+    /// The column bands that all validators keep, added up.
+    places: f64,
+    /// How many different validators have a seat, on average.
+    members: f64,
+    /// The uplinks of those that are honest and up, added up, in bits a second.
+    honest_up: f64,
+}
+
+impl Load {
+    fn of_equals(network: &Network, validators: u32, link: LinkRates) -> Self {
+        Self {
+            validators,
+            bands: column_bands(network.side, validators, network.band_custodians),
+            places: validators.into(),
+            members: network.committee.min(validators).into(),
+            honest_up: f64::from(validators) * honest_share(network) * link.up_bits_per_s as f64,
+        }
+    }
+
+    /// The load of a `set` with stakes, in which each has `link`, or what its stake needs if that is more.
+    fn of_stakes(network: &Network, set: &ValidatorSet, duties: &Duties, link: LinkRates) -> Self {
+        let mut holders = Vec::from_iter(set.numbers().iter().map(|&validator| {
+            let up = link_in_set(network, set, validator).up_bits_per_s.max(link.up_bits_per_s);
+            (set.stake(validator) as f64 / set.total_stake() as f64, up as f64)
+        }));
+        // Colluders and crashes take those who have the most uplink for their stake.
+        holders
+            .sort_by(|(share, up), (other, other_up)| (up / share).total_cmp(&(other_up / other)));
+        let (mut left, mut honest_up) = (honest_share(network).max(0.0), 0.0);
+        for &(share, up) in &holders {
+            honest_up += up * share.min(left) / share;
+            left -= share.min(left);
+        }
+        let has_seat =
+            |&(share, _): &(f64, f64)| 1.0 - (1.0 - share).powf(network.committee.into());
+        Self {
+            validators: set.len() as u32,
+            bands: network.bands(set),
+            places: (0..set.len()).map(|index| f64::from(duties.bands_at(index))).sum(),
+            members: holders.iter().map(has_seat).sum(),
+            honest_up,
+        }
+    }
+}
+
 impl Holdable {
-    /// What the committee holds among so many `validators`, if each has this `link`.
+    /// What the committee holds among so many `validators` without stakes, if each has this `link`.
     pub fn new(network: &Network, validators: u32, link: LinkRates) -> Self {
+        Self::under(network, Load::of_equals(network, validators, link), link)
+    }
+
+    /// The same in `set`, whether or not that has stakes.
+    pub fn in_set(network: &Network, set: &ValidatorSet, link: LinkRates) -> Self {
+        let Some(duties) = set.duties(network) else {
+            return Self::new(network, set.len() as u32, link);
+        };
+        Self::under(&network.among(set), Load::of_stakes(network, set, &duties, link), link)
+    }
+
+    fn under(network: &Network, load: Load, link: LinkRates) -> Self {
+        let Load { validators, bands, places, members, honest_up } = load;
         let full_bytes = network.side.capacity_bytes();
-        let bands = column_bands(network.side, validators, network.band_custodians);
         let (by_downlink, by_uplinks) = if network.trusts_silence() {
             // Members do not stream there: a full downlink would keep them from hearing silence.
             (holdable_bytes(link.down_bits_per_s), usize::MAX)
         } else if Premises::has_roll_call(bands) {
-            let members = f64::from(network.committee.min(validators)) / f64::from(validators);
-            let copies = RELAY_OVERHEAD / f64::from(bands) + STREAM_OVERHEAD * members;
-            let sent = link.up_bits_per_s as f64 / 8.0 * SENDING_S * honest_share(network);
+            let copies = RELAY_OVERHEAD * places / f64::from(bands) + STREAM_OVERHEAD * members;
+            let sent = honest_up / 8.0 * SENDING_S;
             (streamed_bytes(link.down_bits_per_s as f64 / 1e6), (sent / copies) as usize)
         } else {
             // A node's own columns are the blob, and `check_custodian` sees that they come in time.
@@ -77,11 +137,18 @@ impl Holdable {
         Self { bytes, limit, full_bytes, validators }
     }
 
-    /// The same for the links that the chain asks of so many `validators`. A builder goes by this.
+    /// The same for the links that the chain asks of so many `validators` without stakes.
     pub fn as_published(network: &Network, validators: u32) -> Self {
         let up = custodian_link(network, validators).up_bits_per_s.max(MODEST_UP_BITS_PER_S);
-        let down = u64::from(network.member_down_mbit) * 1_000_000;
-        Self::new(network, validators, LinkRates::new(up, down))
+        Self::new(network, validators, published_link(network, up))
+    }
+
+    /// The same for the links that the chain asks of `set`. A builder goes by this.
+    pub fn as_published_in(network: &Network, set: &ValidatorSet) -> Self {
+        match set.is_staked() {
+            true => Self::in_set(network, set, published_link(network, MODEST_UP_BITS_PER_S)),
+            false => Self::as_published(network, set.len() as u32),
+        }
     }
 
     /// Whether that is a full blob.
@@ -106,6 +173,10 @@ impl fmt::Display for Holdable {
     }
 }
 
+fn published_link(network: &Network, up_bits_per_s: u64) -> LinkRates {
+    LinkRates::new(up_bits_per_s, u64::from(network.member_down_mbit) * 1_000_000)
+}
+
 fn streamed_bytes(down_mbit: f64) -> usize {
     let in_proportion = NARROW.1 * down_mbit / NARROW.0;
     let on_the_line = NARROW.1 + (WIDE.1 - NARROW.1) * (down_mbit - NARROW.0) / (WIDE.0 - NARROW.0);
@@ -114,7 +185,7 @@ fn streamed_bytes(down_mbit: f64) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use larkspur_wire::Silence;
+    use larkspur_wire::{Identity, PublicKey, Silence, Validator};
 
     use super::*;
 
@@ -144,6 +215,34 @@ mod tests {
             let fallback = Holdable::as_published(&trusting, validators).bytes;
             assert_eq!(fallback, holdable_bytes(50_000_000));
         }
+    }
+
+    fn staked(stakes: impl IntoIterator<Item = u64>) -> ValidatorSet {
+        let member = |number: u32| {
+            let key = PublicKey(std::array::from_fn(|at| number.to_le_bytes()[at % 4]));
+            Identity { validator: Validator(number), key }
+        };
+        ValidatorSet::staked(0, (0..).map(member).zip(stakes)).unwrap()
+    }
+
+    /// `scenarios/sizes/mid-4000-fallback.toml` plays this length against `ruthless`.
+    #[test]
+    fn four_thousand_at_home_fall_back_to_the_length_of_their_scenario() {
+        let network = Network { member_down_mbit: 250, ..NETWORK };
+        let held = Holdable::as_published_in(&network, &staked([1; 4000]));
+        let fill = format!("fill = [{:.2}]", held.bytes as f64 / held.full_bytes as f64);
+        let scenario = include_str!("../../../scenarios/sizes/mid-4000-fallback.toml");
+        assert!(scenario.contains(&fill), "{fill}");
+    }
+
+    #[test]
+    fn cheap_keys_do_not_lengthen_the_fallback() {
+        let network = Network { member_down_mbit: 250, ..NETWORK };
+        let with_keys = |count| {
+            let set = staked([1_000_000; 4000].into_iter().chain(vec![1; count]));
+            Holdable::as_published_in(&network, &set).bytes
+        };
+        assert!(with_keys(6000) <= with_keys(0));
     }
 
     #[test]

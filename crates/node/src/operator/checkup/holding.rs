@@ -4,9 +4,10 @@ use std::io;
 use std::net::{Ipv4Addr, UdpSocket};
 
 use larkspur_chain_view::finding::{Check, Finding};
+use larkspur_protocol::is_count_sure;
 use larkspur_runtime::SOCKET_BUFFER_BYTES;
 use larkspur_sizing::holdable::Holdable;
-use larkspur_wire::Network;
+use larkspur_wire::{Network, ValidatorSet};
 use socket2::SockRef;
 
 use crate::operator::config::Link;
@@ -18,22 +19,43 @@ const PAUSE_MS: f64 = 50.0;
 /// The bytes of a buffer that the kernel charges for each byte of a long datagram.
 const BOOKKEEPING: f64 = 2.0;
 
-/// Says how long a blob members with this node's `link` hold under attack, among each of these numbers
-/// of `validators`. It fails if the link is narrower than the chain asks.
+/// Says how long a blob members with this node's `link` pass under attack in `set`. It fails if the link
+/// is narrower than the chain asks.
 pub(in crate::operator) fn judge_blob(
     network: &Network,
     link: &Link,
-    validators: &[u32],
+    set: &ValidatorSet,
 ) -> Finding {
-    let held = |&count: &u32| Holdable::new(network, count, link.rates()).to_string();
-    let sizes: Vec<_> = validators.iter().map(held).collect();
-    let outlook = format!("under attack, members with this link hold {}", sizes.join(", or "));
-    let falls_short = |&count: &u32| {
-        Holdable::new(network, count, link.rates()).bytes
-            < Holdable::as_published(network, count).bytes
+    let own = Holdable::in_set(network, set, link.rates());
+    let when = match is_count_sure(network, set) && !own.is_full() {
+        true => {
+            "a full blob passes by count, whatever colluders do. If more fail than the chain assumes"
+        }
+        false => "under attack",
     };
+    judge_sizes(network, link, when, &[(own, Holdable::as_published_in(network, set))])
+}
+
+/// The same where the set is not known, among each of these numbers of `validators`.
+pub(super) fn judge_blob_among(network: &Network, link: &Link, validators: &[u32]) -> Finding {
+    let sizes = Vec::from_iter(validators.iter().map(|&count| {
+        (Holdable::new(network, count, link.rates()), Holdable::as_published(network, count))
+    }));
+    judge_sizes(network, link, "under attack", &sizes)
+}
+
+/// Each of `sizes` is what members hold with `link`, and with the links that the chain asks for.
+fn judge_sizes(
+    network: &Network,
+    link: &Link,
+    when: &str,
+    sizes: &[(Holdable, Holdable)],
+) -> Finding {
+    let held = Vec::from_iter(sizes.iter().map(|(own, _)| own.to_string()));
+    let outlook = format!("{when}, members with this link hold {}", held.join(", or "));
+    let falls_short = sizes.iter().any(|(own, published)| own.bytes < published.bytes);
     let asked = network.member_down_mbit;
-    if link.down_mbit < f64::from(asked) && validators.iter().any(falls_short) {
+    if link.down_mbit < f64::from(asked) && falls_short {
         return Check::Blob.failed(format!(
             "the chain asks members for {asked} Mbit/s down, and `link.down_mbit` is {}: {outlook}",
             link.down_mbit
@@ -94,8 +116,9 @@ mod tests {
 
     #[test]
     fn a_downlink_that_cannot_hold_the_builders_fallback_fails() {
-        let finding =
-            |down_mbit| judge_blob(&NETWORK, &Link { down_mbit, ..Link::default() }, &[10_000]);
+        let finding = |down_mbit| {
+            judge_blob_among(&NETWORK, &Link { down_mbit, ..Link::default() }, &[10_000])
+        };
         assert_eq!(finding(250.0).outcome, Outcome::Passed);
         assert_eq!(finding(50.0).outcome, Outcome::Failed);
         assert!(finding(50.0).message.contains("hold 7.0 of 32 MiB"));

@@ -32,6 +32,7 @@ pub(super) use self::member::Decoded;
 use self::member::Member;
 use self::server::Server;
 use self::start::Start;
+pub use self::start::is_count_sure;
 pub use self::terms::lanes_owed;
 use super::context::{Addressed, SlotContext};
 use super::settings::NodeSettings;

@@ -21,6 +21,11 @@ use crate::tuning::stream::{
     COUNT_MARGIN, STARTS_AT_LATEST, STARTS_BY, STARTS_WHEN_CROWDED, SUPPLY_SETTLED,
 };
 
+/// Whether those of these `validators` that are honest and up make a count by themselves.
+pub fn is_count_sure(network: &Network, validators: &ValidatorSet) -> bool {
+    Start::among(network, validators).is_count_sure()
+}
+
 /// What decides when the members of one slot begin.
 #[derive(Clone, Copy)]
 pub(super) struct Start {
