@@ -48,7 +48,8 @@ pub(super) struct Lane {
 }
 
 impl Lane {
-    pub fn new(index: u8, custodians: Vec<Validator>) -> Self {
+    pub fn new(index: u8, mut custodians: Vec<Validator>) -> Self {
+        custodians.sort_unstable();
         Self {
             index,
             sources: custodians.into_iter().map(Source::new).collect(),
