@@ -21,6 +21,7 @@ def capacity(validators: int, own_stake: int | None = None) -> str:
 
 check((line := capacity(10_000)).startswith("ok") and "Mbit/s up" in line, line)
 check((line := capacity(8)).startswith("FAILED") and "link.up_mbit" in line, line)
+check("equal stakes" not in line and "equal stakes" in capacity(4000), "it advises stakes only where they would help")
 check((line := capacity(10_000, own_stake=1)).startswith("ok") and "0.010% of the stake" in line, line)
 check((line := capacity(10_000, own_stake=1111)).startswith("FAILED") and "10.000% of the stake" in line, line)
 (folder / "set.json").write_text("{}")

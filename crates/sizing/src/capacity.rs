@@ -82,7 +82,17 @@ pub fn check_in_set(
     link: LinkRates,
 ) -> Result<(), Shortfall> {
     let Some(kept) = bands_by_stake(network, set, validator) else {
-        return check_custodian(network, set.len() as u32, link);
+        return check_custodian(network, set.len() as u32, link).map_err(|mut shortfall| {
+            let equals = ValidatorSet::staked(0, set.iter().map(|member| (member, 1)));
+            if shortfall.resource != Resource::HonestShare
+                && equals
+                    .is_ok_and(|equals| check_in_set(network, &equals, validator, link).is_ok())
+            {
+                shortfall.advice +=
+                    ", or have the chain name equal stakes, which narrows the bands";
+            }
+            shortfall
+        });
     };
     check_honest_share(network, set.len() as u32)?;
     let whose = format!(
