@@ -12,6 +12,7 @@ One file for each bug since 2bef8d9: how it showed, its cause, the fix or what w
 | `runtime-N` | The verdict log, signing, health and the example chain |
 | `clock-N` | Clocks that are set, and hosts that are suspended |
 | `keys-N` | Network keys |
+| `stake-N` | Stakes, and the size of the set |
 | `security-N` | Strangers, neighbours and the operator's tools |
 | `outside-N` | Routers, proxies, signals, files and the kernel |
 | `checks-N` | Tests that could not fail, and false documents |
