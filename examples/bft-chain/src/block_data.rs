@@ -1,15 +1,21 @@
-//! The chain's own data, waiting beside a builder: a folder with a file for each blob.
+//! The chain's own data, waiting beside a builder: a folder with a file for each turn.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use eyre::Result;
 
 use crate::chain::Chain;
 use crate::types::{Hash, Height};
 
-/// The extension of the files that wait.
-const WAITING: &str = "blob";
+/// Whether `file` is to be all of a blob, which leaves no room for rollups.
+pub fn is_whole_blob(file: &Path) -> bool {
+    file.extension().is_some_and(|end| end == "blob")
+}
+
+fn is_waiting(file: &Path) -> bool {
+    is_whole_blob(file) || file.extension().is_some_and(|end| end == "payload")
+}
 
 /// The folder, and the file that the builder has signed a header for.
 pub struct BlockData {
@@ -25,7 +31,7 @@ impl BlockData {
     /// The first by name of the files that wait.
     pub fn next(&self) -> Result<Option<PathBuf>> {
         let paths = fs::read_dir(&self.folder)?.filter_map(|entry| Some(entry.ok()?.path()));
-        Ok(paths.filter(|path| path.extension().is_some_and(|end| end == WAITING)).min())
+        Ok(paths.filter(|path| is_waiting(path)).min())
     }
 
     /// Notes that the builder will publish `file` in `slot`, under `header`.
