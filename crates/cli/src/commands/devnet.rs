@@ -121,7 +121,6 @@ impl Arguments {
             } else {
                 (!self.no_gateway).into()
             },
-            newcomers: u32::from(!self.no_gateway && part.is_none()),
             term_slots: self.term_slots,
             part,
             world: self.run.world,
