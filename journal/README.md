@@ -68,6 +68,7 @@ since changed, which [Plain names](names.md) translates.
 - [Confirming a put, and sharing a blob](confirming-a-put.md)
 - [An independent check of the settlement sketch](settlement-review.md)
 - [The settlement contract, and its formats](settlement-contract.md)
+- [Serving Nitro, where "invalid" is final](nitro.md)
 - [One listener for every TCP port](listener.md)
 - [Keys, fair shares and overload](overload.md)
 - [One ration, and work that is never dropped when it is nearly done](rationing.md)

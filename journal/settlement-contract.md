@@ -26,7 +26,7 @@ A payload takes 27,505 to 41,650 gas, and its proof at most 466 bytes.
 | Chunks of 128 bytes | The sketch had 1 KiB. Calldata costs 40 gas a byte here, so a read of a 128 KiB payload among 256 would take 89,000 gas (*derived*), where it takes 56,780. The price is that a signer makes 3 permutations of Keccak for 128 bytes, and not 2. |
 | A receipt is the root and the anchor, side by side | The review stored their hash, which saves 22,100 gas. But then every proof needs the anchor, and a gateway without an Ethereum node could not serve one. |
 | A leaf has the whole generic commitment | With only the digest and the length, a Nitro reader would have to search the ledger for each batch. It costs 36 bytes. |
-| A term's ID does not cover its predecessor's | The review asked for that. A restarted node is told only the terms that have not expired, and could not compute it. A handover signs both terms, so the contract's line of terms is unbroken anyway. |
+| A term's ID does not cover its predecessor's | The review asked for that. A restarted node is told only the terms that have not expired, and could not compute it. A handover signs both terms, so the contract's line of terms is unbroken anyway. The same independent check found no break in that. |
 | The ABI is encoded by hand, in 20 lines | Every argument is a word or a string of bytes. A library for it would be most of the crate's build. |
 
 A read of 32 bytes is not under 60,000 gas for every payload. Each doubling of the payload or of the table adds 1,280, and a read that crosses two chunks adds at least 3,800. An aligned read of 16 MiB among

@@ -112,7 +112,7 @@ pub async fn serve(
 }
 
 async fn converse(
-    stream: impl AsyncRead + AsyncWrite + Unpin,
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     caller: Caller,
     routes: Router,
     closing: impl Future<Output = ()>,
@@ -123,8 +123,11 @@ async fn converse(
         routes.call(request)
     });
     let mut http = http1::Builder::new();
-    let mut conversation =
-        pin!(http.max_buf_size(BUFFER_BYTES_MAX).serve_connection(TokioIo::new(stream), service));
+    let mut conversation = pin!(
+        http.max_buf_size(BUFFER_BYTES_MAX)
+            .serve_connection(TokioIo::new(stream), service)
+            .with_upgrades()
+    );
     tokio::select! {
         _ = conversation.as_mut() => return,
         () = closing => conversation.as_mut().graceful_shutdown(),

@@ -1,7 +1,8 @@
 //! Who may use a gateway: the holders of its API keys, or anybody if it has none.
 //!
 //! A key travels as a bearer token, or as the password of basic authentication. The second form
-//! is for clients that take only a URL, as the OP Stack's do: `https://rollup:KEY@host`.
+//! is for clients that take only a URL, as the OP Stack's do: `https://rollup:KEY@host`. A client
+//! can also sign a [token](jwt) with its key, as Nitro does with its JWT secret.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -17,16 +18,21 @@ use larkspur_gateway::{Client, Quota};
 use larkspur_http::Party;
 use larkspur_http::http::{Caller, Problem};
 use larkspur_http::uploads::drain;
+use larkspur_runtime::system_time;
 use larkspur_text::json::Hex;
 use parking_lot::RwLock;
+
+use super::jwt;
 
 /// Tells apart clients that share an address on an open gateway.
 const CLIENT_HEADER: &str = "larkspur-client";
 
 /// A gateway's clients, by the hash of their API key, so that a look-up's time betrays no key.
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub(crate) struct ApiKeys {
     clients: HashMap<Party, Client>,
+    /// The keys themselves. A token does not say which has signed it, so each is tried.
+    secrets: Vec<[u8; 32]>,
     /// Whether there has ever been a key. To revoke the last one must not let everybody in.
     is_closed: bool,
 }
@@ -36,6 +42,7 @@ impl ApiKeys {
     pub fn add(&mut self, key: &[u8; 32], name: &str, quota: Option<Quota>) -> bool {
         let client = Client { party: holder(key), name: name.into(), quota: quota.map(Arc::new) };
         self.is_closed = true;
+        self.secrets.push(*key);
         self.clients.insert(client.party, client).is_none()
     }
 
@@ -51,13 +58,23 @@ impl ApiKeys {
         *self = Self { is_closed: self.is_closed || new.is_closed, ..new };
     }
 
+    /// `client` with its present name and quota, unless its key has been revoked.
+    pub fn renew(&self, client: &Client) -> Option<Client> {
+        if self.is_closed { self.clients.get(&client.party).cloned() } else { Some(client.clone()) }
+    }
+
     fn client(&self, caller: &Caller, headers: &HeaderMap) -> Option<Client> {
         let text = |name| headers.get(name).and_then(|value| value.to_str().ok());
         if !self.is_closed {
             let name = text(CLIENT_HEADER).unwrap_or_default().into();
             return Some(Client { party: Party::at(caller.connection.peer), name, quota: None });
         }
-        self.clients.get(&holder(&key_in(text(header::AUTHORIZATION.as_str())?)?)).cloned()
+        let authorization = text(header::AUTHORIZATION.as_str())?;
+        let now_unix_s = system_time().0 as f64 / 1e6;
+        let has_signed = |key: &[u8; 32]| jwt::check(key, authorization, now_unix_s).is_ok();
+        let key =
+            key_in(authorization).or_else(|| self.secrets.iter().copied().find(has_signed))?;
+        self.clients.get(&holder(&key)).cloned()
     }
 }
 

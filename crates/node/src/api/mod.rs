@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | `public`: `/health`, `/metrics`, `/v1/...` | operators, readers and newcomers | always |
 //! | `alt_da`: `/put`, `/get`, with `durable_puts`, `namespaces` and `settlement` | rollups | by a gateway, to those whom `access` lets in |
+//! | `nitro`: `/nitro` | Arbitrum chains | likewise, with `gateway.nitro` |
 //! | `page`: `/`, `/v1/slots` | people with a browser | by a gateway |
 //! | `chain`: `/chain/v1/...` | a consensus client | with a JWT secret |
 //!
@@ -23,6 +24,7 @@ pub mod jwt;
 mod lenient;
 pub(crate) mod limits;
 mod namespaces;
+mod nitro;
 mod notices;
 pub(crate) mod page;
 mod payloads;

@@ -269,6 +269,14 @@ impl Config {
                 "validator_key",
                 "needs a consensus client to sign the votes, and a development chain has none",
             ),
+            (
+                gateway.nitro.is_none()
+                    || self.archive.everything
+                    || !self.archive.sources.is_empty(),
+                "gateway.nitro",
+                "needs `archive.everything = true`, or `archive.sources` that have everything: a poster \
+                 can name any payload of any slot that was relayed, and a reader that lacks it stalls",
+            ),
             (net.committee > 0, "network.committee", "must not be 0"),
             (
                 (1..=samples_max).contains(&net.samples),

@@ -4,7 +4,9 @@ use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 
 use discv5::Enr;
+use larkspur_nitro::{Contract, Depth};
 use larkspur_protocol::LinkRates;
+use larkspur_relay::{Address, Ethereum};
 use larkspur_rollup::frames::OP_NODE_FRAME_BYTES_MAX;
 use larkspur_text::json::Hex;
 use serde::{Deserialize, Serialize};
@@ -206,6 +208,8 @@ pub struct Gateway {
     pub open: bool,
     /// The holders of API keys. If there are any, nobody else is served.
     pub clients: Vec<Client>,
+    /// With this, it serves an Arbitrum Nitro chain too.
+    pub nitro: Option<Nitro>,
 }
 
 impl Default for Gateway {
@@ -219,7 +223,30 @@ impl Default for Gateway {
             frame_bytes_max: OP_NODE_FRAME_BYTES_MAX,
             open: false,
             clients: Vec::new(),
+            nitro: None,
         }
+    }
+}
+
+/// The table `[gateway.nitro]`: where a Nitro chain's certificates are judged.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Nitro {
+    /// The URL of an Ethereum node's JSON-RPC.
+    pub ethereum: String,
+    /// The settlement contract that the chain's disputes call.
+    pub contract: Address,
+    /// What a store waits for.
+    #[serde(default)]
+    pub depth: Depth,
+}
+
+impl Nitro {
+    /// A client of its contract.
+    pub(crate) fn connect(&self) -> Result<Contract, InvalidSetting> {
+        let ethereum = Ethereum::new(&self.ethereum)
+            .map_err(|error| InvalidSetting::new("gateway.nitro.ethereum", error))?;
+        Ok(Contract { ethereum, address: self.contract, depth: self.depth })
     }
 }
 

@@ -1,0 +1,37 @@
+//! What the provider needs of a gateway.
+
+use bytes::Bytes;
+use larkspur_gateway::retrieval::finder::GetRefusal;
+use larkspur_gateway::{Client, PutRefusal};
+use larkspur_http::ration::Claim;
+use larkspur_rollup::commitment::Commitment;
+use larkspur_settlement::PayloadProof;
+
+/// A gateway, with the keys, limits and quotas of its other routes.
+pub trait Backend: Send + Sync + 'static {
+    /// The length of the longest payload.
+    fn payload_bytes_max(&self) -> usize;
+
+    /// `client` as the configuration now has it, unless its key has been revoked.
+    fn renew(&self, client: &Client) -> Option<Client>;
+
+    /// Takes on a call of a poster or of a reader, for as long as the claim is kept.
+    fn admit(&self, client: &Client, is_write: bool) -> Option<Claim>;
+
+    /// Returns once `payload` is in an accepted blob, and in the archive.
+    fn put(
+        &self,
+        client: &Client,
+        payload: Bytes,
+    ) -> impl Future<Output = Result<Commitment, PutRefusal>> + Send;
+
+    /// The payload that `commitment` names, and the claim on its memory.
+    fn get(
+        &self,
+        client: &Client,
+        commitment: &Commitment,
+    ) -> impl Future<Output = Result<(Bytes, Claim), GetRefusal>> + Send;
+
+    /// The proof of a payload, once the signers have certified its slot.
+    fn prove(&self, commitment: &Commitment) -> impl Future<Output = Option<PayloadProof>> + Send;
+}

@@ -1,0 +1,163 @@
+//! The answers to a batch poster. A store is a put, and then a wait for the signers and for the relay.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use larkspur_gateway::{Client, PutRefusal};
+use larkspur_settlement::NitroCertificate;
+use larkspur_text::json::Data;
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::backend::Backend;
+use crate::calls::Write;
+use crate::contract::{Contract, unix_s};
+use crate::failure::Failure;
+use crate::streams::Streams;
+
+/// By default Nitro's batches have at most this length before they are compressed.
+const BATCH_BYTES_MAX: usize = 16 << 20;
+/// How long batches are kept short after a builder had no room for one.
+const SHORT_FOR: Duration = Duration::from_mins(2);
+/// The signers count as halted if a slot has no certificate after so many more.
+const CERTIFIED_WITHIN_SLOTS: u32 = 10;
+/// How long a root may take to be relayed and to become final, which Ethereum does in 13 to 19 minutes.
+const SETTLED_WITHIN: Duration = Duration::from_mins(25);
+const POLL_EVERY: Duration = Duration::from_secs(1);
+
+pub(crate) struct Writer {
+    /// The length of the longest batch.
+    pub bytes_max: usize,
+    /// A lower limit, and when it ends.
+    shortened: Mutex<(usize, Instant)>,
+    streams: Streams,
+    slot: Duration,
+}
+
+impl Writer {
+    /// A writer on a network with these limits on a payload, and this length of a `slot`.
+    pub fn new(payload_bytes_max: usize, slot: Duration) -> Self {
+        let bytes_max = payload_bytes_max.min(BATCH_BYTES_MAX);
+        let shortened = Mutex::new((bytes_max, Instant::now()));
+        Self { bytes_max, shortened, streams: Streams::new(bytes_max), slot }
+    }
+
+    pub async fn answer(
+        &self,
+        backend: &impl Backend,
+        contract: &Contract,
+        client: &Client,
+        write: Write,
+    ) -> Result<Value, Failure> {
+        let batch = match write {
+            Write::MaxSize => return Ok(json!({ "maxSize": self.bytes_max_now() })),
+            Write::Start(start) if start.total_bytes > self.bytes_max as u64 => {
+                return Err(Failure::TooLarge);
+            }
+            Write::Start(start) => {
+                let id = self.streams.start(client.party, start, unix_s())?;
+                return Ok(json!({ "BatchId": format!("{id:#x}") }));
+            }
+            Write::Chunk { stream, index, bytes } => {
+                return self.streams.add(client.party, stream, index, &bytes).map(|()| Value::Null);
+            }
+            Write::Commit { stream } => self.streams.finish(client.party, stream)?,
+            Write::Store(batch) => batch,
+        };
+        let certificate = self.store(backend, contract, client, batch).await?;
+        Ok(json!({ "serialized-da-cert": Data(certificate.to_bytes()) }))
+    }
+
+    async fn store(
+        &self,
+        backend: &impl Backend,
+        contract: &Contract,
+        client: &Client,
+        batch: Bytes,
+    ) -> Result<NitroCertificate, Failure> {
+        let length = match batch.len() {
+            0 => return Err(Failure::WrongParameters("the batch is empty")),
+            length if length > self.bytes_max => return Err(Failure::TooLarge),
+            length => length,
+        };
+        // The put begins at once, since it is what bounds the memory of batches that wait.
+        let put =
+            async { backend.put(client, batch).await.map_err(|why| self.refuse(why, length)) };
+        let is_alive = async {
+            let expired = Failure::Fallback("the contract's last term has expired");
+            if contract.has_expired().await? { Err(expired) } else { Ok(()) }
+        };
+        let (commitment, ()) = tokio::try_join!(put, is_alive)?;
+
+        let proof = poll(CERTIFIED_WITHIN_SLOTS * self.slot, || backend.prove(&commitment)).await;
+        let proof = proof.ok_or(Failure::Fallback("the signers have not certified the batch"))?;
+        let relayed = || async { contract.deep_receipt(proof.slot()).await.ok().flatten() };
+        let receipt = poll(SETTLED_WITHIN, relayed).await;
+        let receipt = receipt
+            .ok_or(Failure::NotNow("the batch's root has not settled; is a relay running?"))?;
+
+        let certificate = NitroCertificate { anchor: receipt.anchor, proof };
+        let forked = Failure::Fallback("the contract has another root for the batch's slot");
+        certificate.is_valid(Some(receipt)).then_some(certificate).ok_or(forked)
+    }
+
+    fn bytes_max_now(&self) -> usize {
+        let (bytes, until) = *self.shortened.lock();
+        if Instant::now() < until { bytes } else { self.bytes_max }
+    }
+
+    /// Ethereum costs the poster far more, so it is sent there only if the network fails, and not for
+    /// what a moment or the gateway's operator can mend.
+    fn refuse(&self, refusal: PutRefusal, length: usize) -> Failure {
+        match refusal {
+            PutRefusal::TooLargeForNow => {
+                *self.shortened.lock() = (length.div_ceil(2), Instant::now() + SHORT_FOR);
+                Failure::TooLarge
+            }
+            PutRefusal::Stuck | PutRefusal::NoBuilder | PutRefusal::NoSlot | PutRefusal::Late => {
+                tracing::warn!(%refusal, "told a Nitro poster to fall back");
+                Failure::Fallback("the network is taking no payloads")
+            }
+            _ => Failure::Put(refusal),
+        }
+    }
+}
+
+/// The first thing that `probe` finds within `patience`.
+async fn poll<T, F: Future<Output = Option<T>>>(
+    patience: Duration,
+    probe: impl Fn() -> F,
+) -> Option<T> {
+    let found = async {
+        loop {
+            if let Some(found) = probe().await {
+                return found;
+            }
+            sleep(POLL_EVERY).await;
+        }
+    };
+    timeout(patience, found).await.ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn small_blobs_shorten_batches_for_a_while() {
+        let writer = Writer::new(32 << 20, Duration::from_secs(12));
+        assert_eq!(writer.refuse(PutRefusal::TooLargeForNow, 10 << 20), Failure::TooLarge);
+        assert_eq!(writer.bytes_max_now(), 5 << 20);
+        tokio::time::advance(SHORT_FOR).await;
+        assert_eq!(writer.bytes_max_now(), BATCH_BYTES_MAX);
+    }
+
+    #[test]
+    fn only_a_failing_network_sends_the_poster_to_ethereum() {
+        let writer = Writer::new(100, Duration::from_secs(12));
+        let falls_back = |refusal| matches!(writer.refuse(refusal, 1), Failure::Fallback(_));
+        assert!(falls_back(PutRefusal::Late) && falls_back(PutRefusal::Stuck));
+        assert!(!falls_back(PutRefusal::Overloaded) && !falls_back(PutRefusal::NoArchive));
+    }
+}

@@ -1,0 +1,62 @@
+//! The gateway behind Nitro's route, with the keys, limits and billing of its other routes.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use larkspur_builder::hash_payload;
+use larkspur_gateway::retrieval::finder::GetRefusal;
+use larkspur_gateway::{Client, Gateway, PutRefusal};
+use larkspur_http::ration::Claim;
+use larkspur_nitro::Backend;
+use larkspur_rollup::commitment::Commitment;
+use larkspur_settlement::PayloadProof;
+use larkspur_signers::Collector;
+use parking_lot::RwLock;
+
+use super::access::ApiKeys;
+use super::limits::{Limits, admit_get};
+
+pub(super) struct NitroBackend {
+    pub gateway: Arc<Gateway>,
+    pub collector: Arc<Collector>,
+    pub keys: Arc<RwLock<ApiKeys>>,
+    pub limits: Arc<Limits>,
+}
+
+impl Backend for NitroBackend {
+    fn payload_bytes_max(&self) -> usize {
+        self.gateway.payload_bytes_max()
+    }
+
+    fn renew(&self, client: &Client) -> Option<Client> {
+        self.keys.read().renew(client)
+    }
+
+    fn admit(&self, client: &Client, is_write: bool) -> Option<Claim> {
+        match is_write {
+            true => self.limits.puts.try_claim(client.party, 1),
+            false => admit_get(&self.gateway, &self.limits, client.party).ok(),
+        }
+    }
+
+    async fn put(&self, client: &Client, payload: Bytes) -> Result<Commitment, PutRefusal> {
+        let payload = hash_payload(payload).await;
+        let place = Box::pin(self.gateway.put(client, &payload)).await?;
+        self.limits.count_bytes(client, "put", payload.bytes.len());
+        Ok(Commitment::Generic(place, payload.digest))
+    }
+
+    async fn get(
+        &self,
+        client: &Client,
+        commitment: &Commitment,
+    ) -> Result<(Bytes, Claim), GetRefusal> {
+        let found =
+            Box::pin(self.gateway.finder.get_or_fetch(client.party, commitment, false)).await;
+        found.inspect(|(payload, _)| self.limits.count_bytes(client, "get", payload.len()))
+    }
+
+    async fn prove(&self, commitment: &Commitment) -> Option<PayloadProof> {
+        self.collector.prove(commitment).await.ok()
+    }
+}
