@@ -19,7 +19,7 @@ mod tape;
 mod tests;
 mod wire;
 
-use self::play::{builder, node, reader};
+use self::play::{builder, node, reader, streams};
 
 /// Something to fuzz.
 pub struct Target {
@@ -37,6 +37,7 @@ const fn target(name: &'static str, run: fn(&[u8]), seeds: fn() -> Vec<Vec<u8>>)
 /// Every target.
 pub const TARGETS: &[Target] = &[
     target("node", |input| _ = node::play(input), node::scripts),
+    target("streams", |input| _ = streams::play(input), streams::scripts),
     target("builder", |input| _ = builder::play(input), builder::scripts),
     target("reader", |input| _ = reader::play(input), reader::scripts),
     target("datagram", wire::datagram, wire::datagrams),

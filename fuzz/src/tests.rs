@@ -5,7 +5,7 @@ use std::path::Path;
 use larkspur_wire::{Ground, Reason};
 
 use crate::TARGETS;
-use crate::play::{builder, node, reader};
+use crate::play::{builder, node, reader, streams};
 use crate::tape::Tape;
 
 const VARIANTS: usize = 300;
@@ -48,4 +48,16 @@ fn the_state_machines_seeds_reach_their_goals() {
     assert_eq!(node::play(&refusing)[0].reason, failed);
     assert_eq!(builder::play(&builder::scripts()[0]), 1);
     assert!(reader::scripts().iter().all(|script| reader::play(script).is_ok()));
+}
+
+#[test]
+fn the_streams_seeds_hold_the_blob_and_serve_pieces() {
+    for (way, script) in streams::scripts().iter().enumerate() {
+        let (verdicts, served) = streams::play(script);
+        assert_eq!(
+            (verdicts[0].reason, served > 0),
+            (Reason::Available(Ground::Held), true),
+            "{way}"
+        );
+    }
 }

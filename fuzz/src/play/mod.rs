@@ -12,6 +12,7 @@ pub mod builder;
 pub mod node;
 mod peers;
 pub mod reader;
+pub mod streams;
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;

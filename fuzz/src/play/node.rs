@@ -12,7 +12,7 @@ use crate::support::{Sent, TestNet, Who, ms};
 use crate::tape::Tape;
 
 /// In slot 0's committee, and not in every slot's.
-const NODE: Who = 3;
+pub const NODE: Who = 3;
 
 /// Returns the node's verdicts. Its own step is a restart, which may lose its custody.
 pub fn play(input: &[u8]) -> Vec<Verdict> {
@@ -24,12 +24,17 @@ pub fn play(input: &[u8]) -> Vec<Verdict> {
         play.uplink_left += ms(10);
         start(&mut play.net, settings);
     });
+    verdicts(&play)
+}
+
+/// The node's verdicts, of which each "available" has been checked.
+pub(super) fn verdicts(play: &Play) -> Vec<Verdict> {
     let verdicts: Vec<_> = play.net.hosts[NODE].disk.verdicts.values().cloned().collect();
-    verdicts.iter().filter(|it| it.is_available()).for_each(|it| check_available(&play, it));
+    verdicts.iter().filter(|it| it.is_available()).for_each(|it| check_available(play, it));
     verdicts
 }
 
-fn start(net: &mut TestNet, settings: u8) {
+pub fn start(net: &mut TestNet, settings: u8) {
     // Such a member streams even a short blob.
     let streams = settings & 4 != 0;
     if streams {

@@ -11,6 +11,8 @@ use crate::support::{Fixtures, Sent, TestNet, Who, answer_to};
 
 /// Requests that wait for an answer. It keeps a run short.
 const WAITING_MAX: usize = 256;
+/// The ways in which [`bend`] changes an answer.
+pub const WAYS: u8 = 10;
 const COOKIE: Cookie = Cookie([7; 8]);
 
 #[derive(Default)]
@@ -18,11 +20,16 @@ pub struct ScriptedPeers {
     waiting: Vec<(Who, Datagram)>,
     /// Who has said "yes" in which slot.
     pub yeses: BTreeSet<(u64, Who)>,
+    /// How answers to the subject's stream are bent: the way, its argument, and how many peers do that.
+    pub bending: [u8; 3],
+    /// How many pieces the subject has streamed to them.
+    pub streamed: usize,
 }
 
 impl ScriptedPeers {
     pub fn hear(&mut self, net: &TestNet, sent: &Sent) {
         let datagram = sent.datagram();
+        self.streamed += usize::from(matches!(sent.message(), Some(Message::Streamed(_))));
         if let Some(who) = net.population.at(sent.to).filter(|_| self.waiting.len() < WAITING_MAX) {
             self.waiting.push((who, datagram));
         }
@@ -63,6 +70,11 @@ impl ScriptedPeers {
                     }
                     Message::Hello(hello) if hello.is_settled => {}
                     Message::Hello(hello) => said.push((who, answer_to(&hello).into())),
+                    Message::Want(want) if who < self.bending[2].into() => {
+                        let answer = reply(net, fixtures, subject, Message::Want(want.clone()));
+                        let bent = bend(&want, answer, self.bending);
+                        said.extend(bent.into_iter().map(|message| (who, message)));
+                    }
                     other => said.extend(
                         reply(net, fixtures, subject, other).into_iter().map(|it| (who, it)),
                     ),
@@ -82,6 +94,34 @@ impl ScriptedPeers {
 pub fn bare_pair(fixtures: &Fixtures, line: LineId, first: u16) -> Message {
     let proven = [first, first + 1].map(|at| fixtures.grid.cell(line.position(at))).concat().into();
     Message::Cells(Cells { slot: fixtures.slot, line, first, count: 2, proven })
+}
+
+/// The genuine `answer` to `want`, changed in this `way` and `by` so much.
+fn bend(want: &Want, mut answer: Vec<Message>, [way, by, _]: [u8; 3]) -> Vec<Message> {
+    let Want { slot, turn, lane, .. } = *want;
+    for message in &mut answer {
+        let Message::Streamed(piece) = message else { continue };
+        match way % WAYS {
+            0 => piece.turn ^= by,
+            1 => piece.lane ^= by,
+            2 => piece.strand ^= u16::from(by % 16) << (by / 16),
+            3 => piece.is_last = true,
+            4 => piece.proven = [&[piece.proven[0] ^ by], &piece.proven[1..]].concat().into(),
+            _ => {}
+        }
+    }
+    match way % WAYS {
+        5 => answer = vec![answer; usize::from(by % 8)].concat(),
+        6 => answer.truncate(usize::from(by % 4)),
+        7 => answer
+            .insert(0, Message::Spent { slot, turn: turn ^ (by / 4), lane, is_busy: by % 2 == 1 }),
+        8 => {
+            answer.push(Message::Has { slot, lane, strands: vec![by; 4 * usize::from(by)].into() })
+        }
+        9 => answer = vec![Message::Has { slot, lane, strands: vec![u8::MAX; by.into()].into() }],
+        _ => {}
+    }
+    answer
 }
 
 fn reply(net: &TestNet, fixtures: &Fixtures, subject: Who, request: Message) -> Vec<Message> {
