@@ -239,3 +239,27 @@ async fn a_ledger_that_begins_now_denies_no_payload_of_the_last_hour() {
     let answers = tokio::join!(running.get(batch().digest), running.get(NEVER_PUT), backfill);
     assert_eq!((answers.0, answers.1), (Ok(batch().bytes), Err(GetRefusal::Unknown)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_withheld_batch_gets_its_404_on_a_chain_that_decides_whole_epochs() {
+    for (epoch_slots, decisions_late) in [(3, 3 * SLOT), (32, 32 * SLOT), (32, Duration::ZERO)] {
+        let world = World::new().await;
+        let running = world.start(&Shelf::new(), Setup { epoch_slots, decisions_late, ..USUAL });
+        sleep(4 * SLOT * epoch_slots as u32).await;
+        for turn in 0..5 {
+            assert_eq!(running.get(NEVER_PUT).await, Err(GetRefusal::Unknown));
+            sleep(7 * turn * SECOND).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_withheld_batch_gets_its_404_where_finality_takes_three_slots_or_more() {
+    for (is_control, decisions_late) in [(true, SLOT), (false, 3 * SLOT), (false, 15 * SLOT)] {
+        let world = World::new().await;
+        let running = world.start(&Shelf::new(), Setup { decisions_late, ..USUAL });
+        sleep(20 * SLOT).await;
+        let answer = running.insist(&Commitment::Keccak(NEVER_PUT)).await;
+        demand(is_control, answer == Err(GetRefusal::Unknown), format!("{answer:?}"));
+    }
+}
