@@ -26,6 +26,8 @@ from urllib.parse import urlsplit
 # The default timing. `Chain` goes by what the nodes publish.
 SLOT_S, NOTICE_S, DEADLINE_S, HOUR_SLOTS = 12, 8, 4, 300
 RETRY_S = 0.5
+# How many old decisions go in one call.
+HISTORY_SLOTS = 64
 UNREACHABLE = (OSError, http.client.HTTPException)
 
 
@@ -188,9 +190,20 @@ class Chain:
 
         An hour's decisions can take a gateway minutes, and an announcement must never wait for them.
         """
-        announced = len(self.slots)
+        announced, decided, old = len(self.slots), len(self.decisions), None
         while slot is not None and announced == len(self.slots):
-            slot = member.call("/chain/v1/decisions", self.decisions[slot])["missing"]
+            answer = member.call("/chain/v1/decisions", self.decisions[slot])
+            slot, old = answer["missing"], answer.get("history")
+        while old is not None and (announced, decided) == (len(self.slots), len(self.decisions)):
+            old = member.call("/chain/v1/history", self.history(old))["history"]
+
+    def history(self, slot: str | None) -> dict[str, object]:
+        """The old decision on `slot` and some before it, for a gateway that fills its ledger from sources."""
+        decisions: list[object] = []
+        while slot is not None and len(decisions) < HISTORY_SLOTS:
+            decisions.append(self.decisions[slot])
+            slot = self.decisions[slot]["previous"]
+        return {"validator_sets": self.sets, "decisions": decisions}
 
     def collect(self, member):
         """Takes a member's votes. After a break, a new stream repeats any vote that still counts."""

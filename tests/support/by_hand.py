@@ -7,10 +7,18 @@ from harness import folder, free_port, output
 
 CHAIN = "0x" + os.urandom(32).hex()
 GRID = 16
+# The lines of every member's [link] table that take the place of its `up_mbit`.
+LINK = ""
 # Whether the files that are written from now on are those of a network that trusts silence.
 TRUSTS_SILENCE = False
 secret = os.urandom(32)
 (folder / "jwt.hex").write_text(secret.hex())
+
+
+def use_full_size() -> None:
+    """From now on blobs have 32 MiB, and links let a handful of nodes carry those."""
+    global GRID, LINK
+    GRID, LINK = 512, "up_mbit = 2000\ndown_mbit = 2000"
 
 
 def network(nodes):
@@ -55,7 +63,7 @@ custody_s = {custody_s}
 {network(nodes)}
 [link]
 listen = "127.0.0.1:{free_port()}"
-up_mbit = {up_mbit}
+{LINK or f"up_mbit = {up_mbit}"}
 
 [discovery]
 listen = "127.0.0.1:{free_port()}"

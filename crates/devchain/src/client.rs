@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, thread};
 
-use larkspur_node::operator::{ChainFeed, Settling};
+use larkspur_node::operator::{ChainFeed, History, Settling};
 use larkspur_protocol::Input;
 use larkspur_runtime::{InputSender, Stopped};
 use larkspur_wire::{
@@ -48,6 +48,20 @@ impl ChainClient {
     /// Those who have enrolled.
     pub(super) fn newcomers(&self) -> io::Result<Vec<Newcomer>> {
         self.ask(&Request::Newcomers, enrolment::decode)
+    }
+
+    /// The decision on the slot `last`, however old it is, after some of those before it.
+    pub fn decisions_until(&self, last: u64) -> io::Result<Vec<Decision>> {
+        let mut codec = SlotCodec::new(self.network()?.timing);
+        self.ask_history(last, &mut codec)
+    }
+
+    pub(super) fn ask_history(
+        &self,
+        last: u64,
+        codec: &mut SlotCodec,
+    ) -> io::Result<Vec<Decision>> {
+        self.ask(&Request::History(last), |all| all.list(|next| Decision::decode(codec, next)))
     }
 
     /// Hands in a vote, and waits until it is counted.
@@ -151,6 +165,11 @@ impl ChainFeed for ChainClient {
 
     fn settle(&self, part: Settling) -> Pin<Box<dyn Future<Output = ()> + Send>> {
         Box::pin(courier::settle(self.0, part, RETRY_AFTER))
+    }
+
+    fn history(&self) -> History {
+        let client = *self;
+        Arc::new(move |last| client.decisions_until(last))
     }
 
     fn hand_in(&self, vote: &Vote) {

@@ -6,8 +6,8 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{self, Seek};
-use std::path::Path;
+use std::io::{self, BufReader, Read, Seek};
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
@@ -27,6 +27,8 @@ const VOTE_GRACE: Duration = Duration::from_millis(500);
 /// The part of a chain service that turns tallies into decisions.
 pub struct Finaliser {
     quorum: usize,
+    /// Where the log is. The lock lets one caller at a time read all of it.
+    path: Mutex<PathBuf>,
     accepted: Mutex<Accepted>,
     changed: Notify,
 }
@@ -42,6 +44,7 @@ struct Accepted {
 impl Finaliser {
     /// A finaliser that accepts on `quorum` votes, and remembers its decisions in the file `log`.
     pub fn open(quorum: usize, log: &Path, timing: Timing) -> io::Result<Self> {
+        let path = Mutex::new(log.to_owned());
         let log = File::options().read(true).append(true).create(true).open(log)?;
         let (mut accepted, mut end) =
             (Accepted { by_slot: BTreeMap::new(), log, codec: SlotCodec::default(), timing }, 0);
@@ -54,7 +57,7 @@ impl Finaliser {
         }
         // What follows was cut short by a crash, so nobody has heard of it.
         accepted.log.set_len(end)?;
-        Ok(Self { quorum, accepted: Mutex::new(accepted), changed: Notify::new() })
+        Ok(Self { quorum, path, accepted: Mutex::new(accepted), changed: Notify::new() })
     }
 
     /// Accepts the header that has a quorum in `tally`, if there is one and the slot is still open.
@@ -78,6 +81,33 @@ impl Finaliser {
         Ok(())
     }
 
+    /// The decisions on `slots`, which must be over. They are read from the log, so this blocks.
+    pub(super) fn recall(
+        &self,
+        slots: Vec<Arc<SlotInfo>>,
+        clock: &dyn Fn() -> Time,
+    ) -> io::Result<Vec<Decision>> {
+        let (length, mut codec) = {
+            let accepted = self.accepted.lock().unwrap_or_else(PoisonError::into_inner);
+            if slots.iter().any(|info| clock() < info.deadline() + VOTE_GRACE) {
+                return Err(io::ErrorKind::NotFound.into());
+            }
+            (accepted.log.metadata()?.len(), SlotCodec::new(accepted.timing))
+        };
+        let mut decisions =
+            BTreeMap::from_iter(slots.into_iter().map(|info| (info.slot, no_blob(info))));
+        let path = self.path.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut log = BufReader::new(File::open(&*path)?).take(length);
+        while log.limit() > 0 {
+            let logged =
+                frames::read_answer(&mut log, |frame| Decision::decode(&mut codec, frame))?;
+            if let Some(decision) = decisions.get_mut(&logged.info.slot) {
+                *decision = logged;
+            }
+        }
+        Ok(decisions.into_values().collect())
+    }
+
     /// Waits for the decision on a slot. Gives `None` if that is too old to be remembered.
     pub(super) async fn wait_for(
         &self,
@@ -95,12 +125,15 @@ impl Finaliser {
                 (info.deadline() + VOTE_GRACE).since(clock())
             };
             if left.is_zero() {
-                let previous = slot.checked_sub(1);
-                return Some(Arc::new(Decision { info, previous, accepted: None }));
+                return Some(Arc::new(no_blob(info)));
             }
             _ = tokio::time::timeout(left, changed).await;
         }
     }
+}
+
+fn no_blob(info: Arc<SlotInfo>) -> Decision {
+    Decision { previous: info.slot.checked_sub(1), info, accepted: None }
 }
 
 impl Accepted {

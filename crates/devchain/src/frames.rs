@@ -38,6 +38,8 @@ pub(super) enum Request {
     /// Registers the `signer`, and asks for a frame for each term, and for each share too if the client
     /// `collects` them. Each further frame from the client is a share.
     Settle { signer: Option<Box<(Validator, Registration)>>, collects: bool },
+    /// Asks for the decision on this slot and on some before it, oldest first.
+    History(u64),
 }
 
 impl Request {
@@ -57,6 +59,7 @@ impl Request {
                 }
                 out
             }
+            Self::History(slot) => [&[11][..], &slot.to_le_bytes()].concat(),
             Self::Vote(vote) => {
                 let mut out = vec![4];
                 out.put_u64_le(vote.slot);
@@ -97,6 +100,7 @@ impl Request {
                 })?;
                 Self::Settle { signer: signers.pop().map(Box::new), collects }
             }
+            11 => Self::History(input.u64()?),
             _ => return Err(Malformed),
         })
     }

@@ -18,8 +18,8 @@ use std::time::Duration;
 use larkspur_http::{Connection, Party};
 use larkspur_protocol::AddressBook;
 use larkspur_wire::{
-    Cursor, DevChain, PublicKey, SecretKey, SlotCodec, SlotInfo, Time, Validator, Vote, VoteError,
-    VoteTally, put_contact,
+    Cursor, Decision, DevChain, PublicKey, SecretKey, SlotCodec, SlotInfo, Time, Validator, Vote,
+    VoteError, VoteTally, put_contact,
 };
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
@@ -35,6 +35,9 @@ use crate::terms::Board;
 const COPY_EVERY: Duration = Duration::from_secs(1);
 /// How long the other hosts get to copy a newcomer, before its first slot is announced.
 const COPY_NOTICE: Duration = Duration::from_secs(3);
+
+/// How many old decisions one answer has.
+const HISTORY_SLOTS: u64 = 256;
 
 /// What a chain service is made of.
 pub struct ChainSetup {
@@ -154,6 +157,12 @@ impl Service {
                 connection.identify(address);
                 return self.tell_decisions(&mut stream).await;
             }
+            Request::History(last) => {
+                connection.identify(address);
+                let decisions = tokio::task::spawn_blocking(move || self.history(last)).await??;
+                let mut codec = SlotCodec::default();
+                decisions.iter().for_each(|decision| decision.encode(&mut codec, &mut answer));
+            }
             Request::Enrol(key) => answer.extend(self.enrol(key)?.0.to_le_bytes()),
             Request::Newcomers => answer = self.enrolments().encode(),
             _ if callers == Callers::OtherHosts => return Err(io::ErrorKind::Unsupported.into()),
@@ -252,6 +261,24 @@ impl Service {
                 self.tallies().get(&vote.slot).map_or(Ok(()), consider)
             }
             Deciding::Elsewhere(deciding) => deciding.vote(vote),
+        }
+    }
+
+    /// The decision on the slot `last`, after some of those before it. This blocks.
+    fn history(&self, last: u64) -> io::Result<Vec<Decision>> {
+        let ChainSetup { chain, clock, deciding, .. } = &self.setup;
+        if last >= self.slots_out().end {
+            return Err(io::ErrorKind::NotFound.into());
+        }
+        match deciding {
+            Deciding::Elsewhere(other) => {
+                other.ask_history(last, &mut SlotCodec::new(chain.network.timing))
+            }
+            Deciding::Here(finaliser, _) => {
+                let slots =
+                    (last.saturating_sub(HISTORY_SLOTS - 1)..=last).map(|slot| self.slot(slot));
+                finaliser.recall(slots.collect(), clock)
+            }
         }
     }
 

@@ -146,6 +146,23 @@ fn only_a_timely_quorum_is_accepted_and_every_host_and_every_restart_says_the_sa
 }
 
 #[test]
+fn old_decisions_are_given_after_the_hour_and_open_ones_never() {
+    let (log, header) = (NamedTempFile::new().unwrap(), HeaderId([1; 32]));
+    let first = fixture_with(deciding_here(&log));
+    let second = fixture_with(Deciding::Elsewhere(first.client));
+    assert!(first.client.decisions_until(2).is_err());
+    first.vote(2, header).unwrap();
+    first.clock.store(first.chain.start_of(400).0, Ordering::Relaxed);
+    second.clock.store(first.chain.start_of(400).0, Ordering::Relaxed);
+    first.vote(400, header).unwrap();
+    for service in [&first, &second] {
+        let decisions = service.client.decisions_until(3).unwrap();
+        let headers = Vec::from_iter(decisions.iter().map(|decision| decision.header()));
+        assert_eq!(headers, [None, None, Some(header), None]);
+    }
+}
+
+#[test]
 fn a_newcomer_at_any_host_has_the_same_number_and_first_slot_at_all() {
     let (first, key) = (fixture(), SecretKey::from_seed(&[3; 32]).public());
     let second = fixture_with(Deciding::Elsewhere(first.client));

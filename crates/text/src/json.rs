@@ -310,16 +310,21 @@ impl From<Identity> for IdentityJson {
     }
 }
 
+impl IdentityJson {
+    /// The member of `set` at this `index` of its numbers, with its stake if the set has stakes.
+    pub fn member(set: &ValidatorSet, index: usize) -> Self {
+        let validator = set.numbers()[index];
+        let member = Identity { validator, key: *set.key(validator).expect("it is a member") };
+        Self { stake: set.is_staked().then(|| Decimal(set.stake(validator))), ..member.into() }
+    }
+}
+
 impl From<&ValidatorSet> for ValidatorSetJson {
     fn from(set: &ValidatorSet) -> Self {
-        let member = |(member, stake): (Identity, u64)| IdentityJson {
-            stake: set.is_staked().then_some(Decimal(stake)),
-            ..member.into()
-        };
         Self {
             first_slot: Decimal(set.first_slot()),
             version: Decimal(set.version()),
-            validators: set.iter().zip(set.stakes()).map(member).collect(),
+            validators: (0..set.len()).map(|index| IdentityJson::member(set, index)).collect(),
             builders: set.builders().iter().map(|&it| it.into()).collect(),
         }
     }

@@ -6,13 +6,14 @@
 //! | `slots/SLOT` | the `Record`, which is the ledger's entry for that slot |
 //! | `skips/FIRST-LAST` | the number of a slot whose record may say that the chain skipped that block of numbers |
 //! | `index/VOLUME/head`, `index/VOLUME/N` | which old records list which digests |
+//! | `decisions/SLOT`, `validators/HASH` | the chain's decision on a slot that has a blob, and the set that it names |
+//! | `tables/SLOT` | the proof of that blob's table, for other gateways |
 //! | `blobs/SLOT/evidence` | the `Evidence` |
 //! | `blobs/SLOT/N` | the bytes of segment N |
 //! | `audits/SLOT` | the blob's header, and the digests that its table lists over other bytes |
 //! | `kept/SLOT/KECCAK`, `kept/SLOT/all`, `kept/SLOT/in-NAMESPACE`, `kept/SLOT/table` | nothing: the name is a `Receipt` |
 //! | `payloads/XX/KECCAK` | the number of a slot whose archived segments have that payload |
 //! | `puts/published/XX/PUT`, `puts/failed/XX/PUT` | how a durable put has ended |
-//! | `copies/XX/KECCAK` | a payload that was fetched from another gateway |
 //! | `settlement/…` | what proves payloads to Ethereum, as `larkspur-signers` describes |
 //! | `everything` | the first slot of which it has yet to be seen whether it was copied whole in time |
 //! | `probes/N` | nothing; they are written to find out whether the store works |
@@ -28,6 +29,7 @@
 //! - An object that is missing proves nothing.
 
 mod annex;
+mod facts;
 mod health;
 pub(crate) mod outcomes;
 mod receipt;
@@ -97,6 +99,8 @@ pub struct Archive {
     /// The reads of segments that are under way, by name.
     shared_reads: SharedWork<String, Result<Bytes>>,
     gets_bytes: Ration,
+    /// The validator set that was last read or written.
+    last_set: Mutex<Option<facts::NamedSet>>,
 }
 
 impl Archive {
@@ -115,6 +119,7 @@ impl Archive {
             probes,
             is_probe_unreadable: false.into(),
             shared_reads,
+            last_set: Mutex::default(),
             gets_bytes: Ration::new("bytes of reads from the archive", GETS_BYTES_MAX, 3.0),
         }
     }
@@ -304,15 +309,6 @@ impl Archive {
     /// archived segments.
     pub(super) async fn put_slot_of(&self, digest: Digest, slot: u64) -> Result<()> {
         self.write(&name_in("payloads", digest), &slot.to_le_bytes()).await
-    }
-
-    /// Reads the copy of a payload of about so many `bytes`.
-    pub(super) async fn copy(&self, digest: Digest, bytes: usize) -> Result<Bytes> {
-        self.read_sized(&name_in("copies", digest), bytes).await
-    }
-
-    pub(super) async fn put_copy(&self, digest: Digest, payload: &[u8]) -> Result<()> {
-        self.write(&name_in("copies", digest), payload).await
     }
 
     /// Reads a part of the index, all of which consists of 64-bit words.

@@ -22,6 +22,7 @@ use tokio::sync::{OnceCell, Semaphore};
 use super::archive::{ArchiveError, Receipt};
 use super::custodians::{ReadClass, Unread};
 use super::ledger::Ledger;
+use super::parts::{check_table, encode_table};
 use super::record::{Evidence, Listing, Record, is_valid_vote};
 
 /// Segments that one caller works on at once. Objects of a few bytes go four times as many.
@@ -196,6 +197,26 @@ impl Blob {
         Ok(bytes)
     }
 
+    /// Archives the chain's decision and the proof of the table, unless they are there. Another
+    /// gateway needs that proof to make its own record of the slot.
+    pub async fn keep_facts(&self) -> Result<()> {
+        let (archive, slot) = (&self.ledger.archive, self.record.slot());
+        self.ledger.keep_decision(&self.record).await?;
+        let decision = self.ledger.decision(slot).ok_or(Unread::NoDecision)?;
+        // It may be of a false decision that has since been undone.
+        let archived = self.if_sound(|| archive.table(slot)).await?;
+        if archived.is_some_and(|table| check_table(&archive.network, &decision, &table).is_some())
+        {
+            return Ok(());
+        }
+        let start = 0..self.listing().start_columns().end.max(1);
+        let (columns, evidence) = self.ledger.read_blob(self.class, &self.record, start).await?;
+        if let Some(table) = compute(columns.len(), move || encode_table(evidence, columns)).await {
+            archive.put_table(slot, &table).await?;
+        }
+        Ok(())
+    }
+
     /// Notes in the archive which of the blob's listings are false, unless that has been done.
     pub async fn audit(&self) -> Result<()> {
         let (archive, slot, listing) = (&self.ledger.archive, self.record.slot(), self.listing());
@@ -323,7 +344,9 @@ impl Blob {
             {
                 evidence.accepted.votes = votes;
             }
-            archive.put_evidence(slot, &evidence).await
+            // A proof is of no use without the chain's facts to check it by.
+            let decision = self.ledger.keep_decision(&self.record);
+            tokio::try_join!(archive.put_evidence(slot, &evidence), decision).map(drop)
         };
         self.write(&self.evidence, write).await
     }
@@ -350,16 +373,31 @@ impl Blob {
     async fn segment(&self, number: usize) -> Result<Bytes, Unread> {
         let read = || async {
             let bytes = self.listing().segment(number);
-            let (bytes, evidence) = self.ledger.read_blob(self.class, &self.record, bytes).await?;
-            _ = self.evidence.content.set(evidence);
-            Ok(bytes)
+            match self.ledger.read_blob(self.class, &self.record, bytes.clone()).await {
+                Ok((bytes, evidence)) => {
+                    _ = self.evidence.content.set(evidence);
+                    Ok(bytes)
+                }
+                // A put is confirmed only from what the custodians have.
+                Err(error) if self.class == ReadClass::Put => Err(error),
+                Err(error) => {
+                    self.ledger.read_from_sources(&self.record, &bytes, false).await.ok_or(error)
+                }
+            }
         };
         self.segments[number].content.get_or_try_init(read).await.cloned()
     }
 
     /// The evidence, which comes with any read from the custodians.
     async fn evidence(&self) -> Result<&Evidence, Unread> {
-        let read = || async { Ok(self.ledger.read_blob(self.class, &self.record, 0..1).await?.1) };
+        let read = || async {
+            match self.ledger.read_blob(self.class, &self.record, 0..1).await {
+                Err(error) if self.class != ReadClass::Put && !self.ledger.sources.is_empty() => {
+                    self.ledger.evidence_from_sources(&self.record).await.ok_or(error)
+                }
+                read => Ok(read?.1),
+            }
+        };
         self.evidence.content.get_or_try_init(read).await
     }
 

@@ -23,6 +23,8 @@ pub(super) struct Catalogue {
     timing: Timing,
     /// The slot at which the ledger says that it begins. Without one, that is the chain's first.
     pub origin: Option<u64>,
+    /// The slot back to which the ledger is filled from sources, if there are any.
+    pub history_from: Option<u64>,
     settled: RangeInclusiveSet<u64>,
     pub index: Index,
     /// The first slot whose decision the gateway has. After a halt that can be of many hours ago.
@@ -46,6 +48,7 @@ impl Catalogue {
         Self {
             timing,
             origin: None,
+            history_from: None,
             first_told: u64::MAX,
             settled,
             index: Index::new(volume_slots),
@@ -61,10 +64,15 @@ impl Catalogue {
         self.settled.contains(&slot)
     }
 
-    /// The runs of slots that are not settled, oldest first. They end at `last`, and begin at the origin,
+    /// The first slot that the ledger answers for.
+    pub fn first_slot(&self) -> u64 {
+        self.origin.unwrap_or(0).min(self.history_from.unwrap_or(u64::MAX))
+    }
+
+    /// The runs of slots that are not settled, oldest first. They end at `last`, and begin at the first slot,
     /// or at `first_served` if that is earlier: what custodians still serve is never denied.
     pub fn gaps(&self, first_served: Option<u64>, last: u64) -> Vec<RangeInclusive<u64>> {
-        let slots = self.origin.unwrap_or(0).min(first_served.unwrap_or(u64::MAX))..=last;
+        let slots = self.first_slot().min(first_served.unwrap_or(u64::MAX))..=last;
         if slots.is_empty() { Vec::new() } else { self.settled.gaps(&slots).collect() }
     }
 

@@ -131,7 +131,7 @@ fn turn(reader: &mut Reader, udp: &mut Udp, now: impl Fn() -> Time) -> io::Resul
 }
 
 /// What a read is for. Each class has threads of its own, so that none can starve another.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum ReadClass {
     /// For a put that waits to be confirmed.
     Put,

@@ -10,8 +10,9 @@
 //! A generic commitment names its slot, so it is denied as soon as that is settled. For all else the
 //! ledger has to reach the get's `Horizon`.
 
-mod copies;
+mod history;
 mod listings;
+mod reads;
 mod refusal;
 
 use std::collections::{BTreeSet, HashSet};
@@ -20,8 +21,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::select_ok;
-use futures_util::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures_util::{StreamExt, stream};
 use larkspur_builder::hash_payload;
 use larkspur_grid::{Inclusion, Side};
 use larkspur_http::Party;
@@ -30,18 +30,17 @@ use larkspur_rollup::bundle::{Digest, Payload};
 use larkspur_rollup::commitment::{Commitment, Place};
 use larkspur_rollup::proof::{Proof, TableColumns};
 use larkspur_runtime::compute::compute;
-use tokio::sync::Notify;
 use tokio::time::{Instant, timeout, timeout_at};
 
 pub use self::listings::SlotListing;
 pub use self::refusal::GetRefusal;
 use self::refusal::completeness;
 use super::archive::{ArchiveError, Receipt};
-use super::custodians::{READS_MAX, ReadClass, Unread};
+use super::custodians::READS_MAX;
 use super::horizon::Horizon;
 use super::index::Volume;
 use super::keeper::Keeper;
-use super::ledger::{ARCHIVE_PATIENCE, Ledger};
+use super::ledger::Ledger;
 use super::record::{Evidence, Listing, Record};
 use crate::shared_work::SharedWork;
 use crate::{Clock, FINALITY_MAX};
@@ -62,8 +61,6 @@ const VOLUMES_AT_ONCE: u32 = 16;
 const PATIENCE: Duration = Duration::from_secs(60);
 /// For how many slots a get waits for the ledger to grow: for the next slot to start, and to be decided.
 const LEDGER_WAIT_SLOTS: u32 = 2;
-/// Segments of one payload that are asked of the archive at once.
-const SEGMENTS_AT_ONCE: usize = 8;
 /// How many false listings are remembered, at 40 bytes each. One more has them all forgotten.
 const FALSE_LISTINGS_MAX: usize = 200_000;
 
@@ -170,6 +167,12 @@ impl Finder {
         match outcome {
             Err(GetRefusal::Unknown) if !self.ledger.catalogue.borrow().has_earlier_disputes => {
                 Err(GetRefusal::Unrecalled)
+            }
+            Err(GetRefusal::Archive(ArchiveError::Missing)) if !self.ledger.sources.is_empty() => {
+                Err(GetRefusal::Sources)
+            }
+            Err(GetRefusal::Gap(slot)) if !self.ledger.sources.is_empty() => {
+                Err(GetRefusal::Unfilled(slot))
             }
             Err(GetRefusal::Behind) if horizon.is_unreported() => Err(GetRefusal::Unreported),
             Err(GetRefusal::Unknown) if let Some(slot) = self.ledger.disputed() => {
@@ -351,9 +354,7 @@ impl Finder {
         let (bytes, whole) = (place.bytes(), listing.layout.whole_columns(&place.bytes()));
         let weight =
             (whole.len() * if query.needs_proof { PROOF_WEIGHT } else { 1 }).max(READ_BYTES_MIN);
-        let room = timeout(MEMORY_PATIENCE, self.memory.claim(query.party, weight))
-            .await
-            .map_err(|_| GetRefusal::Busy)?;
+        let room = self.room(query.party, weight).await?;
         let refute = || {
             // The ledger may yet refuse a pending record, for one that has the payload.
             if is_pending {
@@ -428,61 +429,10 @@ impl Finder {
         listings
     }
 
-    /// Reads `bytes` of a blob from the archive. If that fails or is slow, the custodians are asked
-    /// as well, and the first to deliver wins. `None` means that the archive has only an audit,
-    /// which shows that those bytes are not what is asked for.
-    async fn read(
-        &self,
-        record: &Record,
-        listing: &Listing,
-        bytes: &Range<usize>,
-        query: &Query<'_>,
-    ) -> Result<Read> {
-        let key = (record.slot(), query.digest, bytes.clone(), query.needs_proof);
-        self.reads.share(key, self.read_alone(record, listing, bytes, query)).await
-    }
-
-    /// The same, without joining a read of those bytes that is in progress.
-    async fn read_alone(
-        &self,
-        record: &Record,
-        listing: &Listing,
-        bytes: &Range<usize>,
-        query: &Query<'_>,
-    ) -> Result<Read> {
-        let needs_evidence = query.needs_proof;
-        let (archive, slot, failed) = (&self.ledger.archive, record.slot(), Notify::new());
-        let mut archive_error = ArchiveError::Unreachable;
-        let archived = async {
-            let reads = stream::iter(listing.segments_of(bytes));
-            let reads =
-                reads.map(|number| archive.segment_for(Some(query.party), slot, listing, number));
-            let segments: Vec<_> = reads.buffered(SEGMENTS_AT_ONCE).try_collect().await?;
-            let evidence = if needs_evidence { Some(archive.evidence(slot).await?) } else { None };
-            Ok(Some((listing.cut(bytes, &segments), evidence)))
-        };
-        let archived = archived.or_else(async |error| match archive.audit(slot, listing).await {
-            Ok(lies) if lies.contains(&query.digest) => Ok(None),
-            _ => Err(error),
-        });
-        let archived = archived.map(|outcome| {
-            outcome.map_err(|error| {
-                archive_error = error;
-                self.keeper.suspect(slot);
-                failed.notify_one();
-            })
-        });
-        let mut has_custodians = true;
-        let in_custody = async {
-            _ = timeout(ARCHIVE_PATIENCE, failed.notified()).await;
-            let _turn = self.readers.claim(query.party, 1).await;
-            let read = self.ledger.read_blob(ReadClass::Get, record, bytes.clone()).await;
-            let (bytes, evidence) =
-                read.map_err(|it| has_custodians = !matches!(it, Unread::NoDecision))?;
-            Ok(Some((bytes, needs_evidence.then_some(evidence))))
-        };
-        let first = select_ok([archived.boxed(), in_custody.boxed()]).await.map(|(first, _)| first);
-        first.map_err(|()| if has_custodians { GetRefusal::Unread } else { archive_error.into() })
+    /// Waits for so many `bytes` of memory, on the account of `party`.
+    async fn room(&self, party: Party, bytes: usize) -> Result<Claim> {
+        let room = timeout(MEMORY_PATIENCE, self.memory.claim(party, bytes)).await;
+        room.map_err(|_| GetRefusal::Busy)
     }
 }
 

@@ -187,6 +187,7 @@ impl Keeper {
             self.ledger.recall_disputes(),
             self.follow(),
             self.ledger.load(),
+            self.ledger.backfill(),
             self.watch_store(),
             self.watch_origin(),
             self.review_receipts(),

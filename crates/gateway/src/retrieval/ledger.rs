@@ -1,19 +1,22 @@
 //! The ledger: a record in the archive for every slot, each of which names the one before it.
 //!
 //! The chain's decisions are entered as they come, while custodians still have their blobs' tables.
-//! Older slots are known only from the archive, where this gateway or another has entered them.
+//! Older slots are known from the archive, where this gateway or another has entered them, or are [backfilled](backfill).
 //!
 //! Invariant: what is in the ledger stays. A decision that would change a record, or that says that
 //! the chain skipped a slot which has one, is refused. It is the ledger that may be wrong, though, if
 //! another gateway was misled. So the slot is then *disputed*, until the client bears the ledger out.
 
-use std::collections::BTreeSet;
+mod backfill;
+mod copies;
+mod loading;
+
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::try_join_all;
 use larkspur_chain_view::decisions::Contradiction;
 use larkspur_chain_view::state::NodeState;
 use larkspur_runtime::compute::compute;
@@ -21,11 +24,10 @@ use larkspur_runtime::watch;
 use larkspur_wire::{Certificate, Decision, Time, Timing};
 use tokio::time::{sleep, timeout};
 
+pub use self::backfill::OLD_DECISIONS_MAX;
 use super::archive::{Archive, ArchiveError, blocks_around};
 use super::catalogue::Catalogue;
 use super::custodians::{Custodians, ReadClass, Unread};
-use super::index::Volume;
-use super::lane::REQUESTS_MAX;
 use super::pace::Pace;
 use super::record::{Evidence, Listing, Record, is_valid_vote};
 use super::sources::Sources;
@@ -48,6 +50,8 @@ enum Unentered {
     Archive(#[from] ArchiveError),
     #[error(transparent)]
     Custodians(#[from] Unread),
+    #[error("no source has proven its table")]
+    Sources,
 }
 
 /// One gateway's access to its ledger, and to the blobs that the ledger names.
@@ -60,6 +64,8 @@ pub struct Ledger {
     /// What is kept outside the archive.
     pub notebook: Notebook,
     pub(super) sources: Sources,
+    copies: copies::Copies,
+    round: watch::Sender<backfill::Round>,
     pub(super) pace: parking_lot::Mutex<Pace>,
     custodians: Arc<dyn Custodians>,
 }
@@ -85,6 +91,8 @@ impl Ledger {
             notebook: Notebook::default(),
             pace: Default::default(),
             sources: Sources::default(),
+            copies: Default::default(),
+            round: watch::Sender::new(Default::default()),
             custodians,
         }
     }
@@ -94,8 +102,10 @@ impl Ledger {
         Self { notebook, ..self }
     }
 
-    /// Has the gateway fetch the payloads that it lacks from `sources`.
-    pub fn with_sources(self, sources: Sources) -> Self {
+    /// Has the gateway fetch what it lacks from `sources`, and fill its ledger back to `history_from`.
+    pub fn with_sources(self, sources: Sources, history_from: u64) -> Self {
+        let history_from = (!sources.is_empty()).then_some(history_from);
+        self.catalogue.send_modify(|catalogue| catalogue.history_from = history_from);
         Self { sources, ..self }
     }
 
@@ -330,19 +340,22 @@ impl Ledger {
         };
         let record = self.draft(decision).await?;
         room?;
-        match self.archive.put_record(&record).await {
-            Ok(true) => {}
-            Ok(false) => return Err(Contradiction::Ledger(record.slot()).into()),
-            Err(ArchiveError::Unreadable) if is_given_up => {
-                self.archive.keep_record(&record).await?
-            }
-            Err(error) => return Err(error.into()),
-        }
-        Ok(record)
+        self.write_record(&record, is_given_up).await.map(|()| record)
     }
 
-    /// Makes the record of `decision`, with its blob's table from the custodians.
-    async fn draft(&self, decision: &Arc<Decision>) -> Result<Arc<Record>, Unread> {
+    async fn write_record(&self, record: &Record, is_given_up: bool) -> Result<(), Unentered> {
+        match self.archive.put_record(record).await {
+            Ok(true) => Ok(()),
+            Ok(false) => Err(Contradiction::Ledger(record.slot()).into()),
+            Err(ArchiveError::Unreadable) if is_given_up => {
+                Ok(self.archive.keep_record(record).await?)
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Makes the record of `decision`, with its blob's table from the custodians, or else from a source.
+    async fn draft(&self, decision: &Arc<Decision>) -> Result<Arc<Record>, Unentered> {
         let slot = decision.info.slot;
         if let Some(record) = self.catalogue.borrow().pending.get(&slot) {
             return Ok(record.clone());
@@ -352,61 +365,16 @@ impl Ledger {
             // Puts and gets wait for the latest table, so it does not queue behind old ones.
             let is_latest = self.latest_decided() == Some(slot);
             let class = if is_latest { ReadClass::Put } else { ReadClass::Background };
-            let start = self.custodians.read_table(class, decision).await?;
-            listing = Some(Listing::new(header, start.manifest.layout(), &start.bytes));
+            listing = Some(match self.custodians.read_table(class, decision).await {
+                Ok(start) => Listing::new(header, start.manifest.layout(), &start.bytes),
+                // No put may wait for a source that stalls.
+                Err(error) if is_latest || self.sources.is_empty() => return Err(error.into()),
+                Err(_) => self.listing_from_sources(decision).await?,
+            });
         }
         let record = Arc::new(Record::new(decision, listing));
         self.catalogue.send_modify(|catalogue| _ = catalogue.pending.insert(slot, record.clone()));
         Ok(record)
-    }
-
-    /// Keeps filling the catalogue's gaps from the archive, and sealing the volumes that are whole.
-    pub(super) async fn load(&self) {
-        let (mut failures, mut tried_ends, mut tried_volumes) =
-            (0, BTreeSet::new(), BTreeSet::new());
-        loop {
-            let gaps = self.gaps();
-            if !gaps.is_empty()
-                && let Ok(origin) = self.archive.origin().await
-            {
-                self.catalogue.send_if_modified(|it| it.origin.replace(origin) != Some(origin));
-            }
-            for gap in self.gaps() {
-                self.fill(&gap, !tried_ends.contains(gap.end()), &mut tried_volumes).await;
-            }
-            tried_ends = gaps.iter().map(|gap| *gap.end()).collect();
-            let sealable = self.catalogue.borrow().sealable();
-            if let Some((number, records)) = sealable
-                && let Ok(volume) = Volume::seal(&self.archive, number, records).await
-            {
-                tried_volumes.insert(number);
-                self.catalogue.send_modify(|catalogue| catalogue.add_sealed(volume));
-            } else if self.gaps() == gaps {
-                sleep(pause(if gaps.is_empty() { 1 } else { failures })).await;
-                failures += 1;
-                continue;
-            }
-            failures = 0;
-        }
-    }
-
-    /// Reads the end of `gap`, which is a slot that the record after it names. A gap that cannot be
-    /// filled is asked for again and again, and so only a new one is read in bulk.
-    ///
-    /// Each sealed volume is used once. If its slots are a gap again, it has been found damaged.
-    async fn fill(&self, gap: &RangeInclusive<u64>, is_new: bool, used: &mut BTreeSet<u64>) {
-        let number = self.catalogue.borrow().index.volume_of(*gap.end());
-        if !used.contains(&number)
-            && let Ok(volume) = Volume::load(&self.archive, number).await
-        {
-            used.insert(number);
-            return self.catalogue.send_modify(|catalogue| catalogue.add_sealed(volume));
-        }
-        let slots = gap.clone().rev().take(if is_new { REQUESTS_MAX } else { 1 });
-        let records = join_all(slots.map(|slot| self.archive.record(slot))).await;
-        self.catalogue.send_if_modified(|catalogue| {
-            records.into_iter().flatten().map(|record| catalogue.add(Arc::new(record))).count() > 0
-        });
     }
 
     /// The slot at which the ledger begins, as far as is known.
@@ -460,6 +428,25 @@ impl Ledger {
         self.state.read(|snapshot| snapshot.decisions.get(slot).cloned())
     }
 
+    /// The decision from which `record` was made, from memory or else from the archive.
+    pub(super) async fn decision_of(&self, record: &Record) -> Result<Decision, ArchiveError> {
+        let decision = match self.decision(record.slot()) {
+            Some(told) => Decision::clone(&told),
+            None => self.archive.decision(record.slot()).await?,
+        };
+        record.is_of(&decision).then_some(decision).ok_or(ArchiveError::Damaged)
+    }
+
+    /// Makes sure that the archive has that decision, while this gateway still does.
+    pub(super) async fn keep_decision(&self, record: &Record) -> Result<(), ArchiveError> {
+        let told = self.decision(record.slot()).filter(|told| record.is_of(told));
+        let Some(told) = told else { return Ok(()) };
+        match self.archive.decision(record.slot()).await {
+            Ok(archived) if record.is_of(&archived) => Ok(()),
+            _ => self.archive.put_decision(&told).await,
+        }
+    }
+
     /// Reads `bytes` of the blob of `record` from its custodians.
     pub(super) async fn read_blob(
         &self,
@@ -470,7 +457,7 @@ impl Ledger {
         let decision = self.decision(record.slot()).filter(|decision| record.is_of(decision));
         let decision = decision.ok_or(Unread::NoDecision)?;
         let retrieved = self.custodians.read(class, &decision, bytes).await?;
-        let evidence = Evidence::new(&decision, &retrieved);
+        let evidence = Evidence::new(&decision, retrieved.signed, retrieved.manifest);
         Ok((retrieved.bytes.into(), evidence))
     }
 }

@@ -9,14 +9,15 @@
 //! | `informants` | chooses among the lists of peers |
 //! | `custodians` | runs the protocol's readers |
 //! | `store`, `s3`, `location` | reach a folder, or S3 |
-//! | `sources` | fetches payloads from other gateways |
 //! | `lane` | bounds the requests to a store in number and time, and notes their failures |
 //! | `record` | what is remembered of a slot, and its encoding |
+//! | `parts` | what gateways give each other of a blob, and its checks |
+//! | `sources` | fetches those parts from other gateways |
 //! | `archive` | names the objects in the store, and notices damage to them |
 //! | `index` | says which records list a digest |
 //! | `catalogue` | knows which slots have their record |
 //! | `pace` | remembers the most punctual announcement |
-//! | `ledger` | turns each decision into a record, unless it contradicts one |
+//! | `ledger` | turns each decision into a record, unless it contradicts one, and closes old gaps |
 //! | `blob` | copies parts of a blob from the custodians to the archive |
 //! | `receipts` | keeps a copy of the receipts outside the archive |
 //! | `wanted` | says which of others' payloads are kept |
@@ -41,6 +42,7 @@ mod lane;
 pub mod ledger;
 pub mod location;
 mod pace;
+mod parts;
 mod receipts;
 mod record;
 mod s3;

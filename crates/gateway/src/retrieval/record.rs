@@ -5,7 +5,6 @@ use std::sync::{Arc, LazyLock};
 
 use bytes::{BufMut, Bytes};
 use larkspur_grid::{Layout, Manifest, Side};
-use larkspur_protocol::Retrieved;
 use larkspur_rollup::bundle::{Digest, Table};
 use larkspur_rollup::commitment::{Commitment, Place};
 use larkspur_rollup::namespace::{Namespace, PutId};
@@ -173,13 +172,12 @@ pub(super) struct Evidence {
 }
 
 impl Evidence {
-    /// `retrieved` is any read of the blob that `decision` accepted.
-    pub fn new(decision: &Decision, retrieved: &Retrieved) -> Self {
-        let certificate = decision.accepted.clone().filter(|it| it.header == retrieved.header);
+    /// The evidence of the blob that `decision` accepted, which has this `header` and this `manifest`.
+    pub fn new(decision: &Decision, header: Header, manifest: Arc<Manifest>) -> Self {
+        let (context, builder) = (*manifest.context(), decision.info.builder.key);
+        let certificate = decision.accepted.clone().filter(|it| it.header == header.id(&context));
         let votes = certificate.expect("reads ask for the accepted header").votes;
-        let (context, builder) = (*retrieved.manifest.context(), decision.info.builder.key);
-        let accepted = AcceptedHeader { context, builder, header: retrieved.signed, votes };
-        Self { accepted, manifest: retrieved.manifest.clone() }
+        Self { accepted: AcceptedHeader { context, builder, header, votes }, manifest }
     }
 
     /// The header that the chain accepted.

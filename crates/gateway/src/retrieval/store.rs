@@ -38,8 +38,10 @@ pub struct ArchiveConfig {
     pub everything: bool,
     /// The namespaces whose payloads are kept, whoever put them, with what proves each slot's listing.
     pub namespaces: Vec<Namespace>,
-    /// The URLs of other gateways, which are asked for payloads that this one lacks. They are not trusted.
+    /// The URLs of other gateways, which are asked for what this one lacks. They are not trusted.
     pub sources: Vec<String>,
+    /// The slot back to which the ledger is filled from `sources`, if its origin is later.
+    pub history_from: u64,
 }
 
 impl Default for ArchiveConfig {
@@ -49,6 +51,7 @@ impl Default for ArchiveConfig {
             everything: false,
             namespaces: Vec::new(),
             sources: Vec::new(),
+            history_from: 0,
         }
     }
 }

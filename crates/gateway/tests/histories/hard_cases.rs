@@ -3,12 +3,13 @@
 //! Each test runs its history twice. The first run lacks the fault, and is the control.
 
 mod archive;
+mod durable_puts;
 mod false_listings;
 mod ledger;
-mod puts;
-mod durable_puts;
 mod namespaces;
 mod not_found;
+mod puts;
+mod sources;
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
@@ -40,6 +41,7 @@ use crate::retrieval::archive::Archive;
 use crate::retrieval::finder::GetRefusal;
 use crate::retrieval::index::VOLUME_SLOTS;
 use crate::retrieval::ledger::Ledger;
+use crate::retrieval::sources::{Source, Sources};
 use crate::retrieval::store::{Failure, Store};
 use crate::retrieval::wanted::Wanted;
 use crate::{Client, Gateway, PutRefusal, Quota};
@@ -146,7 +148,8 @@ impl World {
         let clock = Arc::new(move || world.now() - behind);
         let archive = Archive::new(shelf.clone(), NETWORK);
         let ledger = Ledger::new(archive, NodeState::default(), chain.clone(), setup.volume_slots);
-        let ledger = ledger.with_notebook(shelf.notebook.clone());
+        let sources = std::mem::take(&mut *shelf.sources.lock().unwrap());
+        let ledger = ledger.with_notebook(shelf.notebook.clone()).with_sources(sources, 0);
         let namespaces = Vec::from_iter(setup.namespaces.iter().map(|name| name.parse().unwrap()));
         let wanted = Wanted::new(setup.everything, &namespaces);
         let gateway = Gateway::new(NETWORK, ledger, chain, clock, wanted, setup.patience);
@@ -244,6 +247,8 @@ struct Shelf {
     listing_time: Mutex<Duration>,
     /// The `data_dir` of the gateways on this store. By default each starts with an empty one.
     notebook: Notebook,
+    /// The sources of the next gateway that starts on this store.
+    sources: Mutex<Sources>,
 }
 
 impl Shelf {
@@ -259,7 +264,14 @@ impl Shelf {
     fn beside(notebook: Notebook) -> Arc<Self> {
         let (disk, (unreadable, marked, listing_time)) =
             (Disk::new(StdRng::seed_from_u64(0), None), Default::default());
-        Arc::new(Self { disk, unreadable, marked, listing_time, notebook })
+        Arc::new(Self {
+            disk,
+            unreadable,
+            marked,
+            listing_time,
+            notebook,
+            sources: Mutex::default(),
+        })
     }
 
     fn has(&self, name: &str) -> bool {

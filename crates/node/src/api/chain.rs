@@ -20,11 +20,10 @@ use larkspur_http::http::{Caller, Problem, parse_json};
 use larkspur_protocol::readiness::Abstention;
 use larkspur_runtime::system_time;
 use larkspur_text::json::{Decimal, Hex, SlotJson, ValidatorSetJson};
-use larkspur_wire::ValidatorSet;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::session::{ChainApi, Session, must_join};
+use super::session::{ChainApi, Session, checked_sets, must_join};
 use super::{blobs, confirmations, decisions, evidence, jwt, notices, terms};
 
 /// The longest request body. It has room for an hour of slots, and for a dozen sets of fifty
@@ -44,6 +43,7 @@ pub(crate) fn routes(api: ChainApi) -> Router {
         .route("/chain/v1/validators", post(name_validators))
         .route("/chain/v1/slots", post(announce))
         .route("/chain/v1/decisions", post(decisions::decide))
+        .route("/chain/v1/history", post(decisions::hear_history))
         .route("/chain/v1/finality", post(decisions::hear_finality))
         .with_state(session.clone())
         .merge(notices)
@@ -90,7 +90,7 @@ struct Join {
 
 async fn join(State(session): State<Arc<Session>>, body: Bytes) -> Result<StatusCode, Problem> {
     let Join { life, validator_sets, slots } = parse_json(&body)?;
-    let validator_sets = checked(validator_sets)?;
+    let validator_sets = checked_sets(validator_sets)?;
     if life != session.life {
         return Err(must_join("the node has restarted since it gave that life"));
     }
@@ -101,15 +101,9 @@ async fn name_validators(
     State(session): State<Arc<Session>>,
     body: Bytes,
 ) -> Result<StatusCode, Problem> {
-    session.tell(checked(vec![parse_json(&body)?])?, Vec::new(), false)
+    session.tell(checked_sets(vec![parse_json(&body)?])?, Vec::new(), false)
 }
 
 async fn announce(State(session): State<Arc<Session>>, body: Bytes) -> Result<StatusCode, Problem> {
     session.tell(Vec::new(), vec![parse_json(&body)?], false)
-}
-
-/// Refuses a set that is empty, or has a number or a key twice.
-fn checked(sets: Vec<ValidatorSetJson>) -> Result<Vec<Arc<ValidatorSet>>, Problem> {
-    let sets = sets.into_iter().map(|json| ValidatorSet::try_from(json).map(Arc::new));
-    sets.collect::<Result<_, _>>().map_err(Problem::bad_request)
 }

@@ -20,6 +20,7 @@ mod confirmations;
 mod decisions;
 mod durable_puts;
 mod evidence;
+mod history;
 pub mod jwt;
 mod lenient;
 pub(crate) mod limits;
@@ -31,6 +32,7 @@ mod payloads;
 pub(crate) mod public;
 pub(crate) mod session;
 mod settlement;
+pub(crate) mod slots;
 mod terms;
 
 pub use larkspur_client::ClientError;

@@ -51,8 +51,7 @@ impl Backend for NitroBackend {
         client: &Client,
         commitment: &Commitment,
     ) -> Result<(Bytes, Claim), GetRefusal> {
-        let found =
-            Box::pin(self.gateway.finder.get_or_fetch(client.party, commitment, false)).await;
+        let found = Box::pin(self.gateway.finder.get_for(client.party, commitment)).await;
         found.inspect(|(payload, _)| self.limits.count_bytes(client, "get", payload.len()))
     }
 

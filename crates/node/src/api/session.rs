@@ -13,7 +13,7 @@ use larkspur_protocol::{Input, Registry};
 use larkspur_runtime::{InputSender, system_time};
 use larkspur_signers::Desk;
 use larkspur_store::Folder;
-use larkspur_text::json::{Hex, SlotJson};
+use larkspur_text::json::{Hex, SlotJson, ValidatorSetJson};
 use larkspur_wire::{
     Contradiction, Identity, Network, SLOT_NUMBER_MAX, SlotInfo, Timing, ValidatorSet,
 };
@@ -168,26 +168,40 @@ impl Session {
         info.ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, unknown()))
     }
 
-    /// Gives a slot its validator set, and checks what can be checked of one slot alone.
+    /// Completes a slot with the set that `registry` has for it.
     fn complete(&self, text: SlotJson, registry: &Registry) -> Result<Arc<SlotInfo>, Problem> {
         let set = registry.set_of(text.slot()).ok_or(Conflict::NoSet(text.slot()));
-        let (info, network) =
-            (text.with(set.map_err(refuse)?.clone(), self.api.network.timing), &self.api.network);
-        let fault = if info.slot > SLOT_NUMBER_MAX {
-            "its number does not fit the 32 bits that datagrams have for it"
-        } else if info.start > system_time() + NOTICE_MAX {
-            "it starts more than a minute from now"
-        } else if info.committee.len() > network.committee as usize {
-            "its committee is larger than the network's"
-        } else if has_wrong_seats(&info, network.committee) {
-            "its set has stakes, so its committee must list the seats that spec/stake.md draws"
-        } else if !info.committee.iter().all(|&member| info.validators.contains(member)) {
-            "its committee has a member that is not in its validator set"
-        } else {
-            return Ok(Arc::new(info));
-        };
-        Err(Problem::bad_request(format!("slot {}: {fault}", info.slot)))
+        complete_slot(&self.api.network, text, set.map_err(refuse)?)
     }
+}
+
+/// Refuses a set that is empty, or has a number or a key twice.
+pub(super) fn checked_sets(sets: Vec<ValidatorSetJson>) -> Result<Vec<Arc<ValidatorSet>>, Problem> {
+    let sets = sets.into_iter().map(|json| ValidatorSet::try_from(json).map(Arc::new));
+    sets.collect::<Result<_, _>>().map_err(Problem::bad_request)
+}
+
+/// Gives a slot its validator `set`, and checks what can be checked of one slot alone.
+pub(super) fn complete_slot(
+    network: &Network,
+    text: SlotJson,
+    set: &Arc<ValidatorSet>,
+) -> Result<Arc<SlotInfo>, Problem> {
+    let info = text.with(set.clone(), network.timing);
+    let fault = if info.slot > SLOT_NUMBER_MAX {
+        "its number does not fit the 32 bits that datagrams have for it"
+    } else if info.start > system_time() + NOTICE_MAX {
+        "it starts more than a minute from now"
+    } else if info.committee.len() > network.committee as usize {
+        "its committee is larger than the network's"
+    } else if has_wrong_seats(&info, network.committee) {
+        "its set has stakes, so its committee must list the seats that spec/stake.md draws"
+    } else if !info.committee.iter().all(|&member| info.validators.contains(member)) {
+        "its committee has a member that is not in its validator set"
+    } else {
+        return Ok(Arc::new(info));
+    };
+    Err(Problem::bad_request(format!("slot {}: {fault}", info.slot)))
 }
 
 fn refuse(conflict: Conflict) -> Problem {

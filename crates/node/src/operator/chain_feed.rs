@@ -6,12 +6,36 @@
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::time::Duration;
 
+use larkspur_gateway::retrieval::ledger::Ledger;
 use larkspur_protocol::Output;
 use larkspur_runtime::{InputSender, Observer};
 use larkspur_settlement::Registration;
 use larkspur_signers::Desk;
 use larkspur_wire::{Decision, Time, Validator, Vote};
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+/// Gives the decision on a slot, and some of those before it. It blocks.
+pub type History = Arc<dyn Fn(u64) -> io::Result<Vec<Decision>> + Send + Sync>;
+
+/// Gives `ledger` the old decisions that it wants, for ever.
+pub(super) async fn supply_history(ledger: Arc<Ledger>, history: History) {
+    loop {
+        while let Some(slot) = ledger.wanted_history() {
+            let history = history.clone();
+            match spawn_blocking(move || history(slot)).await.expect("asking does not panic") {
+                Ok(decisions) => ledger.take_history(decisions).await,
+                Err(error) => {
+                    tracing::warn!(slot, %error, "the chain did not give an old decision");
+                    sleep(ledger.timing().slot()).await;
+                }
+            }
+        }
+        sleep(Duration::from_secs(1)).await;
+    }
+}
 
 /// The client of a chain.
 pub trait ChainFeed {
@@ -21,6 +45,9 @@ pub trait ChainFeed {
         slots: InputSender,
         decisions: Box<dyn Fn(Arc<Decision>) + Send>,
     ) -> io::Result<()>;
+
+    /// What asks the chain for old decisions.
+    fn history(&self) -> History;
 
     /// Hands a vote to the chain. It must not block.
     fn hand_in(&self, vote: &Vote);

@@ -33,7 +33,7 @@ mod taken;
 mod versions;
 
 pub use self::archive::begin_ledger;
-pub use self::chain_feed::{ChainFeed, Settling};
+pub use self::chain_feed::{ChainFeed, History, Settling};
 pub use self::checkup::examine;
 pub use self::config::Config;
 pub use self::gateway::run_gateway;

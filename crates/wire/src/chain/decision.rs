@@ -103,21 +103,18 @@ impl SlotCodec {
         Self { set: None, timing }
     }
 
+    /// The same codec, as it is after a slot that had `set`.
+    pub fn after(self, set: Arc<ValidatorSet>) -> Self {
+        Self { set: Some(set), ..self }
+    }
+
     /// Appends the stream's next slot.
     pub fn encode(&mut self, out: &mut Vec<u8>, info: &SlotInfo) {
         let set = &info.validators;
-        let is_new = self.set.replace(set.clone()).as_ref() != Some(set);
-        out.put_u8(match (is_new, set.is_staked()) {
-            (false, _) => SAME_SET,
-            (true, false) => NEW_SET,
-            (true, true) => NEW_STAKED_SET,
-        });
-        if is_new {
-            out.put_u64_le(set.first_slot());
-            put_identities(out, &set.iter().collect::<Vec<_>>());
-            set.stakes().filter(|_| set.is_staked()).for_each(|stake| out.put_u64_le(stake));
-            put_identities(out, set.builders());
-            out.put_u8(set.version());
+        if self.set.replace(set.clone()).as_ref() == Some(set) {
+            out.put_u8(SAME_SET);
+        } else {
+            set.encode(out);
         }
         out.put_u64_le(info.slot);
         out.put_u64_le(info.start.0);
@@ -132,18 +129,7 @@ impl SlotCodec {
     pub fn decode(&mut self, input: &mut Cursor) -> Result<SlotInfo, Malformed> {
         let kind = input.u8()?;
         if kind != SAME_SET {
-            let (first_slot, members) = (input.u64()?, identities(input)?);
-            let set = match kind {
-                NEW_SET => ValidatorSet::new(first_slot, members),
-                NEW_STAKED_SET => {
-                    let staked = members.into_iter().map(|member| Ok((member, input.u64()?)));
-                    ValidatorSet::staked(first_slot, staked.collect::<Result<Vec<_>, Malformed>>()?)
-                }
-                _ => return Err(Malformed),
-            };
-            let set = set.map_err(|_| Malformed)?;
-            let set = set.with_builders(identities(input)?).map_err(|_| Malformed)?;
-            self.set = Some(set.with_version(input.u8()?).into());
+            self.set = Some(ValidatorSet::decode_as(kind, input)?.into());
         }
         Ok(SlotInfo {
             validators: self.set.clone().ok_or(Malformed)?,
@@ -157,6 +143,38 @@ impl SlotCodec {
                 SlotBuilder { validator, address, key: PublicKey(input.array()?) }
             },
         })
+    }
+}
+
+impl ValidatorSet {
+    /// Appends the encoding.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        out.put_u8(if self.is_staked() { NEW_STAKED_SET } else { NEW_SET });
+        out.put_u64_le(self.first_slot());
+        put_identities(out, &self.iter().collect::<Vec<_>>());
+        self.stakes().filter(|_| self.is_staked()).for_each(|stake| out.put_u64_le(stake));
+        put_identities(out, self.builders());
+        out.put_u8(self.version());
+    }
+
+    /// Reads what [`ValidatorSet::encode`] writes.
+    pub fn decode(input: &mut Cursor) -> Result<Self, Malformed> {
+        Self::decode_as(input.u8()?, input)
+    }
+
+    fn decode_as(kind: u8, input: &mut Cursor) -> Result<Self, Malformed> {
+        let (first_slot, members) = (input.u64()?, identities(input)?);
+        let set = match kind {
+            NEW_SET => Self::new(first_slot, members),
+            NEW_STAKED_SET => {
+                let staked = members.into_iter().map(|member| Ok((member, input.u64()?)));
+                Self::staked(first_slot, staked.collect::<Result<Vec<_>, Malformed>>()?)
+            }
+            _ => return Err(Malformed),
+        };
+        let set = set.map_err(|_| Malformed)?;
+        let set = set.with_builders(identities(input)?).map_err(|_| Malformed)?;
+        Ok(set.with_version(input.u8()?))
     }
 }
 

@@ -16,7 +16,7 @@ use larkspur_runtime::compute::compute;
 use larkspur_wire::HeaderId;
 use tokio::time::{Instant, timeout};
 
-use super::{Finder, GetRefusal, MEMORY_PATIENCE, PATIENCE, Query, READ_BYTES_MIN, Result};
+use super::{Finder, GetRefusal, PATIENCE, Query, READ_BYTES_MIN, Result};
 use crate::retrieval::archive::ArchiveError;
 use crate::retrieval::record::Record;
 
@@ -60,8 +60,7 @@ impl Finder {
         let record = self.await_record(slot).await?;
         let listing =
             record.blob.as_ref().filter(|_| record.slot() == slot).ok_or(GetRefusal::Unknown)?;
-        let room = timeout(MEMORY_PATIENCE, self.memory.claim(party, READ_BYTES_MIN)).await;
-        let room = room.map_err(|_| GetRefusal::Busy)?;
+        let room = self.room(party, READ_BYTES_MIN).await?;
         // No blob can list its own header's ID, so no audit refutes this read.
         let (digest, columns) = (Digest(listing.header.0), listing.start_columns());
         let query = Query { party, digest, place: None, needs_proof: true, asked: Instant::now() };
@@ -95,7 +94,7 @@ impl Finder {
     }
 
     /// The record that settles `slot`, if the client has borne it out or can no longer speak of it.
-    async fn undisputed_record(&self, slot: u64) -> Result<Arc<Record>> {
+    pub(super) async fn undisputed_record(&self, slot: u64) -> Result<Arc<Record>> {
         if !self.ledger.catalogue.borrow().has_earlier_disputes {
             return Err(GetRefusal::Unrecalled);
         }
@@ -119,7 +118,8 @@ impl Finder {
         if may_be_told {
             return Err(GetRefusal::Behind);
         }
-        match (self.ledger.archived(slot, false).await?, self.ledger.known_origin()) {
+        let first = self.ledger.catalogue.borrow().first_slot();
+        match (self.ledger.archived(slot, false).await?, first) {
             (Some(record), _) => Ok(Arc::new(record)),
             (None, origin) if slot < origin => Err(GetRefusal::BeforeOrigin(origin)),
             (None, _) => Err(GetRefusal::Gap(slot)),

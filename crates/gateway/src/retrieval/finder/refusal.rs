@@ -31,7 +31,11 @@ pub enum GetRefusal {
     #[error("the custodians did not deliver the payload in time")]
     Unread,
     #[error(
-        "it may be from before this gateway's ledger, and none of `archive.sources` has given it"
+        "it may be in slot {0}, whose record waits for a decision from the consensus client, or a table from `archive.sources`"
+    )]
+    Unfilled(u64),
+    #[error(
+        "a blob lists it, and neither this archive nor any of `archive.sources` has given its bytes"
     )]
     Sources,
     #[error("this gateway can neither find the payload nor rule out that it was published: {0}")]

@@ -1,16 +1,20 @@
 //! What can be done only while a blob is in custody: auditing it, and noticing that it was not copied in time.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::OptionFuture;
 use larkspur_rollup::bundle::Digest;
 use larkspur_wire::HeaderId;
 use tokio::time::{Instant, sleep};
 
 use super::{Keeper, PAUSE, Trouble};
 use crate::retrieval::archive::{ArchiveError, Receipt};
+use crate::retrieval::blob::CopyError;
 use crate::retrieval::custodians::ReadClass;
+use crate::retrieval::record::Record;
 
 /// How often a recent blob's audit is looked for again, and the longest wait after a failed one.
 const AUDIT_AGAIN_AFTER: Duration = Duration::from_mins(10);
@@ -123,15 +127,16 @@ impl Keeper {
     }
 
     /// Reads each blob while that is possible, to find out which of its listings are false. Later
-    /// they could not be told from true ones, and would rule out a 404 for good.
+    /// they could not be told from true ones, and would rule out a 404 for good. Its facts are kept too.
     pub(super) async fn audit_last_hour(&self) {
-        // An archive of everything has the bytes themselves.
-        if self.wanted.0.contains(&Receipt::All) {
-            return;
-        }
         // For each slot, how often its audit has failed in a row, and when it is next due.
         let mut tried = BTreeMap::<u64, (u32, Instant)>::new();
+        let mut set_read_at = Instant::now();
         loop {
+            if set_read_at.elapsed() > AUDIT_AGAIN_AFTER {
+                set_read_at = Instant::now();
+                self.ledger.archive.forget_validators();
+            }
             let mut due: Vec<_> = self.ledger.catalogue.borrow().recent.values().cloned().collect();
             let oldest = due.first().map(|it| it.slot());
             tried.retain(|slot, _| Some(*slot) >= oldest);
@@ -149,7 +154,7 @@ impl Keeper {
                 continue;
             };
             let slot = record.slot();
-            let (failures, wait) = match self.open(&record, ReadClass::Background).audit().await {
+            let (failures, wait) = match self.audit(record).await {
                 Ok(()) => (0, AUDIT_AGAIN_AFTER),
                 Err(_) => (
                     failures(slot) + 1,
@@ -159,5 +164,14 @@ impl Keeper {
             };
             tried.insert(slot, (failures, Instant::now() + wait));
         }
+    }
+
+    async fn audit(&self, record: Arc<Record>) -> Result<(), CopyError> {
+        let blob = self.open(&record, ReadClass::Background);
+        // An archive of everything has the bytes themselves.
+        let audit =
+            OptionFuture::from((!self.wanted.0.contains(&Receipt::All)).then(|| blob.audit()));
+        let (audited, kept) = tokio::join!(audit, blob.keep_facts());
+        audited.unwrap_or(Ok(())).and(kept)
     }
 }

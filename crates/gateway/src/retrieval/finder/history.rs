@@ -1,0 +1,75 @@
+//! What others may ask of an archive besides payloads: the parts of its blobs, and the chain's facts.
+//!
+//! Both come from the archive alone, so no request goes round in a circle of sources.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use larkspur_http::Party;
+use larkspur_http::ration::Claim;
+use larkspur_runtime::compute::compute;
+use larkspur_wire::{HeaderId, SlotInfo};
+
+use super::{Finder, Result};
+use crate::retrieval::archive::ArchiveError;
+use crate::retrieval::parts::{PART_BYTES_MAX, Part, SignedManifest, encode_table};
+use crate::retrieval::record::{Listing, Record};
+
+impl Finder {
+    /// A `part` of the blob of `slot`, for a gateway that has this one as a source.
+    pub async fn part(&self, party: Party, slot: u64, part: Part) -> Result<(Bytes, Claim)> {
+        let (archive, room) = (&self.ledger.archive, self.room(party, PART_BYTES_MAX).await?);
+        let bytes = match part {
+            Part::Manifest => SignedManifest::from(archive.evidence(slot).await?).encode().into(),
+            Part::Segment(number) => self.archived_segment(party, slot, number).await?.1,
+            Part::Table => match archive.table(slot).await {
+                Ok(table) => table,
+                Err(_) => self.table_from_segment(party, slot).await?,
+            },
+        };
+        Ok((bytes, room))
+    }
+
+    /// The header that the chain accepted in an old `slot`, if it accepted one.
+    pub async fn archived_header(&self, slot: u64) -> Result<Option<HeaderId>> {
+        let record = self.old_record(slot).await?;
+        Ok(record.blob.as_ref().filter(|_| record.slot() == slot).map(|listing| listing.header))
+    }
+
+    /// The announcement of an old `slot` that has a blob.
+    pub async fn archived_slot(&self, slot: u64) -> Result<Arc<SlotInfo>> {
+        let record = Some(self.old_record(slot).await?).filter(|record| record.slot() == slot);
+        Ok(self.ledger.decision_of(&*record.ok_or(ArchiveError::Missing)?).await?.info)
+    }
+
+    async fn old_record(&self, slot: u64) -> Result<Arc<Record>> {
+        if !self.ledger.catalogue.borrow().is_settled(slot) {
+            return Err(ArchiveError::Missing.into());
+        }
+        self.undisputed_record(slot).await
+    }
+
+    async fn archived_segment(
+        &self,
+        party: Party,
+        slot: u64,
+        number: usize,
+    ) -> Result<(Listing, Bytes), ArchiveError> {
+        let archive = &self.ledger.archive;
+        let listing = archive.record(slot).await?.blob.ok_or(ArchiveError::Missing)?;
+        let segment = archive.segment_for(Some(party), slot, &listing, number).await;
+        if segment == Err(ArchiveError::Damaged) {
+            self.keeper.suspect(slot);
+        }
+        Ok((listing, segment?))
+    }
+
+    /// Makes the table's part of a slot whose own object is not there, or not yet.
+    async fn table_from_segment(&self, party: Party, slot: u64) -> Result<Bytes, ArchiveError> {
+        let evidence = self.ledger.archive.evidence(slot).await?;
+        let (listing, segment) = self.archived_segment(party, slot, 0).await?;
+        let columns = segment.slice(listing.start_columns());
+        let table = compute(columns.len(), move || encode_table(evidence, columns)).await;
+        table.map(Bytes::from).ok_or(ArchiveError::Missing)
+    }
+}

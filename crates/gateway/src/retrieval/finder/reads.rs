@@ -1,0 +1,102 @@
+//! Reading some bytes of a blob from whoever has them: the archive, a source or the custodians.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use futures_util::future::select_ok;
+use futures_util::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
+use tokio::sync::Notify;
+use tokio::time::timeout;
+
+use super::{Finder, GetRefusal, Query, Read, Result};
+use crate::retrieval::archive::ArchiveError;
+use crate::retrieval::custodians::{ReadClass, Unread};
+use crate::retrieval::ledger::ARCHIVE_PATIENCE;
+use crate::retrieval::record::{Listing, Record};
+
+/// Segments of one payload that are asked of the archive at once.
+const SEGMENTS_AT_ONCE: usize = 8;
+/// How long the sources have before the custodians are asked too.
+const SOURCES_LEAD: Duration = Duration::from_millis(250);
+
+impl Finder {
+    /// Reads `bytes` of a blob from the archive. If that fails or is slow, the sources are asked
+    /// as well, and then the custodians, and the first to deliver wins. `None` means that the archive has only an audit,
+    /// which shows that those bytes are not what is asked for.
+    pub(super) async fn read(
+        &self,
+        record: &Record,
+        listing: &Listing,
+        bytes: &Range<usize>,
+        query: &Query<'_>,
+    ) -> Result<Read> {
+        let key = (record.slot(), query.digest, bytes.clone(), query.needs_proof);
+        self.reads.share(key, self.read_alone(record, listing, bytes, query)).await
+    }
+
+    /// The same, without joining a read of those bytes that is in progress.
+    async fn read_alone(
+        &self,
+        record: &Record,
+        listing: &Listing,
+        bytes: &Range<usize>,
+        query: &Query<'_>,
+    ) -> Result<Read> {
+        let needs_evidence = query.needs_proof;
+        let (archive, slot, failed) = (&self.ledger.archive, record.slot(), Notify::new());
+        let mut archive_error = ArchiveError::Unreachable;
+        let archived = async {
+            let reads = stream::iter(listing.segments_of(bytes));
+            let reads =
+                reads.map(|number| archive.segment_for(Some(query.party), slot, listing, number));
+            let segments: Vec<_> = reads.buffered(SEGMENTS_AT_ONCE).try_collect().await?;
+            let evidence = if needs_evidence { Some(archive.evidence(slot).await?) } else { None };
+            Ok(Some((listing.cut(bytes, &segments), evidence)))
+        };
+        let archived = archived.or_else(async |error| match archive.audit(slot, listing).await {
+            Ok(lies) if lies.contains(&query.digest) => Ok(None),
+            _ => Err(error),
+        });
+        let archived = archived.map(|outcome| {
+            outcome.map_err(|error| {
+                archive_error = error;
+                self.keeper.suspect(slot);
+                failed.notify_one();
+            })
+        });
+        let custodians_turn = Notify::new();
+        let at_sources = async {
+            _ = timeout(ARCHIVE_PATIENCE, failed.notified()).await;
+            let mut read = Box::pin(self.read_from_sources(record, bytes, needs_evidence));
+            let prompt = timeout(SOURCES_LEAD, &mut read).await;
+            custodians_turn.notify_one();
+            if let Ok(read) = prompt { read } else { read.await }.map(Some).ok_or(())
+        };
+        let mut has_custodians = true;
+        let in_custody = async {
+            custodians_turn.notified().await;
+            let _turn = self.readers.claim(query.party, 1).await;
+            let read = self.ledger.read_blob(ReadClass::Get, record, bytes.clone()).await;
+            let (bytes, evidence) =
+                read.map_err(|it| has_custodians = !matches!(it, Unread::NoDecision))?;
+            Ok(Some((bytes, needs_evidence.then_some(evidence))))
+        };
+        let first = select_ok([archived.boxed(), at_sources.boxed(), in_custody.boxed()])
+            .await
+            .map(|(first, _)| first);
+        first.map_err(|()| if has_custodians { GetRefusal::Unread } else { archive_error.into() })
+    }
+
+    async fn read_from_sources(
+        &self,
+        record: &Record,
+        bytes: &Range<usize>,
+        needs_evidence: bool,
+    ) -> Read {
+        let bytes = self.ledger.read_from_sources(record, bytes, true).await?;
+        if !needs_evidence {
+            return Some((bytes, None));
+        }
+        Some((bytes, Some(self.ledger.evidence_from_sources(record).await?)))
+    }
+}

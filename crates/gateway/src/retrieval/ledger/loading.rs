@@ -1,0 +1,63 @@
+//! Reading into the catalogue what the archive has of the ledger, whichever gateway wrote it.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use futures_util::future::join_all;
+use tokio::time::sleep;
+
+use super::{Ledger, pause};
+use crate::retrieval::index::Volume;
+use crate::retrieval::lane::REQUESTS_MAX;
+
+impl Ledger {
+    /// Keeps filling the catalogue's gaps from the archive, and sealing the volumes that are whole.
+    pub(in crate::retrieval) async fn load(&self) {
+        let (mut failures, mut tried_ends, mut tried_volumes) =
+            (0, BTreeSet::new(), BTreeSet::new());
+        loop {
+            let gaps = self.gaps();
+            if !gaps.is_empty()
+                && let Ok(origin) = self.archive.origin().await
+            {
+                self.catalogue.send_if_modified(|it| it.origin.replace(origin) != Some(origin));
+            }
+            for gap in self.gaps() {
+                self.fill(&gap, !tried_ends.contains(gap.end()), &mut tried_volumes).await;
+            }
+            tried_ends = gaps.iter().map(|gap| *gap.end()).collect();
+            let sealable = self.catalogue.borrow().sealable();
+            if let Some((number, records)) = sealable
+                && let Ok(volume) = Volume::seal(&self.archive, number, records).await
+            {
+                tried_volumes.insert(number);
+                self.catalogue.send_modify(|catalogue| catalogue.add_sealed(volume));
+            } else if self.gaps() == gaps {
+                sleep(pause(if gaps.is_empty() { 1 } else { failures })).await;
+                failures += 1;
+                continue;
+            }
+            failures = 0;
+        }
+    }
+
+    /// Reads the end of `gap`, which is a slot that the record after it names. A gap that cannot be
+    /// filled is asked for again and again, and so only a new one is read in bulk.
+    ///
+    /// Each sealed volume is used once. If its slots are a gap again, it has been found damaged.
+    async fn fill(&self, gap: &RangeInclusive<u64>, is_new: bool, used: &mut BTreeSet<u64>) {
+        let number = self.catalogue.borrow().index.volume_of(*gap.end());
+        if !used.contains(&number)
+            && let Ok(volume) = Volume::load(&self.archive, number).await
+        {
+            used.insert(number);
+            return self.catalogue.send_modify(|catalogue| catalogue.add_sealed(volume));
+        }
+        let slots = gap.clone().rev().take(if is_new { REQUESTS_MAX } else { 1 });
+        let records = join_all(slots.map(|slot| self.archive.record(slot))).await;
+        self.catalogue.send_if_modified(|catalogue| {
+            records.into_iter().flatten().map(|record| catalogue.add(Arc::new(record))).count() > 0
+        });
+    }
+}

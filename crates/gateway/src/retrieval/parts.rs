@@ -1,0 +1,112 @@
+//! The parts of an old blob that gateways give each other, and their checks.
+//!
+//! Invariant: each check starts from a header's ID that the checker's own chain has accepted. So a
+//! part that passes is that blob's, whoever sent it.
+
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use bytes::{BufMut, Bytes};
+use larkspur_grid::{Inclusion, Layout, Manifest};
+use larkspur_rollup::bundle::{HEAD_BYTES, Table};
+use larkspur_rollup::proof::{AcceptedHeader, Proof};
+use larkspur_wire::{Cursor, Decision, Header, HeaderId, Network};
+
+use super::record::{Evidence, Listing};
+
+/// What one gateway can ask another for, of one slot's blob.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Part {
+    /// The signed header, and the columns with the table, with what leads from those to it.
+    Table,
+    /// The slot's randomness, the signed header and the manifest.
+    Manifest,
+    /// The run of whole columns with this number.
+    Segment(usize),
+}
+
+impl fmt::Display for Part {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Table => out.write_str("table"),
+            Self::Manifest => out.write_str("manifest"),
+            Self::Segment(number) => number.fmt(out),
+        }
+    }
+}
+
+impl FromStr for Part {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match (text, text.parse::<u16>()) {
+            ("table", _) => Ok(Self::Table),
+            ("manifest", _) => Ok(Self::Manifest),
+            (_, Ok(number)) if text.len() <= 3 && !text.starts_with('+') => {
+                Ok(Self::Segment(number.into()))
+            }
+            _ => Err("a part is `table`, `manifest` or the number of a segment"),
+        }
+    }
+}
+
+/// No part is longer than this, on any grid.
+pub(super) const PART_BYTES_MAX: usize = 1 << 20;
+
+/// Makes [`Part::Table`] from the blob's first `columns`, unless the builder committed to others.
+pub(super) fn encode_table(evidence: Evidence, columns: Bytes) -> Option<Vec<u8>> {
+    let proof = Proof::of_start(evidence.accepted, &evidence.manifest, columns).ok()?;
+    let mut out = proof.accepted.header.to_bytes().to_vec();
+    out.put_u32_le(proof.inclusion.siblings.len() as u32);
+    out.put_slice(proof.inclusion.siblings.as_flattened());
+    out.put_slice(&proof.payload);
+    Some(out)
+}
+
+/// All that the blob of `decision` lists, if `part` proves that.
+pub(super) fn check_table(network: &Network, decision: &Decision, part: &[u8]) -> Option<Listing> {
+    let (mut input, context) = (Cursor::new(part), decision.info.context(network));
+    let header = Header::from_bytes(&input.array().ok()?);
+    let id = decision.header().filter(|accepted| *accepted == header.id(&context))?;
+    let siblings = (0..input.u32().ok()?).map(|_| input.array().ok()).collect::<Option<_>>()?;
+    let (start, length) = (input.rest(), header.commitment.length as usize);
+    if length > 0 || !start.is_empty() {
+        let inclusion = Inclusion { before: Vec::new(), after: Vec::new(), siblings };
+        inclusion.verify(&context, &header.commitment, 0, start).ok()?;
+    }
+    (start.len() >= Table::bytes_needed(start).max(HEAD_BYTES).min(length))
+        .then(|| Listing::new(id, Layout::new(network.side, length), start))
+}
+
+/// A blob's signed header, and the manifest that it commits to.
+#[derive(Clone)]
+pub(super) struct SignedManifest {
+    pub header: Header,
+    pub manifest: Arc<Manifest>,
+}
+
+impl From<Evidence> for SignedManifest {
+    fn from(Evidence { accepted, manifest }: Evidence) -> Self {
+        Self { header: accepted.header, manifest }
+    }
+}
+
+impl SignedManifest {
+    /// Makes [`Part::Manifest`].
+    pub fn encode(&self) -> Vec<u8> {
+        let Self { header, manifest } = self;
+        [&manifest.context().randomness[..], &header.to_bytes(), manifest.as_bytes()].concat()
+    }
+
+    /// Reads `part`, if it is of the header that was `accepted` in `slot`. That ID covers the randomness.
+    pub fn check(network: &Network, slot: u64, accepted: HeaderId, part: &[u8]) -> Option<Self> {
+        let mut input = Cursor::new(part);
+        let context =
+            AcceptedHeader::context(network.chain, slot, input.array().ok()?, network.side);
+        let header = Header::from_bytes(&input.array().ok()?);
+        (header.id(&context) == accepted).then_some(())?;
+        let manifest = Manifest::from_bytes(context, header.commitment, input.rest()).ok()?;
+        Some(Self { header, manifest: Arc::new(manifest) })
+    }
+}
