@@ -92,6 +92,12 @@ impl Catalogue {
         (record.settles.start() <= slots.end()).then_some(record)
     }
 
+    /// Whether later records leave that of `slot` no room among the recent ones.
+    pub fn is_crowded_out(&self, slot: u64) -> bool {
+        self.recent.len() + 1 >= decisions_kept(self.timing)
+            && self.recent.keys().next().is_some_and(|first| slot < *first)
+    }
+
     /// Takes in a record that is in the archive.
     pub fn add(&mut self, record: Arc<Record>) {
         self.index.add(&record);

@@ -209,8 +209,13 @@ impl Ledger {
     pub(super) fn has_unvetted(&self, catalogue: &Catalogue) -> bool {
         let told: Vec<_> = self.state.read(|snapshot| snapshot.decisions.iter().cloned().collect());
         let latest = catalogue.recent.values().next_back().map_or(Time(0), |record| record.start);
-        told.iter().filter(|it| latest.since(it.info.start) < self.timing().custody()).any(|it| {
-            catalogue.is_settled(it.info.slot) && catalogue.settling(it.settles()).is_none()
+        // After a halt the client still speaks of slots that are hours old.
+        let is_recent = |told: &&Arc<Decision>| {
+            latest.since(told.info.start) < self.timing().custody()
+                || !catalogue.is_crowded_out(told.info.slot)
+        };
+        told.iter().filter(is_recent).any(|told| {
+            catalogue.is_settled(told.info.slot) && catalogue.settling(told.settles()).is_none()
         })
     }
 

@@ -300,3 +300,33 @@ async fn a_failed_read_of_a_number_that_was_skipped_leaves_no_slot_damaged() {
     sleep(SLOT).await;
     assert_eq!(running.gateway.keeper.status().damaged_slots, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn after_a_halt_the_index_of_a_lost_false_record_denies_nothing() {
+    let (world, shelf) = (World::new().await, Shelf::new());
+    let (slot, setup) = (world.list(&batch(), 1).await, Setup { volume_slots: 4, ..USUAL });
+    sleep(4 * SLOT).await;
+    let (misled, decisions) =
+        (world.start_untold(&shelf, setup), world.chain.truth().decisions.clone());
+    for (truth, _) in decisions {
+        let accepted = truth.accepted.clone().filter(|_| truth.info.slot != slot);
+        assert!(
+            tell(&misled.gateway, &Arc::new(Decision { accepted, ..Decision::clone(&truth) }))
+                .await
+        );
+    }
+    sleep(SLOT).await;
+    assert!(shelf.has("index/0/head"));
+    let chain = world.chain.clone();
+    drop((misled, world));
+    shelf.remove(&format!("slots/{slot}"));
+    chain.truth().custody.remove(&slot);
+    sleep(OVER_AN_HOUR).await;
+    let world = World::resume(chain, Arc::default());
+    let running = world.start_untold(&shelf, setup);
+    let mut state = running.gateway.ledger.state.clone();
+    let latest = world.next_decision().await;
+    state.input(world.chain.now(), &Input::Joined(vec![latest.info.clone()]));
+    tell_as_asked(&world.chain, &running.gateway, latest).await;
+    assert_ne!(running.get(batch().digest).await, Err(GetRefusal::Unknown));
+}
