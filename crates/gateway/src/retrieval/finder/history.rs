@@ -10,7 +10,7 @@ use larkspur_http::ration::Claim;
 use larkspur_runtime::compute::compute;
 use larkspur_wire::{HeaderId, SlotInfo};
 
-use super::{Finder, Result};
+use super::{Finder, GetRefusal, Result};
 use crate::retrieval::archive::ArchiveError;
 use crate::retrieval::parts::{PART_BYTES_MAX, Part, SignedManifest, encode_table};
 use crate::retrieval::record::{Listing, Record};
@@ -39,14 +39,23 @@ impl Finder {
     /// The announcement of an old `slot` that has a blob.
     pub async fn archived_slot(&self, slot: u64) -> Result<Arc<SlotInfo>> {
         let record = Some(self.old_record(slot).await?).filter(|record| record.slot() == slot);
-        Ok(self.ledger.decision_of(&*record.ok_or(ArchiveError::Missing)?).await?.info)
+        Ok(self.ledger.decision_of(&record.ok_or(ArchiveError::Missing)?).await?.info)
     }
 
-    async fn old_record(&self, slot: u64) -> Result<Arc<Record>> {
-        if !self.ledger.catalogue.borrow().is_settled(slot) {
-            return Err(ArchiveError::Missing.into());
+    /// The record that settles `slot`, unless the client has yet to decide on it.
+    async fn old_record(&self, slot: u64) -> Result<Record> {
+        let is_open = self.ledger.state.read(|snapshot| {
+            let announced = &snapshot.schedule.slots;
+            announced.contains_key(&slot)
+                || announced.keys().last().is_some_and(|last| *last < slot)
+        });
+        if is_open {
+            return Err(GetRefusal::Undecided);
         }
-        self.undisputed_record(slot).await
+        if self.ledger.catalogue.borrow().disputed.contains_key(&slot) {
+            return Err(GetRefusal::Disputed(slot));
+        }
+        Ok(self.ledger.archived(slot, false).await?.ok_or(ArchiveError::Missing)?)
     }
 
     async fn archived_segment(
