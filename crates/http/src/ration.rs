@@ -2,7 +2,8 @@
 //!
 //! 1. A party gets more only while it would hold at most `alpha` times what is free. This is the
 //!    dynamic threshold of Choudhury and Hahne (1998): busy parties always leave room for a quiet one.
-//! 2. Of the claims that wait, that of the party which would then hold least is granted first.
+//! 2. Of the claims that wait, that of the party which would then hold least is granted first. But those
+//!    that pass the *senior* claim must together leave room for it, so a large one is not passed for ever.
 //! 3. A claim is never revoked while this process works on it. While it depends on its client, it is
 //!    *paced*, and gives way to a newcomer if it is overdue, or if its party holds far more. A party
 //!    that has been overdue waits behind the others for a while.
@@ -23,9 +24,6 @@ const LAGGARD_FOR: Duration = Duration::from_secs(300);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A party whose claim has waited so long has a standing queue, which more would only lengthen.
 const BACKLOGGED_AFTER: Duration = Duration::from_secs(5);
-/// Claims of over one in so many parts of the capacity rank alike, and so take turns. Otherwise a
-/// stream of large ones would pass a larger one for ever.
-const LARGE_ONE_IN: usize = 32;
 /// How often the log says that claims are being revoked.
 const WARN_EVERY: Duration = Duration::from_secs(60);
 
@@ -69,11 +67,16 @@ struct Entry {
     weight: usize,
     came: Instant,
     /// Among equals the lowest goes first. It is renewed when the claim before it is granted.
+    /// In a claim that is held, it tells when that was granted.
     turn: u64,
     /// When a paced claim becomes overdue.
     due: Option<Instant>,
     news: watch::Sender<()>,
 }
+
+/// A waiting claim's party, serial number and weight, after its rank: whether its party lags, what
+/// that would hold with it, and its turn.
+type Ranked = ((bool, usize, u64), Party, u64, usize);
 
 impl Ration {
     /// A ration of `capacity`, of which one party alone can have `alpha / (1 + alpha)`. `name` is what the log calls it.
@@ -219,11 +222,9 @@ impl State {
             let firsts = self.waiting.iter().filter_map(|(&party, claims)| {
                 let (&serial, &Entry { weight, turn, .. }) = claims.first_key_value()?;
                 let lags = self.laggards.get(&party).is_some_and(|at| at.elapsed() < LAGGARD_FOR);
-                let counted = weight.min(self.capacity.div_ceil(LARGE_ONE_IN));
-                let rank = (lags, self.held(party) + counted, turn);
-                self.is_within_threshold(party, weight).then_some((rank, party, serial, weight))
+                Some(((lags, self.held(party) + weight, turn), party, serial, weight))
             });
-            let next = firsts.min();
+            let next = self.choose(firsts);
             if let Some((_, party, serial, _)) = next.filter(|(.., weight)| *weight <= self.free) {
                 let entry = self.take_waiting(party, serial).expect("it is waiting");
                 self.grant(party, serial, entry);
@@ -244,6 +245,21 @@ impl State {
             let Some((loser, serial)) = self.overdue().or_else(displaced) else { return };
             self.revoke(loser, serial);
         }
+    }
+
+    /// Which of each party's first claims is next. The *senior* one has been first for longest, of
+    /// those whose party holds less than it asks for.
+    fn choose(&self, firsts: impl Iterator<Item = Ranked> + Clone) -> Option<Ranked> {
+        let is_allowed = |&(_, party, _, weight): &Ranked| self.is_within_threshold(party, weight);
+        let least @ (.., passing) = firsts.clone().filter(is_allowed).min()?;
+        let senior = firsts
+            .filter(|&((lags, ..), party, _, weight)| !lags && self.held(party) < weight)
+            .min_by_key(|&((.., turn), ..)| turn);
+        let Some(senior @ ((_, needed, since), ..)) = senior else { return Some(least) };
+        let held = self.accounts.values().flat_map(|account| account.claims.values());
+        let passed: usize = held.filter(|entry| entry.turn > since).map(|entry| entry.weight).sum();
+        let leaves_room = passed + passing + needed <= self.capacity;
+        Some(if leaves_room { least } else { senior }).filter(is_allowed)
     }
 
     /// The claim that has been overdue for longest.
@@ -281,7 +297,8 @@ impl State {
         entry.news.send_replace(());
         let account = self.accounts.entry(party).or_default();
         account.held += entry.weight;
-        account.claims.insert(serial, entry);
+        self.serials += 1;
+        account.claims.insert(serial, Entry { turn: self.serials, ..entry });
     }
 
     fn release(&mut self, party: Party, serial: u64) -> Option<Entry> {

@@ -81,6 +81,40 @@ async fn a_claim_of_nearly_everything_is_not_passed_for_ever_by_smaller_ones() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_large_claim_is_granted_beside_many_small_ones_or_one_of_its_own() {
+    for (parties, weight, own) in [(40, 1, 0), (8, 32, 1)] {
+        let ration = Ration::new("bytes", 144, 2.0);
+        let _own = ration.claim(party(99), own).await;
+        let busy = async |index: u32| {
+            sleep(SECOND * index / 8).await;
+            loop {
+                let _claim = ration.claim(party(index.into()), weight).await;
+                sleep(5 * SECOND).await;
+            }
+        };
+        let large = async {
+            sleep(21 * SECOND).await;
+            timeout(15 * SECOND, ration.claim(party(99), 126)).await
+        };
+        tokio::select! {
+            biased;
+            _ = join_all((0..parties).map(busy)) => {}
+            claim = large => assert!(claim.is_ok(), "beside {parties} parties"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn small_claims_go_on_in_the_room_that_a_waiting_large_one_leaves() {
+    let ration = Ration::new("bytes", 144, 2.0);
+    let _earlier = ration.claim(party(98), 32).await;
+    let mut large = Box::pin(ration.claim(party(99), 126));
+    assert!((&mut large).now_or_never().is_none());
+    let small = Vec::from_iter((0..30).flat_map(|key| ration.claim(party(key), 1).now_or_never()));
+    assert_eq!(small.len(), 18);
+}
+
 /// What is served in 100 s, how much of that is a quiet party's 100 calls, and how many calls begin and are cut off, if
 /// `hogs` together make `rate` calls a second. There is room for 16 of a quarter of a second, so for up to 64 a second.
 async fn served(hogs: u64, rate: u32) -> (u32, u32, u32) {
