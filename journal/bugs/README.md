@@ -29,8 +29,8 @@ These are suspicions from reading, or things seen once. None has a test that fai
 - One prompt piece for each request keeps a colluder trusted with its whole window of leases (by reading).
 - A `Streamed` datagram that the network duplicates spends its sender's credit twice, and can displace a true piece. No fuzz target reaches the streams.
 - With skewed clocks, nodes outside the committee can record `unproven` after the deadline: 64 of 687 in `rough` on the default links (simulated, scaled down).
-- A large claim on a [ration](../rationing.md) can be passed until its 503: by about 19 keys with one small get each, or by others' large claims while its own key holds a small one (by reading).
-- A put that is no OP frame, and is refused for a wrong digest, fails the frame behind it (real). A permanent UPnP mapping stays behind when the node's local address changes.
+- A volume of a gateway's index that was sealed with a false record is not sealed again if that record is lost and the true one is then written. After the hour, the index would lack that slot's digests (by reading). The guide's way to undo a false decision removes `index/`.
+- A permanent UPnP mapping stays behind when the node's local address changes.
 - Members that [stream](../streaming.md#where-it-stands) have little time to spare at full scale. With 6.9 Gbit/s of junk on top of `ruthless`, 40 of 132 missed (simulated, before [they asked by bitmaps](../streams-at-their-limit.md)). No scaled-down run shows it.
 - A boot node's report of how far the chain has got is taken on the strength of its discv5 session, which can name any ID. Somebody on the path could forge a report that is behind. A signature by the record's key would close that.
 - In the network of `columns_that_nobody_has_do_not_crowd_out_the_rest_of_their_band`, where half of the columns are left and one node has each, 8 of 200 reads in a row time out after 24 s, with silence trusted or not (a story).

@@ -23,10 +23,10 @@ def frame(size: int) -> bytes:
     return b"\0" + os.urandom(16) + struct.pack(">HI", 0, size) + os.urandom(size) + b"\1"
 
 
-def begin_put(body: bytes, held_back: int = 0) -> socket.socket:
+def begin_put(body: bytes, held_back: int = 0, path: str = "/put") -> socket.socket:
     """Sends a put, but for its last `held_back` bytes. It returns once the gateway has taken the head in."""
     connection = socket.create_connection(("127.0.0.1", gateway.port))
-    head = f"POST /put HTTP/1.1\r\nHost: x\r\nExpect: 100-continue\r\nContent-Length: {len(body)}\r\n\r\n"
+    head = f"POST {path} HTTP/1.1\r\nHost: x\r\nExpect: 100-continue\r\nContent-Length: {len(body)}\r\n\r\n"
     connection.sendall(head.encode())
     connection.recv(len(b"HTTP/1.1 100 Continue\r\n\r\n"), socket.MSG_WAITALL)
     connection.sendall(body[: len(body) - held_back])
@@ -51,7 +51,10 @@ def keccak_path(body: bytes) -> str:
 check(b'calls_total{call="put",code="503"} 0' in call(gateway.port, "/metrics")[1], "the failures' series start at 0")
 status, why = call(gateway.port, "/put", frame(FRAME_BYTES_MAX + 1))
 check(status == 413 and b"op-node" in why, f"a frame that op-node cannot parse gets {status}: {why[:200]!r}")
+misnamed, behind = begin_put(b"no frame", held_back=1, path="/put" + keccak_path(b"other")), begin_put(frame(500))
+misnamed.sendall(b"e")
 each(fleet.put, [frame(FRAME_BYTES_MAX), os.urandom(FRAME_BYTES_MAX + 1000)])
+check((status_of(misnamed), status_of(behind)) == (400, 200), "another payload's wrong digest fails no frame")
 
 # The first two cannot share a blob, and the small ones fit beside the first.
 puts = [begin_put(body) for body in [os.urandom(1_200_000), os.urandom(1_200_000), *map(frame, [500] * 4)]]

@@ -87,13 +87,17 @@ impl InLine<'_> {
         (lines.join(client), body)
     }
 
+    /// Says whether the body that has come `is_frames`. If not, no refusal of it fails a later put.
+    pub fn has_come(&mut self, is_frames: bool) {
+        self.fails_later_frames = is_frames;
+    }
+
     /// Runs `put`, and if it succeeds, waits for its turn to be confirmed.
     pub async fn confirm<T>(
         mut self,
-        is_frames: bool,
         put: impl Future<Output = Result<T, PutRefusal>>,
     ) -> Result<T, PutRefusal> {
-        self.fails_later_frames = is_frames;
+        let is_frames = self.fails_later_frames;
         let confirmed = put.await?;
         self.entry(|entry, _| entry.is_first.clone()).notified().await;
         let (follows_failure, length) = self.entry(|entry, length| (entry.follows_failure, length));
@@ -149,7 +153,9 @@ mod tests {
         (seconds, outcome): (u32, Result<(), PutRefusal>),
     ) -> (Result<(), PutRefusal>, Instant) {
         let work = async { (sleep(SECOND * seconds).await, outcome).1 };
-        (lines.join(client).confirm(is_frames, work).await, Instant::now())
+        let mut in_line = lines.join(client);
+        in_line.has_come(is_frames);
+        (in_line.confirm(work).await, Instant::now())
     }
 
     #[tokio::test(start_paused = true)]
@@ -198,7 +204,7 @@ mod tests {
         let (lines, began) = (Lines::default(), Instant::now());
         let puts: Vec<_> = (0..2048).map(|_| lines.join(1)).collect();
         for put in puts {
-            put.confirm(false, async { Ok(()) }).await.unwrap();
+            put.confirm(async { Ok(()) }).await.unwrap();
         }
         assert!(began.elapsed() < SECOND, "{:?}", began.elapsed());
     }

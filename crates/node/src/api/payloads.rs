@@ -57,8 +57,8 @@ impl<'a> Upload<'a> {
         upload.check_length(declared_bytes).map(|()| upload)
     }
 
-    /// Makes the payload of the `bytes` that have come, and tells whether it is a batcher's frames.
-    pub async fn check(&self, client: &Client, bytes: Bytes) -> Result<(Payload, bool), Problem> {
+    /// Makes the payload of the `bytes` that have come.
+    pub async fn check(&self, client: &Client, bytes: Bytes) -> Result<Payload, Problem> {
         self.check_length(bytes.len())?;
         let payload = Payload { namespace: self.namespace, ..hash_payload(bytes).await };
         if self.claimed.is_some_and(|digest| digest != payload.digest) {
@@ -74,7 +74,7 @@ impl<'a> Upload<'a> {
             tracing::warn!(client = client.name, "refused a put: {message}");
             return Err(Problem::new(StatusCode::PAYLOAD_TOO_LARGE, message));
         }
-        Ok((payload, frame.is_some()))
+        Ok(payload)
     }
 
     fn check_length(&self, bytes: usize) -> Result<(), Problem> {
