@@ -2,16 +2,19 @@
 //!
 //! A reader has a socket of its own, so nothing here touches the node's own socket or its queues.
 
+mod cache;
+mod shares;
+
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use larkspur_chain_view::state::NodeState;
+use larkspur_http::Party;
 use larkspur_protocol::{
     AddressBook, LinkRates, Machine, Output, Progress, Read, ReadError, Reader, ReaderSetup,
     Retrieved, View,
@@ -22,6 +25,8 @@ use larkspur_wire::{Contact, Decision, Network, SecretKey, Time};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 
+pub use self::cache::Cached;
+use self::shares::Link;
 use super::informants::Informants;
 
 /// Reads at once for each [`ReadClass`].
@@ -135,8 +140,8 @@ fn turn(reader: &mut Reader, udp: &mut Udp, now: impl Fn() -> Time) -> io::Resul
 pub enum ReadClass {
     /// For a put that waits to be confirmed.
     Put,
-    /// For a get that waits for its bytes.
-    Get,
+    /// For a get of this party, which waits for its bytes.
+    Get(Party),
     /// One that nobody waits for. It does not start while a slot is being decided.
     Background,
 }
@@ -149,6 +154,8 @@ pub enum Unread {
     Network(#[from] ReadError),
     #[error(transparent)]
     Local(#[from] io::Error),
+    #[error("the read that several gets were sharing has failed")]
+    Shared,
     #[error("this gateway knows no peer yet")]
     NoPeers,
     #[error("this gateway has no decision on that slot, which may be more than an hour old")]
@@ -205,15 +212,14 @@ impl Setbacks {
     }
 }
 
-/// The custodians among a process's peers. Each read takes an equal share of the link, among the
-/// reads that are running. It starts with one list of peers, and tries them all if it is not prompt.
+/// The custodians among a process's peers. Each read has a share of the link.
+/// It starts with one list of peers, and tries them all if it is not prompt.
 pub struct Peers {
     /// The node in this process, which no list of peers has.
     own: Option<Contact>,
     network: Network,
     state: NodeState,
-    bits_per_s: u64,
-    running: Arc<AtomicU64>,
+    link: Arc<Link>,
     setbacks: Arc<Setbacks>,
     threads: [Arc<Semaphore>; 3],
     informants: Arc<Mutex<Informants>>,
@@ -227,8 +233,7 @@ impl Peers {
             own: None,
             network,
             state,
-            bits_per_s,
-            running: Arc::default(),
+            link: Link::new(bits_per_s),
             setbacks: Arc::default(),
             threads,
             informants: Arc::default(),
@@ -238,6 +243,14 @@ impl Peers {
     /// Has it ask the node in this process too.
     pub fn beside(self, own: Option<Contact>) -> Self {
         Self { own, ..self }
+    }
+
+    fn threads(&self, class: ReadClass) -> &Arc<Semaphore> {
+        match class {
+            ReadClass::Put => &self.threads[0],
+            ReadClass::Get(_) => &self.threads[1],
+            ReadClass::Background => &self.threads[2],
+        }
     }
 }
 
@@ -253,8 +266,11 @@ impl Custodians for Peers {
             self.state.wait_until_idle().await;
         }
         // The others try again, with the peers that are known by then.
-        let patience =
-            if matches!(class, ReadClass::Get) { GET_PATIENCE } else { self.network.timing.slot() };
+        let patience = if matches!(class, ReadClass::Get(_)) {
+            GET_PATIENCE
+        } else {
+            self.network.timing.slot()
+        };
         let header = Some(decision.header().expect("only accepted blobs are read"));
         let (slot, setbacks) = (decision.info.clone(), self.setbacks.clone());
         let longer = setbacks.patience(patience, slot.slot, &bytes);
@@ -262,7 +278,7 @@ impl Custodians for Peers {
         // A reader with no peers would only hold a thread and a share of the link.
         let has_peers = self.state.wait_for(|it| (!it.peers.contacts().is_empty()).then_some(()));
         timeout(patience, has_peers).await.map_err(|_| Unread::NoPeers)?;
-        let thread = self.threads[class as usize].clone().acquire_owned().await;
+        let thread = self.threads(class).clone().acquire_owned().await;
         let (network, informants) = (self.network, self.informants.clone());
         let (list, peers) = self.state.read(|snapshot| {
             let list = lock(&informants).best(snapshot.peer_lists.len());
@@ -272,12 +288,13 @@ impl Custodians for Peers {
             Some(own) => Arc::new(AddressBook::new([peers.contacts(), &[own]].concat())),
             None => peers,
         };
-        let (slot, running, bits_per_s) = (read.slot.slot, self.running.clone(), self.bits_per_s);
+        let (slot, link) = (read.slot.slot, self.link.clone());
         let state = self.state.clone();
         // The caller's shares end with this call, so the read must not outlive it.
         let (caller, _waiting) = oneshot::channel::<()>();
         let outcome = tokio::task::spawn_blocking(move || {
-            let mut share = bits_per_s / (running.fetch_add(1, Ordering::Relaxed) + 1);
+            let running = link.join(class);
+            let mut share = running.bits_per_s();
             let (began, patience, mut least) = (Instant::now(), read.patience, share);
             let mut relist_after = PROMPT;
             let lists = state.read(|it| it.peer_lists.clone());
@@ -291,7 +308,7 @@ impl Custodians for Peers {
                     if caller.is_closed() {
                         return Err(io::ErrorKind::Interrupted.into());
                     }
-                    let due = bits_per_s / running.load(Ordering::Relaxed);
+                    let due = running.bits_per_s();
                     if due != share {
                         (share, least) = (due, least.min(due));
                         reader.set_link(now, LinkRates::new(share, share));
@@ -322,8 +339,7 @@ impl Custodians for Peers {
             if outcome.is_ok() || !delay.is_zero() {
                 lock(&informants).note(list, delay);
             }
-            running.fetch_sub(1, Ordering::Relaxed);
-            drop(thread);
+            drop((running, thread));
             let outcome = outcome?;
             setbacks.note(slot, &bytes, &outcome);
             Ok(outcome?)
@@ -358,6 +374,7 @@ mod tests {
 
     use super::*;
 
+    const GET: ReadClass = ReadClass::Get(Party::Client(0));
     const NETWORK: Network = Network {
         side: Side::MIN,
         band_custodians: BAND_CUSTODIANS,
@@ -410,10 +427,10 @@ mod tests {
         let (decision, mut request) =
             (larkspur_chain_view::testing::decision(0, None, Some(1)), [0; 2048]);
         tokio::select! {
-            _ = peers.read(ReadClass::Get, &decision, 0..1) => panic!("nothing has answered"),
+            _ = peers.read(GET, &decision, 0..1) => panic!("nothing has answered"),
             asked = custodian.recv(&mut request) => assert!(asked.is_ok()),
         }
-        let threads = peers.threads[ReadClass::Get as usize].acquire_many(READS_MAX as u32);
+        let threads = peers.threads(GET).acquire_many(READS_MAX as u32);
         assert!(timeout(2 * GET_PATIENCE, threads).await.is_ok(), "the read goes on");
     }
 }

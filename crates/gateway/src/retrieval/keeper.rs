@@ -231,7 +231,8 @@ impl Keeper {
     /// Whether something of `slot` is wanted, and is not yet owed. If it is, the rounds look after it.
     async fn is_uncopied(&self, slot: u64) -> bool {
         let is_owed = |receipts| self.wanted.is_covered_by(&receipts);
-        !self.wanted.0.is_empty() && !self.ledger.archive.receipts(slot).await.is_ok_and(is_owed)
+        !self.wanted.receipts.is_empty()
+            && !self.ledger.archive.receipts(slot).await.is_ok_and(is_owed)
     }
 
     /// Tests the store, and finds out when a failing one works again. No put is taken on until then.
@@ -378,7 +379,7 @@ impl Keeper {
         let is_mendable = self.ledger.decision(slot).is_some();
         let mut trouble = Trouble::Damaged;
         let outcome =
-            self.restore(slot, !self.wanted.0.is_empty() && is_mendable, &mut trouble).await;
+            self.restore(slot, !self.wanted.receipts.is_empty() && is_mendable, &mut trouble).await;
         let mark = format!("damaged/{slot}");
         match &outcome {
             Err(CopyError::Archive(ArchiveError::Unreachable)) if trouble != Trouble::Uncopied => {}
@@ -445,11 +446,11 @@ impl Keeper {
             }
             // Reading a blob that cannot be written would only load the custodians.
             archive.probe().await?;
-            blob.restore(&self.wanted.0).await?;
-            for receipt in &self.wanted.0 {
+            blob.restore(&self.wanted.receipts).await?;
+            for receipt in &self.wanted.receipts {
                 archive.put_receipt(slot, *receipt).await?;
             }
-            self.receipts.add(slot, self.wanted.0.clone()).await;
+            self.receipts.add(slot, self.wanted.receipts.clone()).await;
         } else {
             let bytes = bytes?;
             if blob.has_written() || had_lost_receipts {

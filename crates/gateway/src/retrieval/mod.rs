@@ -7,7 +7,7 @@
 //! | Module | What it does |
 //! |---|---|
 //! | `informants` | chooses among the lists of peers |
-//! | `custodians` | runs the protocol's readers |
+//! | `custodians` | runs the protocol's readers, and remembers what they have just read |
 //! | `store`, `s3`, `location` | reach a folder, or S3 |
 //! | `lane` | bounds the requests to a store in number and time, and notes their failures |
 //! | `record` | what is remembered of a slot, and its encoding |

@@ -38,6 +38,13 @@ pub struct ArchiveConfig {
     pub everything: bool,
     /// The namespaces whose payloads are kept, whoever put them, with what proves each slot's listing.
     pub namespaces: Vec<Namespace>,
+    /// Whether each blob is read whole, to find its false listings while that is possible.
+    ///
+    /// Without that a gateway downloads only tables and what it keeps, in place of 22 Mbit/s of full
+    /// blobs (derived), and its answers stay right. It is on because a builder could otherwise turn a
+    /// withheld batch's Keccak 404 into a 503 for good. Turn it off to follow `namespaces` by their
+    /// listings. See `journal/namespaces.md`.
+    pub audit: bool,
     /// The URLs of other gateways, which are asked for what this one lacks. They are not trusted.
     pub sources: Vec<String>,
     /// The slot back to which the ledger is filled from `sources`, if its origin is later.
@@ -50,6 +57,7 @@ impl Default for ArchiveConfig {
             location: "archive".into(),
             everything: false,
             namespaces: Vec::new(),
+            audit: true,
             sources: Vec::new(),
             history_from: 0,
         }

@@ -5,6 +5,7 @@
 mod archive;
 mod durable_puts;
 mod false_listings;
+mod hot_gets;
 mod ledger;
 mod namespaces;
 mod not_found;
@@ -151,7 +152,7 @@ impl World {
         let sources = std::mem::take(&mut *shelf.sources.lock().unwrap());
         let ledger = ledger.with_notebook(shelf.notebook.clone()).with_sources(sources, 0);
         let namespaces = Vec::from_iter(setup.namespaces.iter().map(|name| name.parse().unwrap()));
-        let wanted = Wanted::new(setup.everything, &namespaces);
+        let wanted = Wanted::new(setup.everything, &namespaces).auditing(setup.audits);
         let gateway = Gateway::new(NETWORK, ledger, chain, clock, wanted, setup.patience);
         let (gateway, mut tasks) = (Arc::new(gateway), JoinSet::new());
         tasks.spawn(gateway.keeper.clone().run());
@@ -175,6 +176,7 @@ impl World {
 struct Setup {
     everything: bool,
     namespaces: &'static [&'static str],
+    audits: bool,
     volume_slots: u64,
     patience: Duration,
     decisions_late: Duration,
@@ -194,6 +196,7 @@ struct Setup {
 const USUAL: Setup = Setup {
     everything: false,
     namespaces: &[],
+    audits: true,
     volume_slots: VOLUME_SLOTS,
     patience: Duration::from_secs(64),
     decisions_late: Duration::ZERO,

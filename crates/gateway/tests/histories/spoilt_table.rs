@@ -32,6 +32,7 @@ use crate::retrieval::custodians::{Custodians, Peers, ReadClass};
 use crate::retrieval::index::VOLUME_SLOTS;
 use crate::retrieval::ledger::Ledger;
 
+const GET: ReadClass = ReadClass::Get(larkspur_http::Party::Client(0));
 const VALIDATORS: u32 = 8;
 const BITS_PER_S: u64 = 100_000_000;
 const FIRST: LineId = LineId::Column(Column(0));
@@ -148,7 +149,7 @@ async fn a_read_that_starts_with_wrong_addresses_goes_on_at_the_right_ones() {
             sleep(Duration::from_millis(500)).await;
             state.set_peers(right.clone());
         };
-        let read = tokio::join!(readers.read(ReadClass::Get, &decision, SOUND), find).0;
+        let read = tokio::join!(readers.read(GET, &decision, SOUND), find).0;
         assert!(read.expect("the first read succeeds").bytes == bytes[SOUND]);
     }
 }
@@ -162,7 +163,7 @@ async fn a_read_gets_the_share_of_the_link_that_others_leave() {
     let readers = Peers::new(network, state, 8_000_000);
     let read = async |bytes, after_ms| {
         sleep(Duration::from_millis(after_ms)).await;
-        readers.read(ReadClass::Get, &decision, bytes).await
+        readers.read(GET, &decision, bytes).await
     };
     let short = join_all((0..31).map(|_| read(SOUND.start..SOUND.start + 1, 0)));
     let open = async {
@@ -234,5 +235,5 @@ async fn a_list_of_ipv4_addresses_does_not_keep_a_read_from_custodians_on_ipv6()
     let lists = vec![wrong.clone(), Arc::new(AddressBook::new(right))];
     state.update(|it| (it.peers, it.peer_lists) = (wrong, lists));
     let readers = Peers::new(network, state, BITS_PER_S);
-    assert!(readers.read(ReadClass::Get, &decision, SOUND).await.is_ok());
+    assert!(readers.read(GET, &decision, SOUND).await.is_ok());
 }

@@ -76,7 +76,8 @@ impl Finder {
         let in_custody = async {
             custodians_turn.notified().await;
             let _turn = self.readers.claim(query.party, 1).await;
-            let read = self.ledger.read_blob(ReadClass::Get, record, bytes.clone()).await;
+            let read =
+                self.ledger.read_blob(ReadClass::Get(query.party), record, bytes.clone()).await;
             let (bytes, evidence) =
                 read.map_err(|it| has_custodians = !matches!(it, Unread::NoDecision))?;
             Ok(Some((bytes, needs_evidence.then_some(evidence))))

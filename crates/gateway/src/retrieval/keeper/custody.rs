@@ -40,7 +40,7 @@ impl Keeper {
     /// to keep everything. The archive says how far that has come, so no absence hides a slot.
     pub(super) async fn count_missed(&self) {
         let archive = &self.ledger.archive;
-        if self.wanted.0.is_empty() {
+        if self.wanted.receipts.is_empty() {
             return;
         }
         loop {
@@ -105,7 +105,7 @@ impl Keeper {
         let record = self.ledger.catalogue.borrow().recent.get(&slot).cloned();
         let record = record.filter(|it| it.blob.as_ref().is_some_and(|blob| blob.header == header));
         let blob = self.open(&record?, ReadClass::Background);
-        if !self.wanted.0.contains(&Receipt::All) {
+        if !self.wanted.receipts.contains(&Receipt::All) {
             blob.audit().await.ok()?;
         } else if self.is_uncopied(slot).await
             || self.notes().troubles.get(&slot) == Some(&Trouble::Uncopied)
@@ -168,9 +168,7 @@ impl Keeper {
 
     async fn audit(&self, record: Arc<Record>) -> Result<(), CopyError> {
         let blob = self.open(&record, ReadClass::Background);
-        // An archive of everything has the bytes themselves.
-        let audit =
-            OptionFuture::from((!self.wanted.0.contains(&Receipt::All)).then(|| blob.audit()));
+        let audit = OptionFuture::from(self.wanted.needs_audits().then(|| blob.audit()));
         let (audited, kept) = tokio::join!(audit, blob.keep_facts());
         audited.unwrap_or(Ok(())).and(kept)
     }

@@ -86,3 +86,23 @@ async fn a_false_record_from_another_gateway_is_never_listed_as_empty() {
         sleep(SECOND / 50).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn without_audits_a_namespace_has_every_answer_and_nothing_else_a_wrong_one() {
+    let (world, shelf) = (World::new().await, Shelf::new());
+    let follower = world.start(&shelf, Setup { namespaces: &["rollup"], audits: false, ..USUAL });
+    let (other, outside) = (Payload::new("another's batch".into()), Digest([8; 32]));
+    world.list(&own_batch(), 1).await;
+    world.list(&Payload { digest: NEVER_PUT, ..own_batch() }, 1).await;
+    let earlier = world.list(&other, 1).await;
+    let slot = world.list(&Payload { digest: outside, ..batch() }, 1).await;
+    sleep(OVER_AN_HOUR).await;
+    assert_eq!(follower.get(batch().digest).await, Ok(batch().bytes));
+    assert_eq!(follower.get(NEVER_PUT).await, Err(GetRefusal::Unknown));
+    assert!(!shelf.has(&format!("audits/{slot}")));
+    // In a full blob, others' payloads lie beyond the table's segment.
+    for (slot, digest) in [(earlier, other.digest), (slot, outside)] {
+        shelf.remove(&format!("blobs/{slot}/0"));
+        assert!(matches!(follower.get(digest).await, Err(GetRefusal::Archive(_))));
+    }
+}

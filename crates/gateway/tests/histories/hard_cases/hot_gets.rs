@@ -1,0 +1,59 @@
+//! Gets of another archive's payloads, with the cache that a real gateway has before its custodians.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use futures_util::future::join_all;
+use larkspur_protocol::Retrieved;
+
+use super::*;
+use crate::retrieval::custodians::{Cached, Custodians, ReadClass, Unread};
+
+/// Custodians who count the reads that reach them.
+struct Counted(Arc<Chain>, Arc<AtomicUsize>);
+
+#[async_trait]
+impl Custodians for Counted {
+    async fn read(
+        &self,
+        class: ReadClass,
+        decision: &Decision,
+        bytes: Range<usize>,
+    ) -> Result<Retrieved, Unread> {
+        self.1.fetch_add(1, Ordering::Relaxed);
+        self.0.read(class, decision, bytes).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn gets_share_what_has_been_read_of_the_same_blob_within_bounds() {
+    let (world, reads) = (World::new().await, Arc::new(AtomicUsize::new(0)));
+    let cached = Cached::new(Counted(world.chain.clone(), reads.clone()), &NETWORK);
+    let mut blobs = Vec::new();
+    for step in 1..=3 {
+        let bytes = Bytes::from_iter((0..30_000_u32).map(|index| (index * step % 251) as u8));
+        *world.extras.lock().unwrap() = vec![Payload::new(bytes)];
+        blobs.push(world.next_decision().await);
+    }
+    let get = ReadClass::Get(client(0).party);
+    // How many reads reach the custodians if these bytes are asked for so often at once.
+    let cost = async |class, blob: usize, bytes: Range<usize>, times| {
+        let decision = &blobs[blob];
+        for read in join_all((0..times).map(|_| cached.read(class, decision, bytes.clone()))).await
+        {
+            let truth = world.chain.truth();
+            assert!(read.unwrap().bytes == truth.custody[&decision.info.slot].bytes[bytes.clone()]);
+        }
+        reads.swap(0, Ordering::Relaxed)
+    };
+    assert_eq!(cost(get, 0, 0..1024, 100).await, 1);
+    assert_eq!(cost(ReadClass::Background, 0, 1024..30_000, 1).await, 1);
+    assert_eq!(cost(get, 0, 512..2048, 100).await, 0);
+    assert_eq!(cost(ReadClass::Put, 0, 512..2048, 1).await, 1);
+    assert_eq!(cost(get, 1, 0..30_000, 1).await, 1);
+    assert_eq!(cost(get, 2, 0..30_000, 1).await, 1);
+    assert_eq!(cost(get, 1, 512..2048, 1).await, 0);
+    assert_eq!(cost(get, 0, 512..2048, 1).await, 1, "two newer blobs have taken its place");
+    sleep(2 * SLOT).await;
+    assert_eq!(cost(get, 2, 512..2048, 1).await, 1);
+}
