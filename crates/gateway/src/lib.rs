@@ -15,6 +15,7 @@
 
 mod admission;
 mod backlogs;
+mod config;
 mod durable;
 mod gateway;
 pub mod notebook;
@@ -30,13 +31,13 @@ mod shared_work;
 mod trails;
 
 pub use self::admission::Client;
+pub use self::config::ArchiveConfig;
 pub use self::durable::PutStatus;
 pub use self::gateway::Gateway;
 pub use self::offer::root_cause;
 pub use self::quota::Quota;
 pub use self::refusal::PutRefusal;
 pub use self::retrieval::custodians::read_from_custodians;
-pub use self::retrieval::store::ArchiveConfig;
 
 /// The longest that a chain may take to decide a slot, for puts and gets to follow it.
 const FINALITY_MAX: std::time::Duration = std::time::Duration::from_mins(30);

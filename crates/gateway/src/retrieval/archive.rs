@@ -51,10 +51,10 @@ use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
 pub(super) use self::receipt::Receipt;
-use super::lane::{LARGE_REQUESTS_MAX, Lane, REQUESTS_MAX, allowance};
 use super::record::{Evidence, Listing, Record};
-use super::store::{Failure, REQUEST_TIMEOUT, Store, explain};
 use crate::shared_work::SharedWork;
+use larkspur_objects::lane::{LARGE_REQUESTS_MAX, Lane, REQUESTS_MAX, allowance};
+use larkspur_objects::store::{Failure, REQUEST_TIMEOUT, Store, explain};
 
 /// The bytes of segments that gets may be reading at once. That is as many as the store is asked for,
 /// so gets wait by party, and not in order of arrival.

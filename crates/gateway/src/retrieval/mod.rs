@@ -8,8 +8,6 @@
 //! |---|---|
 //! | `informants` | chooses among the lists of peers |
 //! | `custodians` | runs the protocol's readers, and remembers what they have just read |
-//! | `store`, `s3`, `location` | reach a folder, or S3 |
-//! | `lane` | bounds the requests to a store in number and time, and notes their failures |
 //! | `record` | what is remembered of a slot, and its encoding |
 //! | `parts` | what gateways give each other of a blob, and its checks |
 //! | `sources` | fetches those parts from other gateways |
@@ -38,14 +36,10 @@ mod horizon;
 pub mod index;
 mod informants;
 pub mod keeper;
-mod lane;
 pub mod ledger;
-pub mod location;
 mod pace;
 mod parts;
 mod receipts;
 mod record;
-mod s3;
 pub mod sources;
-pub mod store;
 pub mod wanted;

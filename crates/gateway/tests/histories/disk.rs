@@ -13,7 +13,7 @@ use rand::rngs::StdRng;
 use tokio::time::sleep;
 
 use super::Bug;
-use crate::retrieval::store::{Failure, Store};
+use larkspur_objects::store::{Failure, Store};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Condition {

@@ -43,9 +43,9 @@ use crate::retrieval::finder::GetRefusal;
 use crate::retrieval::index::VOLUME_SLOTS;
 use crate::retrieval::ledger::Ledger;
 use crate::retrieval::sources::{Source, Sources};
-use crate::retrieval::store::{Failure, Store};
 use crate::retrieval::wanted::Wanted;
 use crate::{Client, Gateway, PutRefusal, Quota};
+use larkspur_objects::store::{Failure, Store};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// Long enough for a slot's custody to end, and for every gateway to forget its decision.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use larkspur_gateway::retrieval::archive::Archive;
-use larkspur_gateway::retrieval::location;
+use larkspur_objects::location;
 use tokio::runtime::Handle;
 use tokio::task::block_in_place;
 use tokio::time::timeout;

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use super::{Archive, ArchiveError, Result};
-use crate::retrieval::lane::REQUESTS_MAX;
+use larkspur_objects::lane::REQUESTS_MAX;
 
 /// How many times the test of a store must see the same fault.
 const TEST_WRITES: usize = 3;

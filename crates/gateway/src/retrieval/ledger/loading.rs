@@ -9,7 +9,7 @@ use tokio::time::sleep;
 
 use super::{Ledger, pause};
 use crate::retrieval::index::Volume;
-use crate::retrieval::lane::REQUESTS_MAX;
+use larkspur_objects::lane::REQUESTS_MAX;
 
 impl Ledger {
     /// Keeps filling the catalogue's gaps from the archive, and sealing the volumes that are whole.

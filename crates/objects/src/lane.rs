@@ -12,12 +12,12 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
-use super::store::{Failure, REQUEST_TIMEOUT, explain};
+use crate::store::{Failure, REQUEST_TIMEOUT, explain};
 
 /// The most small requests at once. A blob of small payloads needs thousands.
-pub(super) const REQUESTS_MAX: usize = 64;
+pub const REQUESTS_MAX: usize = 64;
 /// The most large ones. As many segments fill 200 Mbit/s on a path of 300 ms.
-pub(super) const LARGE_REQUESTS_MAX: usize = 16;
+pub const LARGE_REQUESTS_MAX: usize = 16;
 const SMALL_BYTES_MAX: usize = 64 << 10;
 /// The least rate of one request. It is that of a link of 0.5 Mbit/s that all large ones share.
 const BYTES_PER_S_MIN: f64 = 4096.0;
@@ -26,7 +26,7 @@ const BYTES_PER_S_MIN: f64 = 4096.0;
 const FAILURE_LASTS: Duration = Duration::from_secs(24);
 
 /// The reads from a store, or the writes to it.
-pub(super) struct Lane {
+pub struct Lane {
     name: &'static str,
     /// Whether a request can be ended. One to a hung folder cannot, and holds a thread.
     can_abort: bool,
@@ -44,11 +44,12 @@ struct Trouble {
 }
 
 /// How long a request that moves about so many `bytes` may take, once it has its turn.
-pub(super) fn allowance(bytes: usize) -> Duration {
+pub fn allowance(bytes: usize) -> Duration {
     REQUEST_TIMEOUT + Duration::from_secs((bytes as f64 / BYTES_PER_S_MIN) as u64)
 }
 
 impl Lane {
+    /// A lane that the log calls `name`. If it `can_abort` a request, it does so when that is overdue.
     pub fn new(name: &'static str, can_abort: bool) -> Self {
         let [small_turns, large_turns] =
             [REQUESTS_MAX, LARGE_REQUESTS_MAX].map(|turns| Arc::new(Semaphore::new(turns)));

@@ -15,7 +15,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{BackoffConfig, ClientOptions, RetryConfig};
 use reqwest::Url;
 
-use super::store::{Failure, REQUEST_TIMEOUT, Store};
+use crate::store::{Failure, REQUEST_TIMEOUT, Store};
 
 const ENDPOINTS: [&str; 3] = ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"];
 /// Each source of credentials, as the variables that it needs.

@@ -3,8 +3,8 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use super::s3::S3;
-use super::store::{Failure, Store, open_folder};
+use crate::s3::S3;
+use crate::store::{Failure, Store, open_folder};
 
 /// Opens the store at `location`. S3's address and keys come from the `AWS_*` variables. A store
 /// that is down is no error here, because a gateway must start and serve without it.

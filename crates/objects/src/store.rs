@@ -12,72 +12,21 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
-use larkspur_rollup::namespace::Namespace;
 use larkspur_runtime::tasks;
 use object_store::local::LocalFileSystem;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
-use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc};
 
 /// How long one small request may take, with the store's own retries.
-pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// The most listings of a folder at once.
 const LISTINGS_MAX: usize = 32;
 
-/// The table `[archive]` of a gateway's configuration.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct ArchiveConfig {
-    /// A folder outside `data_dir`, or `s3://BUCKET/PREFIX`.
-    pub location: String,
-    /// Whether to keep every payload of every blob, and not only those put through this gateway.
-    ///
-    /// The gateway can then serve other gateways' payloads after their hour. That gain was not
-    /// measured. It is off because full blobs make 240 GB a day (derived). Turn it on to follow a
-    /// rollup whose batcher uses another archive. See `journal/archive.md`.
-    pub everything: bool,
-    /// The namespaces whose payloads are kept, whoever put them, with what proves each slot's listing.
-    pub namespaces: Vec<Namespace>,
-    /// Whether each blob is read whole, to find its false listings while that is possible.
-    ///
-    /// Without that a gateway downloads only tables and what it keeps, in place of 22 Mbit/s of full
-    /// blobs (derived), and its answers stay right. It is on because a builder could otherwise turn a
-    /// withheld batch's Keccak 404 into a 503 for good. Turn it off to follow `namespaces` by their
-    /// listings. See `journal/namespaces.md`.
-    pub audit: bool,
-    /// The URLs of other gateways, which are asked for what this one lacks. They are not trusted.
-    pub sources: Vec<String>,
-    /// The slot back to which the ledger is filled from `sources`, if its origin is later.
-    pub history_from: u64,
-}
-
-impl Default for ArchiveConfig {
-    fn default() -> Self {
-        Self {
-            location: "archive".into(),
-            everything: false,
-            namespaces: Vec::new(),
-            audit: true,
-            sources: Vec::new(),
-            history_from: 0,
-        }
-    }
-}
-
-impl ArchiveConfig {
-    /// Makes a folder's path relative to `base`.
-    pub fn resolve(&mut self, base: &Path) {
-        if !self.location.contains("://") {
-            self.location = base.join(&self.location).display().to_string();
-        }
-    }
-}
-
 /// Why a store did not answer, in its own words.
-pub(crate) type Failure = Box<dyn Error + Send + Sync>;
+pub type Failure = Box<dyn Error + Send + Sync>;
 
 /// What `failure` says, and each of its causes that it leaves out.
-pub(super) fn explain(failure: &Failure) -> String {
+pub fn explain(failure: &Failure) -> String {
     let (mut text, mut source) = (failure.to_string(), failure.source());
     while let Some(cause) = source {
         if !text.contains(&cause.to_string()) {
