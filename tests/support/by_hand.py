@@ -11,6 +11,8 @@ GRID = 16
 LINK = ""
 # Whether the files that are written from now on are those of a network that trusts silence.
 TRUSTS_SILENCE = False
+# Further lines for the table [network], in the files that are written from now on.
+TIMING = ""
 secret = os.urandom(32)
 (folder / "jwt.hex").write_text(secret.hex())
 
@@ -30,6 +32,7 @@ grid = {GRID}
 committee = {nodes // 2}
 samples = 75
 {silence}
+{TIMING}
 [chain]
 jwt_secret_file = "jwt.hex"
 """
