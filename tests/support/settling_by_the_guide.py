@@ -21,6 +21,8 @@ GAS = {
     "A slot's root": r"root of slot \d+: (\d+) gas",
     "Verifying a payload": r"verifies the payload in slot \d+: (\d+) gas",
 }
+# What a certificate may cost more if it lacks a signer. No more than one of the nine can be late.
+LATE_SIGNER_GAS = 30_000
 
 
 class Story(Operator):
@@ -85,18 +87,25 @@ class Story(Operator):
         wait_for("the contract follows a change of signers", lambda: self.newest_term() > term)
         relays[0].kill()
         relays[0] = relay(0)
-        proof = self.served(f"proofs/{self.put()}")
-        check(int(self.served(f"slots/{proof['slot']}")["term"]) > term, "new signers have certified the next batch")
-        wait_for("the contract verifies it", lambda: self.verifies(proof))
+
+        def settled() -> bool:
+            """Terms are so short here that a stalled machine can miss a whole one, and with it the root."""
+            proof = self.served(f"proofs/{self.put()}")
+            signed_in = int(self.served(f"slots/{proof['slot']}")["term"])
+            check(signed_in > term, "new signers have certified the next batch")
+            wait_for("the relays get to it", lambda: self.newest_term() > signed_in + 1 or self.verifies(proof))
+            return self.verifies(proof)
+
+        wait_for("the contract verifies it", settled)
         check(all(process.poll() is None for process in relays), "neither relay has upset the other")
 
     def said(self) -> str:
         return "".join((folder / f"{name}.log").read_text() for name in ("guide", "relay0", "relay1"))
 
     def compare_gas(self) -> None:
-        """A signer that is late adds a few percent."""
         for row, pattern in GAS.items():
             stated = int(re.findall(rf"\| {row} \| ([\d,]+) \|", GUIDE)[0].replace(",", ""))
             printed = wait_for(f"{row} is printed", lambda pattern=pattern: re.findall(pattern, self.said()))
             used = min(map(int, printed))
-            check(abs(used / stated - 1) < 0.08, f"it took {used} gas, and the guide says {stated}")
+            most = 1.01 * stated + (LATE_SIGNER_GAS if row.startswith("A ") else 0)
+            check(0.99 * stated < used < most, f"it took {used} gas, and the guide says {stated}")

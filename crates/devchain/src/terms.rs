@@ -43,7 +43,7 @@ impl Board {
         self.frames.get(self.frames.partition_point(|(place, _)| *place < from)).cloned()
     }
 
-    /// The term `number` of so many `slots`, from the slot of `first` on. It expires when its last blob leaves custody.
+    /// The term `number` of so many `slots`, from the slot of `first` on. It expires when the next term's last blob leaves custody.
     pub fn draft(
         &self,
         network: &Network,
@@ -62,7 +62,7 @@ impl Board {
             term: Decimal(number),
             first_slot: Decimal(first.slot),
             expiry_unix_s: Decimal(
-                first.start.0 / 1_000_000 + length_s + network.timing.custody().as_secs(),
+                first.start.0 / 1_000_000 + 2 * length_s + network.timing.custody().as_secs(),
             ),
             randomness: Hex(first.randomness),
             validators: first.validators.iter().map(candidate).collect(),

@@ -6,8 +6,9 @@
 //! The contract takes roots from its two newest terms. So a term's roots go before its handover, and
 //! the term before is looked at again for certificates that came late.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fmt;
+use std::time::{Duration, Instant};
 
 use larkspur_rollup::commitment::Commitment;
 use larkspur_settlement::abi::{self, NewestTerm};
@@ -19,6 +20,11 @@ use serde_json::json;
 use crate::ethereum::{Address, EthereumError, Quantity};
 use crate::served::{ServedProof, ServedRoot, ServedTerm};
 use crate::wallet::{Mined, Wallet};
+
+/// How many slots one round looks at. After a restart there are two terms of them, and new ones must not wait for that.
+const LOOKS_MAX: usize = 64;
+/// The longest pause between two looks at a slot that has no certificate, or whose relay is not final.
+const PAUSE_MAX: Duration = Duration::from_secs(60);
 
 /// A gateway. Nothing but a deployment takes it at its word.
 pub trait Source {
@@ -112,8 +118,13 @@ pub struct Relay<'a> {
     source: &'a dyn Source,
     contract: Address,
     report: &'a dyn Fn(Item, Result<&Mined, Refusal>),
-    /// The slots that need no more looking at.
-    done: BTreeSet<u64>,
+    looked_at: BTreeMap<u64, Look>,
+}
+
+/// When a slot was first looked at, and when it is next, unless it is done with.
+struct Look {
+    first: Instant,
+    next: Option<Instant>,
 }
 
 impl<'a> Relay<'a> {
@@ -124,10 +135,10 @@ impl<'a> Relay<'a> {
         contract: Address,
         report: &'a dyn Fn(Item, Result<&Mined, Refusal>),
     ) -> Self {
-        Self { wallet, source, contract, report, done: BTreeSet::new() }
+        Self { wallet, source, contract, report, looked_at: BTreeMap::new() }
     }
 
-    /// Relays every handover that the gateway has, and the root of each slot in which it has confirmed a put.
+    /// One round of relaying every handover, and the root of each slot in which the gateway has confirmed a put.
     pub async fn catch_up(&mut self) -> Result<()> {
         loop {
             let (newest, served) = self.newest_term().await?;
@@ -138,13 +149,8 @@ impl<'a> Relay<'a> {
                     earlier => slots = [earlier?.slots_with_puts, slots].concat(),
                 }
             }
-            self.done = self.done.split_off(&slots.first().map_or(u64::MAX, |first| first.0));
-            for Decimal(slot) in slots {
-                if !self.done.contains(&slot) && self.try_root(slot).await? {
-                    self.done.insert(slot);
-                }
-            }
-            let Some(handover) = served.handover else { return Ok(()) };
+            let has_seen_all = self.try_roots(&slots).await?;
+            let Some(handover) = served.handover.filter(|_| has_seen_all) else { return Ok(()) };
             self.submit(Item::Handover(newest.number), &handover).await?;
         }
     }
@@ -192,6 +198,23 @@ impl<'a> Relay<'a> {
             return Err(RelayError::OtherTerm(newest.number, served.id, Hex(newest.id.0)));
         }
         Ok((newest, served))
+    }
+
+    /// Tries those of `slots` that are due, from the newest, and tells whether each has now had a try.
+    async fn try_roots(&mut self, slots: &[Decimal<u64>]) -> Result<bool> {
+        self.looked_at = self.looked_at.split_off(&slots.first().map_or(u64::MAX, |first| first.0));
+        let now = Instant::now();
+        let is_due = |slot: &u64| {
+            self.looked_at.get(slot).is_none_or(|look| look.next.is_some_and(|next| next <= now))
+        };
+        let due = slots.iter().rev().map(|slot| slot.0).filter(is_due).take(LOOKS_MAX);
+        for slot in Vec::from_iter(due) {
+            let first = self.looked_at.get(&slot).map_or(now, |look| look.first);
+            let next =
+                (!self.try_root(slot).await?).then(|| now + PAUSE_MAX.min((now - first) / 4));
+            self.looked_at.insert(slot, Look { first, next });
+        }
+        Ok(slots.iter().all(|slot| self.looked_at.contains_key(&slot.0)))
     }
 
     /// Relays the root of `slot` if that is needed and possible, and tells whether the slot is done

@@ -45,8 +45,10 @@ async fn term(
     path: Result<Path<String>, PathRejection>,
 ) -> Result<Json<ServedTerm>, Problem> {
     let Path(name) = path.map_err(Problem::bad_request)?;
-    let number = (name != "current").then(|| name.parse()).transpose();
-    let number = number.map_err(|_| Problem::bad_request("a term is a number, or `current`"))?;
+    let number = name.parse().ok().filter(|_| name.len() <= 19 && !name.starts_with('+'));
+    if number.is_none() && name != "current" {
+        return Err(Problem::bad_request("a term is a number of up to 19 digits, or `current`"));
+    }
     let _call = admit_get(&gateway, &limits, party)?;
     let term = collector.term(number).await.map_err(refuse)?;
     let parts =
