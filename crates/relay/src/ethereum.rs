@@ -2,7 +2,6 @@
 //!
 //! Providers put API keys anywhere in a URL, so no error repeats it.
 
-use std::error::Error;
 use std::time::Duration;
 
 use larkspur_text::json::{Data, Hex};
@@ -65,9 +64,7 @@ pub enum EthereumError {
 
 impl From<reqwest::Error> for EthereumError {
     fn from(error: reqwest::Error) -> Self {
-        let error = error.without_url();
-        let causes = std::iter::successors(Some(&error as &dyn Error), |&cause| cause.source());
-        Self::Unreachable(causes.last().map(ToString::to_string).unwrap_or_default())
+        Self::Unreachable(larkspur_text::root_cause(&error.without_url()))
     }
 }
 
