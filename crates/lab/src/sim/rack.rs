@@ -21,9 +21,13 @@ pub(super) struct Rack {
 }
 
 impl Rack {
-    pub(super) fn new(machines: &Machines) -> Self {
+    /// The rack that has `rank` slower ones before it. Most are near the fastest, and a few are far
+    /// slower: the square root fits rented machines (`journal/streams-on-many-machines.md`).
+    pub(super) fn new(machines: &Machines, rank: usize) -> Self {
+        let below_fastest = 1.0 - (rank as f64 / machines.racks as f64).sqrt();
+        let speed = 1.0 - (1.0 - machines.slowest_rack) * below_fastest;
         Self {
-            per_packet: Duration::from_secs_f64(1.0 / machines.rack_packets_per_s),
+            per_packet: Duration::from_secs_f64(1.0 / (speed * machines.rack_packets_per_s)),
             free_at: Duration::ZERO,
             coming: BinaryHeap::new(),
         }
@@ -51,5 +55,23 @@ impl Rack {
             }
             deliver(packet);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn racks_differ_only_if_the_scenario_names_a_slowest() {
+        let rates = |slowest_rack| {
+            let (racks, rack_packets_per_s) = (100, 1000.0);
+            let machines =
+                Machines { racks, rack_packets_per_s, slowest_rack, ..Machines::default() };
+            [0, 25, 81]
+                .map(|rank| Rack::new(&machines, rank).per_packet.as_secs_f64().recip().round())
+        };
+        assert_eq!(rates(1.0), [1000.0; 3]);
+        assert_eq!(rates(0.4), [400.0, 700.0, 940.0]);
     }
 }

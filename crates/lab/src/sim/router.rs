@@ -64,7 +64,7 @@ impl Router {
         };
         Self {
             rack_of,
-            racks: (0..machines.racks).map(|_| Mutex::new(Rack::new(machines))).collect(),
+            racks: (0..machines.racks).map(|rank| Mutex::new(Rack::new(machines, rank))).collect(),
             nodes: population.nodes(),
             builders: population.builders(),
             readers: FxHashMap::default(),
