@@ -97,6 +97,24 @@ impl Count {
         }
     }
 
+    /// The same count, in which the peers that are `first` have their groups' first turns. It must have
+    /// polled nobody.
+    ///
+    /// They must be a uniform draw from each group, or a prefix would be no fair sample. If the adversary
+    /// knows them, only [`Count::surviving`] allows for crashes.
+    #[must_use]
+    pub fn beginning_with(mut self, first: impl Fn(Peer) -> bool) -> Self {
+        assert_eq!(self.polled, 0);
+        let mut groups = vec![Vec::new(); self.sizes.len()];
+        for (&peer, &(_, group)) in self.order.iter().zip(&self.places) {
+            groups[usize::from(group)].push(peer);
+        }
+        groups.iter_mut().for_each(|peers| peers.sort_by_cached_key(|&peer| !first(peer)));
+        let peer_at = |&(round, group): &(u32, u16)| groups[usize::from(group)][round as usize];
+        self.order = self.places.iter().map(peer_at).collect();
+        self
+    }
+
     fn new(
         rng: &mut impl Rng,
         premises: &Premises,

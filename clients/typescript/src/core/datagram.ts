@@ -133,6 +133,7 @@ const anyMessage = union("kind", {
   Offer: [20, struct({ slot, headerTag: fixed(20) })],
   Accept: [21, struct({ slot, lacksManifest: flag })],
   Subscribe: [22, struct({ slot, headerTag: fixed(20), delayMs: u16 })],
+  Vouch: [40, struct({ slot, question: oneOf(0, 1), headerTag: fixed(20) })],
   Holds: [23, struct({ slot, headerTag: fixed(20) })],
   Ping: [24, struct({ slot, nonce: u32 })],
   Pong: [25, struct({ slot, nonce: u32 })],

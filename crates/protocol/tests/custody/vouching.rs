@@ -29,7 +29,9 @@ fn holder_vouches(silence: Silence, says_yes: fn(Who) -> bool) -> bool {
         match message {
             Message::Ask { position, .. } => net.say(who, NODE, blob.sample(position)),
             Message::Poll(poll) if says_yes(who) => polls.push((who, poll.nonce)),
-            Message::Yes { nonce: 7, .. } => has_vouched = true,
+            Message::Yes { nonce: 7, .. } | Message::Vouch { question: Question::Member, .. } => {
+                has_vouched = true
+            }
             _ => {}
         }
         if net.verdict(NODE, 0).is_some() {

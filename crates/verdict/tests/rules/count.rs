@@ -34,6 +34,19 @@ fn polls_to_pass(mut count: Count, says_yes: impl Fn(u32, Peer) -> bool) -> Opti
 }
 
 #[test]
+fn vouchers_have_the_first_turns_of_their_own_bands() {
+    let is_voucher = |peer| (80..160).contains(&peer);
+    let count = of_custodians(&EIGHT_BANDS, 1).beginning_with(is_voucher);
+    let mut polled = count.clone();
+    let mut order: Vec<_> = std::iter::from_fn(|| polled.next_to_poll()).collect();
+    assert!(order[..80].iter().all(|&peer| is_voucher(peer)));
+    assert!(order.iter().zip(0..).all(|(&peer, turn)| band(peer) == turn % 8));
+    order.sort_unstable();
+    assert!(order.into_iter().eq(0..800));
+    assert_eq!(polls_to_pass(count, |_, peer| is_voucher(peer)), Some(56));
+}
+
+#[test]
 fn a_count_passes_on_more_yeses_than_colluders_could_give() {
     assert_eq!(polls_to_pass(of_custodians(&EIGHT_BANDS, 1), |_, _| true), Some(56));
     assert_eq!(polls_to_pass(of_custodians(&EIGHT_BANDS, 1), |poll, _| poll % 3 > 0), Some(213));

@@ -69,7 +69,7 @@ impl Reason {
 pub struct Heard {
     /// Polls sent.
     pub polled: u32,
-    /// Polls that were answered with "yes".
+    /// Yeses, whether they answered a poll or came unasked.
     pub answered: u32,
     /// The witnesses that said "not yet" in the last window that was judged, as far as they
     /// counted.
@@ -165,7 +165,7 @@ impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Heard { polled, answered, noes, noes_allowed } = self.heard;
         let heard = format_args!(
-            "the roll call had {answered} yeses to {polled} polls, \
+            "the roll call had {answered} yeses, with {polled} polls sent, \
              and {noes} noes against {noes_allowed} allowed"
         );
         match self.reason {

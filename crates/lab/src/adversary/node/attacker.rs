@@ -8,7 +8,7 @@ use larkspur_grid::{Axis, Context};
 use larkspur_protocol::tuning::roll_call::schedule;
 use larkspur_protocol::{Custody, DiskReply, Env, Input, Party, roll_call};
 use larkspur_verdict::{Class, ROUND_TRIP_MAX};
-use larkspur_wire::{Band, Hop, KeptBands, Keys, Message, SlotInfo, Time, Validator};
+use larkspur_wire::{Band, Header, Hop, KeptBands, Keys, Message, SlotInfo, Time, Validator};
 
 use super::lane_stock::LaneStock;
 use crate::adversary::targets::weakest_bands;
@@ -33,13 +33,23 @@ pub(super) struct SlotState {
     pub columns: Option<Custody>,
     /// The pieces that it has been sent, if its group ever streams any.
     pub stock: LaneStock,
+    /// The headers that it has seen in pages. An equivocating builder signs two.
+    pub headers: Vec<Header>,
 }
 
 impl SlotState {
     pub fn new(env: &Env, info: Arc<SlotInfo>) -> Self {
         let context = info.context(&env.network());
         let [_, kept] = info.validators.bands_of(&env.network(), &context, env.me());
-        Self { info, context, kept, band: kept.home(), columns: None, stock: LaneStock::default() }
+        Self {
+            info,
+            context,
+            kept,
+            band: kept.home(),
+            columns: None,
+            stock: LaneStock::default(),
+            headers: Vec::new(),
+        }
     }
 
     pub fn observe(&mut self, input: &Input) {
@@ -195,6 +205,21 @@ impl Attacker<'_> {
         peers.iter().copied().filter(is_listener).collect()
     }
 
+    /// The unasked yeses that its listeners would count, if it held the blob of `header`.
+    pub fn vouches(&self, header: &Header) -> Vec<(Validator, Message)> {
+        let SlotState { info, context, band, .. } = self.current;
+        let custodians = self.env.custodians(context, &info.validators);
+        let (me, header) =
+            ((self.env.me().validator, custodians.all(*band)), header.id(context).tag());
+        let to_class = |class| {
+            let vouch =
+                Message::Vouch { slot: info.slot, question: info.question_of(class), header };
+            let listeners = roll_call::vouched_to(&self.env.network(), info, me, class);
+            listeners.into_iter().map(move |listener| (listener, vouch.clone()))
+        };
+        [Class::Member, Class::Other].into_iter().flat_map(to_class).collect()
+    }
+
     /// Sends `message` ahead of anything that the honest node has to say.
     pub fn send(&mut self, to: Party, message: Message) {
         self.send_at(self.env.now(), to, message);
@@ -231,8 +256,8 @@ pub(super) fn is_question(message: &Message) -> bool {
 
 /// Whether `message` is an answer in a roll call.
 pub(super) fn is_claim(message: &Message) -> bool {
-    use Message::{Holds, NotYet, Pong, Yes};
-    matches!(message, NotYet { .. } | Yes { .. } | Holds { .. } | Pong { .. })
+    use Message::{Holds, NotYet, Pong, Vouch, Yes};
+    matches!(message, NotYet { .. } | Yes { .. } | Vouch { .. } | Holds { .. } | Pong { .. })
 }
 
 /// Whether `message` helps its recipient without having been asked for.

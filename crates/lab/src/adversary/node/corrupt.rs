@@ -66,6 +66,9 @@ impl Strategy for Corrupt {
                 Some(fake_page(rng, real, real.index()))
             }
             Message::Done { .. } | Message::NotYet { .. } | Message::Holds { .. } => None,
+            &Message::Vouch { slot, question, header } => {
+                Some(Message::Vouch { slot, question, header: header.map(|byte| !byte) })
+            }
             _ => Some(message),
         }
     }

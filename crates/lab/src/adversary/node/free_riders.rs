@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use larkspur_protocol::Party;
-use larkspur_wire::{Declined, Fetch, Message, Poll};
+use larkspur_wire::{Declined, Fetch, Header, Message, Poll};
 
 use super::attacker::{Attacker, is_claim, is_question, is_request_for_data, is_unasked_data};
 use super::strategy::Strategy;
@@ -36,6 +36,17 @@ impl Strategy for Liar {
         if attacker.memory.group.claims == Claims::Early && attacker.mistreats(attacker.builder()) {
             let done = Message::Done { slot: attacker.slot() };
             attacker.send_at(attacker.current.info.start + BOAST_DELAY, attacker.builder(), done);
+        }
+    }
+
+    fn see_header(&mut self, attacker: &mut Attacker, header: &Header) {
+        if attacker.memory.group.claims != Claims::Early {
+            return;
+        }
+        for (listener, vouch) in attacker.vouches(header) {
+            if attacker.mistreats(Party::Peer(listener)) {
+                attacker.send(Party::Peer(listener), vouch);
+            }
         }
     }
 
@@ -79,7 +90,7 @@ impl Strategy for Turncoat {
     fn say(&mut self, _: &mut Attacker, _: Party, message: Message) -> Option<Message> {
         match message {
             Message::Yes { .. } | Message::Pong { .. } | Message::Holds { .. } => None,
-            Message::Done { .. } => None,
+            Message::Vouch { .. } | Message::Done { .. } => None,
             message => (!is_unasked_data(&message)).then_some(message),
         }
     }

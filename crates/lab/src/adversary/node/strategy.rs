@@ -1,7 +1,7 @@
 //! What every behaviour of a malicious node implements.
 
 use larkspur_protocol::Party;
-use larkspur_wire::{Message, Time};
+use larkspur_wire::{Header, Message, Time};
 
 use super::attacker::{Attacker, is_claim, is_help, is_question};
 
@@ -10,6 +10,9 @@ use super::attacker::{Attacker, is_claim, is_help, is_question};
 pub(super) trait Strategy: Send {
     /// Prepares for a slot in which the node misbehaves, when it is announced.
     fn begin(&mut self, _: &mut Attacker) {}
+
+    /// Acts on a header that the node sees for the first time.
+    fn see_header(&mut self, _: &mut Attacker, _: &Header) {}
 
     /// Filters what the honest node within receives. That node answers whatever reaches it.
     fn hear(&mut self, _: &mut Attacker, _from: Party, message: Message) -> Option<Message> {

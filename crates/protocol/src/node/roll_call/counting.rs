@@ -1,6 +1,7 @@
 //! Sending the polls of a [`Count`].
 //!
-//! A node polls for yeses from when it has the header until the count passes, on a [`Schedule`]. A
+//! The first turns are those of its [vouchers](larkspur_wire::vouching), who need no poll. For any more yeses
+//! a node polls, from when it has the header until the count passes, on a [`Schedule`]. A
 //! member of a large network polls faster while yeses come, and while it is polling [ahead](super::ahead).
 //! Once everybody has had a turn it asks again those who have not answered, since a poll or a "yes" may be lost.
 
@@ -9,8 +10,10 @@ use std::time::Duration;
 
 use larkspur_grid::Axis;
 use larkspur_verdict::{
-    Count, Counter, DOWN_MAX, Peer, Premises, Question, ROUND_TRIP_MAX, SeatCount, StakeCount,
+    Class, Count, Counter, DOWN_MAX, Peer, Premises, Question, ROUND_TRIP_MAX, SeatCount,
+    StakeCount,
 };
+use larkspur_wire::vouching::{Ring, arc};
 use larkspur_wire::{Band, HeaderTag, Message, Poll, Time, Validator};
 use rand::RngExt;
 use rustc_hash::FxHashSet;
@@ -18,6 +21,7 @@ use rustc_hash::FxHashSet;
 use super::ahead::Ahead;
 use super::class_of;
 use super::pace::Pace;
+use super::reminders::Reminders;
 use crate::endpoint::Env;
 use crate::node::context::{Addressed, Estimate, SlotContext};
 use crate::node::timers::{Timer, Timers};
@@ -38,6 +42,7 @@ pub(super) struct Counting {
     gap: Duration,
     hasty_gap: Duration,
     ahead: Option<Ahead>,
+    reminders: Reminders,
     /// See [`Schedule::samples_first`], and whether its polls are waiting for that now.
     samples_first: bool,
     awaits_samples: bool,
@@ -68,25 +73,31 @@ impl Counting {
                 .map(|band| numbers(slot.custodians.all(band)))
                 .collect()
         };
-        let count: AnyCount = match (question, slot.info.validators.count_limits(&slot.network)) {
-            (Question::Member, None) => {
-                Box::new(Count::of_members(&mut env.rng, &premises, numbers(&slot.info.committee)))
-            }
+        let vouchers = vouchers(env, slot, class);
+        let is_voucher = |peer| vouchers.contains(&Validator(peer));
+        let mut count: AnyCount = match (question, slot.info.validators.count_limits(&slot.network))
+        {
+            (Question::Member, None) => Box::new(
+                Count::of_members(&mut env.rng, &premises, numbers(&slot.info.committee))
+                    .beginning_with(is_voucher),
+            ),
             (Question::Member, Some(limits)) => {
                 Box::new(SeatCount::new(&mut env.rng, &limits, numbers(&slot.info.committee)))
             }
             (Question::Custodian, None) => Box::new(
-                Count::of_custodians(&mut env.rng, &premises, bands()).allowing_for_crashes(
-                    &premises,
-                    class,
-                    env.network().silence,
-                ),
+                Count::of_custodians(&mut env.rng, &premises, bands())
+                    .beginning_with(is_voucher)
+                    .allowing_for_crashes(&premises, class, env.network().silence),
             ),
             (Question::Custodian, Some(limits)) => {
                 Box::new(StakeCount::new(&mut env.rng, limits, bands()))
             }
         };
+        let turns = std::iter::from_fn(|| count.next_to_poll()).take(vouchers.len());
+        let polled: Vec<_> =
+            turns.filter(|&peer| env.view().is_validated(Validator(peer))).collect();
         let counting = Self {
+            reminders: Reminders::new(polled.clone()),
             poll: Poll { slot: slot.info.slot, question, header, nonce: env.rng.random() },
             premises,
             pace: Pace::new(Timer::Poll, schedule.poll_gap, env.now()),
@@ -99,7 +110,7 @@ impl Counting {
             repeating: VecDeque::new(),
             polled_at: env.now(),
             is_through: false,
-            polled: Vec::new(),
+            polled,
             answered: FxHashSet::default(),
         };
         (counting, count)
@@ -109,6 +120,7 @@ impl Counting {
     pub fn expect(&mut self, now: Time, estimate: &Estimate, count: &AnyCount) {
         self.awaits_samples =
             self.samples_first && estimate.lacks_samples && now >= estimate.out_at;
+        self.reminders.out_at = Some(estimate.out_at);
         self.ahead.iter_mut().for_each(|ahead| ahead.revise(now, estimate, count));
     }
 
@@ -119,7 +131,16 @@ impl Counting {
         timers: &Timers,
         count: &mut AnyCount,
     ) -> Option<Addressed> {
+        let reminds_at = self.reminders.due_at(&self.answered);
+        if reminds_at.is_some_and(|at| at <= env.now()) {
+            return self.remind(env.now(), timers);
+        }
+        timers.set(Timer::Remind, reminds_at);
         let is_ahead = self.gate(env.now(), timers, count)?;
+        // While the vouchers fail the count, the other peers would too.
+        if !is_ahead && reminds_at.is_some() && self.is_failing(count) {
+            return None;
+        }
         if self.is_through && self.repeating.is_empty() {
             self.begin_repeat(env.now(), timers)?;
         }
@@ -140,6 +161,15 @@ impl Counting {
         self.polled.push(peer);
         self.polled_at = env.now();
         self.ahead.iter_mut().filter(|_| is_ahead).for_each(|ahead| ahead.polled(env.now()));
+        Some((Validator(peer), Message::Poll(self.poll)))
+    }
+
+    /// The poll for a voucher that is overdue, if the pace allows one.
+    fn remind(&mut self, now: Time, timers: &Timers) -> Option<Addressed> {
+        self.pace.set_gap(self.hasty_gap);
+        let is_earned = self.reminders.is_earned();
+        let peer = self.pace.take_turn(now, timers).then(|| self.reminders.take(now))??;
+        self.ahead.iter_mut().filter(|_| is_earned).for_each(|ahead| ahead.polled(now));
         Some((Validator(peer), Message::Poll(self.poll)))
     }
 
@@ -181,6 +211,17 @@ impl Counting {
         self.answered.insert(peer);
     }
 
+    /// The same for a peer whose "yes" answers a poll.
+    pub fn answered_poll(&mut self, peer: Peer) {
+        self.said_yes(peer);
+        self.reminders.answered(peer);
+    }
+
+    /// Whether `peer` has said "yes".
+    pub fn has_heard(&self, peer: Peer) -> bool {
+        self.answered.contains(&peer)
+    }
+
     /// Whether a "yes" with this `nonce` answers its polls.
     pub fn is_ours(&self, nonce: u32) -> bool {
         nonce == self.poll.nonce
@@ -198,4 +239,19 @@ impl Counting {
         let (polled, yeses) = count.progress();
         yeses * (self.premises.validators as usize) < polled * self.premises.colluders as usize
     }
+}
+
+/// Those who vouch to this node, which is of this `class`.
+fn vouchers(env: &Env, slot: &SlotContext, class: Class) -> FxHashSet<Validator> {
+    let groups = match slot.info.question_of(class) {
+        Question::Member => vec![&slot.info.committee[..]],
+        Question::Custodian => {
+            Band::all(&slot.context, Axis::Column).map(|band| slot.custodians.all(band)).collect()
+        }
+    };
+    let (arc, mut vouchers) = (arc(&env.network(), &slot.info, class), FxHashSet::default());
+    for group in groups {
+        vouchers.extend(Ring::new(&slot.info, group, arc).vouchers(env.me().validator));
+    }
+    vouchers
 }

@@ -1,0 +1,74 @@
+//! Who says "yes" to whom without being polled.
+//!
+//! A poll tells its recipient only that somebody wants its "yes", which the slot's randomness can say as
+//! well. So each group that is counted, be it a band or the committee, stands in a public *ring*. A listener's
+//! *vouchers* are an arc of each ring, as long as a healthy count needs, and they send it a
+//! [`Vouch`](crate::Message::Vouch) unasked. That halves the datagrams of a count.
+//!
+//! Invariant: an arc is a uniform draw from its group, as long as the validators' numbers do not depend on
+//! the slot's randomness. A count assumes that much of the bands already.
+
+use larkspur_verdict::{Class, Question};
+
+use crate::chain::slot::{Network, SlotInfo};
+use crate::identity::{Validator, digest};
+
+/// The share of colluders, in thousandths, up to which the honest validators alone can make a count. Every
+/// custodian then vouches to every member, so that colluders who keep quiet delay no vote.
+const ALL_VOUCH_THOUSANDTHS: usize = 350;
+
+/// One group that is counted, in the order of its ring.
+pub struct Ring {
+    order: Vec<Validator>,
+    arc: usize,
+}
+
+/// How many of each group vouch to a listener of this `class`.
+///
+/// None do where silence is trusted, because that count needs a secret order, nor in a set with stakes, whose
+/// count goes by stake. Nor do custodians vouch to the many nodes outside the committee.
+pub fn arc(network: &Network, info: &SlotInfo, class: Class) -> usize {
+    if network.trusts_silence() || info.validators.is_staked() {
+        return 0;
+    }
+    let colluders = usize::from(network.colluders_max.thousandths());
+    let bands = usize::from(network.bands(&info.validators));
+    match (class, info.question_of(class)) {
+        (Class::Member, _) if colluders <= ALL_VOUCH_THOUSANDTHS => usize::MAX,
+        // The lead that the count needs over all bands: for crashes, for the builder's choice of bands, and for luck.
+        (Class::Member, _) => (100 * info.validators.len() + 5000 * bands + 40_000)
+            .div_ceil(bands * 980_usize.saturating_sub(colluders).max(1)),
+        (Class::Other, Question::Member) => 32_000_usize.div_ceil((1000 - colluders).max(1)),
+        (Class::Other, Question::Custodian) => 0,
+    }
+}
+
+impl Ring {
+    /// The ring of `group` in the slot of `info`, where an `arc` of so many vouch to each listener.
+    pub fn new(info: &SlotInfo, group: &[Validator], arc: usize) -> Self {
+        let mut order = if arc == 0 { Vec::new() } else { group.to_vec() };
+        order.sort_by_cached_key(|peer| {
+            digest("larkspur ring v1", &[&info.randomness, &peer.0.to_le_bytes()])
+        });
+        Self { arc: arc.min(order.len()), order }
+    }
+
+    /// Those who vouch to `listener`.
+    pub fn vouchers(&self, listener: Validator) -> impl Iterator<Item = Validator> {
+        (0..self.arc).map(move |step| self.order[(listener.0 as usize + step) % self.order.len()])
+    }
+
+    /// Those of `listeners` to whom `voucher` vouches.
+    pub fn listeners(
+        &self,
+        voucher: Validator,
+        listeners: impl Iterator<Item = Validator>,
+    ) -> Vec<Validator> {
+        let Some(place) = self.order.iter().position(|&peer| peer == voucher) else {
+            return Vec::new();
+        };
+        let size = self.order.len();
+        let step = |listener: Validator| (place + size - listener.0 as usize % size) % size;
+        listeners.filter(|&listener| listener != voucher && step(listener) < self.arc).collect()
+    }
+}
