@@ -13,7 +13,8 @@ use larkspur_wire::Time;
 
 use crate::node::context::Estimate;
 use crate::tuning::roll_call::{
-    ANSWERED_SHARE, EBB, EBB_SHARE, OTHERS_POLL_BEFORE, YESES_TAKE, honest_make_a_count,
+    ANSWERED_SHARE, EBB, EBB_SHARE, OTHERS_POLL_BEFORE, SUPPLY_ERROR, YESES_TAKE,
+    honest_make_a_count,
 };
 
 /// The batches of one count.
@@ -68,7 +69,10 @@ impl Ahead {
             Class::Member => estimate.is_crowded && now < self.out_at,
             Class::Other => now + OTHERS_POLL_BEFORE < self.out_at,
         };
-        if let Some(supply) = estimate.supply.filter(|&supply| supply != self.supply) {
+        // A poll that is sent for a reading which proves too low cannot be taken back.
+        let is_early = |&supply: &f64| now + YESES_TAKE < self.out_at && supply > self.colluders;
+        let hoped = estimate.supply.filter(is_early).map(|supply| supply + SUPPLY_ERROR);
+        if let Some(supply) = hoped.or(estimate.supply).filter(|&supply| supply != self.supply) {
             self.supply = supply;
             self.first_batch = self.forecast(count);
         }
