@@ -1,5 +1,6 @@
 //! Spreading the data: greetings, distributing, relaying and repair.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::ms;
@@ -40,6 +41,11 @@ pub const PAGE_SLACK: Duration = ms(900);
 pub const FRONT_MATES_MAX: usize = 96;
 /// How long after it has enough chunks a node still relays new ones, for mates that lost some.
 pub const RELAY_LINGER: Duration = ms(40);
+/// How many chunks beyond enough end that sooner. It is what comes in that time if only a third are honest.
+pub const RELAY_SURPLUS: usize = 12;
+/// The range from which a relay secretly draws the factor of each [wait](super::stream::ROUND_WAIT). A colluding
+/// distributor knows every custodian's round, and could time its copies so that fixed waits all ended together.
+pub const WAIT_FACTORS: Range<f32> = 0.4..1.8;
 /// How long a strand is given to arrive before it counts against the supply.
 pub const SUPPLY_LAG: Duration = ms(300);
 /// The fewest strands from which the supply is judged.

@@ -4,13 +4,17 @@
 //! and nobody has to guess a time-out. Members are served before other nodes, and within each class
 //! low lots before high ones.
 //!
+//! Colluders can claim a cell from every custodian that owes them one, but an honest asker needs only the first that
+//! works. So the other nodes' requests go by their *rank* before their lot: how many of this node's working mates the
+//! asker turns to before it. Colluders who relay can blur the ranks, which leaves about the order of the lots.
+//!
 //! A cell beyond the asker's [quota](crate::node::quota) is an *extra*. Honest nodes need a few when they
 //! lose answers or know few custodians, and very many when a band is dead and they must rebuild
 //! samples from rows. An asker cannot prove that need. But a dead band affects most nodes, this one
 //! included, so a custodian serves only a few extras unless it has had to rebuild a sample from a
 //! row itself.
 //!
-//! Invariant: what an asker is owed is served before any extra, and is never dropped for lack of room.
+//! Invariant: what an asker is owed is served before all but a few extras, and is never dropped for lack of room.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -22,16 +26,34 @@ use rustc_hash::FxHashMap;
 use crate::endpoint::Env;
 use crate::machine::Dropped;
 use crate::node::context::{Addressed, SlotContext};
-use crate::node::quota::samples_in_band;
-use crate::tuning::sampling::{EXTRAS_HELD_MAX, EXTRAS_SERVED, ROWS_MAX};
+use crate::node::quota::{lot, samples_in_band};
+use crate::tuning::sampling::{
+    EXTRAS_HELD_MAX, EXTRAS_PROMOTED, EXTRAS_SERVED, RANK_MAX, ROWS_MAX,
+};
 
 /// A request for one cell that is being held. The least is served first.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct CellRequest {
     is_outside_committee: bool,
+    rank: u8,
     lot: u16,
     asker: Validator,
     position: Position,
+    /// What orders this node among the custodians, for this asker.
+    order: u64,
+}
+
+impl CellRequest {
+    /// The same request, with its rank among these `working` mates.
+    fn ranked(self, slot: &SlotContext, working: &[Validator]) -> Self {
+        let band = Band::of_line(&slot.context, LineId::Column(self.position.column));
+        let is_earlier = |&&mate: &&Validator| {
+            slot.custodians.all(band).binary_search(&mate).is_ok()
+                && slot.custodians.rank(mate, lot(&slot.info, self.asker, mate).into()) < self.order
+        };
+        let most = if self.is_outside_committee { RANK_MAX } else { 0 };
+        Self { rank: working.iter().filter(is_earlier).take(most).count() as u8, ..self }
+    }
 }
 
 /// Holds other nodes' requests for cells, and answers them once this node has its columns.
@@ -45,6 +67,9 @@ pub(in crate::node) struct SampleServer {
     owed: BTreeSet<CellRequest>,
     extras: BTreeSet<CellRequest>,
     extras_served: usize,
+    extras_promoted: usize,
+    /// The mates that were seen to work, once this node has rebuilt its columns.
+    working: Vec<Validator>,
     /// Whether this node has itself found a band dead or late.
     has_needed_rows: bool,
     /// The cells that each asker has asked for, of each band.
@@ -55,6 +80,13 @@ impl SampleServer {
     /// Supplies this node's columns, which have passed. From then on requests are answered.
     pub fn set_columns(&mut self, columns: &[Arc<Line>]) {
         self.columns = columns.to_vec();
+    }
+
+    /// Supplies the mates that were seen to work, and ranks the requests that are held.
+    pub fn set_working(&mut self, slot: &SlotContext, working: Vec<Validator>) {
+        let held = std::mem::take(&mut self.owed).into_iter();
+        self.owed = held.map(|request| request.ranked(slot, &working)).collect();
+        self.working = working;
     }
 
     /// Lifts the limit on extras, because this node has had to rebuild a sample from its row.
@@ -84,8 +116,8 @@ impl SampleServer {
         {
             return Err(Dropped::Misdirected);
         }
-        let honest_max =
-            samples_in_band(&network, &slot.context) + ROWS_MAX * usize::from(band.width);
+        let samples = samples_in_band(&network, &slot.context);
+        let honest_max = samples + ROWS_MAX * usize::from(band.width);
         let asked = self.cells_asked.entry((asker, band.index)).or_default();
         if usize::from(*asked) + columns.len() > honest_max {
             return Err(Dropped::OverBudget);
@@ -93,18 +125,29 @@ impl SampleServer {
         let quota = slot.quota(env, band, asker);
         let is_member = slot.info.in_committee(asker);
         for (column, earlier) in columns.zip(usize::from(*asked)..) {
+            let request = CellRequest {
+                is_outside_committee: !is_member,
+                rank: 0,
+                lot: quota.lot,
+                asker,
+                position: Position { column: Column(column), ..first },
+                order: slot.custodians.rank(env.me().validator, quota.lot.into()),
+            };
+            let is_sample = count == 1 && earlier < samples;
+            let is_ranked = is_sample || earlier < quota.cells();
+            let request = if is_ranked { request.ranked(slot, &self.working) } else { request };
+            // Too few of those that owe this asker a sample have worked.
+            let is_unlucky = is_sample && !self.working.is_empty() && request.rank < 2;
             let queue = match earlier < quota.cells() {
                 true if is_member && earlier == 0 => &mut self.urgent,
                 true => &mut self.owed,
+                false if is_unlucky && self.extras_promoted < EXTRAS_PROMOTED => {
+                    self.extras_promoted += 1;
+                    &mut self.owed
+                }
                 false => &mut self.extras,
             };
-            let position = Position { column: Column(column), ..first };
-            queue.insert(CellRequest {
-                is_outside_committee: !is_member,
-                lot: quota.lot,
-                asker,
-                position,
-            });
+            queue.insert(request);
         }
         *asked = asked.saturating_add(count.into());
         let is_full = self.extras.len() > EXTRAS_HELD_MAX;

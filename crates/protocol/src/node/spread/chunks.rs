@@ -77,6 +77,11 @@ impl LaneChunks {
         self.needed
     }
 
+    /// How many more chunks it has than decode the lane.
+    pub fn surplus(&self) -> usize {
+        self.needed.map_or(0, |needed| self.chunks.len().saturating_sub(needed))
+    }
+
     /// When there were enough chunks to decode the lane.
     pub fn completed_at(&self) -> Option<Time> {
         self.chunks.get(self.needed? - 1).map(|(at, _)| *at)

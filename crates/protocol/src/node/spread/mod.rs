@@ -241,6 +241,11 @@ impl Spread {
         self.supply.supply()
     }
 
+    /// See [`Mates::working`].
+    pub fn working_mates(&self) -> Vec<Validator> {
+        self.mates.working()
+    }
+
     /// The oldest milestone that has not been handed over yet.
     pub fn next_milestone(&mut self) -> Option<Milestone> {
         self.milestones.pop_front()
@@ -376,7 +381,7 @@ impl Spread {
     }
 
     /// Queues a new chunk that `from` asks this node to relay, if an honest distributor might have.
-    fn take_on(&mut self, env: &Env, slot: &SlotContext, from: Validator, chunk: ChunkId) {
+    fn take_on(&mut self, env: &mut Env, slot: &SlotContext, from: Validator, chunk: ChunkId) {
         let round = match from == slot.info.builder.validator || from == env.me().validator {
             true => Some(0),
             false => order::seat(env, slot, from)
@@ -384,7 +389,7 @@ impl Spread {
         };
         let is_kept = self.store.of(chunk.0).is_some_and(|held| held.get(chunk.1).is_some());
         if let Some(round) = round.filter(|&round| is_kept && round < ROUNDS_ACCEPTED) {
-            self.relay.enqueue(env.now(), chunk, round);
+            self.relay.enqueue(env, chunk, round);
         }
     }
 

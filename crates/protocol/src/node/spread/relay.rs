@@ -16,7 +16,7 @@
 //!
 //! Members' streams can starve the back for good, and each copy for the front delays them. So where there are
 //! streams, a mate's place in the front is *credit*: a few pieces to begin with, and a few more for each that it brings.
-//! While streams are being served, a piece also waits in proportion to its round. That gives the copy from an
+//! While streams are being served, a piece also waits for a random time, in proportion to its round. That gives the copy from an
 //! earlier round time to cancel it, even if the distributor has made all its rounds at once.
 //!
 //! Invariant: a node relays a chunk once at most, and only a chunk that it has verified.
@@ -24,13 +24,14 @@
 use std::collections::BTreeMap;
 
 use larkspur_wire::{Hop, Message, ROUNDS_ACCEPTED, Time, Validator};
+use rand::RngExt;
 use rustc_hash::FxHashMap;
 
 use super::chunks::{Chunk, ChunkId, ChunkStore, LaneChunks};
 use super::mates::{Mates, RelayOrder};
 use crate::endpoint::Env;
 use crate::node::context::Addressed;
-use crate::tuning::spread::RELAY_LINGER;
+use crate::tuning::spread::{RELAY_LINGER, RELAY_SURPLUS, WAIT_FACTORS};
 use crate::tuning::stream::{CONTENDED_FOR, FIRST_RELAYS, RELAYS_EARNED, ROUND_WAIT};
 
 /// A message, and the mates that are still to get it, next last.
@@ -46,7 +47,7 @@ pub(super) struct Relay {
     /// Chunks that have not been begun. Cancelled ones stay until their turn.
     queue: BTreeMap<Turn, ChunkId>,
     taken_on: u32,
-    /// The chunks in `queue` that have not been cancelled, each with the time at which it came.
+    /// The chunks in `queue` that have not been cancelled, each with the end of its wait for an earlier round.
     wanted: FxHashMap<ChunkId, Time>,
     /// The chunk that is going to the front of its [`RelayOrder`].
     front: Option<Fanout>,
@@ -99,9 +100,10 @@ impl Relay {
     }
 
     /// Takes on a chunk that has just been stored, from this `round` of its distributor.
-    pub fn enqueue(&mut self, now: Time, id: ChunkId, round: usize) {
+    pub fn enqueue(&mut self, env: &mut Env, id: ChunkId, round: usize) {
         debug_assert!(round < ROUNDS_ACCEPTED, "no honest distributor makes so many rounds");
-        self.wanted.insert(id, now);
+        let factor = if self.has_streams { env.rng.random_range(WAIT_FACTORS) } else { 0.0 };
+        self.wanted.insert(id, env.now() + ROUND_WAIT.mul_f32(factor * round as f32));
         self.queue.insert((round, self.taken_on), id);
         self.taken_on += 1;
     }
@@ -127,8 +129,10 @@ impl Relay {
             let (turn, id @ (lane, index)) = self.pop_due(env.now())?;
             // Shortly after this node has enough chunks of a lane, its mates have too, because they
             // are sent the same ones. From then on it relays no more of that lane.
-            let is_needed =
-                |it: &&LaneChunks| it.completed_at().is_none_or(|at| env.now() < at + RELAY_LINGER);
+            let is_needed = |held: &&LaneChunks| {
+                held.surplus() <= RELAY_SURPLUS
+                    && held.completed_at().is_none_or(|at| env.now() < at + RELAY_LINGER)
+            };
             let chunk = store.of(lane).filter(is_needed).and_then(|held| held.get(index));
             if let (Some(_), Some(chunk)) = (self.wanted.remove(&id), chunk) {
                 self.begin(turn, chunk, mates.relay_order(env, lane));
@@ -149,11 +153,9 @@ impl Relay {
     /// Takes the first chunk from the queue that need not wait for an earlier round's copy.
     fn pop_due(&mut self, now: Time) -> Option<(Turn, ChunkId)> {
         let is_contended = self.is_contended(now);
-        let waits = |round: usize, id: &ChunkId| {
-            let is_early = |&came: &Time| now < came + ROUND_WAIT * round as u32;
-            is_contended && self.wanted.get(id).is_some_and(is_early)
-        };
-        self.queue.extract_if(.., |&(round, _), id| !waits(round, id)).next()
+        let waits =
+            |id: &ChunkId| is_contended && self.wanted.get(id).is_some_and(|&end| now < end);
+        self.queue.extract_if(.., |_, id| !waits(id)).next()
     }
 
     fn begin(
