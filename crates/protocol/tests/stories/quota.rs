@@ -3,7 +3,7 @@
 use larkspur_grid::{Position, Row};
 use larkspur_protocol::EventKind;
 use larkspur_protocol::quota::Quota;
-use larkspur_protocol::tuning::sampling::{ASKING_OTHERS, EXTRAS_SERVED, ROWS_MAX};
+use larkspur_protocol::tuning::sampling::{ASKING_OTHERS, EXTRAS_SERVED, RANK_MAX, ROWS_MAX};
 use larkspur_wire::{ASK_CELLS_MAX, Band, Message, Validator};
 
 use crate::support::{Fixtures, Population, TestNet, Who, blob, ms};
@@ -20,6 +20,11 @@ struct Custodian {
 impl Custodian {
     /// The custodian at the start of slot 0, with its columns and all but some `missing` samples.
     fn new(missing: usize) -> Self {
+        Self::fed_by(0, missing)
+    }
+
+    /// The same, if its first so many `mates` have brought its pieces. With none, the builder has.
+    fn fed_by(mates: usize, missing: usize) -> Self {
         let mut net = TestNet::new(Population::new(NODES));
         let committee = net.population.committee(0);
         let who = net.population.nodes().find(|it| !committee.contains(it)).unwrap();
@@ -27,7 +32,9 @@ impl Custodian {
         let fixtures = Fixtures::new(&net.population, 0, &blob(0));
         net.start_node(who, |_| true);
         net.begin(0);
-        fixtures.manifest().chain(fixtures.columns(band)).for_each(|it| net.say(NODES, who, it));
+        let mut mates = net.population.mates(who, 0).into_iter().take(mates).cycle();
+        fixtures.manifest().for_each(|page| net.say(NODES, who, page));
+        fixtures.columns(band).for_each(|piece| net.say(mates.next().unwrap_or(NODES), who, piece));
         net.run_for(ms(10));
         let drawn = net.hosts[who].events.iter().find_map(|it| match &it.kind {
             EventKind::SamplesDrawn(_, drawn) => Some(drawn.clone()),
@@ -69,6 +76,18 @@ impl Custodian {
                 Message::Ask { slot: 0, position, count: ASK_CELLS_MAX as u8 },
             );
         }
+    }
+
+    /// Has `asker` ask for one sample.
+    fn ask_sample(&mut self, asker: Who) {
+        let position = self.band.lines().next().unwrap().position(0);
+        self.net.say(asker, self.who, Message::Ask { slot: 0, position, count: 1 });
+    }
+
+    /// How many of its first so many `mates` `asker` turns to before this custodian.
+    fn rank(&self, asker: Who, mates: usize) -> usize {
+        let mates = self.net.population.mates(self.who, 0).into_iter().take(mates);
+        mates.filter(|&mate| self.quota_of(asker, mate).lot < self.quota(asker).lot).count()
     }
 
     /// The cells that `asker` has been sent since this was last asked.
@@ -121,4 +140,36 @@ fn a_custodian_serves_the_rows_of_other_nodes_once_it_has_needed_one_itself() {
     assert_eq!(served, owed + EXTRAS_SERVED);
     let (served, _, asked) = served_with(1);
     assert_eq!(served, asked);
+}
+
+#[test]
+fn askers_with_no_earlier_working_custodian_are_served_first() {
+    let mut custodian = Custodian::fed_by(12, 0);
+    let (members, others) = (custodian.askers(true), custodian.askers(false));
+    // This keeps the uplink busy while the others ask.
+    custodian.ask(&members, ROWS_MAX);
+    others.iter().for_each(|&asker| custodian.ask_sample(asker));
+    custodian.net.run_for(ms(1000));
+    let sent = custodian.net.sent.iter();
+    let ranks: Vec<_> = (sent.filter(|sent| matches!(sent.message(), Some(Message::Cells(_)))))
+        .map(|sent| custodian.net.population.at(sent.to).unwrap())
+        .filter(|&asker| others.contains(&asker) && custodian.quota(asker).samples > 0)
+        .map(|asker| custodian.rank(asker, 12).min(RANK_MAX))
+        .collect();
+    assert!(ranks.is_sorted() && ranks[0] == 0 && ranks.ends_with(&[RANK_MAX]), "{ranks:?}");
+}
+
+#[test]
+fn an_asker_whose_servers_are_all_idle_gets_its_sample_though_the_extras_are_spent() {
+    let mut custodian = Custodian::fed_by(3, 0);
+    custodian.ask(&custodian.askers(true), ROWS_MAX);
+    custodian.net.run_for(ms(500));
+    let mut unowed = custodian.askers(false);
+    unowed.retain(|&asker| custodian.quota(asker).samples == 0);
+    for (rank, cells) in [(0, 1), (2, 0)] {
+        let asker = *unowed.iter().find(|&&asker| custodian.rank(asker, 3) == rank).unwrap();
+        custodian.ask_sample(asker);
+        custodian.net.run_for(ms(10));
+        assert_eq!(custodian.served(asker), cells, "at rank {rank}");
+    }
 }

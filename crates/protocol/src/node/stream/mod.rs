@@ -150,6 +150,11 @@ impl Streams {
         self.member.as_ref().is_some_and(|member| member.is_crowded())
     }
 
+    /// Notes what `share` of those whom this node counts has said "yes".
+    pub fn set_yes_share(&mut self, share: f64) {
+        self.start.yes_share = share;
+    }
+
     /// Takes a message of the streams.
     pub fn receive(
         &mut self,

@@ -16,7 +16,7 @@ use std::time::Duration;
 use larkspur_verdict::{Class, DOWN_MAX, reach};
 use larkspur_wire::{Network, ValidatorSet};
 
-use crate::tuning::roll_call::honest_make_a_count;
+use crate::tuning::roll_call::{YESES_AWAITED, honest_make_a_count};
 use crate::tuning::stream::{
     COUNT_MARGIN, STARTS_AT_LATEST, STARTS_BY, STARTS_WHEN_CROWDED, SUPPLY_SETTLED,
 };
@@ -32,6 +32,8 @@ pub(super) struct Start {
     colluders: f64,
     /// Whether the yeses of the validators that are honest and up make a count by themselves.
     honest_make_a_count: bool,
+    /// The share of those whom this member counts that has said "yes".
+    pub yes_share: f64,
 }
 
 impl Start {
@@ -53,7 +55,7 @@ impl Start {
         // That is only the mean case, and a member whose count then fails has no time left to stream.
         let honest_make_a_count = reach(&premises, Class::Member, network.silence).counted
             && honest_make_a_count(&premises);
-        Self { colluders, honest_make_a_count }
+        Self { colluders, honest_make_a_count, yes_share: 0.0 }
     }
 
     /// Whether every honest member can count once any node has.
@@ -84,7 +86,9 @@ impl Start {
         let latest =
             if is_crowded && !is_hopeless { STARTS_WHEN_CROWDED } else { STARTS_AT_LATEST };
         age >= latest
-            || self.may_be_early(is_crowded) && (self.is_poor(age, supply) || age >= STARTS_BY)
+            || self.may_be_early(is_crowded)
+                && (self.is_poor(age, supply)
+                    || age >= STARTS_BY + YESES_AWAITED.mul_f64(self.yes_share))
     }
 }
 
@@ -106,6 +110,14 @@ mod tests {
             [true, false, false]
         );
         assert!(!waits(0.36, 10_000), "its count has too little margin to wait for");
+    }
+
+    #[test]
+    fn yeses_put_the_start_off_a_little_unless_the_supply_is_poor() {
+        let start = Start { yes_share: 0.5, ..Start::new(&Network::full_size([0; 32]), 10_000) };
+        assert!(!start.is_due(STARTS_BY, Some(1.0), false));
+        assert!(start.is_due(STARTS_BY, Some(0.8), false));
+        assert!(start.is_due(STARTS_BY + YESES_AWAITED / 2, Some(1.0), false));
     }
 
     #[test]
