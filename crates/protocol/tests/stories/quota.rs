@@ -144,7 +144,7 @@ fn a_custodian_serves_the_rows_of_other_nodes_once_it_has_needed_one_itself() {
 
 #[test]
 fn askers_with_no_earlier_working_custodian_are_served_first() {
-    let mut custodian = Custodian::fed_by(12, 0);
+    let mut custodian = Custodian::fed_by(6, 0);
     let (members, others) = (custodian.askers(true), custodian.askers(false));
     // This keeps the uplink busy while the others ask.
     custodian.ask(&members, ROWS_MAX);
@@ -154,7 +154,7 @@ fn askers_with_no_earlier_working_custodian_are_served_first() {
     let ranks: Vec<_> = (sent.filter(|sent| matches!(sent.message(), Some(Message::Cells(_)))))
         .map(|sent| custodian.net.population.at(sent.to).unwrap())
         .filter(|&asker| others.contains(&asker) && custodian.quota(asker).samples > 0)
-        .map(|asker| custodian.rank(asker, 12).min(RANK_MAX))
+        .map(|asker| custodian.rank(asker, 6).min(RANK_MAX))
         .collect();
     assert!(ranks.is_sorted() && ranks[0] == 0 && ranks.ends_with(&[RANK_MAX]), "{ranks:?}");
 }
