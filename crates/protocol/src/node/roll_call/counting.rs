@@ -104,7 +104,7 @@ impl Counting {
             gap: schedule.poll_gap,
             hasty_gap: schedule.hasty_poll_gap.unwrap_or(schedule.poll_gap),
             ahead: schedule.polls_ahead.then(|| Ahead::new(&premises, class, &count)),
-            repeats: poll_repeats(env.network().silence),
+            repeats: poll_repeats(slot.network.silence),
             samples_first: schedule.samples_first,
             awaits_samples: false,
             repeating: VecDeque::new(),
