@@ -106,26 +106,48 @@ fn following_ends_only_if_all_refuse() {
     assert!(!first(always(429, "")).unwrap_err().is_final());
 }
 
-#[test]
-fn a_forged_proof_is_passed_over() {
-    let vectors: Value =
-        serde_json::from_str(include_str!("../../../spec/vectors/proof.json")).unwrap();
-    let (base, commitment) = (&vectors["base"], vectors["cases"][0]["output"].as_str().unwrap());
+/// What the base of a file of vectors trusts.
+fn trusted(base: &Value) -> Trusted {
     let hash = |name| from_value::<Hex<32>>(base[name].clone()).ok().map(|Hex(bytes)| bytes);
     let validators: ValidatorSetJson = from_value(base["validators"].clone()).unwrap();
-    let trusted = Trusted {
+    Trusted {
         chain: hash("chain").unwrap(),
         validators: validators.try_into().unwrap(),
         randomness: hash("randomness").unwrap(),
         header: hash("header_id").map(HeaderId),
         committee: from_value(base["committee"].clone()).unwrap(),
         quorum: from_value(base["quorum"].clone()).unwrap(),
-    };
-    let (commitment, mut forged) = (commitment.parse().unwrap(), base["proof"].clone());
-    forged["votes"] = json!([]);
+    }
+}
 
-    let forger = Gateways::new(always(200, forged.to_string()));
-    assert!(matches!(forger.verify(&commitment, &trusted), Err(ClientError::Unproven(_))));
-    let both = forger.or(always(200, base["proof"].to_string()));
+/// A gateway that serves the proof in `base` without its votes.
+fn forger(base: &Value) -> Gateways {
+    let mut forged = base["proof"].clone();
+    forged["votes"] = json!([]);
+    Gateways::new(always(200, forged.to_string()))
+}
+
+#[test]
+fn a_forged_proof_is_passed_over() {
+    let vectors: Value = include_str!("../../../spec/vectors/proof.json").parse().unwrap();
+    let (base, commitment) = (&vectors["base"], vectors["cases"][0]["output"].as_str().unwrap());
+    let (commitment, trusted) = (commitment.parse().unwrap(), trusted(base));
+    assert!(matches!(forger(base).verify(&commitment, &trusted), Err(ClientError::Unproven(_))));
+    let both = forger(base).or(always(200, base["proof"].to_string()));
     assert_eq!(both.verify(&commitment, &trusted).unwrap().commitment, commitment);
+}
+
+#[test]
+fn a_forged_listing_is_passed_over() {
+    let vectors: Value = include_str!("../../../spec/vectors/listing.json").parse().unwrap();
+    let base = &vectors["base"];
+    let (namespace, slot) =
+        (from_value(base["namespace"].clone()).unwrap(), base["slot"].as_u64().unwrap());
+    let verify = |gateways: Gateways| gateways.verify_listing(namespace, slot, &trusted(base));
+    assert!(matches!(verify(forger(base)), Err(ClientError::Unproven(_))));
+    let listed = verify(forger(base).or(always(200, base["proof"].to_string()))).unwrap();
+    assert_eq!(
+        Value::from_iter(listed.iter().map(Commitment::to_string)),
+        vectors["cases"][0]["output"]
+    );
 }
