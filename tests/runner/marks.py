@@ -8,8 +8,8 @@ A scenario that breaks an assumption of one mode is no bug there. It must fail i
 
     # must fail in MODE: TEXT
 
-A TEXT between two slashes is a regular expression, which must match whole lines. Use one for a figure that any change of
-the protocol may move.
+A TEXT between two slashes is a regular expression, which must match whole lines. Use one for a figure that any change
+of the protocol may move.
 """
 
 import re
