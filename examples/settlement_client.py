@@ -25,7 +25,7 @@ class Settlement:
             threading.Thread(target=self.keep_told, args=[node, node in gateways], daemon=True).start()
 
     def name_term(self, first_slot: int, expiry_unix_s: int, validators: list[dict[str, Any]]) -> Any:
-        """Gives the next term's ID and signers. One that could make no certificate is refused, and not named."""
+        """Gives the next term's ID and signers. One that could make no certificate is void, and has neither."""
         term = {
             "term": str(len(self.terms)),
             "first_slot": str(first_slot),

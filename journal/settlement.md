@@ -23,7 +23,7 @@ This entry has the answers, and the design around [the contract](settlement-cont
 
 **One departure on halts.** The check had a term go on signing until its handover succeeds. Every signer would then have to learn whether that has happened, and they could disagree. Here the chain alone says which term
 has a slot. Little is lost, since a term that cannot sign a handover cannot sign a root either, unless colluders choose so. The later terms sign meanwhile, so a late handover releases all their certificates, and a new contract has a live term to begin from.
-A term whose keys have no quorum is refused, because a handover to it would end the contract.
+A term whose keys have no quorum is void, because a handover to it would end the contract. To refuse such a term [ended it too](bugs/settlement-1.md).
 
 **No guardian.** The peers' bridges have a key that can replace the verifier, and so can forge. Here a halt that outlasts the expiry takes a new deployment. A rollup points to that with the upgrade key that it already has.
 

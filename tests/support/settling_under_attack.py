@@ -8,7 +8,7 @@ from typing import Any
 import by_hand
 from evm import each_byte_changed
 from fleet import Fleet
-from harness import call, check, keccak256, output, wait_for
+from harness import call, check, keccak256, output, start, wait_for
 from settlement_client import Settlement
 from settling import DEADLINE_MS, SLOT_MS, Operator
 from upsets import next_announcement, start_of
@@ -86,8 +86,10 @@ class Story(Operator):
         check(drawn["signers"] == ["0", "1", "2", "3"], "a rogue key makes no signer")
         node, term = self.fleet.nodes[1], self.client.terms[0]
         rich = term | {"validators": [*self.validators[:-1], rogue | {"stake": "20"}]}
+        void = self.fleet.builder.ask("/chain/v1/terms", rich)
+        check(void == (200, {"id": None, "signers": []}), "its stake counts as silent")
         statuses = [node.ask("/chain/v1/terms", named)[0] for named in (term, rich, term | {"first_slot": "999"})]
-        check(statuses == [200, 400, 409], "its stake counts as silent, and a term can be repeated but not changed")
+        check(statuses == [200, 409, 409], "a term can be repeated, but not changed")
         self.deploy("--term", 0, "--term-id", drawn["id"])
 
     def give(self, blob: bytes) -> Any:
@@ -137,9 +139,21 @@ class Story(Operator):
         refusals = [self.refusal_of(certificate, other) for certificate in (genuine, moved)]
         check(refusals == ["unknown_term", "wrong_signature"], "a chain with the same signers takes no replay")
 
-        check(self.relay(proof["commitment"]).returncode == 0 and self.verifies(proof), "the true listing is verified")
+        self.race(proof["commitment"])
+        check(self.verifies(proof), "the true listing is verified")
         changed = [proof | {field: text} for field in ("digest", "proof") for text in each_byte_changed(proof[field])]
         check(not any(map(self.verifies, changed)), "but not with any byte changed")
+
+    def race(self, commitment: str) -> None:
+        """A transaction that is waiting may never be mined, so a second relay must not count on it."""
+        self.evm.rpc("evm_setAutomine", False)
+        relays, command = [], ["settlement", "relay", commitment, "--contract", self.contract]
+        for account in (0, 1):
+            relays.append(start("racer", *command, *self.ends(account)))
+            wait_for("a relay sends the root", lambda: self.evm.rpc("txpool_status")["pending"] == hex(len(relays)))
+        self.evm.rpc("evm_mine")
+        self.evm.rpc("evm_setAutomine", True)
+        check([relay.wait() for relay in relays] == [0, 0], "both end well, though one block has both transactions")
 
     def halt_and_return(self) -> None:
         silent, small = self.fleet.nodes[1], self.fleet.nodes[3]

@@ -231,6 +231,7 @@ impl<'a> Relay<'a> {
         match relayed {
             Ok(()) | Err(RelayError::Gateway(Unserved::NotYet(_))) => Ok(false),
             Err(RelayError::Gateway(Unserved::Never(_))) => Ok(true),
+            Err(RelayError::Refused(_, Refusal::Taken)) => Ok(false),
             Err(RelayError::Refused(_, refusal)) => {
                 (self.report)(item, Err(refusal));
                 Ok(true)

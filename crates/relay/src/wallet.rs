@@ -125,8 +125,9 @@ impl Wallet {
         };
         // The nonce comes first. If a twin's transaction is mined meanwhile, either the estimate or the nonce fails.
         let nonce = self.next_nonce().await?;
-        let call = json!([{ "from": self.address(), "to": to, "data": Data(data.clone()) }]);
-        let gas = ask("eth_estimateGas", call).await?;
+        let call = json!({ "from": self.address(), "to": to, "data": Data(data.clone()) });
+        // Some nodes would otherwise count transactions that are waiting, and may never be mined.
+        let gas = ask("eth_estimateGas", json!([call, "latest"])).await?;
         let Quantity(base) = self.ethereum.latest_block().await?.base_fee_per_gas;
         if base > self.fee_max {
             return Err(EthereumError::TooDear);

@@ -2,7 +2,7 @@
 //!
 //! Nothing here is on disk. After a restart the chain names the terms again.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::pacing::in_lull;
-use crate::roster::{Roster, TermJson, Undrawable};
+use crate::roster::{Roster, TermJson};
 use crate::share::{Intake, Share, Tally, Topic};
 
 /// The most terms that are kept, at up to 50 kB each. Beyond that the oldest goes, though it has not expired.
@@ -24,9 +24,9 @@ const SHARES_AT_ONCE: usize = 32;
 /// Why a term was not taken.
 #[derive(Debug, thiserror::Error)]
 pub enum TermRefusal {
-    /// It has no signers.
+    /// Its validators are no set.
     #[error(transparent)]
-    Undrawable(#[from] Undrawable),
+    Validators(#[from] larkspur_wire::Contradiction),
     /// It differs from the term with this number, or is out of order with it.
     #[error("it contradicts term {0}, and terms are final")]
     Contradiction(u64),
@@ -37,6 +37,8 @@ pub struct Desk {
     pub(crate) network: Network,
     pub(crate) state: NodeState,
     terms: watch::Sender<BTreeMap<u64, Arc<Roster>>>,
+    /// The numbers of the terms that are void.
+    void: Mutex<BTreeSet<u64>>,
     /// The shares that the chain has brought.
     pub(crate) pool: Mutex<BTreeMap<Topic, Tally>>,
     outbox: watch::Sender<Outbox>,
@@ -52,30 +54,56 @@ struct Outbox {
 impl Desk {
     /// The desk of a process that knows `state` of the chain.
     pub fn new(network: Network, state: NodeState) -> Arc<Self> {
-        let (terms, pool, outbox) = Default::default();
-        Arc::new(Self { network, state, terms, pool, outbox })
+        let (terms, void, pool, outbox) = Default::default();
+        Arc::new(Self { network, state, terms, void, pool, outbox })
     }
 
     /// Draws the signers of a term that the chain has named. To repeat one is harmless.
-    pub async fn name_term(&self, named: TermJson) -> Result<Arc<Roster>, TermRefusal> {
-        let chain = self.network.chain;
-        let roster = Arc::new(in_lull(&self.state, move || named.draw(chain)).await?);
-        let (new, mut rival) = (&roster.term, None);
-        self.terms.send_modify(|terms| {
-            let contradicts = |known: &&Arc<Roster>| match known.term.number == new.number {
-                true => **known != roster,
-                false => {
-                    known.term.number.cmp(&new.number) != known.term.first_slot.cmp(&new.first_slot)
-                }
-            };
-            rival = terms.values().find(contradicts).map(|known| known.term.number);
-            if rival.is_none() && terms.insert(new.number, roster.clone()).is_none() {
-                let (term, first_slot, signers) = (new.number, new.first_slot, new.count);
-                tracing::info!(term, first_slot, signers, "the chain has named a term");
+    ///
+    /// A term whose signers could make no certificate is *void*, and gives `None`. The term before it
+    /// keeps its slots, and hands over to the one after it.
+    pub async fn name_term(&self, named: TermJson) -> Result<Option<Arc<Roster>>, TermRefusal> {
+        let (chain, number) = (self.network.chain, named.term.0);
+        let first_slot = named.first_slot.0;
+        let roster = in_lull(&self.state, move || named.draw(chain)).await?.map(Arc::new);
+        // This lock also keeps two terms from being checked at once.
+        let mut void = self.void.lock();
+        let contradicts = |known: &Arc<Roster>| match known.term.number == number {
+            true => Some(known) != roster.as_ref(),
+            false => known.term.number.cmp(&number) != known.term.first_slot.cmp(&first_slot),
+        };
+        if let Some(rival) = self.rosters().into_iter().find(contradicts) {
+            return Err(TermRefusal::Contradiction(rival.term.number));
+        }
+        match &roster {
+            Some(_) if void.contains(&number) => return Err(TermRefusal::Contradiction(number)),
+            Some(roster) => {
+                self.terms.send_modify(|terms| _ = terms.insert(number, roster.clone()));
+                let signers = roster.term.count;
+                tracing::info!(term = number, first_slot, signers, "the chain has named a term");
             }
-        });
+            None => {
+                if void.insert(number) && void.len() > TERMS_MAX {
+                    void.pop_first();
+                }
+                tracing::warn!(term = number, "a term is void: too few have a signer's key");
+            }
+        }
+        drop(void);
         self.forget_the_old();
-        rival.map_or(Ok(roster), |number| Err(TermRefusal::Contradiction(number)))
+        Ok(roster)
+    }
+
+    /// Each term whose handover is due, with its successor. A term that this process has missed may
+    /// lie between two others, so every number between them must be known to be void.
+    pub(crate) fn handovers(&self) -> Vec<[Arc<Roster>; 2]> {
+        let latest = self.latest_decision().map(|decision| decision.info.slot);
+        let (rosters, void) = (self.rosters(), self.void.lock());
+        let is_due = |[roster, next]: &&[Arc<Roster>; 2]| {
+            latest >= Some(next.term.first_slot)
+                && (roster.term.number + 1..next.term.number).all(|number| void.contains(&number))
+        };
+        rosters.array_windows().filter(is_due).cloned().collect()
     }
 
     /// Verifies shares that the chain has brought, and keeps those that are new.

@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 
-use larkspur_settlement::{Hash, Refusal, Registration, Signature, Signers, Term, TermId};
+use larkspur_settlement::{Hash, Registration, Signature, Signers, Term, TermId};
 use larkspur_text::json::{Decimal, Hex};
 use larkspur_wire::{Contradiction, Identity, PublicKey, Validator, ValidatorSet};
 use serde::{Deserialize, Serialize};
@@ -57,15 +57,6 @@ impl From<Registration> for RegistrationJson {
     }
 }
 
-/// Why no signers can be drawn for a term.
-#[derive(Debug, thiserror::Error)]
-pub enum Undrawable {
-    #[error(transparent)]
-    Set(#[from] Contradiction),
-    #[error("validators with a valid signer's key have no more than five sixths of the weight")]
-    NoQuorum(#[from] Refusal),
-}
-
 /// A term with its signers.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Roster {
@@ -78,8 +69,8 @@ pub struct Roster {
 }
 
 impl TermJson {
-    /// Draws the term's signers on `chain`, which takes up to a second.
-    pub fn draw(&self, chain: Hash) -> Result<Roster, Undrawable> {
+    /// Draws the term's signers on `chain`, which takes up to a second. There are none if those with valid keys have no quorum.
+    pub fn draw(&self, chain: Hash) -> Result<Option<Roster>, Contradiction> {
         let (mut members, mut registered) = (Vec::new(), HashMap::new());
         for candidate in &self.validators {
             let validator = Validator(candidate.validator.0);
@@ -93,8 +84,10 @@ impl TermJson {
         let (number, first_slot) = (self.term.0, self.first_slot.0);
         let set = ValidatorSet::staked(first_slot, members)?;
         let registration = |validator| registered.get(&validator).copied();
-        let signers = Signers::draw(&chain, &set, &self.randomness.0, number, registration)?;
-        let term = signers.term(chain, number, first_slot, self.expiry_unix_s.0);
-        Ok(Roster { term, id: term.id(), signers })
+        let drawn = Signers::draw(&chain, &set, &self.randomness.0, number, registration);
+        Ok(drawn.ok().map(|signers| {
+            let term = signers.term(chain, number, first_slot, self.expiry_unix_s.0);
+            Roster { term, id: term.id(), signers }
+        }))
     }
 }

@@ -118,16 +118,11 @@ impl Signing {
         wait_for_lull(&desk.state).await;
         let (rosters, accepted) = (desk.rosters(), desk.accepted());
         self.forget_before(&rosters, accepted.last().map(|(oldest, _)| oldest.info.slot));
-        let latest = desk.latest_decision().map(|decision| decision.info.slot);
         // A handover needs no blob, or builders could hold it up by leaving slots empty.
-        for [roster, next] in rosters.array_windows() {
+        for [roster, next] in &desk.handovers() {
             let subject = Subject::Handover(next.term);
             let topic = Topic::of(roster, &subject);
-            if next.term.number - 1 == roster.term.number
-                && latest >= Some(next.term.first_slot)
-                && self.owes(roster, topic)
-                && self.may_attempt(topic)
-            {
+            if self.owes(roster, topic) && self.may_attempt(topic) {
                 self.sign(roster, subject).await;
                 return true;
             }

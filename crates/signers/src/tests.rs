@@ -157,11 +157,11 @@ async fn nothing_is_fetched_or_signed_before_a_deadline() {
 #[tokio::test(start_paused = true)]
 async fn a_handover_takes_no_blob_and_skips_no_term() {
     let mut node = Node::start(&FakeFolder::default()).await;
-    let last = node.desk.name_term(term(2, 20)).await.unwrap().term;
+    let last = node.desk.name_term(term(2, 20)).await.unwrap().unwrap().term;
     node.decide(21, None);
     node.desk.name_term(term(3, 22)).await.unwrap();
     assert_eq!(node.signs().await, []);
-    let next = node.desk.name_term(term(1, 10)).await.unwrap().term;
+    let next = node.desk.name_term(term(1, 10)).await.unwrap().unwrap().term;
     assert_eq!(node.signs().await, [next, last].map(Subject::Handover));
 }
 
@@ -233,13 +233,28 @@ async fn terms_are_final_ordered_and_able_to_sign() {
     let mut next = term(5, 20);
     next.validators[1].signer = next.validators[0].signer;
     next.validators[2].signer = None;
-    assert!(matches!(desk.name_term(next).await, Err(TermRefusal::Undrawable(_))));
+    assert_eq!(desk.name_term(next).await.unwrap(), None);
+    assert!(matches!(desk.name_term(term(5, 20)).await, Err(TermRefusal::Contradiction(5))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_term_before_a_void_one_stands_in_for_it() {
+    let mut node = Node::start(&FakeFolder::default()).await;
+    let mut keyless = term(1, 10);
+    keyless.validators[5..].iter_mut().for_each(|candidate| candidate.signer = None);
+    node.desk.name_term(keyless).await.unwrap();
+    let next = node.desk.name_term(term(2, 20)).await.unwrap().unwrap().term;
+    node.decide(15, Some(1));
+    node.hold(15, 1);
+    assert_eq!(node.signs().await, [root(15, 1)]);
+    node.decide(20, None);
+    assert_eq!(node.signs().await, [Subject::Handover(next)]);
 }
 
 #[tokio::test(start_paused = true)]
 async fn only_valid_shares_on_one_subject_add_up() {
     let desk = desk();
-    let roster = desk.name_term(term(0, 0)).await.unwrap();
+    let roster = desk.name_term(term(0, 0)).await.unwrap().unwrap();
     desk.state.clone().input(Time(0), &Input::Slot(testing::slot(1, Time(0)).into()));
     let share = |number: u8, subject| {
         let statement = Statement { term: roster.id, subject };

@@ -18,7 +18,7 @@ impl Service {
             self.await_announcement(slot).await;
             let first = self.slot(slot);
             let term = self.board.borrow().draft(&network, number, &first, slots);
-            if tokio::task::block_in_place(|| term.draw(network.chain)).is_ok() {
+            if let Ok(Some(_)) = tokio::task::block_in_place(|| term.draw(network.chain)) {
                 let json = serde_json::to_vec(&term).expect("a term is JSON");
                 self.board.send_modify(|board| board.post(TERM, &json));
                 (number, slot) = (number + 1, slot.saturating_add(slots.get()));

@@ -31,11 +31,12 @@ pub(super) fn routes(desk: Arc<Desk>) -> Router {
 async fn name_term(State(desk): State<Arc<Desk>>, body: Bytes) -> Result<Json<Value>, Problem> {
     let Object(named) = compute(body.len(), move || parse_json(&body)).await?;
     let roster = desk.name_term(named).await.map_err(|refusal| match refusal {
-        TermRefusal::Undrawable(_) => Problem::bad_request(refusal),
+        TermRefusal::Validators(_) => Problem::bad_request(refusal),
         TermRefusal::Contradiction(_) => Problem::new(StatusCode::CONFLICT, refusal),
     })?;
-    let signers = roster.signers.members().iter().map(|signer| Decimal(signer.validator.0));
-    Ok(Json(json!({ "id": Hex(roster.id.0), "signers": Vec::from_iter(signers) })))
+    let signers = roster.iter().flat_map(|roster| roster.signers.members());
+    let signers = Vec::from_iter(signers.map(|signer| Decimal(signer.validator.0)));
+    Ok(Json(json!({ "id": roster.map(|roster| Hex(roster.id.0)), "signers": signers })))
 }
 
 #[derive(Default, Deserialize)]

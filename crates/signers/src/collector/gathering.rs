@@ -69,16 +69,13 @@ impl Collector {
 
     /// What should get a certificate: the handovers that are due, and then the slots from the newest.
     fn topics(&self) -> Vec<(Topic, Arc<Roster>)> {
-        let latest = self.desk.latest_decision().map(|decision| decision.info.slot);
-        let rosters = self.desk.rosters();
-        let ended =
-            rosters.array_windows().filter(|[_, next]| latest >= Some(next.term.first_slot));
+        let ended = self.desk.handovers().into_iter();
         let slots = self
             .desk
             .accepted()
             .into_iter()
             .map(|(decision, roster)| (Some(decision.info.slot), roster));
-        let all = ended.map(|[roster, _]| (None, roster.clone())).chain(slots);
+        let all = ended.map(|[roster, _]| (None, roster)).chain(slots);
         all.map(|(slot, roster)| (Topic { term: roster.term.number, slot }, roster)).collect()
     }
 
