@@ -4,6 +4,7 @@ mod code;
 mod forgery;
 mod inclusion;
 mod lines;
+mod reference;
 mod seeding;
 
 use larkspur_grid::{Axis, Context, Grid, LineId, Side};
