@@ -134,6 +134,7 @@ impl<M: Machine + ?Sized + 'static> Runtime<M> {
         observer: &mut impl Observer,
         done: impl Fn(&M) -> bool,
     ) -> io::Result<()> {
+        assert!(!larkspur_grid::memo::is_installed(), "a real machine must check all bytes itself");
         let watch = StepWatch::new(|| transport.now());
         let mut turn = Turn { machine, transport, observer, watch };
         if let Some(OpenedLog { end: mut log, steady, wall }) = self.log.take() {

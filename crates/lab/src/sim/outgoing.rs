@@ -12,6 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::packet::Packet;
 use super::router::Router;
+use crate::sim::memo::Receipt;
 
 /// The outputs of some hosts, each host's in their order.
 pub(super) struct Outgoing {
@@ -65,7 +66,8 @@ impl Outgoing {
             }
             trace(host, at, hash(to, &sealed));
             if let Some(mut packet) = packet {
-                packet.receipt = seal.map(|seal| seal.receipt(&sealed)).unwrap_or_default();
+                packet.receipt =
+                    seal.map(|seal| Receipt::new(&seal.call(&sealed))).unwrap_or_default();
                 outbox.deliver(packet, &sealed);
             }
         }

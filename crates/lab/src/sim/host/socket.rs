@@ -5,9 +5,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use larkspur_grid::memo::Receipt;
 
 use crate::sim::calendar::prefetch;
+use crate::sim::memo::Receipt;
 use crate::timer_queue::NEVER;
 
 /// A datagram, with when it is through the downlink, where it claims to be from, and the receipt for its MAC.
