@@ -15,7 +15,7 @@
 //! against random linear combinations drawn after the commitment, and of the homomorphic
 //! fingerprints of Hendricks, Ganger and Reiter (PODC 2007).
 
-use crate::code::{self, SHARD_ALIGN_BYTES, Symbol, Task};
+use crate::code::{self, Pairs, SHARD_ALIGN_BYTES, Symbol, Task};
 use crate::geometry::{CELL_BYTES, Side};
 use crate::hash::{Domain, Hash};
 
@@ -34,10 +34,7 @@ pub type Fingerprint = Vec<u8>;
 
 /// The random pairs of vectors from which a grid's fingerprints are taken. They are 43 KiB or more, so they
 /// are not kept with each manifest.
-pub struct Challenge {
-    side: Side,
-    vectors: Vec<u8>,
-}
+pub struct Challenge(Pairs);
 
 impl Challenge {
     /// Draws the challenge of a grid from its `lines_root`, which also binds the context and the
@@ -45,19 +42,13 @@ impl Challenge {
     pub fn new(side: Side, lines_root: &Hash) -> Self {
         let mut vectors = vec![0; pairs(side) * Self::pair_bytes(side)];
         Domain::CHALLENGE.expand(lines_root, &mut vectors);
-        Self { side, vectors }
+        Self(Pairs::new(&vectors, side.half()))
     }
 
     /// The fingerprint of a column that starts with `cells`, and is zero from there to its middle.
     pub fn fingerprint(&self, cells: &[u8]) -> Fingerprint {
-        let mut fingerprint = vec![0; fingerprint_bytes(self.side)];
-        let pairs = self.vectors.chunks_exact(Self::pair_bytes(self.side));
-        for (bytes, pair) in fingerprint.as_chunks_mut().0.iter_mut().zip(pairs) {
-            let (across, down) = pair.split_at(CELL_BYTES);
-            let mut symbol = Symbol::default();
-            Task::Fold { cells, down, across, result: &mut symbol }.run();
-            *bytes = symbol.0.to_le_bytes();
-        }
+        let mut fingerprint = Vec::with_capacity(fingerprint_bytes(Side::MAX));
+        Task::Fold { cells, pairs: &self.0, results: &mut fingerprint }.run();
         fingerprint
     }
 

@@ -11,7 +11,7 @@ use std::sync::LazyLock;
 pub const ORDER: usize = 65_535;
 
 /// `u^2 + u`: the first byte for which that equation has no root among the bytes.
-const U_SQUARED_PLUS_U: u8 = 0x20;
+pub const U_SQUARED_PLUS_U: u8 = 0x20;
 
 /// Starts at one, and each element `b` has `b^2 + b` equal to the one before. In this basis the
 /// transform's factors are themselves evaluation points, and derivatives need no products.

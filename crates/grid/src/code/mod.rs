@@ -16,7 +16,7 @@ use std::ops::Range;
 pub use decoder::decode;
 pub(crate) use extender::Extender;
 pub(crate) use field::Symbol;
-pub(crate) use kernel::Task;
+pub(crate) use kernel::{Pairs, Task};
 use shards::Shards;
 
 /// The size of every shard is a multiple of this.

@@ -3,6 +3,7 @@
 //! Each loop is written once, over [`Lanes`], and compiled for each instruction set. The best one
 //! that the processor has is picked at run time, so one binary serves every machine.
 
+mod fold;
 #[cfg(all(target_arch = "aarch64", target_feature = "neon"))]
 mod neon;
 #[cfg(any(test, not(all(target_arch = "aarch64", target_feature = "neon"))))]
@@ -12,6 +13,7 @@ mod transform;
 mod x86;
 
 use super::field::Symbol;
+pub use fold::Pairs;
 use transform::Transform;
 
 /// The size of a [`Block`], of which every shard has a whole number.
@@ -25,24 +27,24 @@ trait Lanes: Copy {
     type Vector: Copy;
     /// A symbol, prepared to multiply many vectors.
     type Factor: Copy;
+    /// The same for a symbol whose high byte is zero, which takes half the work.
+    type ByteFactor: Copy;
+    /// Whether the registers hold two dozen vectors.
+    const IS_ROOMY: bool = false;
 
     fn load(self, block: &Block) -> Self::Vector;
     fn store(self, vector: Self::Vector, block: &mut Block);
     fn add(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
     fn factor(self, symbol: Symbol) -> Self::Factor;
     fn multiply(self, vector: Self::Vector, factor: Self::Factor) -> Self::Vector;
+    fn byte_factor(self, byte: u8) -> Self::ByteFactor;
+    fn scale(self, vector: Self::Vector, factor: Self::ByteFactor) -> Self::Vector;
 
     /// The sum of the products of corresponding symbols.
     #[inline(always)]
     fn dot(self, a: &[Block], b: &[Block]) -> Symbol {
-        symbols(a).zip(symbols(b)).fold(Symbol(0), |sum, (a, b)| sum ^ (a * b))
+        fold::dot(a, b)
     }
-}
-
-fn symbols(blocks: &[Block]) -> impl Iterator<Item = Symbol> {
-    blocks.iter().flat_map(|block| {
-        (0..32).map(|index| Symbol(u16::from_le_bytes([block[index], block[index + 32]])))
-    })
 }
 
 /// One call of an inner loop.
@@ -56,9 +58,8 @@ pub enum Task<'a> {
     Add { target: &'a mut [u8], source: &'a [u8] },
     /// `target = source * factor`.
     Scale { target: &'a mut [u8], source: &'a [u8], factor: Symbol },
-    /// Combines cells by `down` (little-endian, a symbol for each cell), and the symbols of the
-    /// outcome by those of the cell `across`.
-    Fold { cells: &'a [u8], down: &'a [u8], across: &'a [u8], result: &'a mut Symbol },
+    /// Appends `a M b` to `results` for each of the `pairs`, little-endian. Each of the `cells` is a row of `M`.
+    Fold { cells: &'a [u8], pairs: &'a Pairs, results: &'a mut Vec<u8> },
 }
 
 impl Task<'_> {
@@ -97,9 +98,10 @@ impl Task<'_> {
                     lanes.store(lanes.multiply(lanes.load(source), factor), target);
                 }
             }
-            Task::Fold { cells, down, across, result } => {
-                *result = fold(lanes, blocks(cells), down, blocks(across));
-            }
+            Task::Fold { cells, pairs, results } => match L::IS_ROOMY {
+                true => pairs.fold::<L, { fold::PLANE_BLOCKS }>(lanes, blocks(cells), results),
+                false => pairs.fold::<L, 1>(lanes, blocks(cells), results),
+            },
         }
     }
 }
@@ -112,40 +114,24 @@ fn blocks_mut(bytes: &mut [u8]) -> &mut [Block] {
     bytes.as_chunks_mut().0
 }
 
-#[inline(always)]
-fn fold<L: Lanes>(lanes: L, cells: &[Block], down: &[u8], across: &[Block]) -> Symbol {
-    const CELL_BLOCKS: usize = crate::CELL_BYTES / BLOCK_BYTES;
-    let mut combined = [[0; BLOCK_BYTES]; CELL_BLOCKS];
-    let mut sums = [lanes.load(&combined[0]); CELL_BLOCKS];
-    for (cell, &weight) in cells.as_chunks::<CELL_BLOCKS>().0.iter().zip(down.as_chunks().0) {
-        let factor = lanes.factor(Symbol(u16::from_le_bytes(weight)));
-        for (sum, block) in sums.iter_mut().zip(cell) {
-            *sum = lanes.add(*sum, lanes.multiply(lanes.load(block), factor));
-        }
-    }
-    for (sum, block) in sums.into_iter().zip(&mut combined) {
-        lanes.store(sum, block);
-    }
-    lanes.dot(&combined, across)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::hash::Domain;
 
     /// Runs every kind of task, each on what the one before left.
-    fn exercise(run: impl Fn(Task<'_>)) -> (Vec<u8>, Symbol) {
+    fn exercise(run: impl Fn(Task<'_>)) -> (Vec<u8>, Vec<u8>) {
         let mut source = vec![0; 16 * 512];
         Domain::CHALLENGE.expand(&[], &mut source);
-        let (mut shards, mut result) = (vec![0; source.len()], Symbol(0));
+        let (mut shards, mut results) = (vec![0; source.len()], Vec::new());
         run(Task::Scale { target: &mut shards, source: &source, factor: Symbol(0xbeef) });
         run(Task::Interpolate { shards: &mut shards, shard_bytes: 128, first_point: 0x1240 });
         run(Task::Add { target: &mut shards, source: &source });
         run(Task::Evaluate { shards: &mut shards, shard_bytes: 512, first_point: 0xfff0 });
-        let (across, down) = source.split_at(512);
-        run(Task::Fold { cells: &shards, down, across, result: &mut result });
-        (shards, result)
+        run(Task::Evaluate { shards: &mut shards, shard_bytes: 64, first_point: 256 });
+        let pairs = &Pairs::new(&source, 16);
+        run(Task::Fold { cells: &shards, pairs, results: &mut results });
+        (shards, results)
     }
 
     #[test]

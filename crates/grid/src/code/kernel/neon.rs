@@ -57,6 +57,7 @@ impl Lanes for Neon {
     type Vector = uint8x16x4_t;
     /// The nibble tables of each entry of the symbol's matrix, row by row.
     type Factor = [[uint8x16_t; 2]; 4];
+    type ByteFactor = [uint8x16_t; 2];
 
     #[inline(always)]
     fn load(self, block: &Block) -> Self::Vector {
@@ -79,6 +80,17 @@ impl Lanes for Neon {
     fn factor(self, symbol: Symbol) -> Self::Factor {
         let [[a, b], [c, d]] = symbol.matrix();
         [self.tables(a), self.tables(b), self.tables(c), self.tables(d)]
+    }
+
+    #[inline(always)]
+    fn byte_factor(self, byte: u8) -> Self::ByteFactor {
+        self.tables(byte)
+    }
+
+    #[inline(always)]
+    fn scale(self, vector: Self::Vector, factor: Self::ByteFactor) -> Self::Vector {
+        let scale = |bytes| self.byte_products(bytes, factor);
+        uint8x16x4_t(scale(vector.0), scale(vector.1), scale(vector.2), scale(vector.3))
     }
 
     #[inline(always)]

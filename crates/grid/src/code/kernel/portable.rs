@@ -6,7 +6,7 @@
 use std::array::from_fn;
 
 use super::{Block, Lanes};
-use crate::code::field::Symbol;
+use crate::code::field::{Symbol, byte_product};
 
 #[derive(Clone, Copy)]
 pub struct Portable;
@@ -15,6 +15,7 @@ impl Lanes for Portable {
     type Vector = Block;
     /// The symbol's product with each single bit, as low and high bytes.
     type Factor = [[u8; 2]; 16];
+    type ByteFactor = [u8; 8];
 
     #[inline(always)]
     fn load(self, block: &Block) -> Block {
@@ -33,6 +34,23 @@ impl Lanes for Portable {
 
     fn factor(self, symbol: Symbol) -> Self::Factor {
         from_fn(|bit| (symbol * Symbol(1 << bit)).0.to_le_bytes())
+    }
+
+    #[inline(always)]
+    fn byte_factor(self, byte: u8) -> Self::ByteFactor {
+        from_fn(|bit| byte_product(byte, 1 << bit))
+    }
+
+    #[inline(always)]
+    fn scale(self, mut vector: Self::Vector, factor: Self::ByteFactor) -> Self::Vector {
+        let mut product = [0; 64];
+        for multiple in factor.into_iter().rev() {
+            for (product, byte) in product.iter_mut().zip(&mut vector) {
+                *product ^= (byte.cast_signed() >> 7).cast_unsigned() & multiple;
+                *byte <<= 1;
+            }
+        }
+        product
     }
 
     #[inline(always)]

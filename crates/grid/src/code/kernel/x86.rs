@@ -7,7 +7,7 @@
 
 use std::arch::x86_64::*;
 
-use super::{Block, Lanes, Task};
+use super::{Block, Lanes, Task, fold};
 use crate::code::field::{NIBBLE_PRODUCTS, Symbol};
 
 /// Shows that the processor has AVX-512 and GFNI, which multiplies 64 pairs of bytes at once.
@@ -47,20 +47,14 @@ impl Gfni {
         // SAFETY: `self` shows that the features are present.
         unsafe { _mm512_mask_set1_epi8(_mm512_set1_epi8(low as i8), u64::MAX << 32, high as i8) }
     }
-
-    /// The sum of the low 32 bytes, and that of the high 32.
-    #[inline(always)]
-    fn sum_halves(self, vector: __m512i) -> [u8; 2] {
-        let mut block = [0; 64];
-        self.store(vector, &mut block);
-        [&block[..32], &block[32..]].map(|half| half.iter().fold(0, |sum, byte| sum ^ byte))
-    }
 }
 
 impl Lanes for Gfni {
     type Vector = __m512i;
     /// The diagonal of the symbol's matrix, and the other two entries.
     type Factor = [__m512i; 2];
+    type ByteFactor = __m512i;
+    const IS_ROOMY: bool = true;
 
     #[inline(always)]
     fn load(self, block: &Block) -> __m512i {
@@ -93,6 +87,17 @@ impl Lanes for Gfni {
     }
 
     #[inline(always)]
+    fn byte_factor(self, byte: u8) -> Self::ByteFactor {
+        // SAFETY: `self` shows that the features are present.
+        unsafe { _mm512_set1_epi8(byte as i8) }
+    }
+
+    #[inline(always)]
+    fn scale(self, vector: Self::Vector, factor: Self::ByteFactor) -> Self::Vector {
+        self.byte_products(vector, factor)
+    }
+
+    #[inline(always)]
     fn dot(self, a: &[Block], b: &[Block]) -> Symbol {
         let [mut straight, mut crossed] = [self.load(&[0; 64]); 2];
         for (a, b) in a.iter().zip(b) {
@@ -100,9 +105,10 @@ impl Lanes for Gfni {
             straight = self.add(straight, self.byte_products(a, b));
             crossed = self.add(crossed, self.byte_products(a, self.swap_halves(b)));
         }
-        let [low_low, high_high] = self.sum_halves(straight);
-        let [low_high, high_low] = self.sum_halves(crossed);
-        Symbol::from_byte_products([[low_low, low_high], [high_low, high_high]])
+        let mut sums = [[0; 64]; 2];
+        self.store(straight, &mut sums[0]);
+        self.store(crossed, &mut sums[1]);
+        fold::sum_of_byte_products(&sums[0], &sums[1])
     }
 }
 
@@ -155,6 +161,7 @@ impl Lanes for Avx2 {
     type Vector = [__m256i; 2];
     /// The nibble tables of each entry of the symbol's matrix, row by row.
     type Factor = [[__m256i; 2]; 4];
+    type ByteFactor = [__m256i; 2];
 
     #[inline(always)]
     fn load(self, block: &Block) -> Self::Vector {
@@ -183,6 +190,16 @@ impl Lanes for Avx2 {
     fn factor(self, symbol: Symbol) -> Self::Factor {
         let [[a, b], [c, d]] = symbol.matrix();
         [self.tables(a), self.tables(b), self.tables(c), self.tables(d)]
+    }
+
+    #[inline(always)]
+    fn byte_factor(self, byte: u8) -> Self::ByteFactor {
+        self.tables(byte)
+    }
+
+    #[inline(always)]
+    fn scale(self, [low, high]: Self::Vector, factor: Self::ByteFactor) -> Self::Vector {
+        [self.byte_products(low, factor), self.byte_products(high, factor)]
     }
 
     #[inline(always)]
