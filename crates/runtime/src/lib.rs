@@ -24,6 +24,7 @@ mod handle;
 pub mod heap;
 mod observer;
 mod screener;
+mod sealing;
 mod senders;
 mod socket;
 pub mod tasks;
@@ -39,7 +40,7 @@ use std::time::{Duration, Instant};
 
 use larkspur_protocol::{DiskReply, Input, LogEnd, Machine, Output};
 use larkspur_store::Sealer;
-use larkspur_wire::{Purpose, Time};
+use larkspur_wire::Time;
 
 pub use self::agreement::KeyAgreement;
 pub use self::batching::{Batching, RECEIVE_TIME_MAX, SOCKET_BUFFER_BYTES, Sleep};
@@ -51,6 +52,7 @@ use self::handle::{Command, Inbox};
 pub use self::handle::{Handle, InputSender, Stopped, Waker};
 pub use self::observer::Observer;
 pub use self::screener::Screener;
+use self::sealing::Blanks;
 pub use self::senders::sender_count;
 pub use self::socket::{Received, Refusals, Socket, bind_udp};
 pub use self::transport::{Transport, Udp};
@@ -136,7 +138,7 @@ impl<M: Machine + ?Sized + 'static> Runtime<M> {
     ) -> io::Result<()> {
         assert!(!larkspur_grid::memo::is_installed(), "a real machine must check all bytes itself");
         let watch = StepWatch::new(|| transport.now());
-        let mut turn = Turn { machine, transport, observer, watch };
+        let mut turn = Turn { machine, transport, observer, watch, blanks: Blanks::default() };
         if let Some(OpenedLog { end: mut log, steady, wall }) = self.log.take() {
             // The wall clock may have been set while the process was starting.
             let now = system_time();
@@ -184,6 +186,7 @@ struct Turn<'a, M: ?Sized, T, O> {
     transport: &'a mut T,
     observer: &'a mut O,
     watch: StepWatch,
+    blanks: Blanks,
 }
 
 impl<M: Machine + ?Sized + 'static, T: Transport, O: Observer> Turn<'_, M, T, O> {
@@ -226,12 +229,13 @@ impl<M: Machine + ?Sized + 'static, T: Transport, O: Observer> Turn<'_, M, T, O>
     /// Runs the machine's timers at the latest reading of the clock, and does all that it then wants.
     fn act(&mut self, workers: &Workers<M>, inbox: &Inbox<M>) {
         while let Some(output) = self.machine.poll(self.watch.reading()) {
+            let (output, seal) =
+                if self.transport.has_senders() { (output, None) } else { output.with_blank_tag() };
             self.observer.output(self.watch.reading(), &output);
             match output {
-                Output::Send { to, bytes, purpose: Purpose::Hello } => {
-                    self.transport.send_as_stranger(to, bytes);
+                Output::Send { to, bytes, purpose } => {
+                    self.blanks.send(self.transport, (to, purpose), bytes, seal);
                 }
-                Output::Send { to, bytes, .. } => self.transport.send(to, bytes),
                 Output::SealAndSend { to, datagram, .. } => {
                     self.transport.seal_and_send(to, datagram);
                 }
@@ -246,6 +250,7 @@ impl<M: Machine + ?Sized + 'static, T: Transport, O: Observer> Turn<'_, M, T, O>
                 _ => {}
             }
         }
+        self.blanks.flush(self.transport);
         self.transport.flush();
         self.observer.rest(self.watch.reading(), self.machine.counters());
     }

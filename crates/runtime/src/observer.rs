@@ -8,7 +8,7 @@ pub trait Observer {
     /// The machine is about to take in `input`.
     fn input(&mut self, _now: Time, _input: &Input) {}
 
-    /// The runtime is about to act on `output`.
+    /// The runtime is about to act on `output`. A datagram's tag may still be blank.
     fn output(&mut self, _now: Time, _output: &Output) {}
 
     /// The machine has nothing more to do for now. This comes at least once a second.

@@ -11,7 +11,7 @@ use std::net::SocketAddr;
 use std::{io, mem};
 
 use crossbeam_channel::{Sender, bounded};
-use larkspur_wire::Unsealed;
+use larkspur_wire::{Seal, Unsealed};
 
 use super::socket::Socket;
 use crate::tasks;
@@ -46,7 +46,10 @@ impl Senders {
             let (queue, mut outbox) = (queue.clone(), socket.patient_outbox());
             tasks::spawn_thread("sender", move || {
                 for batch in queue {
-                    batch.into_iter().for_each(|(to, datagram)| outbox.send(to, datagram.seal()));
+                    let (addresses, mut blanks): (Vec<_>, _) =
+                        batch.into_iter().map(|(to, datagram)| (to, datagram.split())).unzip();
+                    let sealed = addresses.into_iter().zip(Seal::fill_in(&mut blanks));
+                    sealed.for_each(|(to, bytes)| outbox.send(to, bytes));
                     outbox.flush();
                 }
             })?;

@@ -33,6 +33,11 @@ pub trait Transport {
     /// Sends a datagram, by the next [`Transport::flush`] at the latest. It may be lost.
     fn send(&mut self, to: SocketAddr, bytes: Bytes);
 
+    /// Whether other threads carry out [`Transport::seal_and_send`]. If not, the event loop seals.
+    fn has_senders(&self) -> bool {
+        false
+    }
+
     /// Seals a datagram and sends it. Unless this thread does that, it may leave after later ones.
     fn seal_and_send(&mut self, to: SocketAddr, datagram: Unsealed) {
         self.send(to, datagram.seal());
@@ -94,11 +99,6 @@ impl Udp {
         Ok(Self { senders: Some(Senders::start(&self.socket, count)?), ..self })
     }
 
-    /// Whether other threads carry out [`Transport::seal_and_send`].
-    pub fn has_senders(&self) -> bool {
-        self.senders.is_some()
-    }
-
     /// The socket itself, for use before the machine runs.
     pub fn lend(&self) -> io::Result<UdpSocket> {
         self.socket.lend()
@@ -139,6 +139,10 @@ impl Transport for Udp {
 
     fn send(&mut self, to: SocketAddr, bytes: Bytes) {
         self.socket.send(to, bytes);
+    }
+
+    fn has_senders(&self) -> bool {
+        self.senders.is_some()
     }
 
     fn seal_and_send(&mut self, to: SocketAddr, datagram: Unsealed) {

@@ -39,7 +39,7 @@ pub fn run(participants: Participants, number: u32, boot: Time) -> Result {
         _ = io::stdin().read(&mut [0]);
         handle.stop();
     });
-    let mut node = Endpoint::new(setup, Node::new(NodeSettings::default()));
+    let mut node = Endpoint::new(setup, Node::new(NodeSettings::default())).threaded();
     Ok(runtime.run(&mut node, &mut udp, &mut ())?)
 }
 

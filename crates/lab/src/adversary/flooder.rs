@@ -105,8 +105,8 @@ impl Machine for Flooder {
 
     fn poll(&mut self, now: Time) -> Option<Output> {
         let output = self.inner.poll(now).or_else(|| self.next_junk(now))?;
-        if let Output::Send { bytes, .. } = &output {
-            let takes = time_to_send(bytes.len(), self.up_mbit);
+        if let Some((bytes, _)) = output.sends() {
+            let takes = time_to_send(bytes, self.up_mbit);
             self.uplink_free_at = self.uplink_free_at.max(now) + takes;
         }
         Some(output)

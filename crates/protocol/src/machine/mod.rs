@@ -21,7 +21,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use larkspur_grid::Grid;
 use larkspur_wire::{
-    Addresses, Contact, HeaderId, Purpose, SlotInfo, Time, Unsealed, ValidatorSet, Vote,
+    Addresses, Contact, HeaderId, Purpose, Seal, SlotInfo, Time, Unsealed, ValidatorSet, Vote,
 };
 use strum::{EnumCount, VariantArray};
 
@@ -179,6 +179,13 @@ pub enum Output {
 }
 
 impl Output {
+    /// Turns an [`Output::SealAndSend`] into an [`Output::Send`] whose tag is blank, and what fills that in.
+    pub fn with_blank_tag(self) -> (Self, Option<Seal>) {
+        let Self::SealAndSend { to, datagram, purpose } = self else { return (self, None) };
+        let (bytes, seal) = datagram.split();
+        (Self::Send { to, bytes, purpose }, Some(seal))
+    }
+
     /// The length of the datagram that this sends, if it sends one, and what that is for.
     pub fn sends(&self) -> Option<(usize, Purpose)> {
         match self {
