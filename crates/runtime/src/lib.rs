@@ -38,9 +38,10 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use larkspur_protocol::{DiskReply, Input, LogEnd, Machine, Output};
 use larkspur_store::Sealer;
-use larkspur_wire::Time;
+use larkspur_wire::{Foreseen, Time};
 
 pub use self::agreement::KeyAgreement;
 pub use self::batching::{Batching, RECEIVE_TIME_MAX, SOCKET_BUFFER_BYTES, Sleep};
@@ -208,9 +209,15 @@ impl<M: Machine + ?Sized + 'static, T: Transport, O: Observer> Turn<'_, M, T, O>
     /// Takes in datagrams until none is left or the time is up. It says whether none was left.
     fn take_in(&mut self) -> io::Result<bool> {
         let began = self.now();
-        let mut looked_at = began;
+        let (mut looked_at, mut foreseen) = (began, 0);
         loop {
-            let is_empty = self.transport.receive()?.map(|input| self.feed(input)).is_none();
+            let input = self.transport.receive()?;
+            if let Some(Input::Datagram { bytes, .. }) = &input
+                && Foreseen::is_worth_it(bytes)
+            {
+                foreseen = if foreseen == 0 { self.foresee(bytes) } else { foreseen - 1 };
+            }
+            let is_empty = input.map(|input| self.feed(input)).is_none();
             let now = self.now();
             let is_fresh = now.since(std::mem::replace(&mut looked_at, now)) < STALL;
             // A clock that has stepped back must not make the turn endless.
@@ -218,6 +225,18 @@ impl<M: Machine + ?Sized + 'static, T: Transport, O: Observer> Turn<'_, M, T, O>
                 return Ok(is_empty);
             }
         }
+    }
+
+    /// Shows the machine a long datagram and the long ones behind it, and says how many those are.
+    fn foresee(&mut self, first: &Bytes) -> usize {
+        let behind = self.transport.upcoming().take(8 * Foreseen::BATCH);
+        let mut batch = Vec::with_capacity(Foreseen::BATCH);
+        batch.push(first);
+        batch.extend(behind.filter(|bytes| Foreseen::is_worth_it(bytes)).take(Foreseen::BATCH - 1));
+        if batch.len() > 2 {
+            self.machine.foresee(&batch);
+        }
+        batch.len() - 1
     }
 
     fn feed(&mut self, input: Input) {

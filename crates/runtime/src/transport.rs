@@ -30,6 +30,11 @@ pub trait Transport {
     /// The next [`Input::Datagram`] or [`Input::Overrun`], if one is waiting.
     fn receive(&mut self) -> io::Result<Option<Input>>;
 
+    /// Some of the datagrams that [`Transport::receive`] will give next, if they are at hand.
+    fn upcoming(&self) -> impl Iterator<Item = &Bytes> {
+        std::iter::empty()
+    }
+
     /// Sends a datagram, by the next [`Transport::flush`] at the latest. It may be lost.
     fn send(&mut self, to: SocketAddr, bytes: Bytes);
 
@@ -135,6 +140,10 @@ impl Transport for Udp {
         let Some(Received { from, bytes, at }) = self.socket.receive()? else { return Ok(None) };
         self.is_busy = true;
         Ok(Some(Input::Datagram { from, bytes, waited: system_time().since(at) }))
+    }
+
+    fn upcoming(&self) -> impl Iterator<Item = &Bytes> {
+        self.socket.unread().map(|datagram| &datagram.bytes)
     }
 
     fn send(&mut self, to: SocketAddr, bytes: Bytes) {

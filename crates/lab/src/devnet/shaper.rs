@@ -298,6 +298,10 @@ impl Transport for Shaper<'_> {
         Ok(Some(Input::Datagram { from: datagram.from, bytes: datagram.bytes, waited }))
     }
 
+    fn upcoming(&self) -> impl Iterator<Item = &Bytes> {
+        self.landing.iter().map(|(_, datagram)| &datagram.bytes)
+    }
+
     fn send(&mut self, to: SocketAddr, bytes: Bytes) {
         let tap = &mut *self.tap.borrow_mut();
         match tap.link.depart(self.clock.now(), bytes.len()) {

@@ -37,6 +37,10 @@ pub trait Machine: Send {
     /// Takes in one thing that happened. Call [`Machine::poll`] afterwards.
     fn handle(&mut self, now: Time, input: Input);
 
+    /// Shows it some datagrams that it is about to be given, so that it can check their MACs side by
+    /// side. That saves time, and changes nothing else.
+    fn foresee(&mut self, _datagrams: &[&Bytes]) {}
+
     /// Runs the timers that are due, and gives the next thing to do. Call it until it has none.
     fn poll(&mut self, now: Time) -> Option<Output>;
 

@@ -105,6 +105,11 @@ impl Socket {
         !self.unread.is_empty()
     }
 
+    /// Those datagrams, in their order.
+    pub(super) fn unread(&self) -> impl Iterator<Item = &Received> {
+        self.unread.iter()
+    }
+
     /// How many datagrams the kernel has dropped for want of room, since the last call.
     pub fn take_drops(&mut self) -> u32 {
         std::mem::take(&mut self.overflows)

@@ -9,6 +9,7 @@
 pub mod chunk;
 mod codec;
 pub mod envelope;
+pub mod foreseen;
 pub mod hello;
 pub mod mac;
 mod mac_batch;
