@@ -216,7 +216,7 @@ impl Grid {
             _ => self.cells(),
         };
         let copy: Vec<Cell> = cells.line(id).copied().collect();
-        Line::unchecked(&self.manifest, id, copy.into_flattened())
+        Line::unchecked(&self.manifest, id, copy.as_flattened())
     }
 }
 

@@ -104,7 +104,7 @@ impl Line {
         Self::from_data(manifest, id, &decode_line(manifest.context().side, cells)?)
     }
 
-    pub(crate) fn unchecked(manifest: &Manifest, id: LineId, cells: Vec<u8>) -> Self {
+    pub(crate) fn unchecked(manifest: &Manifest, id: LineId, cells: &[u8]) -> Self {
         let side = manifest.context().side;
         Self { id, side, body: Arc::new(Body::of_cells(side, manifest.cell_domain(), cells)) }
     }
@@ -122,6 +122,16 @@ impl Line {
         self.body.cell(index.into())
     }
 
+    /// A copy of one cell. A nearly empty column works that out, where [`Self::cell`] makes all its parity.
+    ///
+    /// # Panics
+    /// If `index` is not below the grid's side.
+    pub fn copy_cell(&self, index: u16) -> Vec<u8> {
+        let (index, mut cell) = (usize::from(index), Vec::with_capacity(CELL_BYTES));
+        self.body.append_cells(index..index + 1, &mut cell);
+        cell
+    }
+
     /// The first half of the cells, which determines the rest.
     pub fn data(&self) -> &[u8] {
         self.prefix(self.side.half_line_bytes())
@@ -130,7 +140,7 @@ impl Line {
     /// The first so many `bytes` of the cells. A column has those of the blob's rows at no cost.
     ///
     /// # Panics
-    /// If the line is shorter.
+    /// If its first half is shorter.
     pub fn prefix(&self, bytes: usize) -> &[u8] {
         self.body.prefix(bytes)
     }
@@ -151,8 +161,9 @@ impl Line {
             return Vec::new();
         }
         let mut proven = Vec::with_capacity(self.side.proven_cells_bytes(count));
-        (first..first + count).for_each(|index| proven.extend_from_slice(self.cell(index)));
-        self.tree().append_path(first.into(), count.into(), &mut proven);
+        let (first, count) = (usize::from(first), usize::from(count));
+        self.body.append_cells(first..first + count, &mut proven);
+        self.body.append_path(first, count, &mut proven);
         proven
     }
 }

@@ -1,13 +1,19 @@
 //! What a line keeps in memory.
 //!
-//! A column of a nearly empty blob is a few cells, then zeros, then parity. A node of a small network has
-//! all of the columns, and few of them are ever asked for. So such a *short* column keeps only its used
-//! cells, and is extended again when somebody first needs its parity or a proof.
+//! Fresh memory costs more than coding, and most lines are never asked for their parity: those of a member,
+//! of a reader, and of a small network's node. So a line is checked in memory that its thread reuses. It keeps
+//! its data and its tree, and makes its parity again when that is first needed.
 //!
-//! Invariant: a short column gives the same cells, root and tree as one that was extended at once.
+//! A *short* column, of a nearly empty blob, is a few cells, then zeros, then parity. It keeps only those
+//! cells and the top of its tree, and works out a cell or a proof from them, until it has been asked often.
+//!
+//! Invariant: a line gives the same cells, root and paths, whichever of its parts it has made.
 
 use std::cell::RefCell;
+use std::ops::Range;
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use crate::code::{self, Extender};
 use crate::geometry::{CELL_BYTES, Side};
@@ -16,10 +22,15 @@ use crate::tree::LineTree;
 
 /// A line is short if its data is no more than one part in so many of its first half.
 const SHORT_PARTS: usize = 8;
+/// The cells under each leaf of the top of a short line's tree.
+const RUN_CELLS: usize = Side::MIN.half();
+/// The cells that a short line works out before it keeps them all. Requests can thus cost a node
+/// little more than extending its lines once.
+const WORKED_OUT_CELLS_MAX: usize = 128;
 const ZERO_CELL: &[u8] = &[0; CELL_BYTES];
 
 thread_local! {
-    /// The room in which short lines are extended. Fresh memory would cost more than the coding.
+    /// The room in which lines are extended.
     static SCRATCH: RefCell<Extender> = RefCell::default();
 }
 
@@ -27,26 +38,15 @@ thread_local! {
 pub(crate) struct Body {
     side: Side,
     domain: Domain,
-    root: Hash,
-    /// The data of a short line, after which its first half is zero. It is empty in any other.
+    /// The cells after which its first half is zero.
     data: Vec<u8>,
-    is_zero: bool,
-    whole: OnceLock<Whole>,
-}
-
-struct Whole {
-    cells: Vec<u8>,
-    tree: LineTree,
-}
-
-impl Whole {
-    fn new(domain: Domain, cells: Vec<u8>) -> Self {
-        Self { tree: LineTree::new(&domain.hash_chunks::<CELL_BYTES>(&cells)), cells }
-    }
-}
-
-fn extend(side: Side, data: &[u8]) -> Vec<u8> {
-    code::encode(side.half(), CELL_BYTES, data, 0..side.get())
+    /// The first half, if `data` is less.
+    padded: OnceLock<Vec<u8>>,
+    parity: OnceLock<Vec<u8>>,
+    tree: OnceLock<LineTree>,
+    /// The tree over the runs of a short line.
+    top: Option<LineTree>,
+    worked_out_cells: AtomicUsize,
 }
 
 pub(crate) fn is_zero(bytes: &[u8]) -> bool {
@@ -54,64 +54,113 @@ pub(crate) fn is_zero(bytes: &[u8]) -> bool {
 }
 
 impl Body {
+    fn new(side: Side, domain: Domain, data: Vec<u8>) -> Self {
+        let (padded, parity, tree, top, worked_out_cells) = Default::default();
+        Self { side, domain, data, padded, parity, tree, top, worked_out_cells }
+    }
+
     /// The line whose first half is the whole cells of `data`, and then zeros.
     pub fn of_data(side: Side, domain: Domain, data: &[u8]) -> Self {
+        let body = Self::new(side, domain, data.to_vec());
         if data.len() * SHORT_PARTS > side.half_line_bytes() {
-            return Self::of_cells(side, domain, extend(side, data));
+            return body;
         }
-        let is_zero = is_zero(data);
-        let mut leaves = domain.hash_chunks::<CELL_BYTES>(data);
-        leaves.resize(if is_zero { side.get() } else { side.half() }, domain.hash(ZERO_CELL));
-        if !is_zero {
-            SCRATCH.with_borrow_mut(|cells| {
-                cells.reset(side.half(), CELL_BYTES);
-                data.chunks(CELL_BYTES).for_each(|cell| cells.push(cell));
-                cells.extend();
-                leaves.extend(domain.hash_chunks::<CELL_BYTES>(cells.bytes()));
-            });
+        let run_roots = |cells: &[u8]| {
+            let leaves = domain.hash_chunks::<CELL_BYTES>(cells);
+            (0..RUN_CELLS.ilog2()).fold(leaves, |nodes, _| LineTree::parents(&nodes))
+        };
+        // The last of these runs is all zeros, unless it ends the first half.
+        let data = if is_zero(data) { &[] } else { data };
+        let cells = (data.len() / CELL_BYTES).next_multiple_of(RUN_CELLS) + RUN_CELLS;
+        let mut roots = run_roots(&padded(data, cells.min(side.half()) * CELL_BYTES));
+        let last = roots[roots.len() - 1];
+        roots.resize(side.get() / RUN_CELLS, last);
+        if !data.is_empty() {
+            roots[side.half() / RUN_CELLS..].copy_from_slice(&body.with_parity(run_roots));
         }
-        let root = LineTree::root_of(&leaves);
-        Self { side, domain, root, data: data.to_vec(), is_zero, whole: OnceLock::new() }
+        Self { top: Some(LineTree::new(&roots)), ..body }
     }
 
     /// The line with just these `cells`, whether or not they are a codeword.
-    pub fn of_cells(side: Side, domain: Domain, cells: Vec<u8>) -> Self {
-        let whole = Whole::new(domain, cells);
-        Self {
-            side,
-            domain,
-            root: whole.tree.root(),
-            data: Vec::new(),
-            is_zero: false,
-            whole: whole.into(),
-        }
+    pub fn of_cells(side: Side, domain: Domain, cells: &[u8]) -> Self {
+        let (data, parity) = cells.split_at(side.half_line_bytes());
+        Self { parity: parity.to_vec().into(), ..Self::new(side, domain, data.to_vec()) }
     }
 
-    fn whole(&self) -> &Whole {
-        self.whole.get_or_init(|| Whole::new(self.domain, extend(self.side, &self.data)))
+    /// Lets `look` see the second half, without keeping that.
+    fn with_parity<T>(&self, look: impl FnOnce(&[u8]) -> T) -> T {
+        if let Some(parity) = self.parity.get() {
+            return look(parity);
+        }
+        SCRATCH.with_borrow_mut(|cells| {
+            cells.reset(self.side.half(), CELL_BYTES);
+            self.data.chunks(CELL_BYTES).for_each(|cell| cells.push(cell));
+            cells.extend();
+            look(cells.bytes())
+        })
     }
 
     pub fn root(&self) -> Hash {
-        self.root
+        self.top.as_ref().unwrap_or_else(|| self.tree()).root()
     }
 
     pub fn tree(&self) -> &LineTree {
-        &self.whole().tree
+        self.tree.get_or_init(|| {
+            let mut leaves = self.domain.hash_chunks::<CELL_BYTES>(&self.data);
+            leaves.resize(self.side.half(), self.domain.hash(ZERO_CELL));
+            leaves.extend(self.with_parity(|cells| self.domain.hash_chunks::<CELL_BYTES>(cells)));
+            LineTree::new(&leaves)
+        })
     }
 
-    /// The first so many `bytes` of the cells.
+    /// The first so many `bytes` of the first half.
     pub fn prefix(&self, bytes: usize) -> &[u8] {
-        self.data.get(..bytes).unwrap_or_else(|| &self.whole().cells[..bytes])
+        let half = || self.padded.get_or_init(|| padded(&self.data, self.side.half_line_bytes()));
+        self.data.get(..bytes).unwrap_or_else(|| &half()[..bytes])
     }
 
     pub fn cell(&self, index: usize) -> &[u8] {
-        let zeros_end = if self.is_zero { self.side.get() } else { self.side.half() };
-        let zeros = self.data.len() / CELL_BYTES..zeros_end;
-        if self.whole.get().is_none() && zeros.contains(&index) {
-            return ZERO_CELL;
-        }
-        &self.prefix((index + 1) * CELL_BYTES)[index * CELL_BYTES..]
+        let Some(index) = index.checked_sub(self.side.half()) else {
+            return self.data.chunks(CELL_BYTES).nth(index).unwrap_or(ZERO_CELL);
+        };
+        &self.parity.get_or_init(|| self.with_parity(<[u8]>::to_vec))[index * CELL_BYTES..]
+            [..CELL_BYTES]
     }
+
+    /// The top of the tree, if this is a short line that may still work out so many `cells`.
+    fn may_work_out(&self, cells: usize) -> Option<&LineTree> {
+        let count = |before| Some(before + cells).filter(|&all| all <= WORKED_OUT_CELLS_MAX);
+        let is_allowed =
+            |_: &_| self.worked_out_cells.fetch_update(Relaxed, Relaxed, count).is_ok();
+        self.top.as_ref().filter(is_allowed)
+    }
+
+    /// Appends these `cells`, which are all in one half.
+    pub fn append_cells(&self, cells: Range<usize>, output: &mut Vec<u8>) {
+        let half = self.side.half();
+        if cells.start >= half && self.may_work_out(cells.len()).is_some() {
+            return code::append_sparse_parity(half, CELL_BYTES, &self.data, cells, output);
+        }
+        cells.for_each(|index| output.extend_from_slice(self.cell(index)));
+    }
+
+    /// Appends the path of the node that covers `count` cells from `first` on, within one run.
+    pub fn append_path(&self, first: usize, count: usize, output: &mut Vec<u8>) {
+        let Some(top) = self.may_work_out(RUN_CELLS) else {
+            return self.tree().append_path(first, count, output);
+        };
+        let (run, mut cells) = (first / RUN_CELLS, Vec::with_capacity(RUN_CELLS * CELL_BYTES));
+        self.append_cells(run * RUN_CELLS..(run + 1) * RUN_CELLS, &mut cells);
+        let bottom = LineTree::new(&self.domain.hash_chunks::<CELL_BYTES>(&cells));
+        bottom.append_path(first % RUN_CELLS, count, output);
+        top.append_path(run, 1, output);
+    }
+}
+
+fn padded(data: &[u8], bytes: usize) -> Vec<u8> {
+    let mut padded = vec![0; bytes];
+    padded[..data.len()].copy_from_slice(data);
+    padded
 }
 
 #[cfg(test)]
@@ -142,17 +191,41 @@ mod tests {
     }
 
     #[test]
-    fn a_short_line_equals_a_whole_one_and_is_extended_only_for_its_parity_or_tree() {
-        for (side, cells, byte) in [(64, 1, 7), (512, 32, 9), (64, 4, 0), (16, 1, 1)] {
-            let (side, data) = (Side::new(side).unwrap(), vec![byte; cells * CELL_BYTES]);
-            let whole = Body::of_cells(side, Domain::CELL, extend(side, &data));
-            let short = Body::of_data(side, Domain::CELL, &data);
-            assert_eq!((short.root(), short.prefix(data.len())), (whole.root(), &data[..]));
-            for index in 0..side.get() {
-                assert_eq!(short.cell(index), whole.cell(index));
-                assert_eq!(short.whole.get().is_some(), byte != 0 && index >= side.half());
+    fn a_line_equals_a_whole_one_and_a_short_one_is_extended_only_once_it_is_asked_often() {
+        let lines = [
+            (64, 1, 7),
+            (512, 32, 9),
+            (512, 9, 3),
+            (64, 4, 0),
+            (16, 1, 1),
+            (64, 5, 1),
+            (64, 32, 1),
+        ];
+        for (side, cells, step) in lines {
+            let data = Vec::from_iter((0..cells * CELL_BYTES).map(|at| (at % 251 * step) as u8));
+            let side = Side::new(side).unwrap();
+            let all = code::encode(side.half(), CELL_BYTES, &data, 0..side.get());
+            let tree = LineTree::new(&Domain::CELL.hash_chunks::<CELL_BYTES>(&all));
+            let popular = Body::of_data(side, Domain::CELL, &data);
+            for (first, count) in (0..side.get()).zip([2, 1, 1, 1].into_iter().cycle()) {
+                let mut expected = all[first * CELL_BYTES..][..count * CELL_BYTES].to_vec();
+                tree.append_path(first, count, &mut expected);
+                let fresh = Body::of_data(side, Domain::CELL, &data);
+                assert_eq!((fresh.root(), fresh.prefix(data.len())), (tree.root(), &data[..]));
+                for body in [&fresh, &popular] {
+                    let mut proven = Vec::new();
+                    body.append_cells(first..first + count, &mut proven);
+                    body.append_path(first, count, &mut proven);
+                    assert_eq!(proven, expected);
+                }
+                let is_long = cells * SHORT_PARTS > side.half();
+                assert_eq!(fresh.tree.get().is_some(), is_long);
+                assert_eq!(fresh.parity.get().is_some(), is_long && first >= side.half());
+                assert_eq!(fresh.cell(first), &expected[..CELL_BYTES]);
             }
-            assert_eq!(short.tree(), whole.tree());
+            assert_eq!(popular.tree.get(), Some(&tree));
+            let halves = [popular.prefix(all.len() / 2), popular.parity.get().unwrap()];
+            assert_eq!(halves.concat(), all);
         }
     }
 }

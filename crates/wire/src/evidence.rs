@@ -114,7 +114,7 @@ impl Evidence {
             Self::BadParity { header, manifest, data_columns } => {
                 let mut out = [&[BAD_PARITY][..], &header.to_bytes(), manifest.as_bytes()].concat();
                 let used = manifest.layout().column_bytes();
-                data_columns.iter().for_each(|column| out.put_slice(&column.data()[..used]));
+                data_columns.iter().for_each(|column| out.put_slice(column.prefix(used)));
                 out
             }
         }

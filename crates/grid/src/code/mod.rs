@@ -12,6 +12,7 @@ mod kernel;
 mod shards;
 
 use std::ops::Range;
+use std::sync::OnceLock;
 
 pub use decoder::decode;
 pub(crate) use extender::Extender;
@@ -68,6 +69,33 @@ fn append_values(shape: Shape, data: &[u8], points: Range<usize>, output: &mut V
         append_coset(Shards::padded(shape, coefficients.bytes()), coset);
     }
     append_coset(coefficients, last);
+}
+
+/// Appends the shards with these `indexes`, from `k` to `2 * k`, where `k` is a power of two. It takes a
+/// product for each of them and each whole shard of `data`, so it beats [`encode`] only if those are few.
+pub(crate) fn append_sparse_parity(
+    k: usize,
+    shard_bytes: usize,
+    data: &[u8],
+    indexes: Range<usize>,
+    output: &mut Vec<u8>,
+) {
+    /// For each `k`, the code of a single one. Points add by XOR, so it gives every other shard's weights too.
+    static UNITS: [OnceLock<Vec<u8>>; 16] = [const { OnceLock::new() }; 16];
+    assert!(k.is_power_of_two());
+    let unit =
+        UNITS[k.ilog2() as usize].get_or_init(|| encode(k, SHARD_ALIGN_BYTES, &[1], 0..2 * k));
+    let mut term = vec![0; shard_bytes];
+    for index in indexes {
+        let start = output.len();
+        output.resize(start + shard_bytes, 0);
+        for (place, source) in data.chunks_exact(shard_bytes).enumerate() {
+            let block = &unit[(index ^ place) * SHARD_ALIGN_BYTES..];
+            let factor = Symbol(u16::from_le_bytes([block[0], block[SHARD_ALIGN_BYTES / 2]]));
+            Task::Scale { target: &mut term, source, factor }.run();
+            Task::Add { target: &mut output[start..], source: &term }.run();
+        }
+    }
 }
 
 /// The parameters of one code.

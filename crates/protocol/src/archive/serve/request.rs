@@ -89,7 +89,7 @@ fn bare_pair(
 ) -> Option<Vec<u8>> {
     let mut pair = Vec::with_capacity(2 * CELL_BYTES);
     for at in [first, first + 1].map(|index| line.position(index)) {
-        pair.extend_from_slice(cache.line(now, slot, LineId::Column(at.column))?.cell(at.row.0));
+        pair.extend(cache.line(now, slot, LineId::Column(at.column))?.copy_cell(at.row.0));
     }
     Some(pair)
 }

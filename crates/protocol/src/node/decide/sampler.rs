@@ -240,7 +240,7 @@ impl Sampler {
                 LineId::Column(column) if column == position.column => position.row.0,
                 _ => continue,
             };
-            self.accept(env, position, Bytes::copy_from_slice(line.cell(index)));
+            self.accept(env, position, line.copy_cell(index).into());
         }
     }
 
