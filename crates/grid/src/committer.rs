@@ -6,6 +6,7 @@
 //!
 //! Invariant: the manifest is the one that [`Grid::commit`](crate::Grid::commit) gives.
 
+use std::cell::RefCell;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use rayon::prelude::*;
@@ -34,14 +35,17 @@ fn spare() -> MutexGuard<'static, Vec<Strip>> {
     SPARE.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-/// Adjacent lines of `half` cells, from one of these `runs` of cells for each place along them.
-fn gather<'a>(half: usize, runs: impl Iterator<Item = &'a [u8]>) -> Strip {
-    let mut strip = spare().pop().unwrap_or_default();
+thread_local! {
+    /// The room for columns. Each thread has its own, which stays in its core's cache.
+    static COLUMNS: RefCell<Strip> = RefCell::default();
+}
+
+/// Makes `strip` adjacent lines of `half` cells, from one of these `runs` of cells for each place along them.
+fn gather<'a>(strip: &mut Strip, half: usize, runs: impl Iterator<Item = &'a [u8]>) {
     strip.iter_mut().for_each(|line| line.reset(half, CELL_BYTES));
     for mut cells in runs.map(|run| run.chunks(CELL_BYTES)) {
         strip.iter_mut().for_each(|line| line.push(cells.next().unwrap_or_default()));
     }
-    strip
 }
 
 /// The cells of `line` that the strip with this `index` crosses, as far as the line goes.
@@ -55,13 +59,11 @@ pub(crate) fn manifest(context: Context, blob: &[u8]) -> Manifest {
     let data_column = |column: usize| &blob[layout.blob_range(Column(column as u16))];
 
     let extend_rows = |index| {
-        let mut rows = gather(half, (0..half).map(|column| run(data_column(column), index)));
+        let mut rows = spare().pop().unwrap_or_default();
+        gather(&mut rows, half, (0..half).map(|column| run(data_column(column), index)));
         rows.iter_mut().for_each(Extender::extend);
         rows
     };
-    let row_strips = 0..layout.used_rows().div_ceil(STRIP_LINES);
-    let parity_rows: Vec<Strip> =
-        row_strips.into_par_iter().with_max_len(1).map(extend_rows).collect();
 
     let domain = context.bind(Domain::CELL);
     let hash_column = |cells: &mut Extender| {
@@ -70,23 +72,32 @@ pub(crate) fn manifest(context: Context, blob: &[u8]) -> Manifest {
         cells.extend();
         [upper, domain.hash_chunks::<CELL_BYTES>(cells.bytes())].concat()
     };
-    let hash_columns = |index: usize| {
-        let mut columns;
-        if let Some(index) = index.checked_sub(half / STRIP_LINES) {
-            columns = gather(half, parity_rows.iter().flatten().map(|row| run(row.bytes(), index)));
-        } else {
-            columns = gather(half, std::iter::empty());
-            for (cells, column) in columns.iter_mut().zip(index * STRIP_LINES..) {
-                data_column(column).chunks(CELL_BYTES).for_each(|cell| cells.push(cell));
-            }
-        }
-        let leaves: Vec<_> = columns.iter_mut().map(hash_column).collect();
-        spare().push(columns);
+    let roots = |leaves: Vec<Vec<Hash>>| {
         let column_roots: Vec<_> = leaves.iter().map(|leaves| LineTree::root_of(leaves)).collect();
         (across(leaves), column_roots)
     };
-    let strips = (0..2 * half / STRIP_LINES).into_par_iter().with_max_len(1).map(hash_columns);
-    let (subtrees, column_roots): (Vec<_>, Vec<_>) = strips.unzip();
+    let hash_data_column = |column| {
+        COLUMNS.with_borrow_mut(|[cells, ..]| {
+            cells.reset(half, CELL_BYTES);
+            data_column(column).chunks(CELL_BYTES).for_each(|cell| cells.push(cell));
+            hash_column(cells)
+        })
+    };
+    // Rows wait for memory and columns for the processor, so each thread takes them in turns.
+    let strips = (0..half / STRIP_LINES).into_par_iter().with_max_len(1);
+    let rows_and_columns = |index| {
+        let rows = (index * STRIP_LINES < layout.used_rows()).then(|| extend_rows(index));
+        (rows, roots((index * STRIP_LINES..).take(STRIP_LINES).map(hash_data_column).collect()))
+    };
+    let (parity_rows, mut hashed): (Vec<_>, Vec<_>) = strips.clone().map(rows_and_columns).unzip();
+    let parity_rows: Vec<Strip> = parity_rows.into_iter().flatten().collect();
+    hashed.par_extend(strips.map(|index| {
+        COLUMNS.with_borrow_mut(|columns| {
+            gather(columns, half, parity_rows.iter().flatten().map(|row| run(row.bytes(), index)));
+            roots(columns.iter_mut().map(hash_column).collect())
+        })
+    }));
+    let (subtrees, column_roots): (Vec<_>, Vec<_>) = hashed.into_iter().unzip();
     spare().extend(parity_rows);
     let subtrees = subtrees.into_par_iter().chunks(8).map(across).collect();
 
