@@ -19,7 +19,7 @@ use larkspur_wire::{Time, Validator};
 use rustc_hash::FxHashMap;
 
 use super::Holders;
-use crate::tuning::fetch::{BUSY_FOR, LAPSE_PER_UNIT, PLAN_GAP_MAX, Stake};
+use crate::tuning::fetch::{BUSY_FOR, LAPSE_PER_UNIT, PLAN_GAP_MAX, PROMPT, Stake};
 
 /// One peer that a fetch may ask, and its record so far.
 #[derive(Debug)]
@@ -42,7 +42,9 @@ impl Source {
     /// trickle of answers holds nobody up.
     pub fn asked(&mut self, now: Time, units: u16, stake: Stake) -> Time {
         (self.owed, self.was_asked) = (self.owed + units, true);
-        now + self.round_trip * 9 / 8 + stake.slack + LAPSE_PER_UNIT * self.owed.into()
+        // A window that has outgrown the usual one is on the path, and in no queue.
+        let queued = self.owed.saturating_sub(self.window.saturating_sub(stake.window_units_max));
+        now + self.round_trip * 9 / 8 + stake.slack + LAPSE_PER_UNIT * queued.into()
     }
 
     /// Whether it has lately said that it has more requests than it can serve.
@@ -52,7 +54,11 @@ impl Source {
 
     pub fn delivered(&mut self, after: Duration, stake: Stake) {
         self.owed -= 1;
-        self.window = (self.window + 1).min(stake.window_units_max);
+        let most = match after <= self.round_trip + PROMPT {
+            true => stake.prompt_units_max,
+            false => stake.window_units_max.max(self.window - 1),
+        };
+        self.window = (self.window + 1).min(most);
         self.round_trip = self.round_trip.min(after);
         (self.is_proven, self.lapses) = (true, 0);
     }

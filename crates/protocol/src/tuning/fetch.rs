@@ -13,6 +13,8 @@ pub struct Stake {
     pub window_units: u16,
     /// The most that this grows to, by one for each unit that the peer delivers.
     pub window_units_max: u16,
+    /// The most that it grows to while the peer's units come within [`PROMPT`] of its round trip.
+    pub prompt_units_max: u16,
     /// The time that a request is given on top of its round trip.
     pub slack: Duration,
 }
@@ -21,15 +23,27 @@ pub struct Stake {
 ///
 /// If a third of the peers serve, all twelve trials fail once in 170 times. The window is 20 ms of
 /// a usual uplink, and the slack is for jitter and a load from disk.
-pub const STAKE_FOR_LINES: Stake =
-    Stake { trials: 12, window_units: 48, window_units_max: 96, slack: ms(45) };
+pub const STAKE_FOR_LINES: Stake = Stake {
+    trials: 12,
+    window_units: 48,
+    window_units_max: 96,
+    prompt_units_max: 96,
+    slack: ms(45),
+};
 /// The stake of a fetch of a whole blob, for which any half of the columns will do.
 ///
 /// Its time goes to its downlink, of which a colluder can waste as much as it is asked for, by
 /// answering too late. So the window is small. The slack is long, because the fetch has other
 /// columns to get on with while a custodian serves other members first.
-pub const STAKE_FOR_BLOB: Stake =
-    Stake { trials: 6, window_units: 4, window_units_max: 12, slack: ms(170) };
+pub const STAKE_FOR_BLOB: Stake = Stake {
+    trials: 6,
+    window_units: 4,
+    window_units_max: 12,
+    prompt_units_max: 12,
+    slack: ms(170),
+};
+/// How much later than its round trip a unit can come without having queued. Its peer may have slept for half of that.
+pub const PROMPT: Duration = ms(20);
 /// The most that [`Stake::trials`] grows to.
 pub const TRIALS_MAX: usize = 96;
 /// Units asked of an unproven peer: all that a corrupt one can make us receive.
