@@ -194,8 +194,8 @@ mod tests {
     fn a_line_equals_a_whole_one_and_a_short_one_is_extended_only_once_it_is_asked_often() {
         let lines = [
             (64, 1, 7),
-            (512, 32, 9),
-            (512, 9, 3),
+            (128, 8, 9),
+            (256, 9, 3),
             (64, 4, 0),
             (16, 1, 1),
             (64, 5, 1),

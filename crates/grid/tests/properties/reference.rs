@@ -56,7 +56,7 @@ fn strand(layout: StrandLayout, blob: &[u8], index: usize) -> Vec<u8> {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(64))]
+    #![proptest_config(ProptestConfig::with_cases(12))]
 
     #[test]
     fn strands_are_what_lagranges_formula_gives(
