@@ -192,15 +192,8 @@ mod tests {
 
     #[test]
     fn a_line_equals_a_whole_one_and_a_short_one_is_extended_only_once_it_is_asked_often() {
-        let lines = [
-            (64, 1, 7),
-            (128, 8, 9),
-            (256, 9, 3),
-            (64, 4, 0),
-            (16, 1, 1),
-            (64, 5, 1),
-            (64, 32, 1),
-        ];
+        let lines =
+            [(64, 1, 7), (128, 8, 9), (256, 9, 3), (64, 4, 0), (16, 1, 1), (64, 5, 1), (64, 32, 1)];
         for (side, cells, step) in lines {
             let data = Vec::from_iter((0..cells * CELL_BYTES).map(|at| (at % 251 * step) as u8));
             let side = Side::new(side).unwrap();
