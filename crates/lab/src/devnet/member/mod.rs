@@ -5,6 +5,7 @@
 
 mod disk;
 mod local_faults;
+mod seat;
 mod signing;
 mod tracer;
 
@@ -20,12 +21,13 @@ use larkspur_devchain::ChainClient;
 use larkspur_protocol::{Input, Machine, NodeSettings};
 use larkspur_runtime::{Disks, Handle, KeyAgreement, OpenedLog, Runtime, Stopped, system_time};
 use larkspur_store::{RealFolder, Store};
-use larkspur_wire::Time;
+use larkspur_wire::{Time, Validator};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 
 use self::disk::{FullSpans, VolatileFolder};
 use self::local_faults::LocalFaults;
+use self::seat::Seat;
 use self::tracer::Tracer;
 use super::clock::Clock;
 use super::plan::Data;
@@ -154,8 +156,11 @@ pub fn run_member(config: &str) -> Result<()> {
     let following = ChainClient(config.chain)
         .follow(move |input| pass_on(input, &population, who, clock, &handle));
     following.map_err(doing("starting a thread"))?;
+    // On one machine, its other work would pay for that share.
+    let is_on_hosts = participants.contact(who).is_some_and(|me| !me.address.ip().is_loopback());
+    let seat = who.node().filter(|_| is_on_hosts).map(|node| Seat::new(Validator(node)));
     runtime
-        .run(&mut *machine, &mut shaper, &mut ((tracer, agreement), signing))
+        .run(&mut *machine, &mut shaper, &mut ((tracer, agreement), (signing, seat)))
         .map_err(doing("using the network"))
 }
 
