@@ -23,6 +23,10 @@ const SENDING_S: f64 = 2.6;
 const STREAM_OVERHEAD: f64 = 1.6;
 /// The same for each byte of a band's share of the blob that is relayed to one of its custodians.
 const RELAY_OVERHEAD: f64 = 2.6;
+/// The share of the uplinks' limit that is counted on, where that is less than a full blob. The overheads are those of
+/// 10,000 validators. Fewer each give more to distributing and to colluders' samples, and members missed a blob of the
+/// whole limit among 4,000 (`journal/chains-at-full-scale.md`).
+const SHORT_BLOB_SHARE: f64 = 0.7;
 /// The uplink that a builder takes validators to have, unless their number demands more.
 const MODEST_UP_BITS_PER_S: u64 = 25_000_000;
 
@@ -109,28 +113,24 @@ impl Holdable {
     fn under(network: &Network, load: Load, link: LinkRates) -> Self {
         let Load { validators, bands, places, members, honest_up } = load;
         let full_bytes = network.side.capacity_bytes();
+        // The downlink's limit was measured with the default deadline.
+        let scale = usable_s(network, SENDING_S) / SENDING_S;
         let (by_downlink, by_uplinks) = if network.trusts_silence() {
             // Members do not stream there: a full downlink would keep them from hearing silence.
-            (holdable_bytes(link.down_bits_per_s), usize::MAX)
+            (holdable_bytes(link.down_bits_per_s) as f64 * scale.min(1.0), f64::INFINITY)
         } else if Premises::has_roll_call(bands) {
             let copies = RELAY_OVERHEAD * places / f64::from(bands) + STREAM_OVERHEAD * members;
-            let sent = honest_up / 8.0 * SENDING_S;
-            (streamed_bytes(link.down_bits_per_s as f64 / 1e6), (sent / copies) as usize)
+            let limit = honest_up / 8.0 * usable_s(network, SENDING_S) / copies;
+            let share = if limit < full_bytes as f64 { SHORT_BLOB_SHARE } else { 1.0 };
+            (streamed_bytes(link.down_bits_per_s as f64 / 1e6) as f64 * scale, share * limit)
         } else {
             // A node's own columns are the blob, and `check_custodian` sees that they come in time.
-            (usize::MAX, usize::MAX)
+            (f64::INFINITY, f64::INFINITY)
         };
-        // Both limits were measured with the default deadline.
-        let scale = usable_s(network, SENDING_S) / SENDING_S;
-        let [by_downlink, by_uplinks] =
-            [by_downlink, by_uplinks].map(|bytes| match network.trusts_silence() {
-                true => (bytes as f64 * scale.min(1.0)) as usize,
-                false => (bytes as f64 * scale) as usize,
-            });
         let limits = [
             (full_bytes, Limit::Grid),
-            (by_downlink, Limit::Downlink),
-            (by_uplinks, Limit::Uplinks),
+            (by_downlink as usize, Limit::Downlink),
+            (by_uplinks as usize, Limit::Uplinks),
         ];
         let least = limits.into_iter().min_by_key(|&(bytes, _)| bytes);
         let (bytes, limit) = least.expect("there are three limits");
@@ -204,7 +204,7 @@ mod tests {
     #[test]
     fn the_fallback_is_smaller_where_few_uplinks_must_serve_the_committee() {
         let sizes = [1024, 5000, 10_000].map(|validators| fallback_mib(NETWORK, 250, validators));
-        assert_eq!(sizes, [8, 16, 32]);
+        assert_eq!(sizes, [6, 11, 32]);
         assert_eq!(fallback_mib(Network { committee: 100, ..NETWORK }, 250, 5000), 32);
     }
 
@@ -257,7 +257,7 @@ mod tests {
         );
         assert_eq!(
             told(5000, 250_000_000),
-            "16.1 of 32 MiB among 5000 validators (limited by the uplinks)"
+            "11.3 of 32 MiB among 5000 validators (limited by the uplinks)"
         );
     }
 }
