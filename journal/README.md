@@ -17,6 +17,7 @@ since changed, which [Plain names](names.md) translates.
 - [Column bands are four wide](band-width.md)
 - [Custody follows the network's size](network-size.md)
 - [Stake, and scattered bands](stake.md)
+- [Other sizes of chain at full scale](chains-at-full-scale.md)
 - [The chain's timing as parameters](timing.md)
 - [128 MiB a slot](largest-grid.md)
 - [The erasure code: our own Reed-Solomon over GF(2^16)](erasure-code.md)

@@ -8,11 +8,24 @@ And when a builder signed two headers, the client got one ID and no signature, w
 | Option | Outcome |
 |---|---|
 | Take the blob at the slot's start, and answer once the builder has committed | The header comes too late to bid with, and the upload is on the deadline's path. |
-| Make it the first payload of the bundle | The header then depends on the gateways' offers, so those close early. Not built: a client can make a bundle itself. |
+| Make it the first payload of the bundle | The header then depends on the gateways' offers, so those close early. Built later, as a second route: see below. |
 | **Take it between announcement and start, commit at once, and keep the commitment** | Chosen. The commitment leaves the critical path too. |
 
 Signing early must not open a way to a second header. So a slot is opened to blobs only after the builder has synced that it takes the slot on, and one lock decides
 both which blob is first and whether the slot has closed. The signature is made after that decision. A slot that is given a blob carries no rollup's payloads.
+
+## Sharing the blob with rollups
+
+A chain with data in every slot left no slot for puts. It can now give the first payload of the bundle instead.
+
+| Option | Outcome |
+|---|---|
+| Add waiting payloads to any blob that the chain gives | The chain could no longer know its blob's bytes, or bid with the header early. |
+| Seal the bundle when the chain's payload comes | A client gives it on the announcement, before any gateway has uploaded. Where builders take turns, puts would starve as before. |
+| Seal it at the start | The header comes too late for a block. |
+| **Hold the request, and seal a quarter of the notice before the start** | Chosen. Gateways keep 6 of their 8 s, and no client can get the timing wrong. |
+
+`case/chains_own_payload` and `tests/real-chain-staked` run it on real processes.
 
 ## The signed header in a verdict
 

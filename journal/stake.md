@@ -76,4 +76,5 @@ each piece there, against 2.0 at 30,000. That is 6.3 MB of pieces each way, or 2
   with honest non-members' samples, so very many keys can delay nodes outside the committee. A chain should set a least stake.
 - A validator says "yes" only once it has all its bands, so the rich wait for their weakest.
 - Where a few dozen validators have most of the stake they keep every band, which has run only scaled down.
-- The estimate of the longest blob that a committee holds under attack goes by the number of validators, and not by their stakes.
+
+[Later runs at full scale](chains-at-full-scale.md) found that these streams were broken, and that the scaled-down figures for 30,000 had misled.

@@ -23,6 +23,7 @@ One file for each bug since 2bef8d9: how it showed, its cause, the fix or what w
 
 These are suspicions from reading, or things seen once. None has a test that fails.
 
+- `bft-30000` [missed at full scale](../chains-at-full-scale.md#30000-validators) at 6d8dad2f, because its polls were too slow. It has not run there since the count changed.
 - A member waits until 2.0 s to stream where the honest alone should make a count. At `colluders_max` = 0.34 in a small network, up to 1.2% of those counts fail (derived).
 - Colluding landmarks can hold back their pongs from before the slot. A member that is over 170 ms from every honest one then takes its host to be crowded for good, and streams too late (derived).
 - Seven colluding landmarks, or about 5% of the validators, can release their reports of a poor supply together. Members then stream in a healthy slot, which may cost votes on crowded hosts (derived).
