@@ -131,3 +131,15 @@ fn lanes_that_pass_all_at_once_leave_little_to_sync() {
     let bytes = folder.take_flushed_bytes();
     assert!((1..1 << 20).contains(&bytes), "{bytes} bytes of 8 MiB are synced at the end");
 }
+
+#[test]
+fn a_signer_reads_the_same_blob_from_a_log_and_from_columns() {
+    let (all, folder) = (small(), FakeFolder::default());
+    let (mut store, context) = (open(&folder), *all.manifest.context());
+    let blob = larkspur_grid::rebuild_blob(&all.manifest, all.lines.iter().map(|line| &**line));
+    let expected = Ok((all.header_id(), blob.unwrap()));
+    assert_eq!(stream_whole(&mut store, &all), Ok(true));
+    assert!(larkspur_store::CustodyStore::read_blob(&folder, context) == expected);
+    store.execute(DiskRequest::TidyBlob(context));
+    assert!(larkspur_store::CustodyStore::read_blob(&folder, context) == expected);
+}
