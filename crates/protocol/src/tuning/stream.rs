@@ -22,7 +22,12 @@ pub const POOR_REPORTS: [usize; 2] = [7, 32];
 /// its count is due, so this is what they gain by that, and it must leave time for the whole blob.
 /// It is when the median member's count passes in a healthy slot.
 pub const STARTS_BY: Duration = ms(1050);
-/// The same on a crowded host, and on a network with so few colluders that the honest validators alone make a
+/// The time before the deadline that a member on a narrow link does not count on: its first round trips, the rush of
+/// the samples and its sync.
+pub const UNUSABLE: Duration = ms(1200);
+/// The bytes on a member's downlink under attack, for each of the pieces that it needs.
+pub const LINK_OVERHEAD: f32 = 1.3;
+/// [`STARTS_BY`] on a crowded host, and on a network with so few colluders that the honest validators alone make a
 /// count. In either case a count that is going to pass has done so by then.
 pub const STARTS_AT_LATEST: Duration = ms(2000);
 /// The same on a crowded host whose supply allows a count. The yeses for seven members on one host take that long.
@@ -49,6 +54,10 @@ pub const POLL_GAPS: [Duration; 2] = [ms(60), ms(400)];
 /// How long a custodian may hold a request. It gets a piece or two through a full uplink, and is also how
 /// long a colluder can sit on a lease.
 pub const TTL: Duration = ms(200);
+/// The same for a trusted custodian while its lane is far from its end. That saves requests and notices.
+pub const TTL_EARLY: Duration = ms(400);
+/// The least time between the requests of a lane that keeps up with the seeding: about seven pieces' worth.
+pub const DRY_GAP: Duration = ms(19);
 /// The round trip that is assumed of a custodian until it has answered.
 pub const ROUND_TRIP_GUESS: Duration = ms(250);
 /// The longest round trip that is believed. Colluders would otherwise lengthen their leases at will.
@@ -84,6 +93,9 @@ pub const PIECES_IN_WRITE: usize = 256;
 
 /// The bytes that a piece takes on the link, with the siblings that it needs on average.
 pub const PIECE_LINK_BYTES: f32 = 1140.0;
+/// What a request costs the member's rate besides its pieces, in pieces. It and its bitmap or notice are small, but
+/// a shared interface counts datagrams.
+pub const REQUEST_PRICE: f32 = 0.5;
 /// The longest time whose unused rate a member saves up.
 pub const BUDGET_SAVED: Duration = ms(20);
 /// The most that a member asks for beyond its rate in place of pieces that have not come, as a share of that rate.
@@ -128,7 +140,7 @@ pub const CAUGHT_UP_BY: Duration = ms(1800);
 pub const FIRST_RELAYS: u32 = 3;
 /// How many more a mate gets before any stream for each piece that it brings. Honest mates bring each other
 /// about as many as they get.
-pub const RELAYS_EARNED: u32 = 4;
+pub const RELAYS_EARNED: u32 = 2;
 /// The share of the uplink in which relaying goes before distributing, while streams compete for it. A distributor
 /// is busy for a second, and would otherwise earn nothing from its mates meanwhile.
 pub const RELAY_SHARE: f64 = 0.3;

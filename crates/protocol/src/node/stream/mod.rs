@@ -215,7 +215,8 @@ impl Streams {
         if let (Phase::Waiting, Some(true), Some(member)) =
             (self.phase, self.is_streamed, &mut self.member)
             && (self.start.is_due(age, supply, member.is_crowded())
-                || member.hears_of_poor_supply() && self.start.may_be_early(member.is_crowded()))
+                || (member.hears_of_poor_supply() || member.is_pressed(env.now(), &self.terms))
+                    && self.start.may_be_early(member.is_crowded()))
         {
             cov_mark::hit!(member_begins_to_stream);
             (self.phase, self.step_at) = (Phase::Streaming, self.step_at.min(env.now() + TICK));

@@ -5,6 +5,8 @@
 //! off beyond a fixed time. A poor supply brings it forward. Decoys can hide that in a member's own band, so
 //! custodians also report theirs, in their pongs. A false report starts a stream that is not needed.
 //!
+//! A link that needs most of the slot for the blob cannot wait for any such sign.
+//!
 //! Only congestion at its own end puts it off. That makes a healthy slot look poor and its count slow, and a
 //! stream would then keep the yeses from every node on the host.
 //!
@@ -17,8 +19,10 @@ use larkspur_verdict::{Class, DOWN_MAX, reach};
 use larkspur_wire::{Network, ValidatorSet};
 
 use crate::tuning::roll_call::{YESES_AWAITED, honest_make_a_count};
+use crate::tuning::sampling::VERDICT_MARGIN_MIN;
 use crate::tuning::stream::{
-    COUNT_MARGIN, STARTS_AT_LATEST, STARTS_BY, STARTS_WHEN_CROWDED, SUPPLY_SETTLED,
+    COUNT_MARGIN, LINK_OVERHEAD, STARTS_AT_LATEST, STARTS_BY, STARTS_WHEN_CROWDED, SUPPLY_SETTLED,
+    UNUSABLE,
 };
 
 /// Whether those of these `validators` that are honest and up make a count by themselves.
@@ -80,6 +84,12 @@ impl Start {
         !is_crowded && !self.honest_make_a_count
     }
 
+    /// Whether a member whose link `takes` so long for the pieces must begin, with this time `left` of `all` until
+    /// the deadline. One that could never be in time had better leave its link to the count.
+    pub fn is_pressed(takes: Duration, left: Duration, all: Duration) -> bool {
+        takes + VERDICT_MARGIN_MIN < all && left <= UNUSABLE + takes.mul_f32(LINK_OVERHEAD)
+    }
+
     /// Whether a member that no count has settled begins, at this `age` of the slot.
     pub fn is_due(self, age: Duration, supply: Option<f64>, is_crowded: bool) -> bool {
         let is_hopeless = supply.is_some_and(|supply| supply < self.colluders);
@@ -118,6 +128,15 @@ mod tests {
         assert!(!start.is_due(STARTS_BY, Some(1.0), false));
         assert!(start.is_due(STARTS_BY, Some(0.8), false));
         assert!(start.is_due(STARTS_BY + YESES_AWAITED / 2, Some(1.0), false));
+    }
+
+    #[test]
+    fn only_a_link_that_is_narrow_and_yet_wide_enough_begins_before_any_sign() {
+        let is_pressed = |mbit: f32| {
+            let [takes, left, all] = [300.0 / mbit, 3.7, 4.0].map(Duration::from_secs_f32);
+            Start::is_pressed(takes, left, all)
+        };
+        assert_eq!([50.0, 100.0, 150.0, 250.0].map(is_pressed), [false, true, true, false]);
     }
 
     #[test]

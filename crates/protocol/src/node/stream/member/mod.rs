@@ -40,6 +40,7 @@ use self::source::{Arrival, End};
 use self::strands::{StrandSet, Strands};
 use self::trees::Trees;
 use super::Terms;
+use super::start::Start;
 use super::terms::{PING_TURNS, lanes_needed, lanes_owed};
 use crate::endpoint::Env;
 use crate::machine::{Custody, Dropped, LanePiece, Op};
@@ -199,7 +200,7 @@ impl Member {
     /// The header and the manifest with the next pieces for the disk, once those are worth a write. A stream
     /// that a count soon ends writes none, since its verdict would have to wait for them.
     pub fn next_batch(&mut self, terms: &Terms) -> Option<(Custody, Vec<LanePiece>)> {
-        let whole = lanes_needed(&terms.context) * self.layout()?.needed();
+        let whole = self.pieces_needed(terms)?;
         let gathered: usize = self.lanes.iter().map(Lane::count).sum();
         let is_due = gathered as f32 >= WRITES_FROM_SHARE * whole as f32
             && self.unwritten.len() >= PIECES_IN_WRITE;
@@ -341,7 +342,11 @@ impl Member {
         let bytes = self.layout().map_or(0, |layout| layout.strand_count() / 8);
         let (has, layout) =
             (StrandSet::from_bitmap(&strands[..bytes.min(strands.len())]), self.layout());
-        let source = &mut self.lanes[at].sources[place];
+        let Lane { sources, offered, .. } = &mut self.lanes[at];
+        let source = &mut sources[place];
+        if source.is_live() {
+            *offered = has.count().max(*offered);
+        }
         source.is_complete = layout.is_some_and(|layout| has.count() >= layout.needed());
         source.has = Some(Box::new(has));
         Ok(())
@@ -374,6 +379,18 @@ impl Member {
     /// Whether many custodians of other bands report a poor supply.
     pub fn hears_of_poor_supply(&self) -> bool {
         self.pings.report_poor_supply()
+    }
+
+    /// Whether its link needs all the time that is left for the blob.
+    pub fn is_pressed(&self, now: Time, terms: &Terms) -> bool {
+        let bytes = self.pieces_needed(terms).unwrap_or(0) as f32 * PIECE_LINK_BYTES;
+        let (takes, deadline) = (self.rate.guessed_time(bytes), terms.info.deadline());
+        Start::is_pressed(takes, deadline.since(now), deadline.since(terms.info.start))
+    }
+
+    /// How many pieces make the blob, once that is known.
+    fn pieces_needed(&self, terms: &Terms) -> Option<usize> {
+        Some(lanes_needed(&terms.context) * self.layout()?.needed())
     }
 
     /// Whether its own link or host is congested, or has been for a good while.

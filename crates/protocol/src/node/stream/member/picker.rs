@@ -51,13 +51,23 @@ pub(super) struct Picked {
     pub left: usize,
 }
 
+/// The part that a lane is expected to play.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Part {
+    /// It is finished by its own custodians.
+    Strong,
+    /// It is finished with computed pieces.
+    Weak,
+    /// It only makes up for those.
+    Spare,
+}
+
 /// What a request is to be.
 pub(super) struct Order {
     pub count: usize,
     /// The highest risk that it takes.
     pub risk: Risk,
-    /// Whether its lane is not expected to be finished, and only makes up for others.
-    pub is_spare: bool,
+    pub part: Part,
     /// The pieces that rebuild a lane.
     pub needed: usize,
 }
@@ -67,7 +77,7 @@ pub(super) fn pick(
     env: &mut Env,
     (lane, strands): (&Lane, &Strands),
     offered: &StrandSet,
-    Order { count, risk, is_spare, needed }: Order,
+    Order { count, risk, part, needed }: Order,
 ) -> Picked {
     let within = |risk: Risk| {
         let word = |at: usize| offered.0[at] & !lane.have.0[at] & !risk.exceeded(at, lane, strands);
@@ -87,12 +97,12 @@ pub(super) fn pick(
             break;
         }
         let word = |at: usize| wanted.0[at] & !risk.exceeded(at, lane, strands);
-        let span = if is_spare { needed } else { unclaimed.min(sweep).max(room) };
+        let span = if part == Part::Spare { needed } else { unclaimed.min(sweep).max(room) };
         let mut lowest: Vec<_> = StrandSet(array::from_fn(word)).iter().take(span).collect();
         lowest.shuffle(&mut env.rng);
-        if is_spare && risk < Risk::Covered {
+        if part == Part::Spare && risk < Risk::Covered {
             lowest.sort_by_key(|&strand| Reverse(strands.expected(strand)));
-        } else if unclaimed <= sweep {
+        } else if part == Part::Weak || unclaimed <= sweep {
             lowest.sort_by_key(|&strand| strands.expected(strand));
         }
         lowest.truncate(room);

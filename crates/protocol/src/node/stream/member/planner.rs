@@ -12,7 +12,7 @@ use larkspur_wire::seeding::HONEST_SHARE_MIN;
 use larkspur_wire::{Band, Message, Want};
 
 use super::lane::{Lane, Stage};
-use super::picker::{Order, Picked, Risk, pick};
+use super::picker::{Order, Part, Picked, Risk, pick};
 use super::source::Source;
 use super::strands::Strands;
 use super::trees::Trees;
@@ -21,7 +21,9 @@ use crate::machine::Op;
 use crate::node::context::Addressed;
 use crate::node::stream::Terms;
 use crate::node::stream::terms::{lanes_needed, pieces_owed};
-use crate::tuning::stream::{BITMAP_LOW_SHARE, LAST_PIECES, STAKE, TTL};
+use crate::tuning::stream::{
+    BITMAP_LOW_SHARE, DRY_GAP, LAST_PIECES, REQUEST_PRICE, STAKE, TTL, TTL_EARLY,
+};
 
 /// What a round of requests is for. They are made in this order.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -62,6 +64,7 @@ impl Planner<'_> {
             places.iter().copied().filter(|&at| self.lanes[at].stage == Stage::Gathering).collect()
         };
         let (all, chosen, spare) = (open(&ranked), open(&ranked[..half]), open(&ranked[half..]));
+        let own = self.strands.own.count();
         let passes = [
             (Pass::Need, chosen),
             (Pass::Spare, spare),
@@ -75,6 +78,12 @@ impl Planner<'_> {
                     return true;
                 }
                 let (place, lane) = (places[next], &self.lanes[places[next]]);
+                // Asking more often would bring the same few pieces in more datagrams.
+                let is_resting = env.now() < lane.asked_at + DRY_GAP;
+                if is_resting && lane.is_dry(own, self.needed) {
+                    places.remove(next);
+                    continue;
+                }
                 let lacking = (self.needed - lane.count()) as f32;
                 let extra =
                     if pass == Pass::Haste { 4.0 + lacking.min(LAST_PIECES as f32) } else { 0.0 };
@@ -84,12 +93,17 @@ impl Planner<'_> {
                 let scale = self.scale(lane);
                 let most = room.min(lag + scale * STAKE).min(1.0 + scale * lacking / STAKE).ceil()
                     as usize;
-                let is_spare = ranked[half..].contains(&place);
+                let rank = ranked.iter().position(|&other| other == place);
+                let part = match rank.expect("it is ranked") {
+                    rank if rank >= half => Part::Spare,
+                    rank if rank >= half / 2 => Part::Weak,
+                    _ => Part::Strong,
+                };
                 let sources =
                     candidates[place].get_or_insert_with(|| free_sources(env, lane, pass));
                 let mut sources = std::iter::from_fn(|| sources.pop()).take_while(|_| most > 0);
-                match sources.find_map(|at| self.ask(env, (place, at), most, (pass, is_spare))) {
-                    Some(pieces) => *self.budget -= pieces,
+                match sources.find_map(|at| self.ask(env, (place, at), most, (pass, part))) {
+                    Some(pieces) => *self.budget -= pieces + REQUEST_PRICE,
                     None => _ = places.remove(next),
                 }
             }
@@ -148,7 +162,7 @@ impl Planner<'_> {
         env: &mut Env,
         (place, at): (usize, usize),
         most: usize,
-        (pass, is_spare): (Pass, bool),
+        (pass, part): (Pass, Part),
     ) -> Option<f32> {
         let scale = self.scale(&self.lanes[place]);
         let (now, needed, lane) = (env.now(), self.needed, &mut self.lanes[place]);
@@ -168,7 +182,7 @@ impl Planner<'_> {
         };
         let offered = source.has.as_deref().unwrap_or(&self.strands.own);
         let Picked { list, left } =
-            pick(env, (lane, self.strands), offered, Order { count, risk, is_spare, needed });
+            pick(env, (lane, self.strands), offered, Order { count, risk, part, needed });
         env.work.add(Op::DrawLot, 1 + list.len());
         let wants_bitmap = match list.is_empty() {
             // Haste has the first call on a complete custodian.
@@ -181,9 +195,10 @@ impl Planner<'_> {
         };
         let count = list.len().clamp(1, count) as u8;
         let strands = list.iter().map(|&strand| self.trees.entry(strand, lane.index)).collect();
-        let (turn, pieces) = lane.sources[at].ask(now, count, TTL, list);
+        let ttl = if !is_probe && 3 * lane.count() < 2 * needed { TTL_EARLY } else { TTL };
+        let (turn, pieces) = lane.sources[at].ask(now, count, ttl, list);
         lane.lease(at, pieces, self.strands);
-        let (slot, ttl_ms) = (self.terms.info.slot, TTL.as_millis() as u16);
+        let (slot, ttl_ms) = (self.terms.info.slot, ttl.as_millis() as u16);
         let want = Want { slot, turn, lane: lane.index, count, ttl_ms, wants_bitmap, strands };
         self.outbox.push_back((lane.sources[at].peer, Message::Want(want)));
         lane.probed += usize::from(is_probe);

@@ -52,6 +52,11 @@ impl Rate {
         self.arrivals.iter().take(PLATEAU_TICKS[1]).sum::<f32>() / PLATEAU_TICKS[1] as f32
     }
 
+    /// How long so many `bytes` take by the first guess.
+    pub fn guessed_time(&self, bytes: f32) -> Duration {
+        Duration::from_secs_f32(bytes / self.guess.max(RATE_MIN))
+    }
+
     pub fn share_of_guess(&self) -> f32 {
         self.rate / self.guess
     }

@@ -125,6 +125,8 @@ pub(super) struct Source {
     lapses: u8,
     /// How many in a row have brought their pieces only once they were overdue.
     delays: u8,
+    /// How often it has been asked for its bitmap alone while it was not trusted. That is no failure.
+    polls: u8,
     ended_at: Time,
     idle_until: Time,
 }
@@ -149,6 +151,7 @@ impl Source {
             empties: 0,
             lapses: 0,
             delays: 0,
+            polls: 0,
             ended_at: Time::ZERO,
             idle_until: Time::ZERO,
         }
@@ -318,6 +321,11 @@ impl Source {
             // It was only for a bitmap.
             return Some(request);
         }
+        if request.list.is_empty() && end == End::Served {
+            self.polls = self.polls.saturating_add(1);
+            self.idle_until = now + POLL_GAPS[0] * (1 << self.polls.min(6)) / 2;
+            return Some(request);
+        }
         let got = request.got();
         self.latency = (self.latency + now.since(request.sent)) / 2;
         self.odds = (0.6 * self.odds + 0.4 * f32::from(got) / f32::from(request.count)).max(0.1);
@@ -356,7 +364,12 @@ impl Source {
 
     fn pause(&self) -> Duration {
         if !self.is_live() {
-            return RETRY_PAUSE * (1 << self.lapses.max(self.empties.saturating_sub(1)).min(6)) / 2;
+            let failures = u32::from(self.lapses.max(self.empties));
+            // Nearly all that have failed twice, and never delivered, collude or are down.
+            return match self.delivered {
+                0 => RETRY_PAUSE * 4_u32.pow(failures.min(4)) / 4,
+                _ => RETRY_PAUSE * 2_u32.pow(failures.min(6)) / 2,
+            };
         }
         // Overdue pieces mostly come twice. An honest custodian whose uplink is full saves up meanwhile.
         if !self.is_trusted() && self.delays > 0 {
