@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use larkspur_grid::Side;
 use larkspur_protocol::{Custody, DiskError, DiskReply, DiskRequest, LanePiece};
-use larkspur_store::{FakeFolder, Fault, Folder, Store};
+use larkspur_store::{CustodyStore, FakeFolder, Fault, Folder, Store};
 use larkspur_wire::seeding;
 
 use crate::drafts::{columns, reads_back, write};
@@ -90,6 +90,8 @@ fn a_log_is_served_from_a_disk_that_is_too_full_to_tidy_it() {
     folder.set_fault(Some(Fault::Full));
     store.execute(DiskRequest::TidyBlob(*all.manifest.context()));
     assert!(reads_back(&mut store, &all));
+    let (_, bytes) = CustodyStore::read_blob(&folder, *all.manifest.context()).unwrap();
+    assert!(bytes == crate::blob(1, all.manifest.layout().length()));
 }
 
 #[test]
