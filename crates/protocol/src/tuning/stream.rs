@@ -72,6 +72,8 @@ pub const REORDERING: Duration = ms(6);
 pub const LATE: Duration = ms(60);
 /// How long a member must hear no custodian at all before it blames its own link for what lapses.
 pub const DEAF_AFTER: Duration = ms(150);
+/// How far a lane's working custodians, as a share of the usual number, count towards its turn on a narrow link.
+pub const STRENGTHS: Range<f32> = 0.5..1.3;
 /// The most pieces that a request asks for in a lane that is not behind the others.
 pub const STAKE: f32 = 8.0;
 /// The most that a custodian's first request asks for. A far member that begins late has only four round trips.

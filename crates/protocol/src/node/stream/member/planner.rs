@@ -2,7 +2,7 @@
 //!
 //! The blob is whole when the weakest of the lanes that it needs is. So the lanes are ranked by what
 //! they have and by how many work for them, the best that make the blob are *chosen*, and each request
-//! goes to the chosen lane that is furthest behind. What the link has to spare goes to the others,
+//! goes to the chosen lane that would take longest to finish. What the link has to spare goes to the others,
 //! whose pieces [make up](super::mending) for those that weak lanes lack.
 
 use std::cmp::Reverse;
@@ -22,7 +22,7 @@ use crate::node::context::Addressed;
 use crate::node::stream::Terms;
 use crate::node::stream::terms::{lanes_needed, pieces_owed};
 use crate::tuning::stream::{
-    BITMAP_LOW_SHARE, DRY_GAP, LAST_PIECES, REQUEST_PRICE, STAKE, TTL, TTL_EARLY,
+    BITMAP_LOW_SHARE, DRY_GAP, LAST_PIECES, REQUEST_PRICE, STAKE, STRENGTHS, TTL, TTL_EARLY,
 };
 
 /// What a round of requests is for. They are made in this order.
@@ -56,7 +56,8 @@ pub(super) struct Planner<'a> {
 impl Planner<'_> {
     /// Makes requests, and says whether the rate has kept it from making all that were promising.
     pub fn plan(mut self, env: &mut Env) -> bool {
-        let ranked = self.ranked();
+        let strengths: Vec<_> = self.lanes.iter().map(|lane| self.strength(lane)).collect();
+        let ranked = self.ranked(&strengths);
         let half = lanes_needed(&self.terms.context).min(ranked.len());
         let mean =
             ranked[..half].iter().map(|&at| self.lanes[at].level()).sum::<f32>() / half as f32;
@@ -73,7 +74,7 @@ impl Planner<'_> {
         ];
         for (pass, mut places) in passes {
             let mut candidates = vec![None; self.lanes.len()];
-            while let Some(next) = self.next_lane(pass, &places) {
+            while let Some(next) = self.next_lane(pass, &places, &strengths) {
                 if *self.budget <= 0.0 {
                     return true;
                 }
@@ -117,41 +118,44 @@ impl Planner<'_> {
         (self.needed as f32 / lane.sources.len().max(1) as f32 / STAKE).max(1.0)
     }
 
+    /// What works for `lane`, where 1 is the usual number of honest custodians.
+    fn strength(&self, lane: &Lane) -> f32 {
+        if self.terms.band.lanes().contains(&lane.index) {
+            return 1.0;
+        }
+        let custodians = self.terms.custodians.sizes() as f32 / f32::from(self.terms.context.bands);
+        let honest = HONEST_SHARE_MIN as f32;
+        lane.sources.iter().map(|source| source.worth(honest)).sum::<f32>() / (honest * custodians)
+    }
+
     /// The places of the lanes that can still pass, best first.
-    fn ranked(&self) -> Vec<usize> {
+    fn ranked(&self, strengths: &[f32]) -> Vec<usize> {
         let (needed, half) = (self.needed as f32, lanes_needed(&self.terms.context) as f32);
         let progress =
             (self.lanes.iter().map(|lane| lane.count() as f32).sum::<f32>() / half).min(needed);
         // A lane with the usual number of honest custodians has all that it could want of them. Each one
         // fewer costs it a share of what is still to come.
-        let custodians = self.terms.custodians.sizes() as f32 / f32::from(self.terms.context.bands);
-        let enough = HONEST_SHARE_MIN as f32 * custodians;
-        let score = |lane: &Lane| {
-            let working = match self.terms.band.lanes().contains(&lane.index) {
-                true => enough,
-                false => {
-                    lane.sources.iter().map(|source| source.worth(HONEST_SHARE_MIN as f32)).sum()
-                }
-            };
-            match lane.stage {
-                Stage::Gathering => {
-                    lane.level() + (1.1 * needed - progress) * (working / enough).min(1.0)
-                }
-                _ => f32::MAX,
+        let score = |at: usize| match self.lanes[at].stage {
+            Stage::Gathering => {
+                self.lanes[at].level() + (1.1 * needed - progress) * strengths[at].min(1.0)
             }
+            _ => f32::MAX,
         };
         let mut places: Vec<_> =
             (0..self.lanes.len()).filter(|&at| self.lanes[at].stage != Stage::Spoilt).collect();
-        places.sort_by_cached_key(|&at| -(score(&self.lanes[at]) as i32));
+        places.sort_by_cached_key(|&at| -(score(at) as i32));
         places
     }
 
     /// Which of the lanes at `places` gets the next request of this `pass`.
-    fn next_lane(&self, pass: Pass, places: &[usize]) -> Option<usize> {
+    fn next_lane(&self, pass: Pass, places: &[usize], strengths: &[f32]) -> Option<usize> {
         (0..places.len()).min_by_key(|&at| match pass {
-            Pass::Retry => self.lanes[places[at]].probed,
-            Pass::Need | Pass::Haste => self.lanes[places[at]].level() as usize,
-            Pass::Spare => at,
+            Pass::Retry => self.lanes[places[at]].probed as isize,
+            Pass::Need | Pass::Haste => {
+                let lacking = self.needed as f32 - self.lanes[places[at]].level();
+                -(lacking / strengths[places[at]].clamp(STRENGTHS.start, STRENGTHS.end)) as isize
+            }
+            Pass::Spare => at as isize,
         })
     }
 
