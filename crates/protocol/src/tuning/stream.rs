@@ -27,14 +27,14 @@ pub const STARTS_BY: Duration = ms(1050);
 pub const UNUSABLE: Duration = ms(1200);
 /// The bytes on a member's downlink under attack, for each of the pieces that it needs.
 pub const LINK_OVERHEAD: f32 = 1.3;
-/// [`STARTS_BY`] on a crowded host, and on a network with so few colluders that the honest validators alone make a
-/// count. In either case a count that is going to pass has done so by then.
+/// [`STARTS_BY`] on a network with so few colluders that the honest validators alone make a
+/// count. A count that is going to pass has done so by then.
 pub const STARTS_AT_LATEST: Duration = ms(2000);
 /// The same on a crowded host whose supply allows a count. The yeses for seven members on one host take that long.
 pub const STARTS_WHEN_CROWDED: Duration = ms(2900);
-/// A host counts as crowded while it has a queue, and once that has cut the member's rate to this share. To feign
-/// that, a flood must fill the link for a quarter of a second.
-pub const CROWDED_SHARE: f32 = 0.5;
+/// A host counts as crowded for so many times as long as it has had a queue: one that the pieces have filled has
+/// the polls still to come. To feign that, a flood must fill the link.
+pub const CROWDED_FOR_TIMES: u32 = 4;
 /// How long after the deadline a stream may go without a new piece before an ordinary download takes over.
 pub const STALL: Duration = ms(1000);
 
@@ -104,6 +104,9 @@ pub const BUDGET_SAVED: Duration = ms(20);
 pub const REFUND_SHARE: f32 = 0.6;
 /// The least rate, in bytes a second, from which a member that has backed off can still recover in a slot.
 pub const RATE_MIN: f32 = 500_000.0;
+/// The share of its link below which a member does not back off once it has given up on a count. The queue may be
+/// that of neighbours who never back off, and this is about the least with which it can be in time.
+pub const INSISTED_SHARE: f32 = 0.65;
 /// The most that a member asks for, as a multiple of the fastest arrivals so far.
 pub const RATE_AHEAD: f32 = 2.2;
 /// What the rate is multiplied by in each tick: while the link is idle or has shown no limit, and near its limit.

@@ -209,14 +209,18 @@ impl Streams {
     /// Begins the member's stream if it is time, or if the `supply` shows that a count is unlikely.
     pub fn consider(&mut self, env: &mut Env, archive: &mut Archive, supply: Option<f64>) {
         let age = env.now().since(self.terms.info.start);
-        if supply.is_some() {
-            self.server.is_supply_poor = self.start.is_poor(age, supply);
+        if let Some(supply) = supply {
+            self.server.is_supply_poor = self.start.is_hopeless(supply);
         }
-        if let (Phase::Waiting, Some(true), Some(member)) =
-            (self.phase, self.is_streamed, &mut self.member)
-            && (self.start.is_due(age, supply, member.is_crowded())
-                || (member.hears_of_poor_supply() || member.is_pressed(env.now(), &self.terms))
-                    && self.start.may_be_early(member.is_crowded()))
+        let Some(member) = &mut self.member else { return };
+        let (is_told, is_crowded) = (member.hears_of_poor_supply(), member.is_crowded());
+        let insists = self.start.insists(age, is_told || self.server.is_supply_poor);
+        member.insist(insists && env.now() < self.terms.info.deadline());
+        if (self.phase, self.is_streamed) == (Phase::Waiting, Some(true))
+            && (insists
+                || self.start.is_due(age, supply, is_crowded)
+                || self.start.may_be_early(is_crowded)
+                    && (is_told || member.is_pressed(env.now(), &self.terms)))
         {
             cov_mark::hit!(member_begins_to_stream);
             (self.phase, self.step_at) = (Phase::Streaming, self.step_at.min(env.now() + TICK));

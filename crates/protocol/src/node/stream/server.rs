@@ -63,7 +63,7 @@ struct Stock {
 /// Serves the pieces of this node's lanes to the members.
 #[derive(Default)]
 pub(super) struct Server {
-    /// Whether so few strands reach this node that a count is unlikely. Its pongs say so.
+    /// Whether so few strands reach this node that no count can pass. Its pongs say so.
     pub is_supply_poor: bool,
     stocks: FxHashMap<u8, Stock>,
     /// How many rebuild a lane, once a piece has told.

@@ -8,7 +8,7 @@
 //! A link that needs most of the slot for the blob cannot wait for any such sign.
 //!
 //! Only congestion at its own end puts it off. That makes a healthy slot look poor and its count slow, and a
-//! stream would then keep the yeses from every node on the host.
+//! stream would then keep the yeses from every node on the host. But a member whose count cannot pass waits for nothing.
 //!
 //! Where the honest alone make a count, no member starts early. Colluders could make its supply look poor, and on a
 //! narrow link its stream would then crowd out the yeses.
@@ -79,6 +79,18 @@ impl Start {
         supply.is_some_and(|supply| supply < self.colluders + margin)
     }
 
+    /// Whether a band's `supply` is so poor that no count can pass. Custodians report that in their pongs.
+    pub fn is_hopeless(self, supply: f64) -> bool {
+        supply < self.colluders
+    }
+
+    /// Whether a member has given up on its count at this `age`, and so gives way to no congestion. It
+    /// `is_hopeless` by its own band's supply or by other bands'.
+    pub fn insists(self, age: Duration, is_hopeless: bool) -> bool {
+        let from = if self.honest_make_a_count { STARTS_AT_LATEST } else { SUPPLY_SETTLED };
+        is_hopeless && age >= from
+    }
+
     /// Whether a member acts on a poor supply, be that its own band's or other bands'.
     pub fn may_be_early(self, is_crowded: bool) -> bool {
         !is_crowded && !self.honest_make_a_count
@@ -92,9 +104,7 @@ impl Start {
 
     /// Whether a member that no count has settled begins, at this `age` of the slot.
     pub fn is_due(self, age: Duration, supply: Option<f64>, is_crowded: bool) -> bool {
-        let is_hopeless = supply.is_some_and(|supply| supply < self.colluders);
-        let latest =
-            if is_crowded && !is_hopeless { STARTS_WHEN_CROWDED } else { STARTS_AT_LATEST };
+        let latest = if is_crowded { STARTS_WHEN_CROWDED } else { STARTS_AT_LATEST };
         age >= latest
             || self.may_be_early(is_crowded)
                 && (self.is_poor(age, supply)
@@ -142,8 +152,8 @@ mod tests {
     #[test]
     fn a_crowded_host_puts_the_start_off_but_not_for_good() {
         let start = Start::new(&Network::full_size([0; 32]), 10_000);
-        assert!(!start.is_due(STARTS_BY, Some(0.5), true));
-        assert!(start.is_due(STARTS_AT_LATEST, Some(0.5), true));
+        assert!(!start.is_due(STARTS_BY, Some(0.7), true) && !start.is_hopeless(0.7));
+        assert!(start.insists(SUPPLY_SETTLED, start.is_hopeless(0.5)));
         assert!(!start.is_due(STARTS_AT_LATEST, Some(1.0), true));
         assert!(start.is_due(STARTS_WHEN_CROWDED, Some(1.0), true));
     }

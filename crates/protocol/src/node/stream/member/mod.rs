@@ -48,7 +48,7 @@ use crate::node::context::Addressed;
 use crate::node::settings::ColumnCheck;
 use crate::tuning::spread::THIN_VIEW;
 use crate::tuning::stream::{
-    BUDGET_SAVED, CROWDED_SHARE, DEAF_AFTER, DELAYS, LANES_WORTH_KEPT, PIECE_LINK_BYTES,
+    BUDGET_SAVED, CROWDED_FOR_TIMES, DEAF_AFTER, DELAYS, LANES_WORTH_KEPT, PIECE_LINK_BYTES,
     PIECES_IN_WRITE, REFUND_SHARE, ROUND_TRIP_MAX, SOURCES_PER_SIZE, STRANDS_IN_JOB, TICK,
     WRITES_FROM_SHARE,
 };
@@ -76,6 +76,8 @@ pub(super) struct Member {
     /// When it began to ping in every tick.
     pinged_from: Option<Time>,
     is_congested: bool,
+    /// For how many more ticks without a queue its host counts as crowded.
+    crowded_ticks: u32,
     outbox: VecDeque<Addressed>,
     /// When a custodian last answered, and when its own link was last congested or silent.
     heard_at: Time,
@@ -103,6 +105,7 @@ impl Member {
             was_limited: false,
             pinged_from: None,
             is_congested: false,
+            crowded_ticks: 0,
             outbox: VecDeque::new(),
             heard_at: Time::ZERO,
             deaf_at: Time::ZERO,
@@ -355,6 +358,12 @@ impl Member {
     /// Notes that it begins, or goes on after a pause.
     pub fn begin(&mut self, now: Time) {
         (self.heard_at, self.progressed_at) = (now + ROUND_TRIP_MAX, now);
+        self.rate.begin();
+    }
+
+    /// Sets whether it keeps its share of a congested link, because it has no other way to its vote.
+    pub fn insist(&mut self, insists: bool) {
+        self.rate.insists = insists;
     }
 
     /// Has so many landmarks pinged.
@@ -374,6 +383,8 @@ impl Member {
         self.rate.tick((downlink.arrived_at(), downlink.bytes()), sure_queue, was_limited);
         self.pings.ping(1);
         self.is_congested = queue > DELAYS.start;
+        self.crowded_ticks += if sure_queue > DELAYS.start { CROWDED_FOR_TIMES } else { 0 };
+        self.crowded_ticks = self.crowded_ticks.saturating_sub(1);
     }
 
     /// Whether many custodians of other bands report a poor supply.
@@ -393,9 +404,9 @@ impl Member {
         Some(lanes_needed(&terms.context) * self.layout()?.needed())
     }
 
-    /// Whether its own link or host is congested, or has been for a good while.
+    /// Whether its own link or host is congested, or has lately been.
     pub fn is_crowded(&self) -> bool {
-        self.is_congested || self.rate.share_of_guess() < CROWDED_SHARE
+        self.is_congested || self.crowded_ticks > 0
     }
 
     /// Ends the requests whose time is over, and makes new ones, once in each tick.

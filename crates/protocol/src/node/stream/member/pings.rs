@@ -96,7 +96,7 @@ impl Pings {
             _ => None,
         };
         let took = now.since(pinged?);
-        landmark.is_poor = is_poor;
+        let is_news = std::mem::replace(&mut landmark.is_poor, is_poor) != is_poor;
         self.delays.extend(landmark.round_trip.map(|least| (now, took.saturating_sub(least))));
         landmark.round_trip = Some(landmark.round_trip.map_or(took, |least| least.min(took)));
         // Colluders choose when their pongs come, but not where they stand in the order of the pings.
@@ -105,7 +105,9 @@ impl Pings {
             run.iter().filter(|mark| mark.is_poor).count() * among >= enough * run.len()
         };
         let mut runs = self.landmarks.windows(among.min(self.landmarks.len()));
-        self.is_supply_poor = self.is_supply_poor || is_poor && runs.any(has_enough);
+        if is_news {
+            self.is_supply_poor = runs.any(has_enough);
+        }
         Some(())
     }
 

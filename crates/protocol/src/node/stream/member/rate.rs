@@ -16,7 +16,8 @@ use std::time::Duration;
 use larkspur_wire::Time;
 
 use crate::tuning::stream::{
-    BUSY_SHARE, DELAYS, PLATEAU_SHARE, PLATEAU_TICKS, RATE_AHEAD, RATE_DECAY, RATE_GROWTH, RATE_MIN,
+    BUSY_SHARE, DELAYS, INSISTED_SHARE, PLATEAU_SHARE, PLATEAU_TICKS, RATE_AHEAD, RATE_DECAY,
+    RATE_GROWTH, RATE_MIN,
 };
 
 /// A member's rate of asking. All rates are in bytes a second.
@@ -31,12 +32,22 @@ pub(super) struct Rate {
     fastest: f32,
     /// The rate of arrival at which the link has last shown a limit, unless it has exceeded that since.
     limit: Option<f32>,
+    /// Whether it backs off no further than to [`INSISTED_SHARE`].
+    pub insists: bool,
 }
 
 impl Rate {
     pub fn new(guess: f32) -> Self {
         let arrivals = VecDeque::new();
-        Self { rate: guess, guess, arrived: None, arrivals, fastest: 0.0, limit: None }
+        Self {
+            rate: guess,
+            guess,
+            arrived: None,
+            arrivals,
+            fastest: 0.0,
+            limit: None,
+            insists: false,
+        }
     }
 
     pub fn get(&self) -> f32 {
@@ -57,8 +68,11 @@ impl Rate {
         Duration::from_secs_f32(bytes / self.guess.max(RATE_MIN))
     }
 
-    pub fn share_of_guess(&self) -> f32 {
-        self.rate / self.guess
+    /// Notes that requests begin. One that insists forgets the queues before, which were none of its doing.
+    pub fn begin(&mut self) {
+        if self.insists {
+            (self.rate, self.limit) = (self.guess, None);
+        }
     }
 
     /// Adjusts the rate for one tick. `arrived` is when the latest datagram came off the link, and the
@@ -91,7 +105,10 @@ impl Rate {
             let idle = self.limit.map_or(1.0, |limit| 1.0 - mean / limit);
             self.rate *= RATE_GROWTH[1].max(RATE_GROWTH[0].powf(idle));
         }
-        self.rate = self.rate.min(self.guess.max(RATE_AHEAD * self.fastest)).max(RATE_MIN);
+        let insisted =
+            if self.insists { INSISTED_SHARE * self.guess.min(self.fastest) } else { 0.0 };
+        self.rate =
+            self.rate.min(self.guess.max(RATE_AHEAD * self.fastest)).max(RATE_MIN.max(insisted));
     }
 }
 
@@ -108,7 +125,11 @@ mod tests {
     /// The rate in Mbit/s after a second of asking from a `guess`, through a link of this `capacity`
     /// that has no queue. Answers come unevenly, and 150 ms after they are asked for.
     fn found(guess: f32, capacity: f32, queue: Duration) -> f32 {
-        let (mut rate, mut rng) = (Rate::new(guess * MBIT), ChaCha8Rng::seed_from_u64(1));
+        found_from(Rate::new(guess * MBIT), capacity, queue)
+    }
+
+    fn found_from(mut rate: Rate, capacity: f32, queue: Duration) -> f32 {
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
         let (mut asked, mut arrived) = (VecDeque::from([0.0; 30]), (Time::ZERO, 0));
         for _ in 0..200 {
             asked.push_back(rate.get());
@@ -134,5 +155,14 @@ mod tests {
     #[test]
     fn the_rate_falls_while_pongs_are_delayed() {
         assert!(found(250.0, 1000.0, DELAYS.end) < 10.0);
+    }
+
+    #[test]
+    fn a_member_that_insists_keeps_most_of_its_link_and_no_more() {
+        for capacity in [50.0, 250.0] {
+            let rate = Rate { insists: true, ..Rate::new(250.0 * MBIT) };
+            let found = found_from(rate, capacity, DELAYS.end);
+            assert!((0.6..1.0).contains(&(found / capacity)), "{found} of {capacity}");
+        }
     }
 }
