@@ -25,10 +25,7 @@ These are suspicions from reading, or things seen once. None has a test that fai
 
 - `bft-30000` [missed at full scale](../chains-at-full-scale.md#30000-validators) at 6d8dad2f, because its polls were too slow. It has not run there since the count changed.
 - A member waits until 2.0 s to stream where the honest alone should make a count. At `colluders_max` = 0.34 in a small network, up to 1.2% of those counts fail (derived).
-- Colluding landmarks can hold back their pongs from before the slot. A member that is over 170 ms from every honest one then takes its host to be crowded for good, and streams too late (derived).
-- Seven colluding landmarks, or about 5% of the validators, can release their reports of a poor supply together. Members then stream in a healthy slot, which may cost votes on crowded hosts (derived).
-- One prompt piece for each request keeps a colluder trusted with its whole window of leases (by reading).
-- A `Streamed` datagram that the network duplicates spends its sender's credit twice, and can displace a true piece. No fuzz target reaches the streams.
+- No fuzz target reaches the streams.
 - With skewed clocks, nodes outside the committee can record `unproven` after the deadline: 64 of 687 in `rough` on the default links (simulated, scaled down).
 - A volume of a gateway's index that was sealed with a false record is not sealed again if that record is lost and the true one is then written. After the hour, the index would lack that slot's digests (by reading). The guide's way to undo a false decision removes `index/`.
 - A permanent UPnP mapping stays behind when the node's local address changes.

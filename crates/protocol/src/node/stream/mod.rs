@@ -213,14 +213,18 @@ impl Streams {
             self.server.is_supply_poor = self.start.is_hopeless(supply);
         }
         let Some(member) = &mut self.member else { return };
-        let (is_told, is_crowded) = (member.hears_of_poor_supply(), member.is_crowded());
+        let (takes, left) =
+            (member.takes(&self.terms), self.terms.info.deadline().since(env.now()));
+        // A stream that cannot end in time would only keep out the yeses of a count that is sure to pass.
+        let is_crowded = member.is_crowded() || self.start.is_count_sure() && takes > left;
+        let is_told = member.hears_of_poor_supply();
         let insists = self.start.insists(age, is_told || self.server.is_supply_poor);
-        member.insist(insists && env.now() < self.terms.info.deadline());
+        member.insist(insists && !left.is_zero());
         if (self.phase, self.is_streamed) == (Phase::Waiting, Some(true))
             && (insists
                 || self.start.is_due(age, supply, is_crowded)
                 || self.start.may_be_early(is_crowded)
-                    && (is_told || member.is_pressed(env.now(), &self.terms)))
+                    && (is_told || Start::is_pressed(takes, left, age + left)))
         {
             cov_mark::hit!(member_begins_to_stream);
             (self.phase, self.step_at) = (Phase::Streaming, self.step_at.min(env.now() + TICK));

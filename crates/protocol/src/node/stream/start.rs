@@ -87,8 +87,7 @@ impl Start {
     /// Whether a member has given up on its count at this `age`, and so gives way to no congestion. It
     /// `is_hopeless` by its own band's supply or by other bands'.
     pub fn insists(self, age: Duration, is_hopeless: bool) -> bool {
-        let from = if self.honest_make_a_count { STARTS_AT_LATEST } else { SUPPLY_SETTLED };
-        is_hopeless && age >= from
+        is_hopeless && age >= SUPPLY_SETTLED && !self.honest_make_a_count
     }
 
     /// Whether a member acts on a poor supply, be that its own band's or other bands'.

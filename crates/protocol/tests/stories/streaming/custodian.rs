@@ -144,7 +144,7 @@ fn mates_that_bring_nothing_get_only_a_few_pieces_before_the_streams() {
             |said: &&Message| matches!(said, Message::Piece(piece) if piece.hop() == Hop::ToMate);
         stage.net.mail(mate).iter().filter(is_relayed).count()
     };
-    assert_eq!([mates[0], mates[1]].map(relayed), [7, 3]);
+    assert_eq!([mates[0], mates[1]].map(relayed), [5, 3]);
 }
 
 #[test]

@@ -40,7 +40,6 @@ use self::source::{Arrival, End};
 use self::strands::{StrandSet, Strands};
 use self::trees::Trees;
 use super::Terms;
-use super::start::Start;
 use super::terms::{PING_TURNS, lanes_needed, lanes_owed};
 use crate::endpoint::Env;
 use crate::machine::{Custody, Dropped, LanePiece, Op};
@@ -392,11 +391,9 @@ impl Member {
         self.pings.report_poor_supply()
     }
 
-    /// Whether its link needs all the time that is left for the blob.
-    pub fn is_pressed(&self, now: Time, terms: &Terms) -> bool {
-        let bytes = self.pieces_needed(terms).unwrap_or(0) as f32 * PIECE_LINK_BYTES;
-        let (takes, deadline) = (self.rate.guessed_time(bytes), terms.info.deadline());
-        Start::is_pressed(takes, deadline.since(now), deadline.since(terms.info.start))
+    /// How long its link takes for all the pieces, by the rate that it is said to have.
+    pub fn takes(&self, terms: &Terms) -> Duration {
+        self.rate.guessed_time(self.pieces_needed(terms).unwrap_or(0) as f32 * PIECE_LINK_BYTES)
     }
 
     /// How many pieces make the blob, once that is known.
