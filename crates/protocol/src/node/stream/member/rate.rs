@@ -16,7 +16,7 @@ use std::time::Duration;
 use larkspur_wire::Time;
 
 use crate::tuning::stream::{
-    BUSY_SHARE, DELAYS, INSISTED_SHARE, PLATEAU_SHARE, PLATEAU_TICKS, RATE_AHEAD, RATE_DECAY,
+    BUSY_SHARE, DELAYS, INSISTED_SHARES, PLATEAU_SHARE, PLATEAU_TICKS, RATE_AHEAD, RATE_DECAY,
     RATE_GROWTH, RATE_MIN,
 };
 
@@ -32,7 +32,7 @@ pub(super) struct Rate {
     fastest: f32,
     /// The rate of arrival at which the link has last shown a limit, unless it has exceeded that since.
     limit: Option<f32>,
-    /// Whether it backs off no further than to [`INSISTED_SHARE`].
+    /// Whether it backs off no further than to [`INSISTED_SHARES`].
     pub insists: bool,
 }
 
@@ -105,8 +105,8 @@ impl Rate {
             let idle = self.limit.map_or(1.0, |limit| 1.0 - mean / limit);
             self.rate *= RATE_GROWTH[1].max(RATE_GROWTH[0].powf(idle));
         }
-        let insisted =
-            if self.insists { INSISTED_SHARE * self.guess.min(self.fastest) } else { 0.0 };
+        let [of_guess, of_fastest] = if self.insists { INSISTED_SHARES } else { [0.0; 2] };
+        let insisted = (of_guess * self.guess).min(of_fastest * self.fastest);
         self.rate =
             self.rate.min(self.guess.max(RATE_AHEAD * self.fastest)).max(RATE_MIN.max(insisted));
     }
