@@ -470,3 +470,20 @@ The marks of `attack-stall` and `eclipse` named a node, a header's hash and the 
 | Who says it | in `eclipse` node 894, and in `attack-stall` any 20 members | only victims, and every other honest node has recorded "unavailable" |
 | How many victims say it | 1 of 9, and 20 of 20 | at least one |
 | Cells checked by `no_wrong_bytes` | 8,713 in `attack-stall`, and any number in `eclipse` | at least one |
+
+## A fallback that was shortened after it failed
+
+An independent check read 8eb27bef, and ran nothing. **It is a fix of the system, and the test asks as much of the fallback as before.** The fix lowers a claim: the network carries no more than it did.
+
+| Change | Judgement |
+|---|---|
+| `mid-4000-fallback`: `fill` from 0.44 to 0.31 | The blob is lighter, but the scenario is defined as the length that builders really fall back to. The test in `sizing` that ties the two is older than the fix (16486672), and is unchanged. So are the seed, the adversary, the crashes and the expectations. A full blob's miss stays open and marked, as [stake-2](bugs/stake-2.md). |
+| Two expectations in `sizing`: 8 and 16 MiB to 6 and 11, and 16.1 to 11.3 | They are the old figures times 0.7, before rounding, and are still exact. The full blob among 10,000 is unchanged. |
+| `must fail in trust` | Right, as for `hostile-ruthless`: false denial breaks that mode's assumption, and its fallback is 4.1 MiB (derived), where the file plays 9.9. So the file never tested that mode's fallback, and does not now. The mark looks only for its text, and would hide a second failure. |
+
+What these tests do not show:
+
+- **That the margin is enough, or needed.** The one run that passed at full scale also had other streams and another seed.
+- **A return of the miss.** CI scales the scenario down, and the uplinks are then not the limit. Only the pinned figures guard the margin.
+- **Sets just large enough for a full blob.** The margin ends where the formula reaches 32 MiB, so the fallback jumps there from 22.4 MiB, somewhere between 8,192 and 10,000 validators (derived).
+  Such a set is given the formula's whole limit, which is what failed among 4,000. The entry on [full scale](chains-at-full-scale.md) has no run in that range.
