@@ -487,3 +487,14 @@ What these tests do not show:
 - **A return of the miss.** CI scales the scenario down, and the uplinks are then not the limit. Only the pinned figures guard the margin.
 - **Sets just large enough for a full blob.** The margin ends where the formula reaches 32 MiB, so the fallback jumps there from 22.4 MiB, somewhere between 8,192 and 10,000 validators (derived).
   Such a set is given the formula's whole limit, which is what failed among 4,000. The entry on [full scale](chains-at-full-scale.md) has no run in that range.
+
+## An independent check of five changes since 6d8dad2f
+
+| Test | Judgement | Repair |
+|---|---|---|
+| The two marks above, and `tests/runner/marks.py` | As strict. Each pattern matches whole lines, so a second failure drops out of the line of passed checks, and breaks the mark. Only the number of victims is free, which neither scenario promises. | None. |
+| `tests/history` | **Weaker.** The old liar spoilt payloads. The new one fails at the table, and a follower then prefers the honest source, so no check needed a false manifest or segment to be refused. | Two more followers each have one source, with true tables, which tells all five lies about manifests or about segments. They give only 503, and keep no segment (real). It hid no bug. |
+| `withheld_batch_at_a_source` | Stricter: it has no mark, and also asks for a batch that was published. As before, a 404 or no answer for the withheld batch would have passed. Its false segment is never asked for. | It demands the 503. |
+| `tests/openapi` at `/nitro` | **It checked nothing.** The devnet lacks that route, so every call got the 400 of an unknown path. `tests/nitro` does not hold answers against the document. | A gateway with that route is fuzzed. |
+
+The exception for `/nitro` hid two gaps in the OpenAPI document, and no wrong answer. The document has no `get` for the WebSocket, and does not say that a malformed call gets status 200 with a JSON-RPC error. The test excuses just those two.

@@ -24,5 +24,5 @@ check(call(fleet.gateways[0].port, GET_WITHHELD)[0] == 404, "a gateway with the 
 withheld, *denied = each(lambda path: call(follower.port, path), [GET_WITHHELD, NEVER_PUT, *earlier])
 for status, body in denied:
     check(status == 503 and b"archive.sources" in body, f"the source's 404 is not passed on: {status} {body!r}")
-check(withheld[0] != 200, "the follower does not serve it")
+check(withheld[0] == 503, f"the follower neither serves nor denies it: {withheld[0]}")
 passed()
