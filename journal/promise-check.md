@@ -1,7 +1,7 @@
 # The promise check
 
 An independent check ran every node, builder and gateway as its own `larkspurd` process, made them fail under load, and recorded every call and answer.
-It held that record against [the 81 promises of 2bef8d9](../tools/promise-check/storm/promises.md), as they were frozen. A known issue counts as a violation.
+It held that record against the 81 promises of 2bef8d9, as they were frozen ([the list has grown since](promise-list.md)). A known issue counts as a violation.
 All figures are **real and scaled down**: a grid of 32 with 272 validators, or of 16 with 20 to 48, on ten cores of one machine. Only L4 is simulated.
 
 **Of 81 promises, 12 were violated, and 69 held in what was tried. The requirements B1, B2, B3, B4, B6 and B7 are among the violated.**

@@ -17,6 +17,15 @@ NO_ANSWER = 0
 BROKEN = (OSError, http.client.HTTPException)
 
 
+def timing_of(network):
+    """The seconds of a network's slot, deadline and notice."""
+    slot_s, deadline_s = (
+        network.get("slot_ms", SLOT_S * 1000) / 1000,
+        network.get("deadline_ms", DEADLINE_S * 1000) / 1000,
+    )
+    return slot_s, deadline_s, slot_s - deadline_s
+
+
 def sha256(data):
     return hashlib.sha256(data).hexdigest()
 

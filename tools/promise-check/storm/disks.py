@@ -13,7 +13,7 @@ import struct
 
 import faults
 from consensus import SLOT_S
-from plays import Stage, play
+from stage import Stage, play
 from wire import KIND_AT, YES, Tap
 from world import addresses, shell
 

@@ -10,7 +10,8 @@ from pathlib import Path
 
 import faults
 from links import keep_silent, new_namespace
-from plays import Attack, Stage, play
+from plays import Attack
+from stage import Stage, play
 from terms import expect
 from wire import PING, number_of
 from world import HTTP, LINK, addresses, shell

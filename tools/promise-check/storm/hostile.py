@@ -12,7 +12,8 @@ import faults
 from consensus import SLOT_S
 from faults import message, on_the_wire
 from outsiders import LightClient
-from plays import Attack, Stage, play
+from plays import Attack
+from stage import Stage, play
 from terms import expect
 from wire import CELLS, FORGED, KIND_AT, PAGE, PIECE, SEED, Tap, header_in
 from world import LINK, Member, addresses, call

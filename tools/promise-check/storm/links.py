@@ -9,7 +9,8 @@ from pathlib import Path
 
 import faults
 from hostile import Liars
-from plays import Attack, play
+from plays import Attack
+from stage import play
 from world import LINK, addresses, shell
 
 UP_MBIT, DOWN_MBIT, QUEUE_S, SHORT_QUEUE_S, CLOSED_PORT = 25, 50, 0.05, 0.005, 9

@@ -15,8 +15,8 @@ from Crypto.Hash import keccak
 
 import faults
 from consensus import SLOT_S, Client
-from plays import Stage, play
 from record import sha256
+from stage import Stage, play
 from terms import OTHER, expect
 from world import HTTP, LARKSPURD, Member
 

@@ -12,8 +12,8 @@ from pathlib import Path
 import faults
 from consensus import SLOT_S
 from load import run
-from plays import Stage, play
 from record import place_of, sha256
+from stage import Stage, play
 from terms import expect
 from world import HTTP, LINK, Member, call
 

@@ -12,7 +12,7 @@ from contextlib import suppress
 
 import faults
 from consensus import SLOT_S
-from plays import Stage, play
+from stage import Stage, play
 from terms import expect
 
 STORE, SERVER_PORT, RELAY_PORT, BUCKET = "127.0.0.1", 9000, 9001, "archive"

@@ -6,7 +6,7 @@ import socket
 import struct
 from contextlib import suppress
 
-HELLO, SEED, ASK, CELLS, POLL, YES, NOT_YET, SUBSCRIBE, HOLDS, PING, PONG, PIECE, PAGE = (
+HELLO, SEED, ASK, CELLS, POLL, YES, NOT_YET, SUBSCRIBE, HOLDS, PING, PONG, STREAMED, PIECE, PAGE = (
     0,
     5,
     8,
@@ -18,6 +18,7 @@ HELLO, SEED, ASK, CELLS, POLL, YES, NOT_YET, SUBSCRIBE, HOLDS, PING, PONG, PIECE
     23,
     24,
     25,
+    28,
     64,
     65,
 )

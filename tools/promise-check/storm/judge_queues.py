@@ -1,0 +1,132 @@
+"""The promises about durable puts and namespaces. The truth is in the accepted blobs, as their custodians gave them."""
+
+from collections import Counter
+from itertools import pairwise
+
+from cases import Cases, Entry, Evidence, case, grouped, promise
+
+MARKER = b"LkNS"
+
+
+def listing(e: Evidence, slot: int, namespace: str | None) -> list[str]:
+    """A namespace's commitments in a slot, by spec/rollups.md."""
+    reads = e.accepted_reads(slot) if slot in e.accepted else []
+    run, firsts, listed = None, dict[str, str](), []
+    for digest, offset, length, _ in reads[0]["payloads"] if reads else []:
+        if not length:
+            raw = bytes.fromhex(digest)
+            run = raw[len(MARKER) :].rstrip(b"\0").decode() if raw.startswith(MARKER) else None
+            continue
+        firsts.setdefault(digest, f"0x014c00{slot:016x}{e.accepted[slot][2:]}{offset:08x}{length:08x}{digest}")
+        if run == namespace:
+            listed.append(firsts[digest])
+    return list(dict.fromkeys(listed))
+
+
+def taken(e: Evidence) -> dict[str, list[Entry]]:
+    """The calls that each durable put was taken with, in the order of their first ones."""
+    return grouped((it for it in e["durable put"] if it["status"] in (200, 202)), "keccak")
+
+
+def reports(e: Evidence, status: str) -> dict[str, list[Entry]]:
+    """The answers that gave each put that status, oldest first."""
+    answers = sorted(e["durable put"] + e["put status"], key=lambda it: it["at"])
+    return grouped((it for it in answers if it["answer"].get("status") == status), "keccak")
+
+
+def lapse_s(e: Evidence, put: Entry) -> float:
+    return 10 * e.members[put["gateway"]]["settings"].get("gateway.patience_s", 64)
+
+
+@promise("D1", "a put that got a 202 ends as published or failed, and every gateway on its archive says which")
+def d1(e: Evidence) -> Cases:
+    asked = grouped(e["put status"], "keccak")
+    for digest, (put, *_) in taken(e).items():
+        lost = [it for it in asked[digest] if it["status"] == 404 and it["gateway"] == put["gateway"]]
+        ends = {it["answer"].get("status") for it in asked[digest] if it["why"] == "sweep"}
+        if lost or e["end"]:
+            yield case(not lost and ends in ({"published"}, {"failed"}), "404" if lost else str(ends), (lost[:1], put))
+
+
+@promise("D2", '"published" names its place in an accepted blob, in its namespace, and stays; "failed" is in none')
+def d2(e: Evidence) -> Cases:
+    offers, asked = grouped(e["durable put"], "keccak"), grouped(e["put status"], "keccak")
+    for digest, (first, *_) in reports(e, "published").items():
+        slots = [it[0] for it in e.places[digest] if e.decisions[it[0]]["at"] <= first["at"]]
+        put, commitment = offers[digest][0], first["answer"]["commitment"]
+        is_listed = any(commitment in listing(e, it, put["namespace"]) for it in slots)
+        yield case(is_listed and all(it[3] == put["sha256"] for it in e.places[digest]), "not there", first)
+        for it in offers[digest] + asked[digest]:
+            if it["began"] > first["at"] and it["status"] in (200, 202, 404):
+                is_same = it["status"] == 200 and it["answer"].get("commitment") == commitment
+                yield case(is_same, f"a later {it['kind']} says {it['status']}", (it, first))
+    for digest, failures in reports(e, "failed").items():
+        last = failures[-1]
+        if offers[digest][-1]["at"] < last["began"] and "may have been published" not in last["answer"]["cause"]:
+            yield case(not e.places[digest], "failed, and published", last)
+
+
+@promise("D3", "one client's durable puts into one namespace are published once, in the order of their 202s")
+def d3(e: Evidence) -> Cases:
+    offers = grouped(e["durable put"], "keccak")
+    yield from (case(len(e.places[it]) == 1, "twice", (e.places[it], offers[it])) for it in offers if e.places[it])
+    # One that was put again when it may have failed has a new place in the order.
+    prompt = {digest for digest, it in offers.items() if it[-1]["at"] - it[0]["began"] < lapse_s(e, it[0])}
+    published = [it[0] for digest, it in taken(e).items() if e.places[digest] and digest in prompt]
+    for lane in grouped(published, "sender", "gateway", "namespace").values():
+        for earlier, later in pairwise(lane):
+            places = [e.places[it["keccak"]][0][:2] for it in (earlier, later)]
+            yield case(places[0] < places[1], "out of order", (places, earlier, later))
+
+
+@promise("D4", "a durable put fails no sooner than ten times the patience, and its calls get the documented answers")
+def d4(e: Evidence) -> Cases:
+    offers = grouped(e["durable put"], "keccak")
+    for digest, (first, *_) in reports(e, "failed").items():
+        yield case(first["at"] >= offers[digest][0]["began"] + lapse_s(e, first), "failed early", first)
+    for it in e["durable put"]:
+        is_taken = it["status"] in (200, 202) and it["answer"]["id"] == "0x00" + it["keccak"]
+        is_refused = it["status"] == 503 and it["retry_after"]
+        is_down = it["status"] == 0 and e.is_away(it["gateway"], it["began"] - 3, it["at"])
+        yield case(is_taken or is_refused or is_down, f"put: {it['status']}", it, it["status"] <= 0 and e.was_busy(it))
+    for digest, answers in reports(e, "queued").items():
+        for it in answers if e.places[digest] else []:
+            slot = e.places[digest][0][0]
+            yield case(
+                slot >= int(it["answer"]["expected_slot"] or 0),
+                f"before the slot that a {it['kind']} named",
+                (slot, it),
+            )
+
+
+@promise("N1", "a listing is what the accepted blob has in that namespace, and none comes before the decision")
+def n1(e: Evidence) -> Cases:
+    for it in e["listing"] + [it for it in e["asked listing"] if it["status"] == 200]:
+        said, slot = it["answer"], int(it["answer"]["slot"])
+        numbers = range(int(said["first_slot"]), slot + 1)
+        is_decided = any(one["slot"] >= slot and one["at"] <= it["at"] for one in e["decision"])
+        hides_none = it.get("slot", slot) in numbers and not any(one in e.all_slots for one in numbers[:-1])
+        is_true = (said["header"], said["commitments"]) == (e.accepted.get(slot), listing(e, slot, it["namespace"]))
+        if e["end"] or e.reads[slot]:
+            yield case(is_decided and hides_none and is_true, it["kind"], it)
+    for it in e["asked listing"]:
+        allowed = [200] if it["why"] == "sweep" else [0, 200, 425, 503]
+        yield case(it["status"] in allowed, f"{it['why']}: {it['status']}", it)
+
+
+@promise("N2", "a stream has every slot and every payload once and in order, wherever it is resumed")
+def n2(e: Evidence) -> Cases:
+    streams = grouped(e["listing"], "follower")
+    for follower in e["follower"]:
+        events, last = streams[follower["follower"]], -1
+        for it in events:
+            said = it["answer"]
+            yield case(last + 1 == int(said["first_slot"]) <= int(said["slot"]) == int(it["id"]), "a gap", (last, it))
+            last = int(said["slot"])
+        got = [one for it in events for one in it["answer"]["commitments"]]
+        twice = [digest for digest, times in Counter(it[-64:] for it in got).items() if times > 1]
+        yield case(not twice, "a payload twice", (twice[:3], follower))
+        for end in e["followed"] if e["end"] else []:
+            owed = [one for it in e.accepted if it <= last for one in listing(e, it, follower["namespace"])]
+            yield case(got == owed, "other payloads than the blobs have", follower)
+            yield case(last >= end["slot"], "stuck", (last, follower))
