@@ -48,8 +48,10 @@ fn the_deadline_holds_when_the_malicious_deny_a_full_blob() {
 
 #[test]
 fn members_hold_the_blob_whatever_colluders_answer_their_streams() {
-    let answers =
-        ["lacking", "stall", "drip", "one", "tease", "half", "late", "burst", "wrong", "echo", "unlisted"];
+    let answers = [
+        "lacking", "stall", "drip", "one", "tease", "half", "late", "burst", "wrong", "echo",
+        "unlisted",
+    ];
     for answer in answers {
         let summary = passes(written(&format!(
             "expect.available = 'all'

@@ -41,7 +41,8 @@ impl Herder {
         let band = focus.iter().find(|(band, _)| band.lanes().contains(&piece.lane()));
         let Some((band, custodians)) = band else { return };
         let (now, rounds) = (attacker.env.now(), attacker.memory.group.herd_rounds);
-        let last = rounds.min(ROUNDS_ACCEPTED).checked_sub(1);
+        let last =
+            rounds.min(ROUNDS_ACCEPTED).checked_sub(1).filter(|_| attacker.memory.has_streams);
         for &custodian in custodians {
             let leaves_at = last.map_or(Some(now), |last| {
                 let ahead = last.checked_sub(round_of(attacker, *band, custodian, piece)?)?;
