@@ -66,6 +66,8 @@ impl SlotState {
 pub(super) struct Memory {
     pub population: Arc<Population>,
     pub pooled: Arc<Pooled>,
+    /// Whether all colluders have that one pool, as in the simulator.
+    pub shares_memory: bool,
     pub group: Group,
     /// Whether members stream in this network.
     pub has_streams: bool,
@@ -88,6 +90,7 @@ impl Memory {
         Self {
             population,
             pooled,
+            shares_memory: participants.shared_pieces().is_some(),
             group,
             has_streams,
             builder_keys,
