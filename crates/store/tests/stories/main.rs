@@ -8,6 +8,7 @@ mod node;
 mod piece_logs;
 mod reader;
 mod sizes;
+mod tenure;
 mod upkeep;
 mod verdicts;
 
