@@ -6,6 +6,7 @@
 #[allow(unsafe_code)]
 mod allocator;
 mod commands;
+mod round_trip;
 mod run_options;
 
 use std::process::ExitCode;

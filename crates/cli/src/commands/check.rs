@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use clap::Args;
 use larkspur_lab::breakdown::Breakdown;
-use larkspur_lab::check::{Removal, Scope, Slot, judge};
+use larkspur_lab::check::{Judgement, Removal, Scope, Slot, judge};
 use larkspur_lab::records::Run;
 
 use larkspur_daemon::exit::{Failure, Outcome};
@@ -46,21 +46,30 @@ impl Records {
     }
 }
 
+/// How a run's outcome is told, before the last line.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Ending {
+    /// A table for each slot, and every check by name.
+    Tables,
+    /// A few sentences for a newcomer. Failed checks are still told in full.
+    Sentences,
+}
+
 pub fn run(arguments: Arguments) -> Outcome {
     let (run, scope) = arguments.records.open()?;
-    judge_aloud(&run, &scope, arguments.out.as_deref())
+    judge_aloud(&run, &scope, arguments.out.as_deref(), Ending::Tables)
 }
 
 /// Ends a run of `sim` or `devnet`: checks `folder`, and writes `nodes.csv` and `summary.json`.
-pub fn conclude(folder: &Path) -> Outcome {
+pub fn conclude(folder: &Path, ending: Ending) -> Outcome {
     let run = Run::open(&[folder]).map_err(Failure::failed)?;
     let scope = Scope { own_host_only: run.setup.hosts > 1, removed_hosts: Vec::new() };
-    judge_aloud(&run, &scope, Some(folder))
+    judge_aloud(&run, &scope, Some(folder), ending)
 }
 
-fn judge_aloud(run: &Run, scope: &Scope, out: Option<&Path>) -> Outcome {
+fn judge_aloud(run: &Run, scope: &Scope, out: Option<&Path>, ending: Ending) -> Outcome {
     let show = |slot: &Slot| {
-        if slot.number < BREAKDOWNS_MAX {
+        if ending == Ending::Tables && slot.number < BREAKDOWNS_MAX {
             print!("{}", Breakdown::of(slot));
         }
     };
@@ -68,7 +77,29 @@ fn judge_aloud(run: &Run, scope: &Scope, out: Option<&Path>) -> Outcome {
     for warning in &judgement.warnings {
         println!("warning: {warning}");
     }
-    print!("{}", judgement.findings);
+    match (ending, out) {
+        (Ending::Sentences, Some(folder)) => tell_in_sentences(&judgement, folder),
+        _ => print!("{}", judgement.findings),
+    }
     println!("{}", judgement.summary);
     if judgement.passed() { Ok(()) } else { Err(Failure::ChecksFailed) }
+}
+
+fn tell_in_sentences(Judgement { summary, findings, .. }: &Judgement, folder: &Path) {
+    println!();
+    if let Some(ms) = summary.committee_p99_ms {
+        println!(
+            "99% of the committee had \"available\" on disk within {ms} ms of a slot's start."
+        );
+    }
+    if summary.checks.values().all(|&holds| holds) {
+        println!("All {} checks of the run passed.", summary.checks.len());
+    } else {
+        print!("{findings}");
+    }
+    let folder = folder.display();
+    println!("For details, run `larkspur check {folder}` or `larkspur report {folder}`.");
+    println!(
+        "To put your own data, run `larkspur devnet --slots 0`, and `larkspur put FILE` beside it."
+    );
 }

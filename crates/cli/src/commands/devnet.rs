@@ -14,8 +14,9 @@ use larkspur_lab::devnet::{self, DevnetError, GatewayAddress, Hosts, Options, Pa
 use larkspur_lab::scenario::Scenario;
 use larkspur_rollup::bundle::payload_bytes_max;
 
-use super::check::conclude;
+use super::check::{Ending, conclude};
 use super::sim::stop_on_signal;
+use crate::round_trip::RoundTrip;
 use crate::run_options::RunOptions;
 
 /// What runs when no scenario is named.
@@ -79,15 +80,28 @@ pub struct MemberArguments {
 }
 
 pub fn run(arguments: Arguments) -> Outcome {
+    let is_default = arguments.scenario.is_none() && arguments.run.grid.is_none();
+    // Whoever sets the slots brings payloads of their own, or may leave no time for one.
+    let shows_round_trip = is_default && arguments.run.slots.is_none();
     let (options, limit) = arguments.into_options()?;
     let (network, out) = (options.scenario.network, options.out.display());
     println!("{} nodes, a grid of {1}x{1}; records in {out}", network.nodes, network.grid);
     println!("a payload may have up to {limit} bytes ({})", HumanBytes(limit as u64));
     let (stop, display) = (stop_on_signal()?, Display::new());
-    let outcome = devnet::run(&options, &stop, &mut |progress| display.show(progress));
+    let mut round_trip = None;
+    let outcome = devnet::run(&options, &stop, &mut |progress| {
+        if shows_round_trip && let Progress::Up { gateway: Some(gateway), .. } = progress {
+            let display = display.clone();
+            round_trip = Some(RoundTrip::start(gateway, move |line| display.say(line)));
+        }
+        display.show(progress);
+    });
+    if let Some(Err(error)) = round_trip.map(RoundTrip::finish) {
+        display.say(&format!("warning: the put and the get did not finish in this run: {error}"));
+    }
     display.0.finish_and_clear();
     outcome.map_err(blame)?;
-    conclude(&options.out)
+    conclude(&options.out, if is_default { Ending::Sentences } else { Ending::Tables })
 }
 
 pub fn run_member(arguments: MemberArguments) -> Outcome {
@@ -152,6 +166,7 @@ fn blame(error: DevnetError) -> Failure {
 }
 
 /// A progress bar on a terminal, and a line for each slot anywhere.
+#[derive(Clone)]
 struct Display(ProgressBar);
 
 impl Display {

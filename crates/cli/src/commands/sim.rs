@@ -14,7 +14,7 @@ use larkspur_lab::sim::{self, Options, Progress, SimError};
 use larkspur_wire::Timing;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
-use super::check::conclude;
+use super::check::{Ending, conclude};
 use crate::run_options::RunOptions;
 use larkspur_daemon::exit::{Failure, Outcome};
 
@@ -64,7 +64,7 @@ pub fn run(Arguments { scenario, run, threads, until }: Arguments) -> Outcome {
         finished.trace_hash,
         folder.display()
     );
-    conclude(&folder)
+    conclude(&folder, Ending::Tables)
 }
 
 /// The first signal ends the run in good order, and a second one at once.
