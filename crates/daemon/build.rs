@@ -1,14 +1,23 @@
 //! Gives the program the commit that it is built from, as `LARKSPUR_COMMIT`.
 //!
-//! A build without the repository, as in a container, takes it from the variable of that name.
+//! It comes from the variable of that name, or else from a source archive or the repository. Only
+//! this crate and `cli` are compiled again after a commit, so no other may depend on this one.
 
 use std::path::Path;
 use std::process::Command;
 
 fn main() {
     println!("cargo::rerun-if-env-changed=LARKSPUR_COMMIT");
-    let commit = std::env::var("LARKSPUR_COMMIT").ok().or_else(checked_out);
+    let given = std::env::var("LARKSPUR_COMMIT").ok().filter(|commit| !commit.is_empty());
+    let commit = given.or_else(archived).or_else(checked_out);
     println!("cargo::rustc-env=LARKSPUR_COMMIT={}", commit.as_deref().unwrap_or("unknown"));
+}
+
+/// `git archive` writes the commit over the placeholder in this file, as `.gitattributes` asks.
+fn archived() -> Option<String> {
+    println!("cargo::rerun-if-changed=archived-commit");
+    let text = std::fs::read_to_string("archived-commit").ok()?;
+    text.get(..8).filter(|commit| !commit.starts_with('$')).map(String::from)
 }
 
 fn checked_out() -> Option<String> {
