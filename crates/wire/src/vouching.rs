@@ -36,9 +36,10 @@ pub fn arc(network: &Network, info: &SlotInfo, class: Class) -> usize {
     match (class, info.question_of(class)) {
         (Class::Member, _) if colluders <= ALL_VOUCH_THOUSANDTHS => usize::MAX,
         // The lead that the count needs over all bands: for crashes, for the builder's choice of bands, and for luck.
+        // One in ten may be down or slow.
         (Class::Member, _) => (100 * info.validators.len() + 5000 * bands + 40_000)
-            .div_ceil(bands * 980_usize.saturating_sub(colluders).max(1)),
-        (Class::Other, Question::Member) => 32_000_usize.div_ceil((1000 - colluders).max(1)),
+            .div_ceil(bands * 900_usize.saturating_sub(colluders).max(1)),
+        (Class::Other, Question::Member) => 40_000_usize.div_ceil((1000 - colluders).max(1)),
         (Class::Other, Question::Custodian) => 0,
     }
 }

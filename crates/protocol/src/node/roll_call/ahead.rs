@@ -13,7 +13,7 @@ use larkspur_wire::Time;
 
 use crate::node::context::Estimate;
 use crate::tuning::roll_call::{
-    ANSWERED_SHARE, EBB, EBB_SHARE, OTHERS_POLL_BEFORE, SUPPLY_ERROR, YESES_TAKE,
+    ANSWERED_SHARE, EBB, EBB_SHARE, OTHERS_POLL_BEFORE, VOUCHED_EBB_SHARE, YESES_TAKE,
     honest_make_a_count,
 };
 
@@ -23,6 +23,7 @@ pub(super) struct Ahead {
     colluders: f64,
     /// Whether the honest validators' yeses alone pass the count.
     is_sure: bool,
+    has_vouchers: bool,
     /// The supply that the first batch was worked out for, and the size of that batch.
     supply: f64,
     first_batch: usize,
@@ -39,12 +40,13 @@ pub(super) struct Ahead {
 }
 
 impl Ahead {
-    /// The first batch of a `count`, in a slot that is taken to be healthy.
+    /// The first batch of a `count` in which only vouchers have had turns, in a slot that is taken to be healthy.
     pub fn new(premises: &Premises, class: Class, count: &impl Counter) -> Self {
         let mut ahead = Self {
             class,
             colluders: f64::from(premises.colluders) / f64::from(premises.validators),
             is_sure: honest_make_a_count(premises),
+            has_vouchers: count.progress().0 > 0,
             supply: 1.0,
             first_batch: 0,
             batch_end: 0,
@@ -66,18 +68,18 @@ impl Ahead {
         self.out_at = estimate.out_at;
         self.was_crowded |= estimate.is_crowded;
         self.gives_way = match self.class {
-            Class::Member => estimate.is_crowded && now < self.out_at,
+            Class::Member if estimate.is_crowded => now < self.out_at,
+            // Early readings of the supply are rough, and its vouchers will mostly do.
+            Class::Member => self.has_vouchers && now + YESES_TAKE < self.out_at,
             Class::Other => now + OTHERS_POLL_BEFORE < self.out_at,
         };
-        // A poll that is sent for a reading which proves too low cannot be taken back.
-        let is_early = |&supply: &f64| now + YESES_TAKE < self.out_at && supply > self.colluders;
-        let hoped = estimate.supply.filter(is_early).map(|supply| supply + SUPPLY_ERROR);
-        if let Some(supply) = hoped.or(estimate.supply).filter(|&supply| supply != self.supply) {
+        if let Some(supply) = estimate.supply.filter(|&supply| supply != self.supply) {
             self.supply = supply;
             self.first_batch = self.forecast(count);
         }
         let (polled, yeses) = count.progress();
-        if yeses.saturating_sub(self.yeses_before) as f64 > EBB_SHARE * polled as f64 {
+        let ebb_share = if self.has_vouchers { VOUCHED_EBB_SHARE } else { EBB_SHARE };
+        if yeses.saturating_sub(self.yeses_before) as f64 > ebb_share * polled as f64 {
             // The longer they have taken, the longer are the gaps between them.
             let ebb = EBB.max(now.since(self.out_at) / 3);
             (self.ebbs_at, self.yeses_before) = (self.ebbs_at.max(now + ebb), yeses);
@@ -85,8 +87,9 @@ impl Ahead {
     }
 
     /// Whether the supply is so poor that only colluders' yeses could pass the count. No batch goes then.
+    /// A listener that has vouchers goes by their yeses instead.
     pub fn is_hopeless(&self) -> bool {
-        self.first_batch == 0
+        self.first_batch == 0 && !self.has_vouchers
     }
 
     /// The number of polls with which the current batch ends.
@@ -122,6 +125,7 @@ impl Ahead {
             (false, Class::Member) => self.supply,
             (false, Class::Other) => self.supply.max(ANSWERED_SHARE * (1.0 - DOWN_MAX)),
         };
-        count.polls_needed(share.min(ANSWERED_SHARE)).unwrap_or(usize::MAX)
+        let in_doubt = if self.has_vouchers && !self.is_sure { 0 } else { usize::MAX };
+        count.polls_needed(share.min(ANSWERED_SHARE)).unwrap_or(in_doubt)
     }
 }

@@ -26,7 +26,7 @@ use crate::endpoint::Env;
 use crate::node::context::{Addressed, Estimate, SlotContext};
 use crate::node::timers::{Timer, Timers};
 use crate::tuning::roll_call::{
-    MEMBERS_POLLED_FIRST, QUIET_SHARE, QUIET_YESES_MIN, STEP, Schedule, poll_repeats,
+    LUCKY_SHARE, MEMBERS_POLLED_FIRST, QUIET_SHARE, QUIET_YESES_MIN, STEP, Schedule, poll_repeats,
 };
 
 /// A count by heads, by stake or by seats.
@@ -43,6 +43,8 @@ pub(super) struct Counting {
     hasty_gap: Duration,
     ahead: Option<Ahead>,
     reminders: Reminders,
+    /// The share of yeses below which a member that has vouchers sends no more batches.
+    least_share: f64,
     /// See [`Schedule::samples_first`], and whether its polls are waiting for that now.
     samples_first: bool,
     awaits_samples: bool,
@@ -96,7 +98,9 @@ impl Counting {
         let turns = std::iter::from_fn(|| count.next_to_poll()).take(vouchers.len());
         let polled: Vec<_> =
             turns.filter(|&peer| env.view().is_validated(Validator(peer))).collect();
+        let is_vouched = class == Class::Member && !vouchers.is_empty();
         let counting = Self {
+            least_share: if is_vouched { least_share(&count) } else { 0.0 },
             reminders: Reminders::new(polled.clone()),
             poll: Poll { slot: slot.info.slot, question, header, nonce: env.rng.random() },
             premises,
@@ -138,7 +142,7 @@ impl Counting {
         timers.set(Timer::Remind, reminds_at);
         let is_ahead = self.gate(env.now(), timers, count)?;
         // While the vouchers fail the count, the other peers would too.
-        if !is_ahead && reminds_at.is_some() && self.is_failing(count) {
+        if !is_ahead && reminds_at.is_some() && self.falls_short(count) {
             return None;
         }
         if self.is_through && self.repeating.is_empty() {
@@ -175,7 +179,7 @@ impl Counting {
 
     /// Whether the next poll belongs to a batch that goes ahead, or `None` if it must wait.
     fn gate(&mut self, now: Time, timers: &Timers, count: &AnyCount) -> Option<bool> {
-        let ((polled, yeses), is_failing) = (count.progress(), self.is_failing(count));
+        let ((polled, yeses), falls_short) = (count.progress(), self.falls_short(count));
         if let Some(ahead) = self.ahead.as_mut().filter(|ahead| !ahead.is_hopeless()) {
             if polled < ahead.polls() && !self.is_through {
                 return Some(true);
@@ -184,7 +188,7 @@ impl Counting {
                 timers.set(Timer::Poll, ahead.pause_ends_at());
                 return None;
             }
-            if !is_failing && !self.is_through {
+            if !falls_short && !self.is_through {
                 ahead.add_batch(count);
                 return Some(true);
             }
@@ -234,11 +238,23 @@ impl Counting {
         yeses >= QUIET_YESES_MIN && yeses as f64 >= QUIET_SHARE * honest * polled as f64
     }
 
+    /// Whether `count` would not pass on everybody's turn, if the rest answered as these have.
+    fn falls_short(&self, count: &AnyCount) -> bool {
+        let (polled, yeses) = count.progress();
+        self.is_failing(count) || (yeses as f64) < self.least_share * polled as f64
+    }
+
     /// Whether `count` has had fewer yeses than colluders alone could have given.
     pub fn is_failing(&self, count: &AnyCount) -> bool {
         let (polled, yeses) = count.progress();
         yeses * (self.premises.validators as usize) < polled * self.premises.colluders as usize
     }
+}
+
+/// About the least share of yeses with which `count` can pass.
+fn least_share(count: &AnyCount) -> f64 {
+    let is_too_few = |&percent: &u8| count.polls_needed(f64::from(percent) / 100.0).is_none();
+    Vec::from_iter(0..100).partition_point(is_too_few) as f64 / 100.0 - LUCKY_SHARE
 }
 
 /// Those who vouch to this node, which is of this `class`.
