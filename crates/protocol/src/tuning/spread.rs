@@ -43,6 +43,9 @@ pub const FRONT_MATES_MAX: usize = 96;
 pub const RELAY_LINGER: Duration = ms(40);
 /// How many chunks beyond enough end that sooner. It is what comes in that time if only a third are honest.
 pub const RELAY_SURPLUS: usize = 12;
+/// How many copies of its own pieces a relay gets from mates, beyond one for every four pieces, before it waits for
+/// earlier rounds. In a healthy slot it gets none, or one.
+pub const RACES_BORNE: usize = 3;
 /// The range from which a relay secretly draws the factor of each [wait](super::stream::ROUND_WAIT). A colluding
 /// distributor knows every custodian's round, and could time its copies so that fixed waits all ended together.
 pub const WAIT_FACTORS: Range<f32> = 0.4..1.8;

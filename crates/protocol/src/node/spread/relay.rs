@@ -16,7 +16,7 @@
 //!
 //! Members' streams can starve the back for good, and each copy for the front delays them. So where there are
 //! streams, a mate's place in the front is *credit*: a few pieces to begin with, and a few more for each that it brings.
-//! While streams are being served, a piece also waits for a random time, in proportion to its round. That gives the copy from an
+//! While streams are being served, or mates keep relaying what this node has, a piece also waits for a random time, in proportion to its round. That gives the copy from an
 //! earlier round time to cancel it, even if the distributor has made all its rounds at once.
 //!
 //! Invariant: a node relays a chunk once at most, and only a chunk that it has verified.
@@ -25,13 +25,13 @@ use std::collections::BTreeMap;
 
 use larkspur_wire::{Hop, Message, ROUNDS_ACCEPTED, Time, Validator};
 use rand::RngExt;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::chunks::{Chunk, ChunkId, ChunkStore, LaneChunks};
 use super::mates::{Mates, RelayOrder};
 use crate::endpoint::Env;
 use crate::node::context::Addressed;
-use crate::tuning::spread::{RELAY_LINGER, RELAY_SURPLUS, WAIT_FACTORS};
+use crate::tuning::spread::{RACES_BORNE, RELAY_LINGER, RELAY_SURPLUS, WAIT_FACTORS};
 use crate::tuning::stream::{CONTENDED_FOR, FIRST_RELAYS, RELAYS_EARNED, ROUND_WAIT};
 
 /// A message, and the mates that are still to get it, next last.
@@ -59,6 +59,9 @@ pub(super) struct Relay {
     credits: FxHashMap<Validator, u32>,
     /// Until when streams are taken to compete for the uplink.
     contended_until: Time,
+    /// The pieces that this node has begun to relay, and how many mates' copies of those have come all the same.
+    begun: FxHashSet<ChunkId>,
+    races: usize,
     /// The copies that were in the back for mates who have since brought a piece.
     promoted: Vec<Addressed>,
 }
@@ -94,9 +97,9 @@ impl Relay {
         self.contended_until = now + CONTENDED_FOR;
     }
 
-    /// Whether streams compete for the uplink.
+    /// Whether needless relaying is costly: streams compete for the uplink, or mates keep relaying the same pieces.
     pub fn is_contended(&self, now: Time) -> bool {
-        now < self.contended_until
+        now < self.contended_until || self.races >= RACES_BORNE + self.begun.len() / 4
     }
 
     /// Takes on a chunk that has just been stored, from this `round` of its distributor.
@@ -111,6 +114,7 @@ impl Relay {
     /// Notes that a mate is relaying this chunk, so that this node need not begin to.
     pub fn cancel(&mut self, id: ChunkId) {
         self.wanted.remove(&id);
+        self.races += usize::from(self.begun.contains(&id));
     }
 
     /// The next datagram for a mate that has brought pieces.
@@ -166,6 +170,7 @@ impl Relay {
     ) {
         match chunk {
             Chunk::Piece(_) if self.has_streams => {
+                self.begun.insert(chunk.id());
                 let mut places = room.saturating_add(front.len());
                 let spends_credit = |&mate: &Validator| {
                     let credit = self.credits.entry(mate).or_insert(FIRST_RELAYS);

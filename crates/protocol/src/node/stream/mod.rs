@@ -134,15 +134,15 @@ impl Streams {
         self.is_streamed != Some(false)
     }
 
-    /// Whether members' pieces go before other nodes' samples and spare copies, at `now`.
-    ///
-    /// A set with stakes may have a thousand validators at home, whose uplinks colluding members can fill. So there
-    /// they never do once this node `has_counted`, if that shows that no honest member needs a stream.
-    pub fn have_priority(&self, now: Time, has_counted: bool) -> bool {
-        if has_counted && self.start.is_count_sure() && self.terms.custodians.is_weighted() {
-            return false;
-        }
-        self.is_streamed() && self.start.have_priority(now.since(self.terms.info.start))
+    /// Whether members' pieces go before other nodes' samples and spare copies. Where a count is sure to
+    /// pass, the verdicts wait for those.
+    pub fn have_priority(&self) -> bool {
+        self.is_streamed() && !self.start.is_count_sure()
+    }
+
+    /// Whether members get any pieces `now`.
+    pub fn are_served(&self, now: Time) -> bool {
+        self.start.are_served(now.since(self.terms.info.start))
     }
 
     /// Whether this node is a member whose pings show a queue at its own end.

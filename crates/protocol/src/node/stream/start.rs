@@ -67,9 +67,9 @@ impl Start {
         self.honest_make_a_count
     }
 
-    /// Whether streams go before other bulk on a custodian's uplink, at this `age` of the slot. Where a
-    /// count is sure to pass, only colluders stream early, and they would hold up every node's samples.
-    pub fn have_priority(self, age: Duration) -> bool {
+    /// Whether custodians serve streams at this `age` of the slot. Where a count is sure to pass, only
+    /// colluders stream early, and their pieces would fill any interface that a custodian shares.
+    pub fn are_served(self, age: Duration) -> bool {
         !self.honest_make_a_count || age >= STARTS_AT_LATEST
     }
 
