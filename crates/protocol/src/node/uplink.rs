@@ -12,6 +12,7 @@ use super::share::{DATAGRAM_OVERHEAD_BYTES, Share};
 use super::spread::{Priority, Spread};
 use super::stream::Streams;
 use crate::endpoint::Env;
+use crate::tuning::sampling::FIRST_SAMPLES_SHARE;
 use crate::tuning::stream::{
     BACK_SUPPLY, BACK_UNTIL, EARNED_REPAIR_SHARE, REPAIR_SHARE, SAMPLES_LEAVE_BEFORE,
     SAMPLES_RUSH_SHARE, SAMPLES_SHARE,
@@ -21,6 +22,7 @@ use crate::tuning::stream::{
 pub(super) struct Reserved {
     earned_repair: Share,
     repair: Share,
+    first_samples: Share,
     samples: Share,
     /// What samples get once they would otherwise be late.
     rushed_samples: Share,
@@ -31,6 +33,7 @@ impl Reserved {
         Self {
             earned_repair: Share::new(env, EARNED_REPAIR_SHARE),
             repair: Share::new(env, REPAIR_SHARE),
+            first_samples: Share::new(env, FIRST_SAMPLES_SHARE),
             samples: Share::new(env, SAMPLES_SHARE),
             rushed_samples: Share::new(env, SAMPLES_RUSH_SHARE),
         }
@@ -49,9 +52,9 @@ impl Reserved {
         let left = (info.deadline() - SAMPLES_LEAVE_BEFORE).since(now).as_secs_f64();
         let is_rush = (sample_server.owed() * cell_bits) as f64 >= left * rate;
         let samples = if is_rush { &mut self.rushed_samples } else { &mut self.samples };
-        let cell =
-            || sample_server.next_owed(info.slot).or_else(|| sample_server.next_extra(info.slot));
-        let sample = || (now < info.deadline()).then(cell)?;
+        let cell = |server: &mut SampleServer| {
+            server.next_owed(info.slot).or_else(|| server.next_extra(info.slot))
+        };
         let is_early = now < info.start + BACK_UNTIL
             && spread.supply().is_none_or(|supply| supply >= BACK_SUPPLY);
         (is_early.then(|| spread.next_message(env, slot, Priority::Spare)).flatten())
@@ -60,7 +63,10 @@ impl Reserved {
                     .take(now, || spread.next_message(env, slot, Priority::EarnedRepair))
             })
             .or_else(|| self.repair.take(now, || spread.next_message(env, slot, Priority::Repair)))
-            .or_else(|| samples.take(now, sample))
+            .or_else(|| self.first_samples.take(now, || sample_server.next_first(info.slot)))
+            .or_else(|| {
+                samples.take(now, || (now < info.deadline()).then(|| cell(sample_server))?)
+            })
             .or_else(|| streams.next_answer(now))
             .inspect(|(_, message)| {
                 if matches!(message, Message::Streamed(_)) {

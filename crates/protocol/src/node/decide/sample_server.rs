@@ -44,6 +44,10 @@ struct CellRequest {
 }
 
 impl CellRequest {
+    fn is_first(&self) -> bool {
+        self.is_outside_committee && self.rank == 0
+    }
+
     /// The same request, with its rank among these `working` mates.
     fn ranked(self, slot: &SlotContext, working: &[Validator]) -> Self {
         let band = Band::of_line(&slot.context, LineId::Column(self.position.column));
@@ -63,6 +67,8 @@ pub(in crate::node) struct SampleServer {
     columns: Vec<Arc<Line>>,
     /// Each member's first cell, which goes before the pieces that other nodes wait for.
     urgent: BTreeSet<CellRequest>,
+    /// The requests of rank 0 that other nodes are owed.
+    first: BTreeSet<CellRequest>,
     /// The other requests that are within their askers' quotas.
     owed: BTreeSet<CellRequest>,
     extras: BTreeSet<CellRequest>,
@@ -85,7 +91,9 @@ impl SampleServer {
     /// Supplies the mates that were seen to work, and ranks the requests that are held.
     pub fn set_working(&mut self, slot: &SlotContext, working: Vec<Validator>) {
         let held = std::mem::take(&mut self.owed).into_iter();
-        self.owed = held.map(|request| request.ranked(slot, &working)).collect();
+        let held = held.chain(std::mem::take(&mut self.first));
+        (self.first, self.owed) =
+            held.map(|request| request.ranked(slot, &working)).partition(CellRequest::is_first);
         self.working = working;
     }
 
@@ -140,6 +148,7 @@ impl SampleServer {
             let is_unlucky = is_sample && !self.working.is_empty() && request.rank < 2;
             let queue = match earlier < quota.cells() {
                 true if is_member && earlier == 0 => &mut self.urgent,
+                true if request.is_first() => &mut self.first,
                 true => &mut self.owed,
                 false if is_unlucky && self.extras_promoted < EXTRAS_PROMOTED => {
                     self.extras_promoted += 1;
@@ -162,14 +171,21 @@ impl SampleServer {
         answer(&mut self.urgent, slot, &self.columns)
     }
 
-    /// Any other cell that is owed.
+    /// A cell of rank 0 for a node outside the committee.
+    pub fn next_first(&mut self, slot: u64) -> Option<Addressed> {
+        answer(&mut self.first, slot, &self.columns)
+    }
+
+    /// Such a cell, or any other that is owed.
     pub fn next_owed(&mut self, slot: u64) -> Option<Addressed> {
-        answer(&mut self.owed, slot, &self.columns)
+        let is_for_member = self.owed.first().is_some_and(|next| !next.is_outside_committee);
+        let goes_first = !is_for_member && !self.first.is_empty();
+        answer(if goes_first { &mut self.first } else { &mut self.owed }, slot, &self.columns)
     }
 
     /// How many cells [`Self::next_owed`] has yet to give.
     pub fn owed(&self) -> usize {
-        self.owed.len()
+        self.first.len() + self.owed.len()
     }
 
     /// A cell that is not owed, if this node still serves those.
