@@ -26,7 +26,8 @@ use crate::endpoint::Env;
 use crate::node::context::{Addressed, Estimate, SlotContext};
 use crate::node::timers::{Timer, Timers};
 use crate::tuning::roll_call::{
-    LUCKY_SHARE, MEMBERS_POLLED_FIRST, QUIET_SHARE, QUIET_YESES_MIN, STEP, Schedule, poll_repeats,
+    ANSWERED_SHARE, LUCKY_SHARE, MEMBERS_POLLED_FIRST, QUIET_SHARE, QUIET_YESES_MIN, STEP,
+    Schedule, poll_repeats,
 };
 
 /// A count by heads, by stake or by seats.
@@ -101,7 +102,7 @@ impl Counting {
         let is_vouched = class == Class::Member && !vouchers.is_empty();
         let counting = Self {
             least_share: if is_vouched { least_share(&count) } else { 0.0 },
-            reminders: Reminders::new(polled.clone()),
+            reminders: Reminders::new(polled.clone(), count.polls_needed(ANSWERED_SHARE)),
             poll: Poll { slot: slot.info.slot, question, header, nonce: env.rng.random() },
             premises,
             pace: Pace::new(Timer::Poll, schedule.poll_gap, env.now()),

@@ -24,13 +24,17 @@ pub(super) struct Reminders {
     helped_at: Option<Time>,
     /// How many more the answers have earned.
     earned: usize,
+    /// How many more may go before it pauses, to see whether those have been enough.
+    enough: Option<usize>,
+    pause_ends_at: Time,
     /// When the data is expected to be out, once that has been estimated.
     pub out_at: Option<Time>,
 }
 
 impl Reminders {
-    /// The reminders for these `vouchers`, which are in the order of their turns.
-    pub fn new(mut vouchers: Vec<Peer>) -> Self {
+    /// The reminders for these `vouchers`, which are in the order of their turns. The yeses of `enough`
+    /// should pass the count.
+    pub fn new(mut vouchers: Vec<Peer>, enough: Option<usize>) -> Self {
         vouchers.reverse();
         Self {
             helping: vouchers.len().div_ceil(REMINDED_ONE_IN),
@@ -39,6 +43,8 @@ impl Reminders {
             left: 0,
             helped_at: None,
             earned: 0,
+            enough,
+            pause_ends_at: Time::ZERO,
             out_at: None,
         }
     }
@@ -48,7 +54,7 @@ impl Reminders {
         while self.waiting.pop_if(|peer| answered.contains(peer)).is_some() {}
         let overdue_at = self.out_at.filter(|_| !self.waiting.is_empty())? + YESES_TAKE;
         Some(match self.helped_at {
-            Some(at) if self.left + self.earned > 0 => at,
+            Some(_) if self.left + self.earned > 0 => self.pause_ends_at,
             Some(at) => at + ROUND_TRIP_MAX,
             None => overdue_at,
         })
@@ -65,6 +71,10 @@ impl Reminders {
             (1.., _) => self.earned -= 1,
             (0, 1..) => self.left -= 1,
             (0, 0) => (self.left, self.helped_at) = (self.helping - 1, Some(now)),
+        }
+        self.enough = self.enough.and_then(|enough| enough.checked_sub(1));
+        if self.enough == Some(0) {
+            self.pause_ends_at = now + YESES_TAKE;
         }
         self.waiting.pop().inspect(|&peer| _ = self.reminded.insert(peer))
     }
