@@ -117,4 +117,6 @@ async def sources(folder: Path, _: int | None) -> Script:
     for commitment in old:
         expect(world, "G19", "the same, with the sources down", await load.get(late, commitment, "history"), 200)
     await away
+    # The others have lost what is not their own, and would take long over each refusal.
+    load.gateways = [origins[-1], late]
     await stage.finish(100)

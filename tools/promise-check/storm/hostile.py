@@ -55,6 +55,7 @@ class Twins:
         self.first, self.second = (Member(world, it, "builder", 903, **settings) for it in ("cheat", "twin"))
         shutil.copy(world.folder / "cheat.key", world.folder / "twin.key")
         self.second.key = self.first.key
+        self.second.stands_in_for = self.first
         stage.builders.append(self.first)
         world.tap(self.second)
 

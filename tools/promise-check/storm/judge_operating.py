@@ -3,7 +3,7 @@
 import re
 from functools import partial
 
-from cases import REPAIR_S, Cases, Evidence, case, label, promise
+from cases import FEW_S, REPAIR_S, Cases, Entry, Evidence, case, label, promise
 
 
 @promise("C2", "true input is taken, however it is repeated, delayed or ordered")
@@ -74,7 +74,10 @@ def o1(e: Evidence) -> Cases:
     for it in e["exit"]:
         # Status 2 is a refusal to start, which is right if the disk will not take a new folder.
         is_refusal = it["status"] == 2 and "failing syncs" in e.names(it["member"], it["at"] - 1, it["at"])
-        yield case(is_refusal, "exit", it)
+        # Of two processes with one key, one must end so.
+        has_twin = "a standby beside" in e.names(it["member"], it["at"] - 1, it["at"])
+        gives_way = it["status"] == 2 and has_twin and "another node has this key" in e.logs[it["member"]]
+        yield case(is_refusal or gives_way, "exit", it)
     for name, log in e.logs.items():
         panic = re.search(r"panicked at (\S+).*\n?.*", log)
         yield case(not panic, panic and panic[1], panic and (name, panic[0]))
@@ -92,14 +95,20 @@ def o2(e: Evidence) -> Cases:
             )
 
 
+def lacks_builder(e: Evidence, health: Entry) -> bool:
+    """Whether no builder lists that gateway, or one whose turn it lately was had a fault. The gateway must say so."""
+    since = health["began"] - FEW_S
+    builders = {it["builder"] for it in e["slot"] if since < it["at"] < health["at"]}
+    return not e.members[health["member"]]["is_listed"] or any(e.faults(it, since, health["at"]) for it in builders)
+
+
 @promise("O3", "/health is 200 on a member that has been left in peace for a minute (O3, O4)")
 def o3(e: Evidence) -> Cases:
     for it in e["health"]:
         about, span = e.members[it["member"]], (it["began"] - REPAIR_S, it["at"])
         latest = next((slot for slot in reversed(e["slot"]) if slot["start"] < it["began"] - 2 * e.slot_s), None)
         if latest and it["status"] > 0 and (about["command"] != "node" or it["member"] in e.validators(latest)):
-            # A gateway that no builder lists must say so.
-            if it["status"] == 200 or (not about["is_listed"] and "no builder is taking" in it["message"]):
+            if it["status"] == 200 or ("no builder is taking" in it["message"] and lacks_builder(e, it)):
                 yield case(True, "", it)
             elif not e.faults(it["member"], *span) and not e.in_trouble(*span):
                 earlier = e.faults(it["member"], 0, it["at"])
