@@ -1,6 +1,6 @@
 # The list of promises follows today's defaults
 
-[The list](../tools/promise-check/storm/promises.md) was frozen at 2bef8d9, with 81 rows. An independent check held it against today's documents, and it now has 95. None was removed, and B1 to B7 are unchanged.
+[The list](../tools/promise-check/storm/promises.md) was frozen at 2bef8d9, with 81 rows. An independent check held it against today's documents, and it now has 96. None was removed, and B1 to B7 are unchanged.
 
 ## Rows that changed
 
@@ -35,5 +35,5 @@ Five rows already differed from the frozen list:
 | V22, C7 | Stakes, and a chain's own timing | `stakes`, `timing` |
 | G18 | Puts in order | all with ordinary puts |
 | G19 | History from sources | `sources` |
-| D1 to D4, N1, N2 | Durable puts, listings and streams | `queues`, `lapses` |
+| D1 to D5, N1, N2 | Durable puts, listings and streams | `queues`, `lapses`, `backlog` |
 | E1, E2 | Certificates for settlement | `signers` |

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from itertools import pairwise
+from math import inf
 
 from cases import Cases, Entry, Evidence, case, grouped, promise
 
@@ -97,6 +98,22 @@ def d4(e: Evidence) -> Cases:
                 f"before the slot that a {it['kind']} named",
                 (slot, it),
             )
+
+
+@promise("D5", "a blob that is half empty has something of each gateway that has been left in peace with queued puts")
+def d5(e: Evidence) -> Cases:
+    capacity = (e.plan["network"]["grid"] // 2) ** 2 * 512
+    for gateway, puts in grouped((it[0] for it in taken(e).values()), "gateway").items():
+        for number, slot in [it for it in e.slots.items() if it[0] in e.accepted and e.accepted_reads(it[0])]:
+            since, length = slot["start"] - 3 * e.slot_s, e.accepted_reads(number)[0]["length"]
+            # A builder may be keeping blobs to an eighth.
+            has_room = length < capacity / 16 or capacity / 8 < length < capacity / 2
+            is_struck = any(e.faults(it, since, slot["start"]) for it in (gateway, slot["builder"]))
+            ends = [min((it[0] for it in e.places[put["keccak"]]), default=inf) for put in puts if put["at"] < since]
+            waiting = [it for it in ends if it >= number]
+            if waiting and not is_struck and not e.is_chain_slow(since, slot["start"]):
+                shown = f"slot {number} has {length} bytes, and {gateway} has {len(waiting)} puts waiting"
+                yield case(number in waiting or not has_room, "passed over", shown, e.is_busy(slot, gateway))
 
 
 @promise("N1", "a listing is what the accepted blob has in that namespace, and none comes before the decision")

@@ -236,3 +236,15 @@ async def lapses(folder: Path, _: int | None) -> Script:
         await stage.slot("rejected", is_rejected=True)
     await stage.weather(3, 0, 1, 1.2, 0.3, kill)
     await stage.close(10 * patience_s)
+
+
+@play
+async def backlog(folder: Path, _: int | None) -> Script:
+    """More durable puts wait than a builder's queue takes, when all gateways and builders restart between two slots."""
+    stage = Rollups(folder)
+    yield stage
+    await stage.open("backlog", 3)
+    await stage.calm(1)
+    everybody = stage.gateways + stage.builders
+    await stage.strike(everybody, faults.restart(stage.world, everybody), stage.chain.slots[-1].start + 2)
+    await stage.close(640)
