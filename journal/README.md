@@ -107,6 +107,7 @@ since changed, which [Plain names](names.md) translates.
 - [A node's CPU with the new roll call, and two regressions](node-cpu.md)
 - [What broke on real machines](real-machines.md), and [the full size with the second protocol](full-size.md)
 - [Real processes on one machine, against earlier versions](real-processes.md)
+- [What a datagram costs a real node](a-datagrams-cost.md)
 - [A devnet that keeps the simulator's times](a-devnet-that-keeps-time.md), and [what a nearly empty blob costs](short-columns.md)
 
 ## Adoption by a chain

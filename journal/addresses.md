@@ -75,3 +75,11 @@ Those that miss are the movers, and they add up by 1% in each slot. No member ha
   asked. In `dual-stack` every such node failed its audit, while every verdict was on time. A node now sends from its `public_ip` if that is its own. The
   scenario then passes, with a committee p99 of 1,460 ms (*real*, 313 processes at grid 16).
 - One liar can make a node that does not know its address tell everybody anew. That is rationed to once in two slots, and costs about 1.6 MB (*derived*).
+
+## Hellos go first for a burst only
+
+Any validator can ask for a hello, and the answers had a tenth of every uplink ahead of all data. With two from each colluder to each honest node, on top of `ruthless`, none of 144 members
+was on time (simulated, full scale). Hellos now hold up a busy uplink for 20 ms, and then get 0.5% until nothing else waits. That costs a slot 35 ms at most (derived). Where silence is trusted, `Astray` keeps its tenth.
+
+Putting last only the answers to peers that are validated and have not moved would not do. Such a peer may not know *this* node, and holds its cells back until it does. And a colluder can always say that it has moved.
+The price is that under this attack an honest stranger's hello waits behind the colluders' until the uplink is free. Without it, `attack-drip-thin-view --grid 64` has the times that it had.

@@ -26,3 +26,18 @@ The simulator's table still charges a commitment what it cost before, which errs
 **What the comparison hides.** The quickest other library, commonware's Reed-Solomon, proves nothing about its encoding to the holder of one shard. Its ZODA
 does, as our fingerprints do, and takes 50 times as long to commit. `celestia-types` codes no square wider than 128 shares, so it got four squares and
 used four threads. `rust_eth_kzg` also makes every cell's proof, which our custodians make from their own lines.
+
+## Fewer products
+
+Three later changes, timed in turns on the same kind of machine. Each cell has three runs' medians, in ms. **15 ms is still missed.**
+
+| | Commit, one thread | Eight | Check, eight |
+|---|---|---|---|
+| Before | 161, 161, 161 | 28.3, 27.1, 30.8 | 16.7, 15.6, 18.5 |
+| Fingerprints by Karatsuba's method, four pairs to each load, and their last dot product in vectors | 129, 130, 138 | 22.9, 20.9, 25.2 | 11.2, 10.3, 13.3 |
+| Transforms multiply by a byte where the factor is one, as in 15 levels of 16 | 115, 116, 171 | 22.1, 24.8, 23.1 | 10.0, 9.6, 12.4 |
+| Rows and data columns in turns, and a buffer for each thread (another machine, where *before* took 28.7, 29.5, 30.3) | | 21.6, 20.7, 22.4 | 11.6, 12.4, 11.1 |
+
+Only the first is clearly beyond the noise on eight threads. They are still 5.3 times as quick as one, where the check's are 7 times; we take that to be the memory's bandwidth.
+With GFNI one busy core went from 53 to 51 ms, and hashing is now 37% of that. With AVX2 the fingerprints and the hashing have a third each.
+The method of four Russians would take a third of the fingerprints' arithmetic but as many loads (derived), and was not built.

@@ -78,3 +78,20 @@ since they are bound by round trips: 698 ms at p99 in that run.
 
 Handing 16 columns on to four custodians each costs a member about 12 MB after the deadline
 (*derived*). The download has no priority over a flood by other committee members.
+
+## A fast link
+
+A custodian could owe a reader 96 datagrams, which is 100 kB in a round trip. The few custodians of a small network could not fill 1 Gbit/s so. A window now goes on growing
+while the custodian's answers come within 20 ms of its round trip, up to 7 ms of the reader's downlink and 768 datagrams. Up to 100 Mbit/s nothing changes.
+
+| Simulated: 32 MiB at 1 Gbit/s; the median and the worst of four to six reads, ms | 5 nodes, worldwide | 5 in Europe | 100 of 100 Mbit/s, worldwide |
+|---|---|---|---|
+| Before | 3,568, 6,076 | 2,924, 3,570 | 1,501, 1,818 |
+| **Up to 768** | 830, 1,433 | 700, 928 | 943, 1,287 |
+| Up to 2,048 | 863, 1,499 | 659, 955 | 943, 1,287 |
+| The same, starting at 192 in place of 48 | 726, 1,182 | 656, 854 | 977, 1,268 |
+
+The last would let each colluder that passes its trial waste four times as much, and was not kept.
+
+*Real:* `larkspur get --slot --mbit 1000` from five devnet nodes on loopback took 0.37 to 0.41 s, where it took 0.45 to 0.49 (six reads each, in three runs in turns). Each run's first read
+took 0.42 to 0.72 s, where it took 0.88 to 1.21. That includes [cheaper columns](short-columns.md#no-parity-until-it-is-asked-for). The floor is 0.27 s, and the reader's one thread takes 0.24 to 0.33 s of CPU.

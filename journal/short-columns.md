@@ -20,3 +20,17 @@ other devnets too. Old and new took turns.
 So many columns are still extended. We suspect the nodes' rows, for which a fetch takes a proven cell from each of 256 columns, but have no profile. The next step is to see whether a node that has every column still fetches.
 
 **Not built.** Such a node could skip its parity columns, which are nearly all that is left to hash: 32 MiB. But it would then accept a blob whose parity roots are wrong, and could not serve those columns.
+
+## No parity until it is asked for
+
+The columns were extended by a node's own row, which it cuts from all 512 when that is a parity row, and by samples. A short column now works out a parity cell from its few
+data cells, by Lagrange's weights, and a proof from eight cells and the top of its tree. After 128 such cells it is extended after all, so requests cannot make it do that for ever.
+A long line keeps its data and its tree, and makes its parity when that is first asked for, which a member's and a reader's never is.
+
+| Real: five nodes, 3 kB, the second slot; three runs in turns, beside a devnet with a full blob | Before | After |
+|---|---|---|
+| CPU, ms | 206, 282, 216 | 146, 68, 80 |
+| Memory (PSS), MiB | 156, 156, 162 | 17, 15, 17 |
+
+*After* has the [quicker fingerprints](commitment-speed.md#fewer-products) too, and these nodes have no gateway. **Memory meets the goal of 50 MB, and CPU misses that of 32 ms.** Coding and hashing 256 columns' parity takes 14 ms with
+AVX-512, and about 25 with AVX2 (derived). No other function has over 7%.
