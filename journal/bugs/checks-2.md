@@ -24,6 +24,7 @@ with the two changes to members, and before members looked back). It is kept, si
 **With silence off,** on the default link and the narrower racks, every member was on time, and 49, 6 and 16 of 219 honest nodes lacked samples in three slots (simulated, scaled down, with the first streams).
 
 At full scale with silence off, 72 of 126 members were on time (simulated, one slot). [What a host must carry](../a-devnet-that-keeps-time.md#what-a-host-must-carry) has the arithmetic.
+[Vouchers](../fewer-datagrams.md) took the honest nodes without an "available" from 27 to 7 of 437 (simulated, scaled down to a grid of 64). At full scale the members' pieces alone overfill the racks that have four or more.
 
 **Test.** `crowded_liar_keeps_its_own_expectations_on_narrower_racks` is marked. `crowded_liar_keeps_its_own_expectations`: one honest node misses in its three slots. At a grid of 64 two of 1,314 do (scaled down).
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur_protocol::tuning::spread::{
-    PROBE_GAP, PROBE_GAP_STARVED, PROBE_MATES, PROBE_SETTLED, ROUNDS,
+    PROBE_GAP, PROBE_GAP_STARVED, PROBE_MATES, PROBE_SETTLED, RACES_BORNE, ROUNDS,
 };
 use larkspur_protocol::{Endpoint, LinkRates, Node, NodeSettings, Setup};
 use larkspur_wire::{Band, Hop, MANIFEST_LANE, Message};
@@ -257,4 +257,22 @@ fn a_mate_is_lent_only_what_it_lacks_and_a_probe_only_what_has_settled() {
     stage.bring(NODES, 2, Hop::ToMate);
     assert_eq!(stage.lent_to(stage.mates[0], PROBE_SETTLED, &[0b01]), [1].into());
     assert_eq!(stage.lent_to(stage.mates[1], ms(0), &[0b01]), [1, 2].into());
+}
+
+#[test]
+fn a_relay_whose_mates_race_it_waits_for_the_copy_of_an_earlier_round() {
+    let relayed_after = |races: usize| {
+        let mut stage = Stage::new();
+        stage.bring(NODES, 7, Hop::ToRelay);
+        stage.net.run_for(ms(300));
+        (0..races).for_each(|mate| stage.bring(stage.mates[mate], 7, Hop::ToMate));
+        for strand in 0..6 {
+            stage.bring(DISTRIBUTOR, strand, Hop::ToRelay);
+            stage.net.run_for(ms(10));
+            stage.bring(stage.mates[0], strand, Hop::ToMate);
+            stage.net.run_for(ms(300));
+        }
+        (0..6).filter(|&strand| !stage.relayed_to(strand).is_empty()).count()
+    };
+    assert!(relayed_after(RACES_BORNE) < relayed_after(RACES_BORNE - 1));
 }
