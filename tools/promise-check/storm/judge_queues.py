@@ -109,7 +109,9 @@ def d5(e: Evidence) -> Cases:
             # A builder may be keeping blobs to an eighth.
             has_room = length < capacity / 16 or capacity / 8 < length < capacity / 2
             is_struck = any(e.faults(it, since, slot["start"]) for it in (gateway, slot["builder"]))
-            ends = [min((it[0] for it in e.places[put["keccak"]]), default=inf) for put in puts if put["at"] < since]
+            # An older one may have failed.
+            due = [it for it in puts if slot["start"] - lapse_s(e, it) < it["began"] and it["at"] < since]
+            ends = [min((it[0] for it in e.places[put["keccak"]]), default=inf) for put in due]
             waiting = [it for it in ends if it >= number]
             if waiting and not is_struck and not e.is_chain_slow(since, slot["start"]):
                 shown = f"slot {number} has {length} bytes, and {gateway} has {len(waiting)} puts waiting"

@@ -243,7 +243,7 @@ async def backlog(folder: Path, _: int | None) -> Script:
     """More durable puts wait than a builder's queue takes, when all gateways and builders restart between two slots."""
     stage = Rollups(folder)
     yield stage
-    await stage.open("backlog", 3)
+    await stage.open("backlog", 10)
     await stage.calm(1)
     everybody = stage.gateways + stage.builders
     await stage.strike(everybody, faults.restart(stage.world, everybody), stage.chain.slots[-1].start + 2)
