@@ -48,6 +48,7 @@ class Evidence:
             self.entries[kind] = [it for it in self[kind] if it["at"] < self.end - self.slot_s]
         self.all_slots = {it["slot"]: it for it in self["slot"]}
         self.slots = {number: it for number, it in self.all_slots.items() if it["start"] + 8 < self.end}
+        self.entries["victims"] = [it for it in self["victims"] if it["slot"] in self.all_slots]
         self.decisions = {it["slot"]: it for it in self["decision"]}
         self.accepted = {slot: it["header"] for slot, it in self.decisions.items() if it["header"]}
         self.machine = {it["slot"]: it for it in self["machine"]}
