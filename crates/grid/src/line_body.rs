@@ -221,4 +221,27 @@ mod tests {
             assert_eq!(halves.concat(), all);
         }
     }
+
+    #[test]
+    fn the_longest_short_line_of_the_full_grid_equals_a_whole_one() {
+        let side = Side::new(512).unwrap();
+        let bytes = side.half_line_bytes() / SHORT_PARTS;
+        let data = Vec::from_iter((0..bytes).map(|at| (at % 251) as u8));
+        let all = code::encode(side.half(), CELL_BYTES, &data, 0..side.get());
+        let tree = LineTree::new(&Domain::CELL.hash_chunks::<CELL_BYTES>(&all));
+        let [sparse, kept] = [(); 2].map(|()| Body::of_data(side, Domain::CELL, &data));
+        assert_eq!((kept.root(), kept.prefix(bytes)), (tree.root(), &data[..]));
+        for (index, cell) in all.chunks(CELL_BYTES).enumerate() {
+            let (mut expected, mut proven) = (cell.to_vec(), Vec::new());
+            tree.append_path(index, 1, &mut expected);
+            sparse.worked_out_cells.store(0, Relaxed);
+            sparse.append_cells(index..index + 1, &mut proven);
+            sparse.append_path(index, 1, &mut proven);
+            assert_eq!((proven, kept.cell(index)), (expected, cell));
+            assert_eq!(kept.parity.get().is_some(), index >= side.half());
+        }
+        assert!(sparse.parity.get().is_none() && sparse.tree.get().is_none());
+        assert!(kept.padded.get().is_none() && kept.tree.get().is_none());
+        assert_eq!(kept.tree(), &tree);
+    }
 }

@@ -145,3 +145,51 @@ fn a_signer_reads_the_same_blob_from_a_log_and_from_columns() {
     store.execute(DiskRequest::TidyBlob(context));
     assert!(larkspur_store::CustodyStore::read_blob(&folder, context) == expected);
 }
+
+fn load(store: &mut Store, all: &Custody) -> Result<Custody, DiskError> {
+    match store.execute(DiskRequest::LoadBlob(*all.manifest.context())) {
+        Some(DiskReply::BlobLoaded { result, .. }) => result,
+        other => panic!("a read was answered with {other:?}"),
+    }
+}
+
+#[test]
+fn a_power_cut_while_a_download_finishes_a_log_loses_no_held_blob_and_leaves_no_draft() {
+    let (all, mut held) = (small(), 0);
+    for (steps, seed) in (0..40).cycle().zip(0..160) {
+        let folder = FakeFolder::default();
+        let mut store = open(&folder);
+        folder.fail_after(steps);
+        assert_ne!(stream(&mut store, &all, (0..5, 0..20), 0..0), Ok(true));
+        assert_ne!(stream(&mut store, &all, (0..2, 20..32), 0..2), Ok(true));
+        let is_held = write(&mut store, &all, 16..24) == Ok(true);
+        drop(store);
+        folder.lose_power(seed);
+        let mut store = open(&folder);
+        let is_listed = store.custody.labelled_blobs().unwrap() == [(1, all.header_id())];
+        assert!(is_listed || !is_held, "lost after {steps} steps");
+        assert_eq!(reads_back(&mut store, &all), is_listed, "after {steps} steps");
+        store.execute(DiskRequest::ExpireCustody { before: 0, spared: 1 });
+        assert!(!folder.list().unwrap().iter().any(|name| name.ends_with(".draft")));
+        held += usize::from(is_held);
+    }
+    assert!((1..160).contains(&held), "{held} cuts came after the blob was held");
+}
+
+#[test]
+fn a_log_that_is_cut_short_or_altered_gives_the_true_blob_or_none() {
+    let (all, whole) = (small(), FakeFolder::default());
+    assert_eq!(stream_whole(&mut open(&whole), &all), Ok(true));
+    let (truth, mut refused) = (crate::blob(1, all.manifest.layout().length()), 0);
+    for at in (0..whole.read(NAME, 1 << 20).unwrap().len()).step_by(1999) {
+        for is_cut in [true, false] {
+            let folder = whole.snapshot(0);
+            folder.damage(NAME, |bytes| if is_cut { bytes.truncate(at) } else { bytes[at] ^= 1 });
+            let read = CustodyStore::read_blob(&folder, *all.manifest.context());
+            assert!(read.iter().all(|(_, bytes)| !is_cut && *bytes == truth), "at {at}");
+            assert_eq!(load(&mut open(&folder), &all).is_ok(), read.is_ok(), "at {at}");
+            refused += usize::from(!is_cut && read.is_err());
+        }
+    }
+    assert!(refused > 0);
+}
