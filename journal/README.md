@@ -127,6 +127,7 @@ since changed, which [Plain names](names.md) translates.
 - [Judging a run from its records](checks.md)
 - [An independent check of the promises](independent-check.md)
 - [Tests that were replaced: an independent check](replaced-tests.md)
+- [Vouchers, logs of pieces and sources: an independent check](vouchers-logs-and-sources-checked.md)
 - [The adversaries, and what they found](adversaries.md)
 - [An independent attack](independent-attack.md)
 - [The search for the worst mix](the-worst-mix.md), and [the adversary against streams](the-ruthless-mix.md)

@@ -498,3 +498,16 @@ What these tests do not show:
 | `tests/openapi` at `/nitro` | **It checked nothing.** The devnet lacks that route, so every call got the 400 of an unknown path. `tests/nitro` does not hold answers against the document. | A gateway with that route is fuzzed. |
 
 The exception for `/nitro` hid two gaps in the OpenAPI document, and no wrong answer. The document has no `get` for the WebSocket, and does not say that a malformed call gets status 200 with a JSON-RPC error. The test excuses just those two.
+
+## The short line's test in `line_body.rs`
+
+An independent check found the replacement stricter about paths and varied data, and **weaker in two ways**. It hid no bug.
+
+| What it lost | A fault that it lets pass |
+|---|---|
+| Side 512 with 32 cells, the longest short line of the full grid | A wrong path for the cells from 256 on |
+| That reading the first half keeps no more memory | `cell` pads the line for a zero cell |
+
+`the_longest_short_line_of_the_full_grid_equals_a_whole_one` restores both, and fails on each of those faults (real).
+
+One old assertion is gone with its behaviour: a line of zeros never kept parity. It now does after 128 worked-out cells, like any short line. That costs memory, and changes no answer.
