@@ -118,6 +118,8 @@ pub const PLATEAU_TICKS: [usize; 2] = [40, 12];
 /// The share of the fastest arrivals above which that mean shows a full link. Pieces from thousands of
 /// senders come in bursts, and only a bottleneck makes them so even.
 pub const PLATEAU_SHARE: f32 = 0.94;
+/// The share up to which the rate may still grow, by a tenth at most, while the pongs show no queue at all.
+pub const BRIMMING_SHARE: f32 = 0.99;
 /// The share of the fastest arrivals above which a member asks for nothing that may well come twice.
 pub const BUSY_SHARE: f32 = 0.75;
 /// The custodians that a member pings, one in each tick, to see the queue at its own end.

@@ -16,8 +16,8 @@ use std::time::Duration;
 use larkspur_wire::Time;
 
 use crate::tuning::stream::{
-    BUSY_SHARE, DELAYS, INSISTED_SHARES, PLATEAU_SHARE, PLATEAU_TICKS, RATE_AHEAD, RATE_DECAY,
-    RATE_GROWTH, RATE_MIN,
+    BRIMMING_SHARE, BUSY_SHARE, DELAYS, INSISTED_SHARES, PLATEAU_SHARE, PLATEAU_TICKS, RATE_AHEAD,
+    RATE_DECAY, RATE_GROWTH, RATE_MIN, TICK,
 };
 
 /// A member's rate of asking. All rates are in bytes a second.
@@ -88,7 +88,11 @@ impl Rate {
         let severity =
             queue.saturating_sub(DELAYS.start).div_duration_f32(DELAYS.end - DELAYS.start);
         let is_full = mean > PLATEAU_SHARE * peak && peak > RATE_MIN;
-        if is_full && (was_limited || severity > 0.0) {
+        if is_full && was_limited && queue < TICK && mean < BRIMMING_SHARE * peak {
+            // Near custodians answer evenly too, and a narrow link must not idle for a twentieth of the slot.
+            self.limit = Some(peak);
+            self.rate = (self.rate * RATE_GROWTH[1]).min(1.1 * peak);
+        } else if is_full && (was_limited || severity > 0.0) {
             // Answers lag by a round trip or more, so it backs off gently, and never far below that rate.
             let gently = RATE_DECAY[0].powf(1.0 + 2.0 * severity.min(1.0));
             let least = 0.94 - 0.14 * severity.min(1.0);
@@ -118,7 +122,6 @@ mod tests {
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
-    use crate::tuning::stream::TICK;
 
     const MBIT: f32 = 125_000.0;
 
