@@ -2,17 +2,26 @@
 //!
 //! Invariant: a whole log is replaced only in one step, by a file of columns that is whole and synced.
 
-use larkspur_grid::Context;
+use std::sync::Arc;
+
+use larkspur_grid::{Context, rebuild_blob};
 use larkspur_protocol::{Custody, DiskError, LanePiece};
+use larkspur_wire::HeaderId;
 
 use crate::Folder;
-use crate::blob_file::Draft;
-use crate::custody::{DRAFT, file_name};
+use crate::blob_file::{self, Draft};
 use crate::piece_log::{self, PieceLog};
 
+/// Any file that is being written anew.
+pub(crate) const DRAFT: &str = "custody.draft";
 pub(crate) const BLOB: &str = "blob";
 /// A blob that is not yet whole.
 pub(crate) const BLOB_DRAFT: &str = "draft";
+
+/// The name of a slot's file of this `kind`.
+pub(crate) fn file_name(slot: u64, kind: &str) -> String {
+    format!("{slot:010}.{kind}")
+}
 
 /// A blob that is being written.
 pub(crate) enum Unfinished {
@@ -87,4 +96,17 @@ pub(crate) fn tidy(folder: &dyn Folder, context: Context) -> Result<Option<Custo
         folder.remove(DRAFT).ok();
     }
     Ok(Some(blob))
+}
+
+/// The header and the bytes of the slot's blob, in either form. It writes nothing, so it is safe beside the
+/// store that owns the file.
+pub(crate) fn read_blob(
+    folder: &dyn Folder,
+    context: Context,
+) -> Result<(HeaderId, Vec<u8>), DiskError> {
+    let name = file_name(context.slot, BLOB);
+    let read = if piece_log::is_log(folder, &name) { piece_log::read } else { blob_file::read };
+    let blob = read(folder, context, &name)?;
+    let bytes = rebuild_blob(&blob.manifest, blob.lines.iter().map(Arc::as_ref));
+    Ok((blob.header_id(), bytes.map_err(|_| DiskError::Damaged)?))
 }

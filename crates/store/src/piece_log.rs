@@ -16,11 +16,8 @@ use larkspur_grid::{Axis, CELL_BYTES, Context, Line, LineId, StrandLayout};
 use larkspur_protocol::{Custody, DiskError, LanePiece};
 use larkspur_wire::{HeaderId, seeding};
 
-use crate::blob_file::{self, DraftFile, LABEL_BYTES};
+use crate::blob_file::{self, DraftFile, LABEL_BYTES, LOG_MAGIC};
 use crate::{Folder, band_file};
-
-/// What stands in a log where a file of columns has its own magic.
-pub(crate) const MAGIC: [u8; 4] = *b"LkP1";
 
 /// A log that is being written. After an error it must be dropped, since its file may lack any part.
 pub(crate) struct PieceLog {
@@ -37,7 +34,7 @@ impl PieceLog {
     /// Begins the file `name`, in place of any other, for the blob of which `known` is some custody.
     pub fn create(folder: &dyn Folder, name: &str, known: &Custody) -> Result<Self, DiskError> {
         let layout = layout_of(known).ok_or(DiskError::Damaged)?;
-        let file = DraftFile::create(folder, name, &blob_file::encode_start(known, MAGIC))?;
+        let file = DraftFile::create(folder, name, &blob_file::encode_start(known, LOG_MAGIC))?;
         let (counts, columns) = Default::default();
         Ok(Self { header: known.header_id(), file, layout, counts, columns })
     }
@@ -82,7 +79,7 @@ fn layout_of(known: &Custody) -> Option<StrandLayout> {
 
 /// Whether the file `name` is a log.
 pub(crate) fn is_log(folder: &dyn Folder, name: &str) -> bool {
-    folder.read(name, LABEL_BYTES).is_ok_and(|label| blob_file::magic(&label) == Some(MAGIC))
+    folder.read(name, LABEL_BYTES).is_ok_and(|label| blob_file::magic(&label) == Some(LOG_MAGIC))
 }
 
 /// The columns that the log `name` rebuilds and that pass, up to half of all.
