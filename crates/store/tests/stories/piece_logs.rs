@@ -193,3 +193,12 @@ fn a_log_that_is_cut_short_or_altered_gives_the_true_blob_or_none() {
     }
     assert!(refused > 0);
 }
+
+#[test]
+fn one_failed_read_does_not_make_a_sound_log_damaged() {
+    let (all, folder) = (small(), FakeFolder::default());
+    let mut store = open(&folder);
+    assert_eq!(stream_whole(&mut store, &all), Ok(true));
+    folder.fail_next_read();
+    assert_ne!(load(&mut store, &all).err(), Some(DiskError::Damaged));
+}
