@@ -131,6 +131,7 @@ since changed, which [Plain names](names.md) translates.
 - [The adversaries, and what they found](adversaries.md)
 - [An independent attack](independent-attack.md)
 - [The search for the worst mix](the-worst-mix.md), and [the adversary against streams](the-ruthless-mix.md)
+- [Attacks, by running them](attacks-by-running.md)
 - [Floods, squatters and bursts in the lab](simulating-floods.md)
 - [Stalls, crowds, detours and framing, and the gauge that counts it](link-faults.md)
 - [Hostile input: a review, fuzzing and a flood](fuzzing.md)

@@ -25,11 +25,10 @@ These are suspicions from reading, or things seen once. None has a test that fai
 
 - `bft-30000` [missed at full scale](../chains-at-full-scale.md#30000-validators) at 6d8dad2f, because its polls were too slow. It has not run there since the count changed.
 - A member waits until 2.0 s to stream where the honest alone should make a count. At `colluders_max` = 0.34 in a small network, up to 1.2% of those counts fail (derived).
-- No fuzz target reaches the streams.
 - With skewed clocks, nodes outside the committee can record `unproven` after the deadline: 64 of 687 in `rough` on the default links (simulated, scaled down).
 - A volume of a gateway's index that was sealed with a false record is not sealed again if that record is lost and the true one is then written. After the hour, the index would lack that slot's digests (by reading). The guide's way to undo a false decision removes `index/`.
 - A permanent UPnP mapping stays behind when the node's local address changes.
-- Members that [stream](../streaming.md#where-it-stands) have little time to spare at full scale. With 6.9 Gbit/s of junk on top of `ruthless`, 40 of 132 missed (simulated, before [they asked by bitmaps](../streams-at-their-limit.md)). No scaled-down run shows it.
+- Junk that fills a member's link for half a second can [put its stream off](../attacks-by-running.md#junk-at-the-committee) by over a second, if colluders make the slot look healthy (simulated, scaled down).
 - A boot node's report of how far the chain has got is taken on the strength of its discv5 session, which can name any ID. Somebody on the path could forge a report that is behind. A signature by the record's key would close that.
 - In the network of `columns_that_nobody_has_do_not_crowd_out_the_rest_of_their_band`, where half of the columns are left and one node has each, 8 of 200 reads in a row time out after 24 s, with silence trusted or not (a story).
   Each had got only a few cells of one column of the last band from its keeper. The test makes one read, which passes. The cause was not traced.

@@ -1,0 +1,87 @@
+# Attacks, by running them
+
+**Problem.** Earlier checks of the streams had only read them. This independent check gave the adversary its suspicions, and ran them. Three broke promise 4 at full scale, by protocol
+messages alone. None made an honest node say "available" of a withheld blob.
+
+Figures are **simulated** at full scale unless labelled: one slot, the measured world, 25/250 Mbit/s, 60% colluding and 5% down. Each is one run, cut between 3.3 and 3.7 s, so it has no audit and
+says nothing of the other nodes' samples. Times are the honest members' p50 and p99, in ms.
+
+## Against the deadline
+
+Each mix is `ruthless` [as it was](streams-at-their-limit.md#the-strongest-mix), with these changes.
+
+| Code | Mix | Seed | On time | p50; p99 |
+|---|---|---|---|---|
+| 6d8dad2f | none | 9301 | 144 of 144 | 3,012; 3,217 |
+| | `pings = "held"` | 9301 | **142** | 2,997; a miss |
+| | `herd_rounds = 24`, `herd_share = 0.5` | 9301 | **136** | 3,167; a miss |
+| | `hellos = 2`, from 0.5 to 2.9 s | 9301 | **0** | |
+| aa540157, where members write pieces as they come | `answers = "tease"`, with held pongs | 9301 | 144 | 2,777; 2,975 |
+| | **The new `ruthless`:** that herding, held pongs, `bribes = 8` and `drains` | 9301 | 143 | 3,012; 3,266 |
+| b3b086c1, where a relay's wait is secret | The new `ruthless` | 9303 | 155 of 155 | 2,836; 2,993 |
+| | A turncoat that spreads until 0.7 s, vouches to 60% and hoards from 0.9 s, with bribes and drains and no herding | 9303 | 155 | 2,820; 2,929 |
+| 9e59d58b, where hellos go first for a burst only | The new `ruthless`, with `hellos = 1` from 1.2 to 2.4 s | 9304 | 128 of 128 | 2,949; 3,163 |
+
+- **Hellos.** An answer to a hello went before all data, in a tenth of the uplink, and any validator can ask for one. Two from each colluder took 876 kB of every honest uplink, for 3 Mbit/s at each node.
+  Since the fix, the same rate for half as long takes 97 kB. Grid 64 had shown nothing (1,719 ms against 1,703).
+- **Herding in step.** A relay waited 40 ms for each round before its own. The distributor knows the rounds, so it serves the last first, and about eight honest custodians relay each piece together.
+  Relaying took 1,787 kB of an uplink. With a random wait it takes 1,268.
+- **Held pongs.** Two members took their hosts for crowded, and had under half of the usual bytes at the end. Decoys hid the poor supply that would have started them.
+- **One prompt piece for each request** (`tease`) was weaker than stalling. As before, every real piece helps the member.
+- **Denial with late pieces** is `deny-late`, and passes (scaled down to grid 64, 2,026 ms).
+
+`ruthless` leaves hellos out. They now cost about 30 ms (derived from their bytes), and double the datagrams of a run.
+
+## Junk at the committee
+
+Bulk junk goes to every honest member for 4 s, on top of the new `ruthless`.
+
+| Code | Gbit/s | On time | p50; p99 |
+|---|---|---|---|
+| aa540157 | 0 | 143 of 144 | 3,012; 3,266 |
+| | 6.6 | 143 of 144 | 3,030; 3,332 |
+| 9e59d58b | 13.2 | 127 of 128 | 3,270; 3,540 |
+
+So it takes over 13.2 Gbit/s to stop the committee. Members give up at 3,550 ms, so a little more would cost promise 4. No higher rate was run.
+
+**A short burst outlasts itself.** A host counts as crowded for four times as long as it had a queue. Among colluders who spread well and say no "yes", junk that filled members' links from 0.65 to 1.1 s
+moved 7 of 13 verdicts from 1.1–1.6 s to 2.5–2.9 s (scaled down to grid 64, at 9e59d58b). A full blob would then be late, for about 17 MB of junk a member (derived).
+
+## The search
+
+`larkspur search` ran at grid 64, with six times the committee and 22/50 Mbit/s, so that uplinks matter (*scaled down*). With 14 Mbit/s up every member missed, which ranks nothing.
+It had time for nine trials, and went from 1,984 ms for the new `ruthless` to 2,180. Most of that came from not dripping samples to members. It also kept strays, six empty requests, `herd_share = 0.25` and junk at three bands.
+That mix is not confirmed at full scale.
+
+## Against safety
+
+`crates/verdict/tests/stake_attacks.rs` has a builder that sees the assignment, and withholds the 65 bands that suit it best against the total or against the lead. Honest validators then say "yes" and crash until the count passes.
+The count is wrong if 5% of the stake do. These are the least shares in 200 assignments, of which the test keeps six.
+
+| Colluders | Honest validators | Stake that must crash |
+|---|---|---|
+| 34% in 20,000 keys | 100 | 21.8% |
+| 34% in one key, with 32 bands | 2,000 | 36.2% |
+| 60% in one key, with every band | 4,000 | **5.8%** |
+| 34% in 17 keys, with four bands each | 6,000 | 29.4% |
+| 30% in one key, and 30% in 10,000 | 400 | 16.9% |
+| 34% in 340 keys | 610, and one with 5% | 7.8% |
+| 6,000 equals | 4,000 | 6.3% |
+
+Our first version of the fifth set gave its rich key 32 bands, and then no count passed even with every "yes". The real rule gives such a key all 128. With that rule, 16 sets from equal to `zipf:1.1` pass at 47 to 84% of the stake (derived).
+
+In `staked-churn-victims` the richest collude while a fifth of the set is replaced. A victim got all its samples in each slot, and none was fooled (scaled down to grid 64). The lab gives a newcomer its leaver's stake, so a
+validator whose own stake changes was not played.
+
+The fuzz target `streams` bends every answer to a member in ten ways, copies among them, and asks it for pieces. 3,676 random variants of its seeds found nothing. It has not run under libFuzzer.
+
+## Settlement
+
+The contract, the signers and Nitro's reader were read against [the review](settlement-review.md). One break showed in the signers' own harness: [a term without keys](bugs/settlement-1.md) ended the succession.
+The anchor is secret only where the last block's hash changes with every block, which is not so on an Arbitrum chain. No forgery was run against the contract beyond its own vectors.
+
+## Not run
+
+- `pings = "massed"`, and a network that duplicates `Streamed`. Both were mended before a run at full scale was free.
+- Unasked yeses were read, and met only the turncoat above. Sitting on the longer leases of trusted sources was not tried.
+- Colluders in one region, and any withholding builder at full scale.
