@@ -33,7 +33,11 @@ Millions of datagrams at 6d8dad2f. The hostile runs end at 4.1 s. `hostile-silen
 | Vouchers: 44 and 100, and no polls for an early reading of the supply | `calm`, then on `hosts`: vouches; polls and yeses | 2.6; 1.1 | 3.2; 0.2 |
 | Samples by rank | `ruthless`: all nodes' samples; nodes without | 3,848; 9 | 3,629; 0 |
 
-Some rows come from one run, and each is then a figure that only its change touches. Together they leave `calm` at about 15.8 million.
+Some rows come from one run, and each is then a figure that only its change touches. Together, on the measured world and a fresh seed, `calm` takes
+**15.6 million** datagrams, with the members at **1,056** and all nodes at 1,332. An absent builder takes 2.0 million.
+
+**A share of 12% for samples of rank 0** was measured only together with changes to the streams. Against liars on 393 interfaces of 40,000, asks and cells fell from 8.7 to 7.3 million by 3.7 s, and 99 of 131
+members were on time, where none had been. But 628 honest nodes still lacked samples then, for 42. Against `ruthless` it showed no gain: samples came at 3,651. It may cost the members 50 ms there (derived), and should be timed alone.
 
 Three changes have **no figure of their own**: the secret wait, the wait once mates race, and serving no streams before 2 s where a count is sure.
 With them, `bft` on `hosts` had 222 of 232 members on time, where none had been on real hosts. But 47% of all honest nodes missed there. Colluders sent 49 of its 110 million datagrams, and
@@ -45,6 +49,9 @@ from 2 s their members drew 21 million pieces.
 
 A count needs each prefix of its order to be a fair sample. A ring that is drawn from the slot's randomness is one, on the premise that the bands rest on already. Secrecy served only
 the margin for crashes, and the strict count takes all 500 off whoever they are. So a network that trusts silence, which has only that margin, keeps its polls. So does a set with stakes, for which vouchers were not built.
+
+An independent check found no wrong answer within the premises, and one cost outside them. An adversary who could corrupt members *after* the randomness needs 19 to 28 more of them to fool the listeners
+of the best arc, and 60 to 67 with a secret order (20 draws, with 240 of 400 colluding).
 
 Colluders who vouch, and who also make the supply look healthy, can put a member's stream off by 180 ms (derived).
 
