@@ -92,6 +92,28 @@ mod tests {
     }
 
     #[test]
+    #[ignore = "known bug storm-5: the blob is half empty"]
+    fn long_lines_fill_the_blobs_in_whatever_order_they_are_offered() {
+        // Each gateway has the two blobs' worth that one key may queue, and offers it all for each slot.
+        let line_of =
+            |gateway: usize| Vec::from_iter((0..190).map(|number| payload(number, 300 + gateway)));
+        let (mut queue, mut lines) =
+            (Queue::new(Side::MIN, Timing::DEFAULT), [0, 1, 2, 3, 4].map(line_of));
+        for slot in 0..6 {
+            for at in (1..=190).map(|turn| turn * 67 % 190) {
+                for (gateway, line) in (0..).zip(&lines).filter(|(_, line)| at < line.len()) {
+                    offer(&mut queue, gateway, &line[at], line[..at].last());
+                }
+            }
+            let taken = take(&mut queue);
+            lines.iter_mut().for_each(|line| line.retain(|payload| !taken.contains(payload)));
+            let bytes = taken.iter().map(Payload::packed_bytes).sum::<usize>();
+            let is_used = bytes > Side::MIN.capacity_bytes() / 2;
+            assert!(is_used || slot < 3, "the blob is half empty in slot {slot}: {bytes} bytes");
+        }
+    }
+
+    #[test]
     fn markers_overflow_neither_the_table_nor_the_blob() {
         for side in [Side::MIN, Side::new(64).unwrap()] {
             let (mut queue, mut blob) = (Queue::new(side, Timing::DEFAULT), Vec::new());

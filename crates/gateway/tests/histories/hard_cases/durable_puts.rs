@@ -1,13 +1,17 @@
 //! Puts that outlive their gateway's process, and the offers that other puts leave behind.
 
 use std::collections::BTreeMap;
+use std::io;
+use std::sync::{OnceLock, Weak};
 
+use futures_util::FutureExt;
 use larkspur_rollup::namespace::Namespace;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use super::*;
 use crate::PutStatus;
+use crate::notebook::Files;
 
 const ROLLUPS: u8 = 3;
 
@@ -240,4 +244,60 @@ async fn a_file_that_outlasts_its_outcome_is_not_published_again_after_a_long_st
     sleep(5 * SLOT).await;
     assert_eq!(shelf.files_in("puts").await, [""; 0]);
     assert_eq!(world.chain.truth().published[&batch().digest], 1);
+}
+
+/// A `data_dir` that asks for the status of [`batch`] while that put's file is being removed.
+#[derive(Default)]
+struct AsksAtRemoval {
+    files: Memory,
+    gateway: OnceLock<Weak<Gateway>>,
+    status: OnceLock<Option<PutStatus>>,
+}
+
+impl Files for AsksAtRemoval {
+    fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+        self.files.list(folder)
+    }
+
+    fn load(&self, name: &str) -> io::Result<Vec<u8>> {
+        self.files.load(name)
+    }
+
+    fn store(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        self.files.store(name, bytes)
+    }
+
+    fn append(&self, name: &str, text: &str) -> io::Result<()> {
+        self.files.append(name, text)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        if name.starts_with("puts/")
+            && let Some(gateway) = self.gateway.get().and_then(Weak::upgrade)
+            && let Some(Ok(status)) = gateway.status(batch().id()).now_or_never()
+        {
+            self.status.get_or_init(|| status);
+        }
+        self.files.remove(name)
+    }
+
+    fn may_block(&self) -> bool {
+        false
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug storm-6: it is expected in a later slot"]
+async fn a_put_is_never_expected_after_the_slot_that_has_it() {
+    let (world, files) = (World::new().await, Arc::new(AsksAtRemoval::default()));
+    let running = world.start(&Shelf::beside(Notebook::new(files.clone())), USUAL);
+    files.gateway.get_or_init(|| Arc::downgrade(&running.gateway));
+    running.queue(&batch()).await;
+    sleep(2 * SLOT).await;
+    let Some(PutStatus::Published(place)) = running.status(&batch()).await else {
+        panic!("it is not published");
+    };
+    if let Some(PutStatus::Queued { expected_slot }) = files.status.get().expect("it was asked") {
+        assert!(*expected_slot <= Some(place.slot), "it is expected in a later slot");
+    }
 }
