@@ -73,6 +73,7 @@ These show that a play starts and is judged, and are not the check. Most had few
 | Nothing broken | `hogs`, `misuse`, `clocks`, `gateways`, `twins`, `outsiders`, `forgetting`, `homes`, `stores`, `turncoat`, `steps`, `rude`, `offline`, `upgrade` from 6d8dad2f, `sources`, `stakes`, `standby`, `signers`, `run-lab` |
 | Only B2, by [runtime-27](bugs/runtime-27.md) | `timing`, which also counts it under V22, `power` and `finality`. `queues` had it once. |
 | That, and B3 by [runtime-21](bugs/runtime-21.md) | `doubles` |
+| Only the lab's check `available`, with 320 processes on crowded cores | `run-devnet` |
 | Cut short for lack of processors | `defaults`, `batches`, `victims`, `run-local` |
 | Not run | `known`, `storm`, `crowds`, `blackout`, `links`, `views`, `lies`, `detours`, `stalls`, `hour`, `run-chain`, the devnet with spoilers |
 

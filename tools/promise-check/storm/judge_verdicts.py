@@ -284,7 +284,7 @@ def v13(e: Evidence) -> Cases:
             start = e.all_slots[it["slot"]]["start"]
             is_ahead = any(f["what"] == "clock ahead" for f in e.faults(it["member"], start - 9, it["at"]))
             # With its log a node repeats the verdict of an earlier life, or reaches the one that B2 demands of it.
-            faults = e.faults(it.get("process", it["member"]), start - 2 * e.slot_s, it["at"])
+            faults = e.faults(it.get("process") or it["member"], start - 2 * e.slot_s, it["at"])
             restarts = [f for f in faults if f.get("restarts") or f["what"] == "exit"]
             disk = restarts[-1].get("disk", "same") if restarts else None
             is_new, is_repeat = it["slot"] > joins[it["life"]], it is not e.said[it["member"], it["slot"]][0]
