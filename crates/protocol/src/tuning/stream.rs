@@ -105,8 +105,8 @@ pub const REFUND_SHARE: f32 = 0.6;
 /// The least rate, in bytes a second, from which a member that has backed off can still recover in a slot.
 pub const RATE_MIN: f32 = 500_000.0;
 /// How far a member backs off once it has given up on a count: to this share of its first guess, or of the fastest
-/// arrivals if that is less. The queue may be that of neighbours who never back off.
-pub const INSISTED_SHARES: [f32; 2] = [0.7, 0.92];
+/// arrivals if that is less. The queue may be that of neighbours, or of colluders' chatter, which never back off.
+pub const INSISTED_SHARES: [f32; 2] = [0.9, 0.92];
 /// The most that a member asks for, as a multiple of the fastest arrivals so far.
 pub const RATE_AHEAD: f32 = 2.2;
 /// What the rate is multiplied by in each tick: while the link is idle or has shown no limit, and near its limit.
