@@ -3,12 +3,14 @@
 //! Invariant: each check starts from a header's ID that the checker's own chain has accepted. So a
 //! part that passes is that blob's, whoever sent it.
 
+use std::borrow::Cow;
 use std::fmt;
+use std::ops::Range;
 use std::str::FromStr;
 use std::sync::Arc;
 
 use bytes::{BufMut, Bytes};
-use larkspur_grid::{Inclusion, Layout, Manifest};
+use larkspur_grid::{Inclusion, Layout, Line, LineId, Manifest};
 use larkspur_rollup::bundle::{HEAD_BYTES, Table};
 use larkspur_rollup::proof::{AcceptedHeader, Proof};
 use larkspur_wire::{Cursor, Decision, Header, HeaderId, Network};
@@ -77,6 +79,20 @@ pub(super) fn check_table(network: &Network, decision: &Decision, part: &[u8]) -
     }
     (start.len() >= Table::bytes_needed(start).max(HEAD_BYTES).min(length))
         .then(|| Listing::new(id, Layout::new(network.side, length), start))
+}
+
+/// Whether `part` is the whole columns at `bytes` of the blob that has this `manifest`.
+pub(super) fn is_segment(manifest: &Manifest, bytes: &Range<usize>, part: &[u8]) -> bool {
+    let layout = manifest.layout();
+    let passes = |((column, _), used): (_, &[u8])| {
+        let mut cells = Cow::from(used);
+        if used.len() < layout.column_bytes() {
+            cells.to_mut().resize(layout.column_bytes(), 0);
+        }
+        Line::from_data(manifest, LineId::Column(column), &cells).is_ok()
+    };
+    part.len() == bytes.len()
+        && layout.locate(bytes.clone()).zip(part.chunks(layout.column_bytes())).all(passes)
 }
 
 /// A blob's signed header, and the manifest that it commits to.

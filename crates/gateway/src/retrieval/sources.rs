@@ -13,14 +13,14 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use larkspur_grid::{Inclusion, Manifest};
+use larkspur_grid::Manifest;
 use larkspur_runtime::compute::compute;
 use larkspur_wire::{Decision, HeaderId, Network};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use self::http::HttpSource;
-use super::parts::{Part, SignedManifest, check_table};
+use super::parts::{Part, SignedManifest, check_table, is_segment};
 use super::record::Listing;
 
 /// How long a source may take before the next is asked too.
@@ -99,9 +99,7 @@ impl Sources {
         number: usize,
     ) -> Option<Bytes> {
         let (slot, bytes) = (manifest.context().slot, listing.segment(number));
-        let check = move |part: Bytes| {
-            Inclusion::prove(&manifest, bytes.clone(), &part).is_ok().then_some(part)
-        };
+        let check = move |part: Bytes| is_segment(&manifest, &bytes, &part).then_some(part);
         self.fetch(slot, Part::Segment(number), check).await
     }
 

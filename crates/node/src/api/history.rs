@@ -25,9 +25,10 @@ async fn part(
     Extension(limits): Extension<Arc<Limits>>,
     Extension(caller): Extension<Caller>,
     Extension(Client { party, .. }): Extension<Client>,
-    path: Result<Path<(u64, String)>, PathRejection>,
+    path: Result<Path<(i64, String)>, PathRejection>,
 ) -> Result<Response, Problem> {
     let Path((slot, part)) = path.map_err(Problem::bad_request)?;
+    let slot = u64::try_from(slot).map_err(|_| Problem::bad_request("a slot is not negative"))?;
     let part = part.parse().map_err(Problem::bad_request)?;
     let _call = admit_get(&gateway, &limits, party)?;
     let make = move || {

@@ -3,10 +3,13 @@
 use std::hash::Hash;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use hashlink::LruCache;
+use larkspur_grid::Manifest;
 use larkspur_runtime::tasks;
 use larkspur_wire::HeaderId;
 use parking_lot::Mutex;
@@ -14,25 +17,32 @@ use tokio::sync::{OnceCell, Semaphore};
 
 use super::Ledger;
 use crate::retrieval::parts::SignedManifest;
-use crate::retrieval::record::{Evidence, Record};
+use crate::retrieval::record::{Evidence, Listing, Record};
 
 /// Segments of one read that are fetched at once.
 const SEGMENTS_AT_ONCE: usize = 8;
 /// How many parts may be waiting for the archive. As many of each kind stay in memory, for the gets
 /// of their other payloads.
 const UNWRITTEN_MAX: usize = 32;
+/// How many gets may be reading ahead at once.
+const READS_AHEAD_MAX: usize = 4;
+
+/// A segment that has passed its check, and whether a get has had it archived.
+type Segment = (Bytes, Arc<AtomicBool>);
 
 /// What has lately come from the sources.
 pub(super) struct Copies {
     manifests: Lately<HeaderId, SignedManifest>,
-    segments: Lately<(HeaderId, usize), Bytes>,
+    segments: Lately<(HeaderId, usize), Segment>,
+    reads_ahead: Arc<Semaphore>,
     writes: Arc<Semaphore>,
 }
 
 impl Default for Copies {
     fn default() -> Self {
-        let writes = Arc::new(Semaphore::new(UNWRITTEN_MAX));
-        Self { manifests: Lately::new(), segments: Lately::new(), writes }
+        let [reads_ahead, writes] =
+            [READS_AHEAD_MAX, UNWRITTEN_MAX].map(|turns| Arc::new(Semaphore::new(turns)));
+        Self { manifests: Lately::new(), segments: Lately::new(), reads_ahead, writes }
     }
 }
 
@@ -67,23 +77,52 @@ impl Ledger {
     ) -> Option<Bytes> {
         let listing = record.blob.as_ref().filter(|_| !self.sources.is_empty())?;
         let (slot, manifest) = (record.slot(), &self.manifest(record, keeps).await?.manifest);
+        let numbers = listing.segments_of(bytes);
         let segment = |number| async move {
-            let fetch = async {
-                let segment = self.sources.segment(manifest.clone(), listing, number).await?;
-                if keeps {
-                    let (ledger, copy) = (self.clone(), segment.clone());
-                    self.keep(
-                        async move { _ = ledger.archive.put_segment(slot, number, &copy).await },
-                    )
+            let (segment, is_kept) = self.segment(manifest, listing, number).await.ok_or(())?;
+            if keeps && !is_kept.swap(true, Ordering::Relaxed) {
+                let (ledger, copy) = (self.clone(), segment.clone());
+                self.keep(async move { _ = ledger.archive.put_segment(slot, number, &copy).await })
                     .await;
-                }
-                Some(segment)
-            };
-            self.copies.segments.or_fetch((listing.header, number), fetch).await.ok_or(())
+            }
+            Ok::<_, ()>(segment)
         };
-        let reads = stream::iter(listing.segments_of(bytes)).map(segment);
+        if keeps {
+            self.read_ahead(manifest, listing, &numbers);
+        }
+        let reads = stream::iter(numbers).map(segment);
         let segments: Vec<_> = reads.buffered(SEGMENTS_AT_ONCE).try_collect().await.ok()?;
         Some(listing.cut(bytes, &segments))
+    }
+
+    async fn segment(
+        &self,
+        manifest: &Arc<Manifest>,
+        listing: &Listing,
+        number: usize,
+    ) -> Option<Segment> {
+        let fetch = async {
+            Some((self.sources.segment(manifest.clone(), listing, number).await?, Arc::default()))
+        };
+        self.copies.segments.or_fetch((listing.header, number), fetch).await
+    }
+
+    /// Fetches the segments that follow those being `read`, since a rollup that syncs asks for its
+    /// batches in order. They are archived only if a get comes for them.
+    fn read_ahead(
+        self: &Arc<Self>,
+        manifest: &Arc<Manifest>,
+        listing: &Listing,
+        read: &Range<usize>,
+    ) {
+        let Ok(turn) = self.copies.reads_ahead.clone().try_acquire_owned() else { return };
+        let following = read.end..listing.segments_of(&(0..listing.layout.length())).end;
+        let numbers = following.take(SEGMENTS_AT_ONCE.min(2 * read.len()));
+        let (ledger, manifest, listing) = (self.clone(), manifest.clone(), listing.clone());
+        tasks::errand(async move {
+            join_all(numbers.map(|number| ledger.segment(&manifest, &listing, number))).await;
+            drop(turn);
+        });
     }
 
     /// The evidence of the blob of `record`. If the archive lacks it, it is made from a source's
