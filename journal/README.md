@@ -86,7 +86,8 @@ since changed, which [Plain names](names.md) translates.
 - [A 404 asks how far the chain has got, and not what time it is](how-far-the-chain-has-got.md)
 - [Puts that outlive a connection and a process](durable-puts.md)
 - [Namespaces are empty entries in the table](namespaces.md)
-- [Other gateways give bytes, and never records](sources.md)
+- [The own chain says what was published, and sources only prove it](sources.md)
+- [Gets of new blobs come from what the audit has just read](hot-gets.md)
 - [A proof of publication needs whole columns](proofs.md)
 - [A specification, and what writing it down showed](specification.md)
 - [A second implementation, from the specification alone](second-implementation.md)

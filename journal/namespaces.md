@@ -26,6 +26,10 @@ So a builder queues a digest once for each namespace, and any entry makes it a m
 
 It has no queue. Each event is made from the ledger when the client has read the last, so resuming, catching up and following are one loop. A slot is listed on the grounds on which a generic commitment is denied, since an omission is a denial.
 
-## Not done
+## Following one namespace without whole blobs
 
-A gateway still reads every blob whole, to find false listings. A follower of one namespace could skip that only by giving up some Keccak 404s.
+A gateway reads every blob whole only to find false listings while it can. To skip that is safe, since a listing that has not been read gets a 503. And the namespace's own bytes are archived, so its false listings are still refuted.
+
+It cannot be free. A Keccak commitment names no namespace, so a builder can list a withheld digest anywhere in a blob, and only those bytes refute it. Without them op-node would stall at that batch for good.
+To read only the listings that somebody asks about fails too, since a node that syncs asks after the hour. So `archive.audit` is on by default, and a rollup that derives from listings can turn it off.
+It then reads 512 KiB and its own segments of each full blob, in place of 32 MiB (derived).

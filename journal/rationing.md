@@ -39,8 +39,16 @@ An answer that loses its memory is made again when its client reads on. That mak
 | A proof of a whole blob got 503 after 30 s beside two downloads of one other key (real). | The claim that would hold least went first, so smaller ones passed it for ever. | Claims of over a 32nd of the capacity rank alike. It is granted within 15 s beside eight busy keys (simulated). |
 | A slow reader's answer was made up to 64 times. | It kept a 64th. | It keeps an eighth, from a ration of four blobs. 24 slow readers cost under ten makes each (simulated). |
 
-**Still open.** Beside five keys with 40 small gets each, all from custodians, a quiet key's get of 33 MB now has its memory, but got 503 after 60 s, where it takes 3 s alone (real, once).
-By reading, the link to custodians is shared equally among up to 32 gets' reads, whatever their lengths and keys. Shares by length were not tried: four whole gets would then slow the read that confirms a put of 4 MiB from 1.7 s to 11 s (derived).
+### The senior claim
+
+Ranking large claims alike still let small ones pass a large one for ever ([gateway-79](bugs/gateway-79.md)). That rule is gone. The claim that has been first in its line for longest is now *senior*, and those that pass it must together leave it room,
+as in a batch scheduler's backfilling. It then waits only for claims that are older than it. Beside 40 keys with a small claim each it is granted within 15 s, and 18 of 144 stay in use meanwhile (simulated).
+To let an old claim simply go first lost by argument: every small get would stop until the large one fitted.
+
+### The link to the custodians
+
+It was shared equally among reads, so five keys with 40 small gets each left a quiet key's get of 33 MB a 32nd ([gateway-75](bugs/gateway-75.md)). It is now shared among keys, and each put's read counts as one.
+Shares by length lost: four whole gets would slow the read that confirms a put of 4 MiB from 1.7 s to 11 s (derived).
 
 ## The builder's queue
 
@@ -56,7 +64,7 @@ Two of the nine files stay as they were, because they share out things that are 
 ## Size
 
 The nine files had 1,965 lines, of which about 320 were tests. Seven remain, with 1,155 lines and no tests, and 101 more lines of their types are in three small files. The aim was half, and was missed.
-What is left is the queue (343), the ration (320), and 492 lines of quotas, admission, answers and those two.
+What is left is the queue (343), the ration (320), and 492 lines of quotas, admission, answers and those two. With namespaces, ordered puts and the senior claim, the seven have since grown to 1,280.
 
 ## Measured
 

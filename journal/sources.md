@@ -1,30 +1,38 @@
-# Other gateways give bytes, and never records
+# The own chain says what was published, and sources only prove it
 
 ## The problem
 
 After the hour, a gateway gave 503 for any payload that its own archive lacked. A rollup's new node could sync only from a copy of somebody's archive folder.
 
+The first design asked sources by the ordinary `/get`, and checked the digest. That shows what a payload is, and not that it was published, so a source could have a follower serve a withheld batch ([gateway-77](bugs/gateway-77.md)).
+It also closed no gap, so a follower never gave a 404, and a copy had no proof.
+
 ## The design
 
-A commitment has its payload's digest, so bytes need no trust. A gateway asks its sources by the ordinary `/get`, checks the digest, and keeps a copy. It asks before it searches a ledger with gaps, because that search waits 24 s for them to close.
+The consensus client gives old decisions, and all else is checked against the accepted header. A proof of the table makes the slot's record. A manifest and whole columns give the bytes.
+What a follower keeps is then an ordinary archive, and sources are one more place to read from, beside the custodians. So proofs, listings, audits and mending needed no new rules, and `copies/` went.
 
-At first a ledger that began late still gave its Keccak 404 if every source gave one too. A sole source could so deny an earlier batch, and now the answer is 503.
+The other options lost by argument.
 
-## What a source cannot give
+| Option | Why not |
+|---|---|
+| A digest, and the record's listing of it | A builder can list a withheld digest over other bytes, which a source then supplies. |
+| Records from two sources that agree | Either may lie, and no header names an earlier one. |
+| Believe the votes in a source's proof | 60% may collude, and votes do not show that a slot had no blob. |
+| Ask for old decisions in `missing` | A client that was written for the last hour may fail on them. A new field is ignored. |
+| A proof of each payload, by `/proof` | A third more bytes, work for the source, and the follower could not make the proofs of neighbours or mend a segment. |
+| Keep the evidence and segment 0 of every slot, to prove its table | 4 GB a day with full blobs. The table's own columns and the decision take 1.2 GB (derived). |
 
-Records were to come from sources too, to close gaps. That lost by argument. No header names an earlier one, so a record cannot be checked against anything that the gateway has. A source that says "this slot had no blob" would cause a wrong 404.
-Asking two does not help, as either may be the liar. Only the consensus client can vouch for an old decision, and the chain interface asks it for the last hour's only. With that decision, a source's proof of the table would make the record. That is not built.
+Votes of old decisions are verified only when a proof needs them. At 20 ms a slot, a million slots would take over five hours of CPU (derived).
 
-Nor can a source show that a payload was published. Its proof needs the header that the chain accepted, and a generic commitment has only the one that the batcher chose. So a source that colludes with a batcher can have a follower serve a withheld batch,
-which gateways with the whole ledger deny. That is [gateway-77](bugs/gateway-77.md), and it has the same remedy.
+## What no source can give
+
+A spoilt column has no proof short of half of the extended grid, which nobody keeps after the hour. So a builder who spoils its table leaves a late follower a gap, and a false listing is refuted only by a source that kept the bytes.
+Both end in 503. To keep such blobs whole would let a builder force 32 MiB a slot on every archive.
+
+A gateway whose ledger begins late goes back to `history_from`, which is 0 unless it is set. To stop at the sources' own beginning would let a source cause a 404.
 
 ## Results
 
-In `tests/history` a follower derives every batch beside a source that denies, garbles, pads, cuts short and stalls (real, scaled down).
+In `tests/history` a follower derives every batch beside a source that denies, garbles, pads, cuts short and stalls (real, scaled down). The gateway's hard cases add forged blobs, another slot's parts, half a table and a false listing that is filled in (simulated).
 
-A new follower fetched, checked and kept 200 payloads of 1 MB from another gateway over loopback, beside a liar (real, three runs each, on 32 shared cores). The goal was 100 MB/s, which one get at a time misses.
-
-| The machine's load average | Eight gets at once, MB/s | One |
-|---|---|---|
-| 56 | 195, 347, 394 | 53, 52, 63 |
-| 127 | 71, 64, 71 | 18, 14, 16 |
