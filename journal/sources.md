@@ -36,3 +36,12 @@ A gateway whose ledger begins late goes back to `history_from`, which is 0 unles
 
 In `tests/history` a follower derives every batch beside a source that denies, garbles, pads, cuts short and stalls (real, scaled down). The gateway's hard cases add forged blobs, another slot's parts, half a table and a false listing that is filled in (simulated).
 
+`tests/history --full` times a new follower's gets of 120 batches of 1 MB, from when its gaps are closed (real, on loopback, three runs each, with another test on the other half of 32 cores). The goal was 100 MB/s.
+
+| | One get at a time, MB/s | Eight at once |
+|---|---|---|
+| As first built | 51, 52, 51 | 104, 99, 104 |
+| With read-ahead, and a check that makes no proof | 104, 106, 88 | not measured: the runs were cut off |
+
+The two changes were not measured apart. An archive in memory gave the same rates, so the disk is not the limit. Keccak alone would allow about 400 MB/s for one get at a time (derived).
+Before the changes, 40% of a follower's CPU was page faults and unmapping, since [every block of 128 KiB is mapped anew](gateway-memory.md). Buffers that are used again are the next thing to try.
