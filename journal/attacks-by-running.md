@@ -21,6 +21,9 @@ Each mix is `ruthless` [as it was](streams-at-their-limit.md#the-strongest-mix),
 | b3b086c1, where a relay's wait is secret | The new `ruthless` | 9303 | 155 of 155 | 2,836; 2,993 |
 | | A turncoat that spreads until 0.7 s, vouches to 60% and hoards from 0.9 s, with bribes and drains and no herding | 9303 | 155 | 2,820; 2,929 |
 | 9e59d58b, where hellos go first for a burst only | The new `ruthless`, with `hellos = 1` from 1.2 to 2.4 s | 9304 | 128 of 128 | 2,949; 3,163 |
+| 38610989 | **The new `ruthless`** | 9304 | 128 of 128 | 2,971; **3,167** |
+| | [The search's best](#the-search), without its junk | 9304 | 128 | 2,950; 3,099 |
+| | The new `ruthless`, but with one piece of bait and then no answer, to sit on a lease | 9304 | 128 | 2,853; 3,014 |
 
 - **Hellos.** An answer to a hello went before all data, in a tenth of the uplink, and any validator can ask for one. Two from each colluder took 876 kB of every honest uplink, for 3 Mbit/s at each node.
   Since the fix, the same rate for half as long takes 97 kB. Grid 64 had shown nothing (1,719 ms against 1,703).
@@ -30,7 +33,7 @@ Each mix is `ruthless` [as it was](streams-at-their-limit.md#the-strongest-mix),
 - **One prompt piece for each request** (`tease`) was weaker than stalling. As before, every real piece helps the member.
 - **Denial with late pieces** is `deny-late`, and passes (scaled down to grid 64, 2,026 ms).
 
-`ruthless` leaves hellos out. They now cost about 30 ms (derived from their bytes), and double the datagrams of a run.
+`ruthless` leaves hellos out. They now cost about 30 ms (derived from their bytes), and one from each colluder adds 21 million datagrams to a run. Its further bribes and its draining were not measured by themselves.
 
 ## Junk at the committee
 
@@ -51,7 +54,7 @@ moved 7 of 13 verdicts from 1.1–1.6 s to 2.5–2.9 s (scaled down to grid 64, 
 
 `larkspur search` ran at grid 64, with six times the committee and 22/50 Mbit/s, so that uplinks matter (*scaled down*). With 14 Mbit/s up every member missed, which ranks nothing.
 It had time for nine trials, and went from 1,984 ms for the new `ruthless` to 2,180. Most of that came from not dripping samples to members. It also kept strays, six empty requests, `herd_share = 0.25` and junk at three bands.
-That mix is not confirmed at full scale.
+At full scale that mix, without the junk, was no stronger than `ruthless`.
 
 ## Against safety
 
@@ -70,7 +73,7 @@ The count is wrong if 5% of the stake do. These are the least shares in 200 assi
 
 Our first version of the fifth set gave its rich key 32 bands, and then no count passed even with every "yes". The real rule gives such a key all 128. With that rule, 16 sets from equal to `zipf:1.1` pass at 47 to 84% of the stake (derived).
 
-In `staked-churn-victims` the richest collude while a fifth of the set is replaced. A victim got all its samples in each slot, and none was fooled (scaled down to grid 64). The lab gives a newcomer its leaver's stake, so a
+In `staked-churn-victims` the richest collude while a fifth of the set is replaced. In two slots 36 nodes got all their samples, where there were 40 victims, and none was fooled (2,400 validators, seed 9312). The lab gives a newcomer its leaver's stake, so a
 validator whose own stake changes was not played.
 
 The fuzz target `streams` bends every answer to a member in ten ways, copies among them, and asks it for pieces. 3,676 random variants of its seeds found nothing. It has not run under libFuzzer.
@@ -83,5 +86,5 @@ The anchor is secret only where the last block's hash changes with every block, 
 ## Not run
 
 - `pings = "massed"`, and a network that duplicates `Streamed`. Both were mended before a run at full scale was free.
-- Unasked yeses were read, and met only the turncoat above. Sitting on the longer leases of trusted sources was not tried.
-- Colluders in one region, and any withholding builder at full scale.
+- Unasked yeses were read, and met only the turncoat above.
+- Colluders in one region, and a withholding builder against 10,000 validators.
