@@ -233,8 +233,8 @@ impl Archive {
         // Its manifest grows with the grid, and its votes with the committee.
         let bytes = 256 * self.network.side.get().min(self.network.committee as usize);
         let evidence = self.read_sized(&format!("blobs/{slot}/evidence"), bytes).await?;
-        Evidence::decode(&mut Cursor::new(&evidence), &self.network, slot)
-            .map_err(|_| ArchiveError::Damaged)
+        let evidence = Evidence::decode(&mut Cursor::new(&evidence), &self.network, slot);
+        evidence.ok().filter(Evidence::is_signed).ok_or(ArchiveError::Damaged)
     }
 
     pub(super) async fn put_evidence(&self, slot: u64, evidence: &Evidence) -> Result<()> {

@@ -1,7 +1,8 @@
 //! The parts of an old blob that gateways give each other, and their checks.
 //!
 //! Invariant: each check starts from a header's ID that the checker's own chain has accepted. So a
-//! part that passes is that blob's, whoever sent it.
+//! part that passes is that blob's, whoever sent it. The ID does not cover the builder's signature,
+//! so that is checked against the key in the chain's decision.
 
 use std::borrow::Cow;
 use std::fmt;
@@ -13,9 +14,9 @@ use bytes::{BufMut, Bytes};
 use larkspur_grid::{Inclusion, Layout, Line, LineId, Manifest};
 use larkspur_rollup::bundle::{HEAD_BYTES, Table};
 use larkspur_rollup::proof::{AcceptedHeader, Proof};
-use larkspur_wire::{Cursor, Decision, Header, HeaderId, Network};
+use larkspur_wire::{Cursor, Decision, Header, HeaderId, Network, PublicKey};
 
-use super::record::{Evidence, Listing};
+use super::record::{Evidence, KEYS, Listing};
 
 /// What one gateway can ask another for, of one slot's blob.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,11 +67,23 @@ pub(super) fn encode_table(evidence: Evidence, columns: Bytes) -> Option<Vec<u8>
     Some(out)
 }
 
+/// Reads the header at the start of a [`Part::Table`], if `decision` accepted it and its builder signed it.
+pub(super) fn check_header(
+    network: &Network,
+    decision: &Decision,
+    part: &mut Cursor,
+) -> Option<Header> {
+    let (header, context) =
+        (Header::from_bytes(&part.array().ok()?), decision.info.context(network));
+    (decision.header() == Some(header.id(&context))
+        && header.is_valid(&*KEYS, &context, &decision.info.builder.key))
+    .then_some(header)
+}
+
 /// All that the blob of `decision` lists, if `part` proves that.
 pub(super) fn check_table(network: &Network, decision: &Decision, part: &[u8]) -> Option<Listing> {
     let (mut input, context) = (Cursor::new(part), decision.info.context(network));
-    let header = Header::from_bytes(&input.array().ok()?);
-    let id = decision.header().filter(|accepted| *accepted == header.id(&context))?;
+    let (header, id) = (check_header(network, decision, &mut input)?, decision.header()?);
     let siblings = (0..input.u32().ok()?).map(|_| input.array().ok()).collect::<Option<_>>()?;
     let (start, length) = (input.rest(), header.commitment.length as usize);
     if length > 0 || !start.is_empty() {
@@ -116,12 +129,21 @@ impl SignedManifest {
     }
 
     /// Reads `part`, if it is of the header that was `accepted` in `slot`. That ID covers the randomness.
-    pub fn check(network: &Network, slot: u64, accepted: HeaderId, part: &[u8]) -> Option<Self> {
+    ///
+    /// Without the key of the `builder`, the result is good for checking segments, and not for a proof.
+    pub fn check(
+        network: &Network,
+        slot: u64,
+        accepted: HeaderId,
+        builder: Option<PublicKey>,
+        part: &[u8],
+    ) -> Option<Self> {
         let mut input = Cursor::new(part);
         let context =
             AcceptedHeader::context(network.chain, slot, input.array().ok()?, network.side);
         let header = Header::from_bytes(&input.array().ok()?);
         (header.id(&context) == accepted).then_some(())?;
+        builder.is_none_or(|key| header.is_valid(&*KEYS, &context, &key)).then_some(())?;
         let manifest = Manifest::from_bytes(context, header.commitment, input.rest()).ok()?;
         Some(Self { header, manifest: Arc::new(manifest) })
     }

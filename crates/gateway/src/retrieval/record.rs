@@ -18,6 +18,9 @@ use larkspur_wire::{
 /// read and keep more of others' bytes around its own payloads.
 const SEGMENT_BYTES_MAX: usize = 512 << 10;
 
+/// Nothing is signed here. Keys are needed only to verify.
+pub(super) static KEYS: LazyLock<SecretKey> = LazyLock::new(|| SecretKey::from_seed(&[0; 32]));
+
 /// The chain's decision on a slot, and what its blob lists. Every slot has one in the archive.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Record {
@@ -158,8 +161,6 @@ pub(super) fn is_valid_vote(
     header: HeaderId,
     &(voter, signature): &(Validator, Signature),
 ) -> bool {
-    // Nothing is signed here. Keys are needed only to verify.
-    static KEYS: LazyLock<SecretKey> = LazyLock::new(|| SecretKey::from_seed(&[0; 32]));
     let vote = Vote { slot: info.slot, voter, available: Some(header), signature };
     info.in_committee(voter) && vote.is_valid(&*KEYS, &network.chain, &info.validators)
 }
@@ -183,6 +184,12 @@ impl Evidence {
     /// The header that the chain accepted.
     pub fn header(&self) -> HeaderId {
         self.accepted.header.id(&self.accepted.context)
+    }
+
+    /// Whether the header has its builder's signature, which its ID does not cover.
+    pub fn is_signed(&self) -> bool {
+        let AcceptedHeader { context, builder, header, .. } = &self.accepted;
+        header.is_valid(&*KEYS, context, builder)
     }
 
     pub fn encode(&self) -> Vec<u8> {

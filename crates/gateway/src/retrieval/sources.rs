@@ -15,7 +15,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use larkspur_grid::Manifest;
 use larkspur_runtime::compute::compute;
-use larkspur_wire::{Decision, HeaderId, Network};
+use larkspur_wire::{Decision, HeaderId, Network, PublicKey};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
@@ -80,14 +80,16 @@ impl Sources {
         self.fetch(slot, Part::Table, check).await
     }
 
-    /// The manifest of the header that was `accepted` in `slot`.
+    /// The manifest of the header that was `accepted` in `slot`, signed by its `builder` if that is known.
     pub(super) async fn manifest(
         &self,
         network: Network,
         slot: u64,
         accepted: HeaderId,
+        builder: Option<PublicKey>,
     ) -> Option<SignedManifest> {
-        let check = move |part: Bytes| SignedManifest::check(&network, slot, accepted, &part);
+        let check =
+            move |part: Bytes| SignedManifest::check(&network, slot, accepted, builder, &part);
         self.fetch(slot, Part::Manifest, check).await
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -13,8 +13,8 @@ use larkspur_http::Party;
 use larkspur_protocol::Retrieved;
 use larkspur_rollup::bundle::{Digest, Payload, pack};
 use larkspur_wire::{
-    BAND_CUSTODIANS, Certificate, Decision, Header, NOTICE, Network, SLOT, Signature, SlotBuilder,
-    SlotInfo, Time,
+    BAND_CUSTODIANS, Certificate, Decision, Header, Keys, NOTICE, Network, SLOT, SecretKey,
+    SlotBuilder, SlotInfo, Time,
 };
 use tokio::time::{Instant, sleep};
 
@@ -56,7 +56,17 @@ pub struct Truth {
     /// How many accepted blobs hold each payload.
     pub published: BTreeMap<Digest, usize>,
     queue: Queue,
-    builder: SlotBuilder,
+    /// The number of the next slot's builder.
+    builder: u8,
+    /// That of the latest slot's.
+    announced_builder: u8,
+}
+
+/// The key of the builder with this `number`. A chain begins with builder 0.
+pub fn builder_key(number: u8) -> &'static SecretKey {
+    static KEYS: LazyLock<Vec<SecretKey>> =
+        LazyLock::new(|| (0..=u8::MAX).map(|seed| SecretKey::from_seed(&[seed; 32])).collect());
+    &KEYS[usize::from(number)]
 }
 
 impl Chain {
@@ -79,7 +89,8 @@ impl Chain {
             tells_finality: false,
             published,
             queue,
-            builder: testing::BUILDER,
+            builder: 0,
+            announced_builder: 0,
         };
         Arc::new(Self { network, genesis: Instant::now(), bug, truth: Mutex::new(truth) })
     }
@@ -96,7 +107,9 @@ impl Chain {
     pub fn announce(&self, skipped: u64) {
         let mut truth = self.truth();
         let slot = truth.slots.last().map_or(0, |last| last.slot + 1) + skipped;
-        let info = SlotInfo { builder: truth.builder, ..testing::slot(slot, self.now() + NOTICE) };
+        truth.announced_builder = truth.builder;
+        let builder = SlotBuilder { key: builder_key(truth.builder).public(), ..testing::BUILDER };
+        let info = SlotInfo { builder, ..testing::slot(slot, self.now() + NOTICE) };
         truth.slots.push(Arc::new(info));
     }
 
@@ -134,7 +147,7 @@ impl Chain {
             );
         }
         truth.queue = queue;
-        truth.builder.key.0[0] += 1;
+        truth.builder += 1;
     }
 
     /// Decides the latest slot. It accepts a blob of `payloads`, or none.
@@ -150,8 +163,11 @@ impl Chain {
             let committed: Vec<_> =
                 bytes.iter().map(|it| it ^ u8::from(truth.spoils_blobs)).collect();
             let manifest = Grid::commit(context, &committed).unwrap().manifest().clone();
-            let signed =
-                Header { commitment: *manifest.commitment(), signature: Signature([0; 64]) };
+            let signed = Header::sign(
+                builder_key(truth.announced_builder),
+                &context,
+                *manifest.commitment(),
+            );
             let (header, blob_length) = (signed.id(&context), bytes.len());
             truth
                 .custody

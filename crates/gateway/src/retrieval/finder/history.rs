@@ -8,11 +8,11 @@ use bytes::Bytes;
 use larkspur_http::Party;
 use larkspur_http::ration::Claim;
 use larkspur_runtime::compute::compute;
-use larkspur_wire::{HeaderId, SlotInfo};
+use larkspur_wire::{Cursor, HeaderId, SlotInfo};
 
 use super::{Finder, GetRefusal, Result};
 use crate::retrieval::archive::ArchiveError;
-use crate::retrieval::parts::{PART_BYTES_MAX, Part, SignedManifest, encode_table};
+use crate::retrieval::parts::{PART_BYTES_MAX, Part, SignedManifest, check_header, encode_table};
 use crate::retrieval::record::{Listing, Record};
 
 impl Finder {
@@ -23,8 +23,8 @@ impl Finder {
             Part::Manifest => SignedManifest::from(archive.evidence(slot).await?).encode().into(),
             Part::Segment(number) => self.archived_segment(party, slot, number).await?.1,
             Part::Table => match archive.table(slot).await {
-                Ok(table) => table,
-                Err(_) => self.table_from_segment(party, slot).await?,
+                Ok(table) if !self.has_false_header(slot, &table).await => table,
+                _ => self.table_from_segment(party, slot).await?,
             },
         };
         Ok((bytes, room))
@@ -73,7 +73,15 @@ impl Finder {
         Ok((listing, segment?))
     }
 
-    /// Makes the table's part of a slot whose own object is not there, or not yet.
+    /// Whether the archived decision on `slot` refutes the header in its `table`.
+    async fn has_false_header(&self, slot: u64, table: &[u8]) -> bool {
+        let archive = &self.ledger.archive;
+        archive.decision(slot).await.is_ok_and(|decision| {
+            check_header(&archive.network, &decision, &mut Cursor::new(table)).is_none()
+        })
+    }
+
+    /// Makes the table's part of a slot whose own object is false or not there.
     async fn table_from_segment(&self, party: Party, slot: u64) -> Result<Bytes, ArchiveError> {
         let evidence = self.ledger.archive.evidence(slot).await?;
         let (listing, segment) = self.archived_segment(party, slot, 0).await?;

@@ -140,11 +140,14 @@ impl Ledger {
     async fn manifest(self: &Arc<Self>, record: &Record, keeps: bool) -> Option<SignedManifest> {
         let (slot, header) = (record.slot(), record.blob.as_ref()?.header);
         let fetch = async {
-            let archived = self.archive.evidence(slot).await.ok();
-            if let Some(evidence) = archived.filter(|evidence| evidence.header() == header) {
+            let (archived, decision) =
+                tokio::join!(biased; self.archive.evidence(slot), self.decision_of(record));
+            if let Some(evidence) = archived.ok().filter(|evidence| evidence.header() == header) {
                 return Some(evidence.into());
             }
-            let signed = self.sources.manifest(self.archive.network, slot, header).await?;
+            // A get needs no decision, and the archive may have lost it.
+            let builder = decision.ok().map(|decision| decision.info.builder.key);
+            let signed = self.sources.manifest(self.archive.network, slot, header, builder).await?;
             if keeps {
                 let (ledger, record, copy) = (self.clone(), record.clone(), signed.clone());
                 self.keep(async move { _ = ledger.keep_for_proofs(&record, copy).await }).await;
@@ -168,6 +171,11 @@ impl Ledger {
     async fn keep_evidence(&self, record: &Record, signed: SignedManifest) -> Option<Evidence> {
         let decision = self.sift(self.decision_of(record).await.ok()?).await;
         let evidence = Evidence::new(&decision, signed.header, signed.manifest);
+        if !evidence.is_signed() {
+            // It came while the builder's key could not be read. The next fetch passes over its source.
+            self.copies.manifests.0.lock().remove(&evidence.header());
+            return None;
+        }
         _ = self.archive.put_evidence(record.slot(), &evidence).await;
         Some(evidence)
     }

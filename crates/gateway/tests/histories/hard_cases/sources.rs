@@ -2,9 +2,10 @@
 
 use larkspur_grid::Grid;
 use larkspur_rollup::bundle::pack;
-use larkspur_wire::{Certificate, Header, Signature};
+use larkspur_wire::{Certificate, Header};
 
 use super::*;
+use crate::retrieval::histories::chain::builder_key;
 use crate::retrieval::parts::{Part, SignedManifest, check_table, encode_table};
 use crate::retrieval::record::Evidence;
 
@@ -26,6 +27,8 @@ enum Conduct {
     FillsIn,
     /// It gives sound parts of a blob that has the withheld batch, and that the chain never accepted.
     Forges,
+    /// It alters the builder's signature in a true manifest.
+    Missigns,
 }
 
 const LIES: [Conduct; 7] = {
@@ -40,7 +43,7 @@ fn forge(decision: &Decision, payloads: &[Payload]) -> (Decision, Evidence, Byte
     let (context, mut blob) = (decision.info.context(&NETWORK), Vec::new());
     pack(payloads, &mut blob);
     let manifest = Grid::commit(context, &blob).unwrap().manifest().clone();
-    let header = Header { commitment: *manifest.commitment(), signature: Signature([0; 64]) };
+    let header = Header::sign(builder_key(0), &context, *manifest.commitment());
     let accepted = Some(Certificate { header: header.id(&context), votes: Vec::new() });
     let forged = Decision { accepted, ..decision.clone() };
     let evidence = Evidence::new(&forged, header, manifest);
@@ -63,6 +66,8 @@ impl Source for Peer {
             Conduct::Garbles => *bytes.last_mut().unwrap() ^= 1,
             Conduct::Pads => bytes.push(0),
             Conduct::CutsShort => _ = bytes.pop(),
+            Conduct::Missigns if part == Part::Manifest => bytes[32 + Header::BYTES - 1] ^= 1,
+            Conduct::Missigns => {}
             Conduct::FillsIn => {
                 if let Some(at) = bytes.windows(STAND_IN.len()).position(|run| run == STAND_IN) {
                     bytes[at..][..WITHHELD.len()].copy_from_slice(WITHHELD);
@@ -233,4 +238,46 @@ async fn a_true_proof_of_half_a_table_makes_no_record() {
         Some(check_table(&NETWORK, &decision, &part)?.table.entries().count())
     };
     assert_eq!([listed(blob.slice(..512)), listed(blob)], [None, Some(20)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_source_cannot_put_a_false_signature_into_a_proof() {
+    let ((world, first, names), shelf) = (with_an_old_batch().await, Shelf::new());
+    let signed = first.gateway.finder.prove(&names[0]).await.unwrap().accepted.header;
+    let mut is_true = Vec::new();
+    for conducts in [&[Conduct::Missigns, Conduct::Honest][..], &[Conduct::Honest]] {
+        let follower = world.give_history(world.follow(&shelf, &first, conducts));
+        assert_eq!(follower.insist(&names[0]).await, Ok(batch().bytes));
+        sleep(5 * SLOT).await;
+        let proof = follower.gateway.finder.prove(&names[0]).await.unwrap();
+        is_true.push(proof.accepted.header == signed);
+    }
+    assert_eq!(is_true, [true, true], "beside the liar, and after a restart without it");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_false_signature_in_the_archive_is_replaced_and_never_passed_on() {
+    let ((world, first, names), shelf) = (with_an_old_batch().await, Shelf::new());
+    let follow = || world.give_history(world.follow(&shelf, &first, &[Conduct::Honest]));
+    let follower = follow();
+    assert_eq!(follower.insist(&names[0]).await, Ok(batch().bytes));
+    sleep(5 * SLOT).await;
+    let truth = first.gateway.finder.prove(&names[0]).await.unwrap().accepted;
+    let (archive, slot) = (&follower.gateway.ledger.archive, truth.context.slot);
+    let mut evidence = archive.evidence(slot).await.unwrap();
+    evidence.accepted.header.signature.0[0] ^= 1;
+    archive.put_evidence(slot, &evidence).await.unwrap();
+    let table = archive.table(slot).await.unwrap();
+    let false_table = [&evidence.accepted.header.to_bytes(), &table[Header::BYTES..]].concat();
+    let decision = archive.decision(slot).await.unwrap();
+    assert_eq!(check_table(&NETWORK, &decision, &false_table), None);
+    archive.put_table(slot, &false_table).await.unwrap();
+    drop(follower);
+
+    let follower = follow();
+    assert_eq!(follower.insist(&names[0]).await, Ok(batch().bytes));
+    let (finder, archive) = (&follower.gateway.finder, &follower.gateway.ledger.archive);
+    assert_eq!(finder.prove(&names[0]).await.unwrap().accepted.header, truth.header);
+    assert_eq!(archive.evidence(slot).await.unwrap().accepted.header, truth.header);
+    assert_eq!(finder.part(client(9).party, slot, Part::Table).await.unwrap().0, table);
 }
