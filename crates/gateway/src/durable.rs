@@ -94,6 +94,10 @@ impl Gateway {
         if let Some(put) = self.outbox.find(id) {
             return self.acknowledge(id, put).await.map(Some);
         }
+        self.recorded_status(id).await
+    }
+
+    async fn recorded_status(&self, id: PutId) -> Result<Option<PutStatus>, PutRefusal> {
         match self.ledger.archive.outcome(id).await {
             Ok(Outcome::Published(place, _)) => Ok(Some(PutStatus::Published(place))),
             Ok(Outcome::Failed(cause)) => Ok(Some(PutStatus::Failed(cause))),
@@ -113,6 +117,12 @@ impl Gateway {
         });
         let trail =
             self.trails.get(id).filter(|trail| (self.clock)().since(trail.lapses) < FINALITY_MAX);
+        // It may have ended since it was found, and its trail has then gone too.
+        if self.outbox.find(id).is_none()
+            && let Some(status) = self.recorded_status(id).await?
+        {
+            return Ok(status);
+        }
         let expected_slot = trail.map(|trail| trail.unseen).or(next_slot);
         Ok(PutStatus::Queued { expected_slot })
     }
@@ -186,11 +196,11 @@ impl Gateway {
         let bytes = payload.bytes.clone();
         let write =
             self.ledger.notebook.work_aside(move |files| files.store(&ticket.file(), &bytes));
-        if write.await.is_some() {
-            self.outbox.note_written(&ticket);
-            self.record(ticket.id, &self.pursue(&ticket, &payload).await).await;
+        if write.await.is_none() {
+            return self.end(ticket).await;
         }
-        self.end(ticket).await;
+        self.outbox.note_written(&ticket);
+        self.conclude(ticket, &self.pursue(&ticket, &payload).await).await;
     }
 
     async fn take_up(self: Arc<Self>, ticket: Ticket) {
@@ -212,8 +222,7 @@ impl Gateway {
                 "its file in the gateway's `data_dir` is damaged; an earlier offer may have published it".into(),
             ),
         };
-        self.record(ticket.id, &outcome).await;
-        self.end(ticket).await;
+        self.conclude(ticket, &outcome).await;
     }
 
     async fn read_back(&self, ticket: Ticket) -> Option<Payload> {
@@ -279,11 +288,14 @@ impl Gateway {
         }
     }
 
-    /// Writes the `outcome` of `id` to the archive, however long that takes.
-    async fn record(&self, id: PutId, outcome: &Outcome) {
+    /// Writes the `outcome` of a put to the archive, however long that takes, and ends the put.
+    async fn conclude(&self, ticket: Ticket, outcome: &Outcome) {
+        let id = ticket.id;
         while self.ledger.archive.put_outcome(id, outcome).await.is_err() {
             sleep(RETRY_AFTER).await;
         }
+        // The trail goes last, since it gives the expected slot for as long as the put is queued.
+        self.end(ticket).await;
         match outcome {
             Outcome::Published(..) => self.trails.forget(id),
             Outcome::Failed(cause) => tracing::warn!(put = %id, cause, "a durable put has failed"),

@@ -287,7 +287,6 @@ impl Files for AsksAtRemoval {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known bug storm-6: it is expected in a later slot"]
 async fn a_put_is_never_expected_after_the_slot_that_has_it() {
     let (world, files) = (World::new().await, Arc::new(AsksAtRemoval::default()));
     let running = world.start(&Shelf::beside(Notebook::new(files.clone())), USUAL);
