@@ -26,7 +26,7 @@ A stream should have one client's puts in the order of their 202s. The options l
 | **An offer names the payload that it follows** | Chosen. A builder takes it only into a blob that has the other before it. The gateway drops the condition once the other has ended, so a builder needs no memory of earlier blobs. |
 
 Two attacks on that shaped the queue. A gateway that knows another's payload could queue it behind one that never comes, so an offer from a second gateway lifts the condition for good.
-And followers could fill their sender's share and keep out the payload that they wait for, so an awaited payload is always let in and is the last to be evicted.
+And followers could fill their sender's share and keep out the payload that they wait for, so only the earlier part of a line counts against a payload, and a line is evicted from the back ([storm-5](bugs/storm-5.md)).
 
 ## Closing gateway-76 without a disk
 

@@ -53,7 +53,7 @@ All figures below are **real and scaled down**: a grid of 16, with folders in me
 **Every put that got a 202 was published or reported as failed, and every stream had each payload once and in order.** No failed put was in a blob, and no slot of these runs was busy.
 `queues` offers 90% of a full blob. A killed builder makes the next blobs small, so it overloads the chain for much of the run.
 
-**Two rows are violated.** D5 by [storm-5](bugs/storm-5.md), in both runs of `queues` and both of `backlog`. D4 by [storm-6](bugs/storm-6.md). D5 was added after the first stall was seen.
+**Two rows were violated, and both bugs are now fixed.** D5 by [storm-5](bugs/storm-5.md), in both runs of `queues` and both of `backlog`. D4 by [storm-6](bugs/storm-6.md). D5 was added after the first stall was seen.
 
 ## Plays that had gone stale
 

@@ -6,7 +6,7 @@ It looked for wrong answers and lost data between 6d8dad2f and 89b4df2f, by read
 
 | Fault | Cause | Shown by |
 |---|---|---|
-| A source can put a false signature of the builder into a follower's proofs, which a checker then refuses. It is archived, and outlasts a restart with only an honest source. Payloads and 404s stay right. | A part is checked against the header's ID, which does not cover the signature. | A source that flips one bit of a true manifest's signature |
+| A source can put a false signature of the builder into a follower's proofs, which a checker then refuses. It is archived, and outlasts a restart with only an honest source. Payloads and 404s stay right. | A part is checked against the header's ID, which does not cover the signature. | A source that flips one bit of a true manifest's signature. It is fixed as [gateway-81](bugs/gateway-81.md). |
 | One failed read makes a sound log `Damaged`, so its node gives the blob up. It takes a log that is not yet tidied. | `is_log` takes an error for "no", and the log is then parsed as columns. | `one_failed_read_does_not_make_a_sound_log_damaged`, which passes since 027e717c |
 
 ## What held

@@ -92,7 +92,6 @@ mod tests {
     }
 
     #[test]
-    #[ignore = "known bug storm-5: the blob is half empty"]
     fn long_lines_fill_the_blobs_in_whatever_order_they_are_offered() {
         // Each gateway has the two blobs' worth that one key may queue, and offers it all for each slot.
         let line_of =
