@@ -16,7 +16,7 @@ const MIB: f64 = (1 << 20) as f64;
 /// What a downlink of so many Mbit/s streams by the deadline, in bytes. Under attack a member's own
 /// columns, polls and pieces that come twice take half of the narrow one (`journal/streaming.md`).
 const NARROW: (f64, f64) = (50.0, 7.0 * MIB);
-/// A full blob has passed at 150 Mbit/s with no time to spare (`journal/the-end-of-a-stream.md`).
+/// At 150 Mbit/s a few members miss a full blob (`journal/the-end-of-a-stream.md`).
 const WIDE: (f64, f64) = (200.0, 32.0 * MIB);
 /// The seconds of a slot in which a custodian's uplink can serve the committee.
 const SENDING_S: f64 = 2.6;
