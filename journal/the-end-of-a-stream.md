@@ -65,7 +65,7 @@ colluders' chatter too (**scaled down**; inferred from the bytes of each kind). 
 | New `ruthless` by 2,900 | 3,090 | By 2.8 s an uplink has sent 810 kB of relaying and 360 of repair to colluders, and about 300 of distributing after the lanes are complete. With half of the pieces herded almost no strand is in 64 lanes, so mending waits for the end, and a member takes 6% more pieces than it needs. |
 | `hostile-silent` at 100 down | 0 of 162; they have the pieces at about 3,900 | The member takes 39.1 MB, and the first 0.8 s can fill only a third of the link. A link that was full from then on would end at 3,660 (derived). Liars and deniers only add to that, and were not run. |
 | 15 MiB at 50 down | not run | Against `ruthless` a member is sent about 10 MB that are not streamed pieces, 8 of them by colluders. With 17 MB of pieces that is more than the 21 that the link carries in time (derived, from a full blob's run). |
-| New `ruthless` at 150 down | 124 of 127 on seed 4708, p50 3,220 | The link, and then the rush of samples. From this, sizing takes 200 down to carry a full blob (derived). That was not run. |
+| New `ruthless` at 150 down | 124 of 127 on seed 4708, p50 3,220 | The link, and then the rush of samples. No link between that and 250 was run to its end, so the sizing stays as it was. |
 | `late-deadline`, new `ruthless` | 123 of 143 on seed 69, p50 8,462 | The link is full throughout, and members take under 1% more pieces than they need (**scaled down**). Colluders' denials, decoys and requests take most of the rest. |
 | Slow shared hosts | 8 of 140 miss | The slowest take 22,000 packets a second for 25 nodes, and the member needs 33,000 pieces. |
 

@@ -16,8 +16,7 @@ const MIB: f64 = (1 << 20) as f64;
 /// What a downlink of so many Mbit/s streams by the deadline, in bytes. Under attack a member's own
 /// columns, polls and pieces that come twice take half of the narrow one (`journal/streaming.md`).
 const NARROW: (f64, f64) = (50.0, 7.0 * MIB);
-/// At 150 Mbit/s a few members miss a full blob (`journal/the-end-of-a-stream.md`).
-const WIDE: (f64, f64) = (200.0, 32.0 * MIB);
+const WIDE: (f64, f64) = (250.0, 32.0 * MIB);
 /// The seconds of a slot in which a custodian's uplink can serve the committee.
 const SENDING_S: f64 = 2.6;
 /// The bytes on the honest uplinks for each byte that a member holds, with what comes late or twice.
@@ -181,7 +180,7 @@ fn published_link(network: &Network, up_bits_per_s: u64) -> LinkRates {
 fn streamed_bytes(down_mbit: f64) -> usize {
     let in_proportion = NARROW.1 * down_mbit / NARROW.0;
     let on_the_line = NARROW.1 + (WIDE.1 - NARROW.1) * (down_mbit - NARROW.0) / (WIDE.0 - NARROW.0);
-    (if down_mbit < NARROW.0 { in_proportion } else { on_the_line }) as usize
+    in_proportion.min(on_the_line) as usize
 }
 
 #[cfg(test)]
@@ -199,7 +198,7 @@ mod tests {
     #[test]
     fn the_fallback_follows_the_published_downlink() {
         let sizes = [25, 50, 150, 250, 1000].map(|down| fallback_mib(NETWORK, down, 20_000));
-        assert_eq!(sizes, [3, 7, 23, 32, 32]);
+        assert_eq!(sizes, [3, 7, 19, 32, 32]);
     }
 
     #[test]
