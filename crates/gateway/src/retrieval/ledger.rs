@@ -1,7 +1,7 @@
 //! The ledger: a record in the archive for every slot, each of which names the one before it.
 //!
 //! The chain's decisions are entered as they come, while custodians still have their blobs' tables.
-//! Older slots are known from the archive, where this gateway or another has entered them, or are [backfilled](backfill).
+//! Older slots are known from the archive, where this gateway or another has entered them, or are backfilled.
 //!
 //! Invariant: what is in the ledger stays. A decision that would change a record, or that says that
 //! the chain skipped a slot which has one, is refused. It is the ledger that may be wrong, though, if

@@ -1,6 +1,6 @@
 //! Other gateways, from which this one fetches the parts of blobs that it lacks.
 //!
-//! None is trusted. Invariant: a part leaves here only if it has passed its [check](super::parts)
+//! None is trusted. Invariant: a part leaves here only if it has passed its check in `parts`
 //! against a header that this gateway's own chain accepted. That a source lacks one counts for nothing.
 
 mod http;
