@@ -27,6 +27,7 @@ These are suspicions from reading, or things seen once. None has a test that fai
 - A member waits until 2.0 s to stream where the honest alone should make a count. At `colluders_max` = 0.34 in a small network, up to 1.2% of those counts fail (derived).
 - With skewed clocks, nodes outside the committee can record `unproven` after the deadline: 64 of 687 in `rough` on the default links (simulated, scaled down).
 - A volume of a gateway's index that was sealed with a false record is not sealed again if that record is lost and the true one is then written. After the hour, the index would lack that slot's digests (by reading). The guide's way to undo a false decision removes `index/`.
+- A builder learns a long line's order only from a round of its offers ([storm-5](storm-5.md)). Where each slot has another builder, a backlog of over five blobs may still drain slowly (by reading). Gateways would have to offer each line in order.
 - A permanent UPnP mapping stays behind when the node's local address changes.
 - Junk that fills a member's link for half a second can [put its stream off](../attacks-by-running.md#junk-at-the-committee) by over a second, if colluders make the slot look healthy (simulated, scaled down).
 - A boot node's report of how far the chain has got is taken on the strength of its discv5 session, which can name any ID. Somebody on the path could forge a report that is behind. A signature by the record's key would close that.

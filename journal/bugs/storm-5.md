@@ -10,5 +10,6 @@ A full queue admitted a missing put only if its very next follower was there, so
 A builder learns a line's order from one round of its offers, so the first blob that it makes of a long backlog may still be short.
 
 **Test.** `long_lines_fill_the_blobs_in_whatever_order_they_are_offered`. On real processes, row D5 of `tools/promise-check/storm/run backlog`.
+With seed 6311 it held in 70 of 70 cases, and all 1,923 puts were published. Until the backlog was gone, one blob was 66% full and the other 18 were over 88% full (real, scaled down, one run with one builder).
 
 **Found by.** The promise check.
