@@ -47,8 +47,21 @@ Bulk junk goes to every honest member for 4 s, on top of the new `ruthless`.
 
 So it takes over 13.2 Gbit/s to stop the committee. Members give up at 3,550 ms, so a little more would cost promise 4. No higher rate was run.
 
-**A short burst outlasts itself.** A host counts as crowded for four times as long as it had a queue. Among colluders who spread well and say no "yes", junk that filled members' links from 0.65 to 1.1 s
+**A short burst outlasted itself.** Any host counted as crowded for four times as long as it had a queue. Among colluders who spread well and say no "yes", junk that filled members' links from 0.65 to 1.1 s
 moved 7 of 13 verdicts from 1.1–1.6 s to 2.5–2.9 s (scaled down to grid 64, at 9e59d58b). A full blob would then be late, for about 17 MB of junk a member (derived).
+
+The rule is meant for a shared interface, of which a member gets about 12 Mbit/s in `crowded-calm` (derived). A member that has asked for no pieces now remembers no queue that comes with over 80 Mbit/s of its own arrivals.
+A limit on the memory was rejected without a run, since the same junk in pulses would renew it.
+
+| Scaled down to grid 64 | 8ced75dd | With the fix |
+|---|---|---|
+| That burst, seed 9306: members later than 2.4 s | 7 of 13 | 0 |
+| The slowest of them, in ms. With the fix and no junk it is 1,712. | 3,060 | 1,784 |
+| `crowded-calm`, three slots | passes | the same trace hash |
+
+The colluders were `deny` with `spreads_until_ms = 4000`, `drown = "committee"`, `flood_mbit = 10` and `drown_ms = [650, 1100]`. The times are from `nodes.csv`, since the lab takes none of these members to be steady.
+`a_burst_of_junk_puts_a_stream_off_only_while_it_lasts` fails without the fix. Neither scenario was run at full scale with it.
+A flood still puts the start off for as long as it lasts, and junk that a member does not receive remains [a lead](bugs/README.md#leads).
 
 ## The search
 

@@ -33,8 +33,11 @@ pub const STARTS_AT_LATEST: Duration = ms(2000);
 /// The same on a crowded host whose supply allows a count. The yeses for seven members on one host take that long.
 pub const STARTS_WHEN_CROWDED: Duration = ms(2900);
 /// A host counts as crowded for so many times as long as it has had a queue: one that the pieces have filled has
-/// the polls still to come. To feign that, a flood must fill the link.
+/// the polls still to come.
 pub const CROWDED_FOR_TIMES: u32 = 4;
+/// The arrivals, in bytes a second, above which a member that has asked for no pieces is being flooded. That is
+/// several times a node's share of a crowded host, and less than even empty datagrams bring over a full 250 Mbit/s.
+pub const FLOODED_RATE: f32 = 10_000_000.0;
 /// How long after the deadline a stream may go without a new piece before an ordinary download takes over.
 pub const STALL: Duration = ms(1000);
 

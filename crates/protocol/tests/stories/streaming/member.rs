@@ -1,7 +1,9 @@
 //! One member of a slot with streams, among scripted custodians.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
+use bytes::Bytes;
 use larkspur_protocol::Dropped;
 use larkspur_wire::{Hop, Message, Silence, Time, Want};
 
@@ -64,6 +66,40 @@ fn pongs_that_were_held_back_do_not_keep_a_far_member_from_streaming() {
         }
     }
     panic!("it has taken its host to be crowded");
+}
+
+/// When a member begins whose pongs wait 60 ms from 0.65 to 1.1 s, while it is sent so many Mbit/s of junk.
+fn start_after_a_queue(junk_mbit: usize) -> Duration {
+    let (mut stage, mut queued) = (Stage::new(), VecDeque::new());
+    let (stranger, junk) = (([192, 0, 2, 1], 9).into(), Bytes::from(vec![0; 1250]));
+    while stage.net.now < stage.start + ms(4000) {
+        let age = stage.net.now.since(stage.start);
+        let has_queue = (ms(650)..ms(1100)).contains(&age);
+        let (delay, datagrams) = if has_queue { (ms(60), junk_mbit / 2) } else { (ms(0), 0) };
+        (0..datagrams).for_each(|_| stage.net.deliver(stranger, stage.member, junk.clone()));
+        for (to, want) in stage.wants() {
+            if want.count > 0 {
+                return age;
+            }
+            queued.push_back((stage.net.now + delay, (to, want)));
+        }
+        while let Some((_, ping)) = queued.pop_front_if(|(due, _)| *due <= stage.net.now) {
+            stage.pong(ping, false);
+        }
+    }
+    panic!("it has never begun");
+}
+
+#[test]
+fn a_burst_of_junk_puts_a_stream_off_only_while_it_lasts() {
+    let began = start_after_a_queue(250);
+    assert!(began < ms(1250), "{began:?}");
+}
+
+#[test]
+fn a_queue_of_its_neighbours_making_puts_a_stream_off_for_longer() {
+    let began = start_after_a_queue(10);
+    assert!(began > ms(2000), "{began:?}");
 }
 
 #[test]

@@ -47,9 +47,9 @@ use crate::node::context::Addressed;
 use crate::node::settings::ColumnCheck;
 use crate::tuning::spread::THIN_VIEW;
 use crate::tuning::stream::{
-    BUDGET_SAVED, CROWDED_FOR_TIMES, DEAF_AFTER, DELAYS, LANES_WORTH_KEPT, PIECE_LINK_BYTES,
-    PIECES_IN_WRITE, REFUND_SHARE, ROUND_TRIP_MAX, SOURCES_PER_SIZE, STRANDS_IN_JOB, TICK,
-    WRITES_FROM_SHARE,
+    BUDGET_SAVED, CROWDED_FOR_TIMES, DEAF_AFTER, DELAYS, FLOODED_RATE, LANES_WORTH_KEPT,
+    PIECE_LINK_BYTES, PIECES_IN_WRITE, REFUND_SHARE, ROUND_TRIP_MAX, SOURCES_PER_SIZE,
+    STRANDS_IN_JOB, TICK, WRITES_FROM_SHARE,
 };
 
 /// One member's stream of one slot's blob.
@@ -382,7 +382,10 @@ impl Member {
         self.rate.tick((downlink.arrived_at(), downlink.bytes()), sure_queue, was_limited);
         self.pings.ping(1);
         self.is_congested = queue > DELAYS.start;
-        self.crowded_ticks += if sure_queue > DELAYS.start { CROWDED_FOR_TIMES } else { 0 };
+        // Only its neighbours' traffic foretells more. A flood's queue ends with the flood.
+        let is_flooded = self.planned_at == Time::ZERO && self.rate.mean() > FLOODED_RATE;
+        let is_shared = sure_queue > DELAYS.start && !is_flooded;
+        self.crowded_ticks += if is_shared { CROWDED_FOR_TIMES } else { 0 };
         self.crowded_ticks = self.crowded_ticks.saturating_sub(1);
     }
 

@@ -59,7 +59,8 @@ impl Rate {
         self.mean() > BUSY_SHARE * self.fastest
     }
 
-    fn mean(&self) -> f32 {
+    /// How fast datagrams have lately arrived.
+    pub fn mean(&self) -> f32 {
         self.arrivals.iter().take(PLATEAU_TICKS[1]).sum::<f32>() / PLATEAU_TICKS[1] as f32
     }
 
