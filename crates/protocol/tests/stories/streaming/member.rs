@@ -69,7 +69,8 @@ fn pongs_that_were_held_back_do_not_keep_a_far_member_from_streaming() {
 }
 
 /// When a member begins whose pongs wait 60 ms from 0.65 to 1.1 s, while it is sent so many Mbit/s of junk.
-fn start_after_a_queue(junk_mbit: usize) -> Duration {
+/// From 0.8 s they report whether the supply `is_hopeless`.
+fn start_after_a_queue(junk_mbit: usize, is_hopeless: bool) -> Duration {
     let (mut stage, mut queued) = (Stage::new(), VecDeque::new());
     let (stranger, junk) = (([192, 0, 2, 1], 9).into(), Bytes::from(vec![0; 1250]));
     while stage.net.now < stage.start + ms(4000) {
@@ -84,7 +85,7 @@ fn start_after_a_queue(junk_mbit: usize) -> Duration {
             queued.push_back((stage.net.now + delay, (to, want)));
         }
         while let Some((_, ping)) = queued.pop_front_if(|(due, _)| *due <= stage.net.now) {
-            stage.pong(ping, false);
+            stage.pong(ping, is_hopeless && age >= ms(800));
         }
     }
     panic!("it has never begun");
@@ -92,14 +93,20 @@ fn start_after_a_queue(junk_mbit: usize) -> Duration {
 
 #[test]
 fn a_burst_of_junk_puts_a_stream_off_only_while_it_lasts() {
-    let began = start_after_a_queue(250);
+    let began = start_after_a_queue(250, false);
     assert!(began < ms(1250), "{began:?}");
 }
 
 #[test]
 fn a_queue_of_its_neighbours_making_puts_a_stream_off_for_longer() {
-    let began = start_after_a_queue(10);
+    let began = start_after_a_queue(10, false);
     assert!(began > ms(2000), "{began:?}");
+}
+
+#[test]
+fn a_crowded_member_whose_count_cannot_pass_begins_despite_the_queue() {
+    let began = start_after_a_queue(10, true);
+    assert!(began < ms(1000), "{began:?}");
 }
 
 #[test]
