@@ -511,3 +511,17 @@ An independent check found the replacement stricter about paths and varied data,
 `the_longest_short_line_of_the_full_grid_equals_a_whole_one` restores both, and fails on each of those faults (real).
 
 One old assertion is gone with its behaviour: a line of zeros never kept parity. It now does after 128 worked-out cells, like any short line. That costs memory, and changes no answer.
+
+## Three tests of the streams since 6d8dad2f
+
+An independent check found that none hides a bug.
+
+| Test | Judgement |
+|---|---|
+| `mates_that_bring_nothing_get_only_a_few_pieces_before_the_streams` | As strict (by reading). It has the same workload and still asserts exact counts. The 7 became 5 because `RELAYS_EARNED` [went from 4 to 2](the-end-of-a-stream.md#what-each-change-gained). A mate that brings nothing still gets 3. |
+| `a_streamed_piece_of_a_strand_beyond_the_last_is_refused` | Stricter: it also asserts that the piece reached the check. It fails if the bound on strands is taken out of `Trees::verify`. |
+| `a_crowded_host_puts_the_start_off_but_not_for_good` | Stricter in time, 0.7 s for 2.0, but **weaker in reach.** It asserted that a crowded member with a hopeless supply `is_due`, and now only that it `insists`. With that taken out of the condition in `Streams::consider`, no story of the streams failed. |
+
+`a_crowded_member_whose_count_cannot_pass_begins_despite_the_queue` closes that gap, and fails on that fault.
+
+One behaviour changed with the third test. Where the honest alone make a count, a crowded member with a hopeless supply begins at 2.9 s, and no longer at 2.0, as the specification says. Neither version tests that case.
