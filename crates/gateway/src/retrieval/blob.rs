@@ -344,11 +344,11 @@ impl Blob {
             {
                 evidence.accepted.votes = votes;
             }
-            // A proof is of no use without the chain's facts to check it by.
-            let decision = self.ledger.keep_decision(&self.record);
-            tokio::try_join!(archive.put_evidence(slot, &evidence), decision).map(drop)
+            archive.put_evidence(slot, &evidence).await
         };
-        self.write(&self.evidence, write).await
+        // A proof is of no use without the chain's facts to check it by. A put waits for both.
+        let decision = self.ledger.keep_decision(&self.record);
+        self.write(&self.evidence, async { tokio::try_join!(write, decision).map(drop) }).await
     }
 
     async fn write<T>(

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::try_join_all;
+use futures_util::future::{OptionFuture, try_join_all};
 use larkspur_chain_view::decisions::Contradiction;
 use larkspur_chain_view::state::NodeState;
 use larkspur_runtime::compute::compute;
@@ -228,15 +228,20 @@ impl Ledger {
     ) -> Result<Option<Arc<Record>>, Unentered> {
         let (from, slot) = decision.settles().into_inner();
         let recent = self.catalogue.borrow().settling(from..=slot).cloned();
-        let known = match recent {
-            Some(record) => Some(record),
-            None => self.archived(slot, is_given_up).await?.map(Arc::new),
+        let (known, evidence) = match recent {
+            Some(record) => (Some(record), Ok(None)),
+            // A new slot has neither, and its puts wait for both reads.
+            None => {
+                let evidence = self.if_sound(is_given_up, || self.archive.evidence(slot));
+                let (record, evidence) = tokio::join!(self.archived(slot, is_given_up), evidence);
+                (record?.map(Arc::new), evidence)
+            }
         };
         let contradicted = match known {
             Some(record) if record.is_of(decision) => return Ok(Some(record)),
             Some(record) => Some(record.slot()),
             // A record may have been lost. Its blob's evidence then still tells what it said.
-            None => match self.if_sound(is_given_up, || self.archive.evidence(slot)).await? {
+            None => match evidence? {
                 Some(evidence) if Some(evidence.header()) != decision.header() => Some(slot),
                 _ => self.archive.any_recorded(from..slot).await?,
             },
@@ -260,16 +265,23 @@ impl Ledger {
         is_given_up: bool,
     ) -> Result<Option<Record>, ArchiveError> {
         let read = |slot| self.if_sound(is_given_up, move || self.archive.record(slot));
-        if let Some(record) = read(slot).await? {
-            return Ok(Some(record));
-        }
         // A block that has a record was not skipped, which as a rule leaves one to ask about.
         let is_empty = |block: &RangeInclusive<u64>| {
             self.catalogue.borrow().recent.range(block.clone()).next().is_none()
         };
         let skipping =
             async |block| self.if_sound(is_given_up, || self.archive.skipping(&block)).await;
-        let later = try_join_all(blocks_around(slot).filter(is_empty).map(skipping)).await?;
+        let skips = || try_join_all(blocks_around(slot).filter(is_empty).map(skipping));
+        // As a rule a new slot has no record, so its puts need not wait to hear that first.
+        let is_new = self.catalogue.borrow().recent.keys().next_back().is_some_and(|&it| it < slot);
+        let (record, later) = tokio::join!(read(slot), OptionFuture::from(is_new.then(skips)));
+        if let Some(record) = record? {
+            return Ok(Some(record));
+        }
+        let later = match later {
+            Some(later) => later?,
+            None => skips().await?,
+        };
         for later in later.into_iter().flatten() {
             if let Some(record) = read(later).await?.filter(|it| it.settles.contains(&slot)) {
                 return Ok(Some(record));
