@@ -110,6 +110,7 @@ since changed, which [Plain names](names.md) translates.
 - [What broke on real machines](real-machines.md), and [the full size with the second protocol](full-size.md)
 - [Real processes on one machine, against earlier versions](real-processes.md)
 - [What a datagram costs a real node](a-datagrams-cost.md)
+- [Streams on many machines](streams-on-many-machines.md): the full size on 393 real hosts
 - [A devnet that keeps the simulator's times](a-devnet-that-keeps-time.md), and [what a nearly empty blob costs](short-columns.md)
 
 ## Adoption by a chain

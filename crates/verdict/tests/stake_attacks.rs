@@ -94,8 +94,9 @@ fn crashes_needed(colluders: &[Keys], honest: &[Keys], slot: u64) -> [u64; 2] {
     for keeper in &keepers {
         keeper.each_band().for_each(|band| bands[band].push(keeper.holder.peer));
     }
+    let turns: usize = bands.iter().map(Vec::len).sum();
     let mut polled = StakeCount::new(&mut rng, stakes, bands);
-    while polled.next_to_poll().is_some() {}
+    assert!((0..=turns).any(|_| polled.next_to_poll().is_none()), "the polls never end");
     [false, true].map(|aims_at_lead| {
         let (mut count, unheld) = (polled.clone(), withheld(&keepers, colluding, aims_at_lead));
         let (lasting, doomed): (Vec<_>, Vec<_>) =

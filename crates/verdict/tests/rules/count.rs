@@ -37,8 +37,7 @@ fn polls_to_pass(mut count: Count, says_yes: impl Fn(u32, Peer) -> bool) -> Opti
 fn vouchers_have_the_first_turns_of_their_own_bands() {
     let is_voucher = |peer| (80..160).contains(&peer);
     let count = of_custodians(&EIGHT_BANDS, 1).beginning_with(is_voucher);
-    let mut polled = count.clone();
-    let mut order: Vec<_> = std::iter::from_fn(|| polled.next_to_poll()).collect();
+    let mut order = poll_all(&mut count.clone());
     assert!(order[..80].iter().all(|&peer| is_voucher(peer)));
     assert!(order.iter().zip(0..).all(|(&peer, turn)| band(peer) == turn % 8));
     order.sort_unstable();
