@@ -73,3 +73,35 @@ A third was found in the rehearsal. A gateway enrols as a validator, which redra
 - **A calm slot congested itself.** Columns were there at 1.3 s. But the queues had by then made most members stream, 28 MB each, and that held up the counts until 3.0 s. Nine in ten
   of the other nodes ended `unproven`.
 - **Members send too much.** Each sent 22,000 to 27,000 requests for 37,000 pieces, and 6,000 to 10,000 polls even where no count could pass. It took in 47 MB for a blob of 33.5.
+
+### Does the simulator predict it?
+
+Its racks all had one rate. They can now differ, and a square root from 22,000 to 57,000 is within 1,000 of each percentile above. Add this to a scenario:
+
+```toml
+[machines]
+racks = 393
+even_racks = true
+rack_packets_per_s = 57000
+slowest_rack = 0.39
+```
+
+*Simulated* with the real runs' seeds, for one slot that was cut at 4.1 s. The streams had already had their first changes, so the code is not quite the same.
+
+| Members on time; their median | Real | Simulated |
+|---|---|---|
+| `hostile-silent` | 90%; 2,808 ms | 89%; 2,927 |
+| Liars (the real ones also flooded the builder) | 28% | none |
+| `calm` | 87%; 2,970 | **all; 1,221** |
+| `calm`, with interfaces of 14,000 to 36,000 | | 89%; 2,027 |
+
+So it predicts the hostile slots roughly, and is **too kind to a calm one.** There the real hosts were also 86% busy, and columns came at 1,322 ms where it has 876. It gives each node
+processors of its own, and does not charge an interface for what it sends.
+
+### What changed after it
+
+Members now [keep their share of a crowded host, and ask less often](the-end-of-a-stream.md). Counts [need few polls](fewer-datagrams.md), and a devnet's members
+[get more of a busy host's processors](a-datagrams-cost.md). At most 500 accomplices stream, and they prepare ahead. None of that has run on many machines.
+
+For the next run, the slowest hosts are the limit: 22,000 packets a second cannot bring a member its 33,000 pieces beside 24 other nodes' traffic. The survey measures processors and
+losses, and not that rate. More hosts of four cores would add a quarter to the interfaces, but the processors were nearly full too.
