@@ -84,3 +84,16 @@ Each was a lead from reading, and has a story in `crates/protocol/tests/stories/
 | A duplicated `Streamed` spent its sender's credit twice. | A copy is compared, not checked, and costs no credit. |
 
 A short answer now also shrinks a custodian's window, so one prompt piece no longer keeps all its leases. That has no test of its own.
+
+## All together, on fresh seeds
+
+*Simulated* at full scale at aa62077a, on default settings and the measured world. Each is one whole slot with every check, unless it says otherwise.
+
+| Scenario | Seed | Committee p99, ms | All honest nodes' samples: p99, ms; nodes without |
+|---|---|---|---|
+| `hostile-ruthless` | 9501 | 3,118 | 3,843; 12 of 3,500 |
+| `hostile-ruthless` | 9502 | **3,140** | 3,824; 2 |
+| The earlier `ruthless` with the whole attack by hellos, cut at 4.1 s | 9516 | 3,100 | 3,653; 3 |
+| `calm` | 9504 | 1,057 | 1,332; none |
+
+Every honest member was on time. The samples are later than the 3,640 ms of [an earlier build](fewer-datagrams.md), and the cause was not traced.
