@@ -87,7 +87,7 @@ In each run of `offline`, all 8 nodes that had started without a link were ready
 
 Cases are verdicts, calls or audits, and slots for B4, B6 and V14. Rows share cases. *Busy* cases missed a deadline in a busy slot, or at a node that was itself held up, and count neither way.
 A slot of 272 validators needs most of eight cores for a second, so **the large plays were busy in 183 of 374 slots**. A deadline that was kept there still counts as kept.
-**"Held" clears no [known issue](../README.md#known-issues)** whose fault was not tried.
+**"Held" clears no [known issue](../KNOWN_ISSUES.md)** whose fault was not tried.
 
 | ID | Result | Cases | Broken | Busy | The check before | Why, or how far it was tried |
 |---|---|---|---|---|---|---|

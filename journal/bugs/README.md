@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug since 2bef8d9: how it showed, its cause, the fix or what was tried, its test, its cost and who found it.
-[The known issues](../../README.md#known-issues) are those that are still open. [The promise check](../promise-check.md) has the record of real processes.
+[The known issues](../../KNOWN_ISSUES.md) are those that are still open. [The promise check](../promise-check.md) has the record of real processes.
 
 | Names | What they are about |
 |---|---|
