@@ -103,6 +103,7 @@ since changed, which [Plain names](names.md) translates.
 
 - [What the fixes of the verdict cost](cost-of-the-fixes.md)
 - [The baseline](baseline.md), [the first protocol's figures](first-protocol.md), and every run of [the second](second-protocol-runs.txt) and [the third](third-protocol-runs.txt)
+- [Figures of earlier protocols](earlier-figures.md)
 - [Where the slowest 1% spend their time](the-slowest-percent.md)
 - [A cheap node: fewer wake-ups, and fewer packets at one moment](a-cheap-node.md)
 - [A builder's threads, and why the socket is not `quinn-udp`](builder-threads.md)

@@ -2,7 +2,7 @@
 
 **Problem.** A commitment to 32 MiB took 30 ms on eight cores of a Xeon, where coding and hashing need 9. The aims were 15 ms, and half the time of
 the fastest other library. **The check meets the second. The commitment just misses it, and 15 ms has not been shown.**
-[docs/performance.md](../docs/performance.md#the-commitment) has the comparison.
+[earlier-figures.md](earlier-figures.md#the-commitment) has the comparison.
 
 All times are real, in ms, and are the range of three runs' medians. The machine was an idle AMD EPYC with AVX2, and without AVX-512 or GFNI.
 

@@ -45,7 +45,7 @@ the manifest. A node needs both, so there is one choice.
 
 **PANDAS's policies** are in ac3eeab, behind `LARKSPUR_PANDAS_COPIES`: the extended grid, once or eight times over. In a healthy network they are
 direct seeding, since the first half of the first copy suffices. Against liars one copy delivers 35% of a code that needs 50%, and further copies
-repeat cells that have arrived, which a longer code does not. [performance.md](../docs/performance.md#beside-other-designs) has the table.
+repeat cells that have arrived, which a longer code does not. [earlier-figures.md](earlier-figures.md#beside-other-designs) has the table.
 
 ## A small blob
 

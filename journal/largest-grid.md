@@ -15,7 +15,7 @@ Larger cells fit no datagram.
 Changing the lane's width for every grid would have been five lines, and would have broken every running network. Three-byte entries for every grid
 would have made every list half as long again. Both follow the side instead, and the vectors of smaller grids are unchanged.
 
-The figures are in [performance.md](../docs/performance.md#other-timings-and-128-mib). The manifest is now what a member waits for longest: 1,211 of the
+The figures are in [earlier-figures.md](earlier-figures.md#other-timings-and-128-mib). The manifest is now what a member waits for longest: 1,211 of the
 slowest members' 1,795 ms (simulated).
 
 **What it does not do.** At this size a member passes by count. To hold 128 MiB by the deadline it would need four times the downlink that 32 MiB take,
