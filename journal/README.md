@@ -112,6 +112,7 @@ since changed, which [Plain names](names.md) translates.
 - [Real processes on one machine, against earlier versions](real-processes.md)
 - [What a datagram costs a real node](a-datagrams-cost.md)
 - [Streams on many machines](streams-on-many-machines.md): the full size on 393 real hosts
+- [The last run on many machines](the-last-run-on-many-machines.md)
 - [A devnet that keeps the simulator's times](a-devnet-that-keeps-time.md), and [what a nearly empty blob costs](short-columns.md)
 
 ## Adoption by a chain
