@@ -3,7 +3,7 @@
 
 A real client runs beside one node and gets its slots from consensus. This one makes the slots up,
 announces them to a whole network, counts the votes and says what it decided.
-See docs/chain-interface.md.
+See docs/chain.md.
 
     chain_client.py --jwt-secret jwt.hex --builder http://127.0.0.1:3200 http://127.0.0.1:3201 ...
 """

@@ -1,6 +1,6 @@
 """A consensus client's part in settlement, beside chain_client.py: it names terms, and carries shares.
 
-A real client does this for its own node, and gossips the shares. See docs/chain-interface.md.
+A real client does this for its own node, and gossips the shares. See docs/chain.md.
 """
 
 import contextlib

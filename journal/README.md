@@ -1,7 +1,7 @@
 # The journal
 
 Each entry is one decision: the problem, the options with their numbers, and what went wrong.
-[The architecture](../docs/architecture.md) says where they all ended up. Start with
+[One slot](../docs/one-slot.md) says where they all ended up. Start with
 [seeding](seeding.md) and [the three grounds](three-grounds.md). Older entries use names that have
 since changed, which [Plain names](names.md) translates.
 

@@ -50,3 +50,16 @@ load balancer, so it now asks for no more than the member needs to do its work.
 A devnet's nodes share the binary, and start no thread for HTTP, `tokio` or discovery. They pay for its
 relocations, which every process has its own copy of: `.data.rel.ro` grew from 62 to 221 KB (*real*). At
 grid 16 a plain node had 4 threads and 1.6 MiB of proportional memory, and the gateway 9 and 4.9 MiB.
+
+## Our own requests, and what is kept
+
+| `TALKREQ` protocol | What it asks |
+|---|---|
+| `larkspur/peers/2` | The addresses of up to forty validators that the asker lacks. |
+| `larkspur/callers/1` | Who else has called on a boot node. That keeps sixteen callers for each of 256 networks (a /16, or a /32 in IPv6), so a stranger who fills its discv5 table hides nobody. |
+| `larkspur/twin/1` | Whether another process runs with the asker's key. |
+| `larkspur/progress/1` | How far the chain has got, before a gateway answers 404. |
+
+A node keeps addresses and records in its folder, so a restart needs no boot node. If it is back within ten minutes at the same address, it takes over its last
+view as it is, so that colluders cannot hide from it. Otherwise it proves each address again. Two custodians of a band who both lack the other's address never
+meet, since nobody introduces them, so columns come later in thin views.

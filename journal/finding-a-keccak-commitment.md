@@ -30,7 +30,7 @@ The seeded histories had such lies, and missed this because every read in them t
 - **One false listing turned a withheld batch's 404 into a lasting 503,** because other bytes in a payload's place were taken for a doubt. They are none: a header
   has one blob, so every gateway finds the same. A record that the archive has yet to take still denies nothing.
 
-A listing that nobody can read any more stays a doubt ([limits](../docs/limits.md#false-listings)). To settle every listing in time, each gateway would have to
+A listing that nobody can read any more stays a doubt ([limits](../SECURITY.md#what-is-not-covered)). To settle every listing in time, each gateway would have to
 read every blob, which is what keeping everything does.
 
 ## When is a slot known to be empty?

@@ -80,3 +80,15 @@ proofs could go, and then a taker would have to keep each sender's pairs apart. 
 - **False deniers can accept too.** Each holder then sends up to twelve rounds for nothing, with the lowest priority on its uplink.
 - **A custodian keeps one header.** If the builder gave it another, it takes the holder's only once the chain has accepted that.
 - **Readers look only among the members.** Another node that confirms hands on like them, but is not sought.
+
+## How long a handover takes
+
+A holder cannot tell honest custodians from colluders who accept and keep nothing, so it must send almost five times the blob.
+
+| The holder, against 60% who accept (simulated, one node among 10,000 scripted ones) | Honest custodians have the blob within |
+|---|---|
+| of 4 MiB | 20 s |
+| of a full blob | about a minute, and a third more if hostile slots take a quarter of its uplink (derived) |
+| the same, losing 8% of its datagrams, or with three other denied blobs to hand on | 90 s |
+| the same, if only half of the columns pass | 90 s in 55 runs of 60, and 141 s at worst, for an honest member to have [a whole copy](bugs/custody-29.md). The custodians follow, minutes later. |
+| the same, with a new blob in every slot, if colluders accept all but this one | about ten minutes |

@@ -25,7 +25,7 @@ The third and fourth let an attacker make assumption E false. The fifth broke a 
 its chain has not announced. With the announcement kept from 85% of the honest nodes (`[chain] share = 0.85`, `dropped = 1.0`, none
 crashed), 14 of 20 victims were fooled at grid 64. That is the four seeds of ten in which the builder itself was told. To a
 victim this looks just like an honest slot with silent colluders. Such nodes could answer polls with "not yet", but a flood would
-undo that, and every slow client would count as a denier. So [the promises](../docs/promises.md) now count them as down.
+undo that, and every slow client would count as a denier. So [the promises](../docs/guarantees.md) now count them as down.
 
 ### What held
 

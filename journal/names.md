@@ -9,7 +9,7 @@ occurred about 2,950 times, and the glossary explained seven of them. `Errand` m
 ## The decision
 
 Use the field's word where it has one, coin a word only for a thing that is new, and give each word one meaning. The words that we
-kept are in [the glossary](../docs/architecture.md#words). A longer glossary would have been less work, but it is not at hand
+kept are in [the glossary](../docs/reference.md#glossary). A longer glossary would have been less work, but it is not at hand
 where a name is read: in a diff, a log line or an editor's hover.
 
 The journal keeps its history, so entries that were written before the change use the old words. These tables translate them.
@@ -87,7 +87,7 @@ Four scenarios were named after things that no longer exist. Only their names an
 
 ## The trial
 
-An independent check at 75a6891 began with only the README and `docs/architecture.md`. It followed one cell from the builder to a
+An independent check at 75a6891 began with only the README and the page on the architecture. It followed one cell from the builder to a
 verdict, and then added a message by which an asker withdraws its held requests for samples. That took 32 lines in five files with its
 test, which passed at the first run. The message was not kept. No pointer was wrong, and this is what got in the way.
 

@@ -184,7 +184,7 @@ A slot of 272 validators needs most of eight cores for a second, so **the large 
 | B2, V9 | [clock-14](bugs/clock-14.md) | Two nodes were restarted with clocks 9,266 s behind, which were put right about 45 ms later. They sat out six slots, in two of which one was a steady member, and still logged that difference a minute later (`storm`, 34745ddd). By reading: `Skew` keeps an offset from the clock as it was at the question, and adds it to the clock as it is later, so a step counts twice. The guard then waits its whole minute for the other hosts' time. | Three nodes with the same fault, which started just after the step, lost one slot. |
 | B3 | [runtime-21](bugs/runtime-21.md) | In 9 slots, one of two processes on a key said "available" and the other "unavailable". In 6 the standby was cut off, in 1 its view was thin, and in 2 the first woke from a pause. At most one of the two voted. | No standby contradicted a process that was dead. |
 | B4, B6, V14 | [verdict-14](bugs/verdict-14.md) | 60% denied a full blob, twice, and 2 of 46 and 2 of 37 steady members were on time. | All held a small blob. |
-| B6 | [storm-2](bugs/storm-2.md) | 60% lost their disks in a slot, and joined again from 1.7 to 2.7 s. All 67 steady nodes outside the committee failed, and all 43 members had passed by then. Such a node [counts like a false denier](../docs/limits.md#false-denial). **This is an inference**: the record has no datagrams, and the slot was almost busy. | All 71 passed when the 60% came back on their own disks. |
+| B6 | [storm-2](bugs/storm-2.md) | 60% lost their disks in a slot, and joined again from 1.7 to 2.7 s. All 67 steady nodes outside the committee failed, and all 43 members had passed by then. Such a node [counts like a false denier](silence-off.md#false-denial). **This is an inference**: the record has no datagrams, and the slot was almost busy. | All 71 passed when the 60% came back on their own disks. |
 | B4, B6, B7, V14 | [verdict-21](bugs/verdict-21.md) | In `batches`, all 15 members with a view of 90% failed when the pings behind their first subscriptions were lost, and so did 9 other nodes. With 60% silent and 5% down, four steady nodes heard no noes and still failed: three outside the committee in `views`, and 1 of 36 members in `known` (34745ddd). That member **had a full view**, and had waited 329 ms for a processor. That these four lost a batch **is an inference**. | All 24 passed when later pings were lost, and all 48 with a full view. |
 | G6, G7 | [gateway-47](bugs/gateway-47.md) | With a finality of 64 to 144 s, 30 gets had no answer in 100 s, and 36 had one after over 66 s. Of what was never put, 10 had none and 10 a late 404. | All were at gateways whose clients do not tell their finality. At the others, 32 gets of what was never put had their 404 within 10 s, and one broke off. |
 | C5 | [runtime-48](bugs/runtime-48.md) | A member was killed at 0.5 s, between writing its "available" and telling it. It joined again at 0.74 s. Its new stream had no event of that verdict, and its vote was lost. | Members that were killed before their verdict voted once they were back. |

@@ -163,7 +163,7 @@ Somebody who made none of the changes compared the tests at e659cebc with those 
 
 ### Weaker, and the system fails the stricter form
 
-These stay as they are, and [the limits](../docs/limits.md) admit each.
+These stay as they are, and the page of limits admitted each at the time.
 
 | Test | Commit | The stricter form | What it gives now |
 |---|---|---|---|

@@ -69,3 +69,29 @@ Asking more custodians (3881ca3e) probably brought that one; we did not bisect. 
 So the step was wrong, and is now marked to fail in just this way: one node, on `silence`, with every other check passing. The check noted that the
 expected failure of `retrievable` could hide a false confirmation, so `an_eclipse_fools_its_victim_only_where_silence_is_trusted` now asserts that there is none.
 On default settings the scenario is unchanged, and fools nobody.
+
+## What fools a node that trusts silence
+
+None of these fools a node on default settings, and a member that they fool does not confirm the blob. The figures are simulated at full scale, with downlinks of 50 Mbit/s, unless they say otherwise.
+
+| Whoever can | Fools a node that trusts silence, because |
+|---|---|
+| keep all honest peers from it for a whole window, and let colluders through | it sees what it would see of an honest slot in which the same peers keep silent. A filter by sender does this. So does stopping most deniers at once, as a host that they share can, or filling all their links unseen before 2 s (350 Gbit/s, derived). |
+| move most honest peers to new addresses in the minutes for which it is down | it takes over its last view, and a dead address answers no ping. Those peers count as down until they have greeted it again. |
+| drop or delay honest datagrams on its path, and spare those of colluders | colluders alone make the link look sound. In a model of one member it takes a detour of over 300 ms, and less outside the committee. To drop them for 280 ms does it too. So did 55% loss each way, or with two headers 35% or the loss of 55 to 60% of its subscriptions, and on real processes detours of 350 and 600 ms fooled 8 of 10 members. Those were measured before members counted the noes from just before a window, which is no defence against loss. |
+| move it to another address in mid-window without its router saying so, if all honest peers are far away | their "astray"s take a round trip to come, which is like a detour. |
+| flood it in pulses that it cannot see, and time colluders' answers to the gaps | the pulses then take honest noes and few pongs (derived). |
+
+## False denial
+
+A node sees the same of an honest builder with 60% who falsely say "not yet" as of a withholding builder with 60% who say it truthfully. So no rule short of
+downloading the blob is live in the first case and safe in the second. The table has the shares that we simulated, which are not the largest that pass.
+
+| The blob | `colluders_max` | False deniers with whom the committee is on time | Scenario |
+|---|---|---|---|
+| up to 4 MiB | any | 60%, since members hold it | `deny-most-small` |
+| full | 0.6 | 6% if the other colluders keep silent; 15% if everybody else says "yes", and none is down | `deny-silent`, `deny-some` |
+| full | 0.34 | all 33%, by count | `deny-third` |
+
+An honest node that has just come back from a partition, has restarted or has not heard of the slot counts like a false denier. Colluders can also hide from a
+new node by never answering its hellos. That node cannot pass by silence, unless a `peers_file` vouches for their addresses.

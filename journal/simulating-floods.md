@@ -62,5 +62,21 @@ fooled victims with them.
 **A flood that still fools.** With the victims' links cut to a fifth of the rate that they were told, 16 copies of each "yes" and some junk
 fooled 16 of 16 at full scale. With 4 copies it fooled none of 4 (`--grid 128`). The listener cannot tell that from a sound link with a
 flood of half its rate, which it must survive. A lead that we did not try: judge "full" by the fastest pair of back-to-back datagrams seen
-lately, since nobody can send through a bottleneck faster than it goes. [The limits](../docs/limits.md#floods) have
+lately, since nobody can send through a bottleneck faster than it goes. [The table below](#what-a-flood-costs) has
 the price of each flood that remains.
+
+## What a flood costs
+
+These runs were simulated at full scale at 6963dec, with 60% colluding, 5% crashed and downlinks of 50 Mbit/s. The costs grow in step with the downlinks, and
+[a later attack](attacks-by-running.md) tried 250 Mbit/s. [A secret committee](secret-committee.md) would not help, since a member shows itself by fetching the blob.
+
+| Target | The attacker sends | What happens |
+|---|---|---|
+| **The committee's honest members**, who are named 8 s early | 5.4 Gbit/s for 4 s | All say "available". |
+| | **6.6 Gbit/s for 4 s** | **None does, so the slot is lost.** |
+| | 1.3 Gbit/s of evenly paced, empty datagrams (derived) | A node cannot know its link's framing, so it takes the link for full. That loses a slot which only silence could pass. |
+| Any two members | 0.1 Gbit/s (derived) | They miss, which is over 1% of the honest committee. |
+| The honest custodians of the weakest column bands | 12 Gbit/s at 3 bands | Everybody else rebuilds those samples from rows. |
+| | 72 Gbit/s at 16 bands | 14% of the other members miss too. |
+| The builder | 3 Gbit/s of bulk | Nothing: it needs to hear nobody. Small datagrams [once lost slots](bugs/admitted-5.md) on real machines. |
+| The deniers of a withheld blob | 600 Gbit/s, at the port that they read | Nobody is fooled. Their uplinks stay free, and they speak to all their listeners. |

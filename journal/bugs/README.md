@@ -36,7 +36,7 @@ These are suspicions from reading, or things seen once. None has a test that fai
 - With 272 validators and views of 90%, one member in 230 failed a window in which it heard no noes (real, on a busy machine). So small a network has little room: in the model of one member, with 60% silent and 1% loss, 989 of 1,000 pass in that view, and 994 in one of 96%. It may be [verdict-21](verdict-21.md).
 - A stranger may be able to fill the kernel's table of neighbours. That table belongs to the whole machine, so it was not tried on a shared one.
 - Dead neighbours do slow discovery. Under 5 Mbit/s that were forged from its subnet, a node answered 9 of 30 questions, and all 30 if they were forged from another (real). Its memory stayed flat,
-  and it answered again 4 s after. A stranger with a handshake does the same more cheaply, which [the limits](../../docs/limits.md) state, so no fix was made.
+  and it answered again 4 s after. A stranger with a handshake does the same more cheaply, which [SECURITY.md](../../SECURITY.md#what-is-not-covered) states, so no fix was made.
 - The JWT secret, API keys and the TLS key are read whatever their files' modes, since other programs share them. The guides now make all that they create private.
 - A restart within a slot is no way to learn a node's samples: the lab's `sampled` now compares its draws, and they are independent (simulated). It is one more
   try at the chance of 1e-9, and to repeat the first draw would be worse, since peers have seen that.

@@ -4,7 +4,7 @@
 
 **Cause.** For 300 ms of a window of 400 the member hears only colluders, whose pongs show a working link. Trains measure only what colluders suffer too. An unnoticed move is the same for one round trip, until the first `Astray` comes.
 
-**Fix.** [Silence is off by default](../silence-off.md). The rest of this page is about a network that turns it on, and so takes this as [its assumption](../../docs/promises.md#a-network-that-trusts-silence).
+**Fix.** [Silence is off by default](../silence-off.md). The rest of this page is about a network that turns it on, and so takes this as [its assumption](../../docs/guarantees.md#trusting-silence).
 
 There a member counts the noes of the 100 ms before a window too, against the same limit. That can only fail a window which would have passed, and takes no datagram. In the model it bears a detour of 300 ms, for 200.
 

@@ -47,7 +47,7 @@ An independent check attacked the bounds by reading. They stand only if the link
 
 *With streams* the same holds of a full blob, and more plainly. A member must vote in an honest slot in which 35% serve it and the rest keep quiet, and cannot tell that from a slot in which the 35% collude and it alone is served.
 It cannot count on the other members either, since the builder need not serve them. By the second bound it would have to send 58 MB before it votes, which is 18 s of its uplink (derived). So no design closes this and keeps promise 4, and
-[the promises](../../docs/promises.md#1-available-is-right) state it as an assumption. What can be kept from it is everybody else: a member no longer vouches to other nodes because it holds the blob ([admitted-1](admitted-1.md)).
+[the promises](../../docs/guarantees.md#for-promise-1) state it as an assumption. What can be kept from it is everybody else: a member no longer vouches to other nodes because it holds the blob ([admitted-1](admitted-1.md)).
 A member that has streamed begins its handover after the live slot, since two seconds of a minute change nothing.
 
 *A word that the blob has been handed on* is built. It cannot rest on silence, since a flood of a few seconds loses honest custodians' acceptances, and the rounds then pass as if nobody needed the blob.

@@ -6,7 +6,7 @@ processes).
 **Cause.** The log refused each verdict as too old, and the readiness test never heard of that.
 
 **Fix.** The guard knows the log's newest slot, and admits none up to it. The node answers 206 with the cause `log_ahead`, for which
-`docs/operating.md` has the remedy.
+`docs/troubleshooting.md` has the remedy.
 
 **Test.** `superseded_log`, and `a_node_whose_log_is_ahead_of_the_chain_says_so`.
 

@@ -3,7 +3,7 @@
 **Showed.** A validator restarted as a gateway on a bucket that was 100 ms away and lacked the last hour. It had no verdict for 10 slots in
 a row (real processes).
 
-**Cause.** Both clients ran the whole loop over `missing` in the thread that announces, as `docs/chain-interface.md` suggested, and a
+**Cause.** Both clients ran the whole loop over `missing` in the thread that announces, as `docs/chain.md` suggested, and a
 gateway reads its archive for each decision.
 
 **Fix.** An announcement interrupts the loop in both, and the document says that it must.

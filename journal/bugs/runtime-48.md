@@ -1,7 +1,7 @@
 # runtime-48: a verdict that is on disk at a kill is no event after a quick restart, and its vote is lost
 
 **Showed.** A member was killed 0.50 s into a slot, between writing its "available" and telling it. It joined again on its log at 0.74 s. Its new stream had no verdict and no vote, though `/chain/v1/verdicts`
-later gave that verdict (real: `storm`, seed 8106, on 5995db47). Nor did any of 12 members that were restarted after they had voted repeat the events. [The interface](../../docs/chain-interface.md) says that a new stream starts with
+later gave that verdict (real: `storm`, seed 8106, on 5995db47). Nor did any of 12 members that were restarted after they had voted repeat the events. [The interface](../../docs/chain.md) says that a new stream starts with
 the verdict and the vote of the slot that has yet to reach its deadline. No answer is wrong. It costs one vote of a member that was down in the slot.
 
 **Cause.** By reading: `RestartGuard::check_log` refuses a slot that the log has, and nothing reads the record back. A new stream starts from what this run has in memory.

@@ -7,7 +7,7 @@
 **Fix.** The request names the deadline, and each driver gives the log its clock: the daemon, the devnet and the simulator. The log replaces
 an "available" that ended late with `late`, durably, before it answers. Meanwhile the node answers 503, and never "unavailable", which a
 crash could undo. A record in two phases lost: it adds a sync to every vote, and the second can be as late as the first. A process that dies
-before the replacement is durable still finds the "available". It has then told nothing else, and `docs/limits.md` says so.
+before the replacement is durable still finds the "available". It has then told nothing else, and `docs/guarantees.md` says so.
 
 The log [no longer does that](../records-and-votes.md): such a record stays, and has no event and no vote.
 

@@ -6,7 +6,7 @@
 
 **Fix.** Under [the new rule](../how-far-the-chain-has-got.md) nothing outlives its round, so a host that has gone has no effect on a later get.
 
-Four validators of seven still cannot speak for the set, since all four may collude. That is no wrong answer, and [the limits](../../docs/limits.md#smaller-things) state it. It arises only while no named node and no boot node reports.
+Four validators of seven still cannot speak for the set, since all four may collude. That is no wrong answer, and [SECURITY.md](../../SECURITY.md#what-is-not-covered) states it. It arises only while no named node and no boot node reports.
 
 **Test.** `a_report_that_was_ahead_is_forgotten_once_its_host_has_gone`, and `reports_that_could_all_be_colluders_do_not_speak_for_a_set`.
 

@@ -4,7 +4,7 @@
 
 **Cause.** It sees exactly what it would see of an honest slot.
 
-**Fix.** [Silence is off by default](../silence-off.md), and members stream the blob in its place. A network that turns silence on takes this as [its assumption](../../docs/promises.md#a-network-that-trusts-silence).
+**Fix.** [Silence is off by default](../silence-off.md), and members stream the blob in its place. A network that turns silence on takes this as [its assumption](../../docs/guarantees.md#trusting-silence).
 
 **Cost.** Under attack a full blob takes members with 250 Mbit/s down, and nodes outside the committee say `unproven`.
 

@@ -1,4 +1,4 @@
-"""The chain, and a consensus client for each member, as docs/chain-interface.md describes them.
+"""The chain, and a consensus client for each member, as docs/chain.md describes them.
 
 The record is the chain's only storage, so a chain that is started again goes on where it was.
 """

@@ -101,7 +101,7 @@ def decides_once(e):
             last = max((it["last"] for it in joins[event["member"],] if it["at"] < event["at"]), default=-1)
             faults = e.faults(event["member"], (event["slot"] - 1) * SLOT_S, event["at"])
             last -= not any(it.get("disk_lost") for it in faults)
-            # The hosts' clocks may differ by what docs/operating.md allows.
+            # The hosts' clocks may differ by what docs/validator.md allows.
             yield event["slot"] > last and event["at"] > event["slot"] * SLOT_S - 0.1, (event, last)
 
 

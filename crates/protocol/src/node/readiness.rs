@@ -39,7 +39,9 @@ pub enum Abstention {
     #[error("the slot came too soon after this run of the node joined, or after a later slot")]
     Restarted,
     /// The log has a verdict on this later slot, and only moves forwards.
-    #[error("the log has a verdict on slot {0}; if that was a mistake, see docs/operating.md")]
+    #[error(
+        "the log has a verdict on slot {0}; if that was a mistake, see docs/troubleshooting.md"
+    )]
     LogAhead(u64),
     /// The node knows too few peers for any ground, so to it a healthy slot may
     /// look no different from a withheld blob.
