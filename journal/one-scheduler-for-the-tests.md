@@ -87,3 +87,21 @@ with I/O were then run 14 to 100 times each on a busy machine, without their his
 On f3242385, `nodes_that_lose_power_as_they_vote_never_change_their_verdicts` found one of its devnet's numbers still in use after the end.
 The supervisor waits for every member, so the number was almost surely another process's. A whole run starts about 1,700 processes and threads
 a second, and 32,768 numbers then come round in 20 s. The tests now know their own processes by the working folder.
+
+## Profiles of the costliest suites
+
+A whole run of 600 steps took 34.5 minutes and 845 core-minutes (real). **The 25 minutes are still missed.** Two scenarios with no recorded cost ran alone for its last 83 s.
+`costs.tsv` now has that run's times for the scenarios and the Rust suites that compute. What that gains was not measured.
+
+Each profile is of the first 12 s of a suite, in the test build on a busy machine, so it shows only the first few tests.
+
+| Suite | Core-minutes of the whole suite | Largest shares |
+|---|---|---|
+| `lab/attacks` | 89 | The kernel clearing pages 9%, copying 4% |
+| `lab/simulator` | 52 | BLAKE3 10%, clearing pages 6% |
+| The verdict's histories | 56 | No function over 8%; hash tables about 12%, the allocator 8% |
+| `protocol/stories` | 38 | SHA-256 about 30%, `draw_committee` itself 6% |
+| The gateway's histories | 34 | No function over 5% |
+
+Only the stories show a hot spot. They may draw the same committee many times. That was not looked into, and none of these suites was changed.
+The six harnesses still have a virtual network each: merging them was not attempted.
