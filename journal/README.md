@@ -40,6 +40,7 @@ since changed, which [Plain names](names.md) translates.
 - [On a crowded host, answers set the pace of asking](asking-under-congestion.md), and [a good sample steers nothing](dripped-samples.md)
 - [Polling ahead, the strict count, and tuning that follows `colluders_max`](polling-ahead.md)
 - [Fewer datagrams: vouchers, ranks and secret waits](fewer-datagrams.md)
+- [A third of liars on shared hosts](a-third-of-liars-on-shared-hosts.md)
 - Replaced: [the first roll call](roll-call.md), [its threshold](denial.md), [its allowance of packets](crowded-hosts.md) and [the second](pushed-noes.md)
 - [Under a flood, the order of the queues decides](floods.md)
 - [The verdict log: a plain file, not `redb`](verdict-log.md)
