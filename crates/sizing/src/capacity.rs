@@ -10,6 +10,7 @@ use std::time::Duration;
 use larkspur_grid::{STRANDS_MAX, Side};
 use larkspur_protocol::LinkRates;
 use larkspur_protocol::tuning::blobs::PIECE_OVERHEAD;
+use larkspur_protocol::tuning::roll_call::POLL_GAP_MIN;
 use larkspur_verdict::{Class, DOWN_MAX, reach};
 use larkspur_wire::{
     Network, Share, Timing, Validator, ValidatorSet, column_bands, strands_per_row,
@@ -21,6 +22,17 @@ const RELAYING_TIME: Duration = Duration::from_secs(2);
 const SEEDING_TIME: Duration = Duration::from_millis(2500);
 /// Bytes on the link for each byte of a strand.
 const STRAND_OVERHEAD: f64 = 1.1;
+/// The number of validators beyond which bands can be split no further, so that each one more costs everybody.
+const LARGE_FROM: u32 = 16_384;
+/// How many validators beyond that cost one more copy of a band, up and down. A piece takes longer to reach all mates, and
+/// later rounds duplicate it. Both are derived from a scaled-down run of 100,000 (`journal/stake.md`).
+const VALIDATORS_PER_COPY: [f64; 2] = [5000.0, 12_000.0];
+/// The part of a slot in which a member can send polls and take in yeses.
+const COUNTING_TIME: Duration = Duration::from_secs(2);
+/// The bits that a poll or a "yes" takes on the link.
+const YES_BITS: f64 = 8.0 * 80.0;
+/// The share of the stake that a member of a large set polls, richest first, if the colluders keep quiet.
+const POLLED_SHARE: f64 = 0.75;
 
 /// What falls short.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,22 +58,72 @@ pub struct Shortfall {
 /// The least link with which a custodian keeps up in a network of so many `validators`.
 pub fn custodian_link(network: &Network, validators: u32) -> LinkRates {
     let bands = column_bands(network.side, validators, network.band_custodians);
+    let band = band_link(network, bands, validators);
+    // Custodians vouch unasked, unless silence is trusted.
+    let yeses = count_rate(network, validators);
+    let polls = if network.trusts_silence() { yeses } else { 0 };
+    LinkRates::new(band.up_bits_per_s.saturating_add(polls), band.down_bits_per_s + yeses)
+}
+
+/// What it takes to keep one of so many `bands`, among so many `validators`.
+fn band_link(network: &Network, bands: u16, validators: u32) -> LinkRates {
     // A band is sent as the upper halves of its columns, and never as more than the blob itself.
     let band_bytes = 2 * network.side.capacity_bytes() / usize::from(bands.max(2));
     let one_copy =
         8.0 * band_bytes as f64 * PIECE_OVERHEAD / usable_s(network, RELAYING_TIME.as_secs_f64());
     // The honest custodians relay to all the custodians, and each gets most pieces twice.
-    LinkRates::new((one_copy / honest_share(network)) as u64, (2.0 * one_copy) as u64)
+    let (up, down) = (one_copy / honest_share(network), 2.0 * one_copy);
+    let [more_up, more_down] = VALIDATORS_PER_COPY
+        .map(|count| one_copy * f64::from(validators.saturating_sub(LARGE_FROM)) / count);
+    LinkRates::new((up + more_up) as u64, (down + more_down) as u64)
+}
+
+/// The bits a second that the size of a large set adds to a member's yeses, and as many to any polls.
+fn count_rate(network: &Network, validators: u32) -> u64 {
+    let bits = f64::from(validators.saturating_sub(LARGE_FROM)) * YES_BITS;
+    (bits / usable_s(network, COUNTING_TIME.as_secs_f64())) as u64
+}
+
+/// How many validators with equal stakes are as much work as `set`. Cheap keys come last in polls and in relaying,
+/// so they do not make a set large.
+pub(crate) fn as_many_equals(set: &ValidatorSet) -> u32 {
+    if set.len() <= LARGE_FROM as usize {
+        return set.len() as u32;
+    }
+    let mut stakes = Vec::from_iter(set.numbers().iter().map(|&validator| set.stake(validator)));
+    stakes.sort_unstable();
+    let mut unpolled = POLLED_SHARE * set.total_stake() as f64;
+    let polled = stakes.iter().rev().take_while(|&&stake| {
+        unpolled -= stake as f64;
+        unpolled >= 0.0
+    });
+    (polled.count() as f64 / POLLED_SHARE) as u32
+}
+
+/// Whether a member of `set` has the time for the polls of its count. Only a set with stakes needs them.
+pub fn has_time_to_poll(network: &Network, set: &ValidatorSet) -> bool {
+    let polling_s = || POLLED_SHARE * (POLL_GAP_MIN * as_many_equals(set)).as_secs_f64();
+    !set.is_staked() || polling_s() <= usable_s(network, COUNTING_TIME.as_secs_f64())
 }
 
 /// The least link with which `validator` keeps up in `set`, whether or not that has stakes.
 pub fn link_in_set(network: &Network, set: &ValidatorSet, validator: Validator) -> LinkRates {
+    link_among(network, set, validator, as_many_equals(set))
+}
+
+/// [`link_in_set`], where `set` is known to be [as much work](as_many_equals) as so many `equals`.
+pub(crate) fn link_among(
+    network: &Network,
+    set: &ValidatorSet,
+    validator: Validator,
+    equals: u32,
+) -> LinkRates {
     let Some(kept) = bands_by_stake(network, set, validator) else {
         return custodian_link(network, set.len() as u32);
     };
     let (bands, share) =
         (network.bands(set), set.stake(validator) as f64 / set.total_stake() as f64);
-    let one_band = custodian_link(network, if bands > 1 { u32::MAX } else { 1 });
+    let (one_band, count) = (band_link(network, bands, equals), count_rate(network, equals));
     // Its share of the strands goes to every validator if there is one band. Otherwise it goes to every
     // band, in twice the rounds that it takes on average to meet an honest relay.
     let bands_sent = match bands {
@@ -69,8 +131,8 @@ pub fn link_in_set(network: &Network, set: &ValidatorSet, validator: Validator) 
         _ => f64::from(kept) + share * f64::from(bands) * 2.0 / honest_share(network),
     };
     LinkRates::new(
-        (bands_sent * one_band.up_bits_per_s as f64) as u64,
-        u64::from(kept) * one_band.down_bits_per_s,
+        (bands_sent * one_band.up_bits_per_s as f64 + count as f64) as u64,
+        u64::from(kept) * one_band.down_bits_per_s + count,
     )
 }
 
@@ -267,6 +329,18 @@ mod tests {
         assert_eq!(check_custodian(&streaming, 256, LinkRates::new(1 << 31, 1 << 31)), Ok(()));
         let advice = check_custodian(&network, 256, DATA_CENTRE).unwrap_err().advice;
         assert!(advice.contains("lower `colluders_max` to 0.68"), "{advice}");
+    }
+
+    #[test]
+    fn a_hundred_thousand_need_more_than_home_links() {
+        let colluders_max = Share::at_least(0.34).unwrap();
+        let network = Network { colluders_max, silence: Silence::Ignore, ..NETWORK };
+        assert_eq!(check_custodian(&network, 30_000, HOME), Ok(()));
+        let least = custodian_link(&network, 100_000);
+        assert_eq!(
+            [least.up_bits_per_s, least.down_bits_per_s].map(|rate| rate / 1_000_000),
+            [50, 51]
+        );
     }
 
     #[test]

@@ -10,7 +10,7 @@ use larkspur_protocol::{LinkRates, holdable_bytes};
 use larkspur_verdict::Premises;
 use larkspur_wire::{Duties, Network, ValidatorSet, column_bands};
 
-use crate::capacity::{custodian_link, honest_share, link_in_set, usable_s};
+use crate::capacity::{as_many_equals, custodian_link, honest_share, link_among, usable_s};
 
 const MIB: f64 = (1 << 20) as f64;
 /// What a downlink of so many Mbit/s streams by the deadline, in bytes. Under attack a member's own
@@ -23,10 +23,12 @@ const SENDING_S: f64 = 2.6;
 const STREAM_OVERHEAD: f64 = 1.6;
 /// The same for each byte of a band's share of the blob that is relayed to one of its custodians.
 const RELAY_OVERHEAD: f64 = 2.6;
-/// The share of the uplinks' limit that is counted on, where that is less than a full blob. The overheads are those of
-/// 10,000 validators. Fewer each give more to distributing and to colluders' samples, and members missed a blob of the
-/// whole limit among 4,000 (`journal/chains-at-full-scale.md`).
-const SHORT_BLOB_SHARE: f64 = 0.7;
+/// The number of validators among whom those overheads were measured, with a full blob.
+const MEASURED_AMONG: f64 = 10_000.0;
+/// The share of the uplinks' limit that is counted on with half of those validators, or half of that blob. Distributing
+/// and colluders' samples then take more of each uplink, and members missed a blob of the whole limit among 4,000
+/// (`journal/chains-at-full-scale.md`).
+const COUNTED_SHARE_MIN: f64 = 0.7;
 /// The uplink that a builder takes validators to have, unless their number demands more.
 const MODEST_UP_BITS_PER_S: u64 = 25_000_000;
 
@@ -57,6 +59,8 @@ struct Load {
     members: f64,
     /// The uplinks of those that are honest and up, added up, in bits a second.
     honest_up: f64,
+    /// How many those are.
+    honest: f64,
 }
 
 impl Load {
@@ -67,20 +71,24 @@ impl Load {
             places: validators.into(),
             members: network.committee.min(validators).into(),
             honest_up: f64::from(validators) * honest_share(network) * link.up_bits_per_s as f64,
+            honest: f64::from(validators) * honest_share(network),
         }
     }
 
     /// The load of a `set` with stakes, in which each has `link`, or what its stake needs if that is more.
     fn of_stakes(network: &Network, set: &ValidatorSet, duties: &Duties, link: LinkRates) -> Self {
+        let equals = as_many_equals(set);
         let mut holders = Vec::from_iter(set.numbers().iter().map(|&validator| {
-            let up = link_in_set(network, set, validator).up_bits_per_s.max(link.up_bits_per_s);
+            let up =
+                link_among(network, set, validator, equals).up_bits_per_s.max(link.up_bits_per_s);
             (set.stake(validator) as f64 / set.total_stake() as f64, up as f64)
         }));
         // Colluders and crashes take those who have the most uplink for their stake.
         holders
             .sort_by(|(share, up), (other, other_up)| (up / share).total_cmp(&(other_up / other)));
-        let (mut left, mut honest_up) = (honest_share(network).max(0.0), 0.0);
+        let (mut left, mut honest, mut honest_up) = (honest_share(network).max(0.0), 0.0, 0.0);
         for &(share, up) in &holders {
+            honest += share.min(left) / share;
             honest_up += up * share.min(left) / share;
             left -= share.min(left);
         }
@@ -92,6 +100,7 @@ impl Load {
             places: (0..set.len()).map(|index| f64::from(duties.bands_at(index))).sum(),
             members: holders.iter().map(has_seat).sum(),
             honest_up,
+            honest,
         }
     }
 }
@@ -111,7 +120,7 @@ impl Holdable {
     }
 
     fn under(network: &Network, load: Load, link: LinkRates) -> Self {
-        let Load { validators, bands, places, members, honest_up } = load;
+        let Load { validators, bands, places, members, honest_up, honest } = load;
         let full_bytes = network.side.capacity_bytes();
         // The downlink's limit was measured with the default deadline.
         let scale = usable_s(network, SENDING_S) / SENDING_S;
@@ -121,7 +130,8 @@ impl Holdable {
         } else if Premises::has_roll_call(bands) {
             let copies = RELAY_OVERHEAD * places / f64::from(bands) + STREAM_OVERHEAD * members;
             let limit = honest_up / 8.0 * usable_s(network, SENDING_S) / copies;
-            let share = if limit < full_bytes as f64 { SHORT_BLOB_SHARE } else { 1.0 };
+            let of_measured = honest / honest_share(network) / MEASURED_AMONG;
+            let share = counted_share(of_measured.min(limit / full_bytes as f64));
             (streamed_bytes(link.down_bits_per_s as f64 / 1e6) as f64 * scale, share * limit)
         } else {
             // A node's own columns are the blob, and `check_custodian` sees that they come in time.
@@ -173,6 +183,12 @@ impl fmt::Display for Holdable {
     }
 }
 
+/// The share of the uplinks' limit that is counted on, in a network that has this part `of_measured` validators and
+/// of a full blob. It has no step, so that one more validator never takes the margin away.
+fn counted_share(of_measured: f64) -> f64 {
+    COUNTED_SHARE_MIN + (1.0 - COUNTED_SHARE_MIN) * (2.0 * of_measured - 1.0).clamp(0.0, 1.0)
+}
+
 fn published_link(network: &Network, up_bits_per_s: u64) -> LinkRates {
     LinkRates::new(up_bits_per_s, u64::from(network.member_down_mbit) * 1_000_000)
 }
@@ -188,6 +204,7 @@ mod tests {
     use larkspur_wire::{Identity, PublicKey, Silence, Validator};
 
     use super::*;
+    use crate::capacity::{has_time_to_poll, link_in_set};
 
     const NETWORK: Network = Network::full_size([0; 32]);
 
@@ -205,7 +222,25 @@ mod tests {
     fn the_fallback_is_smaller_where_few_uplinks_must_serve_the_committee() {
         let sizes = [1024, 5000, 10_000].map(|validators| fallback_mib(NETWORK, 250, validators));
         assert_eq!(sizes, [6, 11, 32]);
-        assert_eq!(fallback_mib(Network { committee: 100, ..NETWORK }, 250, 5000), 32);
+        assert_eq!(fallback_mib(Network { committee: 100, ..NETWORK }, 250, 5000), 26);
+        assert_eq!(fallback_mib(Network { committee: 50, ..NETWORK }, 250, 5000), 32);
+    }
+
+    #[test]
+    fn the_margin_has_no_step() {
+        let network = Network { member_down_mbit: 250, ..NETWORK };
+        let bytes = |validators| Holdable::as_published(&network, validators).bytes;
+        for validators in 8192..10_100 {
+            let step = bytes(validators + 1).checked_sub(bytes(validators));
+            assert!(step.is_some_and(|step| step < 8192), "{step:?} after {validators}");
+        }
+    }
+
+    #[test]
+    fn few_validators_keep_the_margin_on_wide_uplinks() {
+        let held = |up| Holdable::new(&NETWORK, 5000, LinkRates::new(up, 250_000_000));
+        assert_eq!(held(50_000_000).bytes >> 20, 22);
+        assert!(held(75_000_000).is_full());
     }
 
     #[test]
@@ -243,6 +278,15 @@ mod tests {
             Holdable::as_published_in(&network, &set).bytes
         };
         assert!(with_keys(6000) <= with_keys(0));
+    }
+
+    #[test]
+    fn only_keys_with_stake_make_a_set_large() {
+        let cheap = staked([1_000_000; 10_000].into_iter().chain(vec![1; 90_000]));
+        let sets = [staked([1; 10_000]), cheap, staked(vec![1; 100_000])];
+        let down = |set| link_in_set(&NETWORK, set, Validator(0)).down_bits_per_s / 1_000_000;
+        assert_eq!(sets.each_ref().map(down), [5, 5, 51]);
+        assert_eq!(sets.each_ref().map(|set| has_time_to_poll(&NETWORK, set)), [true, true, false]);
     }
 
     #[test]

@@ -6,6 +6,7 @@ use std::net::{Ipv4Addr, UdpSocket};
 use larkspur_chain_view::finding::{Check, Finding};
 use larkspur_protocol::is_count_sure;
 use larkspur_runtime::SOCKET_BUFFER_BYTES;
+use larkspur_sizing::capacity::has_time_to_poll;
 use larkspur_sizing::holdable::Holdable;
 use larkspur_wire::{Network, ValidatorSet};
 use socket2::SockRef;
@@ -28,6 +29,9 @@ pub(in crate::operator) fn judge_blob(
 ) -> Finding {
     let own = Holdable::in_set(network, set, link.rates());
     let when = match is_count_sure(network, set) && !own.is_full() {
+        true if !has_time_to_poll(network, set) => {
+            "so many validators share the stake that no member can poll them in time. Under attack"
+        }
         true => {
             "a full blob passes by count, whatever colluders do. If more fail than the chain assumes"
         }
