@@ -4,9 +4,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use larkspur_grid::Axis;
+use larkspur_protocol::Input;
+use larkspur_protocol::tuning::roll_call::READS_AFTER_OVERRUN;
 use larkspur_wire::{Ground, Message, Reason, Share, Silence, ValidatorSet, VoteTally};
 
-use crate::support::{Population, TestNet, Who, blob};
+use crate::support::{Population, TestNet, Who, blob, ms};
 
 const RICH: Range<Who> = 0..4;
 const CHEAP: Range<Who> = 4..44;
@@ -85,4 +87,36 @@ fn cheap_keys_get_only_their_stakes_share_of_the_builders_seeds() {
         mail.filter(|message| matches!(message, Message::Seed(_))).count() as f64
     });
     assert!((0.25..0.42).contains(&(cheap / (rich + cheap))), "{cheap} against {rich}");
+}
+
+#[test]
+fn an_overrun_member_serves_no_samples_for_a_moment_unless_it_has_counted() {
+    for has_counted in [false, true] {
+        let mut net = TestNet::new(population());
+        RICH.for_each(|who| net.start_node(who, |_| true));
+        net.start_builder();
+        net.loses = Box::new(move |sent| {
+            !has_counted && matches!(sent.message(), Some(Message::Yes { .. }))
+        });
+        let (population, info) = (net.population.clone(), net.population.chain.slot(0));
+        let is_member = |who: &Who| info.in_committee(population.identity(*who).validator);
+        let member = { RICH }.find(is_member).unwrap();
+        let asker = { CHEAP }.find(|who| !is_member(who)).unwrap();
+        net.publish(0, blob(0));
+        net.run_for(ms(900));
+        assert_eq!(net.verdict(member, 0).is_some(), has_counted);
+
+        let position = net.hosts[member].disk.bands[&(0, Axis::Column)].lines[0].id().position(0);
+        let has_served = |net: &TestNet| {
+            let mut own = net.sent.iter().filter(|sent| sent.from == member);
+            own.any(|sent| matches!(sent.message(), Some(Message::Cells(_))))
+        };
+        net.sent.clear();
+        net.give(member, Input::Overrun);
+        net.say(asker, member, Message::Ask { slot: 0, position, count: 1 });
+        net.run_for(READS_AFTER_OVERRUN / 2);
+        assert_eq!(has_served(&net), has_counted);
+        net.run_for(READS_AFTER_OVERRUN);
+        assert!(has_served(&net));
+    }
 }
