@@ -24,6 +24,10 @@ The third run changed the code as well as the length, so it does not show what t
 
 `mid-4000-fallback` plays that length, and a test in `sizing` fails if the two part. Scaled down, as CI runs it, its uplinks are not the limit.
 
+**That margin had a step.** It vanished where the limit reached a full blob, so one more validator took the fallback from 22 to 32 MiB, and a small set on wide uplinks had none.
+It now goes by how far a network is from the measured one, in honest validators or in its limit, whichever is further: 30% at half or less, and falling evenly to none.
+The sizes between are *derived*, and have not been run.
+
 **The formula also went by heads.** 6,000 keys without stake made 4,000 validators look like 10,000, whose fallback is a full blob. It now adds up the uplinks that are left once the poorest collude.
 
 ## 30,000 validators
@@ -31,13 +35,16 @@ The third run changed the code as well as the length, so it does not show what t
 The data was not the trouble: columns were on disk by 1,401 ms, and samples were in by 2,034 (p99 of all honest nodes). The count was. It allows for 5% of all validators crashing, so it takes
 a fixed share of the set, and members polled at most 8,333 a second. Scaled down, a set is small enough for that pace, which is why CI passed.
 
-Two changes bear on this, and **neither has run at this size**. Without stakes, custodians now vouch unasked. With stakes a member still polls, now at up to 25,000 a second, which should pass a count by about 2 s (derived).
+Two changes bear on this. Without stakes, custodians now vouch unasked. With that, at cdf84e4e, **all 256 members were on time, with a p99 of 1,975 ms,** and so were all 18,600 honest nodes,
+with a p99 of 2,667 (seed 9702, the measured world, one slot cut at 4.1 s, 48 GB). A node took in 2.0 MB and sent 8.8 MB, of which 3.3 MB were repair.
+The other has not run at this size. With stakes a member still polls, now at up to 25,000 a second, which should pass a count by about 2 s (derived).
 
-By 4.1 s a node had taken in 2.3 MB and sent 6.5 MB, of which 3.2 MB were streams and 1.5 MB relaying. We have no like run at 10,000, so it is not shown that traffic does not grow.
+By 4.1 s of the first run a node had taken in 2.3 MB and sent 6.5 MB, of which 3.2 MB were streams and 1.5 MB relaying. We have no like run at 10,000, so it is not shown that traffic does not grow.
 The run took 39 GB.
 
 **100,000** (*derived* from that run). At least 13,500 yeses were needed, so about 45,000 are there. At 25,000 polls a second a set with stakes needs 3 s for them, and misses the deadline.
-Without stakes each member is sent 62,000 vouches, which take about 0.8 s of 50 Mbit/s. [Relaying](stake.md#more-validators) needs uplinks of about 50 Mbit/s as well. `doctor` knows neither limit.
+Without stakes each member is sent 62,000 vouches, which take about 0.8 s of 50 Mbit/s. [Relaying](stake.md#more-validators) needs uplinks of about 50 Mbit/s as well. 
+`doctor` allows for both beyond 16,384 validators. At 100,000 with a third colluding it asks for 51 Mbit/s up and 52 down, where it asked for 5 and 6. With stakes it says that the polls take too long.
 
 **The cliff at 131,072 keys is gone.** A second pass over the pairwise secrets takes 17 ms of CPU for 130,000 keys, and 13 ms for 140,000, where it took 7.5 s (*real*).
 
