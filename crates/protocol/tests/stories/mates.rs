@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur_protocol::tuning::spread::{
-    PROBE_GAP, PROBE_GAP_STARVED, PROBE_MATES, PROBE_SETTLED, RACES_BORNE, ROUNDS,
+    PROBE_GAP, PROBE_GAP_STARVED, PROBE_MATES, PROBE_SETTLED, RACES_BORNE, REPAIR_CHUNKS, ROUNDS,
 };
 use larkspur_protocol::{Endpoint, LinkRates, Node, NodeSettings, Setup};
 use larkspur_wire::{Band, Hop, MANIFEST_LANE, Message};
@@ -102,6 +102,35 @@ fn a_piece_goes_to_those_who_have_brought_one_and_then_to_all_the_rest() {
     let line = stage.relayed_to(3);
     assert_eq!(as_set(&line[..2]), [best, second].into());
     assert_eq!((as_set(&line), line.len()), (as_set(&stage.mates), stage.mates.len()));
+}
+
+#[test]
+fn a_member_that_has_had_its_pieces_is_lent_pages_before_the_backlog() {
+    let mut stage = Stage::new();
+    let committee = stage.net.population.committee(0);
+    let (members, others): (Vec<Who>, Vec<Who>) =
+        stage.mates.iter().partition(|mate| committee.contains(mate));
+    stage.fixtures.manifest().for_each(|page| stage.net.say(others[0], NODE, page));
+    (0..7).for_each(|strand| stage.bring(others[strand], strand, Hop::ToMate));
+    let asks = (0..REPAIR_CHUNKS).map(|_| stage.lent_to(members[0], ms(0), &[]).len());
+    assert_eq!(asks.collect::<Vec<_>>().last(), Some(&0), "its quota of pieces is spent");
+
+    let all_of =
+        |lane| Message::Repair { slot: 0, lane, wanted: 32, settled_ms: 0, have: Bytes::new() };
+    for &mate in &others[..7] {
+        stage.net.say(mate, NODE, all_of(stage.band.lanes().start));
+    }
+    stage.net.say(members[0], NODE, all_of(MANIFEST_LANE));
+    stage.net.run_for(ms(30));
+    let is_page = |message: &Message| matches!(message, Message::Page(_));
+    let mut pages = stage.net.mail(members[0]).into_iter().filter(is_page).count();
+    assert!(pages > 0);
+    for _ in 0..2 * REPAIR_CHUNKS {
+        stage.net.say(members[0], NODE, all_of(MANIFEST_LANE));
+        stage.net.run_for(ms(10));
+        pages += stage.net.mail(members[0]).into_iter().filter(is_page).count();
+    }
+    assert_eq!(pages, REPAIR_CHUNKS);
 }
 
 #[test]

@@ -7,7 +7,7 @@
 //! different stripe of the indexes, so the answers do not overlap.
 //!
 //! Invariant: a mate is served a bounded number of chunks in a slot, all of them already held,
-//! and whoever has had least is served first, of the mates that have brought pieces and then of the rest.
+//! and within each [`Claim`] whoever has had least is served first.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -101,13 +101,23 @@ impl RepairClient {
     }
 }
 
+/// What a request for repair rests on, most urgent first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Claim {
+    /// A member asks for pages. It can stream any piece, but has no other way to the manifest in time to vote.
+    Vote,
+    /// The mate has brought pieces.
+    Earned,
+    Unearned,
+}
+
 /// The side of repair that answers.
 #[derive(Default)]
 pub(super) struct RepairServer {
-    /// How many chunks each mate has been promised.
-    served: FxHashMap<Validator, usize>,
-    /// Keyed by whether the mate had brought no piece, and by how many it had been promised before.
-    answers: BTreeMap<(bool, usize, Validator), Chunk>,
+    /// How many chunks each mate has been promised. A member's pages are counted apart, so that pieces cannot use them up.
+    served: FxHashMap<(Validator, bool), usize>,
+    /// Keyed by the mate's claim, and by how many it had been promised before.
+    answers: BTreeMap<(Claim, usize, Validator), Chunk>,
 }
 
 impl RepairServer {
@@ -122,7 +132,13 @@ impl RepairServer {
         (wanted, settled): (u16, Duration),
         have: &[u8],
     ) -> Result<(), Dropped> {
-        let served = self.served.entry(mate).or_default();
+        let has_pages = matches!(held.chunks().first(), Some((_, Chunk::Page(_))));
+        let claim = match has_delivered {
+            _ if has_pages && slot.info.in_committee(mate) => Claim::Vote,
+            true => Claim::Earned,
+            false => Claim::Unearned,
+        };
+        let served = self.served.entry((mate, claim == Claim::Vote)).or_default();
         let is_shared = |lane| {
             slot.custodians.all(Band::of_lane(&slot.context, lane)).binary_search(&mate).is_ok()
         };
@@ -142,16 +158,16 @@ impl RepairServer {
         });
         let count = usize::from(wanted).min(REPAIR_CHUNKS).min(budget);
         for chunk in useful.sample(&mut env.rng, count) {
-            self.answers.insert((!has_delivered, *served, mate), chunk.clone());
+            self.answers.insert((claim, *served, mate), chunk.clone());
             *served += 1;
         }
         debug_assert!(*served <= quota);
         Ok(())
     }
 
-    /// The next answer, if that is for a mate that has brought pieces.
+    /// The next answer, unless that is [unearned](Claim::Unearned).
     pub fn next_earned(&mut self) -> Option<Addressed> {
-        self.answers.keys().next().filter(|(is_unearned, ..)| !is_unearned)?;
+        self.answers.keys().next().filter(|(claim, ..)| *claim != Claim::Unearned)?;
         self.next_answer()
     }
 
