@@ -98,6 +98,12 @@ fn a_burst_of_junk_puts_a_stream_off_only_while_it_lasts() {
 }
 
 #[test]
+fn a_burst_that_just_fills_a_narrow_link_is_forgotten_too() {
+    let began = start_after_a_queue(50, false);
+    assert!(began < ms(1250), "{began:?}");
+}
+
+#[test]
 fn a_queue_of_its_neighbours_making_puts_a_stream_off_for_longer() {
     let began = start_after_a_queue(10, false);
     assert!(began > ms(2000), "{began:?}");

@@ -383,7 +383,8 @@ impl Member {
         self.pings.ping(1);
         self.is_congested = queue > DELAYS.start;
         // Only its neighbours' traffic foretells more. A flood's queue ends with the flood.
-        let is_flooded = self.planned_at == Time::ZERO && self.rate.mean() > FLOODED_RATE;
+        let is_flooded = self.planned_at == Time::ZERO
+            && self.rate.mean() > FLOODED_RATE.min(self.rate.third_of_link());
         let is_shared = sure_queue > DELAYS.start && !is_flooded;
         self.crowded_ticks += if is_shared { CROWDED_FOR_TIMES } else { 0 };
         self.crowded_ticks = self.crowded_ticks.saturating_sub(1);

@@ -64,6 +64,11 @@ impl Rate {
         self.arrivals.iter().take(PLATEAU_TICKS[1]).sum::<f32>() / PLATEAU_TICKS[1] as f32
     }
 
+    /// A third of the first guess. That shows a flood on a link which is too narrow for any fixed rate to.
+    pub fn third_of_link(&self) -> f32 {
+        self.guess / 3.0
+    }
+
     /// How long so many `bytes` take by the first guess.
     pub fn guessed_time(&self, bytes: f32) -> Duration {
         Duration::from_secs_f32(bytes / self.guess.max(RATE_MIN))
