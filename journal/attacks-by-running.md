@@ -101,3 +101,23 @@ The anchor is secret only where the last block's hash changes with every block, 
 - `pings = "massed"`, and a network that duplicates `Streamed`. Both were mended before a run at full scale was free.
 - Unasked yeses were read, and met only the turncoat above.
 - Colluders in one region, and a withholding builder against 10,000 validators.
+
+## A second check
+
+Another independent check attacked cdf84e4e, in the same way. Each run is one slot at full scale, cut at 4.1 s. A placement changes who the honest members are.
+
+| Added to `ruthless` | Seed | On time | p50; p99 |
+|---|---|---|---|
+| Nothing | 9701 | 146 of 146 | 2,966; 3,163 |
+| Colluders are the nodes nearest the builder | 9701 | 134 of 134 | 3,039; 3,184 |
+| They spread until 0.75 s, and vouch to 65% | 9701 | 146 | 3,027; 3,186 |
+| They vouch to 70% as soon as they see the header | 9701 | 146 | 2,966; 3,158 |
+| Nearest, spreading, vouching to 70%, one hello each, and draining from 1.2 s | 9701 | 134 of 134 | 3,036; **3,253** |
+| `favours` | 9701 | **143** of 146 | 2,923; a miss |
+| The same, with [the fix](bugs/verdict-40.md) | 9701 | 146 | 2,919; 3,102 |
+| With the fix: `favours`, nearest, and 30% of the other mates left out too | 9703 | 154 of 154 | 2,994; 3,190 |
+
+The fix for a burst held at 250 Mbit/s against bulk, small and costly junk: the last member took 1,690 to 1,705 ms, and 1,639 with none (scaled down to grid 64). A burst of 450 ms after the start cost
+555 ms in the median. At 50 Mbit/s [it did not hold](bugs/verdict-41.md). No burst was run at full scale.
+
+The vouchers' rings and the counts by stake and by seats were read, and showed no way to a wrong answer within their premises. No new attack on them was run.

@@ -29,7 +29,7 @@ These are suspicions from reading, or things seen once. None has a test that fai
 - A volume of a gateway's index that was sealed with a false record is not sealed again if that record is lost and the true one is then written. After the hour, the index would lack that slot's digests (by reading). The guide's way to undo a false decision removes `index/`.
 - A builder learns a long line's order only from a round of its offers ([storm-5](storm-5.md)). Where each slot has another builder, a backlog of over five blobs may still drain slowly (by reading). Gateways would have to offer each line in order.
 - A permanent UPnP mapping stays behind when the node's local address changes.
-- A burst of junk of which a member receives under 80 Mbit/s can still [put its stream off](../attacks-by-running.md#junk-at-the-committee) for four times its length, if it makes a queue and colluders make the slot look healthy. That takes a narrow link, or junk at a neighbour or a closed port behind the same one (by reading).
+- A burst of junk of which a member receives under 80 Mbit/s, and under a third of its link, can still [put its stream off](../attacks-by-running.md#junk-at-the-committee) for four times its length, if it makes a queue and colluders make the slot look healthy. That takes junk at a neighbour or a closed port behind the same link (by reading).
 - A boot node's report of how far the chain has got is taken on the strength of its discv5 session, which can name any ID. Somebody on the path could forge a report that is behind. A signature by the record's key would close that.
 - In the network of `columns_that_nobody_has_do_not_crowd_out_the_rest_of_their_band`, where half of the columns are left and one node has each, 8 of 200 reads in a row time out after 24 s, with silence trusted or not (a story).
   Each had got only a few cells of one column of the last band from its keeper. The test makes one read, which passes. The cause was not traced.
