@@ -525,3 +525,16 @@ An independent check found that none hides a bug.
 `a_crowded_member_whose_count_cannot_pass_begins_despite_the_queue` closes that gap, and fails on that fault.
 
 One behaviour changed with the third test. Where the honest alone make a count, a crowded member with a hopeless supply begins at 2.9 s, and no longer at 2.0, as the specification says. Neither version tests that case.
+
+## Four files that lost lines since 0cca2d5f, and later changes
+
+An independent check read these. None hides a bug.
+
+| Test | Judgement |
+|---|---|
+| `upset_link.rs` | As strict. Each assertion still names one reason, which is now `Unproven`. Its marked test of verdict-11 became `a_member_that_hears_no_honest_peer_is_not_fooled`, which passes by default and has a control that is fooled. |
+| `late_available.py` | **One assertion went with its behaviour:** that a late "available" never shows in the node's history ([the decision](records-and-votes.md)). It now also asserts no event, no vote, and the same record after a restart and a restore. Like the old one, it does not assert that the late record is an "available". |
+| `tests/known-bugs` | As strict. `Step.judge` fails a marked test that passes or lacks its text, and `tests/known-issues` has the three checks of the lists. In CI a lacking tool now fails too. |
+| `tests/neon` | As strict. Only the compiler's download changed. |
+| The two loops of 55d36c34 | As strict. Every assertion is kept, and polls that never end now fail the test. |
+| Those from cdf84e4e to 29916564 | None lost an assertion, a seed or a limit. `tests/known-issues` reads the list from its new file. |
