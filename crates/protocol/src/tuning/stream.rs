@@ -51,6 +51,8 @@ pub const BITMAP_LOW_SHARE: f32 = 0.12;
 /// The share of a lane from whose lowest strands a request draws. With fewer, all lanes would ask for a strand at
 /// once, and each with its whole proof.
 pub const SWEEP_SHARE: f32 = 0.25;
+/// The time between two searches of all the bitmaps for the strands that half of the lanes offer.
+pub const SURVEY_GAP: Duration = ms(40);
 /// How long a custodian that has nothing to offer is left idle before it is asked for its bitmap alone: while its
 /// lane is growing, and once that is complete.
 pub const POLL_GAPS: [Duration; 2] = [ms(60), ms(400)];

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur_protocol::Dropped;
-use larkspur_wire::{Hop, Message, Silence, Time, Want};
+use larkspur_wire::{Hop, Message, Silence, Streamed, Time, Want};
 
 use super::{NODES, full_blob, population, start, whole};
 use crate::support::{Fixtures, LINK, TestNet, Who, ms};
@@ -151,4 +151,36 @@ fn pieces_that_the_network_duplicates_displace_no_others() {
     }
     assert_eq!(stage.net.dropped(stage.member, Dropped::OverBudget), 0);
     assert!(stage.net.hosts[stage.member].disk.blobs.contains_key(&0));
+}
+
+#[test]
+fn strands_that_reach_few_lanes_are_asked_for_last() {
+    const COMMON: u16 = 32;
+    let (mut stage, mut began, mut asked) = (Stage::new(), None, Vec::new());
+    let (mut greeted, mut answers) = (BTreeSet::new(), VecDeque::new());
+    while asked.is_empty() {
+        assert!(stage.net.now < stage.start + ms(2000), "it has made no second request");
+        for (to, want) in stage.wants().into_iter().filter(|(_, want)| want.count > 0) {
+            let (now, lane) = (stage.net.now, want.lane);
+            if now > *began.get_or_insert(now) + ms(100) && greeted.contains(&(lane, to)) {
+                asked.extend(want.strands.iter().map(|entry| entry.strand));
+            } else if greeted.iter().all(|&(other, _)| other != lane) && !want.strands.is_empty() {
+                greeted.insert((lane, to));
+            }
+            // One custodian works in each lane, 60 ms away.
+            answers.extend(greeted.contains(&(lane, to)).then_some((now + ms(60), to, want)));
+        }
+        while let Some((_, to, want)) = answers.pop_front_if(|(due, ..)| *due <= stage.net.now) {
+            // Each lane has four of the lowest strands to itself.
+            let (lane, own) = (want.lane, 0xf << (4 * want.lane));
+            let strands = (u64::MAX << COMMON | own).to_le_bytes().to_vec().into();
+            stage.net.say(to, stage.member, Message::Has { slot: 0, lane, strands });
+            for entry in want.strands.iter().take(1) {
+                let piece = stage.shown.strands[usize::from(entry.strand)].piece(lane, Hop::ToMate);
+                let last = Streamed { is_last: true, ..whole(&piece, &want) };
+                stage.net.say(to, stage.member, Message::Streamed(last));
+            }
+        }
+    }
+    assert!(asked.iter().all(|&strand| strand >= COMMON), "{asked:?}");
 }

@@ -87,6 +87,16 @@ impl Lane {
         out < needed && out < claimed.count() + STAKE as usize
     }
 
+    /// The strands that it has, or that a trusted custodian has shown in its bitmap.
+    pub fn obtainable(&self) -> StrandSet {
+        let mut all = self.have.clone();
+        let trusted = self.sources.iter().filter(|source| source.is_trusted());
+        for has in trusted.filter_map(|source| source.has.as_deref()) {
+            all.0.iter_mut().zip(&has.0).for_each(|(word, more)| *word |= more);
+        }
+        all
+    }
+
     /// Keeps a piece if it is new, and says whether it was. So many are `needed`.
     pub fn keep(&mut self, strand: u16, piece: Bytes, needed: usize) -> bool {
         let is_new = !self.have.contains(strand);

@@ -49,7 +49,7 @@ use crate::tuning::spread::THIN_VIEW;
 use crate::tuning::stream::{
     BUDGET_SAVED, CROWDED_FOR_TIMES, DEAF_AFTER, DELAYS, FLOODED_RATE, LANES_WORTH_KEPT,
     PIECE_LINK_BYTES, PIECES_IN_WRITE, REFUND_SHARE, ROUND_TRIP_MAX, SOURCES_PER_SIZE,
-    STRANDS_IN_JOB, TICK, WRITES_FROM_SHARE,
+    STRANDS_IN_JOB, SURVEY_GAP, TICK, WRITES_FROM_SHARE,
 };
 
 /// One member's stream of one slot's blob.
@@ -72,6 +72,8 @@ pub(super) struct Member {
     budget: f32,
     planned_at: Time,
     was_limited: bool,
+    /// When it last looked for the common strands.
+    surveyed_at: Time,
     /// When it began to ping in every tick.
     pinged_from: Option<Time>,
     is_congested: bool,
@@ -102,6 +104,7 @@ impl Member {
             budget: 0.0,
             planned_at: Time::ZERO,
             was_limited: false,
+            surveyed_at: Time::ZERO,
             pinged_from: None,
             is_congested: false,
             crowded_ticks: 0,
@@ -420,6 +423,11 @@ impl Member {
         self.lanes.iter_mut().for_each(|lane| lane.review(now, self.deaf_at, &mut self.strands));
         env.work
             .add(Op::DrawLot, self.lanes.iter().map(|lane| lane.sources.len()).sum::<usize>() / 20);
+        if now >= self.surveyed_at + SURVEY_GAP {
+            self.surveyed_at = now;
+            self.strands.survey(self.lanes.iter().map(Lane::obtainable));
+            env.work.add(Op::DrawLot, 16 * self.lanes.len());
+        }
         let is_whole = self.compute(env, terms);
         // While the uplink is behind with the last tick's requests, more would only go stale.
         let Some((layout, trees)) =

@@ -7,6 +7,9 @@
 //! A spare lane's piece is of use only if its strand gets pieces in half of the lanes. So all lanes *sweep* the
 //! strands together, each drawing from the lowest that it lacks, and a spare lane takes those that are nearest to
 //! that. In its last stretch any other lane takes those first that are furthest, since nothing can make up for them.
+//!
+//! Colluding distributors can give each strand to too few lanes for that, so the [common](Strands::common) strands go
+//! first. False bitmaps can make any strand seem common. That changes only the order, and never shortens a list.
 
 use std::array;
 use std::cmp::Reverse;
@@ -91,14 +94,18 @@ pub(super) fn pick(
     let unclaimed = needed.saturating_sub(StrandSet(array::from_fn(word)).count());
     let sweep = (SWEEP_SHARE * needed as f32) as usize;
     let mut list = Vec::new();
-    for risk in Risk::ALL.into_iter().filter(|&other| other <= risk) {
+    let others = Risk::ALL.into_iter().filter(|&other| other <= risk).map(|risk| (risk, None));
+    // The common strands are swept by the lane as a whole, since a custodian may have only a few of them.
+    for (risk, common) in [(Risk::None, Some(&strands.common))].into_iter().chain(others) {
         let room = count - list.len();
         if room == 0 {
             break;
         }
-        let word = |at: usize| wanted.0[at] & !risk.exceeded(at, lane, strands);
+        let pool = common.unwrap_or(&wanted);
+        let word = |at: usize| pool.0[at] & !lane.have.0[at] & !risk.exceeded(at, lane, strands);
         let span = if part == Part::Spare { needed } else { unclaimed.min(sweep).max(room) };
         let mut lowest: Vec<_> = StrandSet(array::from_fn(word)).iter().take(span).collect();
+        lowest.retain(|&strand| wanted.contains(strand));
         lowest.shuffle(&mut env.rng);
         if part == Part::Spare && risk < Risk::Covered {
             lowest.sort_by_key(|&strand| Reverse(strands.expected(strand)));

@@ -26,6 +26,16 @@ impl StrandSet {
         set
     }
 
+    /// The strands whose entries in `counts` are at least `least`.
+    fn at_least(counts: &[u8], least: u8) -> Self {
+        let mut set = Self::default();
+        for (word, counts) in set.0.iter_mut().zip(counts.chunks(64)) {
+            *word =
+                counts.iter().rev().fold(0, |word, &count| word << 1 | u64::from(count >= least));
+        }
+        set
+    }
+
     pub fn count(&self) -> usize {
         self.0.iter().map(|word| word.count_ones() as usize).sum()
     }
@@ -58,6 +68,8 @@ impl StrandSet {
 pub(super) struct Strands {
     /// Those that have reached its own band. Most other bands have them too, unless they are decoys.
     pub own: StrandSet,
+    /// Those that trusted custodians offer in half of the lanes. Only these can make up for a weak lane.
+    pub common: StrandSet,
     /// For each strand, in how many lanes the member has its piece.
     pub lanes: Vec<u8>,
     /// The same, with the pieces that trusted custodians are about to send.
@@ -70,20 +82,24 @@ pub(super) struct Strands {
 impl Strands {
     /// No strands yet, of a blob that `half` lanes make.
     pub fn new(half: usize) -> Self {
-        let (own, covered) = Default::default();
+        let (own, common, covered) = Default::default();
         let (lanes, expected) = (vec![0; 64 * WORDS], vec![0; 64 * WORDS]);
-        Self { own, lanes, expected, covered, half: half as u8 }
+        Self { own, common, lanes, expected, covered, half: half as u8 }
+    }
+
+    /// Finds the [common](Self::common) strands anew, from the strands that are to be had in each lane.
+    pub fn survey(&mut self, offers: impl Iterator<Item = StrandSet>) {
+        let mut reach = vec![0_u8; 64 * WORDS];
+        for offer in offers {
+            offer.iter().for_each(|strand| reach[usize::from(strand)] += 1);
+        }
+        self.common = StrandSet::at_least(&reach, self.half);
     }
 
     /// Forgets which pieces are about to come, so that they can be counted anew.
     pub fn expect_none(&mut self) {
         self.expected.copy_from_slice(&self.lanes);
-        for (word, lanes) in self.covered.0.iter_mut().zip(self.lanes.chunks(64)) {
-            *word = lanes
-                .iter()
-                .rev()
-                .fold(0, |word, &lanes| word << 1 | u64::from(lanes >= self.half));
-        }
+        self.covered = StrandSet::at_least(&self.lanes, self.half);
     }
 
     /// In how many lanes it has or expects a piece of `strand`.
