@@ -61,8 +61,6 @@ pub const POLL_GAPS: [Duration; 2] = [ms(60), ms(400)];
 pub const TTL: Duration = ms(200);
 /// The same for a trusted custodian while its lane is far from its end. That saves requests and notices.
 pub const TTL_EARLY: Duration = ms(400);
-/// The least time between the requests of a lane that keeps up with the seeding: about seven pieces' worth.
-pub const DRY_GAP: Duration = ms(19);
 /// The round trip that is assumed of a custodian until it has answered.
 pub const ROUND_TRIP_GUESS: Duration = ms(250);
 /// The longest round trip that is believed. Colluders would otherwise lengthen their leases at will.

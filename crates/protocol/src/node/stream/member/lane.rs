@@ -9,7 +9,6 @@ use rustc_hash::FxHashMap;
 
 use super::source::{End, Source, Standing};
 use super::strands::{StrandSet, Strands};
-use crate::tuning::stream::STAKE;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum Stage {
@@ -46,10 +45,6 @@ pub(super) struct Lane {
     pub shortfall: f32,
     /// How many probes it has made.
     pub probed: usize,
-    /// The most strands that a custodian who delivers has said that it has.
-    pub offered: usize,
-    /// When it last made a request.
-    pub asked_at: Time,
 }
 
 impl Lane {
@@ -75,16 +70,6 @@ impl Lane {
     /// The pieces that it has or expects.
     pub fn level(&self) -> f32 {
         self.count() as f32 + self.expected
-    }
-
-    /// Whether it is *dry*: the lane is still growing, and nearly all that is out has been asked for. So many
-    /// strands have reached the member's `own` band.
-    pub fn is_dry(&self, own: usize, needed: usize) -> bool {
-        let out = own.max(self.offered);
-        let claimed = StrandSet(std::array::from_fn(|at| {
-            self.have.0[at] | self.leased.0[at] | self.doubtful.0[at]
-        }));
-        out < needed && out < claimed.count() + STAKE as usize
     }
 
     /// The strands that it has, or that a trusted custodian has shown in its bitmap.

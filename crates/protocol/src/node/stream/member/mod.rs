@@ -347,11 +347,7 @@ impl Member {
         let bytes = self.layout().map_or(0, |layout| layout.strand_count() / 8);
         let (has, layout) =
             (StrandSet::from_bitmap(&strands[..bytes.min(strands.len())]), self.layout());
-        let Lane { sources, offered, .. } = &mut self.lanes[at];
-        let source = &mut sources[place];
-        if source.is_live() {
-            *offered = has.count().max(*offered);
-        }
+        let source = &mut self.lanes[at].sources[place];
         source.is_complete = layout.is_some_and(|layout| has.count() >= layout.needed());
         source.has = Some(Box::new(has));
         Ok(())

@@ -22,7 +22,7 @@ use crate::node::context::Addressed;
 use crate::node::stream::Terms;
 use crate::node::stream::terms::{lanes_needed, pieces_owed};
 use crate::tuning::stream::{
-    BITMAP_LOW_SHARE, DRY_GAP, LAST_PIECES, REQUEST_PRICE, STAKE, STRENGTHS, TTL, TTL_EARLY,
+    BITMAP_LOW_SHARE, LAST_PIECES, REQUEST_PRICE, STAKE, STRENGTHS, TTL, TTL_EARLY,
 };
 
 /// What a round of requests is for. They are made in this order.
@@ -65,7 +65,6 @@ impl Planner<'_> {
             places.iter().copied().filter(|&at| self.lanes[at].stage == Stage::Gathering).collect()
         };
         let (all, chosen, spare) = (open(&ranked), open(&ranked[..half]), open(&ranked[half..]));
-        let own = self.strands.own.count();
         let passes = [
             (Pass::Need, chosen),
             (Pass::Spare, spare),
@@ -79,12 +78,6 @@ impl Planner<'_> {
                     return true;
                 }
                 let (place, lane) = (places[next], &self.lanes[places[next]]);
-                // Asking more often would bring the same few pieces in more datagrams.
-                let is_resting = env.now() < lane.asked_at + DRY_GAP;
-                if is_resting && lane.is_dry(own, self.needed) {
-                    places.remove(next);
-                    continue;
-                }
                 let lacking = (self.needed - lane.count()) as f32;
                 let extra =
                     if pass == Pass::Haste { 4.0 + lacking.min(LAST_PIECES as f32) } else { 0.0 };
