@@ -121,3 +121,5 @@ The fix for a burst held at 250 Mbit/s against bulk, small and costly junk: the 
 555 ms in the median. At 50 Mbit/s [it did not hold](bugs/verdict-41.md). No burst was run at full scale.
 
 The vouchers' rings and the counts by stake and by seats were read, and showed no way to a wrong answer within their premises. No new attack on them was run.
+
+A prototype of asking first for common strands met colluders who stay trusted by `tease` and show full bitmaps. The median went from 1,622 to 1,627 ms, and the last member from 1,763 to 1,801 (scaled down to grid 128, one seed).

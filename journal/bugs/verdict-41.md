@@ -4,7 +4,7 @@
 
 **Cause.** A member told a flood from a crowded host by arrivals of over 80 Mbit/s, which such a link cannot bring.
 
-**Fix.** Arrivals of a third of its link are a flood too. Half of the link was tried first, and failed the test: the pongs show the queue for a little longer than the arrivals show the flood.
+**Fix.** Arrivals of a third of its link are a flood too. The last member then took 2,099 ms. Half of the link was tried first, and failed the test: the pongs show the queue for a little longer than the arrivals show the flood.
 
 **Test.** `a_burst_that_just_fills_a_narrow_link_is_forgotten_too`.
 
