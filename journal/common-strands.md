@@ -28,12 +28,14 @@ A member now looks through its trusted custodians' bitmaps every 40 ms. It asks 
 | Change | Case | Before | After | Kept |
 |---|---|---|---|---|
 | **Common strands first** | seed 9502, which was not used for tuning | p99 3,140 | 2,912; **3,040** | yes |
+| The same | seed 9503 | 2,978; 3,215 | 2,946; **3,106** | |
+| The same | 150 down, seed 4708 | 124 of 127 on time | 125 | |
 | That, and a new bitmap every 500 ms from a custodian that shows few of them | seed 9503 | 2,978; 3,215, with 35,150 pieces | 2,950; 3,100, with 34,570 | not the bitmaps, since the first row gains about as much |
 | The same | 150 down, seed 4708 | 124 of 127 on time | 126 | |
 | Further, any common strand before any other, even beyond the sweep | seed 9503 | 2,950; 3,100 | 2,947; 3,104 | no |
 | Further, windows that grow by two more pieces | 150 down | 126 | 125 | no |
 | No limit to an idle account's burst from 3 s on | 150 down | 124, and the last has the blob at 3,956 | 123, and at 3,723 | no |
-| That, with the first row | 150 down | 124 | 127, the last at 3,553 | no |
+| That, with the first row | 150 down | 125 | 127, the last at 3,553 | no |
 | With the first row, a member's first sample is urgent only at its first 28 custodians | seed 9502 | 2,912; 3,040 | 2,855; 3,008 | no |
 
 - **The unlimited burst** passed with 14 ms to spare, on the seed that it was tried on. Colluders who ask for nothing until 3 s would go before every honest member from then on (derived).
