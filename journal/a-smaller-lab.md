@@ -65,7 +65,7 @@ Twenty scenarios at grid 32 kept their trace hashes, summaries and `nodes.csv` t
 the third row.** But the links, faults, population, adversary, records and checks were shared already. What is left of each is what
 differs: virtual time in one, and processes, signals and sockets in the other. `check`, `breakdown` and `report` likewise work each figure out once.
 
-Reading both against [their description](../docs/lab.md) found three gaps, which are mended. A devnet left its readers' datagrams out of
+Reading both against [their description](../scenarios/README.md) found three gaps, which are mended. A devnet left its readers' datagrams out of
 `packets_by_slot`. Storms and a boycott's boast ignored `target = "committee"`. Squatters ignored both `target` and `slots`. One scenario with
 every required behaviour, builder, flood and fault then passed the same checks in both (60 nodes, seven slots, *simulated* and *real*).
 

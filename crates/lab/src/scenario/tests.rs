@@ -13,7 +13,7 @@ fn every_public_scenario_loads_scales_and_survives_a_round_trip() {
 
 #[test]
 fn the_defaults_are_those_that_the_documents_show() {
-    let (_, text) = include_str!("../../../../docs/lab.md").split_once("```toml").unwrap();
+    let (_, text) = include_str!("../../../../scenarios/README.md").split_once("```toml").unwrap();
     let (shown, _) = text.split_once("```").unwrap();
     assert_eq!(Scenario::parse(shown).unwrap(), Scenario::default());
 }
