@@ -43,7 +43,7 @@ another gateway rightly confirmed a put. Nodes have no message for "I do not hav
 from a stranger would be worth little. But they do answer a reader's first request with a cookie, which
 shows that they are alive. So a slot is empty if this node saw no header, and three quarters of the
 peers asked are alive and have none. A blob can become available among 35% of the nodes, so a half would
-not do. The finding is tested again each time that its age doubles. docs/rollups.md says what is left.
+not do. The finding is tested again each time that its age doubles. docs/gateway.md says what is left.
 
 The first version decided which slots had started by the gateway's own clock. One that had stepped back
 would have skipped the newest slots and said 404. It now takes the later of that clock and the time

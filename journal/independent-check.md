@@ -32,15 +32,15 @@ beside a hog and a sender of whole blobs, 2 to 3% of modest puts are refused.
 | 5d | Each validator has its row and columns before the next slot (60 s after a fault) | promises.md | its folder |
 | 5e | Files are deleted after the hour (taken as within 60 s) | architecture.md | its folder |
 | 5f | *Each* custodian serves its whole row and columns for the hour, one that has left the set too | README 5, spec/reading.md | the checker's own UDP reader, up to the header that the chain accepted |
-| G1 | A confirmed put is in an accepted blob, where its commitment says | rollups.md | the blobs' tables |
-| G2 | Any gateway gives it for an hour, and any on its archive for good | rollups.md | a last get of everything from everywhere |
-| G3 | A get gives the right bytes, and none for what was never put | rollups.md | gets |
-| G4, G10 | 404 is never said of a confirmed payload, and is said of what was never put | rollups.md | gets, from the instant of confirmation |
-| G5 | Commitments, statuses and API keys are as documented | rollups.md | every call, and wrong ones |
-| G6 | A put takes 16 s when all is well, and is offered for at most 64 s | rollups.md | puts |
-| G7 | A busy key gets no modest one refused, and the largest payload is not starved | rollups.md | three modest senders, a hog, and a sender of whole blobs |
-| G7b | Nor does a modest put lapse while the hog gets more than an equal share | rollups.md | the same |
-| G8 | A gateway that owes a payload gives it, but for 15 s after a fault | rollups.md | gets |
+| G1 | A confirmed put is in an accepted blob, where its commitment says | gateway.md | the blobs' tables |
+| G2 | Any gateway gives it for an hour, and any on its archive for good | gateway.md | a last get of everything from everywhere |
+| G3 | A get gives the right bytes, and none for what was never put | gateway.md | gets |
+| G4, G10 | 404 is never said of a confirmed payload, and is said of what was never put | gateway.md | gets, from the instant of confirmation |
+| G5 | Commitments, statuses and API keys are as documented | gateway.md | every call, and wrong ones |
+| G6 | A put takes 16 s when all is well, and is offered for at most 64 s | gateway.md | puts |
+| G7 | A busy key gets no modest one refused, and the largest payload is not starved | gateway.md | three modest senders, a hog, and a sender of whole blobs |
+| G7b | Nor does a modest put lapse while the hog gets more than an equal share | gateway.md | the same |
+| G8 | A gateway that owes a payload gives it, but for 15 s after a fault | gateway.md | gets |
 | G9 | A confirmed put has a proof, which fails with one bit changed | spec/rollups.md | `verify`, and the example in Python |
 | C | The chain interface takes and refuses what it says | chain-interface.md | every call, and wrong ones |
 | H | `/health` is 206 before the join, and 200 with no lost slots in peace | operating.md | a probe every second or two |
@@ -82,7 +82,7 @@ replaced, a committee of 100, blobs of 128 KiB, two builders and four gateways. 
 | 5d | 5 of 27,576 | Nodes that were cut off between their columns and their row got the row 83 to 119 s after the heal, and were "ready" meanwhile. The waits between attempts were 2, 14 and 98 s. | Fixed in 30f09b9 |
 | 5e | 1,272 of 3,480 | The store spares the newest 302 slots *on disk*, so each slot with no blob keeps an old one longer: up to 34 slots here. | Harmless. operating.md now says so, and the line stays. |
 | G7, G7b | 65 of 3,273 modest puts were refused at once, and 2 lapsed. | Probably because a whole blob puts its gateway in debt, and its modest keys wait with it, as in [simulation](overload.md). | **Open** |
-| G8 | 1 of 55,195 | A 503, from a gateway that heard the chain's decision 0.3 s after the get. | As rollups.md allows. The line stays. |
+| G8 | 1 of 55,195 | A 503, from a gateway that heard the chain's decision 0.3 s after the get. | As gateway.md allows. The line stays. |
 
 ### After the last fix
 
@@ -124,7 +124,7 @@ node. The repair is the scenario's own attack: 0.8 to 1.6 MB with `drains`, and 
 Somebody who wrote none of the code ran `run-local` once at 7005b43, on 16 cores that other tests shared (a load of up to 164). The checker
 needed no mending. It had 40 slots, 190 faults, 10,639 verdicts, 3,934 votes, 554 confirmed puts and 7,186 gets, and `forge` caught all 48 forgeries.
 
-**Only G7 was violated:** 7 of 355 modest puts were refused at once beside the hog. That is the open miss above, and the 2% that rollups.md admits. Line L was not
+**Only G7 was violated:** 7 of 355 modest puts were refused at once beside the hog. That is the open miss above, and the 2% that gateway.md admits. Line L was not
 observable, and all others held. In the 30 slots to which promise 4 applies, the last "available" vote was heard by 1.00 s.
 
 The judge has no line for grounds, abstaining, confirmation or the ledger. So a copy of the checker also recorded `confirmation` events and the
@@ -176,4 +176,4 @@ Since 1a1cf76 a devnet's malicious nodes skip the real sync. **No test became le
   says "yes" one sync sooner. A node with a disk of its own would have the first anyway. Neither was measured by itself.
 
 Only [a-cheap-node.md](a-cheap-node.md) had said so, while performance.md set a version with this change beside one without it.
-That page, lab.md and the journals of the devnet and of the real machines now say it. No simulated figure is touched.
+That page, scenarios/README.md and the journals of the devnet and of the real machines now say it. No simulated figure is touched.

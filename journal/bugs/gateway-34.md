@@ -16,6 +16,6 @@ again. They excuse an archive only once a false record has been written to it, a
 published once more.
 
 **Cost.** The asking pauses for a slot at each refusal. After a refused decision with a false `previous`, the true one is asked for up to
-three slots later. The false record's own slot still needs the operator, as docs/rollups.md says.
+three slots later. The false record's own slot still needs the operator, as docs/troubleshooting.md says.
 
 **Found by.** The seeded histories. An independent check found that their excuses were too wide.

@@ -1,4 +1,4 @@
-"""A key that is the password of a URL, as rollups.md allows, is in no message and no log."""
+"""A key that is the password of a URL, as docs/gateway.md allows, is in no message and no log."""
 
 import by_hand
 from fleet import Member

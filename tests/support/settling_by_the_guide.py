@@ -1,4 +1,4 @@
-"""The commands of docs/settlement.md on a devnet, and then two relays across a change of signers.
+"""The commands of contracts/README.md on a devnet, and then two relays across a change of signers.
 
 The commands are run as printed, but for their ports. The devnet has short slots.
 """
@@ -13,7 +13,7 @@ from pathlib import Path
 from harness import LARKSPUR, check, folder, free_port, keccak256, run, start, wait_for
 from settling import DEADLINE_MS, SLOT_MS, Operator
 
-GUIDE = Path("docs/settlement.md").read_text()
+GUIDE = Path("contracts/README.md").read_text()
 # Each row of the guide's table of gas, and what the commands print of it.
 GAS = {
     "Deployment": r"deployed for (\d+) gas",

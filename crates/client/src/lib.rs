@@ -21,6 +21,10 @@
 //!
 //! No gateway is trusted with a payload or a proof. A [`Listing`] is its gateway's word, until
 //! [`Gateways::verify_listing`] has checked it.
+//!
+//! The gateway that last answered is asked first. The next is asked at once after an error or a wrong
+//! answer, and otherwise after 3 s, or 70 s for a put. A put that fails over can be published twice. A
+//! call fails when every gateway has, and counts as "not found" only if all of them said 404.
 
 mod error;
 mod failover;

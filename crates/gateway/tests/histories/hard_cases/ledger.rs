@@ -100,7 +100,7 @@ async fn a_gateway_that_cannot_read_its_notes_shows_it_until_it_can() {
     assert!(!running.gateway.keeper.status().has_unread_notes);
 }
 
-/// It removes what docs/rollups.md names after "If a false decision did get in".
+/// It removes what docs/troubleshooting.md names after "If a false decision got in".
 #[tokio::test(start_paused = true)]
 async fn a_false_decision_can_be_undone_as_the_guide_says() {
     for is_control in [true, false] {
@@ -112,8 +112,8 @@ async fn a_false_decision_can_be_undone_as_the_guide_says() {
         let lie = world.chain.truth().decisions[slot as usize].0.clone();
         let truth = Arc::new(Decision { accepted: None, ..Decision::clone(&lie) });
         drop(running);
-        let guide = include_str!("../../../../../docs/rollups.md");
-        let (_, steps) = guide.split_once("If a false decision did get in").expect("set-up");
+        let guide = include_str!("../../../../../docs/troubleshooting.md");
+        let (_, steps) = guide.split_once("If a false decision got in").expect("set-up");
         let (steps, _) = steps.split_once("start them again").expect("set-up");
         for name in steps.split('`').skip(1).step_by(2) {
             let name = path(&name.replace("SLOT", &slot.to_string()));

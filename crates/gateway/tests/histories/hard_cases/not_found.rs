@@ -160,7 +160,7 @@ async fn a_client_that_was_punctual_for_a_moment_prevents_a_wrong_404_where_all_
     assert_eq!(running.get(batch().digest).await, Ok(batch().bytes));
 }
 
-/// This is the assumption that `docs/rollups.md` states, and shows that the other tests can fail.
+/// This is the assumption that `docs/gateway.md` states, and shows that the other tests can fail.
 #[tokio::test(start_paused = true)]
 async fn only_a_gateway_that_is_behind_together_with_every_other_host_denies_a_confirmed_put() {
     let reporters = Some(&[BEHIND][..]);

@@ -208,7 +208,12 @@ pub struct Gateway {
     pub open: bool,
     /// The holders of API keys. If there are any, nobody else is served.
     pub clients: Vec<Client>,
-    /// With this, it serves an Arbitrum Nitro chain too.
+    /// With this table, the gateway also serves Arbitrum Nitro's `daprovider` API at `/nitro`.
+    ///
+    /// A Nitro chain can then post a certificate of at most 501 bytes to Ethereum in place of each
+    /// batch. It is off because it needs a deployed contract, a trusted Ethereum node and an archive
+    /// of every payload, and has not been run against Nitro itself. Turn it on for each gateway that
+    /// a Nitro node uses. See `journal/nitro.md`.
     pub nitro: Option<Nitro>,
 }
 

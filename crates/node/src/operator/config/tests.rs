@@ -12,6 +12,16 @@ fn the_documented_file_is_valid_names_every_key_and_survives_being_written() {
 }
 
 #[test]
+fn the_documented_gateway_file_is_valid_and_shows_the_defaults() {
+    let shown = Config::parse(include_str!("../../../../../deploy/gateway.toml")).unwrap();
+    let mut expected = Config::parse(EXAMPLE).unwrap();
+    expected.validator = None;
+    expected.network.clone_from(&shown.network);
+    expected.gateway.nodes.clone_from(&shown.gateway.nodes);
+    assert_eq!(shown.to_toml().unwrap(), expected.to_toml().unwrap());
+}
+
+#[test]
 fn every_mistake_is_refused_with_its_key() {
     let mistakes = [
         ("up_mbit = 25", "up_mbits = 25", "link.up_mbits"),
