@@ -310,7 +310,7 @@ No scenario has changed, and no test that passed has been marked. Four names of 
 |---|---|---|
 | `killed_in_a_late_sync` | It makes the sync hang 0.5 s before the start. If it is held up for about that long, "available" is recorded in time, and it fails. It also passes if no such sync began. | Play another slot if a verdict was told before the kill, and demand by `syncs_of` that a sync of the log began. |
 | `restart_over_a_deadline` | It kills at 2.5 s a member that gives up at 3.55 s, and sooner on a slow disk. A kill that is a second late fails it. | Kill at 0.5 s. The break is still short. |
-| `nor_does_any_history_without_the_further_faults` | It is in virtual time, but it fills every core in the real-time stage, beside the other 10,000 histories and the real nodes. | Run the histories in the second stage. |
+| `no_history_without_the_further_faults_breaks_a_promise` | It is in virtual time, but it fills every core in the real-time stage, beside the other 10,000 histories and the real nodes. | Run the histories in the second stage. |
 | `reads_that_share_a_slow_link_...`, `a_read_gets_the_share_of_the_link_...` | They use real sockets in that same process. They have about three and six times the time that they need. | The same. |
 | `clocks_put_right` | It plays again if it fails, so a fault that shows in half of the slots passes three times in four. | Play again only if a process was seen to be held up. |
 

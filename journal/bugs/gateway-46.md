@@ -9,8 +9,8 @@ lies in eight blocks, which are read by name, and those that have a recent recor
 
 A first fix read the records of the next 16 slots when the listing was slow. That missed longer runs, and a skip that another gateway had recorded.
 
-**Test.** `a_skipped_slot_that_the_client_announces_gets_no_record_though_the_store_lists_slowly`, `nor_does_a_slot_in_a_long_run_of_skipped_numbers` and
-`nor_does_one_that_another_gateway_has_just_recorded_as_skipped`.
+**Test.** `a_skipped_slot_that_the_client_announces_gets_no_record_though_the_store_lists_slowly`, `a_slot_in_a_long_run_of_skipped_numbers_gets_no_record` and
+`a_slot_that_another_gateway_has_just_recorded_as_skipped_gets_no_record`.
 
 **Cost.** As a rule two reads for each new decision, in place of four listings. A record that skips numbers takes up to 240 small writes more, in place of one (derived). An archive of an earlier
 version has a record's blocks only once the checks have come round to it, which in the last hour takes 5 to 20 minutes.

@@ -9,7 +9,7 @@ Once it had started, it had only one connection's share of the uplink.
 It then waits for another client's upload to end, if it is deeper than that by the room beside it, which is a quarter to a half of a blob. Busy clients share that room.
 It waits for none that came later than those 500 ms, or over 8 s ago. To reorder the lane would not do: the busy client's first half of a blob is under way before the quiet put comes.
 
-**Test.** `a_quiet_clients_upload_is_in_time_beside_a_busy_ones`, `so_it_is_whatever_their_sizes_and_order_and_the_uplink_is_not_left_idle`, and
+**Test.** `a_quiet_clients_upload_is_in_time_beside_a_busy_ones`, `a_quiet_clients_upload_is_in_time_and_the_uplink_busy_whatever_the_sizes_and_order`, and
 `an_upload_that_stalls_holds_a_busy_client_back_for_one_notice_at_most` (simulated). Beside busy puts of 7% or 3% of a blob, 3 of 8 quiet puts got 503 before, and the others took 36 to 42 s.
 Now all 20 are confirmed, in 12 to 38 s. The burst of gateway-53 ends after 36 to 48 s, as before (real, scaled down).
 

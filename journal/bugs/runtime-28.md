@@ -15,7 +15,7 @@ deadline. But a disk that has only that note is then one of two things: the orig
 before an "available" that has been voted. After a reboot nothing tells them apart ([runtime-27](runtime-27.md)), so either answer breaks promise 3. So a
 verdict needs a sync that begins after it is reached, and a disk that can take any time can make that late. This part is an argument, and was not built.
 
-**Test.** `a_member_whose_disk_slows_down_as_the_slot_starts_is_on_time` for what is fixed. `so_is_one_whose_disk_slows_down_just_before_it_gives_up` is marked as expected to fail.
+**Test.** `a_member_whose_disk_slows_down_as_the_slot_starts_is_on_time` for what is fixed. `a_member_whose_disk_slows_down_just_before_it_gives_up_is_on_time` is marked as expected to fail.
 
 **Cost.** One more sync for a member, in a slot whose header is late or missing.
 

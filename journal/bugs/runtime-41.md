@@ -10,7 +10,7 @@ To hold it while under a quarter of the view have answered would let them, in a 
 
 It does not help a node with fewer silent peers than that, since colluders could play those. With a full view such a node is ready anyway.
 
-**Test.** `so_does_one_that_a_neighbour_has_answered_in_the_cut`, and `colluders_and_crashed_peers_together_do_not_make_a_node_greet_more_often`.
+**Test.** `a_node_that_a_neighbour_answered_in_a_cut_greets_its_peers_in_the_first_slot_after_it`, and `colluders_and_crashed_peers_together_do_not_make_a_node_greet_more_often`.
 In the tester's case the two nodes are ready 21 s after the cut, in two runs, against 43 to 51 s before (real).
 
 **Cost.** A node that so many do not reach sends each of them one hello in every slot.

@@ -11,7 +11,7 @@ Another thread for renewals lost: it would still race with the kill, and would l
 
 A *new* tenure has no word of the proof. It sits the slot out by rule 2 or 3 of [restarts](../../spec/verdict.md#restarts), so not if its join lags and comes over 6 s before the start as well ([runtime-47](runtime-47.md)).
 
-**Test.** `two_headers_in_a_slow_sync`, `nor_does_one_that_was_not_renewing_its_tenure_when_it_saw_them`, `a_bar_needs_no_disk_renews_nothing_and_outlasts_a_renewal_that_was_waiting`,
+**Test.** `two_headers_in_a_slow_sync`, `a_member_that_saw_two_headers_while_not_renewing_its_tenure_does_not_say_available`, `a_bar_needs_no_disk_renews_nothing_and_outlasts_a_renewal_that_was_waiting`,
 `a_run_whose_disk_has_failed_from_its_start_still_bars_a_slot` and `a_bar_that_cannot_be_noted_ends_the_tenure`.
 
 **Cost.** One write to a tmpfs on the packet path, in a slot whose builder has cheated. The simulator still queues the request at its disk.

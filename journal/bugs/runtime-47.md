@@ -9,6 +9,6 @@ If the join listed the slot, it cast no vote (simulated). The blob was there, an
 
 **Open** on an empty folder. That run gets the same inputs as a newcomer, who owes a verdict, so [no design can close it](../two-runs-of-a-key.md#what-no-design-can-close). It is part of the assumption of promise 3.
 
-**Test.** `a_new_tenure_does_not_vote_in_a_slot_of_which_its_folder_has_two_headers` and `a_log_says_of_which_slot_its_folder_has_two_headers`. `nor_does_one_that_begins_a_new_tenure_with_a_lagging_client` is marked.
+**Test.** `a_new_tenure_does_not_vote_in_a_slot_of_which_its_folder_has_two_headers` and `a_log_says_of_which_slot_its_folder_has_two_headers`. `a_new_tenure_with_a_lagging_client_does_not_vote_after_two_headers` is marked.
 
 **Found by.** Reading the fix of runtime-42.

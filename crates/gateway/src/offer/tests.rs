@@ -123,7 +123,7 @@ async fn a_quiet_clients_upload_is_in_time_beside_a_busy_ones() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn so_it_is_whatever_their_sizes_and_order_and_the_uplink_is_not_left_idle() {
+async fn a_quiet_clients_upload_is_in_time_and_the_uplink_busy_whatever_the_sizes_and_order() {
     for (quiet, hogs, link_mbit) in [(10, 3, 25.0), (30, 1, 25.0), (40, 1, 25.0), (99, 1, 50.0)] {
         for (percent, place) in
             [1, 3, 5, 7, 12].into_iter().flat_map(|it| [(it, 0), (it, 3), (it, 999)])

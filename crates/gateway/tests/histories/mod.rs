@@ -130,7 +130,7 @@ fn seeds() -> Range<u64> {
 
 /// The further faults bring excuses, so each seed that has them is run without them too.
 #[test]
-fn nor_does_any_history_without_the_further_faults() {
+fn no_history_without_the_further_faults_breaks_a_promise() {
     let seeds = seeds().filter(|seed| history::has_further_faults(*seed));
     let Outcome { broken, .. } = run_each(seeds, |seed| History::new(seed, None).plain());
     assert!(broken.is_empty(), "{broken:#?}");
@@ -145,7 +145,7 @@ fn no_history_denies_garbles_or_loses_a_confirmed_payload() {
 }
 
 #[test]
-fn nor_does_one_in_which_clients_say_how_far_the_chain_has_got() {
+fn no_history_in_which_clients_say_how_far_the_chain_has_got_breaks_a_promise() {
     let Outcome { counts, broken, .. } =
         run_each(seeds().step_by(7), |seed| History::new(seed, None).with_finality());
     assert!(broken.is_empty() && counts["right 404s"] > 0, "{broken:#?}");

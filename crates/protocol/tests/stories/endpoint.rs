@@ -362,7 +362,7 @@ fn a_peers_datagram_that_a_third_party_passes_on_does_not_cancel_the_echo_to_tha
 }
 
 #[test]
-fn nor_does_the_search_for_that_peer_at_the_third_partys_address() {
+fn a_search_for_a_peer_at_a_third_partys_address_does_not_cancel_the_echo_to_that_peer() {
     cov_mark::check!(hello_is_already_queued);
     let mut net = TestNet::new(Population::new(200));
     let setup = net.population.setup(NODE, |it| it == FRIEND);

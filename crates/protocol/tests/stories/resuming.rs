@@ -139,7 +139,7 @@ fn a_member_that_is_paused_has_a_verdict_however_long_the_pause() {
 
 /// The clock is put forward afterwards, which is the only sign of it.
 #[test]
-fn so_has_one_whose_clocks_all_stood_still() {
+fn a_paused_member_whose_clocks_all_stood_still_has_a_verdict() {
     for pause in [7400, 8000, 11_000] {
         let (mut node, now) = joined(original(1), ms(0));
         node.handle(now + ms(pause), Input::ClockSet { from: now });
@@ -296,7 +296,7 @@ fn a_member_that_has_seen_two_headers_does_not_say_available_after_a_short_break
 
 /// Just after its clock has leapt, a run does not renew its tenure. The last renewal holds again once the clock is back.
 #[test]
-fn nor_does_one_that_was_not_renewing_its_tenure_when_it_saw_them() {
+fn a_member_that_saw_two_headers_while_not_renewing_its_tenure_does_not_say_available() {
     let mut net = TestNet::running(40);
     let (voter, builder) = (net.population.committee(0)[0], net.population.builder);
     net.run_for(ms(1));
@@ -357,7 +357,7 @@ fn a_new_tenure_does_not_vote_in_a_slot_of_which_its_folder_has_two_headers() {
 /// The new run has another folder. In the control its join lists the slot.
 #[test]
 #[ignore = "known bug runtime-47: it votes although it had seen two headers"]
-fn nor_does_one_that_begins_a_new_tenure_with_a_lagging_client() {
+fn a_new_tenure_with_a_lagging_client_does_not_vote_after_two_headers() {
     let votes = |is_lagging| votes_after_two_headers(LogEnd::default(), is_lagging);
     assert_eq!(votes(false), 0, "the control failed");
     assert_eq!(votes(true), 0, "it votes although it had seen two headers");
@@ -389,7 +389,7 @@ fn a_node_that_starts_while_it_is_cut_off_greets_its_peers_in_the_first_slot_aft
 }
 
 #[test]
-fn so_does_one_that_a_neighbour_has_answered_in_the_cut() {
+fn a_node_that_a_neighbour_answered_in_a_cut_greets_its_peers_in_the_first_slot_after_it() {
     assert!(greets_its_peers_after_a_cut(1), "it has backed off");
 }
 

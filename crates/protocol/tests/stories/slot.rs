@@ -67,7 +67,7 @@ fn differing_views_dead_nodes_and_loss_do_not_stop_the_committee() {
 }
 
 #[test]
-fn nor_that_of_a_network_that_is_too_small_for_a_roll_call() {
+fn differing_views_dead_nodes_and_loss_do_not_stop_a_network_too_small_for_a_roll_call() {
     let mut population = Population::new(NODES);
     population.network.band_custodians = BAND_CUSTODIANS;
     population.chain.network = population.network;

@@ -38,7 +38,7 @@ fn a_member_allows_for_a_disk_that_has_slowed_down_since_the_announcement() {
 }
 
 #[test]
-fn and_for_a_slower_one_that_was_so_at_the_announcement() {
+fn a_member_allows_for_a_disk_that_was_very_slow_at_the_announcement() {
     let (mut net, who) = lone_node(true);
     net.hosts[who].disk.delay = ms(2900);
     net.announce(0);
@@ -94,7 +94,7 @@ fn a_member_whose_disk_slows_down_as_the_slot_starts_is_on_time() {
 
 #[test]
 #[ignore = "known bug runtime-28: its verdict is late"]
-fn so_is_one_whose_disk_slows_down_just_before_it_gives_up() {
+fn a_member_whose_disk_slows_down_just_before_it_gives_up_is_on_time() {
     let (mut net, who) = lone_node(true);
     net.begin(0);
     net.run_for(ms(3000));

@@ -85,7 +85,7 @@ fn a_third_party_that_passes_on_hellos_does_not_come_between_two_validators() {
 }
 
 #[test]
-fn nor_does_one_that_has_searched_for_two_addresses_of_its_own() {
+fn a_third_party_that_has_searched_for_two_own_addresses_does_not_come_between_two_validators() {
     let address = |host: &str| format!("[2001:db8:{host}]:1000").parse().unwrap();
     let homes = [":1", ":2", ":3"].map(address).to_vec();
     let mut net =

@@ -43,7 +43,7 @@ fn a_step_forward_does_not_use_up_the_time_of_a_confirmation() {
 }
 
 #[test]
-fn nor_that_of_one_which_was_asked_for_in_its_slot() {
+fn a_step_forward_does_not_use_up_the_time_of_a_confirmation_asked_for_in_its_slot() {
     let mut net = TestNet::new(1);
     net.run_until(3);
     net.hosts[NODE].events.clear();

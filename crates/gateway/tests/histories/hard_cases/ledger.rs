@@ -253,14 +253,14 @@ async fn a_skipped_slot_that_the_client_announces_gets_no_record_though_the_stor
 }
 
 #[tokio::test(start_paused = true)]
-async fn nor_does_a_slot_in_a_long_run_of_skipped_numbers() {
+async fn a_slot_in_a_long_run_of_skipped_numbers_gets_no_record() {
     for next in [100, 5000, u32::MAX.into()] {
         assert!(!records_a_skipped_slot(next).await, "a skipped slot has a record");
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn nor_does_one_that_another_gateway_has_just_recorded_as_skipped() {
+async fn a_slot_that_another_gateway_has_just_recorded_as_skipped_gets_no_record() {
     for (lie, previous) in [(7, 5), (7, 6), (40, 5), (300, 299), (999, 5)] {
         let (world, shelf) = (World::new().await, Shelf::new());
         let decision =
