@@ -71,8 +71,7 @@ impl Gateway {
             return Ok(PutStatus::Published(place));
         }
         let room = self.admission.admit(client, bytes)?;
-        let spent = client.quota.as_ref().map(|quota| quota.spend(bytes)).transpose();
-        let spent = spent.map_err(PutRefusal::QuotaSpent)?;
+        let spent = client.pay_for(bytes).map_err(PutRefusal::QuotaSpent)?;
         let (put, ticket) = self.outbox.join(client.id(), id);
         if let Some(ticket) = ticket {
             self.arrivals.lock().push((ticket, payload, room));

@@ -33,7 +33,7 @@ impl Gateway {
     /// the upload. It reserves nothing.
     pub fn would_take(&self, client: &Client, bytes: usize) -> Result<(), PutRefusal> {
         // A repeat is free, and before the upload only its length can tell that it may be one.
-        if let Some(Err(wait)) = client.quota.as_ref().map(|quota| quota.check(bytes))
+        if let Some(Err(wait)) = client.quota.as_ref().map(|quota| quota.check(quota.charge(bytes)))
             && !self.keeper.has_recent_listing_of_length(bytes, REPEATS_WITHIN)
         {
             return Err(PutRefusal::QuotaSpent(wait));
@@ -72,7 +72,7 @@ impl Gateway {
         self.sync_quota(client).await;
         let (_room, pseudonym) =
             (self.admission.admit(client, bytes)?, self.admission.pseudonym(client));
-        let spent = match client.quota.as_ref().map(|quota| quota.spend(bytes)).transpose() {
+        let spent = match client.pay_for(bytes) {
             Ok(spent) => spent,
             Err(wait) => {
                 let repeat = Box::pin(self.confirm_free_repeat(payload));

@@ -1,10 +1,11 @@
 //! A limit on the bytes that one API key puts: a token bucket, which outlasts a restart.
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_grid::Side;
 use larkspur_wire::Time;
+use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
@@ -12,6 +13,10 @@ use super::notebook::Notebook;
 
 /// The most by which a debt can exceed its quota.
 const PAYLOAD_BYTES_MAX: u64 = Side::MAX.capacity_bytes() as u64;
+/// What the archive spends on a put besides its bytes: a disk block for its receipt, and one for its slot's number.
+const CHARGE_BYTES_MIN: u64 = 8 << 10;
+/// A quota that is only a few such charges still covers so many small puts, so that it stays usable.
+const SMALL_PUTS_MIN: u64 = 16;
 
 /// A quota of bytes for each period. They may be spent at once, and come back evenly.
 #[derive(Debug)]
@@ -51,14 +56,19 @@ impl Quota {
         self.bytes
     }
 
+    /// The bytes that a put of `length` counts as. A short one costs the archive far more than its length.
+    pub(super) fn charge(&self, length: usize) -> usize {
+        length.max(CHARGE_BYTES_MIN.min(self.bytes / SMALL_PUTS_MIN) as usize)
+    }
+
     /// Tells whether `bytes` could be spent now, or else how long until they can.
     pub fn check(&self, bytes: usize) -> Result<(), Duration> {
-        self.after_spending(self.bucket().full_at, bytes).map(drop)
+        self.after_spending(self.bucket.lock().full_at, bytes).map(drop)
     }
 
     /// Spends `bytes`, or tells how long until that is possible.
     pub(super) fn spend(&self, bytes: usize) -> Result<Spent<'_>, Duration> {
-        let (mut bucket, price) = (self.bucket(), self.time_to_earn(bytes));
+        let (mut bucket, price) = (self.bucket.lock(), self.time_to_earn(bytes));
         bucket.full_at = self.after_spending(bucket.full_at, bytes)?;
         bucket.pending += price;
         Ok(Spent { quota: self, price })
@@ -76,12 +86,12 @@ impl Quota {
                 let debt = self
                     .time_to_earn(debt.min(self.bytes + PAYLOAD_BYTES_MAX) as usize)
                     .saturating_sub(now.since(Time(noted)));
-                self.bucket().full_at = Instant::now() + debt;
+                self.bucket.lock().full_at = Instant::now() + debt;
             }
         };
         self.recalled.get_or_init(recall).await;
         let save = notebook.work(move |files| {
-            let mut bucket = quota.bucket();
+            let mut bucket = quota.bucket.lock();
             let debt = (bucket.full_at - Instant::now()).saturating_sub(bucket.pending);
             // In bytes, so that a debt ends sooner if the operator raises the quota.
             let debt = (debt.div_duration_f64(quota.period) * quota.bytes as f64) as u64;
@@ -102,22 +112,18 @@ impl Quota {
     fn time_to_earn(&self, bytes: usize) -> Duration {
         self.period.mul_f64(bytes as f64 / self.bytes as f64)
     }
-
-    fn bucket(&self) -> MutexGuard<'_, Bucket> {
-        self.bucket.lock().unwrap_or_else(PoisonError::into_inner)
-    }
 }
 
 impl Spent<'_> {
     /// Gives back what was spent on a put that failed.
     pub fn refund(self) {
-        self.quota.bucket().full_at -= self.price;
+        self.quota.bucket.lock().full_at -= self.price;
     }
 }
 
 impl Drop for Spent<'_> {
     fn drop(&mut self) {
-        let mut bucket = self.quota.bucket();
+        let mut bucket = self.quota.bucket.lock();
         (bucket.pending, bucket.is_saved) = (bucket.pending - self.price, false);
     }
 }

@@ -116,6 +116,23 @@ async fn a_spent_quota_refuses_a_new_payload_but_not_a_repeat() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_quota_counts_what_small_puts_cost_the_archive() {
+    let world = World::new().await;
+    let running = world.start(&Shelf::new(), USUAL);
+    for (quota_bytes, covered) in [(20 * 8192 + 100, 20), (4100, 16)] {
+        let quota = Quota::new(quota_bytes, 1000 * RETENTION);
+        let key = Client { quota: Some(Arc::new(quota)), ..client(0) };
+        let payload = |number: u8| Payload::new([covered, number].repeat(100).into());
+        for number in 0..covered {
+            running.gateway.put(&key, &payload(number)).await.unwrap();
+        }
+        let put = running.gateway.put(&key, &payload(covered)).await;
+        assert!(matches!(put, Err(PutRefusal::QuotaSpent(_))), "{put:?}");
+        assert!(matches!(running.gateway.would_take(&key, 1), Err(PutRefusal::QuotaSpent(_))));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_restart_fills_no_quota_and_charges_for_no_put_that_it_cut_short() {
     let (world, shelf) = (World::new().await, Shelf::with_data_dir());
     let put = async |bytes, patience| {
