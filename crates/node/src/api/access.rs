@@ -1,4 +1,5 @@
-//! Who may use a gateway: the holders of its API keys, or anybody if it has none.
+//! Who may use a gateway: the holders of its API keys, or if it has none, callers on its own host.
+//! Only `gateway.open` lets in anybody.
 //!
 //! A key travels as a bearer token, or as the password of basic authentication. The second form
 //! is for clients that take only a URL, as the OP Stack's do: `https://rollup:KEY@host`. A client
@@ -9,7 +10,7 @@ use std::sync::Arc;
 
 use axum::Extension;
 use axum::extract::{Request, State};
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{StatusCode, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use base64::Engine;
@@ -23,6 +24,7 @@ use larkspur_text::json::Hex;
 use parking_lot::RwLock;
 
 use super::jwt;
+use super::proxied::is_proxied;
 
 /// Tells apart clients that share an address on an open gateway.
 const CLIENT_HEADER: &str = "larkspur-client";
@@ -35,9 +37,16 @@ pub(crate) struct ApiKeys {
     secrets: Vec<[u8; 32]>,
     /// Whether there has ever been a key. To revoke the last one must not let everybody in.
     is_closed: bool,
+    /// Whether calls through a proxy are served too, while there has never been a key.
+    is_open: bool,
 }
 
 impl ApiKeys {
+    /// No keys yet. `is_open` is the setting `gateway.open`.
+    pub fn new(is_open: bool) -> Self {
+        Self { is_open, ..Self::default() }
+    }
+
     /// Lets the holder of `key` in. False if the key is somebody else's already.
     pub fn add(&mut self, key: &[u8; 32], name: &str, quota: Option<Quota>) -> bool {
         let client = Client { party: holder(key), name: name.into(), quota: quota.map(Arc::new) };
@@ -55,7 +64,7 @@ impl ApiKeys {
                 client.quota = Some(old);
             }
         }
-        *self = Self { is_closed: self.is_closed || new.is_closed, ..new };
+        *self = Self { is_closed: self.is_closed || new.is_closed, is_open: self.is_open, ..new };
     }
 
     /// `client` with its present name and quota, unless its key has been revoked.
@@ -63,13 +72,26 @@ impl ApiKeys {
         if self.is_closed { self.clients.get(&client.party).cloned() } else { Some(client.clone()) }
     }
 
-    fn client(&self, caller: &Caller, headers: &HeaderMap) -> Option<Client> {
-        let text = |name| headers.get(name).and_then(|value| value.to_str().ok());
-        if !self.is_closed {
-            let name = text(CLIENT_HEADER).unwrap_or_default().into();
-            return Some(Client { party: Party::at(caller.connection.peer), name, quota: None });
+    fn client(&self, caller: &Caller, request: &Request) -> Result<Client, Problem> {
+        let text = |name| request.headers().get(name).and_then(|value| value.to_str().ok());
+        if self.is_closed {
+            let client =
+                text(header::AUTHORIZATION.as_str()).and_then(|shown| self.identify(shown));
+            let message = "this call needs one of the gateway's API keys";
+            return client.ok_or_else(|| Problem::new(StatusCode::UNAUTHORIZED, message));
         }
-        let authorization = text(header::AUTHORIZATION.as_str())?;
+        if !self.is_open && is_proxied(request) {
+            let message = "this gateway has no API keys, so it serves only direct calls to a loopback \
+                           address; list `gateway.clients`, or set `gateway.open = true` if a proxy \
+                           decides who may call";
+            return Err(Problem::new(StatusCode::UNAUTHORIZED, message));
+        }
+        let name = text(CLIENT_HEADER).unwrap_or_default().into();
+        Ok(Client { party: Party::at(caller.connection.peer), name, quota: None })
+    }
+
+    /// The client whose key or token is in this value of an `Authorization` header.
+    fn identify(&self, authorization: &str) -> Option<Client> {
         let now_unix_s = system_time().0 as f64 / 1e6;
         let has_signed = |key: &[u8; 32]| jwt::check(key, authorization, now_unix_s).is_ok();
         let key =
@@ -85,12 +107,10 @@ pub(super) async fn authorise(
     mut request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
-    let client = keys.read().client(&caller, request.headers());
-    let Some(client) = client else {
-        let message = "this call needs one of the gateway's API keys";
-        return Err(
-            drain(request.into_body(), Problem::new(StatusCode::UNAUTHORIZED, message)).await
-        );
+    let client = keys.read().client(&caller, &request);
+    let client = match client {
+        Ok(client) => client,
+        Err(problem) => return Err(drain(request.into_body(), problem).await),
     };
     caller.connection.identify(client.party);
     request.extensions_mut().insert(client);

@@ -29,6 +29,7 @@ mod nitro;
 mod notices;
 pub(crate) mod page;
 mod payloads;
+mod proxied;
 pub(crate) mod public;
 pub(crate) mod session;
 mod settlement;

@@ -68,7 +68,7 @@ fn read_api_keys(gateway: &Gateway, http: &Http) -> Result<ApiKeys, InvalidSetti
         );
         return Err(InvalidSetting::new("http.tls", problem));
     }
-    let mut keys = ApiKeys::default();
+    let mut keys = ApiKeys::new(gateway.open);
     for (index, client) in gateway.clients.iter().enumerate() {
         let wrong = |key, problem: &dyn std::fmt::Display| {
             InvalidSetting::new(&format!("gateway.clients[{index}].{key}"), problem)
