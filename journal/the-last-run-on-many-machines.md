@@ -12,3 +12,5 @@ interfaces but no processors, and those were 86% busy in a calm slot. The same h
 
 Two things differ in the set-up. The survey now measures how many packets each host takes in while all send to all, deals out the nodes by that too, and leaves out
 a host that has under 60% of the median. And the lab runs at a niceness of 10, so that members, which lower theirs by 10, do not come before the system's own work.
+
+Thirteen hosts rehearse the whole sequence first, to answer whether the new survey works through such tunnels, which network namespaces cannot show.
