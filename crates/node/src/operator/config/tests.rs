@@ -14,9 +14,12 @@ fn the_documented_file_is_valid_names_every_key_and_survives_being_written() {
 #[test]
 fn the_documented_gateway_file_is_valid_and_shows_the_defaults() {
     let shown = Config::parse(include_str!("../../../../../deploy/gateway.toml")).unwrap();
-    let mut expected = Config::parse(EXAMPLE).unwrap();
-    expected.validator = None;
-    expected.network.clone_from(&shown.network);
+    let required = format!(
+        "key_file = 'gateway.key'\nchain.jwt_secret_file = 'jwt.hex'\n\
+         network = {{ chain = '0x{:064x}', grid = 512, committee = 400, samples = 75 }}",
+        0
+    );
+    let mut expected = Config::parse(&required).unwrap();
     expected.gateway.nodes.clone_from(&shown.gateway.nodes);
     assert_eq!(shown.to_toml().unwrap(), expected.to_toml().unwrap());
 }
