@@ -99,6 +99,7 @@ since changed, which [Plain names](names.md) translates.
 - [Port mapping, and the doctor](at-home.md)
 - [The chain names the protocol's version](versions.md)
 - [Keys under a password, and running what is in deploy/](keys-and-deployment.md)
+- [A reader of the manual](a-reader-of-the-manual.md): an independent check, from the manual alone
 
 ## Speed
 
