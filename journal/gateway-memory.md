@@ -27,3 +27,18 @@ In the run in which no slot failed, all 120 gets and proofs of the burst were se
 
 With 1,600 small puts a second and 4,000 connections, a gateway first took 600 MB. Bounding the copies of columns that confirmations make changed nothing by itself. The cause was each put's future, which was stored again at every level
 that it was passed through. With it boxed the figure is 270 MB (real).
+
+## With the cache of blobs, the limit is missed
+
+*Real*, one run each, on a busy machine. The load lasted four slots, and the same burst then came at each gateway in turn. The runs above had none at the second.
+
+| Resident MB | Peak under load: first, second | Burst at the first | Burst at the second | 40 s later: first, second |
+|---|---|---|---|---|
+| **As it is** (cdf84e4e) | 277, 240 | 494 | **576** | 94, 113 |
+| A trial | 264, 292 | 482 | 580 | 134, 108 |
+
+So memory returns after a burst, but a gateway that keeps everything passes 500 MB during one.
+
+The trial made three changes together, and was not kept. A get copied each segment into its answer as it came, a proof's Base64 went straight into its JSON, and the threshold for mapping a block was [2 MiB](sources.md).
+We guessed that those copies made the peak, and the run does not bear that out. The higher threshold may have hidden a gain, since they were not measured apart. One of its 160 gets got a 503.
+The peak has not been profiled. The cache's 64 MiB and the blobs that are open for copying are in no ration, and are the next suspects.

@@ -64,7 +64,7 @@ Two of the nine files stay as they were, because they share out things that are 
 ## Size
 
 The nine files had 1,965 lines, of which about 320 were tests. Seven remain, with 1,155 lines and no tests, and 101 more lines of their types are in three small files. The aim was half, and was missed.
-What is left is the queue (343), the ration (320), and 492 lines of quotas, admission, answers and those two. With namespaces, ordered puts and the senior claim, the seven have since grown to 1,280.
+What is left is the queue (343), the ration (320), and 492 lines of quotas, admission, answers and those two. With namespaces, ordered puts and the senior claim, the seven have since grown to 1,321 (at cdf84e4e), where half is 982.
 
 ## Measured
 

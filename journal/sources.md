@@ -45,3 +45,17 @@ In `tests/history` a follower derives every batch beside a source that denies, g
 
 The two changes were not measured apart. An archive in memory gave the same rates, so the disk is not the limit. Keccak alone would allow about 400 MB/s for one get at a time (derived).
 Before the changes, 40% of a follower's CPU was page faults and unmapping, since [every block of 128 KiB is mapped anew](gateway-memory.md). Buffers that are used again are the next thing to try.
+
+### A higher threshold for mapping, tried and not kept
+
+*Real*, one get at a time, with one build of the `fast` profile. The settings took turns, on shared cores.
+
+| Thresholds: mapping, trimming | MB/s | Page faults, median |
+|---|---|---|
+| **128 KiB, 128 KiB, as it is** | 155, 156, 164 | 139,000 |
+| 2 MiB, 128 KiB | 185, 186, 187 | 63,000 |
+| 2 MiB, 2 MiB | 186, 205, 208 | 34,000 |
+| 2 MiB, 8 MiB | 180, 188, 215 | 23,000 |
+
+The release build of cdf84e4e gave 142 MB/s in one run of `tests/history --full`, and 274 with eight gets at once. The second row, with fewer copies too, gave 98 in one run beside compilers and other tests.
+So the machine's load moves the rate by more than the threshold does, and no run had idle cores. The change was left out because its [cost in memory](gateway-memory.md) was not measured by itself.
