@@ -112,6 +112,7 @@ since changed, which [Plain names](names.md) translates.
 - [A node's CPU with the new roll call, and two regressions](node-cpu.md)
 - [What broke on real machines](real-machines.md), and [the full size with the second protocol](full-size.md)
 - [Real processes on one machine, against earlier versions](real-processes.md)
+- [0cca2d5f and 58c59b4d on real processes](old-and-new-on-real-processes.md)
 - [What a datagram costs a real node](a-datagrams-cost.md)
 - [Streams on many machines](streams-on-many-machines.md): the full size on 393 real hosts
 - [The last run on many machines](the-last-run-on-many-machines.md)

@@ -123,3 +123,47 @@ The fix for a burst held at 250 Mbit/s against bulk, small and costly junk: the 
 The vouchers' rings and the counts by stake and by seats were read, and showed no way to a wrong answer within their premises. No new attack on them was run.
 
 A prototype of asking first for common strands met colluders who stay trusted by `tease` and show full bitmaps. The median went from 1,622 to 1,627 ms, and the last member from 1,763 to 1,801 (scaled down to grid 128, one seed).
+
+## A third check
+
+An independent check ran four changes that only their authors had tried as they landed. **It found no broken promise.** All 59 runs are *simulated and scaled down* to grid 64, unless a row says otherwise:
+one slot, the measured world, and 5% down where there are colluders. *Before* is cdf84e4e and *after* is 58c59b4d, each with its own adversary, so a difference is not one change's alone.
+A cell gives the last honest member's "available" and the last other node's samples, in ms. Both are from `nodes.csv`, and include flooded nodes.
+
+The *staked* network is `staked-poorest` with `nodes = 4000` before scaling. Its junk goes to members from 0.3 to 4 s. The number after a kind of junk is `flood_mbit`, and a buffer is the members' `rmem_max`.
+
+| Change | Attack | Seed | Members | Before | After |
+|---|---|---|---|---|---|
+| Common strands first (444f8d6a) | `ruthless` that stays trusted by `tease`, with full bitmaps and decoys | 9811 | 19 | 1,620; 2,544 | 1,714; 2,565 |
+| | The same | 9812 | 17 | 1,762; 2,636 | 1,765; 2,740 |
+| | The same at grid 128, cut at 4.1 s | 9813 | 32 | 1,741; 3,848 | 1,803; 3,103 |
+| | `tease`, inverted bitmaps and strays | 9811 | 19 | 1,851; 2,501 | 1,862; 2,518 |
+| | Eight pieces of bait, and then a stall | 9811 | 19 | 1,701; 2,554 | 1,617; 2,550 |
+| An overrun member sends less (0487ce5b) | Staked, a buffer of 16 KiB, no junk | 9811 | 29 | 1,262; 2,254 | 1,216; 2,264 |
+| | The same | 9812 | 28 | 1,195; 2,200 | 1,200; 2,178 |
+| | 16 KiB, costly 5 | 9811 | 29 | 1,233; 2,265 | 1,280; 2,281 |
+| | The same | 9812 | 28 | 1,210; 2,159 | 1,235; 2,188 |
+| | 208 KiB, costly 5 | 9811 | 29 | 1,238; 2,101 | 1,237; 2,030 |
+| | 208 KiB, small 15 | 9811 | 29 | 1,571; 2,120 | 1,320; 2,064 |
+| | 208 KiB, bulk 25 | 9811 | 29 | 2,926; 2,059 | 1,977; 2,009 |
+| | 16 KiB, costly 6, all at five members | 9811 | 29 | 3,109; 2,299 | **one miss**; 2,321 |
+| | The same | 9812 | 28 | **one miss**; 2,267 | 3,349; 2,206 |
+| | The same | 9813 | 19 | 1,315; 2,079 | 1,306; 2,155 |
+| | The same with small junk | 9811 | 29 | **one miss**; 2,260 | **one miss**; 2,253 |
+| | 208 KiB, costly 6, all at five members | 9811 | 29 | **one miss**; 2,090 | **one miss**; 2,070 |
+| Members' quota of pages (d55bb020) | Six times the committee, and `ruthless` that favours and drains from 0.7 s | 9811 | 106 | 3,463; 3,834 | 2,040; 3,807 |
+| | The same with `favour`, bribes and drains alone | 9811 | 106 | 2,199; 3,113 | 2,197; 3,001 |
+| | Staked, with the richest playing that | 9811 | 28 | 1,382; 1,895 | 1,352; 1,865 |
+| Floods by their share (877d7028), at 50 Mbit/s | [The burst](#junk-at-the-committee), bulk 2 | 9811 | 19 | 3,081; 2,231 | 1,857; 2,224 |
+| | Its colluders on crowded hosts, bulk 0.5 for 4 s | 9811 | 19 | 1,886; 2,193 | 1,894; 2,201 |
+| | The same | 9812 | 17 | 2,036; 2,229 | 2,023; 2,220 |
+| | Crowded hosts, everybody honest | 9811 | 50 | 1,060; 1,390 | 1,060; 1,390 |
+
+- **Each miss** was a member whose downlink the junk filled, so it was not steady. Whether the new rule caused the miss on seed 9811 was not isolated. Seed 9812 went the other way.
+- **Two rows end in `checks=fail`** in both versions. The burst leaves no member steady, and the run that was cut has no rebuild.
+- **Full bitmaps with `tease`** left the last member 3 to 94 ms later than before, and the median within 3 ms.
+- **Withholding.** Eight runs of 58c59b4d had a `victims` builder: two with teasing streams, three staked with junk and 16 KiB, and three on crowded, narrow links with junk. No honest node said "available".
+  Only eight victims in all got every sample, so this is thin evidence.
+
+**Not shown.** Nothing ran at full scale. Sockets did overflow, but most members here decide by 1.3 s, which ends the overrun rule, and [none has a rich validator's full load](bugs/stake-3.md).
+The junk was not aimed at the richest. The lab has no bitmaps that agree to make just the rare strands seem common.
