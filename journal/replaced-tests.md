@@ -538,3 +538,19 @@ An independent check read these. None hides a bug.
 | `tests/neon` | As strict. Only the compiler's download changed. |
 | The two loops of 55d36c34 | As strict. Every assertion is kept, and polls that never end now fail the test. |
 | Those from cdf84e4e to 29916564 | None lost an assertion, a seed or a limit. `tests/known-issues` reads the list from its new file. |
+
+## The tests that changed from cdf84e4e to cf39c2fa
+
+An independent check read every change. None hides a bug, and none eases a seed, a limit or a deadline.
+
+| Test | Judgement |
+|---|---|
+| `the_fallback_is_smaller_where_few_uplinks_must_serve_the_committee` | As strict. For 5,000 validators and 100 seats it expects exactly 26 MiB, for 32, because 1dd3e784 keeps the 30% margin there. That is a more cautious promise, and is derived. A new case with 50 seats still demands the full blob, and the other three sizes are unchanged. |
+| `rollup_guide.py` | Stricter: it compares the bytes of `get --slot`, and runs a durable put. **Two things left it with the guide's commands.** It verifies the proof of a put with a namespace, in place of one without, and it no longer runs the `openssl` line that makes an API key. `tests/history` and `proof_from_the_archive.py` also run `verify`. |
+| `tests/settlement`, `tests/nitro` and `a_false_decision_can_be_undone_as_the_guide_says` | As strict. They read the same commands, settings and paths from new pages. |
+| `the_defaults_are_those_that_the_documents_show` and `tests/known-issues` | As strict. Only the file that each reads changed. |
+| `tests/openapi` | Stricter. Two checks that were off for `/nitro` are on, and its WebSocket route is fuzzed. |
+| `unsafe_gateway_settings.py` | Stricter. It keeps every check, and adds calls through nginx. |
+| The renamed tests | Their bodies and marks are unchanged. |
+
+and `discovery.listen`, which has no default. It now expects `gateway.key` and no address, and still compares the whole file. The same check made this repair, so nobody else has judged it.
