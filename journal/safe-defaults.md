@@ -20,5 +20,5 @@ a token is good for a minute.
 | A quota counted only a payload's bytes | A put of 200 bytes takes 8 KiB of a folder, forty times its charge. | A put counts as at least 8 KiB, or a sixteenth of a quota under 128 KiB. | A surcharge on every put, which shrinks every rollup's quota. A flat 8 KiB, with which the smallest quota covers one put in eight hours. |
 | Without keys, loopback served anybody | A proxy on the host opened the gateway to everybody. | A call that shows a proxy gets 401, unless `gateway.open` is set. | To need `open` on loopback too. It would close the hole wholly, but stop every local gateway that follows the guide. |
 
-A proxy is known by its headers, by an outside name in `Host`, or by nginx's HTTP/1.0 with `Connection: close`. Three settings of nginx 1.22 are tested (real). A proxy that leaves no such sign, as one that only copies TCP may, is not noticed.
+A proxy is known by its headers, by an outside name in `Host`, or by nginx's HTTP/1.0 with `Connection: close`. Three settings of nginx 1.22 are tested (real). A proxy that leaves no such sign is not noticed: one that only copies TCP, and [nginx with HTTP/1.1](bugs/outside-8.md).
 A quota still does not count the rest of the segment in which a put lies, and one put may still exceed a whole quota, which leaves a debt.

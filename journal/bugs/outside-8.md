@@ -1,0 +1,15 @@
+# outside-8: a gateway without keys serves everybody behind a proxy that adds no header
+
+**Showed.** Behind nginx 1.22 with `proxy_http_version 1.1`, a gateway without keys took puts and answered gets and proofs for a caller off loopback (real).
+So it did with a kept-alive `upstream`, and with the usual headers for WebSockets. The guide said that it answers 401 behind any proxy but one that only copies TCP.
+With HTTP/1.0, a kept `Host` or `X-Forwarded-For`, all six routes that were tried gave 401.
+
+**Cause.** A proxy is [known by its signs](../safe-defaults.md#small-puts-and-a-proxy-on-the-same-host). This one rewrites `Host` to the gateway's own address and adds nothing,
+so its call is the same as a local client's.
+
+**Open.** No rule on headers can tell the two apart. To demand keys or `gateway.open` on loopback too would close it, and would stop every local gateway that follows the released guide.
+The guide now says to give keys to any gateway behind a proxy.
+
+**Test.** `signless_proxy` in `tests/operator_cases` is expected to fail. `unsafe_gateway_settings` has the proxies that are noticed.
+
+**Found by.** An independent check.
