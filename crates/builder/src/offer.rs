@@ -42,6 +42,8 @@ pub struct Standing {
     pub last_large: Time,
     /// A payload of the same namespace that is not yet published. Only a blob that has it may take this one, after it.
     pub after: Option<Digest>,
+    /// A number that rises along a line of such payloads. They arrive in any order, so a full queue needs it to keep the front.
+    pub ticket: Option<u64>,
 }
 
 /// Why a payload was not queued.

@@ -11,7 +11,8 @@
 //! that gateway's others. The header `Larkspur-Slot-Start` names the slot that the offer is for,
 //! by its start in microseconds. Only a blob of that slot, or of one that starts within 24 s, takes it.
 //! `Larkspur-Client-Large` names in the same way the last slot in which that client had a payload of over half a blob.
-//! A dot and a namespace may follow the digest. `Larkspur-After` gives the digest of a payload that this one must follow.
+//! A dot and a namespace may follow the digest. `Larkspur-After` gives the digest of a payload that this one must follow,
+//! and `Larkspur-Ticket` a number that is greater than that payload's. A full queue keeps a client's lowest tickets.
 //!
 //! A 202 promises nothing. The queue is in memory, and gateways go by what they find in blobs.
 
@@ -19,6 +20,7 @@ use std::collections::HashSet;
 use std::future::pending;
 use std::io;
 use std::net::{SocketAddr, TcpListener};
+use std::str::FromStr;
 use std::sync::Arc;
 
 use axum::body::{Body, HttpBody};
@@ -47,9 +49,10 @@ use crate::offer::hash_payload;
 pub const SLOT_START_HEADER: &str = "larkspur-slot-start";
 /// The header that gives an offer's [`Standing::last_large`].
 pub const LAST_LARGE_HEADER: &str = "larkspur-client-large";
-
 /// The header that gives an offer's [`Standing::after`].
 pub const AFTER_HEADER: &str = "larkspur-after";
+/// The header that gives an offer's [`Standing::ticket`].
+pub const TICKET_HEADER: &str = "larkspur-ticket";
 
 /// The gateways from which a builder takes offers.
 #[derive(Clone, Debug)]
@@ -204,14 +207,14 @@ async fn offer(
         }
         upload = Some(Payload { namespace: id.namespace, ..payload });
     }
-    let time = |name| headers.get(name).and_then(|it| it.to_str().ok()?.parse().ok().map(Time));
-    let (is_urgent, last_large) =
-        (query.as_deref() == Some("urgent"), time(LAST_LARGE_HEADER).unwrap_or_default());
-    let after = headers.get(AFTER_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
-    let after = after.map(|Hex(digest)| Digest(digest));
-    let (sender, standing) =
-        (Sender { gateway, client }, Standing { is_urgent, last_large, after });
-    let offer = Offer { sender, start: time(SLOT_START_HEADER), standing };
+    let standing = Standing {
+        is_urgent: query.as_deref() == Some("urgent"),
+        last_large: Time(header(&headers, LAST_LARGE_HEADER).unwrap_or(0)),
+        after: header(&headers, AFTER_HEADER).map(|Hex(digest)| Digest(digest)),
+        ticket: header(&headers, TICKET_HEADER),
+    };
+    let start = header(&headers, SLOT_START_HEADER).map(Time);
+    let offer = Offer { sender: Sender { gateway, client }, start, standing };
     let Err(refusal) = server.queue().offer(id, upload, offer, steady_now()) else {
         return Ok(StatusCode::ACCEPTED);
     };
@@ -221,6 +224,11 @@ async fn offer(
         Refusal::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
     };
     Err(Problem::new(status, refusal))
+}
+
+/// The value of the header `name`, if it is there and well formed.
+fn header<T: FromStr>(headers: &HeaderMap, name: &str) -> Option<T> {
+    headers.get(name)?.to_str().ok()?.parse().ok()
 }
 
 #[cfg(test)]

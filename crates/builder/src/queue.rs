@@ -17,7 +17,6 @@
 //!
 //! Invariants: a digest is queued once in each namespace, and at most `BLOBS_MAX` blobs' worth is waiting.
 
-mod holes;
 mod lines;
 
 use std::cmp::Reverse;
@@ -31,7 +30,6 @@ use larkspur_rollup::bundle::{ENTRIES_MAX, ENTRY_BYTES, HEAD_BYTES, Payload, cha
 use larkspur_rollup::namespace::PutId;
 use larkspur_wire::{Time, Timing};
 
-use self::holes::Holes;
 use super::offer::{Offer, Refusal, Sender, offer_stands};
 
 /// How many full blobs may wait.
@@ -100,7 +98,6 @@ pub struct Queue {
     /// The most bytes that each of the next blobs may have.
     next_blobs: [usize; BLOBS_AHEAD_MAX],
     waiting: HashMap<PutId, Waiting>,
-    holes: Holes,
     serials: u64,
     /// The start of the slot after the last that is known, and the longest payload of that last one.
     follows: Option<(Time, usize)>,
@@ -113,9 +110,9 @@ pub struct Queue {
 impl Queue {
     /// An empty queue for blobs of a grid with this `side`, on a chain with this `timing`.
     pub fn new(side: Side, timing: Timing) -> Self {
-        let (waiting, holes, serials, follows, leads, taken) = Default::default();
+        let (waiting, serials, follows, leads, taken) = Default::default();
         let next_blobs = [side.capacity_bytes(); BLOBS_AHEAD_MAX];
-        Self { side, timing, next_blobs, waiting, holes, serials, follows, leads, taken }
+        Self { side, timing, next_blobs, waiting, serials, follows, leads, taken }
     }
 
     /// Limits the next `blobs` blobs to `bytes` each, until this is called again.
@@ -170,52 +167,29 @@ impl Queue {
         let (cost, room) =
             (charged_bytes(self.side, payload.bytes.len()), self.next_blobs.iter().sum());
         let mut total = self.waiting.values().map(|waiting| waiting.cost).sum::<usize>();
-        self.serials += 1;
-        let new = Waiting { payload, cost, serial: self.serials, offer, offered: now };
-        if total > room && self.is_hopeless(&new, room) {
+        if total > room && self.bytes_before(&offer) > room {
             cov_mark::hit!(offer_is_hopeless);
-            self.holes.note(&new, self.timing);
             return Err(Refusal::Full);
         }
-        self.holes.close(&new);
-        self.waiting.insert(id, new);
+        self.serials += 1;
+        self.waiting
+            .insert(id, Waiting { payload, cost, serial: self.serials, offer, offered: now });
         total += cost;
         while total > BLOBS_MAX * self.side.capacity_bytes() {
             cov_mark::hit!(offers_outgrow_the_queue);
-            total -= self.evict(now);
+            total -= self.evict().cost;
         }
         self.waiting.contains_key(&id).then_some(()).ok_or(Refusal::Full)
     }
 
-    /// Whether more than `room` comes before a `new` payload. Of its own line, only the earlier ones do.
-    fn is_hopeless(&self, new: &Waiting, room: usize) -> bool {
-        let in_line = new.after().map(|_| self.holes.bytes_before(new, &self.waiting, room));
-        // Those that follow the first of a line would otherwise keep it out, and wait for it for good.
-        let is_awaited = || self.waiting.values().any(|it| it.after() == Some(new.payload.id()));
-        self.bytes_before(new.offer.sender, in_line) > room && (in_line.is_some() || !is_awaited())
-    }
-
-    /// Has the busiest sender give way, and tells how many bytes that frees. What is behind a hole
-    /// goes first, then what is farthest back in its line, and then the newest.
-    fn evict(&mut self, now: Instant) -> usize {
-        self.holes.expire(now);
+    /// Takes out the busiest sender's payload that is farthest back in line, or else its newest.
+    fn evict(&mut self) -> Waiting {
         let backlogs = Backlogs::of(self.waiting.values());
-        let busiest =
-            self.waiting.values().max_by_key(|it| (backlogs.own(it.offer.sender), it.serial));
-        let busiest = busiest.expect("the queue is full").offer.sender;
-        let mut places = self.holes.places(busiest, &self.waiting);
-        places.sort_unstable();
-        let mut freed = 0;
-        for (place, _, id) in places.into_iter().rev() {
-            // Finding the places is slow, so several go at once if no blob could take them anyway.
-            if freed > 0 && (!place.is_behind_hole || freed > self.side.capacity_bytes() / 16) {
-                break;
-            }
-            let evicted = self.waiting.remove(&id).expect("it has a place");
-            self.holes.note(&evicted, self.timing);
-            freed += evicted.cost;
-        }
-        freed
+        let last = self.waiting.values().max_by_key(|Waiting { offer, serial, .. }| {
+            (backlogs.own(offer.sender), offer.standing.ticket, *serial)
+        });
+        let id = last.expect("the queue is full").payload.id();
+        self.waiting.remove(&id).expect("it is waiting")
     }
 
     /// Takes the payloads of the slot that begins at `start`, in order of arrival, but none before one that it follows.
@@ -234,7 +208,6 @@ impl Queue {
 
     fn take_entries(&mut self, start: Time, now: Instant, entries_max: usize) -> Vec<Payload> {
         self.waiting.retain(|_, waiting| now < waiting.offered + offer_stands(self.timing));
-        self.holes.expire(now);
         self.taken.retain(|_, (taken, _)| start.since(*taken) < offer_stands(self.timing));
         self.leads.retain(|(led, ..)| start.since(*led) < self.timing.slot() * LARGE_EVERY_MAX);
         let room = self.blob_bytes_max() - HEAD_BYTES;
@@ -366,15 +339,19 @@ impl Queue {
         last.map_or(Time(0), |(start, ..)| *start)
     }
 
-    /// What comes before the next payload of `sender`. Each rival passes it with as much as it has itself.
-    /// That is all its backlog, unless the payload has a place so many bytes back `in_line`.
-    fn bytes_before(&self, sender: Sender, in_line: Option<usize>) -> usize {
+    /// What comes before the payload of a new `offer`: its sender's backlog, but for what has a later
+    /// ticket, and as much again from each rival.
+    fn bytes_before(&self, Offer { sender, standing, .. }: &Offer) -> usize {
         let (backlogs, modest) = (Backlogs::of(self.fitting()), self.blob_bytes_max() / 4);
         let with = |own: usize, rivals: Vec<usize>| {
             own + rivals.iter().map(|bytes| own.min(*bytes)).sum::<usize>()
         };
-        let [gateways, clients] = backlogs.rivals(sender);
-        let own = in_line.unwrap_or(backlogs.own(sender).1);
+        let [gateways, clients] = backlogs.rivals(*sender);
+        let is_earlier = |Waiting { offer, .. }: &&Waiting| {
+            offer.sender == *sender
+                && (standing.ticket.is_none() || offer.standing.ticket < standing.ticket)
+        };
+        let own: usize = self.fitting().filter(is_earlier).map(|waiting| waiting.cost).sum();
         let lane = backlogs.0.values().flat_map(BTreeMap::values).filter(|bytes| **bytes < modest);
         let by_lane = if own < modest {
             2 * lane.map(|bytes| own.min(*bytes)).sum::<usize>()

@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use larkspur_builder::{AFTER_HEADER, LAST_LARGE_HEADER, SLOT_START_HEADER, Standing, offer_url};
+use larkspur_builder::{
+    AFTER_HEADER, LAST_LARGE_HEADER, SLOT_START_HEADER, Standing, TICKET_HEADER, offer_url,
+};
 use larkspur_http::Party;
 use larkspur_http::ration::{Claim, Ration};
 use larkspur_http::tls::SelfSigned;
@@ -223,6 +225,9 @@ impl Builders for OfferPorts {
             let mut request = request.header(LAST_LARGE_HEADER, standing.last_large.0);
             if let Some(Digest(after)) = standing.after {
                 request = request.header(AFTER_HEADER, format!("0x{}", hex::encode(after)));
+            }
+            if let Some(ticket) = standing.ticket {
+                request = request.header(TICKET_HEADER, ticket);
             }
             let answer = request.timeout(timeout).body(body).send().await?;
             // A connection is used again only if its answer has been read. A long one is not.

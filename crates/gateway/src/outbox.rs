@@ -16,7 +16,7 @@ pub(super) const FOLDER: &str = "puts";
 /// All that is known of a durable put besides its bytes. It is the name of their file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Ticket {
-    serial: u64,
+    pub serial: u64,
     pub client: ClientId,
     pub id: PutId,
 }

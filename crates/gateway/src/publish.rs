@@ -50,7 +50,7 @@ impl Gateway {
         terms: Terms<'_>,
         payload: &Payload,
     ) -> Result<Place, PutRefusal> {
-        let Terms { party, client, patience, ticket } = terms;
+        let Terms { party, patience, ticket, .. } = terms;
         let (give_up, id) = (Instant::now() + patience, payload.id());
         // A little less, since the last repeat's patience began just before it was resumed.
         let mut trail = self.trails.resume(
@@ -77,7 +77,7 @@ impl Gateway {
                 let after = earlier.as_ref().map(|earlier| earlier.digest);
                 let answer = tokio::select! {
                     biased;
-                    answer = self.offer(&info, client, payload, after, give_up) => answer?,
+                    answer = self.offer(&info, terms, payload, after, give_up) => answer?,
                     () = self.builder_changes(&info) => Answer::None,
                 };
                 let refusal = match answer {
@@ -158,7 +158,7 @@ impl Gateway {
     async fn offer(
         &self,
         info: &SlotInfo,
-        client: u64,
+        Terms { client, ticket, .. }: Terms<'_>,
         payload: &Payload,
         after: Option<Digest>,
         give_up: Instant,
@@ -171,7 +171,8 @@ impl Gateway {
             true => info.start,
             false => self.last_large.lock().get(&client).copied().unwrap_or_default(),
         };
-        let standing = Standing { is_urgent, last_large, after };
+        let ticket = ticket.map(|ticket| ticket.serial);
+        let standing = Standing { is_urgent, last_large, after, ticket };
         loop {
             match self.builders.offer(info, client, payload, standing).await {
                 Answer::None if self.builders.are_out_of_reach() => {

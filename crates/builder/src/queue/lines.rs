@@ -45,8 +45,8 @@ mod tests {
 
     fn offer(queue: &mut Queue, gateway: u8, payload: &Payload, after: Option<&Payload>) -> bool {
         let sender = Sender { gateway: Party::Key([gateway; 32]), client: 0 };
-        let standing =
-            Standing { after: after.map(|earlier| earlier.digest), ..Standing::default() };
+        let (after, ticket) = (after.map(|earlier| earlier.digest), Some(payload.bytes[0].into()));
+        let standing = Standing { after, ticket, ..Standing::default() };
         let offer = Offer { sender, start: None, standing };
         queue.offer(payload.id(), Some(payload.clone()), offer, Instant::now()).is_ok()
     }

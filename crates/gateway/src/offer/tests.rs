@@ -65,12 +65,7 @@ async fn a_builder_takes_the_large_payload_whose_sender_has_been_longest_without
     for (client, last_large) in [(1, Time(1)), (2, Time(3)), (3, Time(2))] {
         let payload = Payload::new(vec![client; 20_000 + usize::from(client)].into());
         ports
-            .offer(
-                &info,
-                client.into(),
-                &payload,
-                Standing { after: None, is_urgent: false, last_large },
-            )
+            .offer(&info, client.into(), &payload, Standing { last_large, ..Standing::default() })
             .await;
     }
     assert!(server.next_blob(info.start, Vec::new()).ends_with(&[1; 20_000]));

@@ -226,7 +226,11 @@ impl Builders for Chain {
             Offer {
                 sender,
                 start,
-                standing: Standing { after: said.after, ..Standing::default() },
+                standing: Standing {
+                    after: said.after,
+                    ticket: said.ticket,
+                    ..Standing::default()
+                },
             },
             offered,
         )
