@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures_util::stream::{self, BoxStream, StreamExt};
 use rand::RngExt;
 use rand::rngs::StdRng;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Bug;
 use larkspur_objects::store::{Failure, Store};
@@ -27,6 +27,8 @@ pub enum Condition {
     Flaky,
     /// Writes take effect, and then fail to sync. A power cut undoes them.
     Unsynced,
+    /// It takes one write a second for each name, and refuses the others.
+    Throttled,
 }
 
 pub struct Disk(Mutex<Contents>);
@@ -44,6 +46,8 @@ pub struct Contents {
     pub synced: BTreeSet<String>,
     /// Every content that a gateway has written for each record.
     records: BTreeMap<String, BTreeSet<Bytes>>,
+    /// When each name was last written.
+    written: BTreeMap<String, Instant>,
     bug: Option<Bug>,
     rng: StdRng,
 }
@@ -51,7 +55,7 @@ pub struct Contents {
 impl Disk {
     pub fn new(rng: StdRng, bug: Option<Bug>) -> Arc<Self> {
         let (objects, condition) = (BTreeMap::new(), Condition::Sound);
-        let (unreadable, volatile, synced, records) = Default::default();
+        let (unreadable, volatile, synced, records, written) = Default::default();
         Arc::new(Self(Mutex::new(Contents {
             objects,
             condition,
@@ -59,6 +63,7 @@ impl Disk {
             volatile,
             synced,
             records,
+            written,
             bug,
             rng,
         })))
@@ -145,6 +150,11 @@ impl Store for Disk {
         if disk.condition == Condition::Full {
             return Err("no space is left".into());
         }
+        let is_too_soon = disk.written.get(name).is_some_and(|at| at.elapsed().as_secs() == 0);
+        if disk.condition == Condition::Throttled && is_too_soon {
+            return Err("too many requests".into());
+        }
+        disk.written.insert(name.into(), Instant::now());
         let is_new = !disk.objects.contains_key(name);
         let is_written = may_replace || is_new || disk.hides(name);
         if is_written {

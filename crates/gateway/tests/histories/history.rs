@@ -1,9 +1,10 @@
 //! One history: what is done to the gateways, and what is demanded of them.
 
+mod early_gets;
 mod faults;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -58,6 +59,12 @@ pub struct History {
     rng: StdRng,
     /// Draws the faults of [`Self::strike_further`], in the histories that have them.
     further: Option<StdRng>,
+    /// Draws the faults of [`Self::ask_early`], in the histories that have them.
+    early: Option<StdRng>,
+    /// A gateway that has just begun an archive of its own.
+    newcomer: Option<Process>,
+    /// The puts that have begun, each with its gateway. One is in progress while its `Weak` is alive.
+    begun: Vec<(usize, Digest, Weak<()>)>,
     notebooks: [Notebook; 3],
     /// An earlier state of each archive.
     backups: [BTreeMap<String, Bytes>; 2],
@@ -82,6 +89,9 @@ impl History {
         Self {
             rng,
             further,
+            early: None,
+            newcomer: None,
+            begun: Vec::new(),
             notebooks,
             backups,
             chain,
@@ -102,6 +112,11 @@ impl History {
     pub fn with_finality(self) -> Self {
         self.chain.truth().tells_finality = true;
         self
+    }
+
+    /// The same history, with gets that come before a put has ended or a new ledger has filled.
+    pub fn with_early_gets(self, seed: u64) -> Self {
+        Self { early: Some(StdRng::seed_from_u64(seed.rotate_left(32))), ..self }
     }
 
     /// Twice over: a storm of faults, a calm in which to mend, the end of custody, and an audit.
@@ -146,6 +161,7 @@ impl History {
             if is_stormy {
                 self.strike().await;
                 self.strike_further();
+                self.ask_early().await;
             }
             self.chase();
             sleep(SLOT / 24).await;
@@ -199,7 +215,10 @@ impl History {
         let length = self.rng.random_range(16..200);
         let payload = Payload::new((0..length).map(|_| self.rng.random::<u8>()).collect());
         let disk = self.disks[DISK_OF[who]].clone();
+        let in_progress = Arc::new(());
+        self.begun.push((who, payload.digest, Arc::downgrade(&in_progress)));
         self.call(who, async move |gateway, log| {
+            let _in_progress = in_progress;
             let client = Client { party: Party::Key([0; 32]), name: String::new(), quota: None };
             let mut outcome = gateway.put(&client, &payload).await;
             if outcome == Err(PutRefusal::Late) {

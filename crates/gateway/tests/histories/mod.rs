@@ -6,6 +6,7 @@
 //! over an hour, decisions that are late, dropped, repeated or false, and other hosts whose reports
 //! on the chain are behind, ahead or missing. Three in four also have archives that go back, syncs
 //! that fail, bad sectors, slow finality, late offers, and false decisions that get into a ledger.
+//! Some are run again with gets for puts in progress, gateways that begin a ledger, and throttled stores.
 //!
 //! `SEEDS=7..8 cargo test -p larkspur-gateway histories` runs one history. A seed replays exactly, so
 //! nothing that a history runs may use the real clock, another thread or unseeded chance.
@@ -59,6 +60,8 @@ enum Bug {
     NotesAreLost,
     /// A builder ignores which slot an offer names.
     LateOffersAreNew,
+    /// A get's answer takes no account of the puts in progress.
+    WaitingPutsAreDenied,
 }
 
 /// What happened in some histories.
@@ -149,6 +152,17 @@ fn no_history_in_which_clients_say_how_far_the_chain_has_got_breaks_a_promise() 
     let Outcome { counts, broken, .. } =
         run_each(seeds().step_by(7), |seed| History::new(seed, None).with_finality());
     assert!(broken.is_empty() && counts["right 404s"] > 0, "{broken:#?}");
+}
+
+#[test]
+fn no_history_denies_a_put_in_progress_or_one_from_before_a_new_ledger() {
+    let history = |bug| move |seed| History::new(seed, bug).with_early_gets(seed);
+    let Outcome { counts, broken, .. } = run_each(seeds().step_by(21), history(None));
+    println!("{counts:#?}");
+    assert!(broken.is_empty(), "{broken:#?}");
+    assert!(counts["gets of a put in progress"] > 0 && counts["gets served by a newcomer"] > 0);
+    let planted = run_each(0..20, history(Some(Bug::WaitingPutsAreDenied)));
+    assert!(planted.broken.contains_key(&Broken::Wrong404), "the planted bug is missed");
 }
 
 #[test]
