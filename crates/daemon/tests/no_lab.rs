@@ -10,27 +10,27 @@ fn dependencies() -> String {
 }
 
 #[test]
-fn it_depends_on_no_crate_of_the_lab() {
+fn the_daemon_depends_on_no_crate_of_the_lab() {
     let tree = dependencies();
     assert!(tree.contains("larkspur-node"), "{tree}");
     assert!(!tree.contains("larkspur-lab") && !tree.contains("larkspur-devchain"), "{tree}");
 }
 
 #[test]
-fn it_has_no_fake_disk_and_no_switch_that_turns_off_a_defence() {
+fn the_daemon_has_no_fake_disk_and_no_switch_that_turns_off_a_defence() {
     let tree = dependencies();
     assert!(!tree.contains("fake-disk") && !tree.contains("unsafe-switches"), "{tree}");
 }
 
 #[test]
-fn its_coverage_marks_do_nothing() {
+fn the_daemons_coverage_marks_do_nothing() {
     let tree = dependencies();
     let mut marks = tree.lines().filter(|line| line.contains("cov-mark")).peekable();
     assert!(marks.peek().is_some() && marks.all(|line| !line.contains("enable")), "{tree}");
 }
 
 #[test]
-fn it_refuses_to_follow_a_development_chain() {
+fn the_daemon_refuses_to_follow_a_development_chain() {
     let folder = tempfile::tempdir().unwrap();
     let run = |arguments: &[&str]| {
         Command::new(env!("CARGO_BIN_EXE_larkspurd"))

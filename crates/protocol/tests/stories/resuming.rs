@@ -73,7 +73,7 @@ fn a_short_break_does_not_let_it_decide_what_its_tenure_could_not() {
 }
 
 #[test]
-fn it_decides_no_slot_that_its_log_has_even_with_a_lagging_client_and_a_slow_clock() {
+fn a_restarted_node_decides_no_slot_that_its_log_has_even_with_a_lagging_client_and_a_slow_clock() {
     assert!(!decides(original(2), ms(0), 3) && !decides(original(2), ms(0), 2));
 }
 
