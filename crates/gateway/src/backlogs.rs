@@ -9,9 +9,9 @@
 //! - None waits here for longer than [`GATHERING`] and a slot's notice together.
 
 use std::collections::HashSet;
-use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -52,9 +52,9 @@ impl Backlogs {
         let depth = {
             let mut uploads = self.uploads();
             // A client's long uploads do not hold up its short ones.
-            let counts = |it: &&Upload| bytes > self.window || it.bytes <= self.window;
-            let own = uploads.iter().filter(|it| it.client == client);
-            let depth = own.filter(counts).map(|it| it.bytes).sum();
+            let counts = |upload: &&Upload| bytes > self.window || upload.bytes <= self.window;
+            let own = uploads.iter().filter(|upload| upload.client == client);
+            let depth = own.filter(counts).map(|upload| upload.bytes).sum();
             uploads.push(Upload { client, bytes, depth, came, end });
             depth
         };
@@ -65,17 +65,17 @@ impl Backlogs {
         let busy: HashSet<_> = self
             .uploads()
             .iter()
-            .filter(|it| it.depth >= self.window)
-            .map(|it| it.client)
+            .filter(|upload| upload.depth >= self.window)
+            .map(|upload| upload.client)
             .collect();
-        let goes_first = |it: &&Upload| {
+        let goes_first = |upload: &&Upload| {
             // Beside it, busy clients share the rest of the wide lane, and half of that lane at least.
-            let beside = self.width - it.bytes.min(self.width / 2);
-            let sharers = busy.len() - usize::from(busy.contains(&it.client));
-            it.client != client
-                && it.depth + beside.div_ceil(sharers) <= depth
-                && it.came <= came + GATHERING
-                && it.came.elapsed() < self.notice
+            let beside = self.width - upload.bytes.min(self.width / 2);
+            let sharers = busy.len() - usize::from(busy.contains(&upload.client));
+            upload.client != client
+                && upload.depth + beside.div_ceil(sharers) <= depth
+                && upload.came <= came + GATHERING
+                && upload.came.elapsed() < self.notice
         };
         let next = || self.uploads().iter().rfind(goes_first).cloned();
         while let Some(mut other) = next() {
@@ -86,8 +86,8 @@ impl Backlogs {
 
     /// The uploads that have not ended.
     fn uploads(&self) -> MutexGuard<'_, Vec<Upload>> {
-        let mut uploads = self.uploads.lock().unwrap_or_else(PoisonError::into_inner);
-        uploads.retain(|it| it.end.has_changed().is_ok());
+        let mut uploads = self.uploads.lock();
+        uploads.retain(|upload| upload.end.has_changed().is_ok());
         uploads
     }
 }

@@ -4,7 +4,7 @@
 //! that the client may answer by trying again.
 
 use std::collections::HashSet;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -18,6 +18,7 @@ use larkspur_http::tls::SelfSigned;
 use larkspur_rollup::bundle::{Digest, Payload};
 pub use larkspur_text::root_cause;
 use larkspur_wire::{Network, PublicKey, SlotInfo, Timing};
+use parking_lot::Mutex;
 use reqwest::StatusCode;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::{Instant, timeout};
@@ -169,7 +170,7 @@ impl Uplink {
     async fn turn(&self, client: u64, bytes: usize) -> Turn<'_> {
         let _in_backlog = self.backlogs.join(client, bytes).await;
         let party = Party::Client(client);
-        let is_narrow = lock(&self.narrow_until).is_some_and(|it| Instant::now() < it);
+        let is_narrow = self.narrow_until.lock().is_some_and(|it| Instant::now() < it);
         let (is_short, width) = (bytes <= self.window, WIDE_WINDOWS * self.window);
         let weight = if is_narrow { width } else { bytes.min(width) };
         let wide = async {
@@ -193,12 +194,12 @@ impl Uplink {
 
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
-        let (mut tally, timing) = (lock(&self.uplink.tally), self.uplink.timing);
+        let (mut tally, timing) = (self.uplink.tally.lock(), self.uplink.timing);
         if self.began.elapsed() >= timing.notice().mul_f64(SLOW_SHARE) {
             tally.slow_bytes += self.bytes;
             tally.slow_uploads += 1;
             if tally.slow_uploads > 1 && tally.slow_bytes > tally.prompt_bytes {
-                *lock(&self.uplink.narrow_until) =
+                *self.uplink.narrow_until.lock() =
                     Some(Instant::now() + NARROW_SLOTS * timing.slot());
             }
         } else if self.is_answered {
@@ -251,7 +252,7 @@ impl Builders for OfferPorts {
         };
         let why = match timeout(UPLOAD_SLOTS_MAX * info.timing.slot(), exchange).await {
             Ok(Ok(status)) if let Some(answer) = Answer::from_status(status) => {
-                *self.outage() = None;
+                *self.outage.lock() = None;
                 return answer;
             }
             Ok(Ok(StatusCode::UNAUTHORIZED)) => UNLISTED.into(),
@@ -274,7 +275,7 @@ impl Builders for OfferPorts {
             .await;
         let why = match answer.map(|answer| answer.status()) {
             Ok(StatusCode::UNAUTHORIZED) => UNLISTED.into(),
-            Ok(_) => return drop(self.outage().take()),
+            Ok(_) => return drop(self.outage.lock().take()),
             Err(error) if self.are_out_of_reach() => root_cause(&error),
             Err(_) => return,
         };
@@ -286,7 +287,7 @@ impl Builders for OfferPorts {
             outage.latest >= outage.first + self.timing.slot()
                 && outage.latest.elapsed() < 2 * self.timing.slot()
         };
-        self.outage().as_ref().is_some_and(is_lasting)
+        self.outage.lock().as_ref().is_some_and(is_lasting)
     }
 }
 
@@ -316,7 +317,7 @@ impl OfferPorts {
 
     /// Records that a payload could not be offered, and warns once of each cause in an outage.
     fn note_failure(&self, why: &str) {
-        let (mut outage, now) = (self.outage(), Instant::now());
+        let (mut outage, now) = (self.outage.lock(), Instant::now());
         // Failures that are far apart say nothing of the time between them.
         outage.take_if(|it| now >= it.latest + 2 * self.timing.slot());
         let outage =
@@ -328,7 +329,7 @@ impl OfferPorts {
     }
 
     fn link_to(&self, builder: PublicKey) -> Link {
-        let mut latest = lock(&self.latest);
+        let mut latest = self.latest.lock();
         latest.take_if(|link| link.builder != builder);
         let connect = || {
             let http = reqwest::Client::builder()
@@ -341,14 +342,6 @@ impl OfferPorts {
         };
         latest.get_or_insert_with(connect).clone()
     }
-
-    fn outage(&self) -> MutexGuard<'_, Option<Outage>> {
-        lock(&self.outage)
-    }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 #[cfg(test)]

@@ -107,10 +107,10 @@ impl Ration {
     /// `reserve`. Otherwise a few parties, with one large claim each, could leave nothing for a quiet one.
     pub fn try_claim_sparing(&self, party: Party, weight: usize, reserve: usize) -> Option<Claim> {
         let mut state = self.0.lock();
-        let left = state.free.checked_sub(weight)?;
-        let held = state.held(party);
-        let (claim, entry) = ((held == 0 && left >= reserve) || state.allows(held + weight))
-            .then(|| self.open(&mut state, party, weight))?;
+        if weight > state.free || !state.allows(party, weight, reserve) {
+            return None;
+        }
+        let (claim, entry) = self.open(&mut state, party, weight);
         state.grant(party, claim.serial, entry);
         Some(claim)
     }
@@ -167,10 +167,9 @@ impl Claim {
     pub fn set_due(&self, due: Option<Instant>) {
         let mut state = self.state.lock();
         let account = state.accounts.get_mut(&self.party);
-        account
-            .and_then(|account| account.claims.get_mut(&self.serial))
-            .into_iter()
-            .for_each(|entry| entry.due = due);
+        if let Some(entry) = account.and_then(|account| account.claims.get_mut(&self.serial)) {
+            entry.due = due;
+        }
     }
 
     /// Whether it has had to give way to another claim.
@@ -206,14 +205,12 @@ impl State {
         self.accounts.get(&party).map_or(0, |account| account.held)
     }
 
-    /// The threshold never bars a party's only claim, or a large one could not be had at all.
-    fn is_within_threshold(&self, party: Party, weight: usize) -> bool {
+    /// Whether `weight` more keeps `party` within the threshold. Its only claim is exempt, or a large
+    /// one could not be had at all, but only if it leaves `reserve` free.
+    fn allows(&self, party: Party, weight: usize, reserve: usize) -> bool {
         let held = self.held(party);
-        held == 0 || self.allows(held + weight)
-    }
-
-    fn allows(&self, holding: usize) -> bool {
-        holding as f64 <= self.alpha * self.free as f64
+        held == 0 && self.free.saturating_sub(weight) >= reserve
+            || (held + weight) as f64 <= self.alpha * self.free as f64
     }
 
     /// Grants the waiting claims in turn, and revokes those that must give way to them.
@@ -250,7 +247,7 @@ impl State {
     /// Which of each party's first claims is next. The *senior* one has been first for longest, of
     /// those whose party holds less than it asks for.
     fn choose(&self, firsts: impl Iterator<Item = Ranked> + Clone) -> Option<Ranked> {
-        let is_allowed = |&(_, party, _, weight): &Ranked| self.is_within_threshold(party, weight);
+        let is_allowed = |&(_, party, _, weight): &Ranked| self.allows(party, weight, 0);
         let least @ (.., passing) = firsts.clone().filter(is_allowed).min()?;
         let senior = firsts
             .filter(|&((lags, ..), party, _, weight)| !lags && self.held(party) < weight)
