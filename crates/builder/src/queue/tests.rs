@@ -98,6 +98,14 @@ fn a_payload_as_large_as_a_blob_is_not_starved_by_small_ones() {
 }
 
 #[test]
+fn a_long_payload_goes_before_the_small_ones_that_would_leave_it_no_gap() {
+    let mut bench = Bench::new();
+    (0..40).for_each(|client| bench.offer(1, client, 1000).unwrap());
+    bench.offer(1, 99, 12_000).unwrap();
+    assert!(bench.next_blob().contains(&(1, 12_000)));
+}
+
+#[test]
 fn the_largest_payload_is_not_starved_by_busy_clients_at_its_own_gateway_and_at_four_others() {
     let (mut bench, largest) = (Bench::new(), LARGEST);
     for slot in 0..8 {

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use futures_util::future::join_all;
 use larkspur_protocol::Retrieved;
+use tokio::time::Instant;
 
 use super::*;
 use crate::retrieval::custodians::{Cached, Custodians, ReadClass, Unread};
@@ -56,4 +57,43 @@ async fn gets_share_what_has_been_read_of_the_same_blob_within_bounds() {
     assert_eq!(cost(get, 0, 512..2048, 1).await, 1, "two newer blobs have taken its place");
     sleep(2 * SLOT).await;
     assert_eq!(cost(get, 2, 512..2048, 1).await, 1);
+}
+
+/// How many gets are served in the last 20 s of 90, if one key makes `rate` a second of so many
+/// `payloads` that only the custodians have. They can serve it about 160 reads a second.
+async fn gets_served_late(rate: u32, payloads: u32) -> usize {
+    let world = World::new().await;
+    let running = world.start(&Shelf::new(), USUAL);
+    let payload = |number: u32| Payload::new((number % payloads).to_le_bytes().to_vec().into());
+    *world.extras.lock().unwrap() = (0..payloads).map(payload).collect();
+    world.next_decision().await;
+    world.extras.lock().unwrap().clear();
+    sleep(SLOT).await;
+    let (mut gets, began) = (JoinSet::new(), Instant::now());
+    for number in 0..90 * rate {
+        tokio::time::sleep_until(began + SECOND * number / rate).await;
+        let (gateway, payload) = (running.gateway.clone(), payload(number));
+        if !gateway.finder.is_backlogged(client(0).party) {
+            gets.spawn(async move {
+                let answer = gateway.finder.get(&Commitment::Keccak(payload.digest)).await;
+                assert!(
+                    answer == Ok(payload.bytes) || answer == Err(GetRefusal::Busy),
+                    "{answer:?}"
+                );
+                answer.is_ok() && (70..90).contains(&began.elapsed().as_secs())
+            });
+        }
+    }
+    gets.join_all().await.into_iter().filter(|counts| *counts).count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn gets_past_the_capacity_cost_no_goodput() {
+    let mut served = Vec::new();
+    for rate in [160, 260, 1600] {
+        served.push(gets_served_late(rate, 400).await);
+    }
+    let peak = *served.iter().max().unwrap();
+    assert!(served.iter().all(|count| 10 * count >= 9 * peak) && peak > 3000, "{served:?}");
+    assert!(gets_served_late(260, 1).await >= 259 * 20, "gets of one payload share a read");
 }
