@@ -165,6 +165,17 @@ fn whole_blobs_get_their_share_of_the_bytes_and_no_more() {
 }
 
 #[test]
+fn a_gateway_that_invents_a_client_for_each_whole_blob_gets_only_its_share() {
+    let (mut bench, mut whole_blobs) = (Bench::new(), 0);
+    for client in 0..40 {
+        _ = bench.offer(0, client, LARGEST);
+        (0..120).for_each(|turn| _ = bench.offer(1 + turn % 3, 0, 1000));
+        whole_blobs += bench.next_blob_has_from(0);
+    }
+    assert_eq!(whole_blobs, 10);
+}
+
+#[test]
 fn urgent_payloads_pass_their_equals_at_their_own_gateway_and_nobody_elses() {
     let mut bench = Bench::new();
     (0..8).for_each(|client| bench.offer(1, client, 3998).unwrap());

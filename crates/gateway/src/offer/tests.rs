@@ -147,6 +147,21 @@ async fn an_upload_that_stalls_holds_a_busy_client_back_for_one_notice_at_most()
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_upload_that_comes_late_does_not_wait_for_a_busy_clients_whole_backlog() {
+    let uplink = Uplink::new(BLOB / 16, Timing::DEFAULT, <_>::default());
+    let second = Duration::from_secs(1);
+    let busy = async |_| {
+        let _turn = uplink.turn(0, BLOB / 4).await;
+        tokio::time::sleep(2 * second).await;
+    };
+    let late = async {
+        tokio::time::sleep(second).await;
+        timeout(4 * second, uplink.turn(1, BLOB / 4)).await.is_ok()
+    };
+    assert!(tokio::join!(futures_util::future::join_all((0..16).map(busy)), late).1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn uploads_that_cannot_fill_the_link_go_side_by_side() {
     for (count, bytes, flow_mbit) in [(7, BLOB * 7 / 100, 4.0), (16, 1 << 20, 1.5)] {
         let narrow_until = NarrowUntil::default();

@@ -115,6 +115,22 @@ async fn small_claims_go_on_in_the_room_that_a_waiting_large_one_leaves() {
     assert_eq!(small.len(), 18);
 }
 
+#[tokio::test(start_paused = true)]
+async fn only_a_party_whose_claim_has_waited_for_long_is_backlogged() {
+    let ration = Ration::new("bytes", 1, 1.0);
+    let _all = ration.claim(party(1), 1).await;
+    let mut waiting = Box::pin(ration.claim(party(2), 1));
+    for (wait, is_backlogged) in [(BACKLOGGED_AFTER - SECOND, false), (2 * SECOND, true)] {
+        assert!(timeout(wait, &mut waiting).await.is_err());
+        assert_eq!(
+            [1, 2].map(|number| ration.is_backlogged(party(number))),
+            [false, is_backlogged]
+        );
+    }
+    drop(waiting);
+    assert!(!ration.is_backlogged(party(2)));
+}
+
 /// What is served in 100 s, how much of that is a quiet party's 100 calls, and how many calls begin and are cut off, if
 /// `hogs` together make `rate` calls a second. There is room for 16 of a quarter of a second, so for up to 64 a second.
 async fn served(hogs: u64, rate: u32) -> (u32, u32, u32) {
