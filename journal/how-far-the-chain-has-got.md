@@ -76,12 +76,30 @@ They lost by argument, but for the two that say otherwise.
 
 ## The size of the code
 
-As the rule was first built, and leaving out tests, 646 lines about the time went. About 30 that read a clock remain: `Snapshot::progress`, `reported_progress`, `Catalogue::current_at`, `Finality::declared_since` and `Horizon::own_time`.
-The reports took 692 lines, so the whole is no shorter. Most of that is the three ways to ask a host, which both rules need. What went is the state: no report is kept, aged or compared with an earlier one.
+The aim was half. **That is met for the code that reads a clock, and missed for the whole.** The counts have comments and blank lines, and no tests. A file that has other jobs counts with just the items named.
+
+| | Lines |
+|---|---|
+| At 0cca2d5f: the time's four sources, and asking hosts for it, of which 646 went with the old rule | about 676 |
+| Now, all that reads a clock: `horizon.rs` (148, counted whole), `pace.rs` (35), `Snapshot::progress` and its two helpers (27), the declared finality (14), `Catalogue::current_at` (10) | 234 |
+| Now, asking hosts for slot numbers: `discovery/src/report.rs` (147), `operator/survey.rs` (112), `chain-view/src/progress.rs` (95), `Client::progress` (8) | 362 |
+| **Now, like for like** | **596** |
+
+What went is the state: no report is kept, aged or compared with an earlier one. What is left guards against a wrong 404, or is the only source of reports that some gateways have:
+
+| Part | Lines | Without it |
+|---|---|---|
+| `pace.rs` | 35 | `a_client_that_was_punctual_for_a_moment_prevents_a_wrong_404_where_all_hosts_are_behind` fails (simulated). |
+| Numbered rounds | 50 | A report from before a pause speaks for a get after it ([clock-10](bugs/clock-10.md)). |
+| Asking the validators, with signatures and a count by stake | about 125 | A gateway with no named node and no boot node that reports has no Keccak 404, where 0cca2d5f gave one. |
+| The horizon of a late chain | about 55 | Each 404 takes as long as finality ([gateway-47](bugs/gateway-47.md)), and `/chain/v1/finality` is a documented call. |
+
+Dropping the last two would leave over 400 lines, so even that would not reach half.
 
 ## A ledger that has just begun
 
 A new gateway denied a payload of five slots before its origin, and served it a moment later ([gateway-70](bugs/gateway-70.md)). The slots that a 404 must cover now begin with the first that is still in custody, if that is before the origin.
+The seeded histories start such gateways among their other faults, and find the wrong 404 if this rule is taken out (simulated).
 
 ## The old bugs
 

@@ -6,7 +6,7 @@ things out among clients by five different rules, and about 16 bugs had each add
 
 ## The ration
 
-`listener/ration.rs` now shares out connections, calls, the memory of uploads and answers, the bytes of waiting puts, reads, and the lanes to a builder. It has three rules.
+`http/src/ration.rs` now shares out connections, calls, the memory of uploads and answers, the bytes of waiting puts, reads, and the lanes to a builder. It has three rules.
 
 | Rule | What it replaces |
 |---|---|
@@ -63,8 +63,50 @@ Two of the nine files stay as they were, because they share out things that are 
 
 ## Size
 
-The nine files had 1,965 lines, of which about 320 were tests. Seven remain, with 1,155 lines and no tests, and 101 more lines of their types are in three small files. The aim was half, and was missed.
-What is left is the queue (343), the ration (320), and 492 lines of quotas, admission, answers and those two. With namespaces, ordered puts and the senior claim, the seven have since grown to 1,321 (at cdf84e4e), where half is 982.
+**The aim was half, and is missed: the code is a third smaller by the first count, and an eighth smaller like for like.**
+
+The first count is `wc -l` of the nine files at 0cca2d5f, with comments, blank lines and the 300 lines of tests that were inside them. The successors' tests have files of their own, and some of their types do, which flatters it.
+So the second count stops each file at its tests, and adds those types: all of `http/src/party.rs`, `builder/src/offer.rs` and `gateway/src/refusal.rs`.
+
+| Files | 0cca2d5f | Without tests | Now | Without tests |
+|---|---|---|---|---|
+| `queue`, and `large`, which it took in | 610 | 608 | 392 | 390 |
+| `places` and `shares`, now `ration` | 285 | 270 | 360 | 358 |
+| `answers` | 505 | 298 | 104 | 102 |
+| `admission` | 250 | 189 | 136 | 134 |
+| `quota` | 134 | 119 | 132 | 130 |
+| `backlogs` | 92 | 92 | 93 | 93 |
+| `turns` | 89 | 89 | 89 | 89 |
+| Types that moved out | | | | 150 |
+| **Sum** | **1,965** | **1,665** | **1,306** | **1,446** |
+
+Neither count has `uploads` or the lanes in `gateway/src/offer.rs`, which were not among the nine, nor two things that are new: the order of durable puts (`queue/lines.rs`, 30) and the link's shares (`custodians/shares.rs`, 49).
+
+One cause could still be removed. The queue remembered the links of all offers that it had turned away, to find the front of a long line ([storm-5](bugs/storm-5.md)). The gateway knows that order, and now says it.
+That took out `queue/holes.rs` (123 lines, which an earlier count had left out) and 23 lines of the queue, and added about 15 to the offers.
+
+### No rule is dead
+
+To reach 982 lines, another 324 would have to go. So we switched off 25 rules, one at a time, and ran the tests near each (simulated).
+
+| Where | Rule | Without it |
+|---|---|---|
+| `ration` | The senior claim; renewing a party's turn | A large claim is passed for ever. |
+| | Laggards wait behind others | Forty keys that read nothing hold up another's answers. |
+| | A far larger party gives way; overdue connections go first | A small claim waits for a hog; idlers keep a burst out. |
+| | The reserve | Clients with one large put each shut out a quiet one. |
+| `answers` | The ration of parts | A slow reader's answer is made too often. |
+| `admission` | A payload counts as the part of a blob that it uses up | More is taken on than the blobs hold. |
+| `backlogs` | All of it; the room beside an upload; sharing that room | A quiet client's upload misses the slot, or the uplink idles. |
+| `queue` | The modest clients' half; counting it before a refusal; a client's wait between large payloads; refusing hopeless offers | Modest puts or the largest payload starve, or a gateway exceeds its share. |
+| | Those who were served go last; urgency | Some gateways have no turn; urgent puts do not pass their equals. |
+| | No two large payloads in a row; two slots in four on a late chain; gateways' turns by the clock | Whole blobs take over their share, modest puts lapse, or a liar takes another's turn. |
+| | Tickets | A long line leaves blobs half empty. |
+
+Four more failed no test: a long payload's lead, a gateway's wait between large payloads, the turns before the wide lane, and refusing a party with a standing queue. Each has a case in which it matters, and now a test of that case.
+Quotas are a documented feature, and `turns` is all that bounds what strangers cost a port.
+
+So the rest can shrink only by promising less. The largest step would be to refuse payloads of over half a blob, which saves about 90 lines (derived). That is not enough, and breaks clients that follow the manual.
 
 ## Measured
 

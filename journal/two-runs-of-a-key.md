@@ -52,3 +52,16 @@ The same argument keeps [runtime-27](bugs/runtime-27.md) open: a log that has su
 
 For runtime-47 we also weighed two rules that only move the boundary. A new tenure could sit out 8 s and not 6, so that it never decides a slot which an earlier run can have heard of. But then a client that joins and announces at once
 loses its first slot to any delay at all, and a chain may announce a minute early. Or a node could ignore headers that come over 6 s early. It would then cast the very same vote, without ever having seen the proof.
+
+### An attack on that argument
+
+An independent check looked for a design that changes B's inputs, or does without them. It was by reading, and nothing was built.
+
+| Design | What it closes | What is left |
+|---|---|---|
+| A node makes a new log only when its operator says so | A folder that was lost unnoticed, since a newcomer now has an input that B lacks | A restored folder, and an operator who says so after a loss. Nodes that follow the manual of 0cca2d5f would not start. |
+| A new tenure sits out a whole minute, which is the earliest that a slot is announced | runtime-47, while B's clock is right | A clock that lags with the client. And every newcomer and every reboot loses five slots that promise 2 now owes. |
+| B first asks its peers for evidence against the builder | runtime-47, if A passed the evidence on and such a peer answers | A ended before that, or B is cut off and still owes its verdict. |
+| A key's verdicts go through one remote signer, or a lock | Two processes, and a pause beside a standby | The store that is lost or rolled back is then the signer's. While it is unreachable, promise 2 fails. |
+
+So the argument holds, with a condition that the known issues leave out: no design closes these cases *and keeps promise 2*. Each design above narrows them, at the cost of missing verdicts in ordinary running.
