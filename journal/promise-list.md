@@ -1,6 +1,6 @@
 # The list of promises follows today's defaults
 
-[The list](../tools/promise-check/storm/promises.md) was frozen at 2bef8d9, with 81 rows. An independent check held it against today's documents, and it now has 96. None was removed, and B1 to B7 are unchanged.
+[The list](../tools/promise-check/storm/promises.md) was frozen at 2bef8d9, with 81 rows. An independent check held it against today's documents, and it then had 96. [The last check](the-last-promise-check.md#the-list) added ten. None was removed, and B1 to B7 are unchanged.
 
 ## Rows that changed
 

@@ -1,0 +1,88 @@
+# The last promise check
+
+An independent check recorded what clients sent and got back while nodes failed under load, and held the record against [the list](../tools/promise-check/storm/promises.md).
+It ran once before the last fixes, and once on the final programs. All figures are **real and scaled down**, unless they are marked: one machine, a grid of 16 or 32 in the plays, and
+programs without link-time optimisation. A known issue counts as a broken promise. No play was repeated to get a better result, and no judge was changed.
+
+The run on the final programs is still to come.
+
+## Before the last fixes
+
+These ran on 752f4551, except seeds 12101 and 12103, which ran on 327f96d8. Up to six ran at once on eight cores that had other work too. The folders were in memory, except those of seeds 12001 and 12002.
+A fault counts once for each process that it struck, and a slot is *busy* if the machine held the checker, the builder or the median process up for over 400 ms.
+
+| Play | Seed | Processes | Slots | Busy | Faults | Broken |
+|---|---|---|---|---|---|---|
+| `queues` | 12002 | 27 | 46 | 3 | 84 |  |
+| `backlog` | 12003 | 27 | 23 | 3 | 11 |  |
+| `lapses` | 12004 | 27 | 35 | 0 | 7 |  |
+| `gateways` | 12005 | 27 | 54 | 2 | 246 | B2 (5) |
+| `stakes` | 12011 | 27 | 28 | 1 | 80 | B2 (1), V22 (1) |
+| `timing` | 12012 | 27 | 55 | 4 | 146 | B2 (3), V22 (3) |
+| `sources` | 12013 | 28 | 30 | 0 | 17 |  |
+| `signers` | 12014 | 27 | 31 | 1 | 103 | B2 (1) |
+| `standby` | 12015 | 27 | 26 | 0 | 15 |  |
+| `misuse` | 12016 | 29 | 15 | 0 | 7 |  |
+| `hogs` | 12017 | 27 | 23 | 0 | 3 |  |
+| `clocks` | 12018 | 27 | 23 | 0 | 25 |  |
+| `power` | 12031 | 27 | 42 | 3 | 213 |  |
+| `stores` | 12032 | 27 | 43 | 1 | 97 |  |
+| `finality` | 12033 | 27 | 39 | 0 | 112 | B2 (4), G7 (30) |
+| `doubles` | 12034 | 36 | 26 | 1 | 58 | B2 (1), B3 (4) |
+| `twins` | 12035 | 29 | 32 | 0 | 46 |  |
+| `outsiders` | 12036 | 27 | 21 | 0 | 32 |  |
+| `queues` | 12101 | 27 | 34 | 0 | 78 | B2 (1) |
+| `hogs` | 12103 | 27 | 22 | 0 | 3 |  |
+
+| Row | Why it broke |
+|---|---|
+| B2, V22 | [runtime-27](bugs/runtime-27.md): the member had lost its log or been away for 7.5 s. Two had restarted with an empty disk and a clock six minutes behind, and could be joined only 5.4 s before the slot. Two more had syncs of over 4 s ([runtime-28](bugs/runtime-28.md)). |
+| B3, V12 | In three slots a second process on the key was cut off ([runtime-21](bugs/runtime-21.md)). In the fourth it was not, and had just found the first. **That was new:** [runtime-53](bugs/runtime-53.md). |
+| G7 | [gateway-47](bugs/gateway-47.md). All 30 gets were at gateways whose clients do not tell their finality. |
+
+### Durable puts under kills
+
+Twenty batchers put into five gateways, and 36 followers read three namespaces. The judge takes the truth from the accepted blobs, and its rules are rows D1 to D5, N1 and N2, which we compared with [the guide](../docs/gateway.md#durable-puts).
+
+| Play, seed | Load taken | Gateways killed | Power cuts | Builders killed | Puts with a 202 | Published | Failed | Lost, twice or out of order |
+|---|---|---|---|---|---|---|---|---|
+| `queues`, 12002 | 90% | 45 | 27 | 9 | 2,713 | 2,713 | 0 | 0 |
+| `queues`, 12101 | 88% | 41 | 27 | 7 | 2,652 | 2,652 | 0 | 0 |
+| `backlog`, 12003 | 893% | 5 | 0 | 3 | 1,868 | 1,868 | 0 | 0 |
+| `lapses`, 12004 | 6% | 3 | 0 | 1 | 190 | 137 | 53 | 0 |
+
+**Every put that got a 202 was published or reported as failed, and every stream had each payload once and in order.** No failed put was in a blob.
+
+On 327f96d8, whose offers carry tickets, 437 more puts in eight lines filled eight blobs, beside ordinary puts, with two builders in turn and seven kills. All were published once and in order. So were 463 with a builder and a gateway of 752f4551 among them.
+
+### Each fix, tried as a user would
+
+These were one-off scripts on 752f4551, with three or four validators. They are not in the repository.
+
+| Fix | What was tried | Result |
+|---|---|---|
+| Quotas count small puts | 100 puts of 200 bytes at once against 256 KiB: ordinary, durable and abandoned, and again after SIGKILL and SIGHUP. An archived payload into 40 namespaces. | Held. Exactly 32 were taken each time, and each new namespace was charged. |
+| No keys, behind a proxy (G21) | Six routes through six settings of nginx | **Broken** by three settings: [outside-8](bugs/outside-8.md), which is open. |
+| [gateway-81](bugs/gateway-81.md) | Seven followers after custody had ended. Each one's source changed the signature, the signer or any byte, cut or padded the part, gave another slot's, or had none. | Held. With the liar alone all 189 calls got 503. With an honest source too, and then with none, all payloads were right and all 126 proofs verified. |
+| Overload by puts (G23) | 200 bytes from eight uneven keys, at 150, 400 and 1,231 a second, where blobs take 171 | Held: 151, 171 and 171 a second. Refusals had a p99 of 1.5 s, and a quiet key lost none. **The gateway took 542 MB,** which misses its target. We had aimed at 1,700 a second. |
+| Overload by gets (G23) | 150 payloads of 500 kB from another archive, skewed, at 100, 400 and 927 a second | Held: 92, 119 and 122 a second. Refusals had a p99 of 0.7 s, though a few came after 30 s. A quiet key had all its gets within 4.6 s. |
+| Unsafe defaults (O11) | `verify` without a header; keys in the clear on four kinds of address; a folder in use, also through a link; trusted silence without `randomness_lead_s` | Held. Each ended with status 2 and said what to change. |
+| A store that ignores `If-None-Match` (G22) | From the start; down at the start; refusing overwrites during the test | Held. The gateway ended, or refused puts and said 206, and wrote no record. A store that turns bad under a running gateway is not noticed. |
+| 404s | A queued put, ordinary or durable; a new gateway and a payload of a minute ago | Held. Each gave the payload. |
+| The OP Stack (G18, G20) | Six puts 200 ms apart; frames and Keccak inputs at their limits and a byte over; repeats at a restarted gateway | Held |
+| [runtime-48](bugs/runtime-48.md) | A member killed at ten moments from 0.02 to 2.5 s | Held. It voted after each restart, and never changed its verdict. |
+| [custody-53](bugs/custody-53.md) | A confirmed blob spoilt while its node was down, which was then cut off | Held. It was `pending` until the link was back. |
+| Surroundings (O10) | The earlier scripts for nginx, SIGHUP, secret volumes, PCP, UPnP, boot records, narrow links and S3. SIGHUP with a broken file. A new network key. | Held. A gateway that no builder lists says 206 only after its first put. The script that needs Go was not run. |
+| C8, C9, L5 | The chain's own blob and payload; evidence of two headers, with each of its 297 bytes changed; the command line beside a liar and a killed gateway | Held |
+
+## The list
+
+We held the list against the rewritten manual. It gained ten rows for promises that it lacked: G20 to G23, E3, C8, C9, O10, O11 and L5. No play judges those, and E3 was not tried at all.
+
+No row was weakened. The manual no longer has the figures of K5, K10 and G11, or O9's bounds. It says 7.5 s where V9 says 8 s, and adds the read to G7's 16 s. The list still counts as it is.
+
+## The check before this one
+
+It ran only `defaults`, `power`, `backlog`, `stakes` and `sources`, on 58c59b4d with seeds 9901 to 9905, on busy cores, and left no entry. Of 96 rows, 62 held, 31 were not exercised, and three broke.
+B2 broke 13 times, which it put down to runtime-27 and runtime-28. V22 broke too, and so did B6, which it put down to [storm-2](bugs/storm-2.md).
+It did not explain two misses of B6, nor 1,201 answers of "restoring custody" in busy slots. Its records are gone.
