@@ -103,6 +103,8 @@ since changed, which [Plain names](names.md) translates.
 
 ## Speed
 
+- [Every target for speed, and where it stands](speed-targets.md)
+- [Every scenario at 0cca2d5f and at 64a3327b](every-scenario-old-and-new.md)
 - [What the fixes of the verdict cost](cost-of-the-fixes.md)
 - [The baseline](baseline.md), [the first protocol's figures](first-protocol.md), and every run of [the second](second-protocol-runs.txt) and [the third](third-protocol-runs.txt)
 - [Figures of earlier protocols](earlier-figures.md)

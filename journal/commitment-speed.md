@@ -41,3 +41,18 @@ Three later changes, timed in turns on the same kind of machine. Each cell has t
 Only the first is clearly beyond the noise on eight threads. They are still 5.3 times as quick as one, where the check's are 7 times; we take that to be the memory's bandwidth.
 With GFNI one busy core went from 53 to 51 ms, and hashing is now 37% of that. With AVX2 the fingerprints and the hashing have a third each.
 The method of four Russians would take a third of the fingerprints' arithmetic but as many loads (derived), and was not built.
+
+## With GFNI
+
+These are real times in ms on eight threads of an idle AMD EPYC with AVX-512 and GFNI. Each cell has three runs' medians, taken in turns.
+
+| | Commit |
+|---|---|
+| `commonware-coding`, Reed-Solomon with BLAKE3 at 2x | 46.3, 44.5, 46.5 |
+| **Larkspur** | 16.5, 15.1, 16.7 |
+| With prefetching, which is not merged | 15.8, 14.3, 15.8 |
+
+**So a commitment takes about a third of the other's time there, and still misses 15 ms.** The derived 10 to 13 was too hopeful: eight threads use 94 to 104 ms of CPU, where one uses 71.
+
+Copying cells is 24% of one thread's time, since each run of 2 KiB is in a page of its own. Prefetching them, and the fingerprints' next rows, took that to 14% and saved 6 to 7% of the CPU
+(five medians of 31 pairs in turns, on the same machine when it was busy). On eight idle threads it saves 4 to 5% of the time. What bounds the ratio on any processor is that we code and hash 128 MiB, and the other 64.

@@ -34,3 +34,17 @@ A long line keeps its data and its tree, and makes its parity when that is first
 
 *After* has the [quicker fingerprints](commitment-speed.md#fewer-products) too, and these nodes have no gateway. **Memory meets the goal of 50 MB, and CPU misses that of 32 ms.** Coding and hashing 256 columns' parity takes 14 ms with
 AVX-512, and about 25 with AVX2 (derived). No other function has over 7%.
+
+## Where the rest goes
+
+A profile has 90 ms in a slot of such a node (real, a very busy AMD EPYC with AVX-512).
+
+| Part | ms | What would remove it |
+|---|---|---|
+| The event loop, for about 1,000 datagrams each way and its timers | 34 | Three in five of those are for samples, which a node with every column could take from them. That would save about 10 ms (derived), and was not built. |
+| Rebuilding and checking the columns | 26 | Most of it only accepting parity roots unchecked. |
+| Loading and checking them again, we infer for the lab's reader after the slot | 19 | A slot that nobody reads late would not pay it. |
+| Saving them and the verdict, and renewing the key's tenure twice a second | 11 | Nothing that keeps the guarantees. |
+
+One more trial summed the parity of a column of up to three cells from them, 32 cells at a time, in place of two transforms. Checking all 512 columns then took 0.82 to 0.87 of its 10 to 14 ms
+(five medians of 31 pairs in turns). That is about 2 ms of the 90, and is not merged. Summing a whole half into fresh memory gained nothing.

@@ -5,8 +5,11 @@ One member in 46 missed in the same way with no fault, on a busy machine. So did
 
 **Cause.** A batch counts only if one of the sixteen pings that follow it within 20 ms is answered, and it is never sent again. In so small a view the other batches are too few for any window.
 
-**Open.** Nothing was tried. What is left to try is to send a batch again if it has not been seen to leave after a round trip. That changes the bound: each sending is a further try for colluders who choose which batches count,
-and `Exposure::sent` must count it.
+**Open.** A fix was built, and is not merged. A member with up to twelve batches repeats as many as three that it has not seen to leave in 400 ms. In the model of one member, 99 of 100 then pass after such a loss, where none did.
+No withheld blob passed in 120,000 seeded histories with it. It did not run on real processes.
+
+We had thought that each sending would be a further try for colluders, and would lower the limit. It is none: the limit already allows for every choice of the batches that count, and a repeat has the same witnesses and counts once.
+An independent check read that argument, and found no break. Other nodes subscribe too late for a repeat to help them (derived).
 
 **Test.** `a_member_of_a_small_network_passes_although_one_batch_is_lost`, which is marked.
 
