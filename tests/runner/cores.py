@@ -56,6 +56,18 @@ def move(pids: Collection[int], cores: list[int]) -> None:
             return
 
 
+def leave_idle_class(pid: int) -> bool:
+    """Takes a process and its descendants from `SCHED_IDLE` back to the usual policy, and says whether it could."""
+    for thread in (thread for member in family([pid]) for thread in threads(member)):
+        try:
+            os.sched_setscheduler(thread, os.SCHED_OTHER, os.sched_param(0))
+        except ProcessLookupError:
+            pass
+        except PermissionError:
+            return False
+    return True
+
+
 def threads(pid: int) -> list[int]:
     try:
         return [int(thread) for thread in os.listdir(f"/proc/{pid}/task")]

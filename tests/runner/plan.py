@@ -176,4 +176,6 @@ def scenarios(is_prebuilt: bool) -> Iterator[Step]:
             own = tuple(mark for mark in marked if mark.mode in ("", mode))
             # The other mode's many short steps are left to fill the processors at the end.
             name, goes_early = f"scenario/{path.stem}/{mode}", mode == "default"
-            yield Step(name, command, needs=(build,), marks=own, guessed_cpu_s=guess, goes_early=goes_early)
+            yield Step(
+                name, command, needs=(build,), marks=own, guessed_cpu_s=guess, goes_early=goes_early, may_fill=True
+            )

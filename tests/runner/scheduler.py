@@ -1,4 +1,9 @@
-"""Runs steps side by side: each as soon as what it needs has passed and its lane has room, longest first."""
+"""Runs steps side by side: each as soon as what it needs has passed and its lane has room, longest first.
+
+Real-time tests mostly wait, so their processors are mostly idle. Short simulations run as *fillers* meanwhile, under
+`SCHED_IDLE`: Linux takes the processor from such a thread the moment that another wants it. They stay off the
+processors of the tests that run alone, because Linux is slower to spread a burst over processors that are not idle.
+"""
 
 import contextlib
 import math
@@ -7,7 +12,7 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from . import cores, costs
@@ -28,6 +33,10 @@ REAL_TIME_CORES_MIN, REAL_TIME_CORES_MAX = 0.25, 4
 REAL_TIME_STEPS_MAX = 32
 # The share of the machine's memory that a lane's steps may be expected to use.
 MEMORY_SHARE = 0.7
+# There are about as many fillers as the lanes leave processors idle.
+FILLERS_MAX = 9
+# A filler may get no turn for minutes, so it must be short and hold little memory.
+FILLER_CPU_S_MAX, FILLER_MEMORY_MB_MAX = 150, 2000
 
 
 @dataclass(frozen=True)
@@ -47,6 +56,7 @@ class Running:
     process: subprocess.Popen[bytes]
     began_s: float
     log: Path
+    is_filler: bool
 
 
 class Scheduler:
@@ -54,6 +64,7 @@ class Scheduler:
 
     def __init__(self, steps: list[Step], logs: Path, report: Callable[[Result], None]) -> None:
         self.logs, self.report = logs, report
+        self.cores = sorted(os.sched_getaffinity(0))
         recorded = costs.read()
         self.costs = {step.name: recorded.get(step.name) or costs.guess(step) for step in steps}
         # A step that is needed but not among these is taken to be done.
@@ -61,7 +72,6 @@ class Scheduler:
         self.waiting = sorted(steps, key=self.urgency, reverse=True)
         self.running: dict[int, Running] = {}
         self.outcomes: dict[str, Outcome] = {}
-        self.cores = sorted(os.sched_getaffinity(0))
         self.computing_cores = self.cores
         self.memory_mb = MEMORY_SHARE * os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") / 2**20
         self.began = time.monotonic()
@@ -81,10 +91,12 @@ class Scheduler:
     def now_s(self) -> float:
         return time.monotonic() - self.began
 
-    def urgency(self, step: Step) -> tuple[bool, bool, bool, float]:
+    def urgency(self, step: Step) -> tuple[bool, bool, bool, bool, float]:
         cost = self.costs[step.name]
         length_s = cost.cpu_s if step.lane is Lane.COMPUTING else cost.wall_s
-        return step.name in self.needed, length_s <= BRIEF_S, step.goes_early, length_s
+        # A wide step ends with few of its threads busy, so the narrow ones must be left to run beside that.
+        is_wide = step.lane is Lane.COMPUTING and self.threads(step) > 1
+        return step.name in self.needed, length_s <= BRIEF_S, is_wide, step.goes_early and not is_wide, length_s
 
     def threads(self, step: Step) -> int:
         wanted = math.ceil(self.costs[step.name].cpu_s / CPU_S_PER_THREAD)
@@ -100,8 +112,12 @@ class Scheduler:
     def running_in(self, lane: Lane) -> list[Step]:
         return [running.step for running in self.running.values() if running.step.lane is lane]
 
+    def fillers(self) -> dict[int, Running]:
+        return {pid: running for pid, running in self.running.items() if running.is_filler}
+
     def has_cores_for(self, step: Step, lane_cores: int) -> bool:
-        others = self.running_in(step.lane)
+        fillers = [running.step for running in self.fillers().values()]
+        others = [other for other in self.running_in(step.lane) if other not in fillers]
         if not others or step.lane is Lane.ALONE:
             return not others
         load = sum(map(self.weight, others))
@@ -127,8 +143,8 @@ class Scheduler:
         shares = cores.divide(self.cores, unfinished, active)
         if shares.get(Lane.COMPUTING, self.computing_cores) != self.computing_cores:
             self.computing_cores = shares[Lane.COMPUTING]
-            computing = [pid for pid, running in self.running.items() if running.step.lane is Lane.COMPUTING]
-            cores.move(computing, self.computing_cores)
+            computing = {pid for pid, running in self.running.items() if running.step.lane is Lane.COMPUTING}
+            cores.move(computing - self.fillers().keys(), self.computing_cores)
         for lane, share in shares.items():
             # A step that waits for cores is not overtaken, or it would wait until all narrower ones had run.
             # One that waits for memory is, or the cores would idle.
@@ -137,8 +153,26 @@ class Scheduler:
                     break
                 if self.has_memory_for(step):
                     self.start(step, share)
+        if self.computing_cores != self.cores:
+            self.start_fillers([step for step in ready if step in self.waiting])
+        else:
+            self.promote_fillers()
 
-    def start(self, step: Step, share: list[int]) -> None:
+    def start_fillers(self, ready: list[Step]) -> None:
+        for step in ready:
+            _, cpu_s, memory_mb = self.costs[step.name]
+            is_small = cpu_s <= FILLER_CPU_S_MAX and memory_mb <= FILLER_MEMORY_MB_MAX
+            if step.may_fill and is_small and len(self.fillers()) < FILLERS_MAX and self.has_memory_for(step):
+                self.start(step, self.cores[: -cores.RESERVED[Lane.ALONE]], is_filler=True)
+
+    def promote_fillers(self) -> None:
+        """Makes the fillers ordinary steps. Linux allows that only to root, and else they end as cores fall idle."""
+        for pid, running in self.fillers().items():
+            cores.move([pid], self.cores)
+            if cores.leave_idle_class(pid):
+                self.running[pid] = replace(running, is_filler=False)
+
+    def start(self, step: Step, share: list[int], is_filler: bool = False) -> None:
         threads, niceness, environment = self.threads(step), 0, {**os.environ, **step.environment}
         # Others wait for a build, so it gets every processor that it can use. Next come the steps whose threads
         # wait for each other, since one that is kept from its processor holds up the rest, and then the long steps.
@@ -150,6 +184,8 @@ class Scheduler:
         def confine() -> None:
             os.sched_setaffinity(0, share)
             os.nice(niceness)
+            if is_filler:
+                os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
 
         command = [str(threads) if argument == THREADS else argument for argument in step.command]
         log = self.logs / f"{step.name}.log"
@@ -165,7 +201,7 @@ class Scheduler:
                 preexec_fn=confine,
             )
         self.waiting.remove(step)
-        self.running[process.pid] = Running(step, process, self.now_s(), log)
+        self.running[process.pid] = Running(step, process, self.now_s(), log, is_filler)
 
     def await_an_end(self) -> None:
         pid, status, usage = os.wait4(-1, 0)

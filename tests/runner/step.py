@@ -14,7 +14,10 @@ THREADS = "{threads}"
 
 
 class Lane(Enum):
-    """Steps of two lanes never share a processor. A small machine runs the lanes in this order."""
+    """Steps of two lanes never share a processor, but for the scheduler's fillers, which yield it at once.
+
+    A small machine runs the lanes in this order.
+    """
 
     # Builds, simulations and whatever else only takes longer when the processors are busy.
     COMPUTING = "computing"
@@ -42,8 +45,10 @@ class Step:
     marks: tuple[Mark, ...] = ()
     # The seconds of CPU that it is taken to need until it has been recorded.
     guessed_cpu_s: float = 120
-    # Whether it goes before longer steps, so that its failure shows in the first half of a run.
+    # Whether it goes before longer steps of one thread, so that its failure shows sooner.
     goes_early: bool = False
+    # Whether it may run only on what processors are idle. It must have no timeout, and hold no lock that others need.
+    may_fill: bool = False
 
     def is_named_by(self, pattern: str) -> bool:
         """Whether `pattern` matches whole parts of its name, or of `bug/NAME` for one of its bugs."""
