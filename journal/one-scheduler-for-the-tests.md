@@ -105,3 +105,24 @@ Each profile is of the first 12 s of a suite, in the test build on a busy machin
 
 Only the stories show a hot spot. They may draw the same committee many times. That was not looked into, and none of these suites was changed.
 The six harnesses still have a virtual network each: merging them was not attempted.
+
+## Filling the idle cores, and cheaper mutants
+
+A run of 33.7 minutes has 1,078 core-minutes, of which 845 were used (real). About 85 are idle in the real-time lane and 60 in that of the lone tests (derived).
+The rest is lost when two wide steps hold the computing lane, and one of them is down to its last threads. **The 25 minutes are still missed.**
+
+The schedule's figures come from a replay of the scheduler against `costs.tsv` (derived). That gives 32.1 minutes for the run that took 33.7.
+
+| Change | Gain |
+|---|---|
+| Up to nine short scenarios run under `SCHED_IDLE`, on the computing and the real-time cores. Wide steps go before narrow ones. | With the mutants' gain, 32.1 minutes to 29.5 (derived). |
+| A mutant meets the tests of its own file first. The bounds and a fourth slow rule meet only those that are missed. The crate has a workspace to itself, and only three dependencies are optimised. | 61 core-minutes to 31 (real, on busy machines). Of 857 mutants 776 are caught at once, 5 in the second pass, and 76 do not compile. |
+| The stories work a slot's context out without drawing its committee. | SHA-256, which had 30% of an earlier profile, is out of four short ones. The suite was not timed before and after. |
+
+| Trial | Result |
+|---|---|
+| Fillers on the lone tests' cores too | 1.7 minutes more (derived). Not taken: Linux spreads a burst of 256 processes later over cores that are not idle. That is reasoned, and not measured. |
+| Fewer threads for a simulation | One, two and four take the same CPU time (11.5, 10.3 and 10.9 s), so nothing is lost in spinning. |
+| Tuning glibc's allocator for the verdict's and the gateway's histories, and `target-cpu=native` for the former | Nothing beyond the noise of 15%. |
+| `cargo mutants --copy-target` | The copies get new times, and so are built again. |
+| Stopping a mutant's tests at the first failure | `--fail-fast` needs a nightly compiler. |
