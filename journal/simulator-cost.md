@@ -46,3 +46,9 @@ A real node has no memo.
 
 The wrong guess was that the simulator's own structures were the cost. What is left is the nodes' own state, at about 4 µs a datagram with 1,250 nodes
 and 9 with 10,000. No function has over 6%. Fewer datagrams would gain more than anything here.
+
+## Measured, and not merged
+
+A second profile found a search through a band's hundreds of lines for each answer (14% of `few-64`), and a header that is hashed after every input.
+A patch for those also halved the timers' table and ran the hosts in alternate directions. Side by side, with equal trace hashes, one slot of `few-64`
+took 37 s for 45, and `hostile-ruthless --grid 64` took 55.1 s for 55.7 (real, once each). So a hostile slot is no cheaper.
