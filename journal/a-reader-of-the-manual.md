@@ -31,11 +31,13 @@ Everything ran on one machine's loopback, with programs that were already built.
 
 ## Faults in the programs' output
 
-These are small, and were left as they are.
+All six were real, and have been put right.
 
-- A node logs "cannot decide the next slot" for `thin_view`, and then decides that slot and votes in it.
-- Without `--validators`, `doctor` judges the check `blob` for 5,000 and 10,000 validators, and does not say that it assumed those sizes.
-- `doctor` says "ok" of a downlink measured as "at least 285 Mbit/s" when 500 is configured, and does not say what would fail.
-- The error "line 8: duplicate key" does not name the key.
-- The simulator prints "all honest voters: held 16, no verdict 3" above `committee_on_time=1.0000`, and does not say why the three do not count.
-- After Ctrl-C, `larkspur devnet --slots 0` advises running `larkspur devnet --slots 0`.
+| Fault | Now |
+|---|---|
+| A node logged "cannot decide the next slot" for `thin_view`, and then decided that slot and voted in it. | For that cause it logs "may fail to decide". |
+| Without `--validators`, `doctor` judged the check `blob` for 5,000 and 10,000 validators, and did not say that it assumed those sizes. | It says so, and names the option. |
+| `doctor` said "ok" of a downlink measured as "at least 285 Mbit/s" when 500 was configured, and did not say what would fail. | It gives the limit, and says that the rest is not measured. |
+| The error "line 8: duplicate key" did not name the key. | It does. |
+| The simulator printed "all honest voters: held 16, no verdict 3" above `committee_on_time=1.0000`, and did not say why the three do not count. | A line says how many voters a fault touched. |
+| After Ctrl-C, `larkspur devnet --slots 0` advised running `larkspur devnet --slots 0`. | It does not. |

@@ -52,7 +52,10 @@ pub enum Ending {
     /// A table for each slot, and every check by name.
     Tables,
     /// A few sentences for a newcomer. Failed checks are still told in full.
-    Sentences,
+    Sentences {
+        /// Whether the run was `devnet --slots 0`, which then need not be recommended.
+        was_endless: bool,
+    },
 }
 
 pub fn run(arguments: Arguments) -> Outcome {
@@ -78,7 +81,14 @@ fn judge_aloud(run: &Run, scope: &Scope, out: Option<&Path>, ending: Ending) -> 
         println!("warning: {warning}");
     }
     match (ending, out) {
-        (Ending::Sentences, Some(folder)) => tell_in_sentences(&judgement, folder),
+        (Ending::Sentences { was_endless }, Some(folder)) => {
+            tell_in_sentences(&judgement, folder);
+            if !was_endless {
+                println!(
+                    "To put your own data, run `larkspur devnet --slots 0`, and `larkspur put FILE` beside it."
+                );
+            }
+        }
         _ => print!("{}", judgement.findings),
     }
     println!("{}", judgement.summary);
@@ -99,7 +109,4 @@ fn tell_in_sentences(Judgement { summary, findings, .. }: &Judgement, folder: &P
     }
     let folder = folder.display();
     println!("For details, run `larkspur check {folder}` or `larkspur report {folder}`.");
-    println!(
-        "To put your own data, run `larkspur devnet --slots 0`, and `larkspur put FILE` beside it."
-    );
 }

@@ -83,6 +83,7 @@ pub fn run(arguments: Arguments) -> Outcome {
     let is_default = arguments.scenario.is_none() && arguments.run.grid.is_none();
     // Whoever sets the slots brings payloads of their own, or may leave no time for one.
     let shows_round_trip = is_default && arguments.run.slots.is_none();
+    let was_endless = arguments.run.slots == Some(0);
     let (options, limit) = arguments.into_options()?;
     let (network, out) = (options.scenario.network, options.out.display());
     println!("{} nodes, a grid of {1}x{1}; records in {out}", network.nodes, network.grid);
@@ -101,7 +102,10 @@ pub fn run(arguments: Arguments) -> Outcome {
     }
     display.0.finish_and_clear();
     outcome.map_err(blame)?;
-    conclude(&options.out, if is_default { Ending::Sentences } else { Ending::Tables })
+    conclude(
+        &options.out,
+        if is_default { Ending::Sentences { was_endless } } else { Ending::Tables },
+    )
 }
 
 pub fn run_member(arguments: MemberArguments) -> Outcome {

@@ -54,7 +54,15 @@ impl Breakdown {
             writeln!(out, "  victims: {victims}; the rest: {rest}")?;
         }
         let [voters, others] = [grounds.committee, grounds.others].map(told);
-        writeln!(out, "  all honest voters: {voters}; others: {others}")
+        writeln!(out, "  all honest voters: {voters}; others: {others}")?;
+        let steady = self.committee_verdicts().total();
+        match grounds.committee.counts().iter().sum::<u64>().saturating_sub(steady) {
+            0 => Ok(()),
+            touched => writeln!(
+                out,
+                "  {touched} of those voters were down or touched by a fault, and count in no percentile or share"
+            ),
+        }
     }
 
     fn write_reads(&self, out: &mut Formatter<'_>) -> fmt::Result {

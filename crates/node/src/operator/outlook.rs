@@ -55,7 +55,10 @@ fn log_change(before: Option<Outlook>, now: Outlook) {
         }
         _ if !now.is_validator => {}
         Some(why) if is_new_kind || before.is_some_and(|it| it.slot != slot) => {
-            tracing::warn!(slot, cause = why.name(), "cannot decide the next slot: {why}");
+            // A view may fill before the slot starts, and a short blob can be held in any view.
+            let can =
+                if matches!(why, Abstention::ThinView { .. }) { "may fail to" } else { "cannot" };
+            tracing::warn!(slot, cause = why.name(), "{can} decide the next slot: {why}");
         }
         None if is_new_kind => tracing::info!(slot, "can decide the next slot"),
         _ => {}

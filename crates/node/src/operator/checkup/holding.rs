@@ -45,7 +45,11 @@ pub(super) fn judge_blob_among(network: &Network, link: &Link, validators: &[u32
     let sizes = Vec::from_iter(validators.iter().map(|&count| {
         (Holdable::new(network, count, link.rates()), Holdable::as_published(network, count))
     }));
-    judge_sizes(network, link, "under attack", &sizes)
+    let counts = Vec::from_iter(validators.iter().map(u32::to_string)).join(" or ");
+    let when = format!(
+        "assuming {counts} validators (`--validators FILE` gives the true set): under attack"
+    );
+    judge_sizes(network, link, &when, &sizes)
 }
 
 /// Each of `sizes` is what members hold with `link`, and with the links that the chain asks for.
@@ -126,5 +130,6 @@ mod tests {
         assert_eq!(finding(250.0).outcome, Outcome::Passed);
         assert_eq!(finding(50.0).outcome, Outcome::Failed);
         assert!(finding(50.0).message.contains("hold 7.0 of 32 MiB"));
+        assert!(finding(250.0).message.starts_with("assuming 10000 validators"));
     }
 }

@@ -123,8 +123,7 @@ async fn check_rate(service: &Service, boot: &[Enr], link: &Link, direction: Dir
     for peer in boot {
         let Some(mbit) = service.rate(peer, direction).await else { continue };
         if mbit >= RATE_MEASURABLE_MBIT.min(RATE_SHARE_MIN * configured) {
-            let mbit = mbit.min(configured);
-            return check.passed(format!("at least {mbit:.0} Mbit/s, and `{key}` is {configured}"));
+            return check.passed(describe_rate(mbit, key, configured));
         }
         best = Some(best.map_or(mbit, |best| best.max(mbit)));
     }
@@ -133,6 +132,18 @@ async fn check_rate(service: &Service, boot: &[Enr], link: &Link, direction: Dir
         "{mbit:.1} Mbit/s got through, and `{key}` is {configured}: lower it, or stop whatever else \
          uses the link (a slow boot node looks the same)"
     ))
+}
+
+/// Says that `mbit` has passed for the setting `key`, and why, if it is far below what is `configured`.
+fn describe_rate(mbit: f64, key: &str, configured: f64) -> String {
+    let seen = format!("at least {:.0} Mbit/s, and `{key}` is {configured}", mbit.min(configured));
+    if mbit >= RATE_SHARE_MIN * configured {
+        return seen;
+    }
+    format!(
+        "{seen}; only under {RATE_MEASURABLE_MBIT} fails, since above that this test measures \
+         processors, so check the rest with a speed test"
+    )
 }
 
 /// Judges a disk by the `times` of some syncs. One slow sync in four is too many.
@@ -148,5 +159,16 @@ fn judge_syncs(mut times: Vec<Duration>) -> Finding {
             "{seen}, and votes are late above {} ms: put `data_dir` on an SSD that is not busy",
             SYNC_MAX.as_millis()
         )),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_rate_that_passes_unproven_says_what_would_fail() {
+        assert!(describe_rate(285.0, "link.down_mbit", 500.0).contains("only under 80 fails"));
+        assert!(describe_rate(480.0, "link.down_mbit", 500.0).ends_with("is 500"));
     }
 }

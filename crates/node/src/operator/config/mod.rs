@@ -217,7 +217,12 @@ impl Config {
     pub fn parse(text: &str) -> Result<Self, ConfigError> {
         let document = toml::Deserializer::parse(text).map_err(|error| {
             let before = text.get(..error.span().map_or(0, |span| span.start)).unwrap_or(text);
-            ConfigError::Syntax(before.split('\n').count(), error.message().into())
+            // Only a key is quoted, since a value may be a secret.
+            let problem = match error.span().and_then(|span| text.get(span)) {
+                Some(key) if error.message() == "duplicate key" => format!("duplicate key `{key}`"),
+                _ => error.message().into(),
+            };
+            ConfigError::Syntax(before.split('\n').count(), problem)
         })?;
         let config: Self = serde_path_to_error::deserialize(document).map_err(|error| {
             match (error.path().to_string().as_str(), error.inner().message()) {

@@ -78,3 +78,11 @@ fn a_node_that_trusts_silence_must_be_told_how_early_the_randomness_is_out() {
     assert!(with_silence("silence = 'ignore'", Some("trust")).node_settings().is_ok());
     assert!(with_silence("", None).node_settings().is_ok());
 }
+
+#[test]
+fn a_duplicate_key_is_named() {
+    for (text, key) in [("link = { up_mbit = 5 }\n[link]", "link"), ("a = 1\na = 2", "a")] {
+        let error = Config::parse(text).map(drop).unwrap_err();
+        assert_eq!(error.to_string(), format!("line 2: duplicate key `{key}`"));
+    }
+}
