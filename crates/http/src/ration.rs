@@ -354,6 +354,12 @@ impl Pace {
         self.claim.set_due(Some(self.due));
         Some(done)
     }
+
+    /// Gives the claim back to this process, after which it cannot be revoked.
+    pub fn finish(self) -> Claim {
+        self.claim.set_due(None);
+        self.claim
+    }
 }
 
 #[cfg(test)]

@@ -12,7 +12,7 @@ use tokio::time::timeout;
 
 use super::Party;
 use super::http::Problem;
-use super::ration::{Pace, Ration};
+use super::ration::{Claim, Pace, Ration};
 
 /// The least memory for uploads, however small blobs are.
 const MEMORY_BYTES_MIN: usize = 32 << 20;
@@ -43,10 +43,18 @@ impl Uploads {
 
     /// Reads all of `body`, on the account of `party`.
     pub async fn receive(&self, party: Party, body: Body) -> Result<Bytes, Problem> {
+        Ok(self.receive_held(party, body).await?.0)
+    }
+
+    /// The same, but the bytes stay on that account until the second result is dropped. To hash a body can
+    /// take longer than to receive it, so a caller that did not hold it would let bodies pile up.
+    pub async fn receive_held(&self, party: Party, body: Body) -> Result<(Bytes, Claim), Problem> {
         let (declared, mut chunks) = (body.size_hint().exact(), body.into_data_stream());
         match timeout(UPLOAD_TIMEOUT, self.read(party, declared, &mut chunks)).await {
-            Ok(Ok(bytes)) if bytes.is_empty() => Err(Problem::bad_request("the payload is empty")),
-            Ok(Ok(bytes)) => Ok(bytes.into()),
+            Ok(Ok((bytes, _))) if bytes.is_empty() => {
+                Err(Problem::bad_request("the payload is empty"))
+            }
+            Ok(Ok((bytes, held))) => Ok((bytes.into(), held)),
             Ok(Err(problem)) => Err(drain(Body::from_stream(chunks), problem).await),
             Err(_) => Err(Problem::new(StatusCode::REQUEST_TIMEOUT, "the payload came too slowly")),
         }
@@ -57,7 +65,7 @@ impl Uploads {
         party: Party,
         declared: Option<u64>,
         chunks: &mut BodyDataStream,
-    ) -> Result<Vec<u8>, Problem> {
+    ) -> Result<(Vec<u8>, Claim), Problem> {
         let crowded = || {
             Problem::new(StatusCode::SERVICE_UNAVAILABLE, "too many payloads are on their way in")
         };
@@ -77,7 +85,7 @@ impl Uploads {
             self.within_limit(bytes.len() + chunk.len())?;
             bytes.extend_from_slice(&chunk);
         }
-        Ok(bytes)
+        Ok((bytes, pace.finish()))
     }
 
     fn within_limit(&self, bytes: usize) -> Result<usize, Problem> {
