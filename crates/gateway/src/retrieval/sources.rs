@@ -6,7 +6,7 @@
 mod http;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -25,6 +25,11 @@ use super::record::Listing;
 
 /// How long a source may take before the next is asked too.
 const HEDGE_AFTER: Duration = Duration::from_secs(1);
+/// After a fetch that has taken this long, the next asks all sources at once, and the quickest is preferred. Otherwise
+/// one that gives true bytes just before [`HEDGE_AFTER`] would set the pace for good.
+const SLOW: Duration = Duration::from_millis(50);
+/// How often that happens at most, since sources that are all far away are all slow.
+const RACE_EVERY: Duration = Duration::from_secs(1);
 /// How long a source may take in all.
 const TIMEOUT: Duration = Duration::from_secs(30);
 /// How often the log says that a source is failing.
@@ -44,8 +49,10 @@ pub(super) trait Source: Send + Sync {
 #[derive(Default)]
 pub struct Sources {
     sources: Vec<Watched>,
-    /// The one that last delivered, which is asked first.
+    /// The one that last stood in for another or won a race, which is asked first.
     preferred: AtomicUsize,
+    was_slow: AtomicBool,
+    raced_at: Mutex<Option<Instant>>,
 }
 
 struct Watched {
@@ -62,7 +69,7 @@ impl Sources {
 
     pub(super) fn of(sources: Vec<Box<dyn Source>>) -> Self {
         let watch = |source| Watched { source, warned: Mutex::default() };
-        Self { sources: sources.into_iter().map(watch).collect(), preferred: 0.into() }
+        Self { sources: sources.into_iter().map(watch).collect(), ..Self::default() }
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -121,6 +128,8 @@ impl Sources {
                 let bytes = answer.inspect_err(|cause| watched.warn(slot, part, cause)).ok()??;
                 let checked = compute(bytes.len(), move || check(bytes)).await;
                 match checked {
+                    // A late answer of the first that was asked must not undo what a race has found meanwhile.
+                    Some(_) if number == first => {}
                     Some(_) => self.preferred.store(number, Ordering::Relaxed),
                     None => watched.warn(slot, part, "its bytes do not match the accepted header"),
                 }
@@ -128,17 +137,29 @@ impl Sources {
             }
         };
         let (mut asked, mut running) = (0, FuturesUnordered::new());
+        let (began, mut at_once) = (Instant::now(), if self.is_race_due() { count } else { 1 });
         loop {
-            if asked < count {
+            for _ in 0..std::mem::replace(&mut at_once, 1).min(count - asked) {
                 running.push(ask((first + asked) % count));
                 asked += 1;
             }
             if let Ok(ended) = timeout(HEDGE_AFTER, running.next()).await
                 && let Some(checked) = ended?
             {
+                self.was_slow.store(began.elapsed() >= SLOW, Ordering::Relaxed);
                 return Some(checked);
             }
         }
+    }
+
+    fn is_race_due(&self) -> bool {
+        let mut raced_at = self.raced_at.lock();
+        let is_due = self.was_slow.load(Ordering::Relaxed)
+            && raced_at.is_none_or(|raced_at| raced_at.elapsed() >= RACE_EVERY);
+        if is_due {
+            *raced_at = Some(Instant::now());
+        }
+        is_due
     }
 }
 
@@ -150,5 +171,49 @@ impl Watched {
             let source = self.source.name();
             tracing::warn!(source, slot, %part, cause, "a gateway in `archive.sources` has failed");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    /// A source that answers truly after a delay, and counts the requests.
+    struct Delayed(Duration, Arc<AtomicUsize>);
+
+    #[async_trait]
+    impl Source for Delayed {
+        async fn part(&self, _: u64, _: Part) -> Result<Option<Bytes>, String> {
+            self.1.fetch_add(1, Ordering::Relaxed);
+            sleep(self.0).await;
+            Ok(Some(Bytes::new()))
+        }
+
+        fn name(&self) -> String {
+            String::new()
+        }
+    }
+
+    /// The milliseconds and the requests that 100 fetches take, from sources with these delays.
+    async fn cost(delays_ms: [u64; 2]) -> (u128, usize) {
+        let (requests, began) = (Arc::new(AtomicUsize::new(0)), Instant::now());
+        let source = |ms| Box::new(Delayed(Duration::from_millis(ms), requests.clone())) as _;
+        let sources = Sources::of(delays_ms.map(source).into());
+        for _ in 0..100 {
+            sources.fetch(0, Part::Table, Some).await.unwrap();
+        }
+        (began.elapsed().as_millis(), requests.load(Ordering::Relaxed))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_source_that_drips_true_parts_does_not_set_the_pace() {
+        assert_eq!(cost([900, 1]).await, (900 + 99, 101));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn distant_sources_race_only_once_a_second() {
+        assert_eq!(cost([100, 120]).await, (10_000, 110));
     }
 }
