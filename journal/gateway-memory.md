@@ -28,17 +28,38 @@ In the run in which no slot failed, all 120 gets and proofs of the burst were se
 With 1,600 small puts a second and 4,000 connections, a gateway first took 600 MB. Bounding the copies of columns that confirmations make changed nothing by itself. The cause was each put's future, which was stored again at every level
 that it was passed through. With it boxed the figure is 270 MB (real).
 
-## With the cache of blobs, the limit is missed
+## What the rations did not count
 
-*Real*, one run each, on a busy machine. The load lasted four slots, and the same burst then came at each gateway in turn. The runs above had none at the second.
+With the [cache of blobs](hot-gets.md), a gateway that keeps everything reached 576 MB in a burst (real). A first trial removed two copies and raised the threshold for mapping, and reached 580.
+The cause was not one copy, but many holders outside any ration. They were found by reading, and their sizes are derived.
 
-| Resident MB | Peak under load: first, second | Burst at the first | Burst at the second | 40 s later: first, second |
+| Holder | It held | Now |
+|---|---|---|
+| Uploads that were being hashed | Any number of blobs, since loopback is faster than Keccak | They keep their claim until they are hashed. |
+| A get | Its segments beside their concatenation | It copies each as it comes. |
+| A proof | Its payload twice more on the way to JSON | It is encoded in place, and counts threefold. |
+| A get from the custodians | All its columns with their trees, and two copies | It reads 8 MiB at a time, and all gets together 32 MiB. |
+| The cache | A copy beside the audit's or the keeper's | They share their bytes. Before an archive that keeps everything it has half a blob. |
+| Each of four rounds of checks | A blob, also while it paused | Eight segments, unless it mends. |
+| A confirmation, and an audit | A copy of the payload | Both work on the segments. |
+
+The ration for gets went from 144 to 112 MiB, since a proof now needs 96. A get of a whole blob that has lost columns may repeat its rebuild four times (derived, not measured).
+
+*Real*, by `tests/gateway-memory --full`, one run each, on a crowded machine. Each burst is 80 gets, 40 proofs and 12 puts of a whole blob. The changes were not measured apart.
+
+| Peak resident MB | It has put them | It reads the custodians | It keeps everything | Served of 360 |
 |---|---|---|---|---|
-| **As it is** (cdf84e4e) | 277, 240 | 494 | **576** | 94, 113 |
-| A trial | 264, 292 | 482 | 580 | 134, 108 |
+| 752f4551 | 478 | 560 | 568 | 237 |
+| The changes, with thresholds of 2 MiB, and the whole cache | 470 | 412 | 523 | 187 |
+| With four arenas, mapping from 1,200 KiB, and the whole cache | 403 | 433 | 514 | 299 |
+| **As it is** | 417 | 427 | 421 | 360 |
 
-So memory returns after a burst, but a gateway that keeps everything passes 500 MB during one.
+The last run had the least load beside it, so the last column shows only that the bounds do not refuse this burst. Afterwards the three fell to 168, 138 and 119 MB. A run with the threshold of 128 KiB is left out, since most of its slots failed.
+Only a process that is just a gateway has the [higher threshold](sources.md#hashing-ahead-and-memory-that-is-used-again) and few arenas.
 
-The trial made three changes together, and was not kept. A get copied each segment into its answer as it came, a proof's Base64 went straight into its JSON, and the threshold for mapping a block was [2 MiB](sources.md).
-We guessed that those copies made the peak, and the run does not bear that out. The higher threshold may have hidden a gain, since they were not measured apart. One of its 160 gets got a 503.
-The peak has not been profiled. The cache's 64 MiB and the blobs that are open for copying are in no ration, and are the next suspects.
+Without `--full` the test has a smaller burst, for its cost. 752f4551 passes that at 485 and 476 MB, so it guards against gross growth only.
+
+## What is still not bounded by 500 MB
+
+The rations add up to more: 196 MiB of waiting puts, 80 of uploads, 112 of gets, 64 of cache and 128 for slow readers (derived). No run has filled them all at once. One budget for all would be the cure.
+An independent check of 752f4551 also saw 542 MB under 1,230 small puts a second, with 391 threads (real). That has not been run again.

@@ -46,16 +46,23 @@ In `tests/history` a follower derives every batch beside a source that denies, g
 The two changes were not measured apart. An archive in memory gave the same rates, so the disk is not the limit. Keccak alone would allow about 400 MB/s for one get at a time (derived).
 Before the changes, 40% of a follower's CPU was page faults and unmapping, since [every block of 128 KiB is mapped anew](gateway-memory.md). Buffers that are used again are the next thing to try.
 
-### A higher threshold for mapping, tried and not kept
+### Hashing ahead, and memory that is used again
 
-*Real*, one get at a time, with one build of the `fast` profile. The settings took turns, on shared cores.
+A get must hash its payload before it sends any. Keccak took 2.4 ms for each MB in a profile, so one get at a time could not pass 410 MB/s, and a get took 6.5 ms. The rest was page faults, two misses in the archive, and a wait for a core at each hand-over between threads.
 
-| Thresholds: mapping, trimming | MB/s | Page faults, median |
-|---|---|---|
-| **128 KiB, 128 KiB, as it is** | 155, 156, 164 | 139,000 |
-| 2 MiB, 128 KiB | 185, 186, 187 | 63,000 |
-| 2 MiB, 2 MiB | 186, 205, 208 | 34,000 |
-| 2 MiB, 8 MiB | 180, 188, 215 | 23,000 |
+Now a get also puts together and hashes the next two payloads of its blob, if they have at most 2 MiB, so the next get only sends. And a gateway's allocator uses blocks of under 1,200 KiB again, in four arenas.
+The roofline is then the follower's CPU of about 10 ms for each MB, over its cores, and the client's 1.2 ms.
 
-The release build of cdf84e4e gave 142 MB/s in one run of `tests/history --full`, and 274 with eight gets at once. The second row, with fewer copies too, gave 98 in one run beside compilers and other tests.
-So the machine's load moves the rate by more than the threshold does, and no run had idle cores. The change was left out because its [cost in memory](gateway-memory.md) was not measured by itself.
+*Real*, on loopback, one get at a time, 120 MB from two sources of which one lies. Builds and settings took turns on shared cores. The load is the machine's, which has 32 cores.
+
+| Load | Build | MB/s | Page faults |
+|---|---|---|---|
+| 53 to 63 | 752f4551 | 141, 139, 132 | 138,000 |
+| 53 to 63 | **As it is** | 199, 223, 303, 237 | 23,000 |
+| 77 to 112 | 752f4551 | 49, 52 | 138,000 |
+| 77 to 112 | Only the higher threshold | 87 | 50,000 |
+| 77 to 112 | Only hashing ahead | 103, 94 | 127,000 |
+| 77 to 112 | Both, with glibc's own number of arenas | 146, 134 | 45,000 |
+
+A higher threshold for trimming alone saved no faults. An archive in memory gave the same rates as one on disk. With glibc's own number of arenas, the higher threshold [cost memory](gateway-memory.md).
+A source that was slow on purpose could still set the pace, until [gateway-88](bugs/gateway-88.md).

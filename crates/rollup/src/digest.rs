@@ -11,4 +11,9 @@ impl Digest {
     pub fn of(bytes: &[u8]) -> Self {
         Self(Keccak256::digest(bytes).into())
     }
+
+    /// The digest of the payload that `parts` make up, in order.
+    pub fn of_parts<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> Self {
+        Self(parts.into_iter().fold(Keccak256::new(), Keccak256::chain_update).finalize().into())
+    }
 }

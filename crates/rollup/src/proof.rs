@@ -7,6 +7,7 @@
 //! to the votes of the committee. The checker needs only a [`Trusted`], and no network.
 //! `spec/rollups.md` specifies the format and every step.
 
+use base64::display::Base64Display;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use larkspur_grid::{self as grid, Context, Hash, Inclusion, Manifest, Side};
@@ -363,12 +364,12 @@ struct VoteJson {
     signature: Hex<64>,
 }
 
-/// Bulky bytes, which hex would double.
-struct Base64(Vec<u8>);
+/// Bulky bytes, which hex would double. They are encoded straight into the output, with no copy.
+struct Base64(Bytes);
 
 impl Serialize for Base64 {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_str(&BASE64_STANDARD.encode(&self.0))
+        serializer.collect_str(&Base64Display::new(&self.0, &BASE64_STANDARD))
     }
 }
 
@@ -376,7 +377,7 @@ impl<'de> Deserialize<'de> for Base64 {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         BASE64_STANDARD
             .decode(String::deserialize(deserializer)?)
-            .map(Self)
+            .map(|bytes| Self(bytes.into()))
             .map_err(de::Error::custom)
     }
 }
@@ -403,13 +404,13 @@ impl From<Proof> for ProofJson {
             }),
             votes: votes.iter().map(vote).map(Object).collect(),
             offset: Decimal(offset as u32),
-            payload: Base64(payload.into()),
-            before: Base64(inclusion.before),
-            after: Base64(inclusion.after),
+            payload: Base64(payload),
+            before: Base64(inclusion.before.into()),
+            after: Base64(inclusion.after.into()),
             siblings: inclusion.siblings.into_iter().map(Hex).collect(),
             table: table.map(|TableColumns { bytes, siblings }| {
                 let siblings = siblings.into_iter().map(Hex).collect();
-                Object(TableJson { columns: Base64(bytes.into()), siblings })
+                Object(TableJson { columns: Base64(bytes), siblings })
             }),
         }
     }
@@ -442,10 +443,14 @@ impl TryFrom<Object<ProofJson>> for Proof {
         Ok(Self {
             accepted: AcceptedHeader { context, builder, header, votes: votes.collect() },
             offset: json.offset.0 as usize,
-            payload: Bytes::from(json.payload.0),
-            inclusion: Inclusion { before: json.before.0, after: json.after.0, siblings },
+            payload: json.payload.0,
+            inclusion: Inclusion {
+                before: json.before.0.into(),
+                after: json.after.0.into(),
+                siblings,
+            },
             table: json.table.map(|Object(table)| TableColumns {
-                bytes: table.columns.0.into(),
+                bytes: table.columns.0,
                 siblings: table.siblings.iter().map(|hash| hash.0).collect(),
             }),
         })

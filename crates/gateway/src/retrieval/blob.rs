@@ -11,7 +11,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use larkspur_builder::hash_payload;
 use larkspur_grid::Inclusion;
 use larkspur_rollup::bundle::{Digest, Payload};
 use larkspur_rollup::proof::TableColumns;
@@ -55,7 +54,7 @@ pub(super) struct Blob {
     has_table: OnceCell<bool>,
     is_table_noted: OnceCell<()>,
     has_written: AtomicBool,
-    /// Turns to check a put. Each takes a copy of its columns and a thread, and a blob can have 2,048 puts.
+    /// Turns to check a put. Each takes a thread, and a blob can have 2,048 puts.
     checks: Semaphore,
 }
 
@@ -96,16 +95,21 @@ impl Blob {
     /// if the custodians have other bytes there, or bytes that cannot be proven, or if the ledger
     /// begins after this slot.
     pub async fn confirm(&self, payload: &Payload, bytes: Range<usize>) -> Result<bool> {
-        let whole = self.listing().layout.whole_columns(&bytes);
-        let segments = self.segments_with(&whole).await?;
+        // The download comes first, so that no turn is held while the custodians answer.
+        let parts = self.parts(&self.listing().layout.whole_columns(&bytes)).await?;
         let check = self.checks.acquire().await;
-        let (around, expected) = (self.listing().cut(&whole, &segments), payload.bytes.clone());
         let (manifest, numbers) =
             (self.evidence().await?.manifest.clone(), self.listing().segments_of(&bytes));
-        let table = self.listing().table_columns(&bytes);
-        let is_there = compute(around.len(), move || {
-            around[bytes.start - whole.start..bytes.end - whole.start] == expected
-                && Inclusion::prove(&manifest, bytes, &around).is_ok()
+        let (table, expected) = (self.listing().table_columns(&bytes), payload.bytes.clone());
+        // Each segment is checked where it lies, so that the payload is not in memory a third time.
+        let is_there = compute(parts.iter().map(|(_, part)| part.len()).sum(), move || {
+            expected.len() == bytes.len()
+                && parts.iter().all(|(start, around)| {
+                    let own = bytes.start.max(*start)..bytes.end.min(start + around.len());
+                    around[own.start - start..own.end - start]
+                        == expected[own.start - bytes.start..own.end - bytes.start]
+                        && Inclusion::prove(&manifest, own, around).is_ok()
+                })
         });
         if !is_there.await {
             return Ok(false);
@@ -229,7 +233,7 @@ impl Blob {
             .await?;
         let mut lies = Vec::new();
         for (digest, bytes) in entries {
-            let found = hash_payload(self.read(&bytes).await?).await.digest;
+            let found = self.digest_of(&bytes).await?;
             lies.extend((found != digest).then_some(digest));
         }
         Ok(archive.put_audit(slot, listing, &lies).await?)
@@ -248,12 +252,8 @@ impl Blob {
     async fn fetch(&self, numbers: BTreeSet<usize>) -> Result<(), Unread> {
         let (archive, slot, listing) = (&self.ledger.archive, self.record.slot(), self.listing());
         let fetch = async |number: usize| {
-            let content = &self.segments[number].content;
-            if !content.initialized()
-                && let Ok(bytes) = archive.segment(slot, listing, number).await
-            {
-                _ = content.set(bytes);
-            }
+            let archived = || archive.segment(slot, listing, number);
+            _ = self.segments[number].content.get_or_try_init(archived).await;
             self.segment(number).await.map(drop)
         };
         // Reads share the link equally, so more at once would slow those that somebody waits for.
@@ -268,7 +268,8 @@ impl Blob {
     async fn restore_segment(&self, number: usize) -> Result<()> {
         let archived = || self.ledger.archive.segment(self.record.slot(), self.listing(), number);
         match self.if_sound(archived).await? {
-            Some(bytes) => Ok(_ = self.segments[number].content.set(bytes)),
+            // It is not kept, or each round of checks would hold a whole blob.
+            Some(_) => Ok(()),
             None => self.write_segment(number).await,
         }
     }
@@ -308,9 +309,11 @@ impl Blob {
     /// Makes `digest` lead to this slot, unless it leads to another or the table has lied.
     async fn restore_pointer(&self, digest: Digest, bytes: Range<usize>) -> Result<()> {
         let archive = &self.ledger.archive;
-        if self.if_sound(|| archive.slot_of(digest)).await?.is_none()
-            && hash_payload(self.read(&bytes).await?).await.digest == digest
-        {
+        if self.if_sound(|| archive.slot_of(digest)).await?.is_some() {
+            return Ok(());
+        }
+        self.fetch(self.listing().segments_of(&bytes).collect()).await?;
+        if self.digest_of(&bytes).await? == digest {
             archive.put_slot_of(digest, self.record.slot()).await?;
             self.has_written.store(true, Ordering::Relaxed);
         }
@@ -361,13 +364,28 @@ impl Blob {
         Ok(())
     }
 
-    async fn read(&self, bytes: &Range<usize>) -> Result<Bytes, Unread> {
-        Ok(self.listing().cut(bytes, &self.segments_with(bytes).await?))
+    async fn digest_of(&self, bytes: &Range<usize>) -> Result<Digest, Unread> {
+        let parts = self.parts(bytes).await?;
+        let hash = move || Digest::of_parts(parts.iter().map(|(_, part)| &part[..]));
+        Ok(compute(bytes.len(), hash).await)
     }
 
-    async fn segments_with(&self, bytes: &Range<usize>) -> Result<Vec<Bytes>, Unread> {
-        let reads = stream::iter(self.listing().segments_of(bytes)).map(|it| self.segment(it));
-        reads.buffered(AT_ONCE).try_collect().await
+    /// The part of `bytes` that lies in each segment, after its offset in the blob. None is a copy.
+    async fn parts(&self, bytes: &Range<usize>) -> Result<Vec<(usize, Bytes)>, Unread> {
+        let part = async |number| {
+            let held = self.listing().segment(number);
+            let (start, end) = (bytes.start.max(held.start), bytes.end.min(held.end));
+            Ok((start, self.segment(number).await?.slice(start - held.start..end - held.start)))
+        };
+        stream::iter(self.listing().segments_of(bytes))
+            .map(part)
+            .buffered(AT_ONCE)
+            .try_collect()
+            .await
+    }
+
+    async fn read(&self, bytes: &Range<usize>) -> Result<Bytes, Unread> {
+        self.listing().gather(bytes, |number| self.segment(number)).await
     }
 
     async fn segment(&self, number: usize) -> Result<Bytes, Unread> {

@@ -13,7 +13,9 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use larkspur_chain_view::state::NodeState;
+use larkspur_grid::Manifest;
 use larkspur_http::Party;
 use larkspur_protocol::{
     AddressBook, LinkRates, Machine, Output, Progress, Read, ReadError, Reader, ReaderSetup,
@@ -21,7 +23,7 @@ use larkspur_protocol::{
 };
 use larkspur_rollup::bundle::Table;
 use larkspur_runtime::{Transport, Udp, Waker};
-use larkspur_wire::{Contact, Decision, Network, SecretKey, Time};
+use larkspur_wire::{Contact, Decision, Header, Network, SecretKey, Time};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 
@@ -162,6 +164,17 @@ pub enum Unread {
     NoDecision,
 }
 
+/// What a read has brought, in memory that several holders can share.
+#[derive(Clone)]
+pub struct Excerpt {
+    /// The header that commits to the bytes, with the builder's signature.
+    pub signed: Header,
+    /// The manifest that the header commits to.
+    pub manifest: Arc<Manifest>,
+    /// The bytes that were asked for.
+    pub bytes: Bytes,
+}
+
 /// The network's custodians, as a gateway reaches them.
 #[async_trait]
 pub trait Custodians: Send + Sync {
@@ -172,6 +185,17 @@ pub trait Custodians: Send + Sync {
         decision: &Decision,
         bytes: Range<usize>,
     ) -> Result<Retrieved, Unread>;
+
+    /// The same as [`read`](Self::read), but a cache need not copy what it gives.
+    async fn excerpt(
+        &self,
+        class: ReadClass,
+        decision: &Decision,
+        bytes: Range<usize>,
+    ) -> Result<Excerpt, Unread> {
+        let Retrieved { signed, manifest, bytes, .. } = self.read(class, decision, bytes).await?;
+        Ok(Excerpt { signed, manifest, bytes: bytes.into() })
+    }
 
     /// Reads the start of that blob, with all of its table.
     async fn read_table(&self, class: ReadClass, decision: &Decision) -> Result<Retrieved, Unread> {

@@ -45,11 +45,11 @@ use super::record::{Evidence, Listing, Record};
 use crate::shared_work::SharedWork;
 use crate::{Clock, FINALITY_MAX};
 
-/// The memory for payloads that are being read or sent: four whole blobs of the full size, and small
-/// ones beside them. A byte takes two while it is being read. A larger grid has more in proportion.
-const MEMORY_BYTES_MAX: usize = 144 << 20;
-/// How many times its payload's bytes a proof takes, since it has them in hex too.
-const PROOF_WEIGHT: usize = 4;
+/// The memory for payloads that are being read or sent: three whole blobs of the full size, and small
+/// ones beside them. A larger grid has more in proportion.
+const MEMORY_BYTES_MAX: usize = 112 << 20;
+/// How many times its payload's bytes a proof takes, at most, since it has them in Base64 too.
+const PROOF_WEIGHT: usize = 3;
 /// How long a get waits for that memory. It then has the other half of its time to be read.
 const MEMORY_PATIENCE: Duration = Duration::from_secs(30);
 /// What a small read counts as, since whole segments are read.
@@ -355,6 +355,12 @@ impl Finder {
         let weight =
             (whole.len() * if query.needs_proof { PROOF_WEIGHT } else { 1 }).max(READ_BYTES_MIN);
         let room = self.room(query.party, weight).await?;
+        if !query.needs_proof
+            && let Some(payload) = self.ledger.read_foreseen(&record, &bytes).await
+            && payload.digest == query.digest
+        {
+            return Ok((payload.bytes, None, room));
+        }
         let refute = || {
             // The ledger may yet refuse a pending record, for one that has the payload.
             if is_pending {

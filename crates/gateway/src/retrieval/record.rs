@@ -4,6 +4,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, LazyLock};
 
 use bytes::{BufMut, Bytes};
+use futures_util::{StreamExt, stream};
 use larkspur_grid::{Layout, Manifest, Side};
 use larkspur_rollup::bundle::{Digest, Table};
 use larkspur_rollup::commitment::{Commitment, Place};
@@ -17,6 +18,8 @@ use larkspur_wire::{
 /// The most that a segment holds. Smaller ones cost more requests, and larger ones make a gateway
 /// read and keep more of others' bytes around its own payloads.
 const SEGMENT_BYTES_MAX: usize = 512 << 10;
+/// How many segments of one payload are read at once.
+const SEGMENTS_AT_ONCE: usize = 8;
 
 /// Nothing is signed here. Keys are needed only to verify.
 pub(super) static KEYS: LazyLock<SecretKey> = LazyLock::new(|| SecretKey::from_seed(&[0; 32]));
@@ -140,13 +143,24 @@ impl Listing {
         number * size..((number + 1) * size).min(self.layout.length())
     }
 
-    /// Cuts `bytes` out of the segments that hold them, which are given in order.
-    pub fn cut(&self, bytes: &Range<usize>, segments: &[Bytes]) -> Bytes {
-        let parts = self.segments_of(bytes).zip(segments).map(|(number, segment)| {
-            let held = self.segment(number);
-            &segment[bytes.start.max(held.start) - held.start..bytes.end.min(held.end) - held.start]
-        });
-        parts.collect::<Vec<_>>().concat().into()
+    /// Puts `bytes` together from the segments that hold them, which `read` gives by number.
+    ///
+    /// Each is copied and let go as it comes, so a long payload is never in memory twice.
+    pub async fn gather<E, F: Future<Output = Result<Bytes, E>>>(
+        &self,
+        bytes: &Range<usize>,
+        read: impl FnMut(usize) -> F,
+    ) -> Result<Bytes, E> {
+        let mut segments =
+            stream::iter(self.segments_of(bytes)).map(read).buffered(SEGMENTS_AT_ONCE);
+        let mut gathered = Vec::new();
+        while let Some(segment) = segments.next().await.transpose()? {
+            let start = (bytes.start + gathered.len()) % self.segment_bytes();
+            let missing = bytes.len() - gathered.len();
+            gathered.reserve_exact(missing);
+            gathered.extend_from_slice(&segment[start..segment.len().min(start + missing)]);
+        }
+        Ok(gathered.into())
     }
 
     fn segment_bytes(&self) -> usize {
@@ -234,7 +248,10 @@ mod tests {
             let held: Vec<_> = listing.segments_of(&bytes).map(|it| listing.segment(it)).collect();
             prop_assert!(held.iter().all(|it| listing.layout.whole_columns(it) == *it));
             let segments: Vec<_> = held.into_iter().map(|it| blob.slice(it)).collect();
-            prop_assert!(listing.cut(&bytes, &segments) == blob.slice(bytes));
+            let first = listing.segments_of(&bytes).start;
+            let read = |number: usize| std::future::ready(Ok::<_, ()>(segments[number - first].clone()));
+            let gathered = futures_util::FutureExt::now_or_never(listing.gather(&bytes, read));
+            prop_assert!(gathered == Some(Ok(blob.slice(bytes))));
         }
     }
 }

@@ -15,7 +15,7 @@ use larkspur_wire::{Decision, HeaderId, Network};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::{Custodians, ReadClass, Unread};
+use super::{Custodians, Excerpt, ReadClass, Unread};
 use crate::shared_work::SharedWork;
 
 /// How many full blobs are kept, and for how many slots.
@@ -30,14 +30,15 @@ pub struct Cached<C> {
     age_max: Duration,
     /// Oldest first.
     reads: Mutex<VecDeque<Arc<Kept>>>,
-    running: SharedWork<(HeaderId, Range<usize>), Result<Arc<Kept>, ()>>,
+    running: SharedWork<(HeaderId, Range<usize>), Result<Excerpt, ()>>,
 }
 
 struct Kept {
     read_at: Instant,
     /// Where in the blob its bytes are.
     place: Range<usize>,
-    retrieved: Retrieved,
+    header: HeaderId,
+    excerpt: Excerpt,
 }
 
 impl<C: Custodians> Cached<C> {
@@ -52,12 +53,17 @@ impl<C: Custodians> Cached<C> {
         }
     }
 
+    /// Has it keep only half a blob if the archive `keeps_everything`, since gets look there first.
+    pub fn before_archive(self, keeps_everything: bool) -> Self {
+        let parts = if keeps_everything { 2 * BLOBS_KEPT as usize } else { 1 };
+        Self { bytes_max: self.bytes_max / parts, ..self }
+    }
+
     /// Puts `bytes` of a blob together from the reads that are kept, if those have them all.
-    fn recall(&self, header: HeaderId, bytes: &Range<usize>) -> Option<Retrieved> {
+    fn recall(&self, header: HeaderId, bytes: &Range<usize>) -> Option<Excerpt> {
         let (mut pieces, mut next, reads) = (Vec::new(), bytes.start, self.reads.lock());
         while next < bytes.end {
-            let has_next =
-                |kept: &&Arc<Kept>| kept.place.contains(&next) && kept.retrieved.header == header;
+            let has_next = |kept: &&Arc<Kept>| kept.place.contains(&next) && kept.header == header;
             let kept = reads.iter().rfind(has_next);
             let kept = kept.filter(|kept| kept.read_at.elapsed() < self.age_max)?;
             let end = bytes.end.min(kept.place.end);
@@ -65,17 +71,19 @@ impl<C: Custodians> Cached<C> {
             next = end;
         }
         drop(reads);
-        let Retrieved { signed, ref manifest, blob_length, .. } = pieces.first()?.0.retrieved;
-        let cut = pieces.iter().map(|(kept, within)| &kept.retrieved.bytes[within.clone()]);
-        let bytes = Vec::from_iter(cut).concat();
-        Some(Retrieved { header, signed, manifest: manifest.clone(), blob_length, bytes })
+        let Excerpt { signed, manifest, bytes: first } = pieces.first()?.0.excerpt.clone();
+        // A slice would keep all of a read in memory, so only a whole one is shared.
+        if pieces[0].0.place == *bytes {
+            return Some(Excerpt { signed, manifest, bytes: first });
+        }
+        let cut = pieces.iter().map(|(kept, within)| &kept.excerpt.bytes[within.clone()]);
+        Some(Excerpt { signed, manifest, bytes: Vec::from_iter(cut).concat().into() })
     }
 
-    fn keep(&self, start: usize, retrieved: Retrieved) -> Arc<Kept> {
-        let place = start..start + retrieved.bytes.len();
-        let kept = Arc::new(Kept { read_at: Instant::now(), place, retrieved });
+    fn keep(&self, header: HeaderId, start: usize, excerpt: &Excerpt) {
+        let (place, excerpt) = (start..start + excerpt.bytes.len(), excerpt.clone());
         let mut reads = self.reads.lock();
-        reads.push_back(kept.clone());
+        reads.push_back(Arc::new(Kept { read_at: Instant::now(), place, header, excerpt }));
         let mut bytes: usize = reads.iter().map(|kept| kept.place.len()).sum();
         while let Some(oldest) = reads.front()
             && (bytes > self.bytes_max
@@ -85,7 +93,6 @@ impl<C: Custodians> Cached<C> {
             bytes -= oldest.place.len();
             reads.pop_front();
         }
-        kept
     }
 }
 
@@ -97,20 +104,33 @@ impl<C: Custodians> Custodians for Cached<C> {
         decision: &Decision,
         bytes: Range<usize>,
     ) -> Result<Retrieved, Unread> {
-        let read = self.custodians.read(class, decision, bytes.clone());
+        let header = decision.header().expect("only accepted blobs are read");
+        let Excerpt { signed, manifest, bytes } = self.excerpt(class, decision, bytes).await?;
+        let blob_length = manifest.layout().length();
+        Ok(Retrieved { header, signed, manifest, blob_length, bytes: bytes.into() })
+    }
+
+    async fn excerpt(
+        &self,
+        class: ReadClass,
+        decision: &Decision,
+        bytes: Range<usize>,
+    ) -> Result<Excerpt, Unread> {
+        let read = self.custodians.excerpt(class, decision, bytes.clone());
         // What a put reads goes into the archive, where gets look first.
         let Some(header) = decision.header().filter(|_| class != ReadClass::Put) else {
             return read.await;
         };
-        if let Some(retrieved) = self.recall(header, &bytes) {
-            return Ok(retrieved);
+        if let Some(excerpt) = self.recall(header, &bytes) {
+            return Ok(excerpt);
         }
+        let read = async { read.await.inspect(|excerpt| self.keep(header, bytes.start, excerpt)) };
         // No get may join this one, which waits while a slot is being decided.
         if class == ReadClass::Background {
-            return Ok(self.keep(bytes.start, read.await?).retrieved.clone());
+            return read.await;
         }
-        let own = async { Ok(self.keep(bytes.start, read.await.map_err(drop)?)) };
-        let shared = self.running.share((header, bytes.clone()), own).await;
-        Ok(shared.map_err(|()| Unread::Shared)?.retrieved.clone())
+        let shared =
+            self.running.share((header, bytes.clone()), async { read.await.map_err(drop) });
+        shared.await.map_err(|()| Unread::Shared)
     }
 }

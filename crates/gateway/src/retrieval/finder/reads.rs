@@ -3,8 +3,10 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::future::select_ok;
-use futures_util::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures_util::{FutureExt, TryFutureExt};
+use larkspur_http::Party;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
@@ -12,12 +14,16 @@ use super::{Finder, GetRefusal, Query, Read, Result};
 use crate::retrieval::archive::ArchiveError;
 use crate::retrieval::custodians::{ReadClass, Unread};
 use crate::retrieval::ledger::ARCHIVE_PATIENCE;
-use crate::retrieval::record::{Listing, Record};
+use crate::retrieval::record::{Evidence, Listing, Record};
 
-/// Segments of one payload that are asked of the archive at once.
-const SEGMENTS_AT_ONCE: usize = 8;
 /// How long the sources have before the custodians are asked too.
 const SOURCES_LEAD: Duration = Duration::from_millis(250);
+/// The most that one read from the custodians brings for a get. A reader holds its columns, with their
+/// trees, until it has them all. Shorter pieces would repeat the rebuild of a blob that has lost columns.
+const PIECE_BYTES_MAX: usize = 8 << 20;
+/// A read takes one of the readers' turns for so many bytes. Reads share one link, so more bytes at
+/// once would only take more memory.
+const TURN_BYTES: usize = 1 << 20;
 
 impl Finder {
     /// Reads `bytes` of a blob from the archive. If that fails or is slow, the sources are asked
@@ -46,12 +52,10 @@ impl Finder {
         let (archive, slot, failed) = (&self.ledger.archive, record.slot(), Notify::new());
         let mut archive_error = ArchiveError::Unreachable;
         let archived = async {
-            let reads = stream::iter(listing.segments_of(bytes));
-            let reads =
-                reads.map(|number| archive.segment_for(Some(query.party), slot, listing, number));
-            let segments: Vec<_> = reads.buffered(SEGMENTS_AT_ONCE).try_collect().await?;
+            let segment = |number| archive.segment_for(Some(query.party), slot, listing, number);
+            let gathered = listing.gather(bytes, segment).await?;
             let evidence = if needs_evidence { Some(archive.evidence(slot).await?) } else { None };
-            Ok(Some((listing.cut(bytes, &segments), evidence)))
+            Ok(Some((gathered, evidence)))
         };
         let archived = archived.or_else(async |error| match archive.audit(slot, listing).await {
             Ok(lies) if lies.contains(&query.digest) => Ok(None),
@@ -75,9 +79,7 @@ impl Finder {
         let mut has_custodians = true;
         let in_custody = async {
             custodians_turn.notified().await;
-            let _turn = self.readers.claim(query.party, 1).await;
-            let read =
-                self.ledger.read_blob(ReadClass::Get(query.party), record, bytes.clone()).await;
+            let read = self.read_from_custodians(query.party, record, bytes).await;
             let (bytes, evidence) =
                 read.map_err(|it| has_custodians = !matches!(it, Unread::NoDecision))?;
             Ok(Some((bytes, needs_evidence.then_some(evidence))))
@@ -86,6 +88,31 @@ impl Finder {
             .await
             .map(|(first, _)| first);
         first.map_err(|()| if has_custodians { GetRefusal::Unread } else { archive_error.into() })
+    }
+
+    /// Reads `bytes` from the custodians, a piece at a time.
+    async fn read_from_custodians(
+        &self,
+        party: Party,
+        record: &Record,
+        bytes: &Range<usize>,
+    ) -> Result<(Bytes, Evidence), Unread> {
+        let (mut gathered, mut start) = (Vec::new(), bytes.start);
+        loop {
+            let piece = start..bytes.end.min(start + PIECE_BYTES_MAX);
+            let _turn = self.readers.claim(party, piece.len().div_ceil(TURN_BYTES).max(1)).await;
+            let (read, evidence) =
+                self.ledger.read_blob(ReadClass::Get(party), record, piece.clone()).await?;
+            if piece == *bytes {
+                return Ok((read, evidence));
+            }
+            gathered.reserve_exact(bytes.end - start);
+            gathered.extend_from_slice(&read);
+            if piece.end == bytes.end {
+                return Ok((gathered.into(), evidence));
+            }
+            start = piece.end;
+        }
     }
 
     async fn read_from_sources(

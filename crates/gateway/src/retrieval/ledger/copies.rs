@@ -4,28 +4,38 @@ use std::hash::Hash;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use futures_util::{StreamExt, TryStreamExt, stream};
 use hashlink::LruCache;
+use larkspur_builder::hash_payload;
 use larkspur_grid::Manifest;
+use larkspur_rollup::bundle::Payload;
 use larkspur_runtime::tasks;
 use larkspur_wire::HeaderId;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
+use tokio::time::timeout;
 
 use super::Ledger;
 use crate::retrieval::parts::SignedManifest;
 use crate::retrieval::record::{Evidence, Listing, Record};
 
-/// Segments of one read that are fetched at once.
-const SEGMENTS_AT_ONCE: usize = 8;
+/// The most segments that one get reads ahead.
+const SEGMENTS_AHEAD_MAX: usize = 8;
 /// How many parts may be waiting for the archive. As many of each kind stay in memory, for the gets
 /// of their other payloads.
 const UNWRITTEN_MAX: usize = 32;
 /// How many gets may be reading ahead at once.
 const READS_AHEAD_MAX: usize = 4;
+
+/// How many of the payloads after a get's are put together and hashed before they are asked for.
+const PAYLOADS_AHEAD: usize = 2;
+/// The longest for which that is done. Nor is it for one that is shorter than a column, and hashed in no time.
+const FORESEEN_BYTES_MAX: usize = 2 << 20;
+/// How long a get waits for such a payload, before it asks the archive and the others as usual.
+const FORESEEN_PATIENCE: Duration = Duration::from_millis(250);
 
 /// A segment that has passed its check, and whether a get has had it archived.
 type Segment = (Bytes, Arc<AtomicBool>);
@@ -34,6 +44,8 @@ type Segment = (Bytes, Arc<AtomicBool>);
 pub(super) struct Copies {
     manifests: Lately<HeaderId, SignedManifest>,
     segments: Lately<(HeaderId, usize), Segment>,
+    /// By header and place. Each has been hashed from segments that have passed their check.
+    foreseen: Lately<(HeaderId, Range<usize>), Payload>,
     reads_ahead: Arc<Semaphore>,
     writes: Arc<Semaphore>,
 }
@@ -42,7 +54,13 @@ impl Default for Copies {
     fn default() -> Self {
         let [reads_ahead, writes] =
             [READS_AHEAD_MAX, UNWRITTEN_MAX].map(|turns| Arc::new(Semaphore::new(turns)));
-        Self { manifests: Lately::new(), segments: Lately::new(), reads_ahead, writes }
+        Self {
+            manifests: Lately::new(UNWRITTEN_MAX),
+            segments: Lately::new(UNWRITTEN_MAX),
+            foreseen: Lately::new(READS_AHEAD_MAX * PAYLOADS_AHEAD),
+            reads_ahead,
+            writes,
+        }
     }
 }
 
@@ -50,8 +68,8 @@ impl Default for Copies {
 struct Lately<K, T>(Mutex<LruCache<K, Arc<OnceCell<Option<T>>>>>);
 
 impl<K: Eq + Hash, T: Clone> Lately<K, T> {
-    fn new() -> Self {
-        Self(Mutex::new(LruCache::new(UNWRITTEN_MAX)))
+    fn new(capacity: usize) -> Self {
+        Self(Mutex::new(LruCache::new(capacity)))
     }
 
     /// The outcome of the last fetch of `key`, unless that has failed, and otherwise of `fetch`.
@@ -76,23 +94,50 @@ impl Ledger {
         keeps: bool,
     ) -> Option<Bytes> {
         let listing = record.blob.as_ref().filter(|_| !self.sources.is_empty())?;
-        let (slot, manifest) = (record.slot(), &self.manifest(record, keeps).await?.manifest);
-        let numbers = listing.segments_of(bytes);
-        let segment = |number| async move {
-            let (segment, is_kept) = self.segment(manifest, listing, number).await.ok_or(())?;
-            if keeps && !is_kept.swap(true, Ordering::Relaxed) {
-                let (ledger, copy) = (self.clone(), segment.clone());
-                self.keep(async move { _ = ledger.archive.put_segment(slot, number, &copy).await })
-                    .await;
-            }
-            Ok::<_, ()>(segment)
-        };
+        let manifest = &self.manifest(record, keeps).await?.manifest;
         if keeps {
-            self.read_ahead(manifest, listing, &numbers);
+            self.read_ahead(manifest, listing, bytes);
         }
-        let reads = stream::iter(numbers).map(segment);
-        let segments: Vec<_> = reads.buffered(SEGMENTS_AT_ONCE).try_collect().await.ok()?;
-        Some(listing.cut(bytes, &segments))
+        let segment = async |number| match keeps {
+            true => self.kept_segment(manifest, listing, number).await.ok_or(()),
+            false => Ok(self.segment(manifest, listing, number).await.ok_or(())?.0),
+        };
+        listing.gather(bytes, segment).await.ok()
+    }
+
+    /// The payload at `bytes` with its true digest, if an earlier get has read ahead to it. It is archived as any other.
+    pub(in crate::retrieval) async fn read_foreseen(
+        self: &Arc<Self>,
+        record: &Record,
+        bytes: &Range<usize>,
+    ) -> Option<Payload> {
+        let listing = record.blob.as_ref()?;
+        let foreseen = self.copies.foreseen.0.lock().remove(&(listing.header, bytes.clone()))?;
+        let payload = timeout(FORESEEN_PATIENCE, foreseen.get_or_init(async || None));
+        let payload = payload.await.ok()?.clone()?;
+        cov_mark::hit!(payload_is_foreseen);
+        let manifest = &self.manifest(record, true).await?.manifest;
+        self.read_ahead(manifest, listing, bytes);
+        for number in listing.segments_of(bytes) {
+            self.kept_segment(manifest, listing, number).await?;
+        }
+        Some(payload)
+    }
+
+    /// Fetches a segment, and has it archived in the background.
+    async fn kept_segment(
+        self: &Arc<Self>,
+        manifest: &Arc<Manifest>,
+        listing: &Listing,
+        number: usize,
+    ) -> Option<Bytes> {
+        let (segment, is_kept) = self.segment(manifest, listing, number).await?;
+        if !is_kept.swap(true, Ordering::Relaxed) {
+            let (ledger, slot, copy) = (self.clone(), manifest.context().slot, segment.clone());
+            self.keep(async move { _ = ledger.archive.put_segment(slot, number, &copy).await })
+                .await;
+        }
+        Some(segment)
     }
 
     async fn segment(
@@ -107,22 +152,38 @@ impl Ledger {
         self.copies.segments.or_fetch((listing.header, number), fetch).await
     }
 
-    /// Fetches the segments that follow those being `read`, since a rollup that syncs asks for its
-    /// batches in order. They are archived only if a get comes for them.
+    /// Fetches the segments that follow the `bytes` being read, and hashes the next payloads, since a rollup
+    /// that syncs asks for its batches in order. They are archived only if a get comes for them.
     fn read_ahead(
         self: &Arc<Self>,
         manifest: &Arc<Manifest>,
         listing: &Listing,
-        read: &Range<usize>,
+        bytes: &Range<usize>,
     ) {
         let Ok(turn) = self.copies.reads_ahead.clone().try_acquire_owned() else { return };
+        let mut next = Vec::from_iter(
+            listing.table.entries().map(|(_, place)| place).filter(|place| place.end > bytes.end),
+        );
+        next.sort_unstable_by_key(|place| place.start);
+        next.truncate(PAYLOADS_AHEAD);
+        next.retain(|it| (listing.layout.column_bytes()..=FORESEEN_BYTES_MAX).contains(&it.len()));
+        let read = listing.segments_of(bytes);
         let following = read.end..listing.segments_of(&(0..listing.layout.length())).end;
-        let numbers = following.take(SEGMENTS_AT_ONCE.min(2 * read.len()));
+        let numbers = following.take(SEGMENTS_AHEAD_MAX.min(2 * read.len()));
         let (ledger, manifest, listing) = (self.clone(), manifest.clone(), listing.clone());
         tasks::errand(async move {
-            join_all(numbers.map(|number| ledger.segment(&manifest, &listing, number))).await;
+            let segments = numbers.map(|number| ledger.segment(&manifest, &listing, number));
+            let payloads = next.iter().map(|bytes| ledger.foresee(&manifest, &listing, bytes));
+            tokio::join!(biased; join_all(payloads), join_all(segments));
             drop(turn);
         });
+    }
+
+    async fn foresee(&self, manifest: &Arc<Manifest>, listing: &Listing, bytes: &Range<usize>) {
+        let segment =
+            async |number| Ok::<_, ()>(self.segment(manifest, listing, number).await.ok_or(())?.0);
+        let fetch = async { Some(hash_payload(listing.gather(bytes, segment).await.ok()?).await) };
+        self.copies.foreseen.or_fetch((listing.header, bytes.clone()), fetch).await;
     }
 
     /// The evidence of the blob of `record`. If the archive lacks it, it is made from a source's

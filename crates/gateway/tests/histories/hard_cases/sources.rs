@@ -281,3 +281,24 @@ async fn a_false_signature_in_the_archive_is_replaced_and_never_passed_on() {
     assert_eq!(archive.evidence(slot).await.unwrap().accepted.header, truth.header);
     assert_eq!(finder.part(client(9).party, slot, Part::Table).await.unwrap().0, table);
 }
+
+#[tokio::test(start_paused = true)]
+async fn payloads_that_are_read_ahead_are_held_against_their_digests() {
+    cov_mark::check!(payload_is_foreseen);
+    let world = World::new().await;
+    let first = world.start(&Shelf::new(), Setup { everything: true, ..USUAL });
+    let mut payloads = [1, 2, 3, 4].map(|byte| Payload::new(vec![byte; 7000].into()));
+    payloads[2].digest = NEVER_PUT;
+    world.next_decision().await;
+    *world.extras.lock().unwrap() = payloads.to_vec();
+    world.next_decision().await;
+    world.extras.lock().unwrap().clear();
+    sleep(OVER_AN_HOUR + 5 * SLOT).await;
+    let follower = world.give_history(world.follow(&Shelf::new(), &first, &[Conduct::Honest]));
+    sleep(10 * SLOT).await;
+    for Payload { digest, bytes, .. } in payloads {
+        let expected = if digest == NEVER_PUT { Err(GetRefusal::Unknown) } else { Ok(bytes) };
+        assert_eq!(follower.insist(&Commitment::Keccak(digest)).await, expected);
+        sleep(SECOND).await;
+    }
+}
