@@ -26,7 +26,6 @@ These are suspicions from reading, or things seen once. None has a test that fai
 - `bft-30000` [missed at full scale](../chains-at-full-scale.md#30000-validators) at 6d8dad2f, because its polls were too slow. It has not run there since the count changed.
 - A member waits until 2.0 s to stream where the honest alone should make a count. At `colluders_max` = 0.34 in a small network, up to 1.2% of those counts fail (derived).
 - With skewed clocks, nodes outside the committee can record `unproven` after the deadline: 64 of 687 in `rough` on the default links (simulated, scaled down).
-- A volume of a gateway's index that was sealed with a false record is not sealed again if that record is lost and the true one is then written. After the hour, the index would lack that slot's digests (by reading). The guide's way to undo a false decision removes `index/`.
 - A builder learns a long line's order only from a round of its offers ([storm-5](storm-5.md)). Where each slot has another builder, a backlog of over five blobs may still drain slowly (by reading). Gateways would have to offer each line in order.
 - A permanent UPnP mapping stays behind when the node's local address changes.
 - A burst of junk of which a member receives under 80 Mbit/s, and under a third of its link, can still [put its stream off](../attacks-by-running.md#junk-at-the-committee) for four times its length, if it makes a queue and colluders make the slot look healthy. That takes junk at a neighbour or a closed port behind the same link (by reading).
@@ -46,8 +45,6 @@ These are suspicions from reading, or things seen once. None has a test that fai
 - One colluder cannot have a member fetch every blob of the hour as a [copy](custody-29.md). It can start one only where the member has a seat and lacks its own columns, and one at a time. A member with an empty disk fetched one blob of four
   before it had mended them (simulated, scaled down). While nobody serves those columns, the colluder can start another after each "unconfirmed". To check its pair would not help, since any true one would do. `crates/protocol/tests/custody/copies.rs` has the stories.
 - `expect.available_unsteady` has a limit for each slot, and none over all slots. The swarm never expects "available".
-- Where finality takes longer than `patience_s`, a put ends in a 503, which is free, and may still be published. That may be a way round a quota.
-- An archive's disk that is nearly full may pass the small probe, and keep `/health` at 200.
 - `larkspur get` and `put` give up after 180 s, though a gateway may wait longer on a chain that decides late.
 - Repeated requests for a blob that comes only in part may make later slots "unconfirmed" beside `confirm = "always"` ([custody-49](custody-49.md)).
 - `confirm = "always"` seems to skip a slot that had begun before a restart.

@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 
 use super::Clock;
 use super::admission::Admission;
+use super::arrears::Arrears;
 use super::offer::Builders;
 use super::order::Lines;
 use super::outbox::Arrival;
@@ -45,6 +46,7 @@ pub struct Gateway {
     pub(crate) last_large: Mutex<HashMap<u64, Time>>,
     /// Saves the quotas of puts whose clients have hung up. A stop ends it, so the puts that it cuts short are free.
     pub(crate) late_saves: Mutex<JoinSet<()>>,
+    pub(crate) arrears: Arrears,
     pub(crate) builders: Arc<dyn Builders>,
     pub(crate) are_notes_failing: AtomicBool,
     pub(crate) outbox: Outbox,
@@ -87,6 +89,7 @@ impl Gateway {
             has_arrivals: Notify::new(),
             last_large: Mutex::default(),
             late_saves: Mutex::default(),
+            arrears: Arrears::default(),
             builders,
             are_notes_failing: false.into(),
         }

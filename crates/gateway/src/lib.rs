@@ -14,6 +14,7 @@
 //! - `notebook` has the little that a gateway keeps outside its archive.
 
 mod admission;
+mod arrears;
 mod backlogs;
 mod config;
 mod durable;

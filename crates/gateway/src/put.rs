@@ -74,6 +74,7 @@ impl Gateway {
             (self.admission.admit(client, bytes)?, self.admission.pseudonym(client));
         let spent = match client.pay_for(bytes) {
             Ok(spent) => spent,
+            Err(_) if self.arrears.is_paid(client, payload.id()) => None,
             Err(wait) => {
                 let repeat = Box::pin(self.confirm_free_repeat(payload));
                 let place = timeout(self.admission.patience, repeat).await.ok().flatten();
@@ -99,9 +100,15 @@ impl Gateway {
         if outcome.is_ok() && self.outbox.find(payload.id()).is_none() {
             self.trails.forget(payload.id());
         }
+        if matches!(outcome, Err(PutRefusal::Late | PutRefusal::NoSlot)) {
+            self.charge_if_published(client, payload);
+        }
         if let Ok((place, false)) = &outcome {
             self.note_if_large(pseudonym, place);
-            drop(spent);
+            match spent {
+                Some(spent) if self.arrears.close(client, payload.id()) => spent.refund(),
+                spent => drop(spent),
+            }
             self.sync_quota(client).await;
         } else if let Some(spent) = spent {
             spent.refund();

@@ -74,6 +74,13 @@ impl Quota {
         Ok(Spent { quota: self, price })
     }
 
+    /// Spends `bytes` for good, though that may leave a debt.
+    pub(super) fn overdraw(&self, bytes: usize) {
+        let mut bucket = self.bucket.lock();
+        bucket.full_at = bucket.full_at.max(Instant::now()) + self.time_to_earn(bytes);
+        bucket.is_saved = false;
+    }
+
     /// Takes in what earlier runs have noted in `file`, the first time. After that it notes there
     /// what has been spent for good, if that has changed. It is `now` by the wall clock.
     pub(super) async fn sync(self: &Arc<Self>, notebook: &Notebook, file: String, now: Time) {

@@ -5,7 +5,7 @@
 //! | `origin` | the slot at which the ledger begins, if that is not the chain's first |
 //! | `slots/SLOT` | the `Record`, which is the ledger's entry for that slot |
 //! | `skips/FIRST-LAST` | the number of a slot whose record may say that the chain skipped that block of numbers |
-//! | `index/VOLUME/head`, `index/VOLUME/N` | which old records list which digests |
+//! | `index/VOLUME/head`, `index/VOLUME/N`, `index/VOLUME/late` | which old records list which digests |
 //! | `decisions/SLOT`, `validators/HASH` | the chain's decision on a slot that has a blob, and the set that it names |
 //! | `tables/SLOT` | the proof of that blob's table, for other gateways |
 //! | `blobs/SLOT/evidence` | the `Evidence` |
@@ -16,7 +16,7 @@
 //! | `puts/published/XX/PUT`, `puts/failed/XX/PUT` | how a durable put has ended |
 //! | `settlement/…` | what proves payloads to Ethereum, as `larkspur-signers` describes |
 //! | `everything` | the first slot of which it has yet to be seen whether it was copied whole in time |
-//! | `probes/N` | nothing; they are written to find out whether the store works |
+//! | `probes/N`, `probes/long` | nothing of use; they are written to find out whether the store works |
 //! | `once` | nothing; it is written again and again to find out whether the store refuses that |
 //!
 //! Invariants:
@@ -96,6 +96,8 @@ pub struct Archive {
     refusal: Mutex<Option<String>>,
     probes: AtomicUsize,
     is_probe_unreadable: AtomicBool,
+    /// The length of the longest write that has failed, until one as long succeeds.
+    unwritten_bytes: AtomicUsize,
     /// The reads of segments that are under way, by name.
     shared_reads: SharedWork<String, Result<Bytes>>,
     gets_bytes: Ration,
@@ -118,6 +120,7 @@ impl Archive {
             refusal,
             probes,
             is_probe_unreadable: false.into(),
+            unwritten_bytes: 0.into(),
             shared_reads,
             last_set: Mutex::default(),
             gets_bytes: Ration::new("bytes of reads from the archive", GETS_BYTES_MAX, 3.0),
@@ -397,7 +400,9 @@ impl Archive {
         let (path, store) = (self.path(name), self.store.clone());
         let object = [content, &checksum(&path, content)].concat().into();
         let write = async move { store.put(&path, object, may_replace).await };
-        self.writes.request(content.len(), write).await.ok_or(ArchiveError::Unreachable)
+        let outcome = self.writes.request(content.len(), write).await;
+        self.note_room(content.len(), outcome);
+        outcome.ok_or(ArchiveError::Unreachable)
     }
 
     /// The slot numbers that follow `folder` in the names of its objects.

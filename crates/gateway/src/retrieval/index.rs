@@ -4,6 +4,10 @@
 //! the ledger has all its slots. Then it is *sealed*: they are sorted and written to the archive in
 //! pages, and only the first key of each page stays in memory. A search reads one page of each
 //! sealed volume. The index follows from the records, and a damaged volume is rebuilt from them.
+//!
+//! A record that is lost may be written again with another table, if the first was false. A sealed volume
+//! never changes, since other gateways search it by the keys that they hold. So such a *late* record is named
+//! beside its volume, and every search of that volume gives it as one that may list the digest.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -39,6 +43,8 @@ pub(super) struct Volume {
     /// The slot numbers that its records settle.
     pub settles: RangeInclusive<u64>,
     first_keys: Vec<u64>,
+    /// The slots whose records were written after it was sealed.
+    late: Vec<u64>,
 }
 
 /// The part of the index that is in memory.
@@ -47,11 +53,19 @@ pub(super) struct Index {
     /// By volume, and then by slot.
     unsealed: BTreeMap<u64, BTreeMap<u64, Keys>>,
     pub sealed: BTreeMap<u64, Arc<Volume>>,
+    /// By slot, the records that this run has seen and that a sealed volume may lack: it may have been
+    /// loaded before they were named as late. They are at most those of the hour before a start or a dispute.
+    beside: BTreeMap<u64, Keys>,
 }
 
 impl Index {
     pub fn new(volume_slots: u64) -> Self {
-        Self { volume_slots, unsealed: BTreeMap::new(), sealed: BTreeMap::new() }
+        Self {
+            volume_slots,
+            unsealed: BTreeMap::new(),
+            sealed: BTreeMap::new(),
+            beside: BTreeMap::new(),
+        }
     }
 
     pub fn volume_of(&self, slot: u64) -> u64 {
@@ -64,14 +78,16 @@ impl Index {
 
     pub fn add(&mut self, record: &Record) {
         let volume = self.volume_of(record.slot());
-        if !self.sealed.contains_key(&volume) {
-            let entries = record.blob.iter().flat_map(|blob| blob.table.entries());
-            let mut sorted: Vec<_> = entries.map(|(digest, _)| key(digest)).collect();
-            assert!(sorted.is_sorted(), "a table is sorted by digest");
-            sorted.dedup();
-            let keys = Keys { settles: record.settles.clone(), sorted: sorted.into() };
-            self.unsealed.entry(volume).or_default().insert(record.slot(), keys);
-        }
+        let entries = record.blob.iter().flat_map(|blob| blob.table.entries());
+        let mut sorted: Vec<_> = entries.map(|(digest, _)| key(digest)).collect();
+        assert!(sorted.is_sorted(), "a table is sorted by digest");
+        sorted.dedup();
+        let records = match self.sealed.contains_key(&volume) {
+            true => &mut self.beside,
+            false => self.unsealed.entry(volume).or_default(),
+        };
+        records
+            .insert(record.slot(), Keys { settles: record.settles.clone(), sorted: sorted.into() });
     }
 
     pub fn add_sealed(&mut self, volume: Volume) {
@@ -84,9 +100,9 @@ impl Index {
         self.unsealed.iter().map(|(number, records)| (*number, records))
     }
 
-    /// The slots outside sealed volumes that may list `digest`.
+    /// The slots that may list `digest`, besides those that sealed volumes give.
     pub fn search(&self, digest: Digest) -> impl Iterator<Item = u64> {
-        let records = self.unsealed.values().flatten();
+        let records = self.unsealed.values().flatten().chain(&self.beside);
         records.filter(move |(_, it)| it.sorted.binary_search(&key(digest)).is_ok()).map(|it| *it.0)
     }
 }
@@ -119,16 +135,33 @@ impl Volume {
         let first_keys: Vec<_> = pages.iter().map(|page| page[0][0]).collect();
         let head = [&[*settles.start(), *settles.end()], &first_keys[..]].concat();
         archive.put_index(number, "head", &head).await?;
-        Ok(Self { number, settles, first_keys })
+        Ok(Self { number, settles, first_keys, late: Vec::new() })
     }
 
     /// Reads the head of a volume that some gateway has sealed.
     pub async fn load(archive: &Archive, number: u64) -> Result<Self, ArchiveError> {
         match &archive.index(number, "head").await?[..] {
             [first, last, keys @ ..] if first <= last => {
-                Ok(Self { number, settles: *first..=*last, first_keys: keys.to_vec() })
+                let late = late_slots(archive, number).await?;
+                Ok(Self { number, settles: *first..=*last, first_keys: keys.to_vec(), late })
             }
             _ => Err(ArchiveError::Damaged),
+        }
+    }
+
+    /// Names `slot` as late if the volume `number` is sealed. It must come before the slot's record is written.
+    pub async fn note_late(archive: &Archive, number: u64, slot: u64) -> Result<(), ArchiveError> {
+        let late = async {
+            archive.insist(|| archive.index(number, "head")).await?;
+            archive.insist(|| late_slots(archive, number)).await
+        };
+        match late.await {
+            Ok(late) if !late.contains(&slot) => {
+                archive.put_index(number, "late", &[&late[..], &[slot]].concat()).await
+            }
+            Err(error @ ArchiveError::Unreachable) => Err(error),
+            // A volume that cannot be loaded is made from the records.
+            _ => Ok(()),
         }
     }
 
@@ -138,7 +171,7 @@ impl Volume {
         archive: &Archive,
         digest: Digest,
     ) -> Result<Vec<u64>, ArchiveError> {
-        let (key, mut slots) = (key(digest), Vec::new());
+        let (key, mut slots) = (key(digest), self.late.clone());
         // A key that many slots list may run on over several pages.
         let first = self.first_keys.partition_point(|it| *it < key).saturating_sub(1);
         for page in first..self.first_keys.partition_point(|it| *it <= key) {
@@ -147,5 +180,12 @@ impl Volume {
             slots.extend(entries.filter(|[listed, _]| *listed == key).map(|[_, slot]| slot));
         }
         Ok(slots)
+    }
+}
+
+async fn late_slots(archive: &Archive, volume: u64) -> Result<Vec<u64>, ArchiveError> {
+    match archive.index(volume, "late").await {
+        Err(ArchiveError::Missing) => Ok(Vec::new()),
+        late => late,
     }
 }

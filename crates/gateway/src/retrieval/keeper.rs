@@ -15,6 +15,7 @@ use std::time::Duration;
 use larkspur_rollup::bundle::Payload;
 use larkspur_rollup::commitment::Place;
 use larkspur_rollup::namespace::PutId;
+use larkspur_wire::Time;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -94,13 +95,7 @@ impl Keeper {
     ///
     /// Nothing that a builder says counts, and no failure to read or write ends the wait.
     pub async fn confirm(&self, slot: u64, payload: &Payload) -> Result<Place, u64> {
-        let mut catalogue = self.ledger.catalogue.subscribe();
-        let record = loop {
-            if let Some(record) = catalogue.borrow().settling(slot..=slot) {
-                break record.clone();
-            }
-            catalogue.changed().await.expect("the ledger is a sender");
-        };
+        let record = self.settled(slot).await;
         let place = record.place_of_put(payload.id()).ok_or(record.slot())?;
         let blob = self.open(&record, ReadClass::Put);
         loop {
@@ -112,6 +107,29 @@ impl Keeper {
         }
         self.receipts.add(place.slot, [Receipt::Payload(payload.digest)]).await;
         Ok(place)
+    }
+
+    /// Waits until the ledger shows whether a blob lists `id`, from `slot` to the first that starts at `end` or later.
+    pub(crate) async fn comes_to_list(&self, id: PutId, mut slot: u64, end: Time) -> bool {
+        loop {
+            let record = self.settled(slot).await;
+            let is_listed = record.place_of_put(id).is_some();
+            if is_listed || record.start >= end {
+                return is_listed;
+            }
+            slot = record.slot() + 1;
+        }
+    }
+
+    /// Waits for the recent record that settles `slot`.
+    async fn settled(&self, slot: u64) -> Arc<Record> {
+        let mut catalogue = self.ledger.catalogue.subscribe();
+        loop {
+            if let Some(record) = catalogue.borrow().settling(slot..=slot) {
+                return record.clone();
+            }
+            catalogue.changed().await.expect("the ledger is a sender");
+        }
     }
 
     /// The first slot whose table lists `id`, among those that started within `age` of the latest.
@@ -189,6 +207,7 @@ impl Keeper {
             self.ledger.load(),
             self.ledger.backfill(),
             self.watch_store(),
+            self.ledger.archive.watch_room(),
             self.watch_origin(),
             self.review_receipts(),
             self.recall_damage(),
@@ -377,6 +396,7 @@ impl Keeper {
             if blob.has_written() || had_lost_receipts {
                 self.note_mended(slot);
             }
+            drop(blob);
             sleep(Duration::from_secs_f64(bytes as f64 / CHECKED_BYTES_PER_S)).await;
         }
         Ok(Some(record))

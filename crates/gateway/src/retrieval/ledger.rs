@@ -361,6 +361,9 @@ impl Ledger {
     }
 
     async fn write_record(&self, record: &Record, is_given_up: bool) -> Result<(), Unentered> {
+        if record.blob.is_some() {
+            self.note_if_late(record.slot()).await?;
+        }
         match self.archive.put_record(record).await {
             Ok(true) => Ok(()),
             Ok(false) => Err(Contradiction::Ledger(record.slot()).into()),
@@ -473,9 +476,8 @@ impl Ledger {
     ) -> Result<(Bytes, Evidence), Unread> {
         let decision = self.decision(record.slot()).filter(|decision| record.is_of(decision));
         let decision = decision.ok_or(Unread::NoDecision)?;
-        let retrieved = self.custodians.read(class, &decision, bytes).await?;
-        let evidence = Evidence::new(&decision, retrieved.signed, retrieved.manifest);
-        Ok((retrieved.bytes.into(), evidence))
+        let excerpt = self.custodians.excerpt(class, &decision, bytes).await?;
+        Ok((excerpt.bytes, Evidence::new(&decision, excerpt.signed, excerpt.manifest)))
     }
 }
 

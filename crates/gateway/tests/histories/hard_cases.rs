@@ -248,6 +248,8 @@ struct Shelf {
     marked: Mutex<BTreeSet<String>>,
     /// How long each listing takes.
     listing_time: Mutex<Duration>,
+    /// The length of the longest object that there is room for, if it is nearly full.
+    room: Mutex<Option<usize>>,
     /// The `data_dir` of the gateways on this store. By default each starts with an empty one.
     notebook: Notebook,
     /// The sources of the next gateway that starts on this store.
@@ -272,6 +274,7 @@ impl Shelf {
             unreadable,
             marked,
             listing_time,
+            room: Mutex::default(),
             notebook,
             sources: Mutex::default(),
         })
@@ -300,6 +303,9 @@ impl Store for Shelf {
     }
 
     async fn put(&self, name: &str, content: Bytes, may_replace: bool) -> Result<bool, Failure> {
+        if self.room.lock().unwrap().is_some_and(|room| content.len() > room) {
+            return Err("No space left on device".into());
+        }
         let is_written = self.disk.put(name, content, may_replace).await?;
         self.unreadable.lock().unwrap().retain(|it| !is_written || it != name);
         Ok(is_written)

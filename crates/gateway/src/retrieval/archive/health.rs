@@ -1,12 +1,19 @@
 //! Whether an archive's store works, and whether it is fit to hold a ledger.
 
 use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use tokio::time::sleep;
 
 use super::{Archive, ArchiveError, Result};
 use larkspur_objects::lane::REQUESTS_MAX;
 
 /// How many times the test of a store must see the same fault.
 const TEST_WRITES: usize = 3;
+/// How often a long write is tried after one has failed. A failure is reported for longer than that.
+const ROOM_PROBE_EVERY: Duration = Duration::from_secs(8);
+/// A write of up to this length takes no more room on a disk than the small probe does.
+const BLOCK_BYTES: usize = 4000;
 const NEEDS_CONDITIONS: &str =
     "the ledger needs a store that honours `If-None-Match`, or a folder that allows hard links";
 
@@ -52,6 +59,27 @@ impl Archive {
         let read = self.read(&name).await;
         self.is_probe_unreadable.store(read == Err(ArchiveError::Unreachable), Ordering::Relaxed);
         read.and(written)
+    }
+
+    /// Keeps trying a write as long as the longest that has failed. A disk that is nearly full passes the
+    /// small probe, and would otherwise seem to have recovered whenever no put is waiting.
+    pub(in crate::retrieval) async fn watch_room(&self) {
+        loop {
+            sleep(ROOM_PROBE_EVERY).await;
+            let bytes = self.unwritten_bytes.load(Ordering::Relaxed);
+            if bytes > BLOCK_BYTES && self.write("probes/long", &vec![0; bytes]).await.is_ok() {
+                _ = self.write("probes/long", &[]).await;
+            }
+        }
+    }
+
+    /// Notes whether a write of so many `bytes` has failed, or has written them.
+    pub(super) fn note_room(&self, bytes: usize, is_written: Option<bool>) {
+        let update = |unwritten: usize| match is_written {
+            None => Some(unwritten.max(bytes)),
+            Some(is_written) => (is_written && bytes >= unwritten).then_some(0),
+        };
+        _ = self.unwritten_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, update);
     }
 
     /// Succeeds once the store has refused to replace an object. A store that replaces it, or that

@@ -8,6 +8,7 @@ use futures_util::future::join_all;
 use tokio::time::sleep;
 
 use super::{Ledger, pause};
+use crate::retrieval::archive::ArchiveError;
 use crate::retrieval::index::Volume;
 use larkspur_objects::lane::REQUESTS_MAX;
 
@@ -40,6 +41,17 @@ impl Ledger {
             }
             failures = 0;
         }
+    }
+
+    /// Tells the index that the record of `slot` is about to be written, in case its volume has been sealed.
+    pub(super) async fn note_if_late(&self, slot: u64) -> Result<(), ArchiveError> {
+        let [number, next] =
+            [slot, slot + 1].map(|slot| self.catalogue.borrow().index.volume_of(slot));
+        // Puts wait for the latest slot, whose volume has slots to come.
+        if number == next && self.latest_decided() == Some(slot) {
+            return Ok(());
+        }
+        Volume::note_late(&self.archive, number, slot).await
     }
 
     /// Reads the end of `gap`, which is a slot that the record after it names. A gap that cannot be

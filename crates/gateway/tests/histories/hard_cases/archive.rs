@@ -184,3 +184,21 @@ async fn a_put_that_a_backup_lacks_is_reported_after_a_restart_and_at_other_gate
         assert_eq!([damage(&shelf, SLOT).await, damage(&shelf, SECOND).await], [0; 2]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_is_nearly_full_shows_as_failing_until_it_has_room() {
+    let (world, shelf) = (World::new().await, Shelf::new());
+    let running = world.start(&shelf, USUAL);
+    running.put(&batch()).await;
+    *shelf.room.lock().unwrap() = Some(16 << 10);
+    let payload = Payload::new(vec![1; 20_000].into());
+    assert!(running.gateway.put(&client(0), &payload).await.is_err(), "set-up");
+    for second in 0..300 {
+        assert!(running.gateway.keeper.status().is_failing, "it seems well after {second} s");
+        sleep(SECOND).await;
+    }
+    *shelf.room.lock().unwrap() = None;
+    sleep(4 * SLOT).await;
+    assert!(!running.gateway.keeper.status().is_failing);
+    running.put(&payload).await;
+}

@@ -330,3 +330,31 @@ async fn after_a_halt_the_index_of_a_lost_false_record_denies_nothing() {
     tell_as_asked(&world.chain, &running.gateway, latest).await;
     assert_ne!(running.get(batch().digest).await, Err(GetRefusal::Unknown));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_true_record_in_place_of_a_lost_false_one_stays_in_the_index() {
+    let (world, shelf) = (World::new().await, Shelf::new());
+    let (slot, setup) = (world.list(&batch(), 1).await, Setup { volume_slots: 4, ..USUAL });
+    sleep(4 * SLOT).await;
+    let (misled, decisions) =
+        (world.start_untold(&shelf, setup), world.chain.truth().decisions.clone());
+    for (truth, _) in decisions {
+        let accepted = truth.accepted.clone().filter(|_| truth.info.slot != slot);
+        let told = Arc::new(Decision { accepted, ..Decision::clone(&truth) });
+        assert!(tell(&misled.gateway, &told).await);
+    }
+    sleep(SLOT).await;
+    assert!(shelf.has("index/0/head"), "set-up");
+    drop(misled);
+    shelf.remove(&format!("slots/{slot}"));
+    let running = world.start(&shelf, setup);
+    sleep(OVER_AN_HOUR).await;
+    assert!(shelf.has(&format!("slots/{slot}")), "set-up");
+    for running in [running, world.start(&shelf, setup)] {
+        assert_ne!(
+            running.insist(&Commitment::Keccak(batch().digest)).await,
+            Err(GetRefusal::Unknown)
+        );
+        assert_eq!(running.insist(&Commitment::Keccak(NEVER_PUT)).await, Err(GetRefusal::Unknown));
+    }
+}

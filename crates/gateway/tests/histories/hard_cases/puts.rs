@@ -223,3 +223,42 @@ async fn a_put_is_published_once_though_its_gateway_misses_an_announcement() {
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_put_that_fails_and_is_published_is_charged_once() {
+    let (world, decisions_late) = (World::new().await, 100 * SECOND);
+    sleep(decisions_late).await;
+    let running = world.start(&Shelf::new(), Setup { decisions_late, ..USUAL });
+    let key = Client { quota: Some(Arc::new(Quota::new(2000, 100 * RETENTION))), ..client(0) };
+    let put = async |byte| running.gateway.put(&key, &Payload::new(vec![byte; 900].into())).await;
+    // The first is repeated before its slot is decided, and the second after.
+    assert_eq!(put(0).await, Err(PutRefusal::Late));
+    put(0).await.unwrap();
+    assert_eq!(put(1).await, Err(PutRefusal::Late));
+    sleep(decisions_late).await;
+    assert!(matches!(put(2).await, Err(PutRefusal::QuotaSpent(_))));
+    put(1).await.unwrap();
+    assert_eq!(key.quota.as_ref().unwrap().check(200), Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_put_that_fails_and_is_not_published_is_free() {
+    let (world, decisions_late) = (World::new().await, 100 * SECOND);
+    sleep(decisions_late).await;
+    let running = world.start(&Shelf::new(), Setup { decisions_late, ..USUAL });
+    let key = Client { quota: Some(Arc::new(Quota::new(1000, 100 * RETENTION))), ..client(0) };
+    let payload = Payload::new(vec![0; 900].into());
+    let lose_offers = async {
+        loop {
+            world.chain.take_offers();
+            sleep(SECOND / 100).await;
+        }
+    };
+    tokio::select! {
+        put = running.gateway.put(&key, &payload) => assert_eq!(put, Err(PutRefusal::Late)),
+        () = lose_offers => {}
+    }
+    sleep(2 * decisions_late).await;
+    assert!(!world.chain.truth().published.contains_key(&payload.digest), "set-up");
+    assert_eq!(key.quota.as_ref().unwrap().check(900), Ok(()));
+}
