@@ -6,8 +6,11 @@ In one slot both processes voted. In the next the first said "available" and the
 **Cause.** [To give way](../two-runs-of-a-key.md) ends the process but not its tenure. The next run has a break of under 7.5 s, so it owes a verdict on the announced slot, and it gives way
 only at the announcement after that. From its second restart on it decides every slot. `deploy/larkspur.service` restarts after 1 s whatever the status, so it does just this.
 
-**Open.** A process that gives way should end its tenure first, so that the next run sits the announced slot out. No key votes both ways meanwhile, since "unavailable" is never signed.
+**Fix.** Before it ends, the process bars every slot that has been announced to it. The next run goes on with the tenure, sits those slots out, and gives way at the next announcement.
+To end the tenure would not do: a new one sits out only 6 s, and the slot starts 8 s after its announcement (derived).
 
-**Test.** `twin_is_restarted` in `tests/operator_cases` is expected to fail.
+**Cost.** If the elder ends just then, nobody decides that slot, as when the twin is not restarted.
+
+**Test.** `twin_is_restarted` in `tests/operator_cases`.
 
 **Found by.** An independent check.

@@ -1,5 +1,4 @@
 """A second process on a member's key gives way, and its supervisor starts it again at once. It must decide no slot."""
-# known bug runtime-53: FAILED: the second process has recorded nothing
 
 import shutil
 
