@@ -11,7 +11,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use rayon::prelude::*;
 
-use crate::code::Extender;
+use crate::code::{Extender, prefetch};
 use crate::commitment::Context;
 use crate::geometry::{CELL_BYTES, Column, Side};
 use crate::hash::{Domain, Hash};
@@ -24,6 +24,9 @@ use crate::tree::LineTree;
 const STRIP_LINES: usize = 4;
 
 const _: () = assert!(Side::MIN.half().is_multiple_of(STRIP_LINES));
+
+/// How many runs are on their way from memory while one is copied. Each is in a page of its own.
+const RUNS_AHEAD: usize = 4;
 
 type Strip = [Extender; STRIP_LINES];
 
@@ -41,9 +44,11 @@ thread_local! {
 }
 
 /// Makes `strip` adjacent lines of `half` cells, from one of these `runs` of cells for each place along them.
-fn gather<'a>(strip: &mut Strip, half: usize, runs: impl Iterator<Item = &'a [u8]>) {
+fn gather<'a>(strip: &mut Strip, half: usize, runs: impl Iterator<Item = &'a [u8]> + Clone) {
     strip.iter_mut().for_each(|line| line.reset(half, CELL_BYTES));
+    let mut later = runs.clone().skip(RUNS_AHEAD);
     for mut cells in runs.map(|run| run.chunks(CELL_BYTES)) {
+        prefetch(later.next().unwrap_or_default());
         strip.iter_mut().for_each(|line| line.push(cells.next().unwrap_or_default()));
     }
 }
@@ -66,21 +71,26 @@ pub(crate) fn manifest(context: Context, blob: &[u8]) -> Manifest {
     };
 
     let domain = context.bind(Domain::CELL);
-    let hash_column = |cells: &mut Extender| {
+    // All of a column's leaves, given its first few.
+    let hash_column = |cells: &mut Extender, mut leaves: Vec<Hash>| {
         cells.pad();
-        let upper = domain.hash_chunks::<CELL_BYTES>(cells.bytes());
+        leaves
+            .extend(domain.hash_chunks::<CELL_BYTES>(&cells.bytes()[leaves.len() * CELL_BYTES..]));
         cells.extend();
-        [upper, domain.hash_chunks::<CELL_BYTES>(cells.bytes())].concat()
+        leaves.extend(domain.hash_chunks::<CELL_BYTES>(cells.bytes()));
+        leaves
     };
     let roots = |leaves: Vec<Vec<Hash>>| {
         let column_roots: Vec<_> = leaves.iter().map(|leaves| LineTree::root_of(leaves)).collect();
         (across(leaves), column_roots)
     };
     let hash_data_column = |column| {
+        // Hashing is slow enough to hide the wait for memory, so it reads the blob before the copy does.
+        let hashed = domain.hash_chunks::<CELL_BYTES>(data_column(column));
         COLUMNS.with_borrow_mut(|[cells, ..]| {
             cells.reset(half, CELL_BYTES);
             data_column(column).chunks(CELL_BYTES).for_each(|cell| cells.push(cell));
-            hash_column(cells)
+            hash_column(cells, hashed)
         })
     };
     // Rows wait for memory and columns for the processor, so each thread takes them in turns.
@@ -94,7 +104,7 @@ pub(crate) fn manifest(context: Context, blob: &[u8]) -> Manifest {
     hashed.par_extend(strips.map(|index| {
         COLUMNS.with_borrow_mut(|columns| {
             gather(columns, half, parity_rows.iter().flatten().map(|row| run(row.bytes(), index)));
-            roots(columns.iter_mut().map(hash_column).collect())
+            roots(columns.iter_mut().map(|cells| hash_column(cells, Vec::new())).collect())
         })
     }));
     let (subtrees, column_roots): (Vec<_>, Vec<_>) = hashed.into_iter().unzip();

@@ -27,6 +27,10 @@ const RUN_CELLS: usize = Side::MIN.half();
 /// The cells that a short line works out before it keeps them all. Requests can thus cost a node
 /// little more than extending its lines once.
 const WORKED_OUT_CELLS_MAX: usize = 128;
+/// The most cells whose parity is quicker to sum cell by cell than to make with two transforms.
+const SUMMED_CELLS_MAX: usize = 3;
+/// How many summed cells are hashed at once. They fill the widest vectors twice.
+const HASHED_TOGETHER: usize = 32;
 const ZERO_CELL: &[u8] = &[0; CELL_BYTES];
 
 thread_local! {
@@ -65,18 +69,21 @@ impl Body {
         if data.len() * SHORT_PARTS > side.half_line_bytes() {
             return body;
         }
-        let run_roots = |cells: &[u8]| {
-            let leaves = domain.hash_chunks::<CELL_BYTES>(cells);
+        let of_runs = |leaves: Vec<_>| {
             (0..RUN_CELLS.ilog2()).fold(leaves, |nodes, _| LineTree::parents(&nodes))
         };
+        let run_roots = |cells: &[u8]| of_runs(domain.hash_chunks::<CELL_BYTES>(cells));
         // The last of these runs is all zeros, unless it ends the first half.
         let data = if is_zero(data) { &[] } else { data };
         let cells = (data.len() / CELL_BYTES).next_multiple_of(RUN_CELLS) + RUN_CELLS;
         let mut roots = run_roots(&padded(data, cells.min(side.half()) * CELL_BYTES));
         let last = roots[roots.len() - 1];
         roots.resize(side.get() / RUN_CELLS, last);
-        if !data.is_empty() {
-            roots[side.half() / RUN_CELLS..].copy_from_slice(&body.with_parity(run_roots));
+        let lower = &mut roots[side.half() / RUN_CELLS..];
+        if data.len() > SUMMED_CELLS_MAX * CELL_BYTES {
+            lower.copy_from_slice(&body.with_parity(run_roots));
+        } else if !data.is_empty() {
+            lower.copy_from_slice(&of_runs(body.summed_parity_leaves()));
         }
         Self { top: Some(LineTree::new(&roots)), ..body }
     }
@@ -98,6 +105,25 @@ impl Body {
             cells.extend();
             look(cells.bytes())
         })
+    }
+
+    /// The leaves of the second half, whose cells are summed from the data while they are in the first cache.
+    fn summed_parity_leaves(&self) -> Vec<Hash> {
+        let (half, mut cells) = (self.side.half(), Vec::new());
+        let step = half.min(HASHED_TOGETHER);
+        let mut leaves = Vec::with_capacity(half);
+        for first in (half..2 * half).step_by(step) {
+            cells.clear();
+            code::append_sparse_parity(
+                half,
+                CELL_BYTES,
+                &self.data,
+                first..first + step,
+                &mut cells,
+            );
+            leaves.extend(self.domain.hash_chunks::<CELL_BYTES>(&cells));
+        }
+        leaves
     }
 
     pub fn root(&self) -> Hash {

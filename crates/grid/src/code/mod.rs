@@ -17,7 +17,7 @@ use std::sync::OnceLock;
 pub use decoder::decode;
 pub(crate) use extender::Extender;
 pub(crate) use field::Symbol;
-pub(crate) use kernel::{Pairs, Task};
+pub(crate) use kernel::{Pairs, Task, prefetch};
 use shards::Shards;
 
 /// The size of every shard is a multiple of this.
@@ -81,20 +81,18 @@ pub(crate) fn append_sparse_parity(
     output: &mut Vec<u8>,
 ) {
     /// For each `k`, the code of a single one. Points add by XOR, so it gives every other shard's weights too.
-    static UNITS: [OnceLock<Vec<u8>>; 16] = [const { OnceLock::new() }; 16];
+    static UNITS: [OnceLock<Vec<Symbol>>; 16] = [const { OnceLock::new() }; 16];
     assert!(k.is_power_of_two());
-    let unit =
-        UNITS[k.ilog2() as usize].get_or_init(|| encode(k, SHARD_ALIGN_BYTES, &[1], 0..2 * k));
-    let mut term = vec![0; shard_bytes];
-    for index in indexes {
-        let start = output.len();
-        output.resize(start + shard_bytes, 0);
-        for (place, source) in data.chunks_exact(shard_bytes).enumerate() {
-            let block = &unit[(index ^ place) * SHARD_ALIGN_BYTES..];
-            let factor = Symbol(u16::from_le_bytes([block[0], block[SHARD_ALIGN_BYTES / 2]]));
-            Task::Scale { target: &mut term, source, factor }.run();
-            Task::Add { target: &mut output[start..], source: &term }.run();
-        }
+    let unit = UNITS[k.ilog2() as usize].get_or_init(|| {
+        let first = |block: &[u8]| u16::from_le_bytes([block[0], block[SHARD_ALIGN_BYTES / 2]]);
+        let shards = encode(k, SHARD_ALIGN_BYTES, &[1], 0..2 * k);
+        shards.chunks(SHARD_ALIGN_BYTES).map(first).map(Symbol).collect()
+    });
+    let start = output.len();
+    output.resize(start + indexes.len() * shard_bytes, 0);
+    for (place, source) in data.chunks_exact(shard_bytes).enumerate() {
+        let factors = Vec::from_iter(indexes.clone().map(|index| unit[index ^ place]));
+        Task::AddMultiples { targets: &mut output[start..], source, factors: &factors }.run();
     }
 }
 

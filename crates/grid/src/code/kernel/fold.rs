@@ -3,7 +3,7 @@
 //! Nearly all the work is in `a M`. Karatsuba's method makes that three products of matrices of bytes,
 //! in place of four. Their *planes* are the symbols' low bytes, their high bytes, and the sums of the two.
 
-use super::{BLOCK_BYTES, Block, Lanes};
+use super::{BLOCK_BYTES, Block, Lanes, prefetch};
 use crate::code::field::{Symbol, U_SQUARED_PLUS_U};
 use crate::geometry::CELL_BYTES;
 
@@ -14,6 +14,8 @@ const HALF: usize = BLOCK_BYTES / 2;
 const GROUP: usize = 4;
 /// How many rows of a plane every pair passes over in turn. They fit the first cache.
 const ROWS: usize = 64;
+/// How much of the next rows is asked of the memory in each pass of a group, which about keeps pace with them.
+const PREFETCHED_BYTES: usize = 1024;
 
 /// One plane of one cell.
 #[derive(Clone, Copy)]
@@ -59,6 +61,10 @@ impl Pairs {
     ) {
         let mut sums = [(); 3].map(|()| vec![[ZERO; GROUP]; self.across.len().div_ceil(GROUP)]);
         let mut rows = [ZERO; ROWS];
+        let mut later = cells
+            .as_flattened()
+            .chunks(PREFETCHED_BYTES)
+            .skip(ROWS * CELL_BYTES / PREFETCHED_BYTES);
         for (run, cells) in cells.as_chunks::<CELL_BLOCKS>().0.chunks(ROWS).enumerate() {
             let masks = [[u8::MAX, 0], [0, u8::MAX], [u8::MAX; 2]];
             for ((sums, down), masks) in sums.iter_mut().zip(&self.down).zip(masks) {
@@ -66,6 +72,7 @@ impl Pairs {
                     row.take(cell, masks);
                 }
                 for (sums, down) in sums.iter_mut().zip(down.chunks_exact(self.rows)) {
+                    prefetch(later.next().unwrap_or_default());
                     add_products::<L, WIDTH>(
                         lanes,
                         sums,

@@ -58,6 +58,8 @@ pub enum Task<'a> {
     Add { target: &'a mut [u8], source: &'a [u8] },
     /// `target = source * factor`.
     Scale { target: &'a mut [u8], source: &'a [u8], factor: Symbol },
+    /// Adds `source` to each of the `targets`, times its factor.
+    AddMultiples { targets: &'a mut [u8], source: &'a [u8], factors: &'a [Symbol] },
     /// Appends `a M b` to `results` for each of the `pairs`, little-endian. Each of the `cells` is a row of `M`.
     Fold { cells: &'a [u8], pairs: &'a Pairs, results: &'a mut Vec<u8> },
 }
@@ -98,12 +100,28 @@ impl Task<'_> {
                     lanes.store(lanes.multiply(lanes.load(source), factor), target);
                 }
             }
+            Task::AddMultiples { targets, source, factors } => {
+                for (target, &factor) in targets.chunks_exact_mut(source.len()).zip(factors) {
+                    let factor = lanes.factor(factor);
+                    for (target, source) in blocks_mut(target).iter_mut().zip(blocks(source)) {
+                        let product = lanes.multiply(lanes.load(source), factor);
+                        lanes.store(lanes.add(lanes.load(target), product), target);
+                    }
+                }
+            }
             Task::Fold { cells, pairs, results } => match L::IS_ROOMY {
                 true => pairs.fold::<L, { fold::PLANE_BLOCKS }>(lanes, blocks(cells), results),
                 false => pairs.fold::<L, 1>(lanes, blocks(cells), results),
             },
         }
     }
+}
+
+/// Starts to bring `bytes` into the cache. A processor does that by itself only within a page that it is reading.
+#[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
+pub fn prefetch(bytes: &[u8]) {
+    #[cfg(target_arch = "x86_64")]
+    blocks(bytes).iter().for_each(x86::prefetch);
 }
 
 fn blocks(bytes: &[u8]) -> &[Block] {
@@ -129,6 +147,8 @@ mod tests {
         run(Task::Add { target: &mut shards, source: &source });
         run(Task::Evaluate { shards: &mut shards, shard_bytes: 512, first_point: 0xfff0 });
         run(Task::Evaluate { shards: &mut shards, shard_bytes: 64, first_point: 256 });
+        let factors = &[Symbol(0xfeed), Symbol(3)];
+        run(Task::AddMultiples { targets: &mut shards, source: &source[..512], factors });
         let pairs = &Pairs::new(&source, 16);
         run(Task::Fold { cells: &shards, pairs, results: &mut results });
         (shards, results)

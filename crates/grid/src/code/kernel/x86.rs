@@ -10,6 +10,13 @@ use std::arch::x86_64::*;
 use super::{Block, Lanes, Task, fold};
 use crate::code::field::{NIBBLE_PRODUCTS, Symbol};
 
+/// Asks for the cache line that `block` starts in, and does not wait for it.
+#[inline(always)]
+pub fn prefetch(block: &Block) {
+    // SAFETY: every x86-64 processor has SSE, and a prefetch changes nothing that a program can see.
+    unsafe { _mm_prefetch::<_MM_HINT_T1>(block.as_ptr().cast()) }
+}
+
 /// Shows that the processor has AVX-512 and GFNI, which multiplies 64 pairs of bytes at once.
 #[derive(Clone, Copy)]
 pub struct Gfni(());
