@@ -50,7 +50,7 @@ struct Tick {
 #[derive(Clone, Copy, Debug)]
 struct Sent {
     at: Moment,
-    /// The batch of subscriptions that it followed closely, if any.
+    /// The sending of a batch of subscriptions that it followed closely, if any.
     batch: Option<usize>,
     /// How many more pongs make it an answer, or `None` if none can.
     lacks: Option<usize>,

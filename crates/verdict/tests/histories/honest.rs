@@ -71,9 +71,9 @@ fn passes_after_a_short_cut(from: f64) -> usize {
 }
 
 #[test]
-#[ignore = "known bug verdict-21: passed after a lost batch"]
 fn a_member_of_a_small_network_passes_although_one_batch_is_lost() {
     let [lost, control] = [1845.0, 1900.0].map(passes_after_a_short_cut);
+    println!("{lost} pass after a lost batch, and {control} without");
     assert!(control >= 50, "the control passed {control} times");
     assert!(lost + 5 >= control, "{lost} of 100 passed after a lost batch, and {control} without");
 }

@@ -1,5 +1,6 @@
 //! A node around the real [`Listener`], which plays one history from its header to the deadline.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use larkspur_verdict::{
@@ -98,8 +99,8 @@ impl Node<'_> {
         None
     }
 
-    /// Sends all the subscriptions and pings. They do not depend on what the node hears, so they can
-    /// be played before any answer is read.
+    /// Sends all the subscriptions and pings, before any answer is read. Only the repeats of batches
+    /// depend on what the node hears, and a pong's time is known as soon as its ping is sent.
     fn send(&mut self, rng: &mut ChaCha8Rng, window: &mut Window, inbox: &mut Inbox) {
         let schedule = self.world.schedule;
         let (wait, gap) = schedule.spacing.wait_and_gap(window.batches().1);
@@ -109,19 +110,33 @@ impl Node<'_> {
         let mut ping_due = leases_at.min(trains_at);
         // When the uplink is free, and when the latest batch was sent and who got it.
         let (mut now, mut latest) = (inbox.opens_at, (f64::NEG_INFINITY, 0.0));
+        // For each batch that has been sent just once: when it counts as lost, unless it has left by then.
+        let (mut missing, mut repeats_left) = (VecDeque::new(), schedule.repeats);
         while batch_due.min(ping_due) < inbox.closes_at {
             now = now.max(batch_due.min(ping_due));
             let is_batch = batch_due <= ping_due;
             let is_train = !is_batch && ping_due >= trains_at;
+            let is_new_batch = is_batch && window.batches().0 < window.batches().1;
             let delay = Duration::from_millis((leases_at - now).max(0.0) as u64);
             if is_batch {
                 let is_ignored = self.bug == Some(Bug::TheListenerIgnoresTheDelay);
                 let noted = if is_ignored { Duration::ZERO } else { delay };
-                let batch = window.next_batch(self.date(now, true), noted).to_vec();
-                if batch.is_empty() {
-                    batch_due = f64::INFINITY;
-                    continue;
-                }
+                let (dated, (sent, all)) = (self.date(now, true), window.batches());
+                let batch = match missing.front().filter(|_| repeats_left > 0) {
+                    _ if sent < all => {
+                        missing.push_back((sent, now + millis(ROUND_TRIP_MAX)));
+                        window.next_batch(dated, noted).to_vec()
+                    }
+                    Some(&(batch, lost_at)) if lost_at <= now => {
+                        missing.pop_front();
+                        (repeats_left, batch_due) = (repeats_left - 1, now);
+                        window.repeat_batch(batch, dated, noted).to_vec()
+                    }
+                    later => {
+                        batch_due = later.map_or(f64::INFINITY, |&(_, lost_at)| lost_at);
+                        continue;
+                    }
+                };
                 let colluders = batch.iter().filter(|&&it| self.peers.colludes(it)).count();
                 latest = (now, colluders as f64 / batch.len() as f64);
                 for witness in batch {
@@ -137,6 +152,7 @@ impl Node<'_> {
             } else {
                 ping_due = trains_at.min(ping_due + FIRST_PING_GAP);
             }
+            let mut answered_at = f64::INFINITY;
             for _ in 0..if is_batch { schedule.pings_after_batch } else { 1 } {
                 now += SENDING;
                 let first = self.pings.len() as u32;
@@ -151,8 +167,14 @@ impl Node<'_> {
                 let Some(witness) = witness else { break };
                 self.pings.extend(nonces.iter().map(|_| (now, is_batch.then_some(millis(delay)))));
                 let colluding = (now <= latest.0 + CLOSE).then_some(latest.1);
-                self.peers.ping(rng, (witness, &nonces), now, colluding, |it| inbox.push(it));
+                self.peers.ping(rng, (witness, &nonces), now, colluding, |arrival| {
+                    if matches!(arrival.message, Message::Pong(_)) {
+                        answered_at = answered_at.min(arrival.at);
+                    }
+                    inbox.push(arrival);
+                });
             }
+            missing.pop_back_if(|&mut (_, lost_at)| is_new_batch && answered_at < lost_at);
         }
     }
 

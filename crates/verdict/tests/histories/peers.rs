@@ -117,11 +117,16 @@ impl<'a> Peers<'a> {
 
     /// Carries a subscription that is `sent` at some time to the witness `peer`.
     pub fn subscribe(&mut self, rng: &mut ChaCha8Rng, peer: Peer, sent: f64, delay: Duration) {
-        self.all[peer as usize].delay = delay;
-        if !rng.random_bool(self.world.link.subscription_loss) {
-            let came = self.reaches(rng, peer, sent);
-            self.all[peer as usize].subscribed_at =
-                came.filter(|it| self.time_in_slot(peer).contains(it));
+        if rng.random_bool(self.world.link.subscription_loss) {
+            return;
+        }
+        let came = self.reaches(rng, peer, sent).filter(|at| self.time_in_slot(peer).contains(at));
+        // Of two subscriptions, a witness goes by the one whose lease begins first.
+        let witness = &mut self.all[peer as usize];
+        let leased_at =
+            witness.subscribed_at.map_or(f64::INFINITY, |at| at + millis(witness.delay));
+        if came.is_some_and(|at| at + millis(delay) < leased_at) {
+            (witness.subscribed_at, witness.delay) = (came, delay);
         }
     }
 

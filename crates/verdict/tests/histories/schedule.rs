@@ -47,6 +47,9 @@ pub struct Schedule {
     /// A batch that is sent before this moment asks for the delay that is left until then.
     pub leases_from: f64,
     pub pings_after_batch: u32,
+    /// How many batches it sends a second time, if they have not been seen to leave in a round trip. A real
+    /// member does so only in a small network.
+    pub repeats: usize,
     /// Its subscriptions, as a multiple of those without which no window could pass.
     pub surplus: f64,
     /// How long after its leases begin it starts to send trains of pings, and the time between those.
@@ -67,6 +70,7 @@ impl Schedule {
             bulk_from: 1750.0,
             leases_from,
             pings_after_batch: 16,
+            repeats: if class == Class::Member { 3 } else { 0 },
             surplus,
             pings_after: millis(ROUND_TRIP_MAX),
             ping_gap: 1e3 / pings_per_s,
@@ -85,6 +89,7 @@ impl Schedule {
             bulk_from: f64::NEG_INFINITY,
             leases_from: f64::NEG_INFINITY,
             pings_after_batch: 20,
+            repeats: usize::MAX,
             surplus,
             pings_after: millis(ROUND_TRIP_MAX),
             ping_gap,

@@ -246,6 +246,35 @@ fn a_batch_is_awaited_until_a_ping_behind_it_is_answered() {
 }
 
 #[test]
+fn a_lost_batch_is_missing_until_it_is_repeated() {
+    let mut window = open(TIMETABLE, announced_late(0));
+    let batches = [0, 30, 60].map(|sent| window.next_batch(at(sent), ms(0)).to_vec());
+    let witness = window.next_to_ping_behind_batch(at(60), 1).unwrap();
+    window.ponged(witness, 1, at(100));
+    for (batch, lost_at) in [(0, 400), (1, 430)] {
+        assert_eq!(window.missing_batch(), Some((batch, at(lost_at))));
+        assert_eq!(window.repeat_batch(batch, at(lost_at), ms(0)), batches[batch]);
+    }
+    assert_eq!((window.missing_batch(), window.batches()), (None, (3, 10)));
+}
+
+#[test]
+fn a_repeated_batch_counts_once_and_from_its_own_sending() {
+    // The first batch is lost, and the second is not.
+    let counted = |repeated, until| {
+        let mut window = listen(1000, |sent| (sent >= 30).then_some(sent));
+        window.repeat_batch(repeated, at(1000), ms(0));
+        for (nonce, millis) in [(u32::MAX, 1000), (u32::MAX - 1, until)] {
+            let witness = window.next_to_ping_behind_batch(at(millis), nonce).unwrap();
+            window.ponged(witness, nonce, at(millis));
+        }
+        subscribed(&window)
+    };
+    assert_eq!([counted(0, 1790), counted(0, 1800)], [(900, 1000), (1000, 1000)]);
+    assert_eq!(counted(1, 1800), (900, 1000));
+}
+
+#[test]
 fn a_steady_ping_does_not_show_that_a_batch_left() {
     let mut window = open(TIMETABLE, announced_late(0));
     window.next_batch(at(0), ms(0));

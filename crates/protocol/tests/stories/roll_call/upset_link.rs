@@ -107,6 +107,21 @@ fn small_junk_that_takes_half_of_its_link_does_not_keep_a_member_from_passing_by
 }
 
 #[test]
+fn a_member_whose_uplink_loses_all_its_batches_sends_them_again() {
+    cov_mark::check!(lost_batch_is_repeated);
+    for (peers, reason) in [
+        (silent_majority as fn(_) -> _, Reason::Available(Ground::Silence)),
+        (withholding, Reason::Unproven),
+    ] {
+        let mut stage = Stage::new();
+        stage.play(ms(200), |_| Peer::Silent);
+        assert_eq!(std::mem::take(&mut stage.subscribed).len(), NODES - 1);
+        assert_eq!(stage.play_out(peers).reason, reason);
+        assert_eq!(stage.subscribed.len(), 300);
+    }
+}
+
+#[test]
 fn a_victim_that_is_kept_behind_with_its_socket_is_not_fooled() {
     for backlog in [150, 250, 350].map(ms) {
         let verdict = Stage { backlog, ..Stage::new() }.play_out(withholding);

@@ -24,7 +24,8 @@ use crate::node::roll_call::pace::Pace;
 use crate::node::timers::{Timer, Timers};
 use crate::tuning::endpoint::DROWNED_LAG;
 use crate::tuning::roll_call::{
-    BATCH_GAP, BATCHES_EARLY, BATCHES_PER_LEFT, FIRST_PING_GAP, PINGS_AFTER_BATCH, Schedule,
+    BATCH_GAP, BATCHES_EARLY, BATCHES_PER_LEFT, BATCHES_REPEATED, FIRST_PING_GAP,
+    PINGS_AFTER_BATCH, Schedule,
 };
 
 /// This node's listening for silence in one roll call.
@@ -44,6 +45,8 @@ pub(in crate::node::roll_call) struct Subscriber {
     pings_at: Option<Time>,
     /// When its next batch of subscriptions is due.
     batch_at: Time,
+    /// How many more lost batches it may send again.
+    repeats_left: usize,
     ping_pace: Option<Pace>,
     /// When it goes over from single pings to trains, until it has.
     trains_at: Option<Time>,
@@ -80,6 +83,7 @@ impl Subscriber {
             subscribes_at: subscribes_at.into(),
             leases_at: Time::ZERO,
             pings_at: None,
+            repeats_left: if schedule.gives_way { 0 } else { BATCHES_REPEATED },
             schedule,
             batch_at: Time::ZERO,
             ping_pace: None,
@@ -147,27 +151,40 @@ impl Subscriber {
         }
     }
 
-    /// Begins the next batch of subscriptions, if it is due.
+    /// Begins the next batch of subscriptions, if it is due. After the last, that is one that was lost.
     ///
     /// Until the leases begin there is no hurry, so a batch also waits for the one before to have left.
     /// Where hosts are crowded, subscriptions then give way to the data. After that, a node that
     /// `gives_way` sends only a few more for each that has left.
     fn begin_batch(&mut self, now: Time, timers: &Timers, window: &mut Window, gives_way: bool) {
         let (sent, all) = window.batches();
+        let missing = (sent == all && all <= BATCHES_EARLY && self.repeats_left > 0)
+            .then(|| window.missing_batch())
+            .flatten();
         let is_ahead = gives_way && sent > BATCHES_PER_LEFT * window.batches_left();
         let held_until = [
             is_ahead.then_some(self.batch_at + ROUND_TRIP_MAX),
             (sent >= BATCHES_EARLY).then_some(self.subscribes_at),
             window.awaits_batch().then_some(self.leases_at),
+            missing.map(|(_, lost_at)| lost_at.into()),
         ];
+        let has_more = sent < all || missing.is_some();
         let due_at = held_until.into_iter().flatten().fold(self.batch_at, Time::max);
-        if sent == all || now < due_at {
-            return timers.set(Timer::Subscribe, (sent < all).then_some(due_at));
+        if !has_more || now < due_at {
+            return timers.set(Timer::Subscribe, has_more.then_some(due_at));
         }
         let delay_ms = self.leases_at.since(now).as_millis() as u16;
         let (slot, header) = (self.context.slot, self.header);
         let subscribe = |&peer| (Validator(peer), Message::Subscribe { slot, header, delay_ms });
-        let batch = window.next_batch(now.into(), Duration::from_millis(delay_ms.into()));
+        let delay = Duration::from_millis(delay_ms.into());
+        let batch = match missing {
+            Some((batch, _)) => {
+                cov_mark::hit!(lost_batch_is_repeated);
+                self.repeats_left -= 1;
+                window.repeat_batch(batch, now.into(), delay)
+            }
+            None => window.next_batch(now.into(), delay),
+        };
         self.batch = (batch.iter().map(subscribe).collect(), PINGS_AFTER_BATCH);
         self.batch_at = now + batch_gap(window, self.leases_at.since(now));
     }
