@@ -60,4 +60,4 @@ Without ranks, each further custodian that owes costs every uplink 77 cells for 
 To end by 3.3 s it must begin at 2.3 s, and the members would miss. So samples come sooner only as the streams end sooner.
 
 **`calm`, `crowded-liar` and three bugs.** Nothing new was tried. The bounds of [`calm` and `crowded-liar`](fewer-datagrams.md#what-bounds-the-rest) stand, as do those of
-[admitted-8](bugs/admitted-8.md) and [storm-2](bugs/storm-2.md). [verdict-21](bugs/verdict-21.md) had its first attempt later.
+[admitted-8](bugs/admitted-8.md) and [storm-2](bugs/storm-2.md). [verdict-21](bugs/verdict-21.md) was fixed later.

@@ -49,10 +49,10 @@ These are real times in ms on eight threads of an idle AMD EPYC with AVX-512 and
 | | Commit |
 |---|---|
 | `commonware-coding`, Reed-Solomon with BLAKE3 at 2x | 46.3, 44.5, 46.5 |
-| **Larkspur** | 16.5, 15.1, 16.7 |
-| With prefetching, which is not merged | 15.8, 14.3, 15.8 |
+| Larkspur | 16.5, 15.1, 16.7 |
+| **With prefetching** | 15.8, 14.3, 15.8 |
 
-**So a commitment takes about a third of the other's time there, and still misses 15 ms.** The derived 10 to 13 was too hopeful: eight threads use 94 to 104 ms of CPU, where one uses 71.
+**So a commitment takes about a third of the other's time there, and meets 15 ms in only one run of three.** The derived 10 to 13 was too hopeful: eight threads use 94 to 104 ms of CPU, where one uses 71.
 
 Copying cells is 24% of one thread's time, since each run of 2 KiB is in a page of its own. Prefetching them, and the fingerprints' next rows, took that to 14% and saved 6 to 7% of the CPU
 (five medians of 31 pairs in turns, on the same machine when it was busy). On eight idle threads it saves 4 to 5% of the time. What bounds the ratio on any processor is that we code and hash 128 MiB, and the other 64.

@@ -46,5 +46,5 @@ A profile has 90 ms in a slot of such a node (real, a very busy AMD EPYC with AV
 | Loading and checking them again, we infer for the lab's reader after the slot | 19 | A slot that nobody reads late would not pay it. |
 | Saving them and the verdict, and renewing the key's tenure twice a second | 11 | Nothing that keeps the guarantees. |
 
-One more trial summed the parity of a column of up to three cells from them, 32 cells at a time, in place of two transforms. Checking all 512 columns then took 0.82 to 0.87 of its 10 to 14 ms
-(five medians of 31 pairs in turns). That is about 2 ms of the 90, and is not merged. Summing a whole half into fresh memory gained nothing.
+One more change sums the parity of a column of up to three cells from them, 32 cells at a time, in place of two transforms. Checking all 512 columns then took 0.82 to 0.87 of its 10 to 14 ms
+(five medians of 31 pairs in turns). That is about 2 ms of the 90. Summing a whole half into fresh memory gained nothing.

@@ -29,9 +29,9 @@ Times are the committee's p99 in ms, on default settings unless a row says other
 | The committee passes with many nodes on each interface | It does at full size if all are honest or 60% silent, and not against liars (real) | **missed** | [Six trials, and what a host can take in](a-third-of-liars-on-shared-hosts.md) |
 | admitted-8 | 89% of the honest nodes in `rough` (simulated, scaled down) | **missed** | [What is left is the safety of silence](bugs/admitted-8.md) |
 | storm-2 | Blobs of up to 650 kB (derived) | **missed** | [The honest uplinks cannot send more to everybody](bugs/storm-2.md) |
-| verdict-21 | 99 of 100 in a model, with a fix that is not merged | **missed** | [Repeating a lost batch](bugs/verdict-21.md) |
+| verdict-21 | 99 of 100 members pass in a model, where none did | met | [Repeating a lost batch](bugs/verdict-21.md) |
 | Half of 15 to 19 µs for a datagram | No trial saved over 5% (real) | **missed** | [Eight trials, and a flat profile](a-datagrams-cost.md) |
-| A commitment in 15 ms on eight cores | 15.1 to 16.7 with GFNI, and 21 with AVX2 (real) | **missed** | [Prefetching, and the threads' scaling](commitment-speed.md#with-gfni) |
+| A commitment in 15 ms on eight cores | 14.3 to 15.8 with GFNI, and 21 with AVX2 (real) | **missed** | [Prefetching, and the threads' scaling](commitment-speed.md#with-gfni) |
 | A nearly empty blob in 50 MB | 15 to 17 MiB (real) | met | [Short columns](short-columns.md) |
 | The same in 32 ms a slot | 68 to 146 (real, busy) | **missed** | [Where they go](short-columns.md#where-the-rest-goes) |
 | A reader at 1 Gbit/s, from 0.72 s towards 0.27 | 0.37 to 0.41 s, and up to 0.72 for a first read (real) | nearer | [Wider windows; its one thread now takes 0.24 to 0.33 s](reads.md#a-fast-link) |
@@ -42,6 +42,6 @@ Times are the committee's p99 in ms, on default settings unless a row says other
 | Target | Latest, real | | |
 |---|---|---|---|
 | The check in half the time of the fastest other library | about 0.25 with AVX2 | met | [The comparison](earlier-figures.md#the-commitment) |
-| The commitment in half its time | 0.34 to 0.36 with GFNI, and 0.51 to 0.59 with AVX2 | met with GFNI only | [Ours codes and hashes twice the bytes](commitment-speed.md#with-gfni) |
+| The commitment in half its time | 0.32 to 0.34 with GFNI, and 0.51 to 0.59 with AVX2 | met with GFNI only | [Ours codes and hashes twice the bytes](commitment-speed.md#with-gfni) |
 
 Old and new took turns [on real processes](old-and-new-on-real-processes.md), and [in every scenario](every-scenario-old-and-new.md), scaled down.
