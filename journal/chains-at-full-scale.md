@@ -52,3 +52,26 @@ Without stakes each member is sent 62,000 vouches, which take about 0.8 s of 50 
 
 `big-blob-short-slots` has links of 40/100 Mbit/s and a builder of 2 Gbit/s, just above the uplinks that a node demands. It passes *scaled down* to grid 64, in 1,264 ms, which says little about links.
 Its run at full scale was killed at 29 GB, before the slot ended, on a machine that was short of memory.
+
+## What a chain can count on
+
+Each goal was held against the tree and the journal. Only `late-deadline` was run anew at full scale, and the tests were read, not run.
+
+| Goal | State | Evidence |
+|---|---|---|
+| `staked-richest`, `staked-poorest` | See [the manual's table](../docs/performance.md) | [Earlier runs](stake.md) |
+| `staked-victims` | Nobody was fooled, on older code | [Seed 7108](streams-at-their-limit.md#all-together-on-fresh-seeds), cut at 4.1 s |
+| `short-slots`, `big-blob` | On time, against a weaker `ruthless` | [1,470 and 1,795 ms](earlier-figures.md#other-timings-and-128-mib), with no audit |
+| `big-blob-short-slots` | Only scaled down | Its links are derived. |
+| `late-deadline` | **A miss** | [151 of 164](narrow-downlinks.md) |
+| `bft-1000` | Passed | The first table |
+| 4,000 at home against 60% | **A miss** with a full blob, and on time with 9.9 MiB | [The uplinks' floor](bugs/stake-2.md) |
+| `bft-30000` | On time in one cut run | Its traffic has not been set beside a like run of 10,000. |
+| 100,000, and the cliff at 131,072 keys | Derived; gone | Above |
+| An independent attack on the weighted counts | Done | [Its results](attacks-by-running.md), and `crates/verdict/tests/stake_attacks.rs` |
+| The example chain with stakes, 6 s slots, its own data, new weights and slashing | Has a test on real processes | `tests/real-chain-staked` |
+| A chain's own blob, and evidence against a builder | The same | The cases `chains_own_blob` and `evidence_for_the_chain` |
+| A key that can be replaced, and a standby builder | The same | `network_key_replaced` and `standby_builder` |
+| A consensus client of 0cca2d5f | The same | `released_client` |
+| `doctor` names the links before the join | The same | `doctor_before_the_join` |
+| A secret committee | Shown not to work, and the advice is gone | [Why](secret-committee.md) |

@@ -16,7 +16,7 @@ On the second the median verdict came at 8,441 ms. A member gives up at 8,550.
 
 The blob is 33.6 MB, so the stream itself wastes little. A receiver cannot keep unasked datagrams off its link.
 
-**Open.** A member could ask for fewer bitmaps, which would gain 360 ms at most (derived) and was not tried. That might pass the scenario, but colluders who sent a little more would undo it.
+**Open.** [Asking for fewer bitmaps](../narrow-downlinks.md) put 158 of those 164 on time, which is still a miss, and was not kept. About 0.8 s of the link is to be had in all (derived). Colluders who sent that much more would undo any cure.
 A wider downlink or a shorter blob gives real room. A node and `doctor` say beforehand that such a committee holds about 20 MiB, and builders fall back to that. That length has not been run.
 
 **Test.** The scenario `late-deadline-narrow`, which is marked. It is harsher than the full size: none of its 4 honest members is on time. Against `silent` all are, by 7,746 ms.
