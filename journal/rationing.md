@@ -118,3 +118,18 @@ So the rest can shrink only by promising less. The largest step would be to refu
 | Gets of one payload of 50 KB, from custodians | None served at 130 a second | 820 served a second at 850 |
 
 A busy key's confirmed puts then take up to 58 s, since they wait behind quieter keys'.
+
+### With tickets
+
+*Real*, on loopback at 327f96d8, one run each, on a machine with three times as much work as cores. Puts are `tools/put-load --slots 8 --modest 0.05 --seed 41 LOAD`, with blobs of 8 MiB.
+
+| Offered | Confirmed, refused | Fill of a blob: least, median | p99 of a refusal |
+|---|---|---|---|
+| 105% | 501, 0 | 99.0%, 99.8% | |
+| 300% | 560, 869 | **0%**, 99.8%. This run failed the devnet's checks. | 64 s |
+| 1,000% | 635, 4,111 | 99.7%, 99.9% | 4.2 s |
+
+Beside 64 busy clients the three modest ones want about their fair share, and 5 or 6 of their 22 puts were refused.
+
+`tools/get-load --slots 2` served 794 and 1,039 gets a second to 2 clients, 1,376 and 1,104 to 5, and 1,097 and 886 to 20, with no refusal and no wrong byte. **The last is 20% under the peak.** Those clients share the gateway's cores, so the runs
+do not show whose loss that is. In virtual time, `gets_past_the_capacity_cost_no_goodput` holds a whole gateway within 10% at ten times its capacity (simulated).
