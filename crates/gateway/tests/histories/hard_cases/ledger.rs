@@ -347,14 +347,19 @@ async fn a_true_record_in_place_of_a_lost_false_one_stays_in_the_index() {
     assert!(shelf.has("index/0/head"), "set-up");
     drop(misled);
     shelf.remove(&format!("slots/{slot}"));
-    let running = world.start(&shelf, setup);
-    sleep(OVER_AN_HOUR).await;
-    assert!(shelf.has(&format!("slots/{slot}")), "set-up");
-    for running in [running, world.start(&shelf, setup)] {
-        assert_ne!(
-            running.insist(&Commitment::Keccak(batch().digest)).await,
-            Err(GetRefusal::Unknown)
-        );
-        assert_eq!(running.insist(&Commitment::Keccak(NEVER_PUT)).await, Err(GetRefusal::Unknown));
+    // It loads the sealed volume before it is told the truth, or it would seal that volume itself.
+    let sound = world.start_untold(&shelf, setup);
+    assert!(tell(&sound.gateway, &world.next_decision().await).await);
+    sleep(SLOT / 2).await;
+    let decisions = world.chain.truth().decisions.clone();
+    for (truth, _) in decisions {
+        assert!(tell(&sound.gateway, &truth).await);
     }
+    for _ in 0..OVER_AN_HOUR.as_secs() / SLOT.as_secs() + 10 {
+        assert!(tell(&sound.gateway, &world.next_decision().await).await);
+    }
+    assert!(shelf.has(&format!("slots/{slot}")), "set-up");
+    let (restarted, name) = (world.start(&shelf, setup), Commitment::Keccak(batch().digest));
+    assert_ne!(restarted.insist(&name).await, Err(GetRefusal::Unknown));
+    assert_eq!(restarted.insist(&Commitment::Keccak(NEVER_PUT)).await, Err(GetRefusal::Unknown));
 }
