@@ -104,7 +104,10 @@ impl Population {
     }
 
     pub fn context(&self, slot: u64) -> Context {
-        self.chain.slot(slot).context(&self.network)
+        // The slot's own context would cost a draw of its committee, and stories ask for thousands.
+        let (Network { chain, side, .. }, validators) = (self.network, self.chain.validators(slot));
+        let randomness = DevChain::randomness(&self.chain.seed, slot);
+        Context { chain, slot, randomness, side, bands: self.network.bands(validators) }
     }
 
     pub fn committee(&self, slot: u64) -> Vec<Who> {
