@@ -47,8 +47,17 @@ A real node has no memo.
 The wrong guess was that the simulator's own structures were the cost. What is left is the nodes' own state, at about 4 µs a datagram with 1,250 nodes
 and 9 with 10,000. No function has over 6%. Fewer datagrams would gain more than anything here.
 
-## Measured, and not merged
+## A second profile
 
-A second profile found a search through a band's hundreds of lines for each answer (14% of `few-64`), and a header that is hashed after every input.
-A patch for those also halved the timers' table and ran the hosts in alternate directions. Side by side, with equal trace hashes, one slot of `few-64`
-took 37 s for 45, and `hostile-ruthless --grid 64` took 55.1 s for 55.7 (real, once each). So a hostile slot is no cheaper.
+It found a search through a band's hundreds of lines for each answer and each audited pair, which had 15% of `few-64`. A node that holds the blob also hashed
+its header after every input. Both are gone. They were timed together with three trials: a table of timers of half the size, no read of a numbered address
+book, and hosts that run in alternate directions. Each pair ran once, side by side on a busy machine, and has one trace hash.
+
+| Simulated, one slot | Before, in real seconds of CPU | After |
+|---|---|---|
+| `few-64` | 45 | 37 |
+| `hostile-ruthless --grid 64` | 55.7 | 55.1 |
+| `eclipse --grid 64` | 38 | 43 |
+| `hostile-liar`, full scale, silence trusted, cut at 4.1 s | 489 | 490 |
+
+Only the small network gains, so the three trials were dropped. **A hostile slot is no cheaper.**

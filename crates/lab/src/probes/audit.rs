@@ -13,6 +13,7 @@ use larkspur_grid::{Axis, Context, LineId, Manifest, pages_needed};
 use larkspur_wire::{
     Cells, Cookie, Datagram, Declined, Fetch, KeptBands, Message, Page, REQUEST_DATAGRAMS_MAX,
 };
+use rustc_hash::FxHashMap;
 
 use crate::records::{Audited, Tag, evidence, position};
 
@@ -32,6 +33,8 @@ pub struct Audit {
     age: Duration,
     /// The custodian's rows, then its columns.
     lines: Vec<LineId>,
+    /// Where each is in `lines`.
+    places: FxHashMap<LineId, usize>,
     cookie: Cookie,
     pages: BTreeMap<u16, Page>,
     manifest: Option<Manifest>,
@@ -58,6 +61,7 @@ impl Audit {
             age,
             served: vec![false; lines.len() * context.side.half()],
             unserved: lines.len() * context.side.half(),
+            places: lines.iter().copied().zip(0..).collect(),
             lines,
             cookie: Cookie::default(),
             pages: BTreeMap::new(),
@@ -199,13 +203,14 @@ impl Audit {
     /// The place in `served` of a pair that is new and right, and its part of the checksum.
     fn verify(&self, cells: &Cells) -> Option<(usize, u32)> {
         let side = self.context.side;
-        let line = self.lines.iter().position(|&line| line == cells.line)?;
+        let line = *self.places.get(&cells.line)?;
         let pair =
             self.manifest.as_ref()?.verify(cells.line, cells.first, 2, &cells.proven).ok()?;
         let place = line * side.half() + usize::from(cells.first / 2);
         // Where a row crosses one of the custodian's columns, the cell counts with the column.
         let crosses = |index| {
-            cells.line.axis() == Axis::Row && self.lines.contains(&LineId::new(Axis::Column, index))
+            cells.line.axis() == Axis::Row
+                && self.places.contains_key(&LineId::new(Axis::Column, index))
         };
         let own = pair.cells().filter(|&(index, _)| !crosses(index));
         let tagged = own.map(|(at, cell)| (position(side, cells.line.position(at)), Tag::of(cell)));
