@@ -117,7 +117,7 @@ The schedule's figures come from a replay of the scheduler against `costs.tsv` (
 |---|---|
 | Up to nine short scenarios run under `SCHED_IDLE`, on the computing and the real-time cores. Wide steps go before narrow ones. | With the mutants' gain, 32.1 minutes to 29.5 (derived). |
 | A mutant meets the tests of its own file first. The bounds and a fourth slow rule meet only those that are missed. The crate has a workspace to itself, and only three dependencies are optimised. | 61 core-minutes to 31 (real, on busy machines). Of 857 mutants 776 are caught at once, 5 in the second pass, and 76 do not compile. |
-| The stories work a slot's context out without drawing its committee. | SHA-256, which had 30% of an earlier profile, is out of four short ones. The suite was not timed before and after. |
+| The stories work a slot's context out without drawing its committee. | SHA-256, which had 30% of an earlier profile, is out of four short ones. But the whole suite then took 56 core-minutes on a busy machine, against 38 recorded, so no gain is shown. |
 
 | Trial | Result |
 |---|---|
@@ -126,3 +126,6 @@ The schedule's figures come from a replay of the scheduler against `costs.tsv` (
 | Tuning glibc's allocator for the verdict's and the gateway's histories, and `target-cpu=native` for the former | Nothing beyond the noise of 15%. |
 | `cargo mutants --copy-target` | The copies get new times, and so are built again. |
 | Stopping a mutant's tests at the first failure | `--fail-fast` needs a nightly compiler. |
+
+The stories' slowest tests are in `before_the_lease`, which polls every denier in every millisecond. One of them took over seven minutes of CPU.
+Polling a denier only after an input or when it is due is the next thing to try. `./test quick` was not timed.
