@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use larkspur_verdict::{Counter, DOWN_MAX, StakeCount, Stakeholder, Stakes};
+use larkspur_verdict::{Counter, DOWN_MAX, ERROR_MAX, SeatCount, StakeCount, Stakeholder, Stakes};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -120,5 +120,42 @@ fn no_shape_of_stake_passes_a_withheld_blob() {
         let least = slots.min().unwrap() as f64 / TOTAL as f64;
         assert!(least > DOWN_MAX, "{name}: {least}");
         println!("{name}: {least:.3} of the stake must crash");
+    }
+}
+
+/// The exact chance that colluders alone pass a count of so many `seats`, each of which is theirs by the
+/// chance `colluding`.
+fn chance_to_pass_by_seats(seats: u32, colluding: f64) -> f64 {
+    let holders = vec![Stakeholder { peer: 0, stake: 1, bands: 1 }];
+    let stakes = Stakes::new(holders, BANDS as u16, colluding);
+    let mut polled =
+        SeatCount::new(&mut ChaCha8Rng::seed_from_u64(1), &stakes, (0..seats).collect());
+    // For each number of colluders among the seats so far, its chance without an earlier pass.
+    let (mut order, mut chances, mut passed) = (Vec::new(), vec![1.0], 0.0);
+    for _ in 0..seats {
+        order.push(polled.next_to_poll().expect("each seat has a turn"));
+        chances.push(0.0);
+        for yeses in (0..chances.len()).rev() {
+            let one_fewer = yeses.checked_sub(1).map_or(0.0, |fewer| chances[fewer]);
+            chances[yeses] = chances[yeses] * (1.0 - colluding) + one_fewer * colluding;
+        }
+        // The latest seats say "yes" first, so that no shorter prefix passes.
+        let passes = |yeses: usize| {
+            let mut count = polled.clone();
+            order.iter().rev().take(yeses).for_each(|&peer| _ = count.said_yes(peer));
+            count.passes()
+        };
+        let too_few = Vec::from_iter(0..chances.len()).partition_point(|&yeses| !passes(yeses));
+        passed += chances.drain(too_few..).sum::<f64>();
+    }
+    passed
+}
+
+#[test]
+fn colluders_alone_pass_a_count_of_seats_within_its_budget() {
+    for (seats, colluding) in [(300, 0.34), (400, 0.34), (300, 0.6), (400, 0.6)] {
+        let chance = chance_to_pass_by_seats(seats, colluding);
+        assert!(chance > 0.0 && chance < ERROR_MAX / 4.0, "{seats} seats, {colluding}: {chance:e}");
+        println!("{seats} seats, {colluding} colluding: {chance:.1e}");
     }
 }
