@@ -41,6 +41,7 @@ impl Scenario {
         self.links.holdable_share *= scale * scale / node_load;
         for group in &mut self.malicious {
             group.flood_mbit *= node_load;
+            group.up_mbit = group.up_mbit.map(|mbit| mbit * node_load);
         }
         for plan in &mut self.builder {
             plan.victims = scaled(plan.victims, scale);

@@ -36,6 +36,12 @@ pub struct Streams {
     /// The requests for nothing that its members send each honest custodian in focus, in each
     /// round of hoarding.
     pub empty_wants: u8,
+    /// If above 0, its hoarding members give each request so little time, and ask again once that is over.
+    /// Each then costs the custodian a notice, behind which those for honest members wait.
+    pub hoard_ttl_ms: u16,
+    /// The span of the slot in which its hoarding members spend all their pings at every honest
+    /// custodian, so that honest members' pongs wait; empty for never.
+    pub pings_ms: [u64; 2],
 }
 
 impl Streams {

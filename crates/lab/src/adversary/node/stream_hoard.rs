@@ -2,6 +2,10 @@
 //!
 //! It lists strands that have been spreading for a while, so that the custodian has them, and asks
 //! for their whole proofs, which cost most. The answers really cross the custodians' uplinks.
+//!
+//! It can also spend all its pings within a short span. Honest members' pongs then wait behind the hoard,
+//! and those members take their own links for congested. Or it lets short requests run out of time, so that the
+//! notices for honest members come late, and those take honest custodians for silent.
 
 use std::time::Duration;
 
@@ -9,12 +13,16 @@ use larkspur_protocol::{Party, lanes_owed};
 use larkspur_wire::{Band, Listed, Message, Time, Validator, Want};
 
 use super::attacker::{Attacker, SlotState};
+use crate::rng::mix;
 
 /// The time from one round of requests to the next, unless the uplink takes longer.
 const ROUND_GAP: Duration = Duration::from_millis(200);
 /// The strands in a request. A round of such requests takes about half of [`ROUND_GAP`] on the
 /// default uplink, and no custodian can send more to each of its members in that time.
 const LISTED: usize = 40;
+/// The same for requests that are meant to run out of time, and the time from their end to the next round.
+const LISTED_BRIEFLY: usize = 6;
+const BRIEF_GAP: Duration = Duration::from_millis(15);
 /// The turn of its first request. It lies above those that its node's own stream has used by then.
 const FIRST_TURN: usize = 32;
 /// The turn of its first ping, and how many a custodian answers.
@@ -33,6 +41,9 @@ pub(super) struct StreamHoard {
     /// When this round is due, unless the last is over.
     due: Option<Time>,
     strands: Vec<Listed>,
+    /// How many pings of its storm have left, and when the next is due.
+    pinged: usize,
+    ping_due: Option<Time>,
 }
 
 impl StreamHoard {
@@ -54,7 +65,14 @@ impl StreamHoard {
             let peers = custodians.of(attacker.env.view(), band).into_iter().filter(is_target);
             servers.extend(peers.map(|peer| (peer, lane, requests)));
         }
-        Self { servers, due: Some(attacker.at(tricks.hoards_ms as i64)), ..Self::default() }
+        let [from, until] = tricks.pings_ms;
+        let ping_due = (from < until).then(|| attacker.at(from as i64));
+        Self {
+            servers,
+            due: Some(attacker.at(tricks.hoards_ms as i64)),
+            ping_due,
+            ..Self::default()
+        }
     }
 
     /// Whether it speaks for its node, whose own requests would only replace its larger ones.
@@ -66,13 +84,20 @@ impl StreamHoard {
     /// requests go first, since each replaces the last, and their answers do not wait their turn.
     pub fn next(&mut self, attacker: &Attacker) -> Option<(Party, Message)> {
         let now = attacker.env.now();
+        if self.ping_due.is_some_and(|due| due <= now) {
+            return self.next_ping(attacker);
+        }
         let due = self.due.filter(|&due| due <= now)?;
         let &(server, lane, requests) = self.servers.get(self.place)?;
+        let (ttl_ms, listed, gap) = match attacker.memory.group.streams().hoard_ttl_ms {
+            0 => (u16::MAX, LISTED, ROUND_GAP),
+            ms => (ms, LISTED_BRIEFLY, Duration::from_millis(ms.into()) + BRIEF_GAP),
+        };
         if self.place == 0 {
             let strands =
                 attacker.current.stock.common_strands(attacker.current.band.lanes().start);
             let whole = |strand| Listed { strand, siblings: Listed::WHOLE };
-            self.strands = strands.take(LISTED).map(whole).collect();
+            self.strands = strands.take(listed).map(whole).collect();
         }
         let earlier = self.round * requests + self.sent;
         let turn = (FIRST_TURN + earlier).min(FIRST_PING_TURN - 1);
@@ -86,14 +111,29 @@ impl StreamHoard {
         if self.place == self.servers.len() {
             (self.place, self.round) = (0, self.round + 1);
             let ends = attacker.current.info.deadline();
-            self.due = Some(now.max(due + ROUND_GAP)).filter(|&next| next < ends);
+            self.due = Some(now.max(due + gap)).filter(|&next| next < ends);
         }
         let (slot, turn) = (attacker.slot(), turn as u8);
-        let want = Want { slot, turn, lane, count, ttl_ms: u16::MAX, wants_bitmap: true, strands };
+        let want = Want { slot, turn, lane, count, ttl_ms, wants_bitmap: true, strands };
         Some((Party::Peer(server), Message::Want(want)))
     }
 
+    /// The storm's next ping. Each member begins at a server of its own, so that all are pinged evenly.
+    fn next_ping(&mut self, attacker: &Attacker) -> Option<(Party, Message)> {
+        let (round, all) =
+            (self.pinged.checked_div(self.servers.len())?, PINGS * self.servers.len());
+        let first = mix(attacker.env.me().validator.0.into()) as u32 as usize;
+        let (server, lane, _) = self.servers[(first + self.pinged) % self.servers.len()];
+        self.pinged += 1;
+        let [from, until] = attacker.memory.group.streams().pings_ms;
+        let next_ms = from + (until - from) * self.pinged as u64 / all as u64;
+        self.ping_due = (self.pinged < all).then(|| attacker.at(next_ms as i64));
+        let (slot, turn, strands) = (attacker.slot(), (FIRST_PING_TURN + round) as u8, Vec::new());
+        let ping = Want { slot, turn, lane, count: 0, ttl_ms: 0, wants_bitmap: false, strands };
+        Some((Party::Peer(server), Message::Want(ping)))
+    }
+
     pub fn wake_at(&self) -> Option<Time> {
-        self.due
+        Time::earliest([self.due, self.ping_due])
     }
 }
