@@ -57,6 +57,8 @@ The ration for gets went from 144 to 112 MiB, since a proof now needs 96. A get 
 The last run had the least load beside it, so the last column shows only that the bounds do not refuse this burst. Afterwards the three fell to 168, 138 and 119 MB. A run with the threshold of 128 KiB is left out, since most of its slots failed.
 Only a process that is just a gateway has the [higher threshold](sources.md#hashing-ahead-and-memory-that-is-used-again) and few arenas.
 
+Four arenas cost [gets of 50 kB](hot-gets.md) nothing that shows: 1,527 and 1,361 a second, against 1,123 and 1,291 for 752f4551 (real, side by side, at a load of 50 to 84).
+
 Without `--full` the test has a smaller burst, for its cost. 752f4551 passes that at 485 and 476 MB, so it guards against gross growth only.
 
 ## What is still not bounded by 500 MB
