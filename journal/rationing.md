@@ -133,3 +133,6 @@ Beside 64 busy clients the three modest ones want about their fair share, and 5 
 
 `tools/get-load --slots 2` served 794 and 1,039 gets a second to 2 clients, 1,376 and 1,104 to 5, and 1,097 and 886 to 20, with no refusal and no wrong byte. **The last is 20% under the peak.** Those clients share the gateway's cores, so the runs
 do not show whose loss that is. In virtual time, `gets_past_the_capacity_cost_no_goodput` holds a whole gateway within 10% at ten times its capacity (simulated).
+
+The two runs that fell short were made once more, with the same programs, on a machine that was less busy at first (real). At 300%, 616 puts were confirmed, every blob was at least 99.3% full, and the checks passed.
+Five clients had 1,544 and 1,401 gets a second, and twenty had 1,477 and 1,395, which is within 5%. That points to the machine's load as the cause, but does not prove it.
