@@ -32,7 +32,7 @@ since changed, which [Plain names](names.md) translates.
 - [Silence is a setting of the network, and is off](silence-off.md)
 - [Testing the verdict: exact sums, a million histories and mutants](testing-the-verdict.md)
 - [Members hold the blob, and confirm it](holding.md), and [stream it while it is seeded](streaming.md)
-- [Streams near the limit of the uplinks](streams-at-their-limit.md), [their last half second](the-end-of-a-stream.md), and [the strands that members ask for](common-strands.md)
+- [Streams near the limit of the uplinks](streams-at-their-limit.md), [their last half second](the-end-of-a-stream.md), and [the strands that members ask for](common-strands.md). [Votes first, and one ring for all askers](votes-first.md)
 - [A member's narrow downlink, and guessing in place of bitmaps](narrow-downlinks.md)
 - [A holder hands its blob on](handing-on.md)
 - [One writer for a blob, and what follows a stream](one-writer-for-a-blob.md)

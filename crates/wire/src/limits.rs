@@ -52,9 +52,9 @@ pub const DATAGRAM_PRICE_BYTES: usize = 80;
 /// If only a quarter of the validators are honest and known to the asker, four bands in five still
 /// have such a custodian for it, and it needs only half of the bands.
 pub const ASSIGNED_SERVERS: u64 = 6;
-/// Custodians of each column band, on average, that owe a node outside the committee its samples.
-/// Where 35% are honest, all but 0.3% of the nodes have an honest one for every sample.
-pub const SAMPLE_SERVERS: u64 = 28;
+/// Custodians of each column band that owe a node outside the committee its samples. They are neighbours in the
+/// [lottery](crate::lottery). Where 35% of 10,000 are honest, one slot in 280 has so many in a row that are not.
+pub const SAMPLE_SERVERS: u64 = 32;
 /// How many rows a committee member may rebuild before the deadline from cells that its assigned
 /// servers owe it.
 pub const ROWS_OWED: usize = 4;

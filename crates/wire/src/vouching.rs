@@ -11,7 +11,8 @@
 use larkspur_verdict::{Class, Question};
 
 use crate::chain::slot::{Network, SlotInfo};
-use crate::identity::{Validator, digest};
+use crate::identity::Validator;
+use crate::lottery::ring_key;
 
 /// The share of colluders, in thousandths, up to which the honest validators alone can make a count. Every
 /// custodian then vouches to every member, so that colluders who keep quiet delay no vote.
@@ -48,9 +49,7 @@ impl Ring {
     /// The ring of `group` in the slot of `info`, where an `arc` of so many vouch to each listener.
     pub fn new(info: &SlotInfo, group: &[Validator], arc: usize) -> Self {
         let mut order = if arc == 0 { Vec::new() } else { group.to_vec() };
-        order.sort_by_cached_key(|peer| {
-            digest("larkspur ring v1", &[&info.randomness, &peer.0.to_le_bytes()])
-        });
+        order.sort_by_cached_key(|&peer| ring_key(&info.randomness, peer));
         Self { arc: arc.min(order.len()), order }
     }
 

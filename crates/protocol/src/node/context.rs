@@ -45,7 +45,7 @@ impl SlotContext {
 
     /// What this node owes `asker` in this slot, of one of its bands.
     pub fn quota(&self, env: &Env, band: Band, asker: Validator) -> Quota {
-        let band = (band, self.custodians.crowd(band, env.me().validator));
+        let band = (band, &self.custodians);
         Quota::new(&env.network(), &self.info, band, asker, env.me().validator)
     }
 }

@@ -1,9 +1,9 @@
 //! Which custodians owe an asker cells before the deadline, and how many.
 //!
 //! Asking is free, and a custodian cannot tell a colluder's request from an honest one. So each
-//! pair of validators has a [`lot`], a hash that neither of them chooses. A node asks a band's
-//! custodians in the order of its lots with them, as in rendezvous hashing (Thaler and Ravishankar,
-//! 1998). From the lot, a custodian can tell how far down the asker's order it is, and it owes only
+//! asker has a [lot](larkspur_wire::lottery) with each custodian, which neither of them chooses. A node asks a band's
+//! custodians in the order of its lots with them, as in consistent hashing (Karger and others,
+//! 1997). From the lot, a custodian can tell how far down the asker's order it is, and it owes only
 //! what an honest asker could need of a custodian in that place.
 //!
 //! A quota is a number of cells, and says nothing of which. It can be small because a node spreads
@@ -13,15 +13,10 @@
 
 use larkspur_grid::Context;
 use larkspur_wire::{
-    ASSIGNED_SERVERS, Band, Network, ROWS_OWED, SAMPLE_SERVERS, SlotInfo, Validator, digest,
+    ASSIGNED_SERVERS, Band, Network, ROWS_OWED, SAMPLE_SERVERS, SlotInfo, Validator,
 };
 
-/// The lot of `asker` with `custodian` in a slot. The lowest goes first.
-pub fn lot(info: &SlotInfo, asker: Validator, custodian: Validator) -> u16 {
-    let pair = [asker.0.to_le_bytes(), custodian.0.to_le_bytes()];
-    let hash = digest("larkspur sample lot v1", &[&info.randomness, pair.as_flattened()]);
-    u16::from_le_bytes([hash[0], hash[1]])
-}
+use crate::peers::Custodians;
 
 /// The most samples that one node has in any one column band of the slot of `context`.
 pub fn samples_in_band(network: &Network, context: &Context) -> usize {
@@ -31,7 +26,7 @@ pub fn samples_in_band(network: &Network, context: &Context) -> usize {
 /// The cells that one custodian owes one asker in a slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Quota {
-    /// The pair's [`lot`].
+    /// The pair's [lot](Custodians::lots).
     pub lot: u16,
     /// About how many of the band's custodians the asker turns to before this one.
     pub place: u64,
@@ -42,17 +37,16 @@ pub struct Quota {
 }
 
 impl Quota {
-    /// What `custodian` owes `asker`, where its [crowd](crate::peers::Custodians::crowd) in `band` is so many
-    /// `custodians`.
+    /// What `custodian` owes `asker` of `band`, which it keeps.
     pub fn new(
         network: &Network,
         info: &SlotInfo,
-        (band, custodians): (Band, usize),
+        (band, custodians): (Band, &Custodians),
         asker: Validator,
         custodian: Validator,
     ) -> Self {
-        let (lot, is_member) = (lot(info, asker, custodian), info.in_committee(asker));
-        let place = (u64::from(lot) * custodians as u64) >> u16::BITS;
+        let (lot, is_member) = (custodians.lots(band, asker)(custodian), info.in_committee(asker));
+        let place = (u64::from(lot) * custodians.crowd(band, custodian) as u64) >> u16::BITS;
         let owes_samples = is_member || place < SAMPLE_SERVERS;
         let owes_rows = is_member && place < ASSIGNED_SERVERS;
         Self {

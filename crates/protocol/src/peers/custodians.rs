@@ -5,10 +5,10 @@
 //!
 //! Invariant: splitting a stake over more keys does not raise its weight.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use larkspur_grid::{Axis, Context};
-use larkspur_wire::{Band, Network, Validator, ValidatorSet};
+use larkspur_grid::{Axis, Context, Hash};
+use larkspur_wire::{Band, Network, Validator, ValidatorSet, lottery};
 use rand::seq::SliceRandom;
 use rand::{Rng, RngExt};
 use rustc_hash::FxHashMap;
@@ -21,6 +21,8 @@ struct Group {
     weight: u64,
     /// The sum of the squares of their weights.
     squares: u128,
+    /// The [seat](lottery::seats) of each member, once one has been asked for.
+    seats: OnceLock<Vec<u16>>,
 }
 
 impl Group {
@@ -37,6 +39,7 @@ impl Group {
 
 #[derive(Debug, Default)]
 struct Roster {
+    randomness: Hash,
     bands: FxHashMap<Band, Group>,
     /// Those whose home each column band is, and everybody's weight. Both are empty without stakes.
     homes: FxHashMap<Band, Group>,
@@ -54,7 +57,8 @@ pub struct Custodians {
 
 impl Custodians {
     pub(super) fn new(network: &Network, context: &Context, validators: &ValidatorSet) -> Self {
-        let (mut roster, duties) = (Roster::default(), validators.duties(network));
+        let mut roster = Roster { randomness: context.randomness, ..Roster::default() };
+        let duties = validators.duties(network);
         for (index, member) in validators.iter().enumerate() {
             let weight = duties.as_ref().map_or(1, |duties| duties.weight_at(index));
             let [row, columns] = validators.bands_of(network, context, member);
@@ -113,6 +117,19 @@ impl Custodians {
     pub fn crowd(&self, band: Band, custodian: Validator) -> usize {
         let weight = self.group(band).map_or(0, |group| group.weight);
         weight.div_ceil(self.weight(custodian)).min(u32::MAX.into()) as usize
+    }
+
+    /// The [lots](lottery) of `asker` with the custodians of `band`. Anybody else has the highest.
+    pub fn lots(&self, band: Band, asker: Validator) -> impl Fn(Validator) -> u16 {
+        let (group, randomness) = (self.group(band), &self.roster.randomness);
+        let start = lottery::start(randomness, asker, band);
+        move |custodian| {
+            let seat = group.and_then(|Group { members, seats, .. }| {
+                let place = members.binary_search(&custodian).ok()?;
+                Some(seats.get_or_init(|| lottery::seats(randomness, members))[place])
+            });
+            seat.map_or(u16::MAX, |seat| seat.wrapping_sub(start))
+        }
     }
 
     /// What orders custodians that have each drawn a uniform `lot`. The least goes first.

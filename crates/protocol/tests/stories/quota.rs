@@ -1,9 +1,9 @@
 //! What a custodian serves before the deadline when everybody asks for all that it can get.
 
 use larkspur_grid::{Position, Row};
-use larkspur_protocol::EventKind;
 use larkspur_protocol::quota::Quota;
 use larkspur_protocol::tuning::sampling::{ASKING_OTHERS, EXTRAS_SERVED, RANK_MAX, ROWS_MAX};
+use larkspur_protocol::{Custodians, EventKind};
 use larkspur_wire::{ASK_CELLS_MAX, Band, Message, Validator};
 
 use crate::support::{Fixtures, Population, TestNet, Who, blob, ms};
@@ -15,24 +15,39 @@ struct Custodian {
     net: TestNet,
     who: Who,
     band: Band,
+    custodians: Custodians,
+    /// The mates that have brought its pieces.
+    feeders: Vec<Who>,
 }
 
 impl Custodian {
     /// The custodian at the start of slot 0, with its columns and all but some `missing` samples.
     fn new(missing: usize) -> Self {
-        Self::fed_by(0, missing)
+        Self::fed_by(0, false, missing)
     }
 
-    /// The same, if its first so many `mates` have brought its pieces. With none, the builder has.
-    fn fed_by(mates: usize, missing: usize) -> Self {
+    /// The same, if so many `mates` have brought its pieces. With none, the builder has. If they `are_last`, they follow
+    /// it in the ring, so that askers turn to nearly all its other mates between them and it.
+    fn fed_by(mates: usize, are_last: bool, missing: usize) -> Self {
         let mut net = TestNet::new(Population::new(NODES));
         let committee = net.population.committee(0);
         let who = net.population.nodes().find(|it| !committee.contains(it)).unwrap();
         let band = net.population.column_band(who, 0);
         let fixtures = Fixtures::new(&net.population, 0, &blob(0));
+        let (population, info) = (&net.population, net.population.chain.slot(0));
+        let view = population.setup(who, |_| true).view;
+        let custodians =
+            view.custodians(&population.network, &population.context(0), &info.validators);
+        let mut feeders = population.mates(who, 0);
+        if are_last {
+            let lots = custodians.lots(band, Validator(0));
+            let lot = |who: Who| lots(Validator(who as u32));
+            feeders.sort_by_key(|&mate| lot(mate).wrapping_sub(lot(who)));
+        }
+        feeders.truncate(mates);
         net.start_node(who, |_| true);
         net.begin(0);
-        let mut mates = net.population.mates(who, 0).into_iter().take(mates).cycle();
+        let mut mates = feeders.iter().copied().cycle();
         fixtures.manifest().for_each(|page| net.say(NODES, who, page));
         fixtures.columns(band).for_each(|piece| net.say(mates.next().unwrap_or(NODES), who, piece));
         net.run_for(ms(10));
@@ -43,7 +58,7 @@ impl Custodian {
         let elsewhere =
             drawn.unwrap().into_iter().filter(|it| it.column.0 / band.width != band.index);
         elsewhere.skip(missing).for_each(|it| net.say(NODES - 1, who, fixtures.sample(it)));
-        Self { net, who, band }
+        Self { net, who, band, custodians, feeders }
     }
 
     /// The other validators that are in the committee, or that are not.
@@ -60,7 +75,7 @@ impl Custodian {
 
     fn quota_of(&self, asker: Who, custodian: Who) -> Quota {
         let population = &self.net.population;
-        let band = (population.column_band(custodian, 0), population.mates(custodian, 0).len() + 1);
+        let band = (population.column_band(custodian, 0), &self.custodians);
         let [asker, custodian] = [asker, custodian].map(|it| Validator(it as u32));
         Quota::new(&population.network, &population.chain.slot(0), band, asker, custodian)
     }
@@ -84,9 +99,9 @@ impl Custodian {
         self.net.say(asker, self.who, Message::Ask { slot: 0, position, count: 1 });
     }
 
-    /// How many of its first so many `mates` `asker` turns to before this custodian.
-    fn rank(&self, asker: Who, mates: usize) -> usize {
-        let mates = self.net.population.mates(self.who, 0).into_iter().take(mates);
+    /// How many of its feeders `asker` turns to before this custodian.
+    fn rank(&self, asker: Who) -> usize {
+        let mates = self.feeders.iter().copied();
         mates.filter(|&mate| self.quota_of(asker, mate).lot < self.quota(asker).lot).count()
     }
 
@@ -144,7 +159,7 @@ fn a_custodian_serves_the_rows_of_other_nodes_once_it_has_needed_one_itself() {
 
 #[test]
 fn askers_with_no_earlier_working_custodian_are_served_first() {
-    let mut custodian = Custodian::fed_by(6, 0);
+    let mut custodian = Custodian::fed_by(6, false, 0);
     let (members, others) = (custodian.askers(true), custodian.askers(false));
     // This keeps the uplink busy while the others ask.
     custodian.ask(&members, ROWS_MAX);
@@ -154,20 +169,20 @@ fn askers_with_no_earlier_working_custodian_are_served_first() {
     let ranks: Vec<_> = (sent.filter(|sent| matches!(sent.message(), Some(Message::Cells(_)))))
         .map(|sent| custodian.net.population.at(sent.to).unwrap())
         .filter(|&asker| others.contains(&asker) && custodian.quota(asker).samples > 0)
-        .map(|asker| custodian.rank(asker, 6).min(RANK_MAX))
+        .map(|asker| custodian.rank(asker).min(RANK_MAX))
         .collect();
     assert!(ranks.is_sorted() && ranks[0] == 0 && ranks.ends_with(&[RANK_MAX]), "{ranks:?}");
 }
 
 #[test]
 fn an_asker_whose_servers_are_all_idle_gets_its_sample_though_the_extras_are_spent() {
-    let mut custodian = Custodian::fed_by(3, 0);
+    let mut custodian = Custodian::fed_by(3, true, 0);
     custodian.ask(&custodian.askers(true), ROWS_MAX);
     custodian.net.run_for(ms(500));
     let mut unowed = custodian.askers(false);
     unowed.retain(|&asker| custodian.quota(asker).samples == 0);
     for (rank, cells) in [(0, 1), (2, 0)] {
-        let asker = *unowed.iter().find(|&&asker| custodian.rank(asker, 3) == rank).unwrap();
+        let asker = *unowed.iter().find(|&&asker| custodian.rank(asker) == rank).unwrap();
         custodian.ask_sample(asker);
         custodian.net.run_for(ms(10));
         assert_eq!(custodian.served(asker), cells, "at rank {rank}");

@@ -124,8 +124,8 @@ fn quotas(attacker: &Attacker, focus: &[(Band, Vec<Validator>)]) -> Vec<(Band, V
     let custodians = env.custodians(context, &info.validators);
     let mut quotas = Vec::new();
     for &(band, ref honest) in focus {
-        let crowd = |peer| (band, custodians.crowd(band, peer));
-        let quota = |peer| Quota::new(&env.network(), info, crowd(peer), env.me().validator, peer);
+        let quota =
+            |peer| Quota::new(&env.network(), info, (band, &custodians), env.me().validator, peer);
         let reachable = honest.iter().filter(|&&peer| env.view().is_validated(peer));
         quotas.extend(reachable.map(|&peer| (band, peer, quota(peer))));
     }

@@ -20,13 +20,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use larkspur_grid::{Column, Line, LineId, Position};
-use larkspur_wire::{ASK_CELLS_MAX, Band, Cells, Message, Validator};
+use larkspur_wire::{ASK_CELLS_MAX, Band, Cells, Message, SAMPLE_SERVERS, Validator};
 use rustc_hash::FxHashMap;
 
 use crate::endpoint::Env;
 use crate::machine::Dropped;
 use crate::node::context::{Addressed, SlotContext};
-use crate::node::quota::{lot, samples_in_band};
+use crate::node::quota::samples_in_band;
 use crate::tuning::sampling::{
     EXTRAS_HELD_MAX, EXTRAS_PROMOTED, EXTRAS_SERVED, RANK_MAX, ROWS_MAX,
 };
@@ -51,9 +51,10 @@ impl CellRequest {
     /// The same request, with its rank among these `working` mates.
     fn ranked(self, slot: &SlotContext, working: &[Validator]) -> Self {
         let band = Band::of_line(&slot.context, LineId::Column(self.position.column));
+        let lot = slot.custodians.lots(band, self.asker);
         let is_earlier = |&&mate: &&Validator| {
             slot.custodians.all(band).binary_search(&mate).is_ok()
-                && slot.custodians.rank(mate, lot(&slot.info, self.asker, mate).into()) < self.order
+                && slot.custodians.rank(mate, lot(mate).into()) < self.order
         };
         let most = if self.is_outside_committee { RANK_MAX } else { 0 };
         Self { rank: working.iter().filter(is_earlier).take(most).count() as u8, ..self }
@@ -65,7 +66,8 @@ impl CellRequest {
 pub(in crate::node) struct SampleServer {
     /// This node's columns, once they have been rebuilt and have passed.
     columns: Vec<Arc<Line>>,
-    /// Each member's first cell, which goes before the pieces that other nodes wait for.
+    /// Each member's first cell, if this node is among the first [`SAMPLE_SERVERS`] that it turns to. That goes before
+    /// the pieces that other nodes wait for.
     urgent: BTreeSet<CellRequest>,
     /// The requests of rank 0 that other nodes are owed.
     first: BTreeSet<CellRequest>,
@@ -147,7 +149,9 @@ impl SampleServer {
             // Too few of those that owe this asker a sample have worked.
             let is_unlucky = is_sample && !self.working.is_empty() && request.rank < 2;
             let queue = match earlier < quota.cells() {
-                true if is_member && earlier == 0 => &mut self.urgent,
+                true if is_member && earlier == 0 && quota.place < SAMPLE_SERVERS => {
+                    &mut self.urgent
+                }
                 true if request.is_first() => &mut self.first,
                 true => &mut self.owed,
                 false if is_unlucky && self.extras_promoted < EXTRAS_PROMOTED => {

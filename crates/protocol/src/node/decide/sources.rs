@@ -6,7 +6,6 @@ use rustc_hash::FxHashMap;
 
 use crate::endpoint::Env;
 use crate::node::context::SlotContext;
-use crate::node::quota::lot;
 
 /// The custodians that a sampler asks, and those that have served it.
 #[derive(Default)]
@@ -23,9 +22,8 @@ impl SampleSources {
         let band = Band::of_line(&slot.context, column);
         self.custodians.entry(band).or_insert_with(|| {
             let mut custodians = slot.custodians.of(env.view(), band);
-            custodians.sort_by_cached_key(|&peer| {
-                slot.custodians.rank(peer, lot(&slot.info, env.me().validator, peer).into())
-            });
+            let lot = slot.custodians.lots(band, env.me().validator);
+            custodians.sort_by_cached_key(|&peer| slot.custodians.rank(peer, lot(peer).into()));
             custodians
         })
     }
