@@ -146,6 +146,11 @@ pub const LANES_WORTH_KEPT: usize = 4;
 pub const BURST_PIECES: [u64; 2] = [12, 6];
 /// When in a slot a member that began at [`STARTS_BY`] has made up most of that.
 pub const CAUGHT_UP_BY: Duration = ms(1800);
+/// An account's portion, as a multiple of an even share of its lane. Near custodians send more than far ones.
+pub const PORTION_MARGIN: f64 = 1.15;
+/// The least time between two pongs of an account that go before the other replies. An honest member pings each of its
+/// [`LANDMARKS`] every 640 ms.
+pub const PING_GAP_MIN: Duration = ms(500);
 /// How many of a relay's first pieces go to all its mates before any stream, which puts it in their fronts.
 pub const FIRST_RELAYS: u32 = 3;
 /// How many more a mate gets before any stream for each piece that it brings. Honest mates bring each other
@@ -166,15 +171,18 @@ pub const BACK_SUPPLY: f64 = 0.6;
 /// The share of the uplink in which pongs and notices go before relaying. Honest members cause
 /// less than that.
 pub const REPLY_SHARE: f64 = 0.025;
-/// The share in which repair goes before the streams, for the mates that have brought pieces.
-pub const EARNED_REPAIR_SHARE: f64 = 0.05;
-/// The further share in which it does for any mate.
+/// The share in which repair goes before the streams. Honest mates need less than that.
 pub const REPAIR_SHARE: f64 = 0.015;
+/// The further share in which it does for members' pages. Mates that have brought pieces may use it once members have had
+/// their portions, or the samples are rushed.
+pub const EARNED_REPAIR_SHARE: f64 = 0.06;
 /// The share in which other nodes' samples do, so that their rounds of asking get answers.
-pub const SAMPLES_SHARE: f64 = 0.04;
+pub const SAMPLES_SHARE: f64 = 0.01;
+/// The share in which they go before accounts that have all had their portions.
+pub const SAMPLES_SATED_SHARE: f64 = 0.7;
 /// How long before the deadline all the samples that are owed must have left. The last of them are
 /// nearly all colluders' claims. They go before the streams as soon as they would otherwise miss that.
-pub const SAMPLES_LEAVE_BEFORE: Duration = ms(150);
+pub const SAMPLES_LEAVE_BEFORE: Duration = ms(75);
 /// The share of the uplink that they count on from then. The rest is for a member's last pieces.
 pub const SAMPLES_RUSH_SHARE: f64 = 0.85;
 /// The share in which streams go before the archive's answers, once the live slot is over.

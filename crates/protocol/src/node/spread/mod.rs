@@ -43,7 +43,7 @@ use self::pages::PageVerifier;
 use self::pieces::{PieceVerifier, SupplyMeter};
 pub(super) use self::rebuild::{Columns, Rebuilt};
 use self::relay::Relay;
-use self::repair::{RepairClient, RepairServer};
+use self::repair::{Claim, RepairClient, RepairServer};
 use super::context::{Addressed, SlotContext};
 use super::settings::ColumnCheck;
 use super::share::Share;
@@ -94,6 +94,8 @@ pub(super) enum Priority {
     Repair,
     /// The same, only for mates that have brought pieces.
     EarnedRepair,
+    /// The same, only of pages for members.
+    VoteRepair,
 }
 
 /// This node's part in spreading one slot's data.
@@ -221,7 +223,8 @@ impl Spread {
             Priority::Redundant => distributor.next_message(env.now(), &slot.timers, usize::MAX),
             Priority::Back => relay.next_for_back(),
             Priority::Spare => relay.next_for_back().or_else(|| self.repair_server.next_answer()),
-            Priority::EarnedRepair => self.repair_server.next_earned(),
+            Priority::EarnedRepair => self.repair_server.next_up_to(Claim::Earned),
+            Priority::VoteRepair => self.repair_server.next_up_to(Claim::Vote),
             Priority::Repair => self.repair_server.next_answer(),
         }
     }

@@ -103,7 +103,7 @@ impl RepairClient {
 
 /// What a request for repair rests on, most urgent first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Claim {
+pub(super) enum Claim {
     /// A member asks for pages. It can stream any piece, but has no other way to the manifest in time to vote.
     Vote,
     /// The mate has brought pieces.
@@ -165,9 +165,9 @@ impl RepairServer {
         Ok(())
     }
 
-    /// The next answer, unless that is [unearned](Claim::Unearned).
-    pub fn next_earned(&mut self) -> Option<Addressed> {
-        self.answers.keys().next().filter(|(claim, ..)| *claim != Claim::Unearned)?;
+    /// The next answer, if its claim is no weaker than `weakest`.
+    pub fn next_up_to(&mut self, weakest: Claim) -> Option<Addressed> {
+        self.answers.keys().next().filter(|(claim, ..)| *claim <= weakest)?;
         self.next_answer()
     }
 

@@ -316,6 +316,11 @@ impl Streams {
         reply.or_else(|| self.member.as_mut()?.next_message(now, slot))
     }
 
+    /// Whether all members that wait for pieces have had as many here as an honest one usually needs.
+    pub fn are_sated(&self) -> bool {
+        self.server.is_sated()
+    }
+
     /// The next answer of any kind for a member.
     pub fn next_answer(&mut self, now: Time) -> Option<Addressed> {
         self.server.next_answer(now, self.number())

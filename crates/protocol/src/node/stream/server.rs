@@ -5,16 +5,18 @@
 //!
 //! Invariants:
 //! - An account is sent a bounded number of datagrams in a slot, and every one counts against it.
+//! - No account gets replies out of turn ahead of others faster than an honest member calls for them.
 //! - An account that has been idle is at most a burst ahead of the others.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use larkspur_grid::Side;
+use larkspur_wire::seeding::HONEST_SHARE_MIN;
 use larkspur_wire::{
     Band, Listed, Message, Piece, Streamed, Time, Validator, Want, strands_per_row,
 };
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Terms;
 use super::terms::{PING_TURNS, REQUEST_TURNS, lanes_owed, pieces_owed};
@@ -23,7 +25,8 @@ use crate::machine::{Dropped, Op};
 use crate::node::context::Addressed;
 use crate::node::share::link_bytes;
 use crate::tuning::stream::{
-    BURST_PIECES, CAUGHT_UP_BY, LANES_WORTH_KEPT, LIST_MAX, PIECE_LINK_BYTES,
+    BURST_PIECES, CAUGHT_UP_BY, LANES_WORTH_KEPT, LIST_MAX, PIECE_LINK_BYTES, PING_GAP_MIN,
+    PORTION_MARGIN, TTL,
 };
 
 /// A member, and one of this node's lanes.
@@ -37,6 +40,8 @@ struct Request {
     wants_bitmap: bool,
     /// Whether it lists a piece that is at hand, and the member has had all that it is owed.
     is_refused: bool,
+    /// Whether it runs out of time sooner than an honest member's.
+    is_hasty: bool,
     ends: Time,
 }
 
@@ -47,6 +52,10 @@ struct Account {
     /// The bytes that it has been sent out of turn, which are added to its level in its next turn.
     unpaid: u64,
     pieces: usize,
+    /// How many more bytes make its [portion](portion_bytes), once a piece has told the blob's size.
+    portion_left: Option<u64>,
+    /// When it may next have a pong that goes before the other replies.
+    pings_from: Time,
     /// The turns of its latest request and of its latest ping.
     turns: [Option<u8>; 2],
     request: Option<Request>,
@@ -75,10 +84,14 @@ pub(super) struct Server {
     /// The accounts that have a request, by level and by the request's end.
     by_level: BTreeSet<(u64, AccountId)>,
     by_end: BTreeSet<(Time, AccountId)>,
+    /// Those of them that have yet to have their portions.
+    hungry: FxHashSet<AccountId>,
     /// The level of the latest account to have had its turn.
     level: u64,
     /// Pongs, and then the notices that requests have run out of time.
     replies: VecDeque<Addressed>,
+    /// The same for accounts that call for them faster than an honest member does. They would bury the others.
+    hasty_replies: VecDeque<Addressed>,
 }
 
 impl Server {
@@ -97,6 +110,12 @@ impl Server {
     /// Whether any member has been sent a piece.
     pub fn has_served(&self) -> bool {
         self.accounts.values().any(|account| account.pieces > 0)
+    }
+
+    /// Whether every account that has a request has had its [portion](portion_bytes). A few colluders could otherwise
+    /// have theirs early, and let other traffic go ahead of all members.
+    pub fn is_sated(&self) -> bool {
+        self.hungry.is_empty()
     }
 
     /// Takes a request, which replaces the member's last for that lane, or a ping.
@@ -122,13 +141,20 @@ impl Server {
         if is_ping {
             let pong = Message::Spent { slot, turn, lane, is_busy: self.is_supply_poor };
             account.unpaid += link_bytes(&pong) as u64;
-            self.replies.push_front((member, pong));
+            if env.now() >= account.pings_from {
+                account.pings_from = env.now() + PING_GAP_MIN;
+                self.replies.push_front((member, pong));
+            } else {
+                self.hasty_replies.push_back((member, pong));
+            }
             return Ok(());
         }
         self.close(id);
         let custodians = terms.custodians.size(Band::of_lane(&terms.context, lane));
         let owed = self.needed.map_or(0, |needed| pieces_owed(needed, custodians));
         let account = self.accounts.get_mut(&id).expect("it has just been found");
+        let portion = self.needed.map(|needed| portion_bytes(needed, custodians));
+        account.portion_left = account.portion_left.or(portion);
         let burst = burst_bytes(env.now().since(terms.info.start));
         account.level = account.level.max(self.level.saturating_sub(burst));
         let stock = self.stocks.entry(lane).or_default();
@@ -137,10 +163,12 @@ impl Server {
         let is_refused = !list.is_empty() && account.pieces >= owed;
         list.truncate(owed.saturating_sub(account.pieces).min(count.into()));
         list.reverse();
-        let ends = env.now() + Duration::from_millis(ttl_ms.into());
-        account.request = Some(Request { turn, list, wants_bitmap, is_refused, ends });
+        let ttl = Duration::from_millis(ttl_ms.into());
+        let (ends, is_hasty) = (env.now() + ttl, ttl < TTL);
+        account.request = Some(Request { turn, list, wants_bitmap, is_refused, is_hasty, ends });
         self.by_level.insert((account.level, id));
         self.by_end.insert((ends, id));
+        self.hungry.extend((account.portion_left != Some(0)).then_some(id));
         Ok(())
     }
 
@@ -160,19 +188,20 @@ impl Server {
         let request = account.request.take()?;
         self.by_level.remove(&(account.level, id));
         self.by_end.remove(&(request.ends, id));
+        self.hungry.remove(&id);
         Some(request)
     }
 
     /// The next pong, or notice that a request has run out of time. These do not wait their turn.
     pub fn next_reply(&mut self, now: Time, slot: u64) -> Option<Addressed> {
         self.expire(now, slot);
-        self.replies.pop_front()
+        self.replies.pop_front().or_else(|| self.hasty_replies.pop_front())
     }
 
     /// The next answer for the account whose turn it is, or else the next reply.
     pub fn next_answer(&mut self, now: Time, slot: u64) -> Option<Addressed> {
         self.expire(now, slot);
-        self.next_in_turn(slot).or_else(|| self.replies.pop_front())
+        self.next_in_turn(slot).or_else(|| self.next_reply(now, slot))
     }
 
     /// Ends the requests whose time is over, and charges each account for its notice.
@@ -180,10 +209,11 @@ impl Server {
         while let Some(&(_, id @ (member, lane))) =
             self.by_end.first().filter(|(ends, _)| *ends <= now)
         {
-            let Request { turn, .. } = self.close(id).expect("it is in the queue");
+            let Request { turn, is_hasty, .. } = self.close(id).expect("it is in the queue");
             let notice = Message::Spent { slot, turn, lane, is_busy: true };
             self.accounts.entry(id).or_default().unpaid += link_bytes(&notice) as u64;
-            self.replies.push_back((member, notice));
+            let replies = if is_hasty { &mut self.hasty_replies } else { &mut self.replies };
+            replies.push_back((member, notice));
         }
     }
 
@@ -205,7 +235,12 @@ impl Server {
             Message::Spent { slot, turn, lane, is_busy: request.is_refused }
         };
         self.level = self.level.max(level);
-        account.level += link_bytes(&message) as u64 + std::mem::take(&mut account.unpaid);
+        let bytes = link_bytes(&message) as u64 + std::mem::take(&mut account.unpaid);
+        account.level += bytes;
+        account.portion_left = account.portion_left.map(|left| left.saturating_sub(bytes));
+        if account.portion_left == Some(0) {
+            self.hungry.remove(&id);
+        }
         if is_last {
             self.close(id);
         } else {
@@ -213,6 +248,13 @@ impl Server {
         }
         Some((member, message))
     }
+}
+
+/// An account's *portion*: about what an honest member takes from each of a lane's `custodians` when the fewest of
+/// them work, if `needed` pieces rebuild the lane.
+fn portion_bytes(needed: usize, custodians: usize) -> u64 {
+    let pieces = needed as f64 / (HONEST_SHARE_MIN * custodians.max(1) as f64);
+    (PORTION_MARGIN * pieces * f64::from(PIECE_LINK_BYTES)) as u64
 }
 
 /// How far an account that has been idle may be ahead, at this `age` of the slot.

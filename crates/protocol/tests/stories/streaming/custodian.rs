@@ -128,6 +128,43 @@ fn requests_for_bitmaps_alone_wait_their_turn() {
 }
 
 #[test]
+fn a_storm_of_pings_does_not_bury_a_pong() {
+    let mut stage = Stage::new();
+    let (modest, pests) = (stage.owed[0], stage.owed[1..].to_vec());
+    pests.iter().for_each(|&pest| stage.want(pest, 1, 255));
+    for &pest in &pests {
+        stage.want(pest, 240, 0);
+    }
+    stage.net.run_for(ms(200));
+    for (turn, &pest) in (241..=255).flat_map(|turn| pests.iter().map(move |pest| (turn, pest))) {
+        if (turn, pest) == (245, pests[0]) {
+            stage.want(modest, 240, 0);
+        }
+        stage.want(pest, turn, 0);
+    }
+    stage.net.run_for(ms(50));
+    assert_eq!(stage.answers(modest), (0, 1));
+}
+
+#[test]
+fn requests_that_expire_at_once_do_not_bury_a_notice() {
+    let mut stage = Stage::new();
+    let (modest, pests) = (stage.owed[0], stage.owed[1..].to_vec());
+    let (lane, node) = (stage.lane, stage.node);
+    let ask = |net: &mut TestNet, member, turn, ttl_ms| {
+        let strands = (0..20).map(|strand| Listed { strand, siblings: 0 }).collect();
+        let want = Want { slot: 0, turn, lane, count: 20, ttl_ms, wants_bitmap: false, strands };
+        net.say(member, node, Message::Want(want));
+    };
+    ask(&mut stage.net, modest, 1, 200);
+    for turn in 0..25 {
+        pests.iter().for_each(|&pest| ask(&mut stage.net, pest, turn, 8));
+        stage.net.run_for(ms(10));
+    }
+    assert_eq!(stage.answers(modest).1, 1);
+}
+
+#[test]
 fn mates_that_bring_nothing_get_only_a_few_pieces_before_the_streams() {
     let mut stage = Stage::new();
     stage.owed.clone().into_iter().for_each(|hoarder| stage.want(hoarder, 1, 255));
