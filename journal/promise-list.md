@@ -15,6 +15,7 @@
 | V16 | It covers members that were `unproven`. The documents' "pending" is marked as less than the row. | A chain learns that such a blob is out after all. |
 | V18 | No node votes "unavailable". It was only those with a thin view. | No key votes both ways. |
 | G5, G6 | A 404 rests on how far the chain has got, and needs another host's report. | No clock can cause a wrong 404. The price is a 503 at a gateway that hears nobody. |
+| G17 | A put that ends in 503 is free only if it is not published ([gateway-86](bugs/gateway-86.md)). | Quotas hold on a chain that decides late. |
 
 Five rows already differed from the frozen list:
 

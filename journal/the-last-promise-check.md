@@ -13,10 +13,12 @@ A fault counts once for each process that it struck, and a slot is *busy* if the
 
 | Play | Seed | Processes | Slots | Busy | Faults | Broken |
 |---|---|---|---|---|---|---|
+| `hour` | 12001 | 55 | 328 | 4 | 1,082 | B2 (25) |
 | `queues` | 12002 | 27 | 46 | 3 | 84 |  |
 | `backlog` | 12003 | 27 | 23 | 3 | 11 |  |
 | `lapses` | 12004 | 27 | 35 | 0 | 7 |  |
 | `gateways` | 12005 | 27 | 54 | 2 | 246 | B2 (5) |
+| `homes` | 12006 | 27 | 39 | 0 | 99 | B2 (2) |
 | `stakes` | 12011 | 27 | 28 | 1 | 80 | B2 (1), V22 (1) |
 | `timing` | 12012 | 27 | 55 | 4 | 146 | B2 (3), V22 (3) |
 | `sources` | 12013 | 28 | 30 | 0 | 17 |  |
@@ -25,20 +27,27 @@ A fault counts once for each process that it struck, and a slot is *busy* if the
 | `misuse` | 12016 | 29 | 15 | 0 | 7 |  |
 | `hogs` | 12017 | 27 | 23 | 0 | 3 |  |
 | `clocks` | 12018 | 27 | 23 | 0 | 25 |  |
+| `rude` | 12019 | 27 | 24 | 0 | 27 |  |
+| `offline` | 12020 | 55 | 23 | 0 | 23 |  |
 | `power` | 12031 | 27 | 42 | 3 | 213 |  |
 | `stores` | 12032 | 27 | 43 | 1 | 97 |  |
 | `finality` | 12033 | 27 | 39 | 0 | 112 | B2 (4), G7 (30) |
 | `doubles` | 12034 | 36 | 26 | 1 | 58 | B2 (1), B3 (4) |
 | `twins` | 12035 | 29 | 32 | 0 | 46 |  |
 | `outsiders` | 12036 | 27 | 21 | 0 | 32 |  |
+| `forgetting` | 12037 | 31 | 23 | 0 | 7 |  |
+| `turncoat` | 12038 | 29 | 16 | 0 | 3 |  |
+| `steps` | 12039 | 47 | 7 | 0 | 237 |  |
 | `queues` | 12101 | 27 | 34 | 0 | 78 | B2 (1) |
 | `hogs` | 12103 | 27 | 22 | 0 | 3 |  |
 
 | Row | Why it broke |
 |---|---|
-| B2, V22 | [runtime-27](bugs/runtime-27.md): the member had lost its log or been away for 7.5 s. Two had restarted with an empty disk and a clock six minutes behind, and could be joined only 5.4 s before the slot. Two more had syncs of over 4 s ([runtime-28](bugs/runtime-28.md)). |
-| B3, V12 | In three slots a second process on the key was cut off ([runtime-21](bugs/runtime-21.md)). In the fourth it was not, and had just found the first. **That was new:** [runtime-53](bugs/runtime-53.md). |
+| B2, V22 | [runtime-27](bugs/runtime-27.md): 31 members had lost their log, and four had been away for over 7.5 s. Five had restarted, and a wrong clock or a stopped client held their join up until 6.1 s before the slot or later. Three had syncs of 2.9 s or more ([runtime-28](bugs/runtime-28.md)). |
+| B3, V12 | In three slots a second process on the key was cut off ([runtime-21](bugs/runtime-21.md)). In the fourth it was not, and had just found the first. **That was new:** [runtime-53](bugs/runtime-53.md), which has been fixed. |
 | G7 | [gateway-47](bugs/gateway-47.md). All 30 gets were at gateways whose clients do not tell their finality. |
+
+`hour` ran for 68 minutes. In the last seconds of their hour, 34 of 34 blobs were read whole, and 269 of 272 audits found all of a custodian's lines. The other three custodians were losing packets or partitioned.
 
 ### Durable puts under kills
 
@@ -57,14 +66,15 @@ On 327f96d8, whose offers carry tickets, 437 more puts in eight lines filled eig
 
 ### Each fix, tried as a user would
 
-These were one-off scripts on 752f4551, with three or four validators. They are not in the repository.
+These were one-off scripts on 752f4551, with two to four validators. They are not in the repository. Those of quotas, sources and overload by puts ran again on a working copy with the gateway's last changes, and held.
 
 | Fix | What was tried | Result |
 |---|---|---|
 | Quotas count small puts | 100 puts of 200 bytes at once against 256 KiB: ordinary, durable and abandoned, and again after SIGKILL and SIGHUP. An archived payload into 40 namespaces. | Held. Exactly 32 were taken each time, and each new namespace was charged. |
+| [gateway-86](bugs/gateway-86.md), on the later build | 16 puts that got 503 and were published, and their repeats | Held. Each was charged once. |
 | No keys, behind a proxy (G21) | Six routes through six settings of nginx | **Broken** by three settings: [outside-8](bugs/outside-8.md), which is open. |
 | [gateway-81](bugs/gateway-81.md) | Seven followers after custody had ended. Each one's source changed the signature, the signer or any byte, cut or padded the part, gave another slot's, or had none. | Held. With the liar alone all 189 calls got 503. With an honest source too, and then with none, all payloads were right and all 126 proofs verified. |
-| Overload by puts (G23) | 200 bytes from eight uneven keys, at 150, 400 and 1,231 a second, where blobs take 171 | Held: 151, 171 and 171 a second. Refusals had a p99 of 1.5 s, and a quiet key lost none. **The gateway took 542 MB,** which misses its target. We had aimed at 1,700 a second. |
+| Overload by puts (G23) | 200 bytes from eight uneven keys, at 150, 400 and 1,231 a second, where blobs take 171 | Held: 151, 171 and 171 a second. Refusals had a p99 of 1.5 s, and a quiet key lost none. **The gateway took 542 MB,** which misses its target. On the later build, at 1,427 a second, it confirmed 155 and **took 515 MB**. We had aimed at 1,700. |
 | Overload by gets (G23) | 150 payloads of 500 kB from another archive, skewed, at 100, 400 and 927 a second | Held: 92, 119 and 122 a second. Refusals had a p99 of 0.7 s, though a few came after 30 s. A quiet key had all its gets within 4.6 s. |
 | Unsafe defaults (O11) | `verify` without a header; keys in the clear on four kinds of address; a folder in use, also through a link; trusted silence without `randomness_lead_s` | Held. Each ended with status 2 and said what to change. |
 | A store that ignores `If-None-Match` (G22) | From the start; down at the start; refusing overwrites during the test | Held. The gateway ended, or refused puts and said 206, and wrote no record. A store that turns bad under a running gateway is not noticed. |
@@ -79,7 +89,7 @@ These were one-off scripts on 752f4551, with three or four validators. They are 
 
 We held the list against the rewritten manual. It gained ten rows for promises that it lacked: G20 to G23, E3, C8, C9, O10, O11 and L5. No play judges those, and E3 was not tried at all.
 
-No row was weakened. The manual no longer has the figures of K5, K10 and G11, or O9's bounds. It says 7.5 s where V9 says 8 s, and adds the read to G7's 16 s. The list still counts as it is.
+G17 said that a put which ends in 503 is free. Since gateway-86 it must also be unpublished, so that no key can take the others' room without limit. No other row was weakened. The manual no longer has the figures of K5, K10 and G11, or O9's bounds. It says 7.5 s where V9 says 8 s, and adds the read to G7's 16 s. The list still counts as it is.
 
 ## The check before this one
 
