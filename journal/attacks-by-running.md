@@ -167,3 +167,48 @@ The *staked* network is `staked-poorest` with `nodes = 4000` before scaling. Its
 
 **Not shown.** Nothing ran at full scale. Sockets did overflow, but most members here decide by 1.3 s, which ends the overrun rule, and [none has a rich validator's full load](bugs/stake-3.md).
 The junk was not aimed at the richest. The lab has no bitmaps that agree to make just the rare strands seem common.
+
+## A fourth check
+
+An independent check looked for shares of the uplink that no adversary had aimed at. **It broke promise 4 once,** by protocol messages alone: [verdict-43](bugs/verdict-43.md).
+Each run is *simulated*, for one slot on the measured world, with 60% `ruthless` and 5% down. It is cut between 3 and 4.1 s, and so has no audit. The protocol is that of 752f4551.
+
+| Added to `ruthless` | Scale | Seed | On time | p50; p99 |
+|---|---|---|---|---|
+| Nearest the builder, trusted by `tease`, with false bitmaps of every strand | full | 51001 | 144 of 144 | 2,900; 2,995 |
+| Nearest, with requests that expire after 55 ms, so that notices queue | full | 51003 | 139 of 139 | 2,684; 2,837 |
+| **Turncoats with 100 Mbit/s up, whose members spend all their pings from 0.75 to 1.05 s** | full | 51002 | **118 of 128** | 3,091; a miss |
+| Turncoats that keep their pings | grid 128, 400 seats | 1 | 123 of 123 | 1,568; 1,886 |
+| The same, with that storm of pings | grid 128, 400 seats | 1 | 123 of 123 | 1,607; 2,453 |
+
+- **False bitmaps** against [common strands](common-strands.md) cost less than plain stalling does on other seeds. Each teasing piece is a real one.
+- **Short requests** were a wrong guess. They were meant to delay honest members' notices until those members distrust honest custodians. But such a hoard takes less of each uplink, and the members ended sooner.
+- **Every earlier colluder had an honest node's uplink.** No assumption says so, and `up_mbit` now lifts that. The storm was not run at full scale with 25 Mbit/s.
+
+### Against the changes that followed
+
+The storm was played again at full scale, on seed 51002.
+
+| Protocol | On time | p50; p99 |
+|---|---|---|
+| Paced pongs, and a draft that gave samples 70% of an uplink whenever the next account had had its portion | **11 of 128** | a miss |
+| ed0ae3d2, which does so only once every waiting account has | 128 of 128 | 2,949; 3,108 |
+
+The draft's hole was first found by reading: a few colluders take their portions early, and samples then go ahead of all members. The run agrees, since the samples ended early, but did not isolate it.
+The second run was cut at 3.62 s, so it does not show that every other node has its samples by the deadline.
+
+**Not run against ed0ae3d2:** a fresh seed, colluders who begin to hoard late or in turns, a flood at a few neighbours on the ring of custodians, and any of these with the loss of `rough`.
+The repeat of a lost batch ([verdict-21](bugs/verdict-21.md)) was read. The batches that are due are still a prefix, and a witness keeps its earlier lease, so the limit stands.
+
+### Wrong answers
+
+**The count of seats** had only been read. `colluders_alone_pass_a_count_of_seats_within_its_budget` finds the real count's threshold for each prefix of the seats, and sums the exact chance that colluders reach one.
+That is 1.4e-11 to 1.9e-11 for 300 and 400 seats, at 34% and 60% (derived). The rules of the count by stake have not changed since [they were attacked](#against-safety). Both bounds need keys that differ, and a set that repeats one is refused.
+
+**Whether a design could close the wrong answers that are left** was argued again, by reading.
+
+| Bug | Result |
+|---|---|
+| [custody-1](bugs/custody-1.md) | The argument stands. The member's inputs are the same in both slots, and its uplink cannot carry a full blob to honest nodes in time. |
+| [runtime-21](bugs/runtime-21.md), [runtime-47](bugs/runtime-47.md) | The chain could name a key for each run, which lives only in memory. A second run would then be no validator of the open slot. But a restarted node would have no verdict until the chain names its new key, and a copy of a machine's memory would still have the old one. So it too gives up promise 2. |
+| [admitted-1](bugs/admitted-1.md), where silence is trusted | **It is a trade, and no impossibility.** The strict count would close it there as it does by default. It cost members their votes on crowded hosts, and in small networks it leaves no room for 15% false deniers. It has not been tried there together with vouchers, which save most of its polls. |

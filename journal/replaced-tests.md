@@ -554,3 +554,23 @@ An independent check read every change. None hides a bug, and none eases a seed,
 | The renamed tests | Their bodies and marks are unchanged. |
 
 and `discovery.listen`, which has no default. It now expects `gateway.key` and no address, and still compares the whole file. The same check made this repair, so nobody else has judged it.
+
+## The files that lost most lines since 0cca2d5f
+
+An independent check compared each function of the first three rows with its successor by script, and read the other differences. It ran none of these tests. **No assertion was lost without a reason.**
+
+| Test | Judgement |
+|---|---|
+| `stories/verdicts.rs` | The tests of tenures moved to `tenure.rs`, with the same bodies but for one new field. Ten tests of striking out a late "available" went [with that behaviour](records-and-votes.md), or now assert that the record stands. `no_backup_or_crash_in_a_sync_tells_another_verdict` succeeds the two that were marked, and tries every step. |
+| `stories/blobs.rs` | As strict. Its two tests of a damaged blob are now in `reading_back.rs`, and ask a restarted node in place of the store. They keep both ways in which the blob becomes whole. |
+| `resuming.rs` | As strict. Four tests were renamed, and one moved to `repeated_votes.rs`. |
+| `fooled/world.rs` | As strict. `Setting` moved unchanged to `setting.rs`. Its nodes trust silence, as they did. |
+| `simulator.rs` of the lab | No seed or limit changed. Determinism and the swarm run in both modes. **The older stories still run only with silence trusted,** which is the gap that is listed above. |
+| `rules/count.rs` | Stricter. Three marked tests now pass by default, and each attack is still shown to work under trust. The room that a count has is tested by default only with 90% of yeses, and not with 85%. |
+| `rollup_guide.py` | As judged above. It also no longer picks an accepted slot for the guide. |
+| `attacks.rs`, `planted_bugs.rs`, `restored`, `misled.rs`, `margins.rs` and `keeping/holder.rs` | As strict. Each safety scenario that left `attacks.rs` keeps its control there. |
+| `tests/verdict-mutants`, up to 74082ad9 | As strict. Its passes run no more tests than before, so a mutant can only survive more easily, and one that survives fails the step. |
+| The gateway's histories, `tests/history`, `no_lab.rs` and `tests/runner-notices-failures`, from 752f4551 to 74082ad9 | They only gained cases, or were renamed. |
+| `quota.rs`, with the ring of custodians | As strict. One story now takes its three working mates from just after the custodian, since a ring otherwise leaves no asker of the rank that it needs. Its assertions are unchanged. |
+| `a_member_of_a_small_network_passes_although_one_batch_is_lost` and `twin_is_restarted` | Each lost its mark with a fix, and kept its limits. The first one's model now repeats a batch as the node does, and a new story shows that of the node. |
+| The story of a late record in `hard_cases/ledger.rs` (1d5cbcee) | Its gateway now loads the false volume first, so that the story can fail. **It asks only a restarted gateway,** where it also asked the one that had been running. |
