@@ -4,12 +4,34 @@ An independent check recorded what clients sent and got back while nodes failed 
 It ran once before the last fixes, and once on the final programs. All figures are **real and scaled down**, unless they are marked: one machine, a grid of 16 or 32 in the plays, and
 programs without link-time optimisation. A known issue counts as a broken promise. No play was repeated to get a better result, and no judge was changed.
 
-The run on the final programs is still to come.
+## On the final programs
+
+These ran on **ed0ae3d2**, up to five at once on ten cores, with folders in memory. Other work had the machine's load at about 260, so **this run shows little about deadlines at scale.**
+A fault counts once for each process that it struck. A slot is *busy* if the machine held the checker, the builder or the median process up for over 400 ms, and a deadline that is missed there counts neither way.
+
+| Play | Seed | Processes | Slots | Busy | Faults | Broken |
+|---|---|---|---|---|---|---|
+
+| Result | Rows | Which |
+|---|---|---|
+| **Broken** | 2 | B2, B6 |
+| Held | 56 | B1, B3, B4, B5, V1, V2, V3, V5, V7, V10, V11, V12, V13, V14, V17, V18, V19, V20, K1, K2, K3, K4, K5, K6, K7, K8, K10, K11, K13, G1, G2, G3, G4, G5, G6, G7, G8, G9, G10, G11, G18, D1, D2, D3, D4, D5, N1, N2, C2, C5, C6, O1, O2, O5, O9, S3 |
+| Held, but for misses in busy slots | 4 | V9 (3 of 4,057), V16 (3 of 18), O3 (1,079 of 24,015), O4 (1,079 of 23,398) |
+| Not exercised by these plays | 44 | B7, V4, V6, V8, V15, V21, V22, K9, K12, G12, G13, G14, G15, G16, G17, G19, G20, G21, G22, G23, E1, E2, E3, C1, C3, C4, C7, C8, C9, O6, O7, O8, O10, O11, S1, S2, S4, S5, S6, L1, L2, L3, L4, L5 |
+
+| The five promises | Cases | Broken | Busy |
+|---|---|---|---|
+| B1 | 8,017 | 0 | 0 |
+| B2 | 11,803 | 9 | 0 |
+| B3 | 23,954 | 0 | 0 |
+| B4 | 128 | 0 | 0 |
+| B5 | 3,700 | 0 | 0 |
+
+B2 broke by [runtime-27](bugs/runtime-27.md) and [runtime-28](bugs/runtime-28.md), and B6 by [storm-2](bugs/storm-2.md). All three are known issues. No key had two verdicts in `doubles`, where [runtime-53](bugs/runtime-53.md) was found.
 
 ## Before the last fixes
 
 These ran on 752f4551, except seeds 12101 and 12103, which ran on 327f96d8. Up to six ran at once on eight cores that had other work too. The folders were in memory, except those of seeds 12001 and 12002.
-A fault counts once for each process that it struck, and a slot is *busy* if the machine held the checker, the builder or the median process up for over 400 ms.
 
 | Play | Seed | Processes | Slots | Busy | Faults | Broken |
 |---|---|---|---|---|---|---|
@@ -96,3 +118,10 @@ G17 said that a put which ends in 503 is free. Since gateway-86 it must also be 
 It ran only `defaults`, `power`, `backlog`, `stakes` and `sources`, on 58c59b4d with seeds 9901 to 9905, on busy cores, and left no entry. Of 96 rows, 62 held, 31 were not exercised, and three broke.
 B2 broke 13 times, which it put down to runtime-27 and runtime-28. V22 broke too, and so did B6, which it put down to [storm-2](bugs/storm-2.md).
 It did not explain two misses of B6, nor 1,201 answers of "restoring custody" in busy slots. Its records are gone.
+
+Both recurred in `defaults` on the final programs, and that record explains them. That they had the same causes before is an inference.
+
+- **"Restoring custody" was the right answer, and the judge is wrong.** All 1,079 came in one slot, from the 163 colluders, and named a backlog of one slot. The play makes false deniers by a firewall that keeps a blob from them,
+  so they did lack its lines. O3's judge does not count that as a fault, and on idle cores would call it a broken promise. No honest node gave that answer in peace. The judge is unchanged.
+- **The misses of B6 are [storm-2](bugs/storm-2.md), and not the machine.** The judge called three slots busy, two of them under false denial. Nodes outside the committee said `unproven` there just as in the three slots that it called broken.
+  The play lets them hold only 16 kB, and the blobs had over 80. In those six slots, the only ones that held the blob were among the four nodes that may hold more.
