@@ -13,6 +13,7 @@ A fault counts once for each process that it struck. A slot is *busy* if the mac
 |---|---|---|---|---|---|---|
 | `defaults` | 13101 | 279 | 34 | 30 | 413 | B2 (1), B6 (3) |
 | `victims` | 13102 | 279 | 20 | 20 | 163 |  |
+| `blackout` | 13103 | 279 | 17 | 16 | 330 | B2 (6) |
 | `queues` | 13201 | 27 | 43 | 6 | 84 |  |
 | `sources` | 13202 | 28 | 26 | 4 | 18 |  |
 | `power` | 13301 | 27 | 43 | 13 | 213 | B2 (6) |
@@ -22,30 +23,32 @@ A fault counts once for each process that it struck. A slot is *busy* if the mac
 | `outsiders` | 13403 | 27 | 24 | 0 | 32 |  |
 | `hogs` | 13501 | 27 | 23 | 13 | 3 |  |
 | `stakes` | 13502 | 27 | 27 | 7 | 86 | B2 (2), V22 (2) |
+| `standby` | 13503 | 27 | 26 | 0 | 11 |  |
 
 | Result | Rows | Which |
 |---|---|---|
 | **Broken** | 3 | B2, B6, V22 |
-| Held | 77 | B1, B3, B4, B5, V1, V2, V3, V5, V6, V7, V10, V11, V12, V13, V14, V17, V18, V19, V20, K1, K2, K3, K4, K5, K6, K7, K8, K10, K11, K13, G1, G2, G3, G4, G5, G6, G7, G8, G9, G10, G11, G12, G14, G15, G16, G17, G18, G19, D1, D2, D3, D4, D5, N1, N2, E1, E2, C1, C2, C3, C4, C5, C6, C7, O1, O2, O5, O6, O7, O9, S1, S2, S3, S4, S6, L1, L2 |
-| Held, but for misses in busy slots | 4 | V9 (19 of 6,988), V16 (3 of 20), O3 (1,079 of 43,132), O4 (1,079 of 41,497) |
-| Not exercised by these plays | 22 | B7, V4, V8, V15, V21, K9, K12, G13, G20, G21, G22, G23, E3, C8, C9, O8, O10, O11, S5, L3, L4, L5 |
+| Held | 78 | B1, B3, B4, B5, V1, V2, V3, V5, V6, V7, V10, V11, V12, V13, V14, V17, V18, V19, V20, V21, K1, K2, K3, K4, K5, K6, K7, K8, K10, K11, K13, G1, G2, G3, G4, G5, G6, G7, G8, G9, G10, G11, G12, G14, G15, G16, G17, G18, G19, D1, D2, D3, D4, D5, N1, N2, E1, E2, C1, C2, C3, C4, C5, C6, C7, O1, O2, O5, O6, O7, O9, S1, S2, S3, S4, S6, L1, L2 |
+| Held, but for misses in busy slots | 4 | V9 (19 of 8,622), V16 (3 of 20), O3 (1,079 of 52,040), O4 (1,079 of 50,110) |
+| Not exercised by these plays | 21 | B7, V4, V8, V15, K9, K12, G13, G20, G21, G22, G23, E3, C8, C9, O8, O10, O11, S5, L3, L4, L5 |
 
 | The five promises | Cases | Broken | Busy |
 |---|---|---|---|
-| B1 | 13,580 | 0 | 0 |
-| B2 | 19,809 | 16 | 18 |
-| B3 | 40,270 | 0 | 0 |
-| B4 | 236 | 0 | 0 |
-| B5 | 6,867 | 0 | 0 |
+| B1 | 18,030 | 0 | 0 |
+| B2 | 25,783 | 22 | 18 |
+| B3 | 50,887 | 0 | 0 |
+| B4 | 265 | 0 | 0 |
+| B5 | 8,177 | 0 | 0 |
 
-**All that broke is a known issue.** B2 and V22 broke by [runtime-27](bugs/runtime-27.md): three members had lost their log, two had been away for over 7.5 s, and five were joined after a power cut when the slot was already announced.
+**All that broke is a known issue.** B2 and V22 broke by [runtime-27](bugs/runtime-27.md): three members had lost their log, 13 had been away for over 7.5 s, and five were joined after a power cut when the slot was already announced.
 One more had a sync of 5 s ([runtime-28](bugs/runtime-28.md)). B6 broke by [storm-2](bugs/storm-2.md). No key had two verdicts in `doubles`, the play that had found [runtime-53](bugs/runtime-53.md).
 
 Five of [the scripts below](#each-fix-tried-as-a-user-would) ran again on these programs. G20, G22, C8, C9, O10, O11 and L5 held there, and **G21 is still broken** ([outside-8](bugs/outside-8.md)).
 One sound frame got 503 beside one that was too long. That is [the rule for frames](order-of-puts.md#what-a-failure-means-for-later-puts), as a second script showed on both builds.
 
 B5 was not held for a whole hour on these programs, and no play here trusts silence but `victims`. `finality` did not run, so G7 would still break by [gateway-47](bugs/gateway-47.md).
-**No play ran on either build for B7, O8, S5, E3, L3 or L4,** and `known`, `storm`, `crowds`, `links`, `views`, `lies`, `detours`, `stalls`, `batches` and `upgrade` did not run at all.
+**Nothing on either build exercised B7, V4, V15, O8, S5, E3, L3 or L4,** and `known`, `storm`, `crowds`, `links`, `views`, `lies`, `detours`, `stalls`, `batches` and `upgrade` did not run at all.
+In `blackout` the harness once failed to unmount a disk, so that power cut may have been incomplete.
 
 ## Before the last fixes
 
