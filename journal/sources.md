@@ -66,6 +66,7 @@ The roofline is then the follower's CPU of about 10 ms for each MB, over its cor
 
 The runs at a load of 77 to 112 had a raised priority. `tests/history --full` itself, which now times three followers, gave 95, 101 and 147 MB/s, and then 118, 120 and 102, at loads of 50 to 87. With eight gets at once it gave 220 and 180.
 So the new build is 1.4 to 2.3 times as fast as the old beside it, but on overloaded cores its worst run is still under 100 MB/s. No run had idle cores.
+The nearest to that was one run of `tests/history --full` on a release build of ed0ae3d2, at the highest priority beside simulations: **169, 152, 163 MB/s,** and 312 with eight gets at once.
 
 A higher threshold for trimming alone saved no faults. An archive in memory gave the same rates as one on disk. With glibc's own number of arenas, the higher threshold [cost memory](gateway-memory.md).
 A source that was slow on purpose could still set the pace, until [gateway-88](bugs/gateway-88.md).

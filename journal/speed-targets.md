@@ -1,6 +1,6 @@
 # Every target for speed, and where it stands
 
-Each row has the latest figure at 64a3327b, and a link to what was tried and what bounds it. Few figures are the worst of three fresh seeds, as the targets ask: most are of one.
+Each row has the latest figure at 64a3327b unless it names a later commit, and a link to what was tried and what bounds it. Few figures are the worst of three fresh seeds, as the targets ask: most are of one.
 
 ## Simulated at full scale
 
@@ -10,13 +10,13 @@ Times are the committee's p99 in ms, on default settings unless a row says other
 |---|---|---|---|---|
 | The least downlink on which `hostile-ruthless` passes | 150 Mbit/s | 3,444 ms in one run at 150, but 3 of 127 members missed in another | **missed** | [The farthest members cannot end before 3.4 s](common-strands.md#what-bounds-the-misses) |
 | The same | 100 Mbit/s | nobody on time | **missed** | [The link carries 37.3 MB in time, and a member is sent 51](common-strands.md#what-bounds-the-misses) |
-| `hostile-ruthless` at 250 down | 2,900 | 3,058, and 3,142 with turncoats | **missed** | [2,800 if no piece were wasted](common-strands.md#what-bounds-the-misses) |
+| `hostile-ruthless` at 250 down | 2,900 | 3,115 with turncoats, the worst of three at ed0ae3d2 | **missed** | [2,800 if no piece were wasted](common-strands.md#what-bounds-the-misses), and [the member's downlink](votes-first.md) |
 | `hostile-silent`, `hostile-liar` and `deny-most` at 100 down | on time | 0 of 162 against silence; the others only add to that, and were not run | **missed** | [A member takes 39.1 MB](the-end-of-a-stream.md#what-is-still-missed) |
 | The largest blob held at 50 down, against `ruthless` | 15 MiB | [8](streams-at-their-limit.md#narrower-links) | **missed** | [The link carries 20.1 MB, and is sent 21](common-strands.md#what-bounds-the-misses) |
 | `bft`: members; every node | 1,700; 2,200 | 1,332; 2,157, of an earlier commit | met | [Tuning that follows `colluders_max`](polling-ahead.md#a-third-may-collude) |
 | `calm`: members; every node | 950; 1,200 | 1,061; 1,332 | **missed** | [Columns are synced at 930, and a count is a hop later](fewer-datagrams.md#what-bounds-the-rest) |
 | `hostile-worst --silence trust --down-mbit 50` | 2,750 | 2,899 | **missed** | [Colluders' last columns, a window and a hop: about 2,750](polling-ahead.md#where-silence-is-trusted) |
-| All honest nodes' samples in `hostile-*` | 3,300 | 3,843, and up to 0.6% have none | **missed** | [They can come sooner only as the streams end sooner](a-third-of-liars-on-shared-hosts.md#what-bounds-the-rest) |
+| All honest nodes' samples in `hostile-*` | 3,300 | 3,941 at ed0ae3d2 | **missed** | [They can come sooner only as the streams end sooner](a-third-of-liars-on-shared-hosts.md#what-bounds-the-rest) |
 | Million datagrams: `calm` | 13 | 15.6 | **missed** | [11.2 with no loss and no surplus, and each surplus buys time](fewer-datagrams.md#what-bounds-the-rest) |
 | Million datagrams: an absent builder | 5 | 2.0 | met | [Silence is off, and nobody polls in vain](fewer-datagrams.md#what-each-change-gains) |
 

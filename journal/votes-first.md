@@ -19,6 +19,9 @@ no audit. Times are in ms. Bytes come from temporary counters on an eighth of th
 
 Only the first two rows share a seed, so the last row's gain may be partly luck. The changes were not measured apart.
 
+Three whole runs of `attack-ruthless-turncoats` at ed0ae3d2, on the fresh seeds 12706 to 12708, gave 3,060, 3,115 and 3,106, and passed every check. Every honest node had its samples, the last at 3,941.
+So 3,006 was mostly its seed: the worst of three was 3,142 before, and the gain for the committee is within the spread between seeds.
+
 | kB on an honest uplink by 2.7 s against `hostile-ruthless` | [Before](common-strands.md#where-the-time-went), on another seed | The third row |
 |---|---|---|
 | Samples | 491 | 245 |
