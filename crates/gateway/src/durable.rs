@@ -155,6 +155,7 @@ impl Gateway {
     /// Takes up what earlier runs left unfinished, and sees each durable put to its end, until it is dropped.
     pub async fn run_puts(self: Arc<Self>) {
         let mut tasks = JoinSet::new();
+        tasks.spawn(self.ledger.notebook.clone().keep_saving());
         self.trails.recall((self.clock)()).await;
         // Every line is whole before any offer is made, or a put could pass an earlier one.
         for ticket in self.recall_tickets().await {
@@ -174,7 +175,12 @@ impl Gateway {
     }
 
     async fn recall_tickets(&self) -> Vec<Ticket> {
-        let names = self.ledger.notebook.insist(|files| files.list(FOLDER)).await;
+        let notebook = &self.ledger.notebook;
+        let names = notebook.insist(|files| files.list(FOLDER)).await;
+        // A repeat is acknowledged on the strength of a name, which the last run may not have synced.
+        if !names.is_empty() {
+            notebook.insist(|files| files.sync(FOLDER)).await;
+        }
         let mut tickets = Vec::from_iter(names.iter().filter_map(|name| Ticket::parse(name)));
         // A put has two files if the first could not be removed when it ended. The later one counts.
         tickets.sort();
@@ -183,10 +189,8 @@ impl Gateway {
         let drafts = names.iter().filter(|name| name.ends_with(DRAFT));
         let mut litter = Vec::from_iter(drafts.map(|name| format!("{FOLDER}/{name}")));
         litter.extend(outdated.iter().map(Ticket::file));
-        self.ledger
-            .notebook
-            .work(move |files| litter.iter().try_for_each(|name| files.remove(name)))
-            .await;
+        // A new put may get the same name, so this cannot be left for later.
+        notebook.insist(move |files| litter.iter().try_for_each(|name| files.remove(name))).await;
         tickets.reverse();
         tickets
     }
@@ -195,7 +199,7 @@ impl Gateway {
         let bytes = payload.bytes.clone();
         let write =
             self.ledger.notebook.work_aside(move |files| files.store(&ticket.file(), &bytes));
-        if write.await.is_none() {
+        if write.await.is_err() {
             return self.end(ticket).await;
         }
         self.outbox.note_written(&ticket);
@@ -226,7 +230,7 @@ impl Gateway {
 
     async fn read_back(&self, ticket: Ticket) -> Option<Payload> {
         for _ in 0..READS_MAX {
-            if let Some(bytes) =
+            if let Ok(bytes) =
                 self.ledger.notebook.work_aside(move |files| files.load(&ticket.file())).await
             {
                 let payload =
@@ -303,7 +307,10 @@ impl Gateway {
 
     /// Lets a put go. If its file stays behind, the next run takes it up again.
     async fn end(&self, ticket: Ticket) {
-        self.ledger.notebook.work_aside(move |files| files.remove(&ticket.file())).await;
+        let notebook = &self.ledger.notebook;
+        if notebook.work_aside(move |files| files.remove(&ticket.file())).await.is_err() {
+            notebook.remove(ticket.file()).in_background();
+        }
         self.outbox.end(&ticket);
     }
 }

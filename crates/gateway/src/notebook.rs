@@ -10,66 +10,133 @@
 //! | `puts/PUT+CLIENT+SERIAL` | none: it has the payload of a durable put that has not ended |
 //! | `probe` | nothing of use: it is written in each slot, to find out whether that works |
 //!
-//! No confirmed payload depends on these. A gateway that cannot write them warns, says so at `/health`,
-//! refuses durable puts, and otherwise goes on.
+//! Invariants:
+//! - A note stays dirty until it has been written. [`Notebook::keep_saving`] tries again until then.
+//! - A read that fails is an error, and never an empty file.
+//!
+//! Whatever rests on a note waits for [`Note::saved`]. So a gateway that cannot write its notes makes
+//! no offer and confirms no put, and says so at `/health`. It still answers gets.
 
-use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+mod files;
+#[cfg(test)]
+mod memory;
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_runtime::compute::compute;
-use tokio::sync::{Mutex, Semaphore};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
-/// How long the disk is waited for, so that one which hangs stops no put.
-const PATIENCE: Duration = Duration::from_secs(2);
+use self::files::Folder;
+pub(crate) use self::files::{DRAFT, Files};
+#[cfg(test)]
+pub(crate) use self::memory::Memory;
 
+/// How long a caller that must go on waits for the disk.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// The pause before a job that has failed is tried again.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// How many jobs may run beside the others.
 const ASIDE_MAX: usize = 16;
-/// The end of the name of a file that is not yet whole.
-pub(crate) const DRAFT: &str = ".new";
 
-/// Files. Each change is durable once it returns.
-pub(crate) trait Files: Send + Sync {
-    /// The names in `folder`.
-    fn list(&self, folder: &str) -> io::Result<Vec<String>>;
-    /// The text of a file, which is empty if there is none.
-    fn read(&self, name: &str) -> io::Result<String> {
-        Ok(String::from_utf8_lossy(&self.load(name)?).into())
-    }
-    /// The bytes of a file, which are none if there is none.
-    fn load(&self, name: &str) -> io::Result<Vec<u8>>;
-    /// Replaces all of a file with `bytes`, or none of it.
-    fn store(&self, name: &str, bytes: &[u8]) -> io::Result<()>;
-    fn append(&self, name: &str, text: &str) -> io::Result<()>;
-    fn replace(&self, name: &str, text: &str) -> io::Result<()> {
-        self.store(name, text.as_bytes())
-    }
-    fn remove(&self, name: &str) -> io::Result<()>;
-    /// Whether a call can block its thread.
-    fn may_block(&self) -> bool {
-        true
-    }
-}
+/// The disk has failed a job, or was too slow for a caller that could not wait. The log has the cause.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("this gateway cannot use its `data_dir`")]
+pub struct NotesError;
 
-/// Access to some `Files`, one job at a time. The default has none, and so remembers nothing.
+/// One run's access to some `Files`, one job at a time. The default has none, and so remembers nothing.
 #[derive(Clone, Default)]
 pub struct Notebook {
     files: Option<Arc<dyn Files>>,
-    turn: Arc<Mutex<()>>,
+    turn: Arc<tokio::sync::Mutex<()>>,
     aside: Option<Arc<Semaphore>>,
+    dirty: Arc<Mutex<Dirty>>,
+}
+
+/// The notes that have yet to be written.
+#[derive(Default)]
+struct Dirty {
+    /// For each file, the serial number of its oldest such note, and what they all come to.
+    files: BTreeMap<String, (u64, Change)>,
+    last_serial: u64,
+}
+
+enum Change {
+    Append(String),
+    Replace(String),
+    Remove,
+}
+
+impl Change {
+    /// The one change that does this and then `later`.
+    fn then(self, later: Self) -> Self {
+        match (self, later) {
+            (Self::Append(text), Self::Append(more)) => Self::Append(text + &more),
+            (Self::Replace(text), Self::Append(more)) => Self::Replace(text + &more),
+            (Self::Remove, Self::Append(text)) => Self::Replace(text),
+            (_, later) => later,
+        }
+    }
+}
+
+/// A change to a file, which is written sooner or later unless the process ends first.
+#[must_use = "wait until it is `saved`, or say that nothing rests on it with `in_background`"]
+pub(crate) struct Note {
+    notebook: Notebook,
+    file: String,
+    serial: u64,
+}
+
+impl Note {
+    /// Tries once to make the note durable, however slow the disk is. Notes that wait together share a sync.
+    pub async fn saved(&self) -> Result<(), NotesError> {
+        let Notebook { files: Some(files), turn, dirty, .. } = self.notebook.clone() else {
+            return Ok(());
+        };
+        let (turn, name) = (turn.lock_owned().await, self.file.clone());
+        if dirty.lock().files.get(&name).is_none_or(|(oldest, _)| *oldest > self.serial) {
+            return Ok(());
+        }
+        run(files, turn, move |files| write(&dirty, files, name)).await
+    }
+
+    /// The same, for a caller that must go on even if the disk hangs.
+    pub async fn saved_soon(&self) -> Result<(), NotesError> {
+        soon(self.saved()).await
+    }
+
+    /// Returns once the note is durable, however many tries that takes.
+    pub async fn insist(&self) {
+        while self.saved().await.is_err() {
+            sleep(RETRY_AFTER).await;
+        }
+    }
+
+    /// Leaves the note to [`Notebook::keep_saving`].
+    pub fn in_background(self) {}
 }
 
 impl Notebook {
     pub(crate) fn new(files: Arc<dyn Files>) -> Self {
-        Self {
-            files: Some(files),
-            turn: Arc::default(),
-            aside: Some(Arc::new(Semaphore::new(ASIDE_MAX))),
-        }
+        let aside = Some(Arc::new(Semaphore::new(ASIDE_MAX)));
+        Self { files: Some(files), aside, ..Self::default() }
+    }
+
+    /// The notebook in `folder`, two levels below the `data_dir` that this process has locked. It is
+    /// made when it is first written to.
+    pub fn in_folder(folder: PathBuf) -> io::Result<Self> {
+        Ok(Self::new(Arc::new(Folder::open(folder)?)))
+    }
+
+    /// The notebook as the next run finds it, which is without this run's dirty notes.
+    #[cfg(test)]
+    pub(crate) fn reopened(&self) -> Self {
+        self.files.clone().map(Self::new).unwrap_or_default()
     }
 
     /// Whether it remembers anything.
@@ -77,11 +144,73 @@ impl Notebook {
         self.files.is_some()
     }
 
-    /// The notebook in `folder`, two levels below the `data_dir` that this process has locked. It is
-    /// made when it is first written to.
-    pub fn in_folder(folder: PathBuf) -> io::Result<Self> {
-        let locked = File::open(data_dir_of(&folder))?;
-        Ok(Self::new(Arc::new(Folder(folder, locked))))
+    /// Adds `text` to a file. After a failure a part of it may be there twice, so it should start a line.
+    pub(crate) fn append(&self, file: String, text: String) -> Note {
+        self.note(file, Change::Append(text))
+    }
+
+    pub(crate) fn replace(&self, file: String, text: String) -> Note {
+        self.note(file, Change::Replace(text))
+    }
+
+    pub(crate) fn remove(&self, file: String) -> Note {
+        self.note(file, Change::Remove)
+    }
+
+    /// All the changes that have been made to `file` so far.
+    pub(crate) fn changes_to(&self, file: String) -> Note {
+        Note { notebook: self.clone(), file, serial: self.dirty.lock().last_serial }
+    }
+
+    fn note(&self, file: String, change: Change) -> Note {
+        if self.has_files() {
+            let Dirty { files, last_serial } = &mut *self.dirty.lock();
+            *last_serial += 1;
+            let all = match files.remove(&file) {
+                Some((oldest, earlier)) => (oldest, earlier.then(change)),
+                None => (*last_serial, change),
+            };
+            files.insert(file.clone(), all);
+        }
+        self.changes_to(file)
+    }
+
+    /// Tries once to write every dirty note. One file that fails holds up no other.
+    async fn save_all(&self) -> Result<(), NotesError> {
+        let (files, mut outcome) =
+            (Vec::from_iter(self.dirty.lock().files.keys().cloned()), Ok(()));
+        for file in files {
+            outcome = outcome.and(self.changes_to(file).saved().await);
+        }
+        outcome
+    }
+
+    /// Writes every dirty note, unless the disk fails or hangs.
+    pub async fn flush(&self) -> Result<(), NotesError> {
+        soon(async {
+            // A note that is being written is dirty again if that fails.
+            drop(self.turn.lock().await);
+            self.save_all().await
+        })
+        .await
+    }
+
+    /// Writes the dirty notes again and again, until it is dropped.
+    pub(crate) async fn keep_saving(self) {
+        loop {
+            sleep(RETRY_AFTER).await;
+            while self.save_all().await.is_err() {
+                sleep(RETRY_AFTER).await;
+            }
+        }
+    }
+
+    /// The text of `file` on disk, which is empty if there is none.
+    pub(crate) async fn read(&self, file: String) -> Result<String, NotesError> {
+        if !self.has_files() {
+            return Ok(String::new());
+        }
+        self.work(move |files| files.read(&file).map_err(|error| naming(&file, &error))).await
     }
 
     /// Does `job` again and again until it has worked. With no files it gives the default.
@@ -89,37 +218,51 @@ impl Notebook {
         &self,
         job: impl Fn(&dyn Files) -> io::Result<T> + Clone + Send + 'static,
     ) -> T {
-        while self.has_files() {
-            match self.work(job.clone()).await {
-                Some(done) => return done,
-                None => sleep(PATIENCE).await,
+        let Some(files) = &self.files else { return T::default() };
+        loop {
+            match run(files.clone(), self.turn.clone().lock_owned().await, job.clone()).await {
+                Ok(done) => return done,
+                Err(NotesError) => sleep(RETRY_AFTER).await,
             }
         }
-        T::default()
     }
 
     /// Does `job` after all earlier ones. One that has begun runs to its end, even if it is slow
-    /// and so gives `None`.
+    /// and so gives an error.
     pub(crate) async fn work<T: Send + 'static>(
         &self,
         job: impl FnOnce(&dyn Files) -> io::Result<T> + Send + 'static,
-    ) -> Option<T> {
-        let files = self.files.clone()?;
-        let done = timeout(PATIENCE, async {
-            run(files, self.turn.clone().lock_owned().await, job).await
-        });
-        let done = done.await.unwrap_or(Err(ErrorKind::TimedOut.into()));
-        done.inspect_err(warn).ok()
+    ) -> Result<T, NotesError> {
+        let files = self.files.clone().ok_or(NotesError)?;
+        soon(async { run(files, self.turn.clone().lock_owned().await, job).await }).await
     }
 
     /// Does a long `job` beside the others, however long it takes. No other job may touch its files.
     pub(crate) async fn work_aside<T: Send + 'static>(
         &self,
         job: impl FnOnce(&dyn Files) -> io::Result<T> + Send + 'static,
-    ) -> Option<T> {
-        let turn = self.aside.clone()?.acquire_owned().await;
-        run(self.files.clone()?, turn, job).await.inspect_err(warn).ok()
+    ) -> Result<T, NotesError> {
+        let (files, aside) = self.files.clone().zip(self.aside.clone()).ok_or(NotesError)?;
+        run(files, aside.acquire_owned().await, job).await
     }
+}
+
+/// Writes the dirty notes of the file `name`. If that fails they are dirty again.
+fn write(dirty: &Mutex<Dirty>, files: &dyn Files, name: String) -> io::Result<()> {
+    let Some((oldest, change)) = dirty.lock().files.remove(&name) else { return Ok(()) };
+    let written = match &change {
+        Change::Append(text) => files.append(&name, text),
+        Change::Replace(text) => files.replace(&name, text),
+        Change::Remove => files.remove(&name),
+    };
+    let Err(error) = written else { return Ok(()) };
+    let (error, dirty) = (naming(&name, &error), &mut dirty.lock().files);
+    let all = match dirty.remove(&name) {
+        Some((_, later)) => change.then(later),
+        None => change,
+    };
+    dirty.insert(name, (oldest, all));
+    Err(error)
 }
 
 /// Does `job`, which keeps its `turn` to its end even if nobody waits for it any more.
@@ -127,124 +270,20 @@ async fn run<T: Send + 'static>(
     files: Arc<dyn Files>,
     turn: impl Send + 'static,
     job: impl FnOnce(&dyn Files) -> io::Result<T> + Send + 'static,
-) -> io::Result<T> {
-    compute(if files.may_block() { usize::MAX } else { 0 }, move || (job(&*files), drop(turn)).0)
-        .await
+) -> Result<T, NotesError> {
+    let cost = if files.may_block() { usize::MAX } else { 0 };
+    compute(cost, move || (job(&*files), drop(turn)).0).await.map_err(|error| logged(&error))
 }
 
-fn warn(error: &io::Error) {
+async fn soon<T>(work: impl Future<Output = Result<T, NotesError>>) -> Result<T, NotesError> {
+    timeout(PATIENCE, work).await.unwrap_or_else(|_| Err(logged(&ErrorKind::TimedOut.into())))
+}
+
+fn naming(file: &str, error: &io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("{file}: {error}"))
+}
+
+fn logged(error: &io::Error) -> NotesError {
     tracing::warn!(%error, "the gateway's notes in `data_dir` fail");
-}
-
-/// The notebook's folder, and `data_dir` as it was when this process locked it.
-struct Folder(PathBuf, File);
-
-fn data_dir_of(folder: &Path) -> &Path {
-    folder.ancestors().nth(2).unwrap_or(folder)
-}
-
-impl Folder {
-    /// Where to write `name`, unless `data_dir` has been removed or replaced, and so has no lock.
-    fn writable(&self, name: &str) -> io::Result<PathBuf> {
-        let (now, locked) = (fs::metadata(data_dir_of(&self.0))?, self.1.metadata()?);
-        let is_locked = (now.dev(), now.ino()) == (locked.dev(), locked.ino());
-        is_locked.then(|| self.0.join(name)).ok_or_else(|| io::Error::other("it has been replaced"))
-    }
-
-    /// Syncs the folders that lead to `file`, from `data_dir` on.
-    fn sync_above(&self, file: &Path) -> io::Result<()> {
-        let data_dir = data_dir_of(&self.0);
-        let mut above = file.ancestors().skip(1).take_while(|it| it.starts_with(data_dir));
-        above.try_for_each(|folder| File::open(folder)?.sync_all())
-    }
-}
-
-impl Files for Folder {
-    fn list(&self, folder: &str) -> io::Result<Vec<String>> {
-        let names = fs::read_dir(self.0.join(folder)).and_then(|entries| {
-            entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
-        });
-        or_nothing(names)
-    }
-
-    fn load(&self, name: &str) -> io::Result<Vec<u8>> {
-        or_nothing(fs::read(self.0.join(name)))
-    }
-
-    fn append(&self, name: &str, text: &str) -> io::Result<()> {
-        let path = self.writable(name)?;
-        fs::create_dir_all(path.parent().unwrap_or(&self.0))?;
-        let mut file = File::options().create(true).append(true).open(&path)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_data()?;
-        self.sync_above(&path)
-    }
-
-    fn store(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        let (draft, path) = (self.writable(&format!("{name}{DRAFT}"))?, self.0.join(name));
-        fs::create_dir_all(path.parent().unwrap_or(&self.0))?;
-        let mut file = File::create(&draft)?;
-        let written = file.write_all(bytes).and_then(|()| file.sync_data());
-        written.inspect_err(|_| _ = fs::remove_file(&draft))?;
-        fs::rename(draft, &path)?;
-        self.sync_above(&path)
-    }
-
-    fn remove(&self, name: &str) -> io::Result<()> {
-        let path = self.writable(name)?;
-        or_nothing(fs::remove_file(&path).and_then(|()| self.sync_above(&path)))
-    }
-}
-
-fn or_nothing<T: Default>(outcome: io::Result<T>) -> io::Result<T> {
-    outcome.or_else(|it| if it.kind() == ErrorKind::NotFound { Ok(T::default()) } else { Err(it) })
-}
-
-/// Files in memory, which a test hands from one life of a gateway to the next.
-#[cfg(test)]
-#[derive(Default)]
-pub(crate) struct Memory(
-    std::sync::Mutex<std::collections::BTreeMap<String, Vec<u8>>>,
-    std::sync::Mutex<bool>,
-);
-
-#[cfg(test)]
-impl Memory {
-    pub fn set_unlistable(&self, is_unlistable: bool) {
-        *self.1.lock().unwrap() = is_unlistable;
-    }
-}
-
-#[cfg(test)]
-impl Files for Memory {
-    fn list(&self, folder: &str) -> io::Result<Vec<String>> {
-        if *self.1.lock().unwrap() {
-            return Err(ErrorKind::TimedOut.into());
-        }
-        let (files, prefix) = (self.0.lock().unwrap(), format!("{folder}/"));
-        Ok(files.keys().filter_map(|it| Some(it.strip_prefix(&prefix)?.into())).collect())
-    }
-
-    fn load(&self, name: &str) -> io::Result<Vec<u8>> {
-        Ok(self.0.lock().unwrap().get(name).cloned().unwrap_or_default())
-    }
-
-    fn append(&self, name: &str, text: &str) -> io::Result<()> {
-        self.0.lock().unwrap().entry(name.into()).or_default().extend(text.bytes());
-        Ok(())
-    }
-
-    fn store(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        self.0.lock().unwrap().insert(name.into(), bytes.into());
-        Ok(())
-    }
-
-    fn remove(&self, name: &str) -> io::Result<()> {
-        self.0.lock().unwrap().remove(name);
-        Ok(())
-    }
-
-    fn may_block(&self) -> bool {
-        false
-    }
+    NotesError
 }

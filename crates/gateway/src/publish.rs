@@ -72,7 +72,11 @@ impl Gateway {
                 // That is noted first, since the put or the process may end while the offer is on its way.
                 (current.lapses, current.builder) =
                     (info.start + offer_stands(info.timing), builder);
-                self.trails.save(party, id, current).await;
+                let take_back = || match trail {
+                    Some(trail) => self.trails.note(party, id, trail),
+                    None => self.trails.forget(id),
+                };
+                self.trails.save(party, id, current).await.inspect_err(|_| take_back())?;
                 let earlier = ticket.and_then(|ticket| self.outbox.before(ticket));
                 let after = earlier.as_ref().map(|earlier| earlier.digest);
                 let answer = tokio::select! {
@@ -87,10 +91,7 @@ impl Gateway {
                 };
                 // Only a newcomer is turned away, so that one builder cannot end the puts that wait.
                 if let Some(refusal) = refusal.filter(|_| is_newcomer) {
-                    match trail {
-                        Some(trail) => self.trails.note(party, id, trail),
-                        None => self.trails.forget(id),
-                    }
+                    take_back();
                     return Err(refusal);
                 }
                 // An older builder counts from when the offer arrived, which may have been late.

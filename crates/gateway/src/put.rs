@@ -69,7 +69,7 @@ impl Gateway {
     /// Returns once `payload` is in an accepted blob, and in the archive.
     pub async fn put(&self, client: &Client, payload: &Payload) -> Result<Place, PutRefusal> {
         let bytes = payload.bytes.len();
-        self.sync_quota(client).await;
+        self.recall_quota(client).await?;
         let (_room, pseudonym) =
             (self.admission.admit(client, bytes)?, self.admission.pseudonym(client));
         let spent = match client.pay_for(bytes) {
@@ -100,7 +100,7 @@ impl Gateway {
         if outcome.is_ok() && self.outbox.find(payload.id()).is_none() {
             self.trails.forget(payload.id());
         }
-        if matches!(outcome, Err(PutRefusal::Late | PutRefusal::NoSlot)) {
+        if matches!(outcome, Err(PutRefusal::Late | PutRefusal::NoSlot | PutRefusal::NoDisk)) {
             self.charge_if_published(client, payload);
         }
         if let Ok((place, false)) = &outcome {
@@ -135,9 +135,10 @@ impl Gateway {
                 Some(snapshot.schedule.slots.range(next..).next_back()?.1.clone())
             });
             let info = latest.await;
-            let note = self.ledger.notebook.work(|files| files.replace("probe", "probe\n"));
-            let (noted, ()) = tokio::join!(note, self.builders.probe(&info));
-            self.are_notes_failing.store(noted.is_none(), Ordering::Relaxed);
+            let notebook = &self.ledger.notebook;
+            notebook.replace("probe".into(), "probe\n".into()).in_background();
+            let (flushed, ()) = tokio::join!(notebook.flush(), self.builders.probe(&info));
+            self.are_notes_failing.store(flushed.is_err(), Ordering::Relaxed);
             let Some(after) = info.slot.checked_add(1) else { return };
             next = after;
         }
@@ -184,13 +185,22 @@ impl Gateway {
         Some(self.confirm_earlier_copy(payload).await?.0)
     }
 
-    /// Reads the quota of `client` from `data_dir` the first time, and after that saves it there.
+    /// Reads the quota of `client` from `data_dir`, unless that has been done.
+    pub(crate) async fn recall_quota(&self, client: &Client) -> Result<(), PutRefusal> {
+        if let (Some(quota), Party::Key(key)) = (&client.quota, client.party) {
+            quota.recall(&self.ledger.notebook, key, (self.clock)()).await?;
+        }
+        Ok(())
+    }
+
+    /// Saves the quota of `client` in `data_dir`.
     pub(crate) fn sync_quota(&self, client: &Client) -> impl Future<Output = ()> + use<> {
         let (client, notebook, clock) =
             (client.clone(), self.ledger.notebook.clone(), self.clock.clone());
         async move {
             if let (Some(quota), Party::Key(key)) = (&client.quota, client.party) {
-                quota.sync(&notebook, format!("quotas/{}", hex::encode(key)), clock()).await;
+                let saved = quota.note(&notebook, key, clock()).saved_soon().await;
+                saved.unwrap_or_else(|_| tracing::warn!("a charge is not yet on disk"));
             }
         }
     }

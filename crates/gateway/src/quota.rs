@@ -1,6 +1,5 @@
 //! A limit on the bytes that one API key puts: a token bucket, which outlasts a restart.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_grid::Side;
@@ -9,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
-use super::notebook::Notebook;
+use super::notebook::{Note, Notebook, NotesError};
 
 /// The most by which a debt can exceed its quota.
 const PAYLOAD_BYTES_MAX: u64 = Side::MAX.capacity_bytes() as u64;
@@ -33,7 +32,6 @@ struct Bucket {
     full_at: Instant,
     /// What the puts that are waiting have spent. It is not saved, since they may yet be free.
     pending: Duration,
-    is_saved: bool,
 }
 
 /// What one put has spent. That is final when this is dropped.
@@ -47,7 +45,7 @@ impl Quota {
     /// A quota of `bytes` in each `period`.
     pub fn new(bytes: u64, period: Duration) -> Self {
         assert!(bytes > 0, "a quota is never empty for good");
-        let bucket = Bucket { full_at: Instant::now(), pending: Duration::ZERO, is_saved: true };
+        let bucket = Bucket { full_at: Instant::now(), pending: Duration::ZERO };
         Self { bytes, period, bucket: Mutex::new(bucket), recalled: OnceCell::new() }
     }
 
@@ -78,16 +76,18 @@ impl Quota {
     pub(super) fn overdraw(&self, bytes: usize) {
         let mut bucket = self.bucket.lock();
         bucket.full_at = bucket.full_at.max(Instant::now()) + self.time_to_earn(bytes);
-        bucket.is_saved = false;
     }
 
-    /// Takes in what earlier runs have noted in `file`, the first time. After that it notes there
-    /// what has been spent for good, if that has changed. It is `now` by the wall clock.
-    pub(super) async fn sync(self: &Arc<Self>, notebook: &Notebook, file: String, now: Time) {
-        let (quota, name) = (self.clone(), file.clone());
+    /// Takes in what earlier runs have noted of the `key` with this hash, unless that has been done.
+    /// Nothing may be spent before. It is `now` by the wall clock.
+    pub(super) async fn recall(
+        &self,
+        notebook: &Notebook,
+        key: [u8; 32],
+        now: Time,
+    ) -> Result<(), NotesError> {
         let recall = || async move {
-            let text = notebook.work(move |files| files.read(&name)).await.unwrap_or_default();
-            if let Some((noted, debt)) = text.trim().split_once(' ')
+            if let Some((noted, debt)) = notebook.read(file(key)).await?.trim().split_once(' ')
                 && let (Ok(noted), Ok(debt)) = (noted.parse(), debt.parse::<u64>())
             {
                 let debt = self
@@ -95,18 +95,18 @@ impl Quota {
                     .saturating_sub(now.since(Time(noted)));
                 self.bucket.lock().full_at = Instant::now() + debt;
             }
+            Ok(())
         };
-        self.recalled.get_or_init(recall).await;
-        let save = notebook.work(move |files| {
-            let mut bucket = quota.bucket.lock();
-            let debt = (bucket.full_at - Instant::now()).saturating_sub(bucket.pending);
-            // In bytes, so that a debt ends sooner if the operator raises the quota.
-            let debt = (debt.div_duration_f64(quota.period) * quota.bytes as f64) as u64;
-            let is_saved = std::mem::replace(&mut bucket.is_saved, true);
-            drop(bucket);
-            if is_saved { Ok(()) } else { files.replace(&file, &format!("{} {}\n", now.0, debt)) }
-        });
-        save.await;
+        self.recalled.get_or_try_init(recall).await.copied()
+    }
+
+    /// Notes what the `key` with this hash has spent for good. It is `now` by the wall clock.
+    pub(super) fn note(&self, notebook: &Notebook, key: [u8; 32], now: Time) -> Note {
+        let bucket = self.bucket.lock();
+        let debt = (bucket.full_at - Instant::now()).saturating_sub(bucket.pending);
+        // In bytes, so that a debt ends sooner if the operator raises the quota.
+        let debt = (debt.div_duration_f64(self.period) * self.bytes as f64) as u64;
+        notebook.replace(file(key), format!("{} {debt}\n", now.0))
     }
 
     /// A payload that is larger than the whole quota needs a full bucket, and leaves a debt.
@@ -121,6 +121,10 @@ impl Quota {
     }
 }
 
+fn file(key: [u8; 32]) -> String {
+    format!("quotas/{}", hex::encode(key))
+}
+
 impl Spent<'_> {
     /// Gives back what was spent on a put that failed.
     pub fn refund(self) {
@@ -130,8 +134,7 @@ impl Spent<'_> {
 
 impl Drop for Spent<'_> {
     fn drop(&mut self) {
-        let mut bucket = self.quota.bucket.lock();
-        (bucket.pending, bucket.is_saved) = (bucket.pending - self.price, false);
+        self.quota.bucket.lock().pending -= self.price;
     }
 }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use larkspur_http::http::Problem;
 use reqwest::StatusCode;
 
+use crate::notebook::NotesError;
 use crate::retrieval::finder::GetRefusal;
 
 /// When a client is told to try again if the network has failed its put.
@@ -37,6 +38,12 @@ pub enum PutRefusal {
     Late,
     #[error("an earlier put of this batcher has failed, so this one would be out of order")]
     OutOfOrder,
+}
+
+impl From<NotesError> for PutRefusal {
+    fn from(NotesError: NotesError) -> Self {
+        Self::NoDisk
+    }
 }
 
 impl From<PutRefusal> for Problem {

@@ -7,8 +7,6 @@
 //! made, and the next run recalls it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
-use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_http::Party;
@@ -20,7 +18,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::FINALITY_MAX;
-use crate::notebook::{Files, Notebook};
+use crate::notebook::{Notebook, NotesError};
 
 /// How many trails are kept. Beyond that, the party with most loses its oldest.
 const TRAILS_MAX: usize = 50_000;
@@ -44,14 +42,14 @@ pub(super) struct Trail {
 pub(super) struct Trails {
     places: Ration,
     notebook: Notebook,
-    state: Arc<Mutex<State>>,
+    state: Mutex<State>,
 }
 
 #[derive(Default)]
 struct State {
     entries: BTreeMap<PutId, Entry>,
-    /// The lines that have yet to be written, by file. Offers that are made together share a sync.
-    unsaved: BTreeMap<Time, String>,
+    /// When the last offer lapses whose file could not be read. It may be of any payload.
+    unread: Option<Time>,
     /// The files that have been written or recalled.
     files: BTreeSet<Time>,
 }
@@ -62,7 +60,7 @@ struct Entry {
     expires: Instant,
     /// When a repeat first found that the chain had decided the trail's next slot.
     resumed: Option<Instant>,
-    /// The files with its last two offers. The write of the last may not have ended.
+    /// The file of its last offer, and that of the last whose write has ended.
     files: [Time; 2],
     place: Option<Claim>,
 }
@@ -70,7 +68,7 @@ struct Entry {
 impl Trails {
     pub fn new(notebook: Notebook) -> Self {
         let places = Ration::new("puts whose outcome is not known", TRAILS_MAX, f64::INFINITY);
-        Self { places, notebook, state: Arc::default() }
+        Self { places, notebook, state: Mutex::default() }
     }
 
     /// Where earlier puts of `id` have left off, on a chain that has `decided` so far.
@@ -98,23 +96,33 @@ impl Trails {
         }
     }
 
-    /// Notes the `trail` of an offer that is about to be made, on disk too. A disk that fails stops no put.
-    pub async fn save(&self, party: Party, id: PutId, trail: Trail) {
+    /// Notes the `trail` of an offer, on disk too. The offer may be made only if that has worked.
+    pub async fn save(&self, party: Party, id: PutId, trail: Trail) -> Result<(), NotesError> {
         self.note(party, id, trail);
-        if !self.notebook.has_files() {
-            return;
+        let is_new_file = {
+            let State { entries, files, .. } = &mut *self.state.lock();
+            entries.entry(id).and_modify(|entry| entry.files[0] = trail.lapses);
+            files.insert(trail.lapses)
+        };
+        let line = format!("\n{id} {} {}", trail.unseen, hex::encode(trail.builder.0));
+        let note = self.notebook.append(file(trail.lapses), line);
+        if is_new_file {
+            self.remove_spent_files();
         }
-        {
-            let State { entries, unsaved, .. } = &mut *self.state.lock();
-            entries.entry(id).and_modify(|entry| entry.files = [trail.lapses, entry.files[0]]);
-            // Each starts a line, so that one which a crash cut short spoils no other.
-            let line = format!("\n{id} {} {}", trail.unseen, hex::encode(trail.builder.0));
-            unsaved.entry(trail.lapses).or_default().push_str(&line);
-            // Lines must not pile up while the disk hangs.
-            unsaved.retain(|lapses, _| trail.lapses.since(*lapses) < Duration::from_mins(2));
+        note.saved().await?;
+        self.state.lock().entries.entry(id).and_modify(|entry| entry.files[1] = trail.lapses);
+        Ok(())
+    }
+
+    /// Removes the files that no trail needs.
+    fn remove_spent_files(&self) {
+        let State { entries, files, unread } = &mut *self.state.lock();
+        let live = entries.values().filter(|entry| Instant::now() < entry.expires);
+        let mut needed = BTreeSet::from_iter(live.flat_map(|entry| entry.files));
+        needed.extend(unread.filter(|unread| files.last() < Some(&(*unread + FINALITY_MAX))));
+        for spent in files.extract_if(.., |lapses| !needed.contains(lapses)) {
+            self.notebook.remove(file(spent)).in_background();
         }
-        let state = self.state.clone();
-        self.notebook.work(move |files| write_unsaved(&state, files)).await;
     }
 
     /// Takes in the trails that earlier runs have saved. It is `now` by the wall clock, which says
@@ -122,20 +130,19 @@ impl Trails {
     pub async fn recall(&self, now: Time) {
         let texts = self.notebook.insist(|files| {
             let times = files.list(FOLDER)?.into_iter().filter_map(|name| name.parse().ok());
-            let read = |lapses| match files.read(&file(lapses)) {
-                Ok(text) => (lapses, text),
-                // One file on a bad sector must not hide the others.
-                Err(error) => {
-                    tracing::warn!(%error, "some offers of the last run are forgotten");
-                    (lapses, String::new())
-                }
-            };
+            // One file on a bad sector must not hide the others.
+            let read = |lapses| (lapses, files.read(&file(lapses)));
             Ok(BTreeMap::from_iter(times.map(Time).map(read)))
         });
         for (lapses, text) in texts.await.into_iter().rev() {
             let expires = Instant::now() + FINALITY_MAX.saturating_sub(now.since(lapses));
             let mut state = self.state.lock();
             state.files.insert(lapses);
+            let text = text.unwrap_or_else(|error| {
+                tracing::warn!(%error, "some offers of the last run cannot be read");
+                state.unread = state.unread.max(Some(lapses));
+                String::new()
+            });
             for (id, trail) in text.lines().rev().filter_map(|line| parse(line, lapses)) {
                 state.entries.entry(id).or_insert_with(|| {
                     let place = self.places.seize(EARLIER_RUNS, FINALITY_MAX);
@@ -155,30 +162,12 @@ impl Trails {
         let state = self.state.lock();
         let own =
             state.entries.range(PutId::from(digest)..).take_while(|(id, _)| id.digest == digest);
-        own.map(|(_, entry)| entry.trail.lapses).max()
+        own.map(|(_, entry)| entry.trail.lapses).chain(state.unread).max()
     }
 
     pub fn forget(&self, id: PutId) {
         self.state.lock().entries.remove(&id);
     }
-}
-
-/// Appends the unsaved lines. Whenever that begins a file, those that no trail needs are removed.
-fn write_unsaved(state: &Mutex<State>, files: &dyn Files) -> io::Result<()> {
-    let (unsaved, spent) = {
-        let State { entries, unsaved, files } = &mut *state.lock();
-        let mut spent = BTreeSet::new();
-        if unsaved.keys().any(|lapses| !files.contains(lapses)) {
-            let live = entries.values().filter(|entry| Instant::now() < entry.expires);
-            let needed = live.flat_map(|entry| entry.files).chain(unsaved.keys().copied());
-            spent = &*files - &needed.collect();
-            files.retain(|lapses| !spent.contains(lapses));
-            files.extend(unsaved.keys());
-        }
-        (std::mem::take(unsaved), spent)
-    };
-    unsaved.iter().try_for_each(|(lapses, lines)| files.append(&file(*lapses), lines))?;
-    spent.into_iter().try_for_each(|lapses| files.remove(&file(lapses)))
 }
 
 fn file(lapses: Time) -> String {

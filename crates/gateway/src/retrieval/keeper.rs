@@ -17,7 +17,7 @@ use larkspur_rollup::commitment::Place;
 use larkspur_rollup::namespace::PutId;
 use larkspur_wire::Time;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::archive::{ArchiveError, Receipt};
 use super::blob::{Blob, CopyError};
@@ -105,7 +105,7 @@ impl Keeper {
                 Err(_) => sleep(PAUSE).await,
             }
         }
-        self.receipts.add(place.slot, [Receipt::Payload(payload.digest)]).await;
+        self.receipts.add(place.slot, [Receipt::Payload(payload.digest)]).insist().await;
         Ok(place)
     }
 
@@ -179,7 +179,8 @@ impl Keeper {
             catalogue.disputed.keys().filter(|it| **it >= latest || catalogue.is_settled(**it));
         let (unsure_slots, pending) =
             (unsure.sum::<u64>() + disputed.count() as u64, catalogue.pending.len());
-        let has_unread_notes = !catalogue.has_earlier_disputes;
+        let has_unread_notes =
+            !catalogue.has_earlier_disputes || !self.receipts.unread().is_empty();
         drop(catalogue);
         let notes = self.notes();
         let count = |trouble| notes.troubles.values().filter(|it| **it == trouble).count();
@@ -292,9 +293,15 @@ impl Keeper {
     /// Has each slot checked soon for which the archive lacks a receipt that it once had. That is
     /// done at the start, since an archive is restored while its gateways are down, and each day.
     async fn review_receipts(&self) {
+        let mut next_round = Instant::now();
         loop {
-            for slot in self.receipts.slots().await.into_iter().rev() {
-                let own = self.receipts.noted(slot).await;
+            let mut slots = self.receipts.unread();
+            if next_round <= Instant::now() {
+                slots.extend(self.receipts.slots().await);
+                next_round = Instant::now() + Duration::from_hours(24);
+            }
+            for slot in slots.into_iter().rev() {
+                let Ok(own) = self.receipts.noted(slot).await else { continue };
                 loop {
                     match self.ledger.archive.receipts(slot).await {
                         Ok(stored) if own.is_subset(&stored) => break,
@@ -303,7 +310,7 @@ impl Keeper {
                     }
                 }
             }
-            sleep(Duration::from_hours(24)).await;
+            sleep(PAUSE).await;
         }
     }
 
@@ -327,17 +334,17 @@ impl Keeper {
                 let before = self.notes().troubles.insert(slot, trouble);
                 if before != Some(trouble) && trouble == Trouble::Damaged {
                     tracing::error!(slot, %error, "the archive is damaged, and cannot be mended");
-                    self.ledger.notebook.work(move |files| files.append(&mark, "")).await;
+                    self.ledger.notebook.append(mark, String::new()).in_background();
                 }
                 // The archive's receipts now show the loss, and an operator may give it up there.
                 if Some(slot) <= self.ledger.expired() && !self.ledger.archive.is_unlistable() {
-                    self.receipts.forget(slot).await;
+                    self.receipts.forget(slot);
                 }
             }
             Ok(_) => {
                 let before = self.notes().troubles.remove(&slot);
                 if before.is_some_and(|it| it != Trouble::Suspect) {
-                    self.ledger.notebook.work(move |files| files.remove(&mark)).await;
+                    self.ledger.notebook.remove(mark).in_background();
                 }
             }
         }
@@ -366,7 +373,7 @@ impl Keeper {
         }
         let had_lost_receipts = !owed.is_subset(&stored);
         if self.ledger.decision(slot).is_some() {
-            self.receipts.add(slot, &stored - &owed).await;
+            self.receipts.add(slot, &stored - &owed).in_background();
         }
         owed.extend(&stored);
         let Some(record) = self.restore_record(slot, !owed.is_empty()).await? else {
@@ -390,7 +397,7 @@ impl Keeper {
             for receipt in &self.wanted.receipts {
                 archive.put_receipt(slot, *receipt).await?;
             }
-            self.receipts.add(slot, self.wanted.receipts.clone()).await;
+            self.receipts.add(slot, self.wanted.receipts.clone()).in_background();
         } else {
             let bytes = bytes?;
             if blob.has_written() || had_lost_receipts {

@@ -157,8 +157,11 @@ impl Ledger {
                 && catalogue.disputed.insert(slot, record).is_none()
         });
         if is_new {
-            let line = format!("\n{record}");
-            self.notebook.work(move |files| files.append(&format!("disputes/{slot}"), &line)).await;
+            let note = self.notebook.append(format!("disputes/{slot}"), format!("\n{record}"));
+            // The refusal is right whatever the disk does, and a node must go on. The note stays dirty.
+            if note.saved_soon().await.is_err() {
+                tracing::error!(slot, "a dispute is not yet on disk, so a restart would forget it");
+            }
         }
     }
 
@@ -168,7 +171,9 @@ impl Ledger {
             self.catalogue.borrow().disputed.range(decision.settles()).map(|it| *it.0).collect();
         for slot in slots {
             self.catalogue.send_modify(|catalogue| _ = catalogue.disputed.remove(&slot));
-            self.notebook.work(move |files| files.remove(&format!("disputes/{slot}"))).await;
+            if self.notebook.remove(format!("disputes/{slot}")).saved_soon().await.is_err() {
+                tracing::warn!(slot, "a dispute has ended, but a restart would bring it back");
+            }
         }
     }
 

@@ -4,10 +4,11 @@
 //! their payloads. With this copy the last hour's are mended, and the last week's loss is reported.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use parking_lot::Mutex;
 
 use super::archive::Receipt;
-use crate::notebook::Notebook;
+use crate::notebook::{Note, Notebook, NotesError};
 
 /// How many slots' receipts stay in the notebook: a week's, if each slot has some.
 const SLOTS_KEPT: usize = 7 * 7200;
@@ -15,20 +16,20 @@ const SLOTS_KEPT: usize = 7 * 7200;
 /// The receipts that a gateway has written or seen.
 pub(super) struct Receipts {
     notebook: Notebook,
-    memory: Arc<Mutex<Memory>>,
+    memory: Mutex<Memory>,
 }
 
 #[derive(Default)]
 struct Memory {
     /// The last hour's, which outlast a notebook that fails.
     recent: BTreeMap<u64, BTreeSet<Receipt>>,
-    /// The lines that have yet to be written. Puts that are confirmed together share a sync.
-    unsaved: BTreeMap<u64, String>,
+    /// The slots whose file could not be read at the last try.
+    unread: BTreeSet<u64>,
 }
 
 impl Receipts {
     pub fn new(notebook: Notebook) -> Self {
-        Self { notebook, memory: Arc::default() }
+        Self { notebook, memory: Mutex::default() }
     }
 
     /// The slots that have receipts in the notebook. It drops those that are too old.
@@ -36,61 +37,61 @@ impl Receipts {
         let names = self.notebook.insist(|files| files.list("receipts")).await;
         let mut slots: BTreeSet<u64> = names.iter().filter_map(|it| it.parse().ok()).collect();
         while slots.len() > SLOTS_KEPT {
-            self.forget(slots.pop_first().expect("there are many")).await;
+            let oldest = slots.pop_first().expect("there are many");
+            self.notebook.remove(file(oldest)).in_background();
         }
         slots
     }
 
-    /// The receipts of `slot` in the notebook, however long that takes to answer.
-    pub async fn noted(&self, slot: u64) -> BTreeSet<Receipt> {
-        let text = self.notebook.insist(move |files| match files.read(&file(slot)) {
-            // One file on a bad sector must not hide the others.
-            Err(error) => {
-                Ok(String::new()).inspect(|_| tracing::warn!(slot, %error, "receipts are lost"))
-            }
-            text => text,
-        });
-        text.await.lines().filter_map(Receipt::parse).collect()
+    /// The receipts of `slot` in the notebook. After an error the slot is among the [unread](Self::unread).
+    pub async fn noted(&self, slot: u64) -> Result<BTreeSet<Receipt>, NotesError> {
+        let text = self.notebook.read(file(slot)).await;
+        match text {
+            Ok(_) => self.memory.lock().unread.remove(&slot),
+            Err(NotesError) => self.memory.lock().unread.insert(slot),
+        };
+        Ok(parse(&text?))
     }
 
-    /// The receipts of `slot`, as far as they can be had now.
+    /// The slots whose receipts could not be read, and have not been [`Self::noted`] since.
+    pub fn unread(&self) -> BTreeSet<u64> {
+        self.memory.lock().unread.clone()
+    }
+
+    /// The receipts of `slot`, as far as they can be had now. If some cannot, the slot is among the unread.
     pub async fn of(&self, slot: u64) -> BTreeSet<Receipt> {
-        let text = self.notebook.work(move |files| files.read(&file(slot))).await;
-        let mut receipts: BTreeSet<_> =
-            text.iter().flat_map(|it| it.lines()).filter_map(Receipt::parse).collect();
-        receipts.extend(lock(&self.memory).recent.get(&slot).into_iter().flatten());
+        let text = self.notebook.read(file(slot)).await;
+        let mut memory = self.memory.lock();
+        let mut receipts = memory.recent.get(&slot).cloned().unwrap_or_default();
+        match text {
+            Ok(text) => receipts.extend(parse(&text)),
+            Err(NotesError) => drop(memory.unread.insert(slot)),
+        }
         receipts
     }
 
     /// Notes `receipts` for a `slot` of the last hour.
-    pub async fn add(&self, slot: u64, receipts: impl IntoIterator<Item = Receipt>) {
-        {
-            let Memory { recent, unsaved } = &mut *lock(&self.memory);
-            for receipt in receipts {
-                if recent.entry(slot).or_default().insert(receipt) {
-                    // Each starts a line, so that one which a crash cut short spoils no other.
-                    unsaved.entry(slot).or_default().extend(["\n", &receipt.name()]);
-                }
+    pub fn add(&self, slot: u64, receipts: impl IntoIterator<Item = Receipt>) -> Note {
+        let recent = &mut self.memory.lock().recent;
+        for receipt in receipts {
+            if recent.entry(slot).or_default().insert(receipt) {
+                self.notebook.append(file(slot), format!("\n{}", receipt.name())).in_background();
             }
         }
-        let memory = self.memory.clone();
-        let save = self.notebook.work(move |files| {
-            let unsaved = std::mem::take(&mut lock(&memory).unsaved);
-            unsaved.iter().try_for_each(|(slot, lines)| files.append(&file(*slot), lines))
-        });
-        save.await;
+        // One that was known already may still be dirty.
+        self.notebook.changes_to(file(slot))
     }
 
-    /// Removes the receipts of an old `slot` from the notebook.
-    pub async fn forget(&self, slot: u64) {
-        self.notebook.work(move |files| files.remove(&file(slot))).await;
+    /// Removes the receipts of an old `slot` from the notebook, unless they are unread.
+    pub fn forget(&self, slot: u64) {
+        if !self.memory.lock().unread.contains(&slot) {
+            self.notebook.remove(file(slot)).in_background();
+        }
     }
 
     /// Leaves the slots up to `last` to the notebook alone.
     pub fn expire(&self, last: u64) {
-        let Memory { recent, unsaved } = &mut *lock(&self.memory);
-        recent.retain(|slot, _| *slot > last);
-        unsaved.retain(|slot, _| *slot > last);
+        self.memory.lock().recent.retain(|slot, _| *slot > last);
     }
 }
 
@@ -98,6 +99,6 @@ fn file(slot: u64) -> String {
     format!("receipts/{slot}")
 }
 
-fn lock(memory: &Mutex<Memory>) -> MutexGuard<'_, Memory> {
-    memory.lock().unwrap_or_else(PoisonError::into_inner)
+fn parse(text: &str) -> BTreeSet<Receipt> {
+    text.lines().filter_map(Receipt::parse).collect()
 }

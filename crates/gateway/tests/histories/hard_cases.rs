@@ -9,6 +9,7 @@ mod hot_gets;
 mod ledger;
 mod namespaces;
 mod not_found;
+mod notes;
 mod puts;
 mod sources;
 
@@ -150,7 +151,7 @@ impl World {
         let archive = Archive::new(shelf.clone(), NETWORK);
         let ledger = Ledger::new(archive, NodeState::default(), chain.clone(), setup.volume_slots);
         let sources = std::mem::take(&mut *shelf.sources.lock().unwrap());
-        let ledger = ledger.with_notebook(shelf.notebook.clone()).with_sources(sources, 0);
+        let ledger = ledger.with_notebook(shelf.notebook.reopened()).with_sources(sources, 0);
         let namespaces = Vec::from_iter(setup.namespaces.iter().map(|name| name.parse().unwrap()));
         let wanted = Wanted::new(setup.everything, &namespaces).auditing(setup.audits);
         let gateway = Gateway::new(NETWORK, ledger, chain, clock, wanted, setup.patience);

@@ -74,7 +74,7 @@ impl Process {
         });
         let archive = Archive::new(disk, NETWORK);
         let ledger = Ledger::new(archive, NodeState::default(), chain.clone(), VOLUME_SLOTS);
-        let ledger = ledger.with_notebook(host.notebook);
+        let ledger = ledger.with_notebook(host.notebook.reopened());
         let patience = Duration::from_secs(64);
         let gateway = Gateway::new(NETWORK, ledger, chain.clone(), clock, everything, patience);
         let (gateway, mut tasks) = (Arc::new(gateway), JoinSet::new());

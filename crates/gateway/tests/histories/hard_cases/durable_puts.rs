@@ -186,7 +186,7 @@ async fn a_damaged_file_fails_its_durable_put_and_holds_up_no_other() {
     let file = format!("puts/{}", shelf.files_in("puts").await[0]);
     untold.queue(&second).await;
     drop(untold);
-    shelf.notebook.work(move |files| files.append(&file, "rot")).await;
+    shelf.notebook.work(move |files| files.append(&file, "rot")).await.unwrap();
     let running = world.start(&shelf, USUAL);
     sleep(2 * SLOT).await;
     assert!(
@@ -238,7 +238,7 @@ async fn a_file_that_outlasts_its_outcome_is_not_published_again_after_a_long_st
     let file = format!("puts/{}", shelf.files_in("puts").await[0]);
     sleep(SLOT).await;
     drop(running);
-    shelf.notebook.work(move |files| files.store(&file, &batch().bytes)).await;
+    shelf.notebook.work(move |files| files.store(&file, &batch().bytes)).await.unwrap();
     sleep(Duration::from_mins(35)).await;
     let _running = world.start(&shelf, USUAL);
     sleep(5 * SLOT).await;
@@ -279,6 +279,10 @@ impl Files for AsksAtRemoval {
             self.status.get_or_init(|| status);
         }
         self.files.remove(name)
+    }
+
+    fn sync(&self, folder: &str) -> io::Result<()> {
+        self.files.sync(folder)
     }
 
     fn may_block(&self) -> bool {

@@ -1,0 +1,109 @@
+//! The files behind a notebook.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+/// The end of the name of a file that is not yet whole.
+pub(crate) const DRAFT: &str = ".new";
+
+/// Files. Each change is durable once it returns.
+pub(crate) trait Files: Send + Sync {
+    /// The names in `folder`.
+    fn list(&self, folder: &str) -> io::Result<Vec<String>>;
+    /// The text of a file, which is empty if there is none.
+    fn read(&self, name: &str) -> io::Result<String> {
+        Ok(String::from_utf8_lossy(&self.load(name)?).into())
+    }
+    /// The bytes of a file, which are none if there is none.
+    fn load(&self, name: &str) -> io::Result<Vec<u8>>;
+    /// Replaces all of a file with `bytes`, or none of it.
+    fn store(&self, name: &str, bytes: &[u8]) -> io::Result<()>;
+    fn append(&self, name: &str, text: &str) -> io::Result<()>;
+    fn replace(&self, name: &str, text: &str) -> io::Result<()> {
+        self.store(name, text.as_bytes())
+    }
+    fn remove(&self, name: &str) -> io::Result<()>;
+    /// Makes the names in `folder` durable. A run that was killed may have left some that are not.
+    fn sync(&self, folder: &str) -> io::Result<()>;
+    /// Whether a call can block its thread.
+    fn may_block(&self) -> bool {
+        true
+    }
+}
+
+/// The notebook's folder, and `data_dir` as it was when this process locked it.
+pub(super) struct Folder(PathBuf, File);
+
+fn data_dir_of(folder: &Path) -> &Path {
+    folder.ancestors().nth(2).unwrap_or(folder)
+}
+
+impl Folder {
+    pub fn open(folder: PathBuf) -> io::Result<Self> {
+        let locked = File::open(data_dir_of(&folder))?;
+        Ok(Self(folder, locked))
+    }
+
+    /// Where to write `name`, unless `data_dir` has been removed or replaced, and so has no lock.
+    fn writable(&self, name: &str) -> io::Result<PathBuf> {
+        let (now, locked) = (fs::metadata(data_dir_of(&self.0))?, self.1.metadata()?);
+        let is_locked = (now.dev(), now.ino()) == (locked.dev(), locked.ino());
+        is_locked.then(|| self.0.join(name)).ok_or_else(|| io::Error::other("it has been replaced"))
+    }
+
+    /// Syncs the folders that lead to `file`, from `data_dir` on.
+    fn sync_above(&self, file: &Path) -> io::Result<()> {
+        let data_dir = data_dir_of(&self.0);
+        let mut above = file.ancestors().skip(1).take_while(|it| it.starts_with(data_dir));
+        above.try_for_each(|folder| File::open(folder)?.sync_all())
+    }
+}
+
+impl Files for Folder {
+    fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+        let names = fs::read_dir(self.0.join(folder)).and_then(|entries| {
+            entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
+        });
+        or_nothing(names)
+    }
+
+    fn load(&self, name: &str) -> io::Result<Vec<u8>> {
+        or_nothing(fs::read(self.0.join(name)))
+    }
+
+    fn append(&self, name: &str, text: &str) -> io::Result<()> {
+        let path = self.writable(name)?;
+        fs::create_dir_all(path.parent().unwrap_or(&self.0))?;
+        let mut file = File::options().create(true).append(true).open(&path)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_data()?;
+        self.sync_above(&path)
+    }
+
+    fn store(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let (draft, path) = (self.writable(&format!("{name}{DRAFT}"))?, self.0.join(name));
+        fs::create_dir_all(path.parent().unwrap_or(&self.0))?;
+        let mut file = File::create(&draft)?;
+        let written = file.write_all(bytes).and_then(|()| file.sync_data());
+        written.inspect_err(|_| _ = fs::remove_file(&draft))?;
+        fs::rename(draft, &path)?;
+        self.sync_above(&path)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let path = self.writable(name)?;
+        or_nothing(fs::remove_file(&path))?;
+        // An earlier try may have removed the file, and failed to sync.
+        or_nothing(self.sync_above(&path))
+    }
+
+    fn sync(&self, folder: &str) -> io::Result<()> {
+        or_nothing(self.sync_above(&self.0.join(folder).join("any")))
+    }
+}
+
+fn or_nothing<T: Default>(outcome: io::Result<T>) -> io::Result<T> {
+    outcome.or_else(|it| if it.kind() == ErrorKind::NotFound { Ok(T::default()) } else { Err(it) })
+}
