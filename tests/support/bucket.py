@@ -30,7 +30,8 @@ class Bucket:
 
             def serve(self) -> None:
                 url = urllib.parse.urlsplit(self.path)
-                key, body = url.path.partition("/bucket/")[2], self.rfile.read(int(self.headers["Content-Length"] or 0))
+                key = urllib.parse.unquote(url.path.partition("/bucket/")[2])
+                body = self.rfile.read(int(self.headers["Content-Length"] or 0))
                 with lock:
                     if bucket.refusal:
                         status, body = bucket.refusal

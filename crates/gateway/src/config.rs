@@ -28,7 +28,7 @@ pub struct ArchiveConfig {
     pub audit: bool,
     /// The URLs of other gateways, which are asked for what this one lacks. They are not trusted.
     pub sources: Vec<String>,
-    /// The slot back to which the ledger is filled from `sources`, if its origin is later.
+    /// The slot back to which the ledger answers, and is filled from `sources`.
     pub history_from: u64,
 }
 
@@ -46,6 +46,17 @@ impl Default for ArchiveConfig {
 }
 
 impl ArchiveConfig {
+    /// Whether `location`, as it is written, is a slip for a URL, or counts on a shell's expansion.
+    pub fn is_mistyped(&self) -> bool {
+        let text = self.location.trim_start().to_ascii_lowercase();
+        let first = text.split('/').next().unwrap_or_default();
+        !text.contains("://")
+            && (first.starts_with('~')
+                || first.contains(':')
+                || text.starts_with("s3//")
+                || text.split('/').any(|part| part.starts_with('$')))
+    }
+
     /// Makes a folder's path relative to `base`.
     pub fn resolve(&mut self, base: &Path) {
         if !self.location.contains("://") {

@@ -5,15 +5,19 @@
 //! ask the instance metadata service.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures_util::stream::BoxStream;
+use futures_util::stream::{self, BoxStream};
+use futures_util::{StreamExt, TryStreamExt};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{BackoffConfig, ClientOptions, RetryConfig};
 use reqwest::Url;
+use tokio::sync::OnceCell;
 
 use crate::store::{Failure, REQUEST_TIMEOUT, Store};
 
@@ -31,7 +35,16 @@ const NO_CREDENTIALS: &str = "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, o
     --format env` prints a profile's keys";
 
 /// A prefix in a bucket.
+#[derive(Clone)]
 pub(super) struct S3 {
+    as_written: Arc<Prefix>,
+    /// Where earlier versions kept the archive, if that differs. They percent-encoded the prefix.
+    encoded: Option<Arc<Prefix>>,
+    is_encoded: Arc<OnceCell<bool>>,
+}
+
+struct Prefix {
+    path: Path,
     /// It gives up within a second, since a get can turn to the custodians.
     reads: PrefixStore<AmazonS3>,
     /// It tries for 2 to 5 s. Some stores take one write a second for each name, and the gateways on
@@ -57,17 +70,45 @@ impl S3 {
                 builder = builder.with_config(key, value);
             }
         }
-        let connect = |max_retries, backoff| {
+        let connect = |prefix: &Path, max_retries, backoff| {
             let retry = RetryConfig { max_retries, backoff, retry_timeout: REQUEST_TIMEOUT };
             let store = builder.clone().with_bucket_name(bucket).with_retry(retry).build();
             let store = store.map_err(|error| format!("an AWS_* variable is wrong: {error}"))?;
-            Ok::<_, Failure>(PrefixStore::new(store, prefix))
+            Ok::<_, Failure>(PrefixStore::new(store, prefix.clone()))
         };
         let (init_backoff, max_backoff) = (Duration::from_millis(300), Duration::from_secs(1));
+        let open = |path: Path| {
+            Ok::<_, Failure>(Arc::new(Prefix {
+                reads: connect(&path, 3, BackoffConfig::default())?,
+                writes: connect(&path, 6, BackoffConfig { init_backoff, max_backoff, base: 2.0 })?,
+                path,
+            }))
+        };
+        let (parts, encoded) =
+            (prefix.split('/').filter(|part| !part.is_empty()), Path::from(prefix));
+        let as_written = Path::parse(Vec::from_iter(parts).join("/")).unwrap_or(encoded.clone());
         Ok(Self {
-            reads: connect(3, BackoffConfig::default())?,
-            writes: connect(6, BackoffConfig { init_backoff, max_backoff, base: 2.0 })?,
+            encoded: (encoded != as_written).then(|| open(encoded)).transpose()?,
+            as_written: open(as_written)?,
+            is_encoded: Arc::default(),
         })
+    }
+
+    /// The prefix as it is written, unless an archive lies under its encoded form.
+    async fn prefix(&self) -> Result<&Prefix, Failure> {
+        let Some(encoded) = &self.encoded else { return Ok(&self.as_written) };
+        let look = || async {
+            let is_used = Store::list(&encoded.reads, "").try_next().await?.is_some();
+            if is_used {
+                let prefix = encoded.path.as_ref();
+                tracing::warn!(
+                    prefix,
+                    "the archive lies under an encoded prefix: back that one up"
+                );
+            }
+            Ok::<_, Failure>(is_used)
+        };
+        Ok(if *self.is_encoded.get_or_try_init(look).await? { encoded } else { &self.as_written })
     }
 }
 
@@ -114,15 +155,18 @@ fn checked(
 #[async_trait]
 impl Store for S3 {
     async fn get(&self, name: &str) -> Result<Option<Bytes>, Failure> {
-        Store::get(&self.reads, name).await
+        Store::get(&self.prefix().await?.reads, name).await
     }
 
     async fn put(&self, name: &str, content: Bytes, may_replace: bool) -> Result<bool, Failure> {
-        Store::put(&self.writes, name, content, may_replace).await
+        Store::put(&self.prefix().await?.writes, name, content, may_replace).await
     }
 
     fn list(&self, folder: &str) -> BoxStream<'static, Result<String, Failure>> {
-        Store::list(&self.reads, folder)
+        let (store, folder) = (self.clone(), folder.to_owned());
+        let names =
+            async move { store.prefix().await.map(|prefix| Store::list(&prefix.reads, &folder)) };
+        stream::once(names).try_flatten().boxed()
     }
 
     fn is_remote(&self) -> bool {

@@ -2,6 +2,7 @@
 //!
 //! A reader has a socket of its own, so nothing here touches the node's own socket or its queues.
 
+mod background;
 mod cache;
 mod shares;
 
@@ -22,11 +23,13 @@ use larkspur_protocol::{
     Retrieved, View,
 };
 use larkspur_rollup::bundle::Table;
-use larkspur_runtime::{Transport, Udp, Waker};
+use larkspur_runtime::{Transport, Udp, Waker, system_time};
 use larkspur_wire::{Contact, Decision, Header, Network, SecretKey, Time};
 use tokio::sync::{Semaphore, oneshot};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
+use self::background::is_quiet;
+pub use self::background::read_mbit_min;
 pub use self::cache::Cached;
 use self::shares::Link;
 use super::informants::Informants;
@@ -144,7 +147,7 @@ pub enum ReadClass {
     Put,
     /// For a get of this party, which waits for its bytes.
     Get(Party),
-    /// One that nobody waits for. It does not start while a slot is being decided.
+    /// One that nobody waits for. It does not start early in a slot, when links are busiest.
     Background,
 }
 
@@ -287,7 +290,9 @@ impl Custodians for Peers {
         bytes: Range<usize>,
     ) -> Result<Retrieved, Unread> {
         if matches!(class, ReadClass::Background) {
-            self.state.wait_until_idle().await;
+            while self.state.read(|snapshot| is_quiet(&snapshot.schedule, system_time())) {
+                sleep(Duration::from_millis(100)).await;
+            }
         }
         // The others try again, with the peers that are known by then.
         let patience = if matches!(class, ReadClass::Get(_)) {
@@ -391,7 +396,6 @@ mod tests {
 
     use larkspur_chain_view::testing;
     use larkspur_grid::Side;
-    use larkspur_runtime::system_time;
     use larkspur_wire::{BAND_CUSTODIANS, Contact};
 
     use larkspur_wire::SLOT;
