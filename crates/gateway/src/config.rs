@@ -51,10 +51,7 @@ impl ArchiveConfig {
         let text = self.location.trim_start().to_ascii_lowercase();
         let first = text.split('/').next().unwrap_or_default();
         !text.contains("://")
-            && (first.starts_with('~')
-                || first.contains(':')
-                || text.starts_with("s3//")
-                || text.split('/').any(|part| part.starts_with('$')))
+            && (first.starts_with(['~', '$']) || first.contains(':') || text.starts_with("s3//"))
     }
 
     /// Makes a folder's path relative to `base`.

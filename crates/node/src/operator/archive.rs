@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use larkspur_gateway::retrieval::archive::Archive;
+use larkspur_gateway::retrieval::custodians::read_mbit_min;
 use larkspur_objects::location;
 use tokio::runtime::Handle;
 use tokio::task::block_in_place;
@@ -17,7 +18,21 @@ const TEST_TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) fn open(config: &Config) -> Result<Archive, InvalidSetting> {
     let store = location::open(&config.archive.location, &config.data_dir)
         .map_err(|error| InvalidSetting::new("archive.location", error))?;
+    tracing::info!(location = config.archive.location, "the archive is open");
     Ok(Archive::new(store, config.network.into()))
+}
+
+/// The rate of a gateway's reads, unless the blobs that it must read would leave custody first.
+pub(super) fn read_mbit(config: &Config) -> Result<f64, InvalidSetting> {
+    let least = read_mbit_min(&config.network.into());
+    if (config.archive.everything || config.archive.audit) && config.read_mbit() < least {
+        let problem = format!(
+            "must be at least {least}, to read a full blob in each slot for `archive.audit` or \
+             `archive.everything`"
+        );
+        return Err(InvalidSetting::new("gateway.read_mbit", problem));
+    }
+    Ok(config.read_mbit())
 }
 
 /// Fails if the store of `archive` cannot hold a ledger. One that is down passes, since a gateway must
@@ -32,4 +47,25 @@ pub(super) fn test(archive: &Archive) -> Result<(), InvalidSetting> {
 pub fn begin_ledger(config: &Config, first_slot: u64) -> Result<(), RunError> {
     let (archive, runtime) = (open(config)?, tokio::runtime::Runtime::new()?);
     Ok(runtime.block_on(archive.begin(first_slot)).map_err(std::io::Error::other)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_that_cannot_keep_up_are_refused_and_the_default_always_can() {
+        let rate = |slot_ms, setting| {
+            let text = format!(
+                "key_file = 'key'\nchain.jwt_secret_file = 'jwt'\n{setting}\n[network]\nchain = '0x{:064x}'\n\
+                 grid = 512\ncommittee = 400\nsamples = 75\nslot_ms = {slot_ms}\nnotice_ms = 1000\ndeadline_ms = 1000",
+                0
+            );
+            read_mbit(&Config::parse(&text).unwrap()).ok()
+        };
+        assert_eq!(rate(12_000, ""), Some(100.0));
+        assert!(rate(2000, "") > Some(268.0));
+        assert_eq!(rate(2000, "gateway.read_mbit = 100"), None);
+        assert_eq!(rate(12_000, "gateway.read_mbit = 5\narchive.audit = false"), Some(5.0));
+    }
 }

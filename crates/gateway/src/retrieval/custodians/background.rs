@@ -25,3 +25,20 @@ pub fn read_mbit_min(network: &Network) -> f64 {
     let time = network.timing.slot() - quiet_time(network.timing);
     (OVERHEAD * 8e-6 * network.side.capacity_bytes() as f64 / time.as_secs_f64()).ceil()
 }
+
+#[cfg(test)]
+mod tests {
+    use larkspur_chain_view::testing;
+    use larkspur_wire::SlotInfo;
+
+    use super::*;
+
+    #[test]
+    fn a_late_deadline_leaves_two_thirds_of_the_slot() {
+        let timing = Timing::new(12_000, 10_000, None, 3600).unwrap();
+        let mut schedule = Schedule::default();
+        schedule.slots.insert(0, SlotInfo { timing, ..testing::slot(0, Time(0)) }.into());
+        let seconds = (0..12).map(|second| Time(0) + Duration::from_secs(second));
+        assert_eq!(seconds.filter(|now| is_quiet(&schedule, *now)).count(), 4);
+    }
+}

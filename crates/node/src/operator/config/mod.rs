@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use larkspur_gateway::ArchiveConfig;
+use larkspur_gateway::retrieval::custodians::read_mbit_min;
 use larkspur_protocol::NodeSettings;
 use larkspur_text::json::{Hex, NetworkJson};
 use larkspur_wire::{Network, Timing, Validator};
@@ -174,6 +175,11 @@ impl Config {
         Ok(config)
     }
 
+    /// The rate of reads from custodians. Unless it is set, it leaves room to catch up on full blobs.
+    pub fn read_mbit(&self) -> f64 {
+        self.gateway.read_mbit.unwrap_or((1.5 * read_mbit_min(&self.network.into())).max(100.0))
+    }
+
     /// Reads this process's secret key.
     pub fn read_key(&self) -> Result<[u8; 32], InvalidSetting> {
         key::read(&self.key_file, self.key_password_file.as_deref()).map_err(|error| match error {
@@ -257,7 +263,13 @@ impl Config {
             (self.randomness_lead_s <= Some(1800), "randomness_lead_s", "must be at most 1800"),
             (is_rate(link.up_mbit), "link.up_mbit", rate),
             (is_rate(link.down_mbit), "link.down_mbit", rate),
-            (is_rate(gateway.read_mbit), "gateway.read_mbit", rate),
+            (gateway.read_mbit.is_none_or(is_rate), "gateway.read_mbit", rate),
+            (
+                !self.archive.is_mistyped(),
+                "archive.location",
+                "expected a folder, or s3://BUCKET/PREFIX. Nothing expands `~` or `$`. If a folder of \
+                 this very name is meant, begin it with `./`",
+            ),
             (patience_s.contains(&gateway.patience_s), "gateway.patience_s", &patience_rule),
             (
                 self.holdable_bytes.is_none_or(|it| it == 0 || it >= 1024),

@@ -192,8 +192,8 @@ pub struct Gateway {
     pub enabled: bool,
     /// The URLs of nodes that tell a gateway which is not a validator where the custodians are.
     pub nodes: Vec<String>,
-    /// The bandwidth that the gateway's reads from custodians share, on top of the node's.
-    pub read_mbit: f64,
+    /// The bandwidth that the gateway's reads from custodians share, on top of the node's. See [`read_mbit`](super::Config::read_mbit).
+    pub read_mbit: Option<f64>,
     /// How long clients will wait for a put. One that would take longer is refused at once.
     pub patience_s: u64,
     /// The longest payload that is taken under a Keccak commitment.
@@ -222,7 +222,7 @@ impl Default for Gateway {
         Self {
             enabled: false,
             nodes: Vec::new(),
-            read_mbit: 100.0,
+            read_mbit: None,
             patience_s: 64,
             keccak_bytes_max: OP_NODE_INPUT_BYTES_MAX,
             frame_bytes_max: OP_NODE_FRAME_BYTES_MAX,

@@ -44,6 +44,9 @@ fn every_mistake_is_refused_with_its_key() {
         ("\nkey_file = ", "\n# ", "key_file"),
         ("# dev = ", "dev = ", "chain"),
         ("[link]", "[link", "line "),
+        ("location = \"", "location = \"~/", "archive.location"),
+        ("location = \"", "location = \"$HOME/", "archive.location"),
+        ("location = \"", "location = \"s3:/bucket/", "archive.location"),
     ];
     for (right, wrong, key) in mistakes {
         let error = Config::parse(&EXAMPLE.replace(right, wrong)).unwrap_err().to_string();
