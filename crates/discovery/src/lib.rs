@@ -37,7 +37,7 @@ use larkspur_chain_view::state::NodeState;
 use larkspur_grid::Hash;
 use larkspur_protocol::{AddressBook, Input};
 use larkspur_runtime::{InputSender, system_time, tasks};
-use larkspur_wire::{Addresses, Contact, KeyRing, Keys, Validator};
+use larkspur_wire::{Addresses, Contact, KeyRing, Keys, Signature, Validator};
 use rand::seq::SliceRandom;
 use tokio::sync::mpsc::Receiver;
 use tokio::task::JoinHandle;
@@ -164,17 +164,25 @@ impl Discovery {
                 }
                 probe::PROTOCOL => helper.answer(body, is_busy),
                 report::PROTOCOL => {
-                    let own = self.state.read(|snapshot| snapshot.reported_progress(system_time()));
                     let named = self.state.read(|snapshot| {
                         self.keys.get(snapshot.schedule.latest_set()?.network_key(self.me)?)
                     });
                     let key: Arc<dyn Keys> = named.map_or(self.keys.clone() as _, |key| key as _);
-                    own.and_then(|own| report::answer(&*key, body, &self.chain, own))
+                    self.report(body, |digest| key.sign(digest))
+                }
+                report::BOOT_PROTOCOL => {
+                    self.report(body, |digest| self.service.sign_as_boot_node(digest))
                 }
                 _ => None,
             };
             _ = answer.map(|answer| request.respond(answer));
         }
+    }
+
+    /// The answer to a `question` about the chain's progress, unless this node may be behind.
+    fn report(&self, question: &[u8], sign: impl FnOnce(&Hash) -> Signature) -> Option<Vec<u8>> {
+        let own = self.state.read(|snapshot| snapshot.reported_progress(system_time()))?;
+        report::answer(sign, question, &self.chain, own)
     }
 
     /// Sweeps for ever, and sooner whenever there is [news](Self::news).

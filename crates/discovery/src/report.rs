@@ -1,5 +1,7 @@
 //! Asking a node how far the chain has got, in discv5's `TALKREQ`. Anybody can make a record that
-//! names a validator, so the answer is signed with the key that the chain has named.
+//! names a validator, so the answer is signed with the key that the chain has named. A boot node is
+//! known only by its record, so it is asked under another protocol, and signs with that record's key.
+//! The session proves nothing, because discv5 lets a handshake name any node's ID.
 //!
 //! - The question is the chain's ID (32 bytes) and a random token (16).
 //! - The answer is the last slot that may have begun, and one more than the last that is decided or
@@ -12,6 +14,7 @@
 use std::cmp::Reverse;
 
 use discv5::Enr;
+use enr::{EnrKey, EnrPublicKey};
 use futures_util::future::join_all;
 use larkspur_chain_view::progress::Progress;
 use larkspur_grid::Hash;
@@ -22,6 +25,7 @@ use super::service::Service;
 use super::{record, referral};
 
 pub(super) const PROTOCOL: &[u8] = b"larkspur/progress/1";
+pub(super) const BOOT_PROTOCOL: &[u8] = b"larkspur/boot-progress/1";
 /// The most validators that are asked, the richest first. Where all of those may collude, none is.
 const VALIDATORS_ASKED: usize = 256;
 /// How many are first asked for the records of others.
@@ -30,8 +34,8 @@ const REFERRERS: usize = 4;
 type Question = [u8; 48];
 
 impl Service {
-    /// The report of `peer` on `chain`, which must be signed by `key` if that is given. The record of
-    /// a boot node needs none: the operator has named it, and discv5 has proven it.
+    /// The report of `peer` on `chain`, which must be signed by `key`. With no `key`, as for a boot
+    /// node, it must be signed by the key of the peer's record.
     pub async fn report_of(
         &self,
         peer: &Enr,
@@ -39,8 +43,18 @@ impl Service {
         key: Option<&PublicKey>,
     ) -> Option<Progress> {
         let question = [&chain[..], &rand::random::<[u8; 16]>()].concat();
-        let answer = self.talk(peer, PROTOCOL, question.clone()).await?;
-        checked(&self.key, key, &question, &answer)
+        let protocol = if key.is_some() { PROTOCOL } else { BOOT_PROTOCOL };
+        let answer = self.talk(peer, protocol, question.clone()).await?;
+        checked(&question, &answer, |digest, signature| match key {
+            Some(key) => self.key.verify(key, digest, signature),
+            None => peer.public_key().verify_v4(digest, &signature.0),
+        })
+    }
+
+    /// Signs `digest` with the key of this node's record.
+    pub(super) fn sign_as_boot_node(&self, digest: &Hash) -> Signature {
+        let signature = record::key(&self.seed).sign_v4(digest).expect("the key is valid");
+        Signature(signature.try_into().expect("a record's signature has 64 bytes"))
     }
 
     /// The report of the validators of `set` other than `me`, if enough of them make one.
@@ -116,28 +130,26 @@ fn past_the_colluders<T: Ord + Copy>(mut reports: Vec<(T, u64)>, colluding: u64)
 
 /// The answer to another node's `question`, by a node that has got so far on `chain`.
 pub(super) fn answer(
-    own: &dyn Keys,
+    sign: impl FnOnce(&Hash) -> Signature,
     question: &[u8],
     chain: &Hash,
     Progress { begun, decided }: Progress,
 ) -> Option<Vec<u8>> {
     let question = <&Question>::try_from(question).ok().filter(|bytes| bytes.starts_with(chain))?;
     let report = [begun, decided.map_or(0, |slot| slot + 1)].map(u64::to_le_bytes).concat();
-    Some([&report[..], &own.sign(&signed(question, &report)).0].concat())
+    Some([&report[..], &sign(&signed(question, &report)).0].concat())
 }
 
-/// The report in `answer`, unless there is a `signer` who has not signed it for this `question`.
+/// The report in `answer`, if it has been signed for this `question`.
 fn checked(
-    keys: &dyn Keys,
-    signer: Option<&PublicKey>,
     question: &[u8],
     answer: &[u8],
+    verify: impl FnOnce(&Hash, &Signature) -> bool,
 ) -> Option<Progress> {
     let (report, signature) = answer.split_first_chunk::<16>()?;
     let signature = Signature(signature.try_into().ok()?);
     let [begun, undecided] = [0, 1].map(|word| u64::from_le_bytes(report.as_chunks().0[word]));
-    signer
-        .is_none_or(|signer| keys.verify(signer, &signed(question, report), &signature))
+    verify(&signed(question, report), &signature)
         .then_some(Progress { begun, decided: undecided.checked_sub(1) })
 }
 
@@ -151,6 +163,7 @@ mod tests {
     use larkspur_wire::Share;
 
     use super::*;
+    use crate::service::tests::service;
 
     const SHARE: Share = Network::COLLUDERS_MAX;
 
@@ -173,8 +186,13 @@ mod tests {
         let [validator, stranger] = [1, 2].map(|seed| SecretKey::from_seed(&[seed; 32]));
         let (chain, progress) = ([1; 32], Progress { begun: 7, decided: Some(0) });
         let (question, earlier) = ([1; 48], [&chain[..], &[2; 16]].concat());
-        let say = |key, question: &[u8]| answer(key, question, &chain, progress);
-        let read = |answer: &[u8]| checked(&stranger, Some(&validator.public()), &question, answer);
+        let say = |key: &SecretKey, question: &[u8]| {
+            answer(|digest| key.sign(digest), question, &chain, progress)
+        };
+        let verify = |digest: &Hash, signature: &Signature| {
+            stranger.verify(&validator.public(), digest, signature)
+        };
+        let read = |answer: &[u8]| checked(&question, answer, verify);
         let mut honest = say(&validator, &question).unwrap();
         assert_eq!(read(&honest), Some(progress));
         assert_eq!(read(&say(&stranger, &question).unwrap()), None);
@@ -182,6 +200,36 @@ mod tests {
         honest[0] -= 1;
         assert_eq!([read(&honest), read(&honest[..16]), read(&[])], [None; 3]);
         assert_eq!([say(&validator, &[1; 32]), say(&validator, &[2; 48])], [None, None]);
+    }
+
+    /// Whoever answers in the boot node's session signs with the key of its record, or with another.
+    #[tokio::test]
+    async fn a_boot_nodes_report_counts_only_under_the_key_of_its_record() {
+        let (chain, progress) = ([1; 32], Progress { begun: 7, decided: None });
+        for (seed, expected) in [(3, None), (2, Some(progress))] {
+            let ((asker, _), (boot, mut events)) = (service(1).await, service(2).await);
+            let (signer, record) = (service(seed).await.0, boot.discv5().local_enr());
+            let answering = async {
+                while let Some(event) = events.recv().await {
+                    let discv5::Event::TalkRequest(request) = event else { continue };
+                    let sign = |digest: &Hash| signer.sign_as_boot_node(digest);
+                    let report = answer(sign, request.body(), &chain, progress).unwrap();
+                    request.respond(report).unwrap();
+                }
+            };
+            // On a busy machine an answer can be too late.
+            let asking = async {
+                let mut report = None;
+                for _ in 0..10 {
+                    report = report.or(asker.report_of(&record, &chain, None).await);
+                }
+                report
+            };
+            tokio::select! {
+                report = asking => assert_eq!(report, expected),
+                () = answering => unreachable!("the boot node runs on"),
+            }
+        }
     }
 
     #[test]

@@ -88,7 +88,7 @@ impl Sockets {
 /// A running discv5 service, which can be started again on the same sockets.
 pub struct Service {
     running: RwLock<Arc<Running>>,
-    seed: [u8; 32],
+    pub(super) seed: [u8; 32],
     /// The key that the chain knows this node by.
     pub(super) key: SecretKey,
     sockets: Vec<Arc<UdpSocket>>,
