@@ -47,4 +47,11 @@ for slot in range(int(due["slot"]) + 1, second + 2):
     decision = wait_for("which is decided", lambda: chain.decisions.get(due["slot"]))
     check(due["header"] == decision["accepted"]["header"], "for that header")
 check(not lacks_a_key(), "it no longer lacks a key")
+
+output("keygen", "third.key")
+config.write_text(config.read_text().replace("second.key", "third.key"))
+node.process.send_signal(signal.SIGHUP)
+fleet.wait_slots(2)
+verdict = node.api.call(f"/chain/v1/verdicts/{fleet.slots_run - 1}")
+check(verdict["available"] and not lacks_a_key(), "a reload that lists only a further key leaves it the one in force")
 passed()

@@ -21,11 +21,14 @@ impl KeyRing {
         Self { main: Arc::new(SecretKey::from_seed(seed)), network: RwLock::default() }
     }
 
-    /// Replaces the network keys. One that stays keeps the secrets that it has agreed on.
-    pub fn set_network_keys(&self, seeds: &[[u8; 32]]) {
-        let keys = seeds.iter().map(SecretKey::from_seed);
-        let keys = keys.map(|key| self.get(&key.public()).unwrap_or_else(|| key.into())).collect();
-        *self.network.write().unwrap_or_else(PoisonError::into_inner) = keys;
+    /// Adds the network keys that it lacks. None is ever dropped, since a set may still name it, and a key
+    /// that no set names is never used.
+    pub fn add_network_keys(&self, seeds: &[[u8; 32]]) {
+        for key in seeds.iter().map(SecretKey::from_seed) {
+            if self.get(&key.public()).is_none() {
+                self.network.write().unwrap_or_else(PoisonError::into_inner).insert(0, key.into());
+            }
+        }
     }
 
     /// The secret half of `public`, if the ring has it.

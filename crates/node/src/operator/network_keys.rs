@@ -14,7 +14,7 @@ use crate::error::InvalidSetting;
 
 const SETTING: &str = "network_key_files";
 
-/// The key with this `seed`, and the network keys. A reload takes up those that are then listed.
+/// The key with this `seed`, and the network keys. A reload adds those that are then listed.
 pub(super) fn ring(config: &Config, seed: &[u8; 32]) -> Result<Arc<KeyRing>, InvalidSetting> {
     let ring = Arc::new(KeyRing::from_seed(seed));
     let shared = ring.clone();
@@ -22,7 +22,7 @@ pub(super) fn ring(config: &Config, seed: &[u8; 32]) -> Result<Arc<KeyRing>, Inv
         let password = config.key_password_file.as_deref();
         let seeds = config.network_key_files.iter().map(|file| key::read(file, password));
         let seeds: Result<Vec<_>, _> = seeds.collect();
-        shared.set_network_keys(&seeds.map_err(|error| InvalidSetting::new(SETTING, error))?);
+        shared.add_network_keys(&seeds.map_err(|error| InvalidSetting::new(SETTING, error))?);
         Ok(())
     };
     load(config)?;

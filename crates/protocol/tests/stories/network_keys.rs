@@ -27,7 +27,7 @@ fn replacing(seeds: &[[u8; 32]]) -> TestNet {
     }
     let mut net = TestNet::running_in(population);
     let ring = KeyRing::from_seed(&seeds[0]);
-    ring.set_network_keys(&seeds[1..]);
+    ring.add_network_keys(&seeds[1..]);
     let setup = Setup { keys: Arc::new(ring), ..net.population.setup(STAKER, |_| true) };
     net.start(STAKER, Endpoint::new(setup, Node::new(NodeSettings::default())));
     let next = net.population.chain.sets[1].clone();
