@@ -29,3 +29,23 @@ from another's. A late "available" has no event and no vote.
 **Cost.** `/chain/v1/verdicts` shows a late "available" as history.
 
 **Found by.** The review, as what runtime-6 leaves.
+
+## The rest: a client that polls
+
+**Found by.** A tester, on real processes. With a sync of 6 s the route answered 503 at 4.1 s and `available: true` at 8 s. The brief says that late means "unavailable".
+
+**Fix.** An "available" is synced as a provisional record (`LkP2`). The log then reads the clock, and appends an ordinary record that says "available" or `late`. Only that one is ever given out, so nothing is struck out.
+The second record may itself be synced late, and that does no harm: it says that the *first* was durable in time. That is what the earlier argument against a second record missed.
+A folder that has only the first answers 409 for that slot, and takes no other verdict on it. Only the very log that was interrupted may finish the record, before the deadline, because a copy cannot know that its original has not written `late`.
+
+| Option | Why it lost |
+|---|---|
+| Read a lone provisional record as `late` | A backup taken between the two records would contradict the vote. |
+| A field `on_time` | A client written for bb811bb2 reads only `available`. |
+| Always sync the second record before the vote | A slow disk would lose votes that it has today. The vote waits only if 500 ms and four syncs are left. |
+| Never sync it before the vote | Every power cut just after a vote would leave 409. |
+
+**Test.** `an_available_whose_sync_ends_late_is_never_given_out`, `only_the_original_log_finishes_an_interrupted_available_and_only_until_the_deadline`, and `late_available` and `killed_in_a_late_sync` on real processes.
+
+**Cost.** One more sync before a vote that has time for it. A member that votes in the last half second or so, and loses power within the next half second, may answer 409 for that slot. Records that bb811bb2 wrote do not say
+whether they were in time, and are served as before.

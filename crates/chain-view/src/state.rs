@@ -92,6 +92,17 @@ impl NodeState {
         all.is_ok()
     }
 
+    /// Reports `evidence` against the builder of `slot`, which must be durable.
+    pub fn report_evidence(&self, slot: u64, evidence: Arc<Evidence>) {
+        self.update(|snapshot| {
+            snapshot.evidence.insert((slot, evidence.offence()), evidence.clone());
+            if snapshot.evidence.len() > EVIDENCE_KEPT {
+                snapshot.evidence.pop_first();
+            }
+        });
+        _ = self.notices.send(Notice::Evidence(slot, evidence));
+    }
+
     /// Notes that the log is about to write `due`.
     pub fn expect_verdict(&self, due: &DueVerdict) {
         let writing = due.is_available().then_some((due.slot, due.deadline));
@@ -219,12 +230,6 @@ impl NodeState {
     fn record(&self, now: Time, verdict: &Verdict) {
         let (available, ground) = (verdict.is_available(), verdict.ground().map(Ground::name));
         tracing::info!(slot = verdict.slot, available, ground, "{verdict}");
-        if available && self.read(|snapshot| snapshot.log.is_overdue(verdict.slot, now)) {
-            tracing::warn!(
-                slot = verdict.slot,
-                "its sync ended after the deadline, so it has no vote"
-            );
-        }
         self.snapshot.send_modify(|snapshot| {
             keep(&mut snapshot.log.verdicts, verdict.slot, verdict.clone());
             keep(&mut snapshot.log.synced_at, verdict.slot, now);
@@ -278,13 +283,7 @@ impl Observer for NodeState {
             self.update(|snapshot| snapshot.vote_due = Some((slot, voter, header)));
             _ = self.notices.send(Notice::VoteDue(slot, voter, header));
         } else if let Output::Disk(DiskRequest::SaveEvidence { slot, evidence }) = output {
-            self.update(|snapshot| {
-                snapshot.evidence.insert((*slot, evidence.offence()), evidence.clone());
-                if snapshot.evidence.len() > EVIDENCE_KEPT {
-                    snapshot.evidence.pop_first();
-                }
-            });
-            _ = self.notices.send(Notice::Evidence(*slot, evidence.clone()));
+            larkspur_store::evidence::warn_of(*slot, evidence);
         } else if let Output::Disk(DiskRequest::RecordVerdict(verdict)) = output {
             self.update(|snapshot| keep(&mut snapshot.log.written_at, verdict.slot, now));
         } else if let Output::Event(Event { kind: EventKind::Backlog(backlog), .. }) = output {

@@ -4,16 +4,17 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use larkspur_protocol::DiskError;
 
-/// The two stores, which fail and recover apart.
+/// The kinds of data, whose writes fail and recover apart.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Part {
     Verdicts,
     Custody,
+    Evidence,
 }
 
 /// The outcome of each store's latest write. Clones share it.
 #[derive(Clone, Debug, Default)]
-pub struct Health(Arc<Mutex<[Option<DiskError>; 2]>>);
+pub struct Health(Arc<Mutex<[Option<DiskError>; 3]>>);
 
 impl Health {
     /// What is wrong, if anything. It clears within a slot of the disk's recovery.
@@ -41,13 +42,15 @@ impl Health {
                 )
             }
             (Some(error), Part::Custody) => tracing::error!("cannot save custody: {error}"),
+            (Some(error), Part::Evidence) => tracing::error!("cannot save evidence yet: {error}"),
+            (None, Part::Evidence) => tracing::info!("all evidence has been saved"),
             (None, Part::Verdicts) => tracing::info!("verdicts can be recorded again"),
             (None, Part::Custody) => tracing::info!("custody can be saved again"),
         }
         outcome
     }
 
-    fn parts(&self) -> MutexGuard<'_, [Option<DiskError>; 2]> {
+    fn parts(&self) -> MutexGuard<'_, [Option<DiskError>; 3]> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

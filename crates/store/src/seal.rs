@@ -99,9 +99,12 @@ impl Sealer {
         }
     }
 
-    /// Takes over the seal that the last run left beside `log`.
+    /// Takes over the seal that the last run left beside `log`. One that cannot be written again is void,
+    /// since that run may have failed to bar a slot in it.
     pub(crate) fn read(&self, log: Sealed) -> Option<Renewal> {
-        self.state().last.insert((log.read(&*self.folder), log)).0
+        let mut state = self.state();
+        let renewal = log.read(&*self.folder);
+        self.note(&mut state, renewal, log).then_some(renewal)?
     }
 
     /// Seals `log` with the last `renewal`. If that fails, the seal before is void or older, so it only

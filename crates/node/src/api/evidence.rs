@@ -1,6 +1,5 @@
 //! Evidence against builders: what this node has kept, and the check of what another has.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::body::Bytes;
@@ -38,9 +37,7 @@ pub(super) fn evidence_json(slot: u64, evidence: &Evidence) -> Value {
 }
 
 async fn list(State(session): State<Arc<Session>>) -> Result<Json<Value>, Problem> {
-    let mut all: BTreeSet<_> =
-        session.api.state.read(|snapshot| snapshot.evidence.keys().copied().collect());
-    all.extend(from_disk(&session, evidence::list).await?);
+    let all = from_disk(&session, evidence::list).await?;
     let entry = |(slot, offence): (u64, Offence)| json!({ "slot": Decimal(slot), "offence": offence.name() });
     Ok(Json(all.into_iter().map(entry).collect()))
 }
@@ -52,13 +49,7 @@ async fn fetch(
     let Path((slot, offence)) = path.map_err(Problem::bad_request)?;
     let unknown = |_| Problem::bad_request("the offence is `equivocation` or `bad_encoding`");
     let offence = offence.parse().map_err(unknown)?;
-    let recent =
-        session.api.state.read(|snapshot| snapshot.evidence.get(&(slot, offence)).cloned());
-    from_disk(&session, move |folder| match recent {
-        Some(recent) => Ok(recent.to_bytes()),
-        None => evidence::load(folder, slot, offence),
-    })
-    .await
+    from_disk(&session, move |folder| evidence::load(folder, slot, offence)).await
 }
 
 async fn check(
@@ -84,14 +75,16 @@ async fn check(
     ))
 }
 
-/// Runs `read` on the node's folder, off the event loop.
+/// Runs `read` on the node's folder, off the event loop. What it finds is durable: a file gets its name after
+/// its own sync, and the names are synced here.
 async fn from_disk<T: Send + 'static>(
     session: &Session,
     read: impl FnOnce(&dyn Folder) -> Result<T, DiskError> + Send + 'static,
 ) -> Result<T, Problem> {
     let no_node = Problem::new(StatusCode::NOT_FOUND, "only a validator's node keeps evidence");
     let folder = session.api.folder.clone().ok_or(no_node)?;
-    let outcome = spawn_blocking(move || read(&*folder)).await.expect("reading does not panic");
+    let durable = move || read(&*folder).and_then(|found| Ok(folder.sync().map(|()| found)?));
+    let outcome = spawn_blocking(durable).await.expect("reading does not panic");
     outcome.map_err(|error| match error {
         DiskError::Missing => Problem::new(StatusCode::NOT_FOUND, error),
         _ => Problem::new(StatusCode::SERVICE_UNAVAILABLE, error),

@@ -53,9 +53,9 @@ async fn verdict(
         Untellable::InDoubt | Untellable::Unproven(Unproven::Unjudged(_)) => {
             Problem::new(StatusCode::SERVICE_UNAVAILABLE, why)
         }
-        Untellable::OtherChain(_) | Untellable::Unproven(Unproven::Adopted(_)) => {
-            Problem::new(StatusCode::CONFLICT, why)
-        }
+        Untellable::Interrupted
+        | Untellable::OtherChain(_)
+        | Untellable::Unproven(Unproven::Adopted(_)) => Problem::new(StatusCode::CONFLICT, why),
     })?;
     let no_record = Problem::new(StatusCode::NOT_FOUND, "no record, which is not \"unavailable\"");
     let mut answer = verdict_json(&verdict.ok_or(no_record)?);

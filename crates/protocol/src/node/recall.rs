@@ -31,8 +31,8 @@ impl Recall {
     /// Asks the log for its record, if it ends at the slot that has been announced and that is still open.
     pub fn announced(&mut self, env: &mut Env, info: &Arc<SlotInfo>) {
         if matches!(*self, Self::Logged(slot) if slot == info.slot) && is_open(env, info) {
-            let (slot, randomness) = (info.slot, info.randomness);
-            env.use_disk(DiskRequest::RecallVerdict { slot, randomness });
+            let (slot, randomness, deadline) = (info.slot, info.randomness, info.deadline());
+            env.use_disk(DiskRequest::RecallVerdict { slot, randomness, deadline });
             *self = Self::Asked(info.clone());
         }
     }

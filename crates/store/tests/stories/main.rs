@@ -3,6 +3,7 @@
 mod blobs;
 mod custody;
 mod drafts;
+mod evidence;
 mod net;
 mod node;
 mod piece_logs;

@@ -8,7 +8,7 @@ use larkspur_store::{FakeFolder, Folder, RealFolder, Store};
 use larkspur_wire::{Time, Verdict};
 
 use crate::open;
-use crate::verdicts::{all, boundaries, no, record, record_by, yes};
+use crate::verdicts::{AMPLE, all, boundaries, no, record, record_by, yes};
 
 #[test]
 fn only_the_very_file_that_a_node_left_is_taken_for_the_original() {
@@ -96,12 +96,12 @@ fn has_tenure(folder: &FakeFolder) -> bool {
 /// The note of 0cca2d5f had a fourth number, which said by when the newest record was due.
 #[test]
 fn a_tenure_goes_on_from_the_note_of_an_earlier_version() {
-    let folder = killed_in_the_sync_of(yes(1));
+    let folder = killed_in_the_sync_of(no(1));
     let numbers = [1_u64, 0, 0, 9].map(u64::to_le_bytes).concat();
     let sealed = [&numbers[..], &folder.fingerprint("verdicts").unwrap(), &1_u64.to_le_bytes()];
     folder.set_note(&[&numbers[..], blake3::hash(&sealed.concat()).as_bytes()].concat()).unwrap();
     assert!(has_tenure(&folder));
-    assert_eq!(all(&mut open(&folder)), Ok(vec![yes(1)]));
+    assert_eq!(all(&mut open(&folder)), Ok(vec![no(1)]));
 }
 
 #[test]
@@ -194,20 +194,46 @@ fn a_kill_in_the_sync_of_a_verdict_does_not_end_the_tenure() {
 }
 
 #[test]
-fn after_a_kill_in_its_sync_a_verdict_stands_whenever_the_next_run_comes() {
-    for verdict in [yes(1), no(1)] {
+fn after_a_kill_in_its_sync_an_unavailable_stands_and_an_available_is_not_given_out() {
+    for (verdict, stands) in [(yes(1), vec![]), (no(1), vec![no(1)])] {
         // Each run but the last is killed at some step, or never.
         for (steps, back_at) in (0..8).flat_map(|steps| [(steps, 9), (steps, 10)]) {
             let folder = killed_in_the_sync_of(verdict.clone());
             folder.set_uptime(Duration::from_micros(back_at));
             folder.fail_after(steps);
             let told = all(&mut open(&folder));
-            assert!(told.is_err() || told == Ok(vec![verdict.clone()]), "{steps}");
+            assert!(told.is_err() || told == Ok(stands.clone()), "{steps}");
             folder.set_fault(None);
             folder.set_uptime(Duration::from_secs(1));
-            assert_eq!(all(&mut open(&folder)), Ok(vec![verdict.clone()]), "{steps}");
+            assert_eq!(all(&mut open(&folder)), Ok(stands.clone()), "{steps}");
+            assert_eq!(record(&mut open(&folder), no(1)).is_ok(), !stands.is_empty());
         }
     }
+}
+
+#[test]
+fn only_the_original_log_finishes_an_interrupted_available_and_only_until_the_deadline() {
+    let recall = |folder: &FakeFolder, now| {
+        let request =
+            DiskRequest::RecallVerdict { slot: 1, randomness: [3; 32], deadline: Time(9) };
+        let is_recalled = open(folder).verdicts.execute_by(request, || Time(now)).is_some();
+        assert_eq!(all(&mut open(folder)), Ok(Vec::from_iter(is_recalled.then(|| yes(1)))));
+        is_recalled
+    };
+    let folder = killed_in_the_sync_of(yes(1));
+    assert!(!recall(&folder, 10));
+    assert!(!recall(&folder.snapshot(0), 9));
+    assert!(recall(&folder, 9));
+}
+
+#[test]
+fn a_note_that_cannot_be_written_again_ends_the_tenure() {
+    let folder = FakeFolder::default();
+    let store = renewed(&folder);
+    folder.refuse_notes(true);
+    store.verdicts.sealer().bar(5);
+    drop(store);
+    assert!(!has_tenure(&folder));
 }
 
 /// The disk is copied at every step of a timely or a late sync, and the power is then cut.
@@ -217,7 +243,7 @@ fn no_backup_or_crash_in_a_sync_tells_another_verdict() {
         let folder = FakeFolder::default();
         let mut store = renewed(&folder);
         folder.fail_after(steps);
-        _ = record_by((&mut store, &folder), yes(1), deadline as u64);
+        _ = record_by((&mut store, &folder), yes(1), deadline as u64 * AMPLE);
         let backup = folder.snapshot(seed);
         folder.set_fault(None);
         let told = all(&mut store).unwrap();

@@ -28,6 +28,9 @@ pub fn record(store: &mut Store, verdict: Verdict) -> Result<Verdict, DiskError>
     store.verdicts.record(verdict).map(|synced| synced.verdict().clone())
 }
 
+/// A deadline for [`record_by`] that leaves time for any number of syncs.
+pub const AMPLE: u64 = 4_000_000;
+
 fn late(slot: u64) -> Verdict {
     Verdict { reason: Reason::Late, ..yes(slot) }
 }
@@ -204,15 +207,31 @@ fn the_format_on_disk_is_pinned() {
 }
 
 #[test]
-fn a_sync_that_ends_late_does_not_alter_its_record() {
+fn an_available_whose_sync_ends_late_is_never_given_out() {
     for seed in 0..8 {
         let folder = FakeFolder::default();
         let mut store = open(&folder);
         assert_eq!(record_by((&mut store, &folder), yes(1), 1), Ok(yes(1)));
         assert_eq!(record_by((&mut store, &folder), no(2), 0), Ok(no(2)));
-        assert_eq!(record_by((&mut store, &folder), yes(3), 0), Ok(yes(3)));
+        assert_eq!(record_by((&mut store, &folder), yes(3), 0), Ok(late(3)));
         folder.lose_power(seed);
-        assert_eq!(all(&mut open(&folder)), Ok(vec![yes(1), no(2), yes(3)]));
+        assert_eq!(all(&mut open(&folder)), Ok(vec![yes(1), no(2), late(3)]));
+    }
+}
+
+#[test]
+fn an_available_with_no_time_to_spare_waits_for_one_sync_and_still_shuts_out_any_other_verdict() {
+    for (seed, has_run_on) in (0..16).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let folder = FakeFolder::default();
+        let mut store = open(&folder);
+        assert_eq!(record_by((&mut store, &folder), yes(1), 1), Ok(yes(1)));
+        assert_eq!(folder.take_syncs(), 0, "none follows the one that the clock has counted");
+        if has_run_on {
+            store.execute(DiskRequest::BarSlot { slot: 0 });
+        }
+        folder.lose_power(seed);
+        let second = record(&mut open(&folder), no(1));
+        assert!(second == Ok(yes(1)) || (second.is_err() && !has_run_on), "{second:?}");
     }
 }
 
@@ -226,18 +245,23 @@ fn an_available_whose_turn_comes_after_the_deadline_is_written_as_late() {
 
 #[test]
 fn whatever_is_told_of_a_late_or_failed_available_is_durable_and_lasts() {
-    for (steps, deadline, seed) in boundaries(9, 4).filter(|case| case.1 < 2) {
+    for (steps, in_time, seed) in boundaries(12, 4).filter(|case| case.1 < 2) {
         let folder = FakeFolder::default();
         let mut store = open(&folder);
         folder.fail_after(steps);
-        let told = record_by((&mut store, &folder), yes(1), deadline as u64);
-        assert!(told == Ok(yes(1)) || all(&mut store).is_err());
-        assert!(told.is_err() || all(&mut open(&folder.snapshot(seed))) == Ok(vec![yes(1)]));
+        let told = record_by((&mut store, &folder), yes(1), in_time as u64 * AMPLE);
+        match &told {
+            Ok(told) => assert_eq!(all(&mut open(&folder.snapshot(seed))), Ok(vec![told.clone()])),
+            Err(_) => assert!(all(&mut store).is_err()),
+        }
 
         folder.set_fault(None);
-        assert_eq!(all(&mut store), Ok(vec![yes(1)]));
+        // The first two steps make the provisional record durable.
+        let stands = if in_time == 1 && steps >= 2 { yes(1) } else { late(1) };
+        assert!(told.is_err() || told == Ok(stands.clone()));
+        assert_eq!(all(&mut store), Ok(vec![stands.clone()]), "{steps}");
         folder.lose_power(seed);
-        assert_eq!(all(&mut open(&folder)), Ok(vec![yes(1)]));
+        assert_eq!(all(&mut open(&folder)), Ok(vec![stands]));
     }
 }
 
@@ -248,9 +272,11 @@ fn a_verdict_is_recalled_only_if_it_is_durable_and_names_the_slots_randomness() 
     record(&mut store, yes(1)).unwrap();
     record_by((&mut store, &folder), yes(2), 1).unwrap();
     drop(store);
-    let recall = |slot, randomness| match open(&folder)
-        .execute(DiskRequest::RecallVerdict { slot, randomness })
-    {
+    let recall = |slot, randomness| match open(&folder).execute(DiskRequest::RecallVerdict {
+        slot,
+        randomness,
+        deadline: Time(9),
+    }) {
         Some(DiskReply::VerdictRecalled(synced)) => Some(synced.verdict().clone()),
         _ => None,
     };
