@@ -94,7 +94,7 @@ gateway.enabled = {json.dumps(self.role == "node")}
             "chain", self.net.program, "--genesis", f"{shared}/genesis.json", "--validator", self.number,
             "--key", "node.key", "--node", self.node_url, "--jwt-secret", "jwt.hex",
             "--data", "data/chain", "--wanted-validators", f"{shared}/wanted-validators.json",
-            "--listen", f"127.0.0.1:{self.consensus}", "--peers", *peers,
+            "--listen", f"127.0.0.1:{self.consensus}", "--peers", *peers, *self.net.chain_options,
             *(["--block-data", self.block_data.name] if self.role == "builder" else []),
         )
 
@@ -143,7 +143,7 @@ class Testnet:
 
     def __init__(self, folder, new_port, committee, **rules):
         """`rules` are further fields of the genesis."""
-        self.rules = rules
+        self.rules, self.chain_options = rules, []
         self.larkspur = os.environ.get("LARKSPUR") or build(HERE.parents[1], "--release")
         self.larkspur, self.program = os.path.abspath(self.larkspur), build(HERE)
         self.folder, self.new_port, self.committee = folder, new_port, committee

@@ -1,6 +1,9 @@
 //! The chain's own data, waiting beside a builder: a folder with a file for each turn.
+//!
+//! A file's name is all of its state. `NAME.payload` is renamed `NAME.payload.turn-N.STAGE` durably
+//! before it is read, so neither a restart nor a newer file of that name can be mistaken for it.
 
-use std::fs;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use eyre::Result;
@@ -8,46 +11,132 @@ use eyre::Result;
 use crate::chain::Chain;
 use crate::types::{Hash, Height};
 
-/// Whether `file` is to be all of a blob, which leaves no room for rollups.
-pub fn is_whole_blob(file: &Path) -> bool {
-    file.extension().is_some_and(|end| end == "blob")
+/// What has become of a file in its turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// The builder may or may not have it.
+    Sending,
+    /// The builder publishes it under this header, or not at all.
+    Signed(Hash),
+    /// It is in no block, and goes first in the next turn.
+    Missed,
+    /// No blob can take it.
+    Refused,
+    /// The builder's answer was lost, and the turn's block has a blob, which may hold it.
+    Unsure,
 }
 
-fn is_waiting(file: &Path) -> bool {
-    is_whole_blob(file) || file.extension().is_some_and(|end| end == "payload")
+impl Stage {
+    fn name(self) -> String {
+        match self {
+            Self::Sending => "sending".into(),
+            Self::Signed(header) => header.to_string(),
+            Self::Missed => "missed".into(),
+            Self::Refused => "refused".into(),
+            Self::Unsure => "unsure".into(),
+        }
+    }
+
+    /// The stage of this name, unless it is one in which a file stays.
+    fn open(name: &str) -> Option<Self> {
+        let plain = [Self::Sending, Self::Missed].into_iter().find(|stage| stage.name() == name);
+        plain.or_else(|| Hash::parse(name).ok().map(Self::Signed))
+    }
 }
 
-/// The folder, and the file that the builder has signed a header for.
-pub struct BlockData {
-    folder: PathBuf,
-    given: Option<(PathBuf, Height, Hash)>,
+/// A file that has been taken for a turn.
+pub struct Claim {
+    /// The path under which it came.
+    origin: PathBuf,
+    slot: Height,
+    stage: Stage,
 }
+
+impl Claim {
+    fn parse(path: &Path) -> Option<Self> {
+        let stage = Stage::open(path.extension()?.to_str()?)?;
+        let turn = path.with_extension("");
+        let slot = turn.extension()?.to_str()?.strip_prefix("turn-")?.parse().ok()?;
+        Some(Self { origin: turn.with_extension(""), slot: Height(slot), stage })
+    }
+
+    /// Where the file is now.
+    pub fn path(&self) -> PathBuf {
+        self.origin.with_added_extension(format!("turn-{}.{}", self.slot, self.stage.name()))
+    }
+
+    /// Whether it is to be all of a blob, which leaves no room for rollups.
+    pub fn is_whole_blob(&self) -> bool {
+        self.origin.extension().is_some_and(|end| end == "blob")
+    }
+
+    /// Records durably that it has reached `stage`.
+    pub fn reach(self, stage: Stage) -> Result<()> {
+        rename(&self.path(), &Self { stage, ..self }.path())
+    }
+}
+
+/// The folder.
+pub struct BlockData(PathBuf);
 
 impl BlockData {
     pub fn new(folder: PathBuf) -> Self {
-        Self { folder, given: None }
+        Self(folder)
     }
 
-    /// The first by name of the files that wait.
-    pub fn next(&self) -> Result<Option<PathBuf>> {
-        let paths = fs::read_dir(&self.folder)?.filter_map(|entry| Some(entry.ok()?.path()));
-        Ok(paths.filter(|path| is_waiting(path)).min())
+    /// The file that was being sent for `slot` when the answer was lost. To repeat it is harmless.
+    pub fn unanswered(&self, slot: Height) -> Result<Option<Claim>> {
+        Ok(self.claims()?.find(|claim| (claim.slot, claim.stage) == (slot, Stage::Sending)))
     }
 
-    /// Notes that the builder will publish `file` in `slot`, under `header`.
-    pub fn given(&mut self, file: PathBuf, slot: Height, header: Hash) {
-        self.given = Some((file, slot, header));
+    /// Takes a file for `slot`: one that has missed a turn, or else the first by name. There is none
+    /// while an earlier one's turn is undecided.
+    pub fn claim(&self, slot: Height) -> Result<Option<Claim>> {
+        let is_waiting = |path: &PathBuf| {
+            path.is_file() && path.extension().is_some_and(|end| end == "blob" || end == "payload")
+        };
+        let next = match self.claims()?.min_by_key(|claim| claim.stage == Stage::Missed) {
+            Some(claim) => (claim.stage == Stage::Missed).then(|| (claim.path(), claim.origin)),
+            None => {
+                self.paths()?.into_iter().filter(is_waiting).min().map(|path| (path.clone(), path))
+            }
+        };
+        let Some((path, origin)) = next else { return Ok(None) };
+        let claim = Claim { origin, slot, stage: Stage::Sending };
+        rename(&path, &claim.path())?;
+        Ok(Some(claim))
     }
 
-    /// Renames the given file after its block, once that is final with its header. If the block has
-    /// none or another, the file waits for the builder's next turn.
-    pub fn settle(&mut self, chain: &Chain) -> Result<()> {
-        if let Some((file, slot, header)) =
-            self.given.take_if(|given| chain.block(given.1).is_some())
-            && chain.block(slot).and_then(|block| Some(block.blob.as_ref()?.header)) == Some(header)
-        {
-            fs::rename(&file, file.with_extension(format!("in-block-{slot}")))?;
+    /// Renames each file whose turn is decided: after its block, if that has its header.
+    pub fn settle(&self, chain: &Chain) -> Result<()> {
+        for claim in self.claims()?.filter(|claim| claim.stage != Stage::Missed) {
+            let Some(block) = chain.block(claim.slot) else { continue };
+            match (claim.stage, &block.blob) {
+                (Stage::Signed(header), Some(blob)) if blob.header == header => {
+                    let published = claim.origin.with_extension(format!("in-block-{}", claim.slot));
+                    rename(&claim.path(), &published)?;
+                }
+                (Stage::Sending, Some(_)) => {
+                    tracing::error!("{:?} may or may not be in block {}", claim.origin, claim.slot);
+                    claim.reach(Stage::Unsure)?;
+                }
+                _ => claim.reach(Stage::Missed)?,
+            }
         }
         Ok(())
     }
+
+    fn paths(&self) -> Result<Vec<PathBuf>> {
+        fs::read_dir(&self.0)?.map(|entry| Ok(entry?.path())).collect()
+    }
+
+    fn claims(&self) -> Result<impl Iterator<Item = Claim>> {
+        Ok(self.paths()?.into_iter().filter_map(|path| Claim::parse(&path)))
+    }
+}
+
+/// Renames a file within its folder, and returns once that is on disk.
+fn rename(from: &Path, to: &Path) -> Result<()> {
+    fs::rename(from, to)?;
+    Ok(File::open(to.with_file_name("."))?.sync_all()?)
 }

@@ -90,10 +90,18 @@ async fn main() -> Result<()> {
     let node = Node::new(&it.node, Hex::read(&it.jwt_secret)?, me, signer.clone())?;
 
     let (store, records) = Store::open(&it.data).wrap_err("cannot open the blocks")?;
-    let history = History::replay(chain, store, records)?;
+    let (history, ballots) = History::replay(chain, store.clone(), records)?;
     let chain = history.chain.subscribe();
-    let engine =
-        Engine::start(&chain.borrow(), me, signer.clone(), &it.data, it.listen, &it.peers).await?;
+    let engine = Engine::start(
+        &chain.borrow(),
+        me,
+        signer.clone(),
+        (store, ballots),
+        &it.data,
+        it.listen,
+        &it.peers,
+    )
+    .await?;
     let (found, findings) = mpsc::channel(16);
     let attending = tokio::spawn(node.attend(chain, it.block_data.map(BlockData::new), found));
     tokio::select! {

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use eyre::{OptionExt, Result, ensure};
-use malachite::types::core::{CommitCertificate, Round, SigningProvider};
+use malachite::types::core::{CommitCertificate, Round};
 use malachite::types::sync::RawDecidedValue;
 use malachite::types::{LocallyProposedValue, ProposedValue};
 use malachite_engine::host::HostMsg;
@@ -18,7 +18,7 @@ use tokio::sync::{mpsc, watch};
 use crate::author::Author;
 use crate::block::Block;
 use crate::chain::Chain;
-use crate::engine::{Context, Engine, Gossip, Proposal, Signer};
+use crate::engine::{Ballots, Context, Engine, Gossip, Proposal, Signer};
 use crate::escrow::Finding;
 use crate::store::{Record, Store};
 use crate::types::{Hash, Height, Member, Number, Signature, Time};
@@ -43,12 +43,18 @@ pub struct History {
 }
 
 impl History {
-    /// Replays the `records` of `store` on a new chain.
-    pub fn replay(chain: Chain, store: Store, records: Vec<Record>) -> Result<Self> {
+    /// Replays the `records` of `store` on a new chain, and gives this validator's latest votes too.
+    pub fn replay(chain: Chain, store: Store, records: Vec<Record>) -> Result<(Self, Ballots)> {
         let chain = watch::Sender::new(chain);
         let mut history = Self { chain, commits: Vec::new(), candidates: Vec::new(), store };
-        records.into_iter().try_for_each(|record| history.apply(record))?;
-        Ok(history)
+        let mut ballots = Ballots::default();
+        for record in records {
+            match record {
+                Record::Vote(vote) => ballots.note_vote(vote),
+                other => history.apply(other)?,
+            }
+        }
+        Ok((history, ballots))
     }
 
     fn record(&mut self, record: Record) -> Result<()> {
@@ -67,6 +73,7 @@ impl History {
                 self.commits.push(commit);
                 self.candidates.clear();
             }
+            Record::Vote(_) => {}
         }
         Ok(())
     }
@@ -205,9 +212,6 @@ impl Replica {
     }
 
     /// Starts the engine's rounds when they are due, and gives it each acceptable proposal.
-    ///
-    /// Proposals wait here until then. The engine would queue them too, but it does not log the
-    /// votes that it casts while it works off that queue, and could repeat them after a crash.
     fn advance(&mut self) -> Result<()> {
         let (open, now) = (self.history.open_height(), Time::now());
         let held = self.proposals.range(..(Height(open.0 + 1), Round::Nil)).map(|(_, (it, _))| it);
@@ -257,7 +261,7 @@ impl Replica {
     }
 
     fn publish(&self, proposal: Proposal) -> Result<()> {
-        let signed = self.signer.sign_proposal(proposal);
+        let signed = self.signer.sign(proposal);
         self.engine.publish(Gossip::Proposal(signed.message.into(), signed.signature))
     }
 
@@ -283,7 +287,7 @@ impl Replica {
                 let is_timely = height >= chain.open_slot().slot && round.is_defined() && is_near;
                 if let Some(proposer) = chain.set_at(height).map(|set| set.proposer(height, round))
                     && (is_timely && proposer.validator == proposal.proposer)
-                    && self.signer.verify_signed_proposal(&proposal, &signature, &proposer.key)
+                    && self.signer.verify(&*proposal, &signature, &proposer.key)
                 {
                     self.proposals.entry((height, round)).or_insert((*proposal, signature));
                 }

@@ -21,7 +21,8 @@ pub type PublicKey = Hex<32>;
 pub type Signature = Hex<64>;
 
 impl<const N: usize> Hex<N> {
-    fn parse(text: &str) -> Result<Self, hex::FromHexError> {
+    /// Reads hex, with or without `0x`.
+    pub fn parse(text: &str) -> Result<Self, hex::FromHexError> {
         let mut bytes = [0; N];
         hex::decode_to_slice(text.trim().trim_start_matches("0x"), &mut bytes).map(|()| Self(bytes))
     }

@@ -31,11 +31,18 @@ pub struct Proposal {
 /// A prevote or a precommit of Tendermint's. It has nothing to do with a vote on a blob.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Vote {
-    kind: VoteType,
-    height: Height,
-    round: Round,
-    block: NilOrVal<Hash>,
-    voter: Number,
+    pub kind: VoteType,
+    pub height: Height,
+    pub round: Round,
+    pub block: NilOrVal<Hash>,
+    pub voter: Number,
+}
+
+impl Vote {
+    /// Its place among a validator's votes. Each step has one vote, and they are cast in this order.
+    pub fn step(&self) -> (Height, Round, bool) {
+        (self.height, self.round, self.kind == VoteType::Precommit)
+    }
 }
 
 /// What validators tell each other besides Tendermint's votes. Malachite carries these as
@@ -247,24 +254,34 @@ pub struct Signer {
     pub key: SigningKey,
 }
 
-/// Defines how one kind of message is signed and checked, in a domain of its own.
-macro_rules! signs {
-    ($message:ty, $sign:ident, $verify:ident) => {
-        fn $sign(&self, message: $message) -> SignedMessage<Context, $message> {
-            let digest = digest(concat!("bft-chain ", stringify!($sign)), &(self.chain, &message));
-            SignedMessage::new(message, sign(&self.key, digest))
-        }
-
-        fn $verify(&self, message: &$message, signature: &Signature, key: &PublicKey) -> bool {
-            let digest = digest(concat!("bft-chain ", stringify!($sign)), &(self.chain, message));
-            verify(key, digest, signature)
-        }
-    };
+/// A kind of message, which is signed in a domain of its own.
+pub trait Signable: BorshSerialize {
+    const DOMAIN: &str;
 }
 
-impl roles::SigningProvider<Context> for Signer {
-    signs!(Vote, sign_vote, verify_signed_vote);
-    signs!(Proposal, sign_proposal, verify_signed_proposal);
-    signs!(Gossip, sign_proposal_part, verify_signed_proposal_part);
-    signs!((), sign_vote_extension, verify_signed_vote_extension);
+impl Signable for Vote {
+    const DOMAIN: &str = "bft-chain sign_vote";
+}
+
+impl Signable for Proposal {
+    const DOMAIN: &str = "bft-chain sign_proposal";
+}
+
+impl Signable for Gossip {
+    const DOMAIN: &str = "bft-chain sign_proposal_part";
+}
+
+impl Signable for () {
+    const DOMAIN: &str = "bft-chain sign_vote_extension";
+}
+
+impl Signer {
+    pub fn sign<T: Signable>(&self, message: T) -> SignedMessage<Context, T> {
+        let signature = sign(&self.key, digest(T::DOMAIN, &(self.chain, &message)));
+        SignedMessage::new(message, signature)
+    }
+
+    pub fn verify<T: Signable>(&self, message: &T, signature: &Signature, key: &PublicKey) -> bool {
+        verify(key, digest(T::DOMAIN, &(self.chain, message)), signature)
+    }
 }

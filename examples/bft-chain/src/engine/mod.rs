@@ -4,7 +4,9 @@
 //! application for everything else in [`HostMsg`]s, which [`Engine::requests`] delivers.
 
 mod context;
+mod log;
 mod redial;
+mod voter;
 
 use std::io;
 use std::net::SocketAddr;
@@ -27,9 +29,13 @@ use malachite_engine::{consensus, network, sync};
 use ractor::{Actor, ActorCell, ActorProcessingErr, ActorStatus};
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
-pub use self::context::{Context, Gossip, Proposal, Signer};
+pub use self::context::{Context, Gossip, Proposal, Signer, Vote};
+use self::log::Log;
 use self::redial::Redialler;
+pub use self::voter::Ballots;
+use self::voter::Voter;
 use crate::chain::Chain;
+use crate::store::Store;
 use crate::types::{Height, Number};
 
 /// How long a round waits for its proposal. A proposer that is down costs a slot this much.
@@ -49,11 +55,13 @@ pub struct Engine {
 }
 
 impl Engine {
-    /// Connects to `peers`, and keeps its write-ahead log in `folder`.
+    /// Connects to `peers`, and keeps its write-ahead log in `folder`. Its votes go to `store`, from
+    /// which `ballots` has the earlier ones.
     pub async fn start(
         chain: &Chain,
         me: Number,
         signer: Signer,
+        (store, ballots): (Store, Ballots),
         folder: &Path,
         listen: SocketAddr,
         peers: &[SocketAddr],
@@ -77,7 +85,8 @@ impl Engine {
         let identity = Keypair::generate_ed25519();
         let redialler = Redialler { config: config.clone(), identity };
         let (network, _) = Actor::spawn(None, redialler, ()).await?;
-        let log = spawn::spawn_wal_actor(&Context, Borsh, folder, registry).await?;
+        let log = Log::open(folder, registry).await?;
+        let voter = Voter { signer, ballots: ballots.into(), store, log: log.clone() };
         let sync =
             spawn::spawn_sync_actor(Context, network.clone(), host.clone(), &syncing, registry);
         let sync = sync.await?.expect("sync is enabled by default");
@@ -88,16 +97,16 @@ impl Engine {
             Context,
             config,
             &syncing,
-            Box::new(signer),
+            Box::new(voter),
             network.clone(),
             host,
-            log.clone(),
+            log.0.clone(),
             Some(sync.clone()),
             Metrics::register(registry),
             TxEvent::new(),
         );
         let consensus = consensus.await?;
-        let parts = [consensus.get_cell(), network.get_cell(), sync.get_cell(), log.get_cell()];
+        let parts = [consensus.get_cell(), network.get_cell(), sync.get_cell(), log.0.get_cell()];
         Ok(Self { requests, consensus, network, sync, parts })
     }
 
