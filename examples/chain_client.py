@@ -10,6 +10,7 @@ See docs/chain.md.
 
 import argparse
 import base64
+import bisect
 import contextlib
 import hashlib
 import hmac
@@ -119,6 +120,17 @@ def draw_committee(randomness, validators, size):
         seed = b"larkspur committee v1" + randomness + next(draws).to_bytes(4, "little")
         members.add(ordered[int.from_bytes(hashlib.sha256(seed).digest()[:8], "little") % len(ordered)])
     return sorted(members)
+
+
+def draw_seats(randomness: bytes, stakes: dict[int, int], size: int) -> list[int]:
+    """The draw of a chain with stakes. A validator is listed once for each seat that it gets."""
+    ordered = sorted(stakes)
+    ends, seats = list(itertools.accumulate(stakes[number] for number in ordered)), []
+    for seat in range(size):
+        seed = b"larkspur committee v1" + randomness + seat.to_bytes(4, "little")
+        unit = int.from_bytes(hashlib.sha256(seed).digest()[:16], "little") % ends[-1]
+        seats.append(ordered[bisect.bisect_right(ends, unit)])
+    return sorted(seats)
 
 
 class Chain:

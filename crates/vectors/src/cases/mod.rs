@@ -29,6 +29,7 @@ struct Slot {
     /// The first lies within one column, the second crosses two, and the third ends the blob.
     payloads: [Vec<u8>; 3],
     blob: Vec<u8>,
+    context: Context,
     grid: Grid,
     header: Header,
 }
@@ -40,9 +41,13 @@ impl Slot {
     }
 
     fn of(blob: Vec<u8>, payloads: [Vec<u8>; 3]) -> Self {
-        let grid = Grid::commit(CONTEXT, &blob).expect("it fits");
-        let header = Header::sign(&key_of(BUILDER), &CONTEXT, *grid.manifest().commitment());
-        Self { payloads, blob, grid, header }
+        Self::in_context(CONTEXT, blob, payloads)
+    }
+
+    fn in_context(context: Context, blob: Vec<u8>, payloads: [Vec<u8>; 3]) -> Self {
+        let grid = Grid::of_blob(context, blob.clone()).expect("it fits");
+        let header = Header::sign(&key_of(BUILDER), &context, *grid.manifest().commitment());
+        Self { payloads, blob, context, grid, header }
     }
 }
 
