@@ -10,7 +10,7 @@ import {
   Refusal,
 } from "../src/index.js";
 import { byId, element, formatBytes, input } from "./dom.js";
-import { explain, gatherTrust } from "./verify.js";
+import { explain, gatherTrust, OtherSet } from "./verify.js";
 
 /** How far back the list begins if the user names no slot. */
 const SLOTS_BACK = 25n;
@@ -30,6 +30,7 @@ async function judge(api: Api, name: string, { slot, headerId, commitments }: Li
     const isWhole = proven.map(formatCommitment).join() === commitments.map(formatCommitment).join();
     return isWhole ? ["good", "✓ None left out"] : ["bad", "✕ The proof has another list"];
   } catch (error) {
+    if (error instanceof OtherSet) return ["quiet", `Not checked: ${error.message}`];
     return error instanceof Refusal ? ["bad", `✕ Wrong proof (${error.reason})`] : ["quiet", "Not checked"];
   }
 }

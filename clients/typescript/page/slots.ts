@@ -1,13 +1,13 @@
 // The table of recent slots. Nothing in it is verified: it is what the gateway says in `/v1/slots`.
 
 import { CELL_BYTES } from "../src/core/grid.js";
-import { Api, DEADLINE_MS, hex } from "../src/index.js";
+import { Api, hex } from "../src/index.js";
 import type { Network } from "../src/net/api.js";
 import { byId, element, formatBytes, input, small } from "./dom.js";
 
 const POLL_MS = 1000;
-/** The time at the right end of a slot's timeline. Anything later is drawn there. */
-const TIMELINE_MS = 5000;
+/** Where the deadline is on a slot's timeline. Anything beyond the right end is drawn there. */
+const DEADLINE_AT = 0.8;
 
 /** An entry of `/v1/slots`, as the gateway's OpenAPI document describes it. */
 interface SlotOutcome {
@@ -41,16 +41,17 @@ function decisionCell({ decision }: SlotOutcome, start: Date, { committee }: Net
   return cell("good", "✓ Accepted", `${decision.votes} of ${committee} votes`);
 }
 
-function timeCell({ verdict, decision }: SlotOutcome): HTMLElement {
+function timeCell({ verdict, decision }: SlotOutcome, { deadlineMs }: Network): HTMLElement {
+  const timelineMs = deadlineMs / DEADLINE_AT;
   const marks: Record<string, number> = {};
   const words = [];
   if (verdict) {
-    marks[verdict.available ? "bar" : "bar bad"] = Number(verdict.after_ms) / TIMELINE_MS;
+    marks[verdict.available ? "bar" : "bar bad"] = Number(verdict.after_ms) / timelineMs;
     words.push(`${verdict.available ? "available" : "unavailable"} ${seconds(verdict.after_ms)}`);
   }
-  marks.deadline = DEADLINE_MS / TIMELINE_MS;
+  marks.deadline = DEADLINE_AT;
   if (decision) {
-    marks.diamond = Number(decision.after_ms) / TIMELINE_MS;
+    marks.diamond = Number(decision.after_ms) / timelineMs;
     words.push(`decided ${seconds(decision.after_ms)}`);
   }
   return element("td", {}, track(marks), small(words.join(" · ") || "–"));
@@ -87,7 +88,7 @@ function row(outcome: SlotOutcome, network: Network): HTMLElement {
     {},
     slot,
     decisionCell(outcome, start, network),
-    timeCell(outcome),
+    timeCell(outcome, network),
     groundCell(outcome),
     fillCell(outcome, network),
   );
@@ -105,6 +106,7 @@ export async function followSlots(gateway: URL): Promise<never> {
         const slots = (await api.json("v1/slots")) as SlotOutcome[];
         const summary = `Chain ${hex(known.chain).slice(0, 10)}… · blobs of up to ${formatBytes(capacityOf(known))} · committee of ${known.committee}`;
         byId("network").textContent = summary;
+        byId("deadline").textContent = `${known.deadlineMs / 1000} s deadline`;
         byId("slots").replaceChildren(...slots.map((outcome) => row(outcome, known)));
       }
     } catch {

@@ -20,6 +20,6 @@ export {
   usualQuorum,
 } from "./core/proof.js";
 export { type Reason, Refusal } from "./core/refusal.js";
-export { Api, HttpError, type Listing, type PutStatus } from "./net/api.js";
+export { Api, ForeignDenial, HttpError, type Listing, type PutStatus } from "./net/api.js";
 export { Gateways, GatewaysFailed } from "./net/gateways.js";
 export { follow } from "./net/stream.js";

@@ -184,3 +184,22 @@ test("a stream that leaves a payload out is caught by the slot's proof", async (
   await page.route("**/stream?*", (route) => route.fulfill({ body }));
   assert.match(await (await followRollup(page)).innerText(), /None listed.*The proof has another list/s);
 });
+
+test("a validator set of other slots judges no listing", async (t) => {
+  const page = await open(t);
+  const { validators } = await fetchJson(`v1/slots/${genuine.slot}/validators`);
+  const buffer = Buffer.from(JSON.stringify({ first_slot: "1000000", validators }));
+  await page
+    .getByLabel("validator set")
+    .setInputFiles({ name: "mine.json", mimeType: "application/json", buffer });
+  const row = (await followRollup(page)).filter({ has: page.getByTitle(COMMITMENT) });
+  assert.match(await row.innerText(), /Not checked: mine.json is the set of other slots/);
+});
+
+test("the deadline is the chain's own", async (t) => {
+  const [page, about] = [await open(t), await fetchJson("v1/node")];
+  about.network.deadline_ms = 2500;
+  await page.route("**/v1/node", (route) => route.fulfill({ json: about }));
+  await page.reload();
+  await page.getByText("2.5 s deadline").waitFor();
+});

@@ -3,8 +3,9 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test, type TestContext } from "node:test";
+import { inspect } from "node:util";
 import * as json from "../src/core/json.js";
-import { Gateways, parseCommitment, parseValidatorSet, type Trust } from "../src/index.js";
+import { Api, Gateways, parseCommitment, parseValidatorSet, type Trust } from "../src/index.js";
 import { serve } from "./server.js";
 
 const vectors = new URL("../../../../spec/vectors/proof.json", import.meta.url);
@@ -12,7 +13,7 @@ const { base, cases } = JSON.parse(readFileSync(vectors, "utf8"));
 const commitment = parseCommitment(cases[0].output);
 const payload = new Uint8Array(Buffer.from(base.proof.payload, "base64"));
 
-const always = (t: TestContext, status: number, body: string | Uint8Array = "") =>
+const always = (t: TestContext, status: number, body: string | Uint8Array = `{"code": ${status}}`) =>
   serve(t, (_, response) => response.writeHead(status).end(body));
 
 test("a get passes bad gateways, and stays with the good one", async (t) => {
@@ -35,6 +36,24 @@ test("not found takes every gateway", async (t) => {
     const gateways = new Gateways([await always(t, 404), await always(t, status)]);
     await assert.rejects(gateways.get(commitment), { isNotFound: status === 404 });
   }
+});
+
+test("a proxy's 404 denies nothing", async (t) => {
+  const gateways = new Gateways([await always(t, 404, "<h1>Not Found</h1>")]);
+  await assert.rejects(gateways.get(commitment), { isNotFound: false });
+  await assert.rejects(gateways.follow("a", 0n).next(), /does not lead to a Larkspur node/);
+});
+
+test("a URL's path and key are used, and the key is in no error", async (t) => {
+  const { base } = await serve(t, ({ url, headers }, response) => {
+    const isRight = url!.startsWith("/da/get/") && headers.authorization === "Bearer se/cret";
+    response.writeHead(isRight ? 200 : 401).end(payload);
+  });
+  const at = (path: string) => new Api(new URL(`http://rollup:se%2Fcret@${base.host}${path}`));
+  assert.deepEqual(await at("/da").payload(commitment), payload);
+  const error = await at("/other").payload(commitment).catch(inspect);
+  assert.match(String(error), /status 401/);
+  assert.doesNotMatch(error + inspect(at("/da")), /cret/);
 });
 
 test("a put fails over with its namespace", async (t) => {

@@ -11,6 +11,9 @@ pub enum ClientError {
     /// The node said no, with this HTTP status.
     #[error("{1} (HTTP {0})")]
     Refused(u16, String),
+    /// Something other than a node, such as a proxy, denied the call. That says nothing of what was published.
+    #[error("{0} does not lead to a Larkspur node")]
+    Foreign(String),
     /// The node's answer is not what was asked for.
     #[error("{0} gave a wrong answer")]
     Wrong(String),
@@ -37,5 +40,6 @@ impl ClientError {
     /// Whether the call itself was refused, so that it is no use to repeat it.
     pub fn is_final(&self) -> bool {
         matches!(self, Self::Refused(status @ ..500, _) if ![408, 425, 429].contains(status))
+            || matches!(self, Self::Foreign(_))
     }
 }

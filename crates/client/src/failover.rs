@@ -14,7 +14,8 @@ use larkspur_rollup::proof::Trusted;
 
 use crate::error::ClientError;
 use crate::follow::Following;
-use crate::gateway::Gateway;
+use crate::gateway::{ANSWER_BYTES_MAX, Gateway, PROOF_BYTES_MAX};
+use crate::race::{Progress, Race};
 use crate::verify::{self, Unproven, Verified};
 
 /// After this long without an answer, a read goes to the next gateway too.
@@ -65,7 +66,7 @@ impl Gateways {
         let path = format!("/get/{commitment}");
         self.ask(
             READ_PATIENCE,
-            move |gateway| gateway.fetch(&path),
+            move |gateway, progress| gateway.download(&path, ANSWER_BYTES_MAX, progress),
             |gateway, bytes| {
                 (Digest::of(&bytes) == commitment.digest())
                     .then_some(bytes)
@@ -116,11 +117,12 @@ impl Gateways {
         let path = format!("/put{name}{query}");
         self.ask(
             PUT_PATIENCE,
-            move |gateway| gateway.post(&path, payload.clone()),
+            move |gateway, _| gateway.post(&path, payload.clone()),
             |gateway, answer| {
                 let commitment = Commitment::from_bytes(&answer).ok();
                 commitment
                     .filter(|commitment| commitment.digest() == digest)
+                    .filter(|commitment| matches!(commitment, Commitment::Keccak(_)) == is_keccak)
                     .ok_or_else(|| gateway.wrong())
             },
         )
@@ -133,35 +135,46 @@ impl Gateways {
     ) -> Result<T, ClientError> {
         self.ask(
             READ_PATIENCE,
-            move |gateway| gateway.fetch_proof(&path),
+            move |gateway, progress| gateway.download(&path, PROOF_BYTES_MAX, progress),
             |_, json| Ok(check(&json)?),
         )
     }
 
     /// The first answer to `call` that passes `check`. A further gateway is called after each failure,
-    /// and after each `patience` without an answer. A call that has been overtaken runs on to its end.
+    /// and after each `patience` without an answer.
     fn ask<T>(
         &self,
         patience: Duration,
-        call: impl Fn(&Gateway) -> Result<Bytes, ClientError> + Send + Sync + 'static,
+        call: impl Fn(&Gateway, &Progress) -> Result<Bytes, ClientError> + Send + Sync + 'static,
         check: impl Fn(&Gateway, Bytes) -> Result<T, ClientError>,
     ) -> Result<T, ClientError> {
         let (call, (sender, answers), mut errors) = (Arc::new(call), mpsc::channel(), Vec::new());
         let first = self.preferred.load(Ordering::Relaxed);
-        let mut uncalled = (first..self.all.len()).chain(0..first);
+        let mut race = Race::new((first..self.all.len()).chain(0..first));
+        let mut next = race.next(0);
         while errors.len() < self.all.len() {
-            if let Some(index) = uncalled.next() {
+            if let Some((index, progress)) = next.take() {
                 let (gateway, call, sender) =
                     (self.all[index].clone(), call.clone(), sender.clone());
-                std::thread::spawn(move || sender.send((index, call(&gateway))));
+                std::thread::spawn(move || {
+                    sender.send((index, call(&gateway, &progress), progress))
+                });
             }
-            let Ok((index, answer)) = answers.recv_timeout(patience) else { continue };
+            let Ok((index, answer, progress)) = answers.recv_timeout(patience) else {
+                let pace = race.review();
+                next = race.next(pace);
+                continue;
+            };
             match answer.and_then(|bytes| check(&self.all[index], bytes)) {
                 Ok(checked) => {
                     self.preferred.store(index, Ordering::Relaxed);
                     return Ok(checked);
                 }
-                Err(error) => errors.push(error),
+                Err(error) if race.fail(index, &progress) => {
+                    errors.push(error);
+                    next = race.next(0);
+                }
+                Err(_) => {}
             }
         }
         Err(ClientError::least_final(errors))

@@ -14,19 +14,22 @@ use reqwest::blocking::{RequestBuilder, Response};
 use reqwest::redirect::Policy;
 use serde::Deserialize;
 
+use crate::download::Download;
 use crate::error::ClientError;
+use crate::race::Progress;
 use crate::stream::Stream;
 
 /// How long a call may take, which is longer than a gateway takes to give up on a put.
 const TIMEOUT: Duration = Duration::from_secs(180);
 /// The longest answer that is read, but for a proof. No list is as long as the longest payload.
-const ANSWER_BYTES_MAX: usize = Side::MAX.capacity_bytes();
+pub(crate) const ANSWER_BYTES_MAX: usize = Side::MAX.capacity_bytes();
 /// A proof has up to a blob, in base64.
-const PROOF_BYTES_MAX: usize = ANSWER_BYTES_MAX / 2 * 3;
+pub(crate) const PROOF_BYTES_MAX: usize = ANSWER_BYTES_MAX / 2 * 3;
 const REFUSAL_BYTES_MAX: usize = 4096;
 
 #[derive(Deserialize)]
 struct Refusal {
+    code: u16,
     message: String,
 }
 
@@ -36,6 +39,8 @@ pub struct Gateway {
     url: String,
     api_key: Option<String>,
     http: reqwest::blocking::Client,
+    /// Gives each read of an answer the whole [`TIMEOUT`].
+    patient: reqwest::blocking::Client,
 }
 
 impl std::fmt::Debug for Gateway {
@@ -60,13 +65,18 @@ impl Gateway {
         };
         let url = format!("{scheme}{}", url.trim_end_matches('/'));
         let unusable = |error| ClientError::Unreachable(shown(&url), root_cause(&error));
-        let mut http = reqwest::blocking::Client::builder().no_proxy().redirect(Policy::none());
-        // Plain HTTP must work on a system that has no certificates.
-        if authorities.is_some() || !url.starts_with("https:") {
-            let authorities = Certificate::from_pem_bundle(authorities.unwrap_or_default());
-            http = http.tls_certs_only(authorities.map_err(unusable)?);
-        }
-        Ok(Self { http: http.build().map_err(unusable)?, url, api_key })
+        let client = || {
+            let mut http = reqwest::blocking::Client::builder().no_proxy().redirect(Policy::none());
+            // Plain HTTP must work on a system that has no certificates.
+            if authorities.is_some() || !url.starts_with("https:") {
+                let authorities = Certificate::from_pem_bundle(authorities.unwrap_or_default());
+                http = http.tls_certs_only(authorities.map_err(unusable)?);
+            }
+            Ok::<_, ClientError>(http)
+        };
+        let http = client()?.build().map_err(unusable)?;
+        let patient = client()?.timeout(TIMEOUT).build().map_err(unusable)?;
+        Ok(Self { http, patient, url, api_key })
     }
 
     /// A client that takes any certificate, for the public routes of this machine's own node. A
@@ -74,7 +84,7 @@ impl Gateway {
     pub fn of_own_node(url: String) -> Option<Self> {
         let http = reqwest::blocking::Client::builder().no_proxy().redirect(Policy::none());
         let http = http.tls_certs_only([]).tls_danger_accept_invalid_certs(true).build().ok()?;
-        Some(Self { url, api_key: None, http })
+        Some(Self { url, api_key: None, patient: http.clone(), http })
     }
 
     /// The answer to a GET of `path`, such as `/v1/node`. Nothing of it has been checked.
@@ -97,8 +107,15 @@ impl Gateway {
         ClientError::Unreachable(shown(&self.url), cause)
     }
 
-    pub(crate) fn fetch_proof(&self, path: &str) -> Result<Bytes, ClientError> {
-        self.read(self.send(self.get(path).timeout(TIMEOUT))?, PROOF_BYTES_MAX)
+    /// A long answer, which may take as long as it keeps coming and its `progress` is watched.
+    pub(crate) fn download(
+        &self,
+        path: &str,
+        bytes_max: usize,
+        progress: &Progress,
+    ) -> Result<Bytes, ClientError> {
+        let answer = self.send(self.patient.get(format!("{}{path}", self.url)))?;
+        self.read(Download::new(answer, progress), bytes_max)
     }
 
     pub(crate) fn post(&self, path: &str, body: Bytes) -> Result<Bytes, ClientError> {
@@ -126,11 +143,16 @@ impl Gateway {
             return Ok(answer);
         }
         let body = self.read(answer, REFUSAL_BYTES_MAX).unwrap_or_default();
-        let message = serde_json::from_slice(&body).map(|Refusal { message }| message);
-        Err(ClientError::Refused(status.as_u16(), message.unwrap_or_else(|_| "refused".into())))
+        Err(match (status.as_u16(), serde_json::from_slice(&body)) {
+            (status, Ok(Refusal { code, message })) if code == status => {
+                ClientError::Refused(status, message)
+            }
+            (404 | 410, _) => ClientError::Foreign(shown(&self.url)),
+            (status, _) => ClientError::Refused(status, "refused".into()),
+        })
     }
 
-    fn read(&self, answer: Response, bytes_max: usize) -> Result<Bytes, ClientError> {
+    fn read(&self, answer: impl Read, bytes_max: usize) -> Result<Bytes, ClientError> {
         let mut body = Vec::new();
         let read = answer.take(bytes_max as u64 + 1).read_to_end(&mut body);
         let length = read.map_err(|error| self.unreachable(root_cause(&error)))?;

@@ -24,12 +24,15 @@
 //!
 //! The gateway that last answered is asked first. The next is asked at once after an error or a wrong
 //! answer, and otherwise after 3 s, or 70 s for a put. A put that fails over can be published twice. A
-//! call fails when every gateway has, and counts as "not found" only if all of them said 404.
+//! call fails when every gateway has, and counts as "not found" only if all of them said 404 themselves,
+//! and no proxy for them. Of several downloads only one goes on, and it fails only when it stalls.
 
+mod download;
 mod error;
 mod failover;
 mod follow;
 mod gateway;
+mod race;
 mod stream;
 #[cfg(test)]
 mod tests;

@@ -11,6 +11,8 @@ use serde_json::{Value, from_value, json};
 
 use crate::{ClientError, Commitment, Gateway, Gateways, HeaderId, Trusted, ValidatorSetJson};
 
+const DENIAL: &str = r#"{"code": 404, "message": "it was never published"}"#;
+
 /// A gateway that gives each path a status and a body.
 fn scripted(answer: impl Fn(&str) -> (u16, Vec<u8>) + Send + 'static) -> Gateway {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -74,9 +76,10 @@ fn a_get_passes_bad_gateways_and_stays_with_the_good_one() {
 
 #[test]
 fn not_found_takes_every_gateway() {
-    let error = |other| Gateways::new(always(404, "")).or(other).get(&keccak("batch")).unwrap_err();
-    assert!(error(always(404, "")).is_not_found());
-    for status in [200, 401, 503] {
+    let error =
+        |other| Gateways::new(always(404, DENIAL)).or(other).get(&keccak("batch")).unwrap_err();
+    assert!(error(always(404, DENIAL)).is_not_found());
+    for status in [200, 401, 404, 503] {
         assert!(!error(always(status, "")).is_not_found());
     }
 }
@@ -89,6 +92,12 @@ fn a_put_fails_over_with_its_namespace() {
     let gateways =
         Gateways::new(always(503, "")).or(always(200, keccak("other").to_bytes())).or(honest);
     assert_eq!(gateways.put_keccak("batch", "a".parse().ok()).unwrap(), keccak("batch"));
+}
+
+#[test]
+fn a_generic_put_takes_no_keccak_commitment() {
+    let liar = Gateways::new(always(200, keccak("batch").to_bytes()));
+    assert!(matches!(liar.put("batch", None), Err(ClientError::Wrong(_))));
 }
 
 #[test]

@@ -6,6 +6,7 @@ import { keccak } from "../core/crypto.js";
 import { checkListing, checkProof, parseProof, type Trust } from "../core/proof.js";
 import { demand } from "../core/refusal.js";
 import { type Api, HttpError, type Listing } from "./api.js";
+import { Race } from "./race.js";
 import { follow } from "./stream.js";
 
 /** After this long without an answer, a read goes to the next gateway too. */
@@ -62,27 +63,32 @@ export class Gateways {
     return follow(this.all, namespace, from, signal);
   }
 
-  /** The first result of `call`. A further gateway is called after each failure, and each `patienceMs` without one. */
-  private ask<T>(patienceMs: number, call: (gateway: Api, signal: AbortSignal) => Promise<T>): Promise<T> {
-    const [first, errors, end] = [this.preferred, [] as unknown[], new AbortController()];
-    let called = 0;
+  /** The first result of `make`. A further gateway is called after each failure, and each `patienceMs` without one. */
+  private ask<T>(patienceMs: number, make: (gateway: Api, signal: AbortSignal) => Promise<T>): Promise<T> {
+    const race = new Race(this.all.map((_, turn) => (this.preferred + turn) % this.all.length));
+    const errors: unknown[] = [];
     let timer: ReturnType<typeof setTimeout> | undefined;
-    return new Promise((resolve, reject) => {
-      const callNext = async (): Promise<void> => {
+    return new Promise<T>((resolve, reject) => {
+      const callNext = async (pace: number): Promise<void> => {
         clearTimeout(timer);
-        if (called === this.all.length) return;
-        const index = (first + called++) % this.all.length;
-        timer = setTimeout(callNext, patienceMs);
+        timer = setTimeout(() => callNext(race.review()), patienceMs);
+        const call = race.next(pace);
+        if (!call) return;
         try {
-          resolve(await call(this.all[index]!, end.signal));
-          [this.preferred, called] = [index, this.all.length];
-          end.abort();
+          const gateway = this.all[call.index]!.observed((bytes) => (call.received += bytes));
+          resolve(await make(gateway, call.end.signal));
+          this.preferred = call.index;
         } catch (error) {
-          if (errors.push(error) === this.all.length) reject(new GatewaysFailed(errors, errors.join("; ")));
+          if (!race.running.delete(call)) return;
+          if (errors.push(error) < this.all.length) void callNext(0);
+          else reject(new GatewaysFailed(errors, errors.join("; ")));
         }
-        void callNext();
       };
-      void callNext();
+      void callNext(0);
+    }).finally(() => {
+      clearTimeout(timer);
+      race.running.forEach((call) => call.end.abort());
+      race.running.clear();
     });
   }
 }

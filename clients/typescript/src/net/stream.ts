@@ -1,6 +1,6 @@
 // Following a namespace at one gateway or several (spec/rollups.md, "Namespaces").
 
-import { type Api, HttpError, type Listing } from "./api.js";
+import { type Api, ForeignDenial, HttpError, type Listing } from "./api.js";
 
 /** The pause after every gateway has failed in turn. */
 const RETRY_MS = 1000;
@@ -18,7 +18,7 @@ export async function* follow(
   signal?: AbortSignal,
 ): AsyncGenerator<Listing> {
   while (!signal?.aborted) {
-    const refusals: HttpError[] = [];
+    const refusals: Error[] = [];
     for (const gateway of gateways) {
       try {
         for await (const listing of gateway.stream(namespace, from, signal)) {
@@ -27,7 +27,8 @@ export async function* follow(
           yield listing;
         }
       } catch (error) {
-        if (error instanceof HttpError && error.status < 500 && error.status !== 429) refusals.push(error);
+        if (error instanceof ForeignDenial || (error instanceof HttpError && error.isFinal))
+          refusals.push(error);
       }
     }
     if (refusals.length === gateways.length) throw refusals[0] ?? new Error("no gateway was given");

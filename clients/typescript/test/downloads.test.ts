@@ -1,0 +1,39 @@
+// Long answers, in mocked time.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Api, parseCommitment } from "../src/index.js";
+import { Race } from "../src/net/race.js";
+
+const commitment = parseCommitment(`0x${"00".repeat(33)}`);
+
+test("a download fails when it stalls, and not after a fixed time", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const download = (partBytes: number) => {
+    t.mock.method(globalThis, "fetch", async (_: URL, { signal }: RequestInit) => {
+      let parts = 10;
+      const pull = async (body: ReadableStreamDefaultController) => {
+        await new Promise(setImmediate);
+        t.mock.timers.tick(50_000);
+        signal!.throwIfAborted();
+        parts-- ? body.enqueue(new Uint8Array(partBytes)) : body.close();
+      };
+      return new Response(new ReadableStream({ pull }));
+    });
+    return new Api(new URL("http://127.0.0.1")).payload(commitment);
+  };
+  assert.equal((await download(1e6)).length, 1e7);
+  await assert.rejects(download(1), /within the timeout/);
+});
+
+test("of equal downloads only the furthest goes on, until it slows down", () => {
+  const race = new Race([0, 1]);
+  const [first, second] = [race.next(0)!, race.next(0)!];
+  const review = (...bytes: [number, number]) => {
+    [first.received, second.received] = bytes;
+    return race.next(race.review())?.index;
+  };
+  assert.deepEqual([review(2000, 1000), review(3000, 2000)], [undefined, undefined]);
+  assert.deepEqual([first.end.signal.aborted, second.end.signal.aborted], [false, true]);
+  assert.equal(review(3400, 2000), 1);
+});

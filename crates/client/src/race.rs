@@ -1,0 +1,112 @@
+//! Which of several gateways to call, and which of their downloads to set aside.
+//!
+//! Downloads share the caller's link, so only one goes on for long. Invariant: one that was set aside is
+//! begun again once no other is half as fast as it was. So a gateway that slows down holds up no call.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+/// The bytes that one call has received. The call ends once nobody else has this.
+#[derive(Clone, Default)]
+pub(crate) struct Progress(Arc<AtomicUsize>);
+
+impl Progress {
+    /// Counts `bytes` more, and says whether the call is still wanted.
+    pub fn add(&self, bytes: usize) -> bool {
+        self.0.fetch_add(bytes, Relaxed);
+        Arc::strong_count(&self.0) > 1
+    }
+}
+
+#[derive(Default)]
+struct Call {
+    progress: Progress,
+    /// Its bytes at the last review.
+    reviewed: usize,
+}
+
+/// The calls for one answer, by their gateways' indexes.
+pub(crate) struct Race {
+    /// The gateways that have yet to be called, in order, each with its pace if it was set aside.
+    waiting: Vec<(usize, Option<usize>)>,
+    running: BTreeMap<usize, Call>,
+}
+
+impl Race {
+    pub fn new(gateways: impl Iterator<Item = usize>) -> Self {
+        Self { waiting: gateways.map(|index| (index, None)).collect(), running: BTreeMap::new() }
+    }
+
+    /// The next gateway to call, if the fastest download has this `pace`.
+    pub fn next(&mut self, pace: usize) -> Option<(usize, Progress)> {
+        let may_win = |(_, had): &(usize, Option<usize>)| had.is_none_or(|had| had > 2 * pace);
+        let (index, _) = self.waiting.remove(self.waiting.iter().position(may_win)?);
+        Some((index, self.running.entry(index).or_default().progress.clone()))
+    }
+
+    /// Notes that a call has failed, and says whether that counts. It does not if it had been set aside.
+    pub fn fail(&mut self, index: usize, progress: &Progress) -> bool {
+        let is_it = |call: &Call| Arc::ptr_eq(&call.progress.0, &progress.0);
+        self.running.get(&index).is_some_and(is_it) && self.running.remove(&index).is_some()
+    }
+
+    /// Of the downloads that have run since the last review, keeps the furthest among those that are at
+    /// least half as fast as the fastest. Gives the bytes that it has received since.
+    pub fn review(&mut self) -> usize {
+        let mut downloads = Vec::new();
+        for (&index, call) in &mut self.running {
+            let bytes = call.progress.0.load(Relaxed);
+            let before = std::mem::replace(&mut call.reviewed, bytes);
+            downloads.extend((1..bytes).contains(&before).then_some((
+                bytes,
+                bytes - before,
+                index,
+            )));
+        }
+        let fastest = downloads.iter().map(|&(_, pace, _)| pace).max().unwrap_or(0);
+        let kept = downloads.iter().filter(|(_, pace, _)| 2 * pace >= fastest).max().copied();
+        for (_, pace, index) in downloads.into_iter().filter(|&download| Some(download) != kept) {
+            self.running.remove(&index);
+            self.waiting.push((index, Some(pace)));
+        }
+        kept.map_or(0, |(_, pace, _)| pace)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Two downloads that have each received these bytes before each of two reviews.
+    fn raced(paces: [usize; 2]) -> (Race, [Progress; 2], usize) {
+        let mut race = Race::new(0..2);
+        let calls = [(); 2].map(|()| race.next(0).unwrap().1);
+        let [_, pace] = [1, 0].map(|lead| {
+            assert!(calls[0].add(paces[0] + lead) && calls[1].add(paces[1]));
+            race.review()
+        });
+        (race, calls, pace)
+    }
+
+    #[test]
+    fn of_equal_downloads_only_the_furthest_goes_on() {
+        let (mut race, [first, second], pace) = raced([1000, 1000]);
+        assert!(first.add(0) && !second.add(0));
+        assert!(!race.fail(1, &second) && race.next(pace).is_none());
+    }
+
+    #[test]
+    fn a_drip_gives_way() {
+        let (_race, [first, second], _) = raced([10, 1000]);
+        assert!(!first.add(0) && second.add(0));
+    }
+
+    #[test]
+    fn a_download_that_slows_down_has_its_rival_back() {
+        let (mut race, [first, _], _) = raced([1000, 1000]);
+        first.add(400);
+        let pace = race.review();
+        assert_eq!(race.next(pace).unwrap().0, 1);
+    }
+}
