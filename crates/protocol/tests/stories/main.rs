@@ -27,6 +27,7 @@ mod retimed_slot;
 mod roll_call;
 mod samples;
 mod serving;
+mod short_deadline;
 mod slot;
 mod slow_disk;
 mod stakes;
