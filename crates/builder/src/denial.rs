@@ -13,6 +13,7 @@
 //! `journal/outlasting-denial.md` has the policies that lost.
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
 
 use larkspur_sizing::holdable::Holdable;
 use larkspur_wire::{Network, PublicKey, ValidatorSet};
@@ -25,7 +26,7 @@ const LONG_PAUSE: usize = 6;
 /// How many slots apart two failures may be for the second to count as following the first. Under
 /// lasting denial they are this far apart if a pause ends with a builder whose last slot failed.
 const FOLLOWS_WITHIN: usize = LONG_PAUSE + 2;
-/// How many decisions are remembered: an hour's.
+/// How many decisions are remembered.
 const OUTCOMES_KEPT: usize = 300;
 
 /// The size to which a builder keeps its blobs after a failure.
@@ -39,7 +40,7 @@ pub enum Fallback {
 
 impl Fallback {
     /// The size among these `validators`.
-    pub(super) fn bytes(self, validators: &ValidatorSet) -> usize {
+    fn bytes(self, validators: &ValidatorSet) -> usize {
         match self {
             Self::AsPublished(network) => Holdable::as_published_in(&network, validators).bytes,
             Self::Fixed(bytes) => bytes,
@@ -67,16 +68,19 @@ pub(super) struct Outcomes {
     /// This builder's last slot, however long ago that was, and whether its blob was accepted.
     own_last: Option<(u64, bool)>,
     latest: BTreeMap<u64, Outcome>,
+    /// The validators who must hold the next blob, and how much they can.
+    newest_set: Option<(Arc<ValidatorSet>, OnceLock<usize>)>,
 }
 
 impl Outcomes {
     /// No outcomes yet, for the builder whose key is `own_key`.
     pub fn new(own_key: PublicKey) -> Self {
-        Self { own_key, own_last: None, latest: BTreeMap::new() }
+        Self { own_key, own_last: None, latest: BTreeMap::new(), newest_set: None }
     }
 
-    /// Notes a slot's outcome, and tells whether it is new. They may come in any order.
+    /// Notes a slot's outcome, and tells whether that changes anything. They may come in any order.
     pub fn add(&mut self, slot: u64, outcome: Outcome) -> bool {
+        let own_before = self.own_last;
         if outcome.builder == self.own_key {
             self.own_last = self.own_last.max(Some((slot, outcome.is_accepted)));
         }
@@ -84,7 +88,26 @@ impl Outcomes {
         if self.latest.len() > OUTCOMES_KEPT {
             self.latest.pop_first();
         }
-        is_new
+        is_new && self.latest.contains_key(&slot) || self.own_last != own_before
+    }
+
+    /// Notes that a slot has these `validators`, and tells whether they are the newest yet.
+    pub fn add_set(&mut self, validators: &Arc<ValidatorSet>) -> bool {
+        let is_newer = self
+            .newest_set
+            .as_ref()
+            .is_none_or(|(set, _)| set.first_slot() < validators.first_slot());
+        if is_newer {
+            self.newest_set = Some((validators.clone(), OnceLock::new()));
+        }
+        is_newer
+    }
+
+    /// The length of a small blob among the newest validators. It is worked out once for each set.
+    pub fn small_bytes(&self, fallback: Fallback) -> usize {
+        self.newest_set
+            .as_ref()
+            .map_or(0, |(set, bytes)| *bytes.get_or_init(|| fallback.bytes(set)))
     }
 
     /// How many of this builder's next blobs should be small enough to be held, if the next slots

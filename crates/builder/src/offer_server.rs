@@ -37,7 +37,7 @@ use larkspur_rollup::bundle::{Digest, Payload, Table, pack, payload_bytes_max};
 use larkspur_rollup::namespace::PutId;
 use larkspur_runtime::{steady_now, tasks};
 use larkspur_text::json::Hex;
-use larkspur_wire::{Decision, Keys, PublicKey, SecretKey, Time, Timing};
+use larkspur_wire::{Decision, Keys, PublicKey, SecretKey, SlotInfo, Time, Timing};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::denial::{Fallback, Outcome, Outcomes};
@@ -105,12 +105,22 @@ impl OfferServer {
         let (slot, builder) = (decision.info.slot, decision.info.builder.key);
         let outcome = Outcome { builder, is_accepted: decision.accepted.is_some() };
         let mut outcomes = self.outcomes.lock();
-        if !outcomes.add(slot, outcome) {
-            return;
+        if outcomes.add(slot, outcome) | outcomes.add_set(&decision.info.validators) {
+            self.limit_blobs(slot, &outcomes);
         }
-        // Working the size out takes a pass over the set, and a start brings an hour of decisions.
+    }
+
+    /// Takes in the announcement of a slot, whose validators may hold less than those before.
+    pub fn expect(&self, info: &SlotInfo) {
+        let mut outcomes = self.outcomes.lock();
+        if outcomes.add_set(&info.validators) {
+            self.limit_blobs(info.slot, &outcomes);
+        }
+    }
+
+    fn limit_blobs(&self, slot: u64, outcomes: &Outcomes) {
         let blobs = outcomes.small_blobs();
-        let bytes = if blobs > 0 { self.fallback.bytes(&decision.info.validators) } else { 0 };
+        let bytes = if blobs > 0 { outcomes.small_bytes(self.fallback) } else { 0 };
         let mut queue = self.queue();
         let before = queue.blob_bytes_max();
         queue.keep_small(blobs, bytes);
@@ -236,7 +246,7 @@ mod tests {
     use larkspur_chain_view::testing;
     use larkspur_rollup::bundle::Payload;
     use larkspur_runtime::FEIGNED_SUSPENSION;
-    use larkspur_wire::{Identity, Network, SlotInfo, Validator, ValidatorSet};
+    use larkspur_wire::{Identity, Network, Validator, ValidatorSet};
 
     use super::*;
     use crate::offer_stands;
@@ -263,6 +273,35 @@ mod tests {
             server.blob_bytes_max() >> 20
         };
         assert_eq!([50, 150, 250].map(fallback_mib), [7, 19, 32]);
+    }
+
+    #[test]
+    fn the_fallback_is_that_of_the_newest_validators() {
+        let key = |number: u32| PublicKey(*blake3::hash(&number.to_le_bytes()).as_bytes());
+        let identity = |number| Identity { validator: Validator(number), key: key(number) };
+        let [old, new, next] = [(0, 10_000), (50, 5000), (400, 1024)].map(|(first_slot, size)| {
+            Arc::new(ValidatorSet::new(first_slot, (0..size).map(identity)).unwrap())
+        });
+        let network = Network { member_down_mbit: 250, ..Network::full_size([0; 32]) };
+        let (address, sizes) = (([127, 0, 0, 1], 0).into(), (network.side, network.timing));
+        let server = OfferServer::start(
+            address,
+            sizes,
+            &[1; 32],
+            Gateways::Any,
+            Fallback::AsPublished(network),
+        )
+        .unwrap();
+        for slot in (0..400).rev() {
+            let Decision { info, accepted, .. } =
+                &*testing::decision(slot, None, (slot < 399).then_some(1));
+            let validators = if slot < 50 { old.clone() } else { new.clone() };
+            let info = Arc::new(SlotInfo { validators, ..testing::slot(slot, info.start) });
+            server.heed(&Decision { info, previous: None, accepted: accepted.clone() });
+        }
+        assert_eq!(server.blob_bytes_max() >> 20, 11);
+        server.expect(&SlotInfo { validators: next, ..testing::slot(400, Time(0)) });
+        assert_eq!(server.blob_bytes_max() >> 20, 6);
     }
 
     #[test]
