@@ -98,6 +98,8 @@ pub struct Snapshot {
     pub outlook: Option<Outlook>,
     /// The custody that a node has yet to restore. `None` until it has joined, and for a builder.
     pub backlog: Option<Backlog>,
+    /// Whether it lacks the network key that the chain has named for it in the latest slot.
+    pub lacks_network_key: bool,
     /// Whether a node asks its peers for lines, and hears none of them.
     pub is_cut_off: bool,
     /// The last slot that this builder has found an earlier run to have taken on.

@@ -32,9 +32,26 @@ pub(super) fn ring(config: &Config, seed: &[u8; 32]) -> Result<Arc<KeyRing>, Inv
 
 /// Keeps the check `keys` up to date, so that an operator hears of a missing key before it is needed.
 pub(super) async fn watch(me: Validator, ring: Arc<KeyRing>, state: NodeState) {
+    tokio::join!(watch_named(me, &ring, &state), watch_in_force(me, &ring, &state));
+}
+
+/// Keeps the process unready while its peers cannot hear it.
+async fn watch_in_force(me: Validator, ring: &KeyRing, state: &NodeState) {
     loop {
         let news = state.wait_for(|snapshot| {
-            let finding = judge(me, &ring, snapshot)?;
+            let in_force = snapshot.schedule.latest_set()?.network_key(me);
+            let is_lacking = in_force.is_some_and(|key| ring.get(key).is_none());
+            (is_lacking != snapshot.lacks_network_key).then_some(is_lacking)
+        });
+        let is_lacking = news.await;
+        state.update(|snapshot| snapshot.lacks_network_key = is_lacking);
+    }
+}
+
+async fn watch_named(me: Validator, ring: &KeyRing, state: &NodeState) {
+    loop {
+        let news = state.wait_for(|snapshot| {
+            let finding = judge(me, ring, snapshot)?;
             (snapshot.findings.get(&Check::Keys) != Some(&finding)).then_some(finding)
         });
         let finding = news.await;
