@@ -10,6 +10,8 @@ A scenario that breaks an assumption of one mode is no bug there. It must fail i
 
 A TEXT between two slashes is a regular expression, which must match whole lines. Use one for a figure that any change
 of the protocol may move.
+
+A marked test may fail in no other way. Each line that begins with FAILED, with its indented lines, needs a mark.
 """
 
 import re
@@ -20,6 +22,7 @@ from pathlib import Path
 BUG = r"[a-z]+-\d+"
 IN_RUST = re.compile(rf'#\[ignore = "known bug ({BUG}): (.+)"\]\n(?:.*\n)*?.*\bfn (\w+)')
 IN_COMMENT = re.compile(rf"^# (?:known bug ({BUG})|must fail)(?: in (\w+))?: (.+)$", re.MULTILINE)
+FAILURE = re.compile(r"^FAILED[: ].*(?:\n  .*)*", re.MULTILINE)
 
 
 @dataclass(frozen=True)
@@ -34,6 +37,10 @@ class Mark:
         if pattern := re.fullmatch("/(.+)/", self.text):
             return re.search(f"^(?:{pattern[1]})$", output, re.MULTILINE) is not None
         return self.text in output
+
+
+def unmarked_failures(marks: tuple[Mark, ...], output: str) -> list[str]:
+    return [failure for failure in FAILURE.findall(output) if not any(mark.is_in(failure) for mark in marks)]
 
 
 def in_comments(source: str) -> tuple[Mark, ...]:

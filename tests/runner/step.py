@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from enum import Enum
 from fnmatch import fnmatchcase
 
-from .marks import Mark
+from .marks import Mark, unmarked_failures
 
 # The exit status of a test that lacks a system package.
 LACKS_A_TOOL = 77
@@ -68,4 +68,6 @@ class Step:
         for mark in self.marks:
             if not mark.is_in(output):
                 return Outcome.FAILED, f"it fails, but without saying {mark.text!r} as its mark does"
+        if unmarked := unmarked_failures(self.marks, output):
+            return Outcome.FAILED, f"it also fails in a way that has no mark: {unmarked[0].splitlines()[0]}"
         return Outcome.PASSED, f"{bugs} is still there" if bugs else "it fails, as it must"

@@ -33,9 +33,6 @@ use self::hosts::Coverage;
 use self::table::{TableReader, TableWriter};
 use crate::records::{RecordsError, Run, write_json};
 
-const NARROW_LINKS: &str = "held only to safety: the scenario's own links are too narrow for its \
-    blobs while silence is ignored, so `available` is waived (see `expect.needs_silence`)";
-
 /// What the checks made of a run.
 #[derive(Debug)]
 pub struct Judgement {
@@ -48,7 +45,7 @@ pub struct Judgement {
 }
 
 impl Judgement {
-    /// Whether every check and expectation holds, or is waived.
+    /// Whether every check and expectation holds.
     pub fn passed(&self) -> bool {
         self.findings.failed().is_empty()
     }
@@ -84,10 +81,6 @@ pub fn judge(
     expect::check_share(&tally.committee, &run.setup.expect, scope, &mut findings);
     if findings.iter().any(|(check, found)| check == Check::ReadsSucceed && found.cases == 0) {
         warnings.push("reads are expected to succeed, but none is on record".into());
-    }
-    if run.setup.waives_available() {
-        findings.waive(Check::Available);
-        warnings.push(NARROW_LINKS.into());
     }
     if let count @ 1.. = tally.summary.cut_short {
         warnings.push(format!("`decided` excused {count} stopped before their own clocks' 4 s"));

@@ -10,7 +10,6 @@ impl Population {
     /// The description of this run, of the scenario called `name`, for its records.
     pub fn setup(&self, mode: Mode, name: &str, hosts: u32) -> Setup {
         let network = self.scenario.network;
-        let counting = network.counted_from();
         let total_stake: u64 = self.stakes[..network.nodes].iter().sum();
         Setup {
             mode,
@@ -22,7 +21,6 @@ impl Population {
             grid: network.grid as u32,
             samples: network.samples as u32,
             trusts_silence: network.silence == Silence::Trust,
-            counted_from: (counting * total_stake as f64 - 1e-6).ceil() as u64,
             stakes: if network.stake == Stake::Equal { Vec::new() } else { self.stakes.clone() },
             total_stake,
             timing: self.timing(),

@@ -68,13 +68,3 @@ fn down_mbit_replaces_only_the_downlinks_that_a_file_leaves_open() {
     assert_eq!(down("links.classes = [{ down_mbit = 250 }]"), 250.0);
     assert!(Scenario::parse_on("", f64::NAN).unwrap_err().to_string().contains("--down-mbit"));
 }
-
-#[test]
-fn only_links_that_a_file_names_and_that_are_narrow_for_its_blobs_need_silence() {
-    let needs = |text: &str| Scenario::parse_on(text, 50.0).unwrap().expect.needs_silence;
-    let narrow = "links.classes = [{ down_mbit = 100 }]\n";
-    assert_eq!((needs(""), needs(narrow)), (None, Some(true)));
-    assert_eq!(needs(&format!("{narrow}blob.fill = [0.25]")), None);
-    assert_eq!(needs(&format!("{narrow}network.grid = 64")), None);
-    assert_eq!(needs(&format!("{narrow}expect.needs_silence = false")), Some(false));
-}

@@ -112,7 +112,7 @@ fn an_eclipse_fools_its_victim_only_where_silence_is_trusted() {
 }
 
 #[test]
-fn other_nodes_owe_only_samples_and_a_verdict_where_no_count_can_reach_them() {
+fn other_nodes_grounds_and_samples_are_judged_apart() {
     let others = |silent: f64, builder: &str| {
         let text = format!(
             "malicious = [{{ share = {silent} }}]
@@ -123,18 +123,20 @@ fn other_nodes_owe_only_samples_and_a_verdict_where_no_count_can_reach_them() {
         (findings.failed(), summary.honest_on_time > Some(0.9), summary.honest_sampled > Some(0.9))
     };
     assert_eq!(others(0.1, "honest"), (vec![], true, true));
-    assert_eq!(others(0.6, "honest"), (vec![], false, true));
-    assert_eq!(others(0.6, "absent"), (vec![Check::Available], false, false));
+    assert_eq!(others(0.6, "honest"), (vec![Check::HonestShare], false, true));
+    assert_eq!(
+        others(0.6, "absent"),
+        (vec![Check::HonestShare, Check::SampledShare], false, false)
+    );
 }
 
 #[test]
-fn a_run_that_is_held_only_to_safety_says_so_and_shows_its_misses() {
+fn narrow_links_excuse_no_miss() {
     let text = "links.classes = [{ down_mbit = 100 }]
         builder = [{ behaviour = 'absent' }]
         expect.available = 'all'";
-    let Judgement { summary, findings, warnings } = simulate(written(text)).passed().judgement;
-    assert!(summary.to_string().ends_with("checks=safety-only") && !summary.checks["available"]);
-    assert!(findings.to_string().contains("MISSED (waived) available") && warnings.len() == 1);
+    let judgement = simulate(written(text)).judgement;
+    assert!(!judgement.passed() && judgement.summary.to_string().ends_with("checks=fail"));
     assert_eq!(
         simulate(one_slot(text, Silence::Trust)).judgement.findings.failed(),
         [Check::Available]
