@@ -72,6 +72,7 @@ since changed, which [Plain names](names.md) translates.
 - [Confirming a put, and sharing a blob](confirming-a-put.md)
 - [An independent check of the settlement sketch](settlement-review.md)
 - [Settlement: who signs, how shares travel, and how a halt ends](settlement.md)
+- [The relay compares, and keeps no queue](relay-rounds.md)
 - [The settlement contract, and its formats](settlement-contract.md)
 - [Serving Nitro, where "invalid" is final](nitro.md)
 - [One listener for every TCP port](listener.md)

@@ -50,7 +50,7 @@ class Evm:
 
     def __init__(self, *options: str) -> None:
         self.port = free_port()
-        spawn(["anvil", "--silent", "--port", str(self.port), *options])
+        self.process = spawn(["anvil", "--silent", "--port", str(self.port), *options])
         wait_for("the EVM answers", lambda: call(self.port, "/")[0])
 
     def ask(self, method: str, *parameters: object) -> Json:

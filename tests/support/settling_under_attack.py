@@ -8,7 +8,7 @@ from typing import Any
 import by_hand
 from evm import each_byte_changed
 from fleet import Fleet
-from harness import call, check, keccak256, output, start, wait_for
+from harness import call, check, folder, keccak256, output, start, wait_for
 from settlement_client import Settlement
 from settling import DEADLINE_MS, SLOT_MS, Operator
 from upsets import next_announcement, start_of
@@ -174,8 +174,12 @@ class Story(Operator):
         self.name_term(hours=9)
         next_announcement(self.fleet)
         self.evm.rpc("evm_mine", int(time.time()) + 3 * HOUR_S)
-        ended = self.relay()
-        check(ended.returncode == 1 and b"deploy a new one" in ended.stderr, "a relay says that the term has expired")
+        relay = start("late", "settlement", "relay", "--contract", self.contract, *self.ends())
+        log = folder / "late.log"
+        wait_for("a relay sees the expiry", lambda: "not final yet" in log.read_text())
+        check(relay.poll() is None, "and goes on, since that block may be replaced")
+        self.evm.rpc("anvil_mine", 64)
+        check(relay.wait() == 1 and "deploy a new one" in log.read_text(), "it ends once the expiry is final")
         check(self.refusal_of(self.served_handover(1)) == "expired", "the handover comes too late")
         check(self.verifies(old_proof), "the contract still verifies what it has")
         self.deploy("--term", 2)

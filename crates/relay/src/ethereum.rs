@@ -2,16 +2,22 @@
 //!
 //! Providers put API keys anywhere in a URL, so no error repeats it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use backon::{ExponentialBuilder, Retryable};
+use futures_util::future::BoxFuture;
 use larkspur_text::json::{Data, Hex};
 use reqwest::Url;
 use reqwest::redirect::Policy;
 use serde::de::{self, DeserializeOwned};
 use serde::{Deserialize, Deserializer};
 use serde_json::{Value, json};
+use tokio::time::{Instant, sleep};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
+/// For how long a call that fails is repeated at once.
+const RETRY_FOR: Duration = Duration::from_secs(2);
 /// The longest answer that is read. A block with only its transactions' hashes is far shorter.
 const ANSWER_BYTES_MAX: usize = 4 << 20;
 
@@ -32,13 +38,26 @@ impl<'de> Deserialize<'de> for Quantity {
 }
 
 /// The little that is needed of a block.
-#[derive(Debug, Deserialize)]
+#[derive(Clone, Copy, Debug, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Block {
+    /// Its height.
+    pub number: Quantity,
+    /// Its hash.
+    pub hash: Hex<32>,
+    /// The hash of the block before it.
+    pub parent_hash: Hex<32>,
     /// Its Unix second.
     pub timestamp: Quantity,
     /// What it has burnt for each unit of gas, in wei.
     pub base_fee_per_gas: Quantity,
+}
+
+impl Block {
+    /// The parameter that makes a node answer from this block's state, or fail if it lacks that.
+    pub fn state(&self) -> Value {
+        json!({ "blockHash": self.hash })
+    }
 }
 
 /// Why a call to Ethereum failed.
@@ -56,8 +75,8 @@ pub enum EthereumError {
     Malformed(&'static str),
     #[error("transaction {0} was reverted")]
     Reverted(Hex<32>),
-    #[error("another transaction of this account was mined in its place")]
-    Superseded,
+    #[error("the Ethereum node is behind")]
+    Behind,
     #[error("gas costs more than the limit on fees")]
     TooDear,
 }
@@ -82,12 +101,55 @@ struct Refusal {
     data: Value,
 }
 
-/// A connection to one Ethereum node.
-#[derive(Clone)]
-pub struct Ethereum {
-    url: Url,
-    http: reqwest::Client,
+/// What carries a call to an Ethereum node. That is HTTP, except in tests.
+pub trait Transport: Send + Sync {
+    /// The result of `method` for an array of `parameters`.
+    fn request(
+        &self,
+        method: &'static str,
+        parameters: Value,
+    ) -> BoxFuture<'_, Result<Value, EthereumError>>;
 }
+
+struct Http {
+    url: Url,
+    client: reqwest::Client,
+}
+
+impl Transport for Http {
+    fn request(
+        &self,
+        method: &'static str,
+        parameters: Value,
+    ) -> BoxFuture<'_, Result<Value, EthereumError>> {
+        let call = json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": parameters });
+        let request = self.client.post(self.url.clone()).header("content-type", "application/json");
+        Box::pin(async move {
+            let (mut answer, mut body) = (request.body(call.to_string()).send().await?, Vec::new());
+            while let Some(chunk) = answer.chunk().await? {
+                body.extend(chunk);
+                if body.len() > ANSWER_BYTES_MAX {
+                    return Err(EthereumError::Malformed(method));
+                }
+            }
+            match serde_json::from_slice(&body) {
+                Ok(Answer { error: Some(Refusal { message, data }), .. }) => {
+                    let data = serde_json::from_value(data).map_or(Vec::new(), |Data(data)| data);
+                    Err(EthereumError::Refused { message, data })
+                }
+                _ if !answer.status().is_success() => {
+                    Err(EthereumError::Unreachable(format!("HTTP {}", answer.status())))
+                }
+                Ok(Answer { result, .. }) => Ok(result),
+                Err(_) => Err(EthereumError::Malformed(method)),
+            }
+        })
+    }
+}
+
+/// A connection to one URL, behind which there may be several nodes that are at different blocks.
+#[derive(Clone)]
+pub struct Ethereum(pub Arc<dyn Transport>);
 
 impl Ethereum {
     /// A client of the node at `url`.
@@ -100,7 +162,7 @@ impl Ethereum {
             "http" => http.tls_certs_only([]),
             _ => return Err(EthereumError::NotAUrl),
         };
-        Ok(Self { url, http: http.build()? })
+        Ok(Self(Arc::new(Http { url, client: http.build()? })))
     }
 
     /// Calls `method` with an array of `parameters`.
@@ -109,32 +171,23 @@ impl Ethereum {
         method: &'static str,
         parameters: Value,
     ) -> Result<T, EthereumError> {
-        let call = json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": parameters });
-        let request = self.http.post(self.url.clone()).header("content-type", "application/json");
-        let (mut answer, mut body) = (request.body(call.to_string()).send().await?, Vec::new());
-        while let Some(chunk) = answer.chunk().await? {
-            body.extend(chunk);
-            if body.len() > ANSWER_BYTES_MAX {
-                return Err(EthereumError::Malformed(method));
-            }
-        }
-        match serde_json::from_slice(&body) {
-            Ok(Answer { error: Some(Refusal { message, data }), .. }) => {
-                let data = serde_json::from_value(data).map_or(Vec::new(), |Data(data)| data);
-                Err(EthereumError::Refused { message, data })
-            }
-            _ if !answer.status().is_success() => {
-                Err(EthereumError::Unreachable(format!("HTTP {}", answer.status())))
-            }
-            answer => answer
-                .and_then(|Answer { result, .. }| serde_json::from_value(result))
-                .map_err(|_| EthereumError::Malformed(method)),
-        }
+        let result = self.0.request(method, parameters).await?;
+        serde_json::from_value(result).map_err(|_| EthereumError::Malformed(method))
     }
 
-    /// The newest block.
-    pub async fn latest_block(&self) -> Result<Block, EthereumError> {
-        self.request("eth_getBlockByNumber", json!(["latest", false])).await
+    /// Like [`request`](Self::request), [with retries](with_retries).
+    pub(crate) async fn request_with_retries<T: DeserializeOwned>(
+        &self,
+        method: &'static str,
+        parameters: Value,
+    ) -> Result<T, EthereumError> {
+        with_retries(|| self.request(method, parameters.clone())).await
+    }
+
+    /// The block with this `name`, which is a tag such as `"latest"`, or a number in hex.
+    pub(crate) async fn block(&self, name: &str) -> Result<Block, EthereumError> {
+        let block = self.request_with_retries("eth_getBlockByNumber", json!([name, false]));
+        Option::ok_or(block.await?, EthereumError::Behind)
     }
 
     /// What the contract `to` returns for `data` as of `block`, which is a tag such as `"latest"`, or an object.
@@ -147,4 +200,13 @@ impl Ethereum {
         let call = json!([{ "to": Hex(to), "data": Data(data) }, block]);
         self.request("eth_call", call).await.map(|Data(returned)| returned)
     }
+}
+
+/// Repeats a `call` that fails quickly. That gets past a rate limit, and past a node of a pool that lacks a block.
+pub(crate) async fn with_retries<T, F: Future<Output = Result<T, EthereumError>>>(
+    call: impl FnMut() -> F,
+) -> Result<T, EthereumError> {
+    let began = Instant::now();
+    let pauses = ExponentialBuilder::new().with_min_delay(RETRY_FOR / 8).with_max_times(3);
+    call.retry(pauses).sleep(sleep).when(|_| began.elapsed() < RETRY_FOR).await
 }

@@ -1,14 +1,29 @@
 //! Deploys the settlement contract on Ethereum, and relays a gateway's certificates to it.
 //!
-//! `ethereum` calls a node, `wallet` sends transactions, `served` has the gateway's answers, and
-//! `relay` decides what to send.
+//! | Module | What it is |
+//! |---|---|
+//! | `ethereum` | calls a node |
+//! | `report` | what is relayed, and what can go wrong |
+//! | `served` | the gateway's answers |
+//! | `view` | the contract as of one block, and which blocks have been replaced |
+//! | `fees`, `wallet` | prices and signs a transaction |
+//! | `outbox` | gets many transactions mined, in order |
+//! | `deploy` | makes the contract |
+//! | `relay` | decides what to send |
 
+mod deploy;
 mod ethereum;
+mod fees;
+mod outbox;
 mod relay;
+mod report;
 mod served;
+mod view;
 mod wallet;
 
-pub use self::ethereum::{Address, Block, Ethereum, EthereumError, Quantity};
-pub use self::relay::{Item, Relay, RelayError, Source, Unserved, deploy};
-pub use self::served::{ServedProof, ServedRoot, ServedTerm};
-pub use self::wallet::{Mined, Wallet};
+pub use self::deploy::{Deployed, deploy, first_term};
+pub use self::ethereum::{Address, Block, Ethereum, EthereumError, Quantity, Transport};
+pub use self::relay::Relay;
+pub use self::report::{Event, Item, RelayError, Unserved};
+pub use self::served::{ServedProof, ServedRoot, ServedTerm, Source};
+pub use self::wallet::Wallet;

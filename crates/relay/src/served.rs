@@ -1,7 +1,41 @@
 //! What a gateway serves under `/v1/settlement/`.
 
+use std::time::Duration;
+
+use futures_util::future::BoxFuture;
 use larkspur_text::json::{Data, Decimal, Hex};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use crate::report::{RelayError, Result, Unserved};
+
+/// A gateway. Nothing but a deployment takes it at its word.
+pub trait Source {
+    /// The body at `/v1/settlement/PATH`.
+    fn get(&self, path: String) -> BoxFuture<'_, Result<Vec<u8>, Unserved>>;
+}
+
+pub(crate) async fn get<T: DeserializeOwned>(source: &dyn Source, path: String) -> Result<T> {
+    serde_json::from_slice(&source.get(path).await?).map_err(|_| RelayError::WrongAnswer)
+}
+
+/// Like [`get`], but waits for `patience` if the gateway does not have the answer yet.
+pub(crate) async fn wait_for<T: DeserializeOwned>(
+    source: &dyn Source,
+    path: String,
+    patience: Duration,
+) -> Result<T> {
+    let began = Instant::now();
+    loop {
+        match get(source, path.clone()).await {
+            Err(RelayError::Gateway(Unserved::NotYet(_))) if began.elapsed() < patience => {
+                sleep(Duration::from_millis(500)).await;
+            }
+            outcome => return outcome,
+        }
+    }
+}
 
 /// The answer at `terms/TERM`.
 #[derive(Debug, Serialize, Deserialize)]
@@ -10,6 +44,8 @@ pub struct ServedTerm {
     pub term: Decimal<u64>,
     /// Its ID.
     pub id: Hex<32>,
+    /// The number of the last term before it that the gateway knows, and that is not void.
+    pub previous: Option<Decimal<u64>>,
     /// The first slot that it signs.
     pub first_slot: Decimal<u64>,
     /// When its signatures cease to count.
@@ -20,6 +56,9 @@ pub struct ServedTerm {
     pub handover: Option<Data>,
     /// Its slots in which the gateway has confirmed a put, in order.
     pub slots_with_puts: Vec<Decimal<u64>>,
+    /// Whether the archive has failed, so that `previous` and `slots_with_puts` may leave some out.
+    #[serde(default)]
+    pub incomplete: bool,
 }
 
 /// The answer at `slots/SLOT`.
@@ -38,6 +77,9 @@ pub struct ServedRoot {
 pub struct ServedProof {
     /// The slot whose root the contract needs.
     pub slot: Decimal<u64>,
+    /// The other slots that may have the payload. The contract may have one's root and not another's.
+    #[serde(default)]
+    pub other_slots: Vec<Decimal<u64>>,
     /// The payload's Keccak-256.
     pub digest: Hex<32>,
     /// The path from the payload to that root.

@@ -16,6 +16,9 @@ use crate::tree::{Hash, keccak};
 /// The compiled contract. `contracts/build` writes it, and a test fails if it is stale.
 const CODE: &str = include_str!("Settlement.hex");
 
+/// The word of the contract's storage that has the ID of the term before the newest, or zero. It has no getter.
+pub const PREVIOUS_TERM_WORD: &str = "0x2";
+
 /// What the contract keeps of its newest term.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "the fields are those of `Term`")]
@@ -94,6 +97,17 @@ pub fn parse_bytes(answer: &[u8]) -> Result<&[u8], Malformed> {
 /// The refusal that the `data` of a revert stands for, if it is one of the contract's.
 pub fn parse_refusal(data: &[u8]) -> Option<Refusal> {
     Refusal::iter().find(|refusal| call(&format!("{refusal:?}()"), &[]) == data)
+}
+
+/// Whether the block with this `bloom` of its logs may be one in which any deployment of the contract
+/// took the root of `slot`. If not, none did.
+pub fn may_have_taken_root(bloom: &[u8; 256], slot: u64) -> bool {
+    let has_bit = |pair: &[u8; 2]| {
+        let bit = usize::from(u16::from_be_bytes(*pair) % 2048);
+        bloom[255 - bit / 8] & (1 << (bit % 8)) != 0
+    };
+    let topics = [keccak(&[b"RootTaken(uint64,bytes32,bytes32)"]), word(slot)];
+    topics.iter().all(|topic| keccak(&[topic]).as_chunks().0[..3].iter().all(has_bit))
 }
 
 enum Argument<'a> {

@@ -7,13 +7,20 @@
 //! | `roots/SLOT` | the certificate of the slot's root |
 //! | `listings/SLOT` | the blob's true listings, from which any payload's path follows |
 //! | `puts/TERM/SLOT` | nothing; a put was confirmed in that slot, so its root is worth relaying |
+//! | `copies/KECCAK/SLOT` | nothing; that payload was confirmed in that slot, and later in another |
 //!
 //! Each follows from the chain alone, but for who is absent from a certificate. So any two writes of
 //! an object are both good, and gateways can share an archive.
+//!
+//! Terms that have not expired, and their certificates of the last hour, are in memory too. They are
+//! served from there, so a failing archive stops no handover, and `repair` writes them again.
 
 mod gathering;
+mod puts;
+mod repair;
+mod status;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use larkspur_gateway::Gateway;
@@ -23,6 +30,9 @@ use larkspur_settlement::{Certificate, Listings, PayloadProof, Term};
 use larkspur_wire::Malformed;
 use parking_lot::Mutex;
 
+use self::puts::Puts;
+use self::repair::Check;
+pub use self::status::Status;
 use crate::desk::Desk;
 use crate::share::Topic;
 
@@ -50,73 +60,113 @@ pub enum Lacking {
 pub struct Collector {
     desk: Arc<Desk>,
     gateway: Arc<Gateway>,
-    /// What `puts/TERM` has for terms that have not expired, as far as this run has listed or written it.
-    puts: Mutex<BTreeMap<u64, Puts>>,
+    puts: Mutex<Puts>,
+    /// The best certificate that is known on each handover that is due, and on each slot in custody.
+    certificates: Mutex<BTreeMap<Object, Certificate>>,
+    checks: Mutex<BTreeMap<Object, Check>>,
+    status: Mutex<Status>,
 }
 
-#[derive(Default)]
-struct Puts {
-    slots: BTreeSet<u64>,
-    is_listed: bool,
+/// An object under `settlement/`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Object {
+    Term(u64),
+    Handover(u64),
+    Root(u64),
+    Listings(u64),
+    Put { term: u64, slot: u64 },
+}
+
+impl Object {
+    /// The object that has the certificate on `topic`.
+    fn of(topic: Topic) -> Self {
+        topic.slot.map_or(Self::Handover(topic.term), Self::Root)
+    }
+
+    fn name(self) -> String {
+        match self {
+            Self::Term(term) => format!("terms/{term}"),
+            Self::Handover(term) => format!("handovers/{term}"),
+            Self::Root(slot) => format!("roots/{slot}"),
+            Self::Listings(slot) => format!("listings/{slot}"),
+            Self::Put { term, slot } => format!("puts/{term}/{slot}"),
+        }
+    }
 }
 
 impl Collector {
     /// The collector that keeps the shares of `desk` in the archive of `gateway`.
     pub fn new(desk: Arc<Desk>, gateway: Arc<Gateway>) -> Arc<Self> {
-        Arc::new(Self { desk, gateway, puts: Mutex::default() })
+        let (puts, certificates, checks, status) = Default::default();
+        Arc::new(Self { desk, gateway, puts, certificates, checks, status })
     }
 
     /// The term with this `number`, or else that of the latest decision.
     pub async fn term(&self, number: Option<u64>) -> Result<Term, Lacking> {
-        let Some(number) = number else {
-            let latest = self.desk.latest_decision().ok_or(Lacking::Term)?;
-            return Ok(self.desk.roster_of(latest.info.slot).ok_or(Lacking::Term)?.term);
-        };
+        let Some(number) = number else { return self.current_term().ok_or(Lacking::Term) };
         match self.desk.rosters().iter().find(|roster| roster.term.number == number) {
             Some(roster) => Ok(roster.term),
-            None => {
-                self.read(&format!("terms/{number}"), Term::from_bytes).await?.ok_or(Lacking::Term)
-            }
+            None => match self.read(Object::Term(number), Term::from_bytes).await {
+                Ok(Some(term)) => Ok(term),
+                // Its handover begins with it.
+                lacking => match self.handover(number).await {
+                    Ok(Some(handover)) => Ok(handover.term),
+                    _ => lacking?.ok_or(Lacking::Term),
+                },
+            },
         }
+    }
+
+    /// The number of the last term before `number` that this gateway knows, and that is not void.
+    pub async fn term_before(&self, number: u64) -> Result<Option<u64>, ArchiveError> {
+        let Some(before) = self.desk.last_not_void_before(number) else { return Ok(None) };
+        if self.term(Some(before)).await.is_ok() {
+            return Ok(Some(before));
+        }
+        let mut known = self.archive().annexed_in("terms").await?;
+        known.extend(self.desk.rosters().iter().map(|roster| roster.term.number));
+        Ok(known.range(..number).next_back().copied())
     }
 
     /// The certificate by which `term` names its successor, if there is one yet.
     pub async fn handover(&self, term: u64) -> Result<Option<Certificate>, ArchiveError> {
-        self.read(&name_of(Topic { term, slot: None }), Certificate::from_bytes).await
-    }
-
-    /// The slots of `term` in which a gateway on this archive has confirmed a put.
-    pub async fn slots_with_puts(&self, term: u64) -> Result<BTreeSet<u64>, ArchiveError> {
-        if let Some(known) = self.puts.lock().get(&term).filter(|known| known.is_listed) {
-            return Ok(known.slots.clone());
-        }
-        let mut slots = self.archive().annexed_in(&format!("puts/{term}")).await?;
-        let live = BTreeSet::from_iter(self.desk.rosters().iter().map(|roster| roster.term.number));
-        let mut puts = self.puts.lock();
-        slots.extend(puts.remove(&term).unwrap_or_default().slots);
-        puts.insert(term, Puts { slots: slots.clone(), is_listed: true });
-        puts.retain(|term, _| live.contains(term));
-        Ok(slots)
+        self.certificate_in(Object::Handover(term)).await
     }
 
     /// The certificate of the root of `slot`.
     pub async fn certificate(&self, slot: u64) -> Result<Certificate, Lacking> {
-        let certificate = self.read(&format!("roots/{slot}"), Certificate::from_bytes).await?;
-        certificate.ok_or_else(|| self.why_lacking(slot))
+        self.certificate_in(Object::Root(slot)).await?.ok_or_else(|| self.why_lacking(slot))
     }
 
-    /// The path from a payload to its slot's root, once that root has a certificate.
-    pub async fn prove(&self, commitment: &Commitment) -> Result<PayloadProof, Lacking> {
+    /// The slots that may have a payload. Those from which it was archived come first, from the
+    /// oldest, so that publishing the same bytes again does not change their proof.
+    pub async fn slots_of(&self, commitment: &Commitment) -> Result<Vec<u64>, ArchiveError> {
         if let Commitment::Generic(place, _) = commitment {
-            let proof = self.prove_in(place.slot, commitment).await?;
-            return (proof.commitment() == *commitment).then_some(proof).ok_or(Lacking::Unlisted);
+            return Ok(vec![place.slot]);
         }
-        let mut lacking = Lacking::NotYet;
+        let mut slots = Vec::from_iter(self.archive().earlier_slots_of(commitment.digest()).await?);
         for slot in self.gateway.keeper.slots_listing(commitment.digest()).await? {
+            if !slots.contains(&slot) {
+                slots.push(slot);
+            }
+        }
+        Ok(slots)
+    }
+
+    /// The path from a payload to the root of the first of `slots` that has it, and has a certificate.
+    pub async fn prove(
+        &self,
+        commitment: &Commitment,
+        slots: &[u64],
+    ) -> Result<PayloadProof, Lacking> {
+        let mut lacking = Lacking::NotYet;
+        for &slot in slots {
             match self.prove_in(slot, commitment).await {
                 Ok(proof) => return Ok(proof),
                 // A false listing says nothing of other slots.
-                Err(Lacking::Unlisted) => {}
+                Err(Lacking::Unlisted) if matches!(commitment, Commitment::Keccak(_)) => {}
+                // The contract may have this slot's root, and not that of the next.
+                Err(failure @ Lacking::Archive(ArchiveError::Unreachable)) => return Err(failure),
                 Err(other) => lacking = other,
             }
         }
@@ -124,18 +174,42 @@ impl Collector {
     }
 
     /// The true listings of the blob of `slot`, as this gateway has found them.
-    pub async fn listings(&self, slot: u64) -> Result<Listings, Lacking> {
-        let listings = self.read(&format!("listings/{slot}"), Listings::from_bytes).await?;
+    async fn listings(&self, slot: u64) -> Result<Listings, Lacking> {
+        let listings = self.read(Object::Listings(slot), Listings::from_bytes).await?;
         listings.ok_or_else(|| self.why_lacking(slot))
     }
 
-    async fn prove_in(&self, slot: u64, commitment: &Commitment) -> Result<PayloadProof, Lacking> {
+    /// The path from a payload to the root of `slot`, once that has a certificate.
+    pub async fn prove_in(
+        &self,
+        slot: u64,
+        commitment: &Commitment,
+    ) -> Result<PayloadProof, Lacking> {
         let (certificate, listings) =
             tokio::try_join!(self.certificate(slot), self.listings(slot))?;
         if certificate.subject != listings.subject() {
             return Err(Lacking::Disputed);
         }
-        listings.prove(commitment.digest()).ok_or(Lacking::Unlisted)
+        self.look_for_puts(|other| other == slot);
+        let is_named = |proof: &PayloadProof| {
+            matches!(commitment, Commitment::Keccak(_)) || proof.commitment() == *commitment
+        };
+        listings.prove(commitment.digest()).filter(is_named).ok_or(Lacking::Unlisted)
+    }
+
+    async fn certificate_in(&self, object: Object) -> Result<Option<Certificate>, ArchiveError> {
+        let known = self.certificates.lock().get(&object).cloned();
+        match known {
+            Some(certificate) => {
+                self.suspect(object);
+                Ok(Some(certificate))
+            }
+            None => self.read(object, Certificate::from_bytes).await,
+        }
+    }
+
+    fn current_term(&self) -> Option<Term> {
+        Some(self.desk.roster_of(self.desk.latest_decision()?.info.slot)?.term)
     }
 
     fn why_lacking(&self, slot: u64) -> Lacking {
@@ -150,21 +224,21 @@ impl Collector {
 
     async fn read<T>(
         &self,
-        name: &str,
+        object: Object,
         decode: fn(&[u8]) -> Result<T, Malformed>,
     ) -> Result<Option<T>, ArchiveError> {
-        match self.archive().annexed(name).await {
+        let found = match self.archive().annexed(&object.name()).await {
+            Ok(bytes) => decode(&bytes).map(Some).map_err(|Malformed| ArchiveError::Damaged),
             Err(ArchiveError::Missing) => Ok(None),
-            bytes => decode(&bytes?).map(Some).map_err(|Malformed| ArchiveError::Damaged),
+            Err(error) => Err(error),
+        };
+        if !matches!(found, Ok(Some(_))) {
+            self.suspect(object);
         }
+        found
     }
 
     fn archive(&self) -> &Archive {
         &self.gateway.ledger.archive
     }
-}
-
-/// The object that has the certificate on `topic`.
-fn name_of(topic: Topic) -> String {
-    topic.slot.map_or(format!("handovers/{}", topic.term), |slot| format!("roots/{slot}"))
 }

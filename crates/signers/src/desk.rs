@@ -106,6 +106,12 @@ impl Desk {
         rosters.array_windows().filter(is_due).cloned().collect()
     }
 
+    /// The greatest number below `number` that is not known to be that of a void term.
+    pub(crate) fn last_not_void_before(&self, number: u64) -> Option<u64> {
+        let void = self.void.lock();
+        (0..number).rev().find(|number| !void.contains(number))
+    }
+
     /// Verifies shares that the chain has brought, and keeps those that are new.
     pub async fn take_shares(self: &Arc<Self>, shares: &[Vec<u8>]) -> Vec<Intake> {
         self.forget_the_old();

@@ -23,7 +23,7 @@ mod signer;
 #[cfg(test)]
 mod tests;
 
-pub use self::collector::{Collector, Lacking};
+pub use self::collector::{Collector, Lacking, Status};
 pub use self::desk::{Desk, TermRefusal};
 pub use self::roster::{CandidateJson, RegistrationJson, Roster, TermJson};
 pub use self::share::{Intake, Share};

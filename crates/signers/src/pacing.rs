@@ -55,11 +55,16 @@ impl Retry {
         Self { at: Instant::now(), pause }
     }
 
+    /// The same, but with the first try made.
+    pub fn after(pause: Duration) -> Self {
+        Self { at: Instant::now() + pause, pause: PAUSE_MAX.min(2 * pause) }
+    }
+
     /// Whether a try is due. If so, it counts as made.
     pub fn take(&mut self) -> bool {
         let is_due = self.at <= Instant::now();
         if is_due {
-            *self = Self { at: Instant::now() + self.pause, pause: PAUSE_MAX.min(2 * self.pause) };
+            *self = Self::after(self.pause);
         }
         is_due
     }

@@ -1,26 +1,26 @@
 //! `larkspur settlement`: registers a signer, deploys the contract, and relays roots to it.
 
 use std::path::PathBuf;
-use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::time::Duration;
 
 use clap::{Args, Subcommand};
 use larkspur_node::api::{Client, ClientError};
 use larkspur_node::operator::{Config, key, signer_registration};
 use larkspur_relay::{
-    Address, Ethereum, Item, Mined, Relay, RelayError, Source, Unserved, Wallet, deploy,
+    Address, Ethereum, Event, Relay, RelayError, Source, Unserved, Wallet, deploy, first_term,
 };
 use larkspur_rollup::commitment::Commitment;
 use larkspur_runtime::tasks;
-use larkspur_settlement::Refusal;
 use larkspur_text::json::Hex;
-use tokio::task::block_in_place;
+use tokio::task::spawn_blocking;
 
 use crate::exit::{self, Failure, Outcome};
 use crate::remote::Remote;
 
-/// The pause between two looks at the gateway.
-const POLL_EVERY: Duration = Duration::from_secs(2);
+/// How long the gateway may take to answer. A relay does nothing else meanwhile.
+const ANSWER_WITHIN: Duration = Duration::from_secs(20);
 
 #[derive(Debug, Subcommand)]
 pub enum Command {
@@ -43,7 +43,7 @@ pub enum Command {
     },
     /// Relay every handover, and the root of each slot in which the gateway confirms a put, until stopped
     Relay {
-        /// Relay only what this payload needs, have the contract verify it, and end
+        /// Relay only what this payload needs and what that would shut out, have the contract verify it, and end
         commitment: Option<Commitment>,
         /// The contract's address
         #[arg(long, value_name = "ADDRESS")]
@@ -65,21 +65,25 @@ pub struct Ends {
     /// The most to pay for a unit of gas
     #[arg(long, value_name = "GWEI", default_value_t = 100)]
     max_fee_gwei: u32,
-    /// How long to wait for a term or a certificate that the gateway does not have yet
+    /// How long to wait for a term or a certificate that the gateway does not have yet, or for a failure to pass
     #[arg(long, value_name = "SECONDS", default_value_t = 180)]
     patience: u64,
     #[command(flatten)]
     remote: Remote,
 }
 
-struct Gateway(Client);
+struct Gateway(Arc<Client>);
 
 impl Source for Gateway {
-    fn get(&self, path: &str) -> Result<Vec<u8>, Unserved> {
-        block_in_place(|| self.0.settlement(path)).map(Vec::from).map_err(|error| match error {
-            ClientError::Refused(425, _) => Unserved::NotYet(error.to_string()),
-            ClientError::Refused(404 | 410, _) => Unserved::Never(error.to_string()),
-            _ => Unserved::Failed(error.to_string()),
+    fn get(&self, path: String) -> Pin<Box<dyn Future<Output = Result<Vec<u8>, Unserved>> + Send>> {
+        let client = self.0.clone();
+        Box::pin(async move {
+            let answer = spawn_blocking(move || client.settlement(&path, ANSWER_WITHIN)).await;
+            answer.expect("a call does not panic").map(Vec::from).map_err(|error| match error {
+                ClientError::Refused(425, _) => Unserved::NotYet(error.to_string()),
+                ClientError::Refused(404 | 410, _) => Unserved::Never(error.to_string()),
+                _ => Unserved::Failed(error.to_string()),
+            })
         })
     }
 }
@@ -91,22 +95,7 @@ impl Ends {
         let wallet = Wallet::new(ethereum, &secret, u64::from(self.max_fee_gwei) * 1_000_000_000);
         let unfit =
             || Failure::bad_input(format!("{}: not a secp256k1 key", self.account.display()));
-        Ok((wallet.ok_or_else(unfit)?, Gateway(self.remote.client()?)))
-    }
-
-    /// Repeats `attempt` for as long as it only comes too early.
-    fn patiently<T>(&self, attempt: impl Fn() -> Result<T, RelayError>) -> Outcome<T> {
-        let began = Instant::now();
-        loop {
-            match attempt() {
-                Err(RelayError::Gateway(Unserved::NotYet(_)))
-                    if began.elapsed().as_secs() < self.patience =>
-                {
-                    sleep(POLL_EVERY / 4);
-                }
-                outcome => return outcome.map_err(blame),
-            }
-        }
+        Ok((wallet.ok_or_else(unfit)?, Gateway(self.remote.client()?.into())))
     }
 }
 
@@ -130,23 +119,25 @@ pub fn run(command: Command) -> Outcome {
         }
         Command::Deploy { term, term_id, ends } => {
             let (wallet, gateway) = ends.connect()?;
-            let (term, mined) =
-                ends.patiently(|| threads.block_on(deploy(&wallet, &gateway, term, term_id)))?;
-            let (number, id, gas) = (term.number, Hex(term.id().0), mined.gas_used.0);
-            exit::warn(format!(
-                "deployed for {gas} gas; it trusts term {number}, whose ID is {id}"
-            ));
-            exit::print(
-                mined.contract_address.ok_or(Failure::failed("the receipt names no contract"))?,
-            )
+            let patience = Duration::from_secs(ends.patience);
+            let term =
+                threads.block_on(first_term(&gateway, term, term_id, patience)).map_err(blame)?;
+            let deployed =
+                threads.block_on(deploy(&wallet, &term, patience, &report)).map_err(blame)?;
+            let (number, id) = (term.number, Hex(term.id().0));
+            let cost = deployed.gas.map(|gas| format!(" for {gas} gas")).unwrap_or_default();
+            exit::warn(format!("deployed{cost}; it trusts term {number}, whose ID is {id}"));
+            exit::print(deployed.address)
         }
         Command::Relay { commitment, contract, ends } => {
             let (wallet, gateway) = ends.connect()?;
-            let mut relay = Relay::new(&wallet, &gateway, contract, &report);
+            let relay = Relay::new(&wallet, &gateway, contract, &report);
             let Some(commitment) = commitment else {
-                return keep_relaying(|| threads.block_on(relay.catch_up()));
+                return Err(blame(threads.block_on(relay.run())));
             };
-            let (proof, gas) = ends.patiently(|| threads.block_on(relay.settle(&commitment)))?;
+            let patience = Duration::from_secs(ends.patience);
+            let (proof, gas) =
+                threads.block_on(relay.settle(&commitment, patience)).map_err(blame)?;
             let (slot, bytes) = (proof.slot(), proof.to_bytes().len());
             exit::print(format!(
                 "the contract verifies the payload in slot {slot}: {gas} gas, with a proof of {bytes} bytes"
@@ -155,32 +146,6 @@ pub fn run(command: Command) -> Outcome {
     }
 }
 
-fn report(item: Item, outcome: Result<&Mined, Refusal>) {
-    exit::warn(match outcome {
-        Ok(mined) => {
-            format!("relayed {item}: {} gas, in {}", mined.gas_used.0, mined.transaction_hash)
-        }
-        Err(refusal) => format!("warning: skipped {item}: {refusal}"),
-    });
-}
-
-/// Outlasts any outage of either end, and stops only at what no waiting can repair.
-fn keep_relaying(mut catch_up: impl FnMut() -> Result<(), RelayError>) -> Outcome {
-    let (mut has_worked, mut last_warning) = (false, None);
-    loop {
-        match catch_up() {
-            Ok(()) => (has_worked, last_warning) = (true, None),
-            Err(error @ (RelayError::Expired(_) | RelayError::OtherTerm(..))) => {
-                return Err(blame(error));
-            }
-            // Later on, that is an Ethereum node which is syncing again.
-            Err(error @ RelayError::NoContract(_)) if !has_worked => return Err(blame(error)),
-            Err(error) => {
-                if last_warning.replace(error.to_string()) != last_warning {
-                    exit::warn(format!("warning: {error}; trying again"));
-                }
-            }
-        }
-        sleep(POLL_EVERY);
-    }
+fn report(event: Event) {
+    exit::warn(event.to_string());
 }

@@ -134,6 +134,7 @@ impl Blob {
         if !*self.recorded.get_or_try_init(record).await? {
             return Ok(false);
         }
+        archive.keep_earlier_slot(payload.digest, slot).await?;
         archive.put_slot_of(payload.digest, slot).await?;
         // This comes last, or a check that ran meanwhile would take the rest for lost.
         archive.put_receipt(slot, Receipt::Payload(payload.digest)).await?;

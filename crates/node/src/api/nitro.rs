@@ -56,6 +56,7 @@ impl Backend for NitroBackend {
     }
 
     async fn prove(&self, commitment: &Commitment) -> Option<PayloadProof> {
-        self.collector.prove(commitment).await.ok()
+        let slots = self.collector.slots_of(commitment).await.ok()?;
+        self.collector.prove(commitment, &slots).await.ok()
     }
 }

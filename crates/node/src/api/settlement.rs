@@ -1,6 +1,7 @@
 //! A gateway's terms, certificates and payload proofs, in the form in which the contract takes them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
@@ -16,8 +17,12 @@ use larkspur_settlement::{abi, open_payload};
 use larkspur_signers::{Collector, Lacking};
 use larkspur_text::json::{Data, Decimal, Hex};
 use serde::Deserialize;
+use tokio::time::timeout;
 
 use super::limits::{CommitmentInPath, Limits, admit_get};
+
+/// How long a term waits for the archive. That is less than a relay waits for the term.
+const PARTS_WITHIN: Duration = Duration::from_secs(15);
 
 pub(super) fn routes() -> Router<Arc<Gateway>> {
     Router::new()
@@ -37,31 +42,54 @@ fn refuse(lacking: impl Into<Lacking>) -> Problem {
     Problem::new(status, lacking)
 }
 
+#[derive(Deserialize)]
+struct TermQuery {
+    /// Whether the caller is a relay, and this is its contract's newest term.
+    #[serde(default)]
+    newest: bool,
+}
+
 async fn term(
     State(gateway): State<Arc<Gateway>>,
     Extension(collector): Extension<Arc<Collector>>,
     Extension(limits): Extension<Arc<Limits>>,
     Extension(Client { party, .. }): Extension<Client>,
     path: Result<Path<String>, PathRejection>,
+    query: Result<Query<TermQuery>, QueryRejection>,
 ) -> Result<Json<ServedTerm>, Problem> {
     let Path(name) = path.map_err(Problem::bad_request)?;
+    let Query(TermQuery { newest }) = query.map_err(Problem::bad_request)?;
     let number = name.parse().ok().filter(|_| name.len() <= 19 && !name.starts_with('+'));
     if number.is_none() && name != "current" {
         return Err(Problem::bad_request("a term is a number of up to 19 digits, or `current`"));
     }
     let _call = admit_get(&gateway, &limits, party)?;
     let term = collector.term(number).await.map_err(refuse)?;
-    let parts =
-        tokio::try_join!(collector.handover(term.number), collector.slots_with_puts(term.number));
-    let (handover, slots) = parts.map_err(refuse)?;
+    if newest {
+        collector.note_relayed(&term);
+    }
+    // A relay needs the handover even if the slots cannot be listed, and the slots even if that is damaged.
+    let list = async {
+        let previous = collector.term_before(term.number).await;
+        let (slots, is_complete) = collector.slots_with_puts(&term, previous.unwrap_or(None)).await;
+        (previous.unwrap_or(None), slots, is_complete && previous.is_ok())
+    };
+    let (handover, listed) = tokio::join!(
+        timeout(PARTS_WITHIN, collector.handover(term.number)),
+        timeout(PARTS_WITHIN, list)
+    );
+    let handover = handover.ok().and_then(Result::ok).flatten();
+    let (previous, slots, is_complete) = listed.unwrap_or_default();
     Ok(Json(ServedTerm {
         term: Decimal(term.number),
         id: Hex(term.id().0),
+        previous: previous.map(Decimal),
         first_slot: Decimal(term.first_slot),
         expiry_unix_s: Decimal(term.expiry),
         encoding: Data(term.to_bytes()),
         handover: handover.map(|certificate| Data(certificate.to_bytes())),
         slots_with_puts: slots.into_iter().map(Decimal).collect(),
+        incomplete: !is_complete,
     }))
 }
 
@@ -83,7 +111,8 @@ async fn root(
 }
 
 #[derive(Deserialize)]
-struct Opened {
+struct ProofQuery {
+    slot: Option<u64>,
     offset: Option<u64>,
 }
 
@@ -93,13 +122,18 @@ async fn proof(
     Extension(limits): Extension<Arc<Limits>>,
     Extension(Client { party, .. }): Extension<Client>,
     path: CommitmentInPath,
-    query: Result<Query<Opened>, QueryRejection>,
+    query: Result<Query<ProofQuery>, QueryRejection>,
 ) -> Result<Json<ServedProof>, Problem> {
     let commitment: Commitment =
         path.map_err(Problem::bad_request)?.parse().map_err(Problem::bad_request)?;
-    let Query(Opened { offset }) = query.map_err(Problem::bad_request)?;
+    let Query(ProofQuery { slot, offset }) = query.map_err(Problem::bad_request)?;
     let _call = admit_get(&gateway, &limits, party)?;
-    let proof = collector.prove(&commitment).await.map_err(refuse)?;
+    let slots = collector.slots_of(&commitment).await.map_err(refuse)?;
+    let proof = match slot {
+        Some(slot) => collector.prove_in(slot, &commitment).await,
+        None => collector.prove(&commitment, &slots).await,
+    };
+    let proof = proof.map_err(refuse)?;
     let (mut calldata, mut opening) = (abi::verify_payload(&proof), None);
     if let Some(offset) = offset {
         let found = gateway.finder.get_for(party, &proof.commitment()).await?;
@@ -111,6 +145,7 @@ async fn proof(
     }
     Ok(Json(ServedProof {
         slot: Decimal(proof.slot()),
+        other_slots: slots.into_iter().filter(|slot| *slot != proof.slot()).map(Decimal).collect(),
         digest: Hex(proof.digest().0),
         proof: Data(proof.to_bytes()),
         opening,

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use futures_util::TryStreamExt;
+use larkspur_rollup::bundle::Digest;
 
-use super::{Archive, Receipt, Result};
+use super::{Archive, ArchiveError, Receipt, Result};
 
 impl Archive {
     /// Reads `settlement/NAME`.
@@ -26,5 +27,22 @@ impl Archive {
     /// Whether a gateway on this archive has confirmed a put in `slot`.
     pub async fn has_put_in(&self, slot: u64) -> Result<bool> {
         Ok(self.receipts(slot).await?.iter().any(|receipt| matches!(receipt, Receipt::Payload(_))))
+    }
+
+    /// The slots in which a put of `digest` was confirmed before it was in another, from the oldest.
+    pub async fn earlier_slots_of(&self, digest: Digest) -> Result<BTreeSet<u64>> {
+        self.annexed_in(&format!("copies/{}", hex::encode(digest.0))).await
+    }
+
+    /// Keeps the slot that `digest` leads to before it is made to lead to `slot`, since the contract
+    /// may have only that slot's root.
+    pub(crate) async fn keep_earlier_slot(&self, digest: Digest, slot: u64) -> Result<()> {
+        match self.insist(|| self.slot_of(digest)).await {
+            Ok(earlier) if earlier != slot => {
+                self.annex(&format!("copies/{}/{earlier}", hex::encode(digest.0)), &[]).await
+            }
+            Err(ArchiveError::Unreachable) => Err(ArchiveError::Unreachable),
+            _ => Ok(()),
+        }
     }
 }

@@ -1,0 +1,124 @@
+//! Makes the contract.
+//!
+//! Its address follows from the account and the nonce, and is reported before anything is sent. The
+//! chain's state then shows whether it is there, so a receipt that is late or lost loses nothing.
+
+use std::time::Duration;
+
+use larkspur_settlement::{Term, abi};
+use larkspur_text::json::Hex;
+use tokio::time::{Instant, sleep};
+
+use crate::ethereum::{Address, Block, EthereumError};
+use crate::outbox::Outbox;
+use crate::report::{Event, RelayError, Result, Unserved};
+use crate::served::{ServedTerm, Source, wait_for};
+use crate::view::Contract;
+use crate::wallet::Wallet;
+
+const POLL_EVERY: Duration = Duration::from_secs(1);
+/// How long the receipt is waited for once the contract is there. It only tells the gas.
+const RECEIPT_WITHIN: Duration = Duration::from_secs(10);
+
+/// A contract that is in a block.
+#[derive(Debug)]
+pub struct Deployed {
+    /// Its address.
+    pub address: Address,
+    /// The gas of its deployment, if the node has given the receipt.
+    pub gas: Option<u64>,
+}
+
+/// The gateway's term `number`, or else its current one. It must have the ID `expected`, if that is given.
+pub async fn first_term(
+    source: &dyn Source,
+    number: Option<u64>,
+    expected: Option<Hex<32>>,
+    patience: Duration,
+) -> Result<Term> {
+    let name = number.map_or("current".into(), |number| number.to_string());
+    let ServedTerm { encoding, .. } = wait_for(source, format!("terms/{name}"), patience).await?;
+    let term = Term::from_bytes(&encoding.0).map_err(|_| RelayError::WrongAnswer)?;
+    match expected.filter(|expected| expected.0 != term.id().0) {
+        Some(expected) => Err(RelayError::OtherTerm(term.number, Hex(term.id().0), expected)),
+        None => Ok(term),
+    }
+}
+
+/// Makes a contract that trusts `term`. Once that is sent, it outlasts failures for `patience`.
+pub async fn deploy(
+    wallet: &Wallet,
+    term: &Term,
+    patience: Duration,
+    report: &dyn Fn(Event),
+) -> Result<Deployed> {
+    let outbox = Outbox::new(wallet);
+    let mut deployment = Deployment { wallet, term, report, outbox, address: None, found_at: None };
+    let mut worked_at = Instant::now();
+    loop {
+        match (deployment.advance().await, deployment.address) {
+            (Ok(Some(deployed)), _) => return Ok(deployed),
+            (Ok(None), _) => worked_at = Instant::now(),
+            (Err(error), None)
+            | (Err(error @ RelayError::Ethereum(EthereumError::Reverted(_))), _) => {
+                return Err(error);
+            }
+            (Err(error), Some(address)) if worked_at.elapsed() >= patience => {
+                return Err(RelayError::Unconfirmed(address, error.into()));
+            }
+            (Err(_), Some(_)) => {}
+        }
+        sleep(POLL_EVERY).await;
+    }
+}
+
+struct Deployment<'a> {
+    wallet: &'a Wallet,
+    term: &'a Term,
+    report: &'a dyn Fn(Event),
+    outbox: Outbox<'a, Address>,
+    /// Where the contract will be, once a node may have its transaction.
+    address: Option<Address>,
+    found_at: Option<Instant>,
+}
+
+impl Deployment<'_> {
+    async fn advance(&mut self) -> Result<Option<Deployed>> {
+        let ethereum = &self.wallet.ethereum;
+        let head = ethereum.block("latest").await?;
+        self.outbox.follow(&head).await?;
+        let Some(address) = self.address else { return self.send(&head).await.map(|()| None) };
+        if self.outbox.is_waiting(address) {
+            self.outbox.resend(&head).await?;
+            return Ok(None);
+        }
+        let found = self.outbox.receipts().await.into_iter().find(|(made, _)| *made == address);
+        if let Some((_, mined)) = found {
+            return match mined.has_succeeded() {
+                true => Ok(Some(Deployed { address, gas: Some(mined.gas_used.0) })),
+                false => Err(EthereumError::Reverted(mined.transaction_hash).into()),
+            };
+        }
+        match (Contract { ethereum, address }).newest_term(head.state()).await {
+            Ok(newest) if newest.id == self.term.id() => {
+                let waited = self.found_at.get_or_insert_with(Instant::now).elapsed();
+                Ok((waited >= RECEIPT_WITHIN).then_some(Deployed { address, gas: None }))
+            }
+            // Another transaction of the account has taken the nonce.
+            Ok(_) | Err(RelayError::NoContract(_)) => self.send(&head).await.map(|()| None),
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn send(&mut self, head: &Block) -> Result<()> {
+        if head.timestamp.0 >= self.term.expiry {
+            return Err(Unserved::Never(format!("term {} has expired", self.term.number)).into());
+        }
+        let call = self.wallet.prepare(None, abi::create(self.term)).await?;
+        let address = self.wallet.contract_address(self.outbox.next_nonce());
+        (self.report)(Event::Deploying(address));
+        let outcome = self.outbox.send(address, call, head).await;
+        self.address = self.outbox.is_waiting(address).then_some(address);
+        Ok(outcome?)
+    }
+}

@@ -1,0 +1,147 @@
+//! Decides when the contract moves to its next term.
+//!
+//! A handover shuts out the roots of the term before the one that signs it, and until it is sent the
+//! contract takes no root of the next. So it waits for each older root that may still be had, and for
+//! nothing else. Well before the expiry it goes whatever is lacking, since the contract would die.
+
+use std::time::Duration;
+
+use larkspur_settlement::{Certificate, Subject};
+use tokio::time::Instant;
+
+use super::attempts::certificate_of;
+use super::roots::Taken;
+use super::{Concern, Relay};
+use crate::report::{Item, RelayError};
+use crate::served::ServedTerm;
+use crate::view::View;
+
+/// A handover goes with half of the time to spare that it had when it was first seen, within these bounds.
+const SPARE: (Duration, Duration) = (Duration::from_mins(1), Duration::from_hours(2));
+/// How long a handover waits for a root that keeps failing. A gateway repairs only its last hour.
+const REPAIRED_WITHIN: Duration = Duration::from_hours(1);
+/// How long another account's root must have been in the contract. If a reorganisation undid both
+/// it and the handover, they could be mined again in either order. An account's own keep their order.
+const BURIED_AFTER: Duration = Duration::from_secs(24);
+
+/// A handover that the gateway has served.
+pub(super) struct Hold {
+    /// The roots that it shuts out are before this slot.
+    first_slot: u64,
+    /// The Unix second at which it waits no longer.
+    deadline: u64,
+    /// Since when the gateway has served it without a break.
+    served_since: Option<Instant>,
+}
+
+impl Relay<'_> {
+    pub(super) fn wants_handover(&self, view: &View) -> bool {
+        self.goal.is_none_or(|(_, term)| view.newest.number < term)
+    }
+
+    /// The handover of the contract's newest term, if the gateway has it and it is wanted.
+    pub(super) fn due_handover(
+        &mut self,
+        view: &View,
+        served: Option<ServedTerm>,
+    ) -> Option<Certificate> {
+        let (term, item) = (view.newest.number, Item::Handover(view.newest.number));
+        self.troubles.retain(
+            |concern, _| !matches!(concern, Concern::Item(Item::Handover(old)) if *old < term),
+        );
+        if !self.wants_handover(view) {
+            return None;
+        }
+        let Some(bytes) = served.and_then(|served| served.handover) else {
+            self.holds.entry(term).and_modify(|hold| hold.served_since = None);
+            if self.goal.is_some() {
+                self.troubles.insert(Concern::Item(item), format!("{item} has no certificate yet"));
+            }
+            return None;
+        };
+        let Ok(certificate @ Certificate { subject: Subject::Handover(next), .. }) =
+            certificate_of(item, &bytes)
+        else {
+            return self.note(Concern::Item(item), Err(RelayError::WrongAnswer));
+        };
+        let expiry = view.newest.expiry.min(next.expiry);
+        let spare = (self.time_until(expiry) / 2).clamp(SPARE.0, SPARE.1);
+        let (first_slot, deadline) =
+            (view.newest.first_slot, expiry.saturating_sub(spare.as_secs()));
+        let hold =
+            self.holds.entry(term).or_insert(Hold { first_slot, deadline, served_since: None });
+        hold.served_since.get_or_insert_with(Instant::now);
+        Some(certificate)
+    }
+
+    /// The Unix second at which the next handover stops waiting for older roots.
+    pub(super) fn handover_deadline(&self, view: &View) -> u64 {
+        self.holds.get(&view.newest.number).map_or(u64::MAX, |hold| hold.deadline)
+    }
+
+    /// Whether the handover must go in this round, so that older roots get their last try.
+    pub(super) fn is_last_call(&self, view: &View) -> bool {
+        let item = Item::Handover(view.newest.number);
+        self.time_until(self.handover_deadline(view)).is_zero() && !self.outbox.is_waiting(item)
+    }
+
+    pub(super) async fn send_handover(
+        &mut self,
+        view: &View,
+        handover: Certificate,
+        knows_older_roots: bool,
+        is_last_call: bool,
+    ) {
+        let item = Item::Handover(view.newest.number);
+        if self.outbox.is_waiting(item) || self.attempts_at(item).due_at > Some(Instant::now()) {
+            return;
+        }
+        let served_since = self.holds[&view.newest.number].served_since;
+        let hopeless_at = served_since.expect("it was served in this round") + REPAIRED_WITHIN;
+        let lacks_list = !knows_older_roots && Instant::now() < hopeless_at;
+        let older = self.roots.older(view);
+        let awaited =
+            Vec::from_iter(older.filter(|&(slot, taken)| self.awaits(slot, taken, hopeless_at)));
+        if is_last_call || (awaited.is_empty() && !lacks_list) {
+            let step = self.plan(item, &handover, self.handover_deadline(view)).await;
+            self.take(view, item, step).await;
+        } else if lacks_list
+            || awaited
+                .iter()
+                .any(|(slot, _)| self.attempts_at(Item::Root(*slot)).failed_at.is_some())
+        {
+            self.warn(Concern::Item(item), RelayError::Held(item).to_string());
+        } else {
+            self.troubles.remove(&Concern::Item(item));
+        }
+    }
+
+    /// Whether a handover should wait for the older root of `slot`.
+    fn awaits(&self, slot: u64, taken: Option<Taken>, hopeless_at: Instant) -> bool {
+        let Some(Taken { block, at }) = taken else {
+            let attempts = self.attempts_at(Item::Root(slot));
+            return !attempts.is_gone
+                && attempts.failed_at.is_none_or(|(_, last)| last < hopeless_at);
+        };
+        at.elapsed() < BURIED_AFTER
+            && self.finalized.is_none_or(|finalized| finalized.number.0 < block)
+            && !self.outbox.has_sent(Item::Root(slot))
+    }
+
+    /// Stops sending each handover that could now overtake the root of `slot`, whose block has been replaced.
+    pub(super) fn withdraw_handovers_after(&mut self, slot: u64) {
+        if !self.outbox.has_sent(Item::Root(slot)) {
+            for (term, _) in self.holds.iter().filter(|(_, hold)| slot < hold.first_slot) {
+                self.outbox.withdraw(Item::Handover(*term));
+            }
+        }
+    }
+
+    /// Forgets the handovers of terms that begin before `slot`.
+    pub(super) fn drop_holds_before(&mut self, slot: u64) {
+        for (term, _) in Vec::from_iter(self.holds.extract_if(.., |_, hold| hold.first_slot < slot))
+        {
+            self.forget(Item::Handover(term));
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! The roots that the contract should have, and the order in which they are sent.
+//!
+//! The contract takes the roots of its newest term, and the *older* roots, which are those of the
+//! term before. A slot's number says which it is, whichever term the gateway lists it under.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use larkspur_settlement::{TermId, keccak};
+use tokio::time::Instant;
+
+use super::attempts::{Step, certificate_of};
+use super::{Concern, Relay};
+use crate::outbox::AT_ONCE;
+use crate::report::{Event, Item, Result, Unserved};
+use crate::served::{ServedRoot, ServedTerm, get};
+use crate::view::View;
+
+/// How many roots may wait for a block. That is eight times what the shortest slots make in one,
+/// and about 12 million gas.
+const WAITING_MAX: usize = 48;
+/// How long a round goes on looking at roots. After a restart there are two terms of them.
+const LOOK_FOR: Duration = Duration::from_secs(6);
+/// How many of the latest roots go before a backlog, since somebody may be waiting for them.
+const LATEST: usize = 4;
+/// How many older roots are looked at for each of the newest term, which have more time.
+const OLDER_FOR_EACH_NEWER: usize = 4;
+
+/// When a root was first seen in the contract.
+#[derive(Clone, Copy)]
+pub(super) struct Taken {
+    pub block: u64,
+    pub at: Instant,
+}
+
+/// The part of a term that says which roots it can bring.
+#[derive(Clone, Copy)]
+struct Span {
+    id: TermId,
+    first_slot: u64,
+    expiry: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Roots {
+    slots: BTreeMap<u64, Option<Taken>>,
+    /// The contract's previous term, as the gateway last served it.
+    previous: Option<Span>,
+    /// A slot, and the number of a block after which the contract takes no root before that slot.
+    closed: Option<(u64, u64)>,
+}
+
+impl Roots {
+    /// Wants those roots again that were seen after the block `shared`, and gives their slots.
+    pub fn undo_after(&mut self, shared: Option<u64>) -> Vec<u64> {
+        self.closed.take_if(|(_, block)| Some(*block) > shared);
+        let undo = |(slot, taken): (&u64, &mut Option<Taken>)| {
+            taken.take_if(|taken| Some(taken.block) > shared).map(|_| *slot)
+        };
+        self.slots.iter_mut().filter_map(undo).collect()
+    }
+
+    /// The older roots, which the next handover shuts out.
+    pub fn older(&self, view: &View) -> impl Iterator<Item = (u64, Option<Taken>)> {
+        let slots = self.slots.range(self.first_open_slot(view)..view.newest.first_slot);
+        slots.map(|(slot, taken)| (*slot, *taken))
+    }
+
+    /// The first slot whose root the contract may still take.
+    pub fn first_open_slot(&self, view: &View) -> u64 {
+        let Some(id) = view.previous else { return view.newest.first_slot };
+        match self.previous.filter(|span| span.id == id) {
+            Some(span) if span.expiry <= view.block.timestamp.0 => view.newest.first_slot,
+            Some(span) => span.first_slot.min(view.newest.first_slot),
+            None => 0,
+        }
+    }
+
+    fn want(&mut self, slots: impl IntoIterator<Item = u64>) {
+        for slot in slots {
+            self.slots.entry(slot).or_default();
+        }
+    }
+}
+
+impl Relay<'_> {
+    /// Adds the slots with puts of the contract's two terms, and tells whether all older ones are known.
+    pub(super) async fn list_roots(&mut self, view: &View, newest: Option<&ServedTerm>) -> bool {
+        self.roots.want(self.goal.map(|(slot, _)| slot));
+        let Some(newest) = newest else { return false };
+        if self.goal.is_none() {
+            self.roots.want(newest.slots_with_puts.iter().map(|slot| slot.0));
+        }
+        if self.roots.first_open_slot(view) == view.newest.first_slot {
+            self.troubles.remove(&Concern::PreviousTerm);
+            return true;
+        }
+        let (Some(id), Some(number)) = (view.previous, newest.previous) else {
+            return !newest.incomplete;
+        };
+        let served = get::<ServedTerm>(self.source, format!("terms/{}", number.0)).await;
+        let Some(served) = self.note(Concern::PreviousTerm, served) else { return false };
+        // Otherwise the gateway has missed that term, and has none of its certificates.
+        if served.id.0 == id.0 {
+            let (first_slot, expiry) = (served.first_slot.0, served.expiry_unix_s.0);
+            self.roots.previous = Some(Span { id, first_slot, expiry });
+            if self.wants_handover(view) && view.block.timestamp.0 < expiry {
+                self.roots.want(served.slots_with_puts.iter().map(|slot| slot.0));
+            }
+        }
+        !served.incomplete && !newest.incomplete
+    }
+
+    /// Looks at the roots that are due, and sends those that the contract lacks.
+    pub(super) async fn send_roots(&mut self, view: &View, is_last_call: bool) {
+        let (began, mut due) = (Instant::now(), self.due_roots(view, is_last_call).into_iter());
+        while began.elapsed() < LOOK_FOR {
+            let room = WAITING_MAX.saturating_sub(self.outbox.waiting().count());
+            let slots = Vec::from_iter(due.by_ref().take(room.min(AT_ONCE)));
+            if slots.is_empty() {
+                return;
+            }
+            let steps = join_all(slots.iter().map(|&slot| self.look_at(view, slot))).await;
+            for (slot, step) in slots.into_iter().zip(steps) {
+                if matches!(step, Ok(Step::Done)) {
+                    let taken = Taken { block: view.block.number.0, at: Instant::now() };
+                    self.roots.slots.insert(slot, Some(taken));
+                }
+                if !self.take(view, Item::Root(slot), step).await {
+                    return;
+                }
+            }
+        }
+    }
+
+    fn due_roots(&self, view: &View, is_last_call: bool) -> Vec<u64> {
+        let (now, account) = (Instant::now(), self.wallet.address());
+        let due_at = |slot: u64| self.attempts_at(Item::Root(slot)).due_at;
+        let open = self.roots.slots.range(self.roots.first_open_slot(view)..);
+        let wanted = open
+            .filter(|(slot, taken)| taken.is_none() && !self.outbox.is_waiting(Item::Root(**slot)));
+        let (mut older, mut newer): (Vec<_>, Vec<_>) =
+            wanted.map(|(slot, _)| *slot).partition(|slot| *slot < view.newest.first_slot);
+        let latest = self.roots.slots.keys().nth_back(LATEST - 1).copied().unwrap_or(0);
+        // Each account has an order of its own, so that two relays share a backlog.
+        for slots in [&mut older, &mut newer] {
+            slots.sort_by_cached_key(|&slot| {
+                (slot < latest, due_at(slot), keccak(&[&account.0, &slot.to_be_bytes()]))
+            });
+        }
+        if is_last_call {
+            newer.retain(|&slot| due_at(slot) <= Some(now));
+            return [older, newer].concat();
+        }
+        let ranked = |slots: Vec<u64>, step| {
+            let due = slots.into_iter().filter(move |&slot| due_at(slot) <= Some(now));
+            (0..).step_by(step).zip(due)
+        };
+        let mut all: Vec<(usize, u64)> =
+            ranked(older, 1).chain(ranked(newer, OLDER_FOR_EACH_NEWER)).collect();
+        all.sort_unstable();
+        all.into_iter().map(|(_, slot)| slot).collect()
+    }
+
+    async fn look_at(&self, view: &View, slot: u64) -> Result<Step> {
+        if self.contract.has_root(slot, &view.block).await? {
+            return Ok(Step::Done);
+        }
+        let ServedRoot { certificate, .. } = get(self.source, format!("slots/{slot}")).await?;
+        let certificate = certificate_of(Item::Root(slot), &certificate)?;
+        let mut deadline = certificate.term.expiry;
+        if certificate.term.number > view.newest.number {
+            return Err(Unserved::NotYet("the contract has not reached its term".into()).into());
+        } else if certificate.term.number < view.newest.number {
+            deadline = deadline.min(self.handover_deadline(view));
+        }
+        self.plan(Item::Root(slot), &certificate, deadline).await
+    }
+
+    /// Forgets the roots that the contract no longer takes as of a final block, and reports those that it lacks.
+    pub(super) async fn drop_closed_roots(&mut self, view: &View) {
+        let present = (self.roots.first_open_slot(view), view.block.number.0);
+        let (end, block) = *self.roots.closed.get_or_insert(present);
+        let Some(finalized) = self.finalized.filter(|finalized| finalized.number.0 >= block) else {
+            return;
+        };
+        self.roots.slots.retain(|slot, taken| *slot >= end || taken.is_none());
+        let unseen =
+            Vec::from_iter(self.roots.slots.range(..end).map(|(slot, _)| *slot).take(AT_ONCE));
+        if unseen.is_empty() {
+            self.roots.closed = None;
+            self.drop_holds_before(end);
+        }
+        let answers = join_all(unseen.iter().map(|&slot| self.contract.has_root(slot, &finalized)));
+        for (&slot, has_root) in unseen.iter().zip(answers.await) {
+            let Ok(has_root) = has_root else { continue };
+            self.roots.slots.remove(&slot);
+            self.forget(Item::Root(slot));
+            if !has_root {
+                (self.report)(Event::Lost(Item::Root(slot)));
+            }
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! The commands that end: `deploy`, and the relay of one payload.
+
+use std::time::Duration;
+
+use larkspur_relay::{Deployed, Event, Relay, RelayError, deploy};
+use larkspur_rollup::commitment::Commitment;
+use tokio::task::spawn_local;
+
+use crate::gateway::payload;
+use crate::world::{BLOCK_S, CONTRACT, DAY_S, World, pass, play};
+
+const PATIENCE: Duration = Duration::from_mins(3);
+
+async fn deployed(world: World) -> Result<Deployed, RelayError> {
+    world.state().chain.blocks[1].contract = None;
+    let term = world.state().gateway.terms[0];
+    deploy(&world.wallet(0), &term, PATIENCE, &|event| world.state().events.push(event)).await
+}
+
+/// The slot in which the contract verifies the payload.
+async fn settled(world: World) -> Result<u64, RelayError> {
+    let (wallet, commitment) = (world.wallet(2), Commitment::Keccak(payload().digest));
+    let (proof, _) =
+        Relay::new(&wallet, &world, CONTRACT, &drop).settle(&commitment, PATIENCE).await?;
+    Ok(proof.slot())
+}
+
+#[test]
+fn a_deployment_is_found_without_its_receipt() {
+    play(DAY_S, async |world| {
+        world.state().habits.failing_method = "eth_getTransactionReceipt";
+        let Deployed { address, .. } = deployed(world.clone()).await.unwrap();
+        assert_eq!(world.state().events, [Event::Deploying(address)]);
+        assert_eq!(world.state().chain.outcomes(), (1, 0));
+    });
+}
+
+#[test]
+fn a_deployment_outlasts_an_outage_or_else_names_its_address() {
+    for outage_s in [60, 600] {
+        play(DAY_S, async |world| {
+            let deployment = spawn_local(deployed(world.clone()));
+            pass(5).await;
+            world.state().habits.is_down = true;
+            pass(outage_s).await;
+            world.state().habits.is_down = false;
+            let address = match (deployment.await.unwrap(), outage_s) {
+                (Ok(Deployed { address, .. }), 60)
+                | (Err(RelayError::Unconfirmed(address, _)), 600) => address,
+                other => panic!("{other:?}"),
+            };
+            assert_eq!(world.state().events, [Event::Deploying(address)]);
+        });
+    }
+}
+
+#[test]
+fn settling_one_payload_shuts_out_no_other_and_sends_no_more() {
+    play(DAY_S, async |world| {
+        let mut slots = vec![world.put()];
+        for term in 1..3 {
+            world.begin_term(term, DAY_S);
+            slots.push(world.put());
+        }
+        world.state().gateway.first_proven = Some(slots[2]);
+        assert_eq!(settled(world.clone()).await.unwrap(), slots[2]);
+        assert_eq!(world.unsettled(), [slots[1]]);
+    });
+}
+
+#[test]
+fn a_payload_is_settled_in_the_slot_that_the_contract_can_take() {
+    play(DAY_S, async |world| {
+        world.put();
+        world.begin_term(1, DAY_S);
+        let first = world.state().gateway.terms[1];
+        world.state().chain.blocks[1].contract = Some(larkspur_settlement::Checker::new(first));
+        assert!(matches!(settled(world.clone()).await, Err(RelayError::Refused(..))));
+        let again = world.put();
+        world.state().gateway.uncertified.insert(again);
+        let settling = spawn_local(settled(world.clone()));
+        pass(BLOCK_S).await;
+        world.state().gateway.uncertified.clear();
+        assert_eq!(settling.await.unwrap().unwrap(), again);
+    });
+}

@@ -1,0 +1,136 @@
+//! What a handover waits for, and what it does not.
+
+use larkspur_relay::{Event, Item};
+
+use crate::world::{BLOCK_S, DAY_S, World, pass, play};
+
+fn lost(world: &World) -> Vec<Event> {
+    world.state().events.iter().filter(|event| matches!(event, Event::Lost(_))).cloned().collect()
+}
+
+#[test]
+fn a_damaged_root_holds_up_no_other_root_nor_its_terms_handover() {
+    play(DAY_S, async |world| {
+        let damaged = world.put_many(20)[10];
+        world.state().gateway.damaged.insert(format!("slots/{damaged}"));
+        world.begin_term(1, DAY_S);
+        world.put();
+        world.start_relay(0);
+        world.expect_within(3 * BLOCK_S, "all else is in", || world.unsettled() == [damaged]).await;
+        world.state().gateway.damaged.clear();
+        world.expect_settled_within(3 * BLOCK_S).await;
+    });
+}
+
+#[test]
+fn a_handover_goes_well_before_the_expiry_whatever_fails() {
+    for path in ["terms/0", "slots/1"] {
+        play(DAY_S, async |world| {
+            world.put();
+            world.state().gateway.damaged.insert("slots/1".into());
+            world.begin_term(1, 1000);
+            world.start_relay(0);
+            pass(200).await;
+            world.state().gateway.damaged.insert(path.into());
+            world.put();
+            world.begin_term(2, DAY_S);
+            pass(300).await;
+            assert_eq!((world.term(), world.unsettled()), (1, vec![1]));
+            world.expect_within(150, "the handover is in", || world.term() == 2).await;
+        });
+    }
+}
+
+#[test]
+fn a_root_that_fails_for_an_hour_is_reported_lost_once_that_is_final() {
+    play(DAY_S, async |world| {
+        let slot = world.put_many(3)[1];
+        world.state().gateway.uncertified.insert(slot);
+        world.begin_term(1, DAY_S);
+        world.begin_term(2, DAY_S);
+        world.start_relay(0);
+        pass(3600).await;
+        assert_eq!(world.term(), 1);
+        world.expect_within(90, "the handover is in", || world.term() == 2).await;
+        pass(60 * BLOCK_S).await;
+        assert_eq!(lost(&world), []);
+        pass(80 * BLOCK_S).await;
+        assert_eq!(lost(&world), [Event::Lost(Item::Root(slot))]);
+    });
+}
+
+#[test]
+fn handovers_wait_for_the_roots_of_signers_who_return() {
+    play(3600, async |world| {
+        let mut slots = world.put_many(7);
+        for term in 1..4 {
+            world.begin_term(term, 3600);
+            slots.extend(world.put_many(7));
+        }
+        world.state().gateway.uncertified.extend(slots);
+        world.start_relay(0);
+        while world.state().gateway.uncertified.pop_last().is_some() {
+            pass(10).await;
+        }
+        world.expect_settled_within(120).await;
+    });
+}
+
+#[test]
+fn a_late_root_of_the_term_before_a_void_one_is_sent() {
+    play(DAY_S, async |world| {
+        world.begin_term(3, DAY_S);
+        let relay = world.start_relay(0);
+        world.expect_settled_within(2 * BLOCK_S).await;
+        relay.abort();
+        world.start_relay(0);
+        world.state().gateway.puts.insert(1);
+        world.expect_settled_within(3 * BLOCK_S).await;
+    });
+}
+
+#[test]
+fn a_root_that_is_listed_under_the_term_before_waits_for_its_own() {
+    play(DAY_S, async |world| {
+        world.begin_term(1, DAY_S);
+        let slot = world.put();
+        world.state().gateway.misfiled.insert(slot);
+        world.start_relay(0);
+        world.expect_settled_within(3 * BLOCK_S).await;
+    });
+}
+
+#[test]
+fn roots_from_before_the_contracts_first_term_hold_nothing_up() {
+    play(DAY_S, async |world| {
+        world.state().habits.omits_revert_data = true;
+        world.put();
+        world.begin_term(1, DAY_S);
+        let first = world.state().gateway.terms[1];
+        world.state().chain.blocks[1].contract = Some(larkspur_settlement::Checker::new(first));
+        world.begin_term(2, DAY_S);
+        world.start_relay(0);
+        world.expect_within(2 * BLOCK_S, "the handover is in", || world.term() == 2).await;
+    });
+}
+
+#[test]
+fn an_undone_handover_does_not_overtake_another_accounts_undone_root() {
+    play(DAY_S, async |world| {
+        world.put();
+        world.begin_term(1, DAY_S);
+        world.state().gateway.uncertified.insert(1);
+        let first = world.start_relay(0);
+        pass(2 * BLOCK_S).await;
+        let kept = world.state().chain.blocks.len();
+        world.state().gateway.uncertified.clear();
+        world.expect_settled_within(3 * BLOCK_S).await;
+        first.abort();
+        world.begin_term(2, DAY_S);
+        world.start_relay(1);
+        world.expect_settled_within(5 * BLOCK_S).await;
+        let undone = world.state().chain.blocks.len() - kept;
+        world.state().chain.undo(undone, true);
+        world.expect_settled_within(6 * BLOCK_S).await;
+    });
+}

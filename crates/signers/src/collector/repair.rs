@@ -1,0 +1,146 @@
+//! Writes each object, and writes it again if it is lost or damaged while it can still be made.
+//!
+//! Nothing is taken to be there because it was once written. Each object is read again after pauses
+//! that double, and at once if a client has been refused it or has got it from memory.
+
+use std::collections::BTreeSet;
+
+use larkspur_gateway::retrieval::archive::ArchiveError;
+use larkspur_settlement::{Certificate, Listings, Term};
+use tokio::time::sleep;
+
+use super::gathering::worth;
+use super::{Collector, Object};
+use crate::pacing::{Retry, TICK, in_lull};
+
+/// When an object is next looked at, and whether it was in the archive after the last look.
+pub(super) struct Check {
+    retry: Retry,
+    is_archived: bool,
+}
+
+impl Default for Check {
+    fn default() -> Self {
+        Self { retry: Retry::new(TICK), is_archived: false }
+    }
+}
+
+impl Collector {
+    /// Runs until it is dropped. Listings need a download, so the other objects do not queue behind them.
+    pub(super) async fn keep_archived(&self) {
+        let certificates = || {
+            let terms =
+                self.desk.rosters().into_iter().map(|roster| Object::Term(roster.term.number));
+            terms.chain(self.topics().into_iter().map(|(topic, _)| Object::of(topic))).collect()
+        };
+        let slots = || {
+            self.desk
+                .accepted()
+                .into_iter()
+                .map(|(decision, roster)| (decision.info.slot, roster.term.number))
+        };
+        let listings = || slots().map(|(slot, _)| Object::Listings(slot)).collect();
+        let puts = || slots().map(|(slot, term)| Object::Put { term, slot }).collect();
+        tokio::join!(self.keep(certificates), self.keep(listings), self.keep(puts));
+    }
+
+    /// Has `object` looked at now, if it should be in the archive.
+    pub(super) fn suspect(&self, object: Object) {
+        if let Some(check) = self.checks.lock().get_mut(&object).filter(|check| check.is_archived) {
+            check.retry = Retry::new(TICK);
+        }
+    }
+
+    /// Looks now for a put in each slot that has none yet and is `wanted`. A put that is repeated
+    /// can be confirmed long after its slot.
+    pub(super) fn look_for_puts(&self, wanted: impl Fn(u64) -> bool) {
+        self.checks.lock().retain(|object, check| {
+            check.is_archived || !matches!(object, Object::Put { slot, .. } if wanted(*slot))
+        });
+    }
+
+    /// Looks after the objects that `live` gives, the most urgent first.
+    async fn keep(&self, live: impl Fn() -> Vec<Object>) {
+        let (slot, mut known) = (self.desk.network.timing.slot(), BTreeSet::new());
+        loop {
+            let objects = live();
+            let before = std::mem::replace(&mut known, objects.iter().copied().collect());
+            before.difference(&known).for_each(|old| self.forget(*old));
+            let due = {
+                let mut checks = self.checks.lock();
+                objects.into_iter().find_map(|object| {
+                    let check = checks.entry(object).or_default();
+                    check.retry.take().then_some((object, check.is_archived))
+                })
+            };
+            let Some((object, was_archived)) = due else {
+                sleep(TICK).await;
+                continue;
+            };
+            let check = match self.restore(object, was_archived).await {
+                Ok(is_archived) if is_archived == was_archived => continue,
+                outcome => Check { retry: Retry::after(slot), is_archived: outcome == Ok(true) },
+            };
+            self.checks.lock().entry(object).and_modify(|old| *old = check);
+        }
+    }
+
+    fn forget(&self, object: Object) {
+        self.checks.lock().remove(&object);
+        self.certificates.lock().remove(&object);
+        self.puts.lock().noted.remove(&object);
+    }
+
+    /// Writes `object` if that is needed and possible, and tells whether the archive now has it.
+    async fn restore(&self, object: Object, was_archived: bool) -> Result<bool, ArchiveError> {
+        let (is_sound, content) = match object {
+            Object::Term(number) => match self.read(object, Term::from_bytes).await {
+                Ok(Some(_)) => (true, None),
+                _ => (false, self.term(Some(number)).await.ok().map(|term| term.to_bytes())),
+            },
+            Object::Handover(_) | Object::Root(_) => self.reconcile(object).await,
+            Object::Listings(slot) => match self.listings(slot).await {
+                Ok(_) => (true, None),
+                Err(_) => (false, self.find_listings(slot).await.map(|found| found.to_bytes())),
+            },
+            Object::Put { slot, .. } => {
+                if !self.puts.lock().noted.contains(&object)
+                    && !self.archive().has_put_in(slot).await?
+                {
+                    return Ok(false);
+                }
+                self.puts.lock().noted.insert(object);
+                let is_sound = self.archive().annexed(&object.name()).await.is_ok();
+                (is_sound, (!is_sound).then(Vec::new))
+            }
+        };
+        let Some(content) = content else { return Ok(is_sound) };
+        self.archive().annex(&object.name(), &content).await?;
+        if was_archived && !is_sound {
+            tracing::warn!(
+                object = object.name(),
+                "repaired a settlement object that was lost or damaged"
+            );
+        }
+        Ok(true)
+    }
+
+    /// Whether the archive has a sound certificate in `object`, and the one in memory if that is better.
+    async fn reconcile(&self, object: Object) -> (bool, Option<Vec<u8>>) {
+        let archived = self.read(object, Certificate::from_bytes).await.ok().flatten();
+        let (is_sound, mut certificates) = (archived.is_some(), self.certificates.lock());
+        let known = certificates.get(&object);
+        if known.map(worth) > archived.as_ref().map(worth) {
+            return (is_sound, known.map(Certificate::to_bytes));
+        }
+        certificates.extend(archived.map(|certificate| (object, certificate)));
+        (is_sound, None)
+    }
+
+    /// The true listings of the blob that the chain has accepted in `slot`.
+    async fn find_listings(&self, slot: u64) -> Option<Listings> {
+        let header = self.desk.state.read(|snapshot| snapshot.decisions.get(slot)?.header())?;
+        let bundle = self.gateway.keeper.bundle(slot, header).await?;
+        Some(in_lull(&self.desk.state, move || Listings::of_blob(slot, header, &bundle)).await)
+    }
+}
