@@ -34,4 +34,7 @@ pub trait Backend: Send + Sync + 'static {
 
     /// The proof of a payload, once the signers have certified its slot.
     fn prove(&self, commitment: &Commitment) -> impl Future<Output = Option<PayloadProof>> + Send;
+
+    /// Whether the signers have certified each handover from `term` to the term of `slot`.
+    fn has_handovers(&self, term: u64, slot: u64) -> impl Future<Output = bool> + Send;
 }

@@ -2,10 +2,14 @@
 //!
 //! A certificate is as valid at the end of the block in which it was posted as it ever will be. So
 //! that block's state decides, and so does the state of any block after it.
+//!
+//! A chain whose contract has expired goes on with another. Each batch is judged by the contract that
+//! was in use at its block, so what a node was told of it never changes.
 
 use larkspur_relay::{Address, Ethereum, Quantity};
 use larkspur_runtime::system_time;
-use larkspur_settlement::{Hash, NitroCertificate, Receipt, abi};
+use larkspur_settlement::abi::{self, NewestTerm};
+use larkspur_settlement::{Hash, NitroCertificate, Receipt};
 use larkspur_text::json::Hex;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -17,6 +21,9 @@ const HEAD_AGE_MAX_S: u64 = 300;
 
 const NO_CONTRACT: Failure =
     Failure::NotNow("the Ethereum node shows no settlement contract there");
+
+const NOT_FINAL: Failure =
+    Failure::NotNow("the Ethereum node cannot show the batch's block as final");
 
 /// How deep in Ethereum a root must be before a certificate quotes it. If its block is replaced after
 /// that, the batch counts as empty.
@@ -37,10 +44,22 @@ pub enum Depth {
 }
 
 #[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
 struct Block {
     hash: Hex<32>,
     number: Quantity,
     timestamp: Quantity,
+    logs_bloom: Hex<256>,
+}
+
+/// A contract that the chain used before its present one.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Earlier {
+    /// Its address.
+    pub contract: Address,
+    /// The last Ethereum block whose batches it judges.
+    pub last_block: u64,
 }
 
 /// The contract that a Nitro chain's disputes call.
@@ -49,6 +68,8 @@ pub struct Contract {
     pub ethereum: Ethereum,
     /// Its address.
     pub address: Address,
+    /// The contracts before it, in any order. It is `None` if the operator has not said whether there are any.
+    pub earlier: Option<Vec<Earlier>>,
     /// What a store waits for.
     pub depth: Depth,
 }
@@ -62,15 +83,26 @@ fn at_hash(block: Hash) -> Value {
 }
 
 impl Contract {
-    /// Whether it can take no more roots, because its newest term has expired.
-    pub(crate) async fn has_expired(&self) -> Result<bool, Failure> {
-        let answer = self.call(abi::newest_term(), json!(Depth::Latest)).await?;
-        Ok(abi::parse_newest_term(&answer).map_err(|_| NO_CONTRACT)?.expiry <= unix_s())
+    /// Its newest term. It fails with a fallback if a batch that is posted now could not be valid.
+    pub(crate) async fn open_term(&self) -> Result<NewestTerm, Failure> {
+        let head = self.block(json!(Depth::Latest)).await?;
+        if self.in_use_at(head.number.0) != self.address {
+            return Err(Failure::Fallback("the new contract is not in use yet"));
+        }
+        let answer =
+            self.ethereum.call(self.address.0, abi::newest_term(), at_hash(head.hash.0)).await?;
+        let newest = abi::parse_newest_term(&answer).map_err(|_| NO_CONTRACT)?;
+        let expired = Failure::Fallback("the contract's last term has expired");
+        (head.timestamp.0 < newest.expiry).then_some(newest).ok_or(expired)
     }
 
-    /// The receipt of `slot`, if that is deep enough for a certificate.
-    pub(crate) async fn deep_receipt(&self, slot: u64) -> Result<Option<Receipt>, Failure> {
-        self.receipt(slot, json!(self.depth)).await
+    /// Its receipt of `slot` at this `depth`.
+    pub(crate) async fn receipt_at(
+        &self,
+        slot: u64,
+        depth: Depth,
+    ) -> Result<Option<Receipt>, Failure> {
+        self.receipt(self.address, slot, json!(depth)).await
     }
 
     /// Whether `certificate`, which was posted in `block`, is valid for good. If not, it is invalid for good.
@@ -79,40 +111,105 @@ impl Contract {
         certificate: &NitroCertificate,
         block: Hash,
     ) -> Result<bool, Failure> {
-        let slot = certificate.proof.slot();
+        let (slot, is_unposted) = (certificate.proof.slot(), block == Hash::default());
         // A poster reads its batch back before it posts it, and then names no block.
-        if block == Hash::default() && certificate.is_valid(self.deep_receipt(slot).await?) {
+        if is_unposted && certificate.is_valid(self.receipt_at(slot, self.depth).await?) {
             return Ok(true);
         }
         // A node must show that it has the block, and not merely fail to object to its hash.
-        if self.number_in_chain(block).await?.is_some() {
-            let then = self.ethereum.call(self.address.0, abi::receipt(slot), at_hash(block)).await;
-            if let Ok(Ok(receipt)) = then.as_deref().map(abi::parse_receipt) {
-                return Ok(certificate.is_valid(receipt));
+        let receipt = match self.number_in_chain(block).await? {
+            Some(number) => self.deciding_receipt(slot, block, number).await?,
+            // A final receipt decides for any block, if it is known which contract's that must be.
+            None if is_unposted || self.earlier().next().is_none() => {
+                Some(self.receipt_at(slot, Depth::Finalized).await?.ok_or(NOT_FINAL)?)
             }
-        }
-        // Most nodes keep the state of only the last blocks, which reach back to the final one.
-        let finalized = self.block(json!(Depth::Finalized)).await?;
-        let receipt = self.receipt(slot, at_hash(finalized.hash.0)).await?;
-        let is_later = |number| number > finalized.number.0;
-        if receipt.is_none() && self.number_in_chain(block).await?.is_none_or(is_later) {
-            return Err(Failure::NotNow(
-                "the Ethereum node cannot show the batch's block as final",
-            ));
-        }
-        Ok(certificate.is_valid(receipt))
+            None => return Err(NOT_FINAL),
+        };
+        self.verdict(certificate, receipt).await
     }
 
-    /// What the contract would say of `certificate` in a dispute now.
+    /// What the contract would say of `certificate` in a dispute now. A dispute over an older batch
+    /// calls the contract of that batch's time.
     pub(crate) async fn judge_now(&self, certificate: &NitroCertificate) -> Result<bool, Failure> {
-        let head = self.block(json!(Depth::Latest)).await?;
-        let receipt = self.receipt(certificate.proof.slot(), at_hash(head.hash.0)).await?;
-        match certificate.is_valid(receipt) {
+        let (head, slot) = (self.block(json!(Depth::Latest)).await?, certificate.proof.slot());
+        for earlier in self.earlier() {
+            if certificate
+                .is_valid(self.receipt(earlier.contract, slot, at_hash(head.hash.0)).await?)
+            {
+                return Ok(true);
+            }
+        }
+        let receipt = self.receipt(self.address, slot, at_hash(head.hash.0)).await?;
+        match self.verdict(certificate, receipt).await? {
             false if unix_s().saturating_sub(head.timestamp.0) > HEAD_AGE_MAX_S => {
                 Err(Failure::NotNow("the Ethereum node is behind"))
             }
             is_valid => Ok(is_valid),
         }
+    }
+
+    fn earlier(&self) -> impl Iterator<Item = &Earlier> {
+        self.earlier.as_deref().unwrap_or_default().iter()
+    }
+
+    /// The contract that judges the batches of the block with this `number`.
+    fn in_use_at(&self, number: u64) -> Address {
+        let unended = self.earlier().filter(|earlier| number <= earlier.last_block);
+        unended
+            .min_by_key(|earlier| earlier.last_block)
+            .map_or(self.address, |earlier| earlier.contract)
+    }
+
+    /// The receipt of `slot` that decides for a batch in `block`, which has this `number`.
+    async fn deciding_receipt(
+        &self,
+        slot: u64,
+        block: Hash,
+        number: u64,
+    ) -> Result<Option<Receipt>, Failure> {
+        let address = self.in_use_at(number);
+        if let Ok(answer) = self.ethereum.call(address.0, abi::receipt(slot), at_hash(block)).await
+            && let Ok(receipt) = abi::parse_receipt(&answer)
+        {
+            return Ok(receipt);
+        }
+        // Most nodes keep the state of only the last blocks. Those may not even reach back to the final one.
+        let finalized = self.block(json!(Depth::Finalized)).await?;
+        match self.receipt(address, slot, at_hash(finalized.hash.0)).await {
+            Ok(Some(receipt)) => Ok(Some(receipt)),
+            // The block must be on the chain now that it is known how much of that is final.
+            _ if number > finalized.number.0 || self.number_in_chain(block).await?.is_none() => {
+                Err(NOT_FINAL)
+            }
+            Ok(None) => Ok(None),
+            Err(failure) => match self.block(json!(Depth::Latest)).await? {
+                head if head.number.0 < finalized.number.0 => Err(failure),
+                head => self.receipt(address, slot, at_hash(head.hash.0)).await,
+            },
+        }
+    }
+
+    /// Whether `receipt` makes `certificate` valid.
+    ///
+    /// An operator may have replaced `contract` and not named the old one. A certificate's anchor shows
+    /// in which block its root was taken, so it is called invalid only if no contract took one there.
+    async fn verdict(
+        &self,
+        certificate: &NitroCertificate,
+        receipt: Option<Receipt>,
+    ) -> Result<bool, Failure> {
+        if self.earlier.is_none()
+            && receipt.is_none_or(|receipt| receipt.anchor != certificate.anchor)
+            && let Some(before) = self.number_in_chain(certificate.anchor).await?
+            && let taken_in = self.block(json!(format!("{:#x}", before + 1))).await?
+            && abi::may_have_taken_root(&taken_in.logs_bloom.0, certificate.proof.slot())
+        {
+            const WHY: &str = "another settlement contract may hold the batch valid; list the chain's \
+                earlier contracts in `gateway.nitro.earlier`, or set that to [] if it has had none";
+            tracing::error!(slot = certificate.proof.slot(), block = before + 1, "{WHY}");
+            return Err(Failure::NotNow(WHY));
+        }
+        Ok(certificate.is_valid(receipt))
     }
 
     /// The number of `block`, if it is on the chain that the node follows.
@@ -129,11 +226,13 @@ impl Contract {
         found.await?.ok_or(Failure::NotNow("the Ethereum node does not have that block"))
     }
 
-    async fn receipt(&self, slot: u64, block: Value) -> Result<Option<Receipt>, Failure> {
-        abi::parse_receipt(&self.call(abi::receipt(slot), block).await?).map_err(|_| NO_CONTRACT)
-    }
-
-    async fn call(&self, data: Vec<u8>, block: Value) -> Result<Vec<u8>, Failure> {
-        Ok(self.ethereum.call(self.address.0, data, block).await?)
+    async fn receipt(
+        &self,
+        address: Address,
+        slot: u64,
+        block: Value,
+    ) -> Result<Option<Receipt>, Failure> {
+        let answer = self.ethereum.call(address.0, abi::receipt(slot), block).await?;
+        abi::parse_receipt(&answer).map_err(|_| NO_CONTRACT)
     }
 }

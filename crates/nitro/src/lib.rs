@@ -23,5 +23,5 @@ mod streams;
 mod writer;
 
 pub use self::backend::Backend;
-pub use self::contract::{Contract, Depth};
+pub use self::contract::{Contract, Depth, Earlier};
 pub use self::routes::routes;

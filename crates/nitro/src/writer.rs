@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::backend::Backend;
 use crate::calls::Write;
-use crate::contract::{Contract, unix_s};
+use crate::contract::{Contract, Depth, unix_s};
 use crate::failure::Failure;
 use crate::streams::Streams;
 
@@ -20,9 +20,13 @@ use crate::streams::Streams;
 const BATCH_BYTES_MAX: usize = 16 << 20;
 /// How long batches are kept short after a builder had no room for one.
 const SHORT_FOR: Duration = Duration::from_mins(2);
+/// The most that Nitro adds to a batch after it has checked its length: a byte, and the end of Brotli's stream.
+const OVERHEAD_BYTES: usize = 256;
 /// The signers count as halted if a slot has no certificate after so many more.
 const CERTIFIED_WITHIN_SLOTS: u32 = 10;
-/// How long a root may take to be relayed and to become final, which Ethereum does in 13 to 19 minutes.
+/// How long a root may take to be relayed.
+const RELAYED_WITHIN: Duration = Duration::from_mins(5);
+/// How long it may then take to become final, which Ethereum does in 13 to 19 minutes.
 const SETTLED_WITHIN: Duration = Duration::from_mins(25);
 const POLL_EVERY: Duration = Duration::from_secs(1);
 
@@ -53,7 +57,7 @@ impl Writer {
         let batch = match write {
             Write::MaxSize => return Ok(json!({ "maxSize": self.bytes_max_now() })),
             Write::Start(start) if start.total_bytes > self.bytes_max as u64 => {
-                return Err(Failure::TooLarge);
+                return Err(self.refuse_length(start.total_bytes));
             }
             Write::Start(start) => {
                 let id = self.streams.start(client.party, start, unix_s())?;
@@ -78,24 +82,35 @@ impl Writer {
     ) -> Result<NitroCertificate, Failure> {
         let length = match batch.len() {
             0 => return Err(Failure::WrongParameters("the batch is empty")),
-            length if length > self.bytes_max => return Err(Failure::TooLarge),
+            length if length > self.bytes_max => return Err(self.refuse_length(length as u64)),
             length => length,
         };
         // The put begins at once, since it is what bounds the memory of batches that wait.
         let put =
             async { backend.put(client, batch).await.map_err(|why| self.refuse(why, length)) };
-        let is_alive = async {
-            let expired = Failure::Fallback("the contract's last term has expired");
-            if contract.has_expired().await? { Err(expired) } else { Ok(()) }
-        };
-        let (commitment, ()) = tokio::try_join!(put, is_alive)?;
+        let (commitment, term) = tokio::try_join!(put, contract.open_term())?;
 
-        let proof = poll(CERTIFIED_WITHIN_SLOTS * self.slot, || backend.prove(&commitment)).await;
-        let proof = proof.ok_or(Failure::Fallback("the signers have not certified the batch"))?;
-        let relayed = || async { contract.deep_receipt(proof.slot()).await.ok().flatten() };
-        let receipt = poll(SETTLED_WITHIN, relayed).await;
-        let receipt = receipt
-            .ok_or(Failure::NotNow("the batch's root has not settled; is a relay running?"))?;
+        let certified = || async {
+            let proof = backend.prove(&commitment).await?;
+            // A relay may have brought the contract a handover that this gateway lacks.
+            let can_be_taken = backend.has_handovers(term.number, proof.slot()).await
+                || backend
+                    .has_handovers(contract.open_term().await.ok()?.number, proof.slot())
+                    .await;
+            can_be_taken.then_some(proof)
+        };
+        let proof = poll(CERTIFIED_WITHIN_SLOTS * self.slot, certified).await;
+        let proof = proof.ok_or(Failure::Fallback(
+            "the signers have not certified the batch, or a handover before it",
+        ))?;
+        let receipt_at =
+            async |depth| contract.receipt_at(proof.slot(), depth).await.ok().flatten();
+        let relayed = poll(RELAYED_WITHIN, || receipt_at(Depth::Latest)).await;
+        relayed.ok_or(Failure::Fallback(
+            "the batch's root has not been relayed; is a relay running?",
+        ))?;
+        let receipt = poll(SETTLED_WITHIN, || receipt_at(contract.depth)).await;
+        let receipt = receipt.ok_or(Failure::Fallback("the batch's root has not become final"))?;
 
         let certificate = NitroCertificate { anchor: receipt.anchor, proof };
         let forked = Failure::Fallback("the contract has another root for the batch's slot");
@@ -105,6 +120,18 @@ impl Writer {
     fn bytes_max_now(&self) -> usize {
         let (bytes, until) = *self.shortened.lock();
         if Instant::now() < until { bytes } else { self.bytes_max }
+    }
+
+    /// Refuses a batch that is over the limit. One that is over only by Nitro's overhead would be built
+    /// alike again and again, so the limit then leaves room for that.
+    fn refuse_length(&self, length: u64) -> Failure {
+        if length <= (self.bytes_max + OVERHEAD_BYTES) as u64
+            && self.bytes_max_now() == self.bytes_max
+        {
+            let bytes = self.bytes_max - OVERHEAD_BYTES.min(self.bytes_max / 2);
+            *self.shortened.lock() = (bytes, Instant::now() + SHORT_FOR);
+        }
+        Failure::TooLarge
     }
 
     /// Ethereum costs the poster far more, so it is sent there only if the network fails, and not for

@@ -9,7 +9,7 @@ use larkspur_gateway::{Client, Gateway, PutRefusal};
 use larkspur_http::ration::Claim;
 use larkspur_nitro::Backend;
 use larkspur_rollup::commitment::Commitment;
-use larkspur_settlement::PayloadProof;
+use larkspur_settlement::{Certificate, PayloadProof, Subject};
 use larkspur_signers::Collector;
 use parking_lot::RwLock;
 
@@ -58,5 +58,18 @@ impl Backend for NitroBackend {
     async fn prove(&self, commitment: &Commitment) -> Option<PayloadProof> {
         let slots = self.collector.slots_of(commitment).await.ok()?;
         self.collector.prove(commitment, &slots).await.ok()
+    }
+
+    async fn has_handovers(&self, mut term: u64, slot: u64) -> bool {
+        let Ok(root) = self.collector.certificate(slot).await else { return false };
+        while term < root.term.number {
+            match self.collector.handover(term).await {
+                Ok(Some(Certificate { subject: Subject::Handover(next), .. })) => {
+                    term = next.number
+                }
+                _ => return false,
+            }
+        }
+        true
     }
 }

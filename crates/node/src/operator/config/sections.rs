@@ -4,7 +4,7 @@ use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 
 use discv5::Enr;
-use larkspur_nitro::{Contract, Depth};
+use larkspur_nitro::{Contract, Depth, Earlier};
 use larkspur_protocol::LinkRates;
 use larkspur_relay::{Address, Ethereum};
 use larkspur_rollup::frames::OP_NODE_FRAME_BYTES_MAX;
@@ -241,6 +241,8 @@ pub struct Nitro {
     pub ethereum: String,
     /// The settlement contract that the chain's disputes call.
     pub contract: Address,
+    /// The contracts that it used before. Without this, a batch that may be another contract's is not judged.
+    pub earlier: Option<Vec<Earlier>>,
     /// What a store waits for.
     #[serde(default)]
     pub depth: Depth,
@@ -251,7 +253,12 @@ impl Nitro {
     pub(crate) fn connect(&self) -> Result<Contract, InvalidSetting> {
         let ethereum = Ethereum::new(&self.ethereum)
             .map_err(|error| InvalidSetting::new("gateway.nitro.ethereum", error))?;
-        Ok(Contract { ethereum, address: self.contract, depth: self.depth })
+        Ok(Contract {
+            ethereum,
+            address: self.contract,
+            earlier: self.earlier.clone(),
+            depth: self.depth,
+        })
     }
 }
 
