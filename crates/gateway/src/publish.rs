@@ -86,8 +86,11 @@ impl Gateway {
                 };
                 let refusal = match answer {
                     Answer::Full => Some(PutRefusal::Overloaded),
-                    Answer::TooLarge => Some(PutRefusal::TooLargeForNow),
-                    Answer::Queued | Answer::None => None,
+                    // No honest builder's smallest blob is under an eighth of a full one.
+                    Answer::TooLarge if payload.bytes.len() > self.payload_bytes_max() / 8 => {
+                        Some(PutRefusal::TooLargeForNow)
+                    }
+                    Answer::TooLarge | Answer::Queued | Answer::None => None,
                 };
                 // Only a newcomer is turned away, so that one builder cannot end the puts that wait.
                 if let Some(refusal) = refusal.filter(|_| is_newcomer) {
