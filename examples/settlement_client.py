@@ -12,6 +12,8 @@ from typing import Any
 from chain_client import RETRY_S, UNREACHABLE, Node, Refused
 
 SHARES_IN_A_CALL = 1024
+# An hour of slots with 400 signers each.
+UNKNOWN_KEPT = 120_000
 
 
 class Settlement:
@@ -46,14 +48,19 @@ class Settlement:
     def serve_one_life(self, node: Node, collects: bool) -> None:
         """Ends when the node has restarted, since it then needs everything again."""
         life, named, brought, place = node.call("/chain/v1/status")["life"], 0, 0, "0"
+        unknown: list[str] = []
         while (status := node.call("/chain/v1/status"))["joined"] and status["life"] == life:
-            shares = self.shares[brought : brought + SHARES_IN_A_CALL]
+            new = self.shares[brought : brought + SHARES_IN_A_CALL]
             for term in self.terms[named:]:
                 node.call("/chain/v1/terms", term)
                 named += 1
-            if collects and shares:
-                node.call("/chain/v1/shares", {"shares": shares})
-                brought += len(shares)
+            # A gateway that has not heard of a share's term or slot yet must be given it again.
+            again = unknown[: SHARES_IN_A_CALL - len(new)]
+            if collects and (shares := new + again):
+                results = zip(shares, node.call("/chain/v1/shares", {"shares": shares})["results"], strict=True)
+                unknown = unknown[len(again) :] + [share for share, result in results if result == "unknown"]
+                del unknown[:-UNKNOWN_KEPT]
+                brought += len(new)
             own = node.call(f"/chain/v1/shares?from={place}&wait_ms=300")
             self.shares += own["shares"]
             place = own["next"]
