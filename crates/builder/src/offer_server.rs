@@ -16,7 +16,7 @@
 //!
 //! A 202 promises nothing. The queue is in memory, and gateways go by what they find in blobs.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::future::pending;
 use std::io;
 use std::net::{SocketAddr, TcpListener};
@@ -29,10 +29,10 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::routing::put;
 use axum::{Extension, Router};
 use larkspur_grid::Side;
-use larkspur_http::Party;
 use larkspur_http::http::{self, Caller, Problem};
 use larkspur_http::tls::SelfSigned;
 use larkspur_http::uploads::{Uploads, drain};
+use larkspur_http::{Party, Pass};
 use larkspur_rollup::bundle::{Digest, Payload, Table, pack, payload_bytes_max};
 use larkspur_rollup::namespace::PutId;
 use larkspur_runtime::{steady_now, tasks};
@@ -66,7 +66,8 @@ pub enum Gateways {
 /// A builder's offer port, and the queue of payloads behind it.
 #[derive(Debug)]
 pub struct OfferServer {
-    gateways: Mutex<Gateways>,
+    /// The pass of each listed gateway, or under `None` that of anybody.
+    passes: Mutex<HashMap<Option<PublicKey>, Pass>>,
     uploads: Uploads,
     queue: Mutex<Queue>,
     fallback: Fallback,
@@ -84,11 +85,11 @@ impl OfferServer {
         fallback: impl Into<Fallback>,
     ) -> io::Result<Arc<Self>> {
         let uploads = Uploads::new(payload_bytes_max(side), 8);
-        let gateways = Mutex::new(gateways);
+        let passes = Mutex::default();
         let queue = Mutex::new(Queue::new(side, timing));
         let outcomes = Mutex::new(Outcomes::new(SecretKey::from_seed(seed).public()));
-        let server =
-            Arc::new(Self { gateways, uploads, queue, fallback: fallback.into(), outcomes });
+        let server = Arc::new(Self { passes, uploads, queue, fallback: fallback.into(), outcomes });
+        server.set_gateways(gateways);
         let routes = Router::new().route("/offers/{client}/{digest}", put(offer));
         let (listener, tls) = (TcpListener::bind(address)?, SelfSigned::new(seed).acceptor());
         let serving =
@@ -139,9 +140,20 @@ impl OfferServer {
             .follow(start, table.entries().map(|(_, bytes)| bytes.len()).max().unwrap_or(0));
     }
 
-    /// Takes offers from these `gateways` from now on, also on connections that are open.
+    /// Takes offers from these `gateways` from now on, and closes the connections of all others.
     pub fn set_gateways(&self, gateways: Gateways) {
-        *self.gateways.lock() = gateways;
+        let holders = match gateways {
+            Gateways::Any => HashSet::from([None]),
+            Gateways::Only(keys) => keys.into_iter().map(Some).collect(),
+        };
+        let mut passes = self.passes.lock();
+        passes.retain(|holder, _| holders.contains(holder));
+        holders.into_iter().for_each(|holder| _ = passes.entry(holder).or_default());
+    }
+
+    /// Whether it takes anybody's offers.
+    pub fn is_open(&self) -> bool {
+        self.passes.lock().contains_key(&None)
     }
 
     /// The most bytes that the next blob may have.
@@ -175,13 +187,11 @@ impl OfferServer {
         self.queue.lock()
     }
 
-    /// The gateway that `caller` is, if this builder takes its offers.
-    fn gateway(&self, caller: &Caller) -> Option<Party> {
-        let key = caller.key.filter(|key| match &*self.gateways.lock() {
-            Gateways::Any => true,
-            Gateways::Only(keys) => keys.contains(key),
-        });
-        key.map(|key| Party::Key(key.0))
+    /// Lets in the gateway that `caller` is, if this builder takes its offers.
+    fn admit(&self, caller: &Caller) -> Option<Party> {
+        let (gateway, passes) = (Party::Key(caller.key?.0), self.passes.lock());
+        caller.connection.identify(gateway, passes.get(&caller.key).or(passes.get(&None))?);
+        Some(gateway)
     }
 }
 
@@ -199,11 +209,10 @@ async fn offer(
     headers: HeaderMap,
     body: Body,
 ) -> Result<StatusCode, Problem> {
-    let Some(gateway) = server.gateway(&caller) else {
+    let Some(gateway) = server.admit(&caller) else {
         let unknown = Problem::new(StatusCode::UNAUTHORIZED, "this gateway's key is not listed");
         return Err(drain(body, unknown).await);
     };
-    caller.connection.identify(gateway);
     let Some(id) = id.strip_prefix("0x").and_then(PutId::parse) else {
         return Err(
             drain(body, Problem::bad_request("the digest or the namespace is malformed")).await
@@ -211,7 +220,8 @@ async fn offer(
     };
     let mut upload = None;
     if !body.is_end_stream() {
-        let payload = hash_payload(server.uploads.receive(gateway, body).await?).await;
+        let (bytes, _held) = server.uploads.receive_held(gateway, body).await?;
+        let payload = hash_payload(bytes).await;
         if payload.digest != id.digest {
             return Err(Problem::bad_request("the digest is not the Keccak-256 of the body"));
         }

@@ -150,15 +150,15 @@ impl Service {
         match frames::receive_request(&mut stream).await? {
             Request::Vote(vote) => {
                 self.count(&vote).map_err(io::Error::other)?;
-                connection.identify(address);
+                connection.trust(address);
                 tokio::task::spawn_blocking(move || self.pass_on(&vote)).await??;
             }
             Request::Decisions => {
-                connection.identify(address);
+                connection.trust(address);
                 return self.tell_decisions(&mut stream).await;
             }
             Request::History(last) => {
-                connection.identify(address);
+                connection.trust(address);
                 let decisions = tokio::task::spawn_blocking(move || self.history(last)).await??;
                 let mut codec = SlotCodec::default();
                 decisions.iter().for_each(|decision| decision.encode(&mut codec, &mut answer));
@@ -169,13 +169,13 @@ impl Service {
             Request::Network => frames::put_network(&mut answer, &chain.network),
             Request::Peers => book.contacts().iter().for_each(|it| put_contact(&mut answer, it)),
             Request::Settle { signer, collects } => {
-                connection.identify(address);
+                connection.trust(address);
                 self.board
                     .send_modify(|board| board.registrations.extend(signer.map(|boxed| *boxed)));
                 return self.settle(&mut stream, collects).await;
             }
             Request::Follow => {
-                connection.identify(address);
+                connection.trust(address);
                 return self.announce(&mut stream).await;
             }
         }

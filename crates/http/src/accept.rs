@@ -1,19 +1,24 @@
 //! The accept loop itself, and what a handler knows of its connection.
 
+use std::future::poll_fn;
 use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::os::fd::AsFd;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::{Arc, OnceLock};
+use std::task::{Context, Wake, Waker};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpStream;
+use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use super::Party;
 use super::ration::{Claim, Ration};
+use super::shares::{Share, Shares};
 use super::turns::Turns;
 
 /// Connections of strangers on one port.
@@ -29,6 +34,10 @@ const BACKLOG: i32 = 4096;
 /// How long to wait after the system has refused to accept a connection.
 const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(10);
 
+/// The right to use a port. Dropping it closes every connection that was last identified with it.
+#[derive(Debug, Default)]
+pub struct Pass(watch::Sender<()>);
+
 /// What a handler knows of the connection that it serves.
 #[derive(Clone, Debug)]
 pub struct Connection {
@@ -37,12 +46,35 @@ pub struct Connection {
     identified: Arc<Ration>,
     /// Its place among those, or `None` if every one of them had a call in progress.
     place: Arc<OnceLock<Option<Claim>>>,
+    shares: Arc<Shares>,
+    standing: Arc<Mutex<Standing>>,
+}
+
+/// In whose time a connection is served.
+#[derive(Clone, Debug, Default)]
+enum Standing {
+    #[default]
+    Stranger,
+    /// The channel closes with its [`Pass`].
+    Client(Arc<Share>, watch::Receiver<()>),
+    Trusted,
 }
 
 impl Connection {
-    /// Records that `party` has a right to use this port. The first call counts.
-    pub fn identify(&self, party: Party) {
+    /// Records that `party` may use this port for as long as `pass` lasts. A proxy may bring several
+    /// parties on one connection. Its place is then the first one's, and all else is the latest one's.
+    pub fn identify(&self, party: Party, pass: &Pass) {
+        self.admit(party, Standing::Client(self.shares.of(party), pass.0.subscribe()));
+    }
+
+    /// Records that `party` is one on which this process depends, so that it never waits for a turn.
+    pub fn trust(&self, party: Party) {
+        self.admit(party, Standing::Trusted);
+    }
+
+    fn admit(&self, party: Party, standing: Standing) {
         self.place.get_or_init(|| self.identified.seize(party, IDENTIFIED_GRACE));
+        *self.standing.lock() = standing;
     }
 
     /// Does `work` for this connection, which meanwhile cannot be closed to make room. All such
@@ -95,21 +127,27 @@ pub async fn serve<F: Future + Send + 'static>(
     let port = Arc::new(Port::new(listener.local_addr()?));
     let (mut closing, mut open) = (pin!(closing), JoinSet::new());
     loop {
+        let next = async {
+            port.turns.may_accept().await;
+            poll_fn(|task| port.turns.charge_accepting(|| listener.poll_accept(task))).await
+        };
         let accepted = tokio::select! {
             _ = &mut closing => break,
             Some(_) = open.join_next() => continue,
-            accepted = listener.accept() => accepted,
+            accepted = next => accepted,
         };
         let Ok((stream, peer)) = accepted else {
             tokio::time::sleep(ACCEPT_AGAIN_AFTER).await;
             continue;
         };
-        // A vote must not wait for the acknowledgement of the verdict just before it.
-        _ = stream.set_nodelay(true);
-        let connection =
-            Connection { peer, identified: port.identified.clone(), place: Arc::default() };
-        let Some(place) = port.strangers.seize(Party::at(peer), STRANGER_GRACE) else { continue };
-        open.spawn(port.clone().attend(place, connection.clone(), handle(stream, connection)));
+        port.turns.charge_accepting(|| {
+            // A vote must not wait for the acknowledgement of the verdict just before it.
+            _ = stream.set_nodelay(true);
+            let Some(place) = port.strangers.seize(Party::at(peer), STRANGER_GRACE) else { return };
+            let connection = port.connection(peer);
+            let handler = Box::pin(handle(stream, connection.clone()));
+            open.spawn(port.clone().attend(place, connection, handler));
+        });
     }
     drop(listener);
     while open.join_next().await.is_some() {}
@@ -121,6 +159,17 @@ struct Port {
     strangers: Ration,
     identified: Arc<Ration>,
     turns: Turns,
+    shares: Arc<Shares>,
+}
+
+/// Remembers that a handler wants to be polled, until it has a turn.
+#[derive(Default)]
+struct Woken(Notify);
+
+impl Wake for Woken {
+    fn wake(self: Arc<Self>) {
+        self.0.notify_one();
+    }
 }
 
 impl Port {
@@ -134,20 +183,68 @@ impl Port {
             strangers: connections("strangers", STRANGERS_MAX.min(files_max() / 8)),
             identified: Arc::new(connections("known clients", identified_max())),
             turns: Turns::new(),
+            shares: Arc::new(Shares::new()),
         }
     }
 
-    /// Runs `handler` until it ends, or until its connection loses its place.
-    async fn attend(self: Arc<Self>, place: Claim, connection: Connection, handler: impl Future) {
-        let mut handler = pin!(handler);
-        let as_stranger =
-            self.turns
-                .run_until(Party::at(connection.peer), handler.as_mut(), || connection.place.get());
+    fn connection(&self, peer: SocketAddr) -> Connection {
+        let (identified, shares) = (self.identified.clone(), self.shares.clone());
+        Connection { peer, identified, place: Arc::default(), shares, standing: Arc::default() }
+    }
+
+    /// Runs `handler` until it ends, or until its connection loses its place or its pass.
+    async fn attend(
+        self: Arc<Self>,
+        place: Claim,
+        connection: Connection,
+        mut handler: Pin<Box<impl Future>>,
+    ) {
+        let woken = Arc::new(Woken::default());
+        woken.wake_by_ref();
+        let as_stranger = async {
+            while connection.place.get().is_none() {
+                self.poll_in_turn(&connection, handler.as_mut(), &woken).await?;
+            }
+            connection.place.get()?.as_ref()
+        };
         let identified =
             tokio::select! { identified = as_stranger => identified, () = place.revoked() => None };
         drop(place);
-        if let Some(Some(place)) = identified {
-            tokio::select! { _ = handler => (), () = place.revoked() => () }
+        let Some(place) = identified else { return self.turns.charge_accepting(|| drop(handler)) };
+        let rest = async {
+            while self.poll_in_turn(&connection, handler.as_mut(), &woken).await.is_some() {}
+        };
+        tokio::select! { () = rest => (), () = place.revoked() => () }
+    }
+
+    /// Polls `handler` once it is `woken` and has a turn. `None` means that its connection is to be closed.
+    async fn poll_in_turn(
+        &self,
+        connection: &Connection,
+        handler: Pin<&mut impl Future>,
+        woken: &Arc<Woken>,
+    ) -> Option<()> {
+        let waker = Waker::from(woken.clone());
+        let poll = || handler.poll(&mut Context::from_waker(&waker)).is_pending().then_some(());
+        let standing = connection.standing.lock().clone();
+        match standing {
+            Standing::Stranger => {
+                woken.0.notified().await;
+                self.turns.in_turn(Party::at(connection.peer), poll).await
+            }
+            Standing::Client(share, mut pass) => {
+                let polled = async {
+                    woken.0.notified().await;
+                    share.in_turn(poll).await
+                };
+                tokio::select! { biased; _ = pass.changed() => None, polled = polled => polled }
+            }
+            Standing::Trusted => {
+                woken.0.notified().await;
+                // A handler that has woken itself must not keep the worker.
+                tokio::task::coop::consume_budget().await;
+                poll()
+            }
         }
     }
 }

@@ -5,6 +5,7 @@
 //! client gets all its bytes, and one that reads nothing holds next to nothing.
 
 use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,6 +34,26 @@ const STALL_MAX: Duration = Duration::from_secs(30);
 
 type Chunks = mpsc::Sender<Result<Bytes, Infallible>>;
 
+/// What an answer is sent from. It need not hold its bytes in the form in which they are sent.
+pub trait Content: Clone + Send + 'static {
+    /// How many bytes are sent.
+    fn length(&self) -> usize;
+
+    /// Those of them that are in `range`.
+    fn copy(&self, range: Range<usize>) -> Vec<u8>;
+}
+
+impl Content for Bytes {
+    fn length(&self) -> usize {
+        self.len()
+    }
+
+    fn copy(&self, range: Range<usize>) -> Vec<u8> {
+        // A slice would keep all that it was cut from.
+        self[range].to_vec()
+    }
+}
+
 /// The memory for the parts that answers of up to `bytes_max` keep.
 pub fn parts_ration(bytes_max: usize) -> Ration {
     Ration::new("bytes kept for slow readers", LONGEST_PARTS_MAX * bytes_max.div_ceil(PARTS), 1.0)
@@ -46,12 +67,24 @@ pub async fn send<E: Send, Made: Future<Output = Result<(Bytes, Claim), E>> + Se
     parts: Arc<Ration>,
     make: impl Fn() -> Made + Send + 'static,
 ) -> Result<Response, E> {
+    send_content(kind, parts, make).await
+}
+
+/// The same as [`send`], for any [`Content`].
+pub async fn send_content<
+    C: Content,
+    E: Send,
+    Made: Future<Output = Result<(C, Claim), E>> + Send,
+>(
+    kind: &str,
+    parts: Arc<Ration>,
+    make: impl Fn() -> Made + Send + 'static,
+) -> Result<Response, E> {
     let (bytes, claim) = make().await?;
     let head =
-        [(header::CONTENT_TYPE, kind.into()), (header::CONTENT_LENGTH, bytes.len().to_string())];
-    if bytes.len() <= CHUNK_BYTES {
-        // A slice would keep all that it was cut from.
-        return Ok((head, bytes.to_vec()).into_response());
+        [(header::CONTENT_TYPE, kind.into()), (header::CONTENT_LENGTH, bytes.length().to_string())];
+    if bytes.length() <= CHUNK_BYTES {
+        return Ok((head, bytes.copy(0..bytes.length())).into_response());
     }
     let (chunks, mut receiver) = mpsc::channel(1);
     larkspur_runtime::tasks::errand(async move {
@@ -74,30 +107,38 @@ pub async fn send<E: Send, Made: Future<Output = Result<(Bytes, Claim), E>> + Se
 /// read that and more remains, it gives how far it has come, and the hash of all the bytes.
 async fn send_from(
     mut sent: usize,
-    bytes: Bytes,
+    bytes: impl Content,
     claim: Claim,
     parts: &Ration,
     chunks: &Chunks,
 ) -> Option<(usize, blake3::Hash)> {
     let party = claim.party();
-    let (length, mut pace) = (bytes.len(), Pace::new(claim, bytes.len(), READ_WITHIN));
+    let (length, mut pace) = (bytes.length(), Pace::new(claim, bytes.length(), READ_WITHIN));
     while let Some(room) = pace.step(chunks.reserve(), |_| CHUNK_BYTES).await {
         let end = length.min(sent + CHUNK_BYTES);
-        room.ok()?.send(Ok(Bytes::copy_from_slice(&bytes[sent..end])));
+        room.ok()?.send(Ok(bytes.copy(sent..end).into()));
         sent = (end < length).then_some(end)?;
     }
     let part_room = parts.try_claim(party, length.div_ceil(PARTS));
     let part_bytes = length.div_ceil(if part_room.is_some() { PARTS } else { PARTS_MAX });
     let end = length.min(sent + part_bytes.max(CHUNK_BYTES));
-    let (part, whole_hash) = (bytes[sent..end].to_vec(), hash(bytes).await);
+    let (part, whole_hash) = (bytes.copy(sent..end), hash(bytes).await);
     for chunk in part.chunks(CHUNK_BYTES) {
         timeout(STALL_MAX, chunks.send(Ok(Bytes::copy_from_slice(chunk)))).await.ok()?.ok()?;
     }
     (end < length).then_some((end, whole_hash))
 }
 
-async fn hash(bytes: Bytes) -> blake3::Hash {
-    compute(bytes.len(), move || blake3::hash(&bytes)).await
+async fn hash(bytes: impl Content) -> blake3::Hash {
+    let length = bytes.length();
+    let work = move || {
+        let mut hasher = blake3::Hasher::new();
+        for start in (0..length).step_by(CHUNK_BYTES) {
+            hasher.update(&bytes.copy(start..length.min(start + CHUNK_BYTES)));
+        }
+        hasher.finalize()
+    };
+    compute(length, work).await
 }
 
 #[cfg(test)]

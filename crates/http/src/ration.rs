@@ -8,7 +8,7 @@
 //!    *paced*, and gives way to a newcomer if it is overdue, or if its party holds far more. A party
 //!    that has been overdue waits behind the others for a while.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -60,6 +60,10 @@ struct State {
 struct Account {
     held: usize,
     claims: BTreeMap<u64, Entry>,
+    /// When each paced claim is due, with its serial number.
+    dues: BTreeSet<(Instant, u64)>,
+    /// What those claims weigh.
+    paced: usize,
 }
 
 #[derive(Debug)]
@@ -139,12 +143,13 @@ impl Ration {
     pub fn seize(&self, party: Party, grace: Duration) -> Option<Claim> {
         let mut state = self.0.lock();
         if state.free == 0 {
-            let idlest = |account: &Account| account.paced().min().map(|(_, serial, _)| serial);
+            let idlest = |account: &Account| account.dues.first().map(|(_, serial)| *serial);
             let (loser, serial) = state.overdue().or_else(|| state.of_largest(0, idlest))?;
             state.revoke(loser, serial);
         }
         let (claim, entry) = self.open(&mut state, party, 1);
-        state.grant(party, claim.serial, Entry { due: Some(Instant::now() + grace), ..entry });
+        state.grant(party, claim.serial, entry);
+        state.set_due(party, claim.serial, Some(Instant::now() + grace));
         Some(claim)
     }
 
@@ -165,11 +170,7 @@ impl Claim {
 
     /// Makes this claim paced, and overdue from `due` on. With `None` it cannot be revoked.
     pub fn set_due(&self, due: Option<Instant>) {
-        let mut state = self.state.lock();
-        let account = state.accounts.get_mut(&self.party);
-        if let Some(entry) = account.and_then(|account| account.claims.get_mut(&self.serial)) {
-            entry.due = due;
-        }
+        self.state.lock().set_due(self.party, self.serial, due);
     }
 
     /// Whether it has had to give way to another claim.
@@ -194,15 +195,31 @@ impl Drop for Claim {
 }
 
 impl Account {
-    /// When each paced claim is due, with its serial number and its weight.
-    fn paced(&self) -> impl Iterator<Item = (Instant, u64, usize)> {
-        self.claims.iter().filter_map(|(serial, entry)| Some((entry.due?, *serial, entry.weight)))
+    /// Sets when the claim `serial` is due, if it is held, and gives when it was due before.
+    fn set_due(&mut self, serial: u64, due: Option<Instant>) -> Option<Instant> {
+        let entry = self.claims.get_mut(&serial)?;
+        let before = std::mem::replace(&mut entry.due, due);
+        if let Some(before) = before {
+            self.dues.remove(&(before, serial));
+            self.paced -= entry.weight;
+        }
+        if let Some(due) = due {
+            self.dues.insert((due, serial));
+            self.paced += entry.weight;
+        }
+        before
     }
 }
 
 impl State {
     fn held(&self, party: Party) -> usize {
         self.accounts.get(&party).map_or(0, |account| account.held)
+    }
+
+    fn set_due(&mut self, party: Party, serial: u64, due: Option<Instant>) {
+        if let Some(account) = self.accounts.get_mut(&party) {
+            account.set_due(serial, due);
+        }
     }
 
     /// Whether `weight` more keeps `party` within the threshold. Its only claim is exempt, or a large
@@ -232,7 +249,7 @@ impl State {
                 continue;
             }
             // Near equals must not displace each other, or none would finish. The newest has least to lose.
-            let newest = |account: &Account| account.paced().map(|(_, serial, _)| serial).max();
+            let newest = |account: &Account| account.dues.iter().map(|(_, serial)| *serial).max();
             let displaced = || {
                 self.of_largest(
                     next.map(|(_, party, _, weight)| 2 * (self.held(party) + weight))?,
@@ -264,8 +281,8 @@ impl State {
         let idlest = self
             .accounts
             .iter()
-            .filter_map(|(party, account)| Some((account.paced().min()?, *party)));
-        let ((due, serial, _), party) = idlest.min()?;
+            .filter_map(|(party, account)| Some((*account.dues.first()?, *party)));
+        let ((due, serial), party) = idlest.min()?;
         (due < Instant::now()).then_some((party, serial))
     }
 
@@ -275,9 +292,8 @@ impl State {
         least: usize,
         choose: impl Fn(&Account) -> Option<u64>,
     ) -> Option<(Party, u64)> {
-        let paced = |account: &Account| account.paced().map(|(.., weight)| weight).sum::<usize>();
-        let (party, account) = self.accounts.iter().max_by_key(|(_, account)| paced(account))?;
-        Some((*party, choose(account).filter(|_| paced(account) > least)?))
+        let (party, account) = self.accounts.iter().max_by_key(|(_, account)| account.paced)?;
+        Some((*party, choose(account).filter(|_| account.paced > least)?))
     }
 
     fn take_waiting(&mut self, party: Party, serial: u64) -> Option<Entry> {
@@ -300,7 +316,8 @@ impl State {
 
     fn release(&mut self, party: Party, serial: u64) -> Option<Entry> {
         let account = self.accounts.get_mut(&party)?;
-        let entry = account.claims.remove(&serial)?;
+        let due = account.set_due(serial, None);
+        let entry = Entry { due, ..account.claims.remove(&serial)? };
         (account.held, self.free) = (account.held - entry.weight, self.free + entry.weight);
         if account.claims.is_empty() {
             self.accounts.remove(&party);
@@ -325,7 +342,7 @@ impl State {
 }
 
 /// Keeps a claim from being overdue for as long as its client moves bytes fast enough to end in time.
-pub(crate) struct Pace {
+pub struct Pace {
     claim: Claim,
     due: Instant,
     seconds_per_byte: f64,

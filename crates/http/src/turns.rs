@@ -6,13 +6,10 @@
 //! connections one address has, another waits for one of them at most.
 
 use std::hash::{BuildHasher, RandomState};
-use std::pin::Pin;
-use std::sync::Arc;
-use std::task::{Context, Wake, Waker};
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
-use tokio::sync::{Mutex, Notify};
+use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 use super::Party;
@@ -20,6 +17,9 @@ use super::Party;
 const LANES: usize = 1024;
 /// Strangers have one part in this many of a core.
 const SHARE_OF_CORE: u32 = 4;
+/// Accepting and closing their connections may take one part in this many. What that leaves of their
+/// share lets a newcomer show its key during a flood of connections.
+const ACCEPTING_SHARE_OF_CORE: u32 = 6;
 /// For how long an unused share is saved up. It covers the connections that start a slot.
 const SAVED_MAX: Duration = Duration::from_secs(1);
 
@@ -28,62 +28,67 @@ pub(super) struct Turns {
     lanes: Vec<Mutex<()>>,
     lane_of: RandomState,
     /// Whoever holds this lock has the turn. Both kinds of lock are first come, first served.
-    paid_off_at: Mutex<Instant>,
+    turn: Mutex<()>,
+    all: Budget,
+    accepting: Budget,
 }
 
-/// Remembers that a handler wants to be polled, until it has the turn.
-#[derive(Default)]
-struct Woken(Notify);
-
-impl Wake for Woken {
-    fn wake(self: Arc<Self>) {
-        self.0.notify_one();
-    }
+/// One part in so many of a core.
+struct Budget {
+    one_in: u32,
+    paid_off_at: parking_lot::Mutex<Instant>,
 }
 
 impl Turns {
     pub fn new() -> Self {
+        let [all, accepting] = [SHARE_OF_CORE, ACCEPTING_SHARE_OF_CORE]
+            .map(|one_in| Budget { one_in, paid_off_at: Instant::now().into() });
         let lanes = (0..LANES).map(|_| Mutex::new(())).collect();
-        Self { lanes, lane_of: RandomState::new(), paid_off_at: Mutex::new(Instant::now()) }
+        Self { lanes, lane_of: RandomState::new(), turn: Mutex::new(()), all, accepting }
     }
 
-    /// Polls `handler` in the turns of `party` until `found` gives something. `None` means that
-    /// the handler ended first.
-    pub async fn run_until<T>(
-        &self,
-        party: Party,
-        mut handler: Pin<&mut impl Future>,
-        found: impl Fn() -> Option<T>,
-    ) -> Option<T> {
-        let lane = &self.lanes[self.lane_of.hash_one(party) as usize % LANES];
-        let woken = Arc::new(Woken::default());
-        let waker = Waker::from(woken.clone());
-        loop {
-            let poll = || handler.as_mut().poll(&mut Context::from_waker(&waker)).is_ready();
-            if self.in_turn(lane, poll).await {
-                return None;
-            }
-            if let Some(found) = found() {
-                return Some(found);
-            }
-            woken.0.notified().await;
-        }
+    /// Does `work` in a turn of `party`, and charges its time.
+    pub async fn in_turn<T>(&self, party: Party, work: impl FnOnce() -> T) -> T {
+        let _first_in_lane = self.lanes[self.lane_of.hash_one(party) as usize % LANES].lock().await;
+        let _turn = self.turn.lock().await;
+        self.all.wait().await;
+        let (result, time) = timed(work);
+        self.all.charge(time);
+        result
     }
 
-    async fn in_turn<T>(&self, lane: &Mutex<()>, work: impl FnOnce() -> T) -> T {
-        let _first_in_lane = lane.lock().await;
-        let mut paid_off_at = self.paid_off_at.lock().await;
-        if *paid_off_at > Instant::now() + SAVED_MAX {
-            sleep_until(*paid_off_at - SAVED_MAX).await;
-        }
-        let (began, spent_before) = (Instant::now(), processor_time());
-        let result = work();
-        *paid_off_at = began.max(*paid_off_at) + (processor_time() - spent_before) * SHARE_OF_CORE;
+    /// Waits until there is time to accept another connection.
+    pub async fn may_accept(&self) {
+        self.accepting.wait().await;
+    }
+
+    /// Does `work`, which accepts or closes a connection, and charges its time.
+    pub fn charge_accepting<T>(&self, work: impl FnOnce() -> T) -> T {
+        let (result, time) = timed(work);
+        self.all.charge(time);
+        self.accepting.charge(time);
         result
     }
 }
 
-/// The time that this thread has run. The wall clock would charge strangers for a busy host.
-fn processor_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+impl Budget {
+    async fn wait(&self) {
+        let paid_off_at = *self.paid_off_at.lock();
+        if paid_off_at > Instant::now() + SAVED_MAX {
+            sleep_until(paid_off_at - SAVED_MAX).await;
+        }
+    }
+
+    fn charge(&self, time: Duration) {
+        let mut paid_off_at = self.paid_off_at.lock();
+        *paid_off_at = Instant::now().max(*paid_off_at) + time * self.one_in;
+    }
+}
+
+/// Does `work`, and gives the time that this thread has run for it. The wall clock would charge
+/// callers for a busy host.
+pub(super) fn timed<T>(work: impl FnOnce() -> T) -> (T, Duration) {
+    let now = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+    let (before, result) = (now(), work());
+    (result, now() - before)
 }

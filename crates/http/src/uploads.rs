@@ -41,12 +41,17 @@ impl Uploads {
         self.within_limit(body.size_hint().lower().try_into().unwrap_or(usize::MAX))
     }
 
-    /// Reads all of `body`, on the account of `party`.
-    pub async fn receive(&self, party: Party, body: Body) -> Result<Bytes, Problem> {
-        Ok(self.receive_held(party, body).await?.0)
+    /// The length of the longest body.
+    pub fn bytes_max(&self) -> usize {
+        self.bytes_max
     }
 
-    /// The same, but the bytes stay on that account until the second result is dropped. To hash a body can
+    /// Waits until `party` may send so many `bytes`, which must then keep the pace of an upload.
+    pub async fn make_room(&self, party: Party, bytes: usize) -> Pace {
+        Pace::new(self.memory.claim(party, bytes).await, bytes, UPLOAD_TIMEOUT)
+    }
+
+    /// Reads all of `body`. It stays on the account of `party` until the claim is dropped. To hash a body can
     /// take longer than to receive it, so a caller that did not hold it would let bodies pile up.
     pub async fn receive_held(&self, party: Party, body: Body) -> Result<(Bytes, Claim), Problem> {
         let (declared, mut chunks) = (body.size_hint().exact(), body.into_data_stream());
@@ -74,11 +79,9 @@ impl Uploads {
         if self.memory.is_backlogged(party) {
             return Err(crowded());
         }
-        let claim = timeout(UPLOAD_TIMEOUT / 2, self.memory.claim(party, length))
-            .await
-            .map_err(|_| crowded())?;
-        let (mut pace, mut bytes) =
-            (Pace::new(claim, length, UPLOAD_TIMEOUT), Vec::with_capacity(declared.unwrap_or(0)));
+        let room = timeout(UPLOAD_TIMEOUT / 2, self.make_room(party, length)).await;
+        let mut pace = room.map_err(|_| crowded())?;
+        let mut bytes = Vec::with_capacity(declared.unwrap_or(0));
         let count = |chunk: &Option<Result<Bytes, _>>| chunk.iter().flatten().map(Bytes::len).sum();
         while let Some(chunk) = pace.step(chunks.next(), count).await.ok_or_else(crowded)? {
             let chunk = chunk.map_err(Problem::bad_request)?;
@@ -123,7 +126,7 @@ mod tests {
             sleep(pause).await;
             Ok::<_, Infallible>(vec![0; bytes])
         });
-        uploads.receive(Party::Client(client), Body::from_stream(chunks)).await.is_ok()
+        uploads.receive_held(Party::Client(client), Body::from_stream(chunks)).await.is_ok()
     }
 
     #[tokio::test(start_paused = true)]

@@ -18,11 +18,13 @@ pub trait Backend: Send + Sync + 'static {
     /// Takes on a call of a poster or of a reader, for as long as the claim is kept.
     fn admit(&self, client: &Client, is_write: bool) -> Option<Claim>;
 
-    /// Returns once `payload` is in an accepted blob, and in the archive.
+    /// Returns once `payload` is in an accepted blob, and in the archive. `held` is the claim with
+    /// which it has come, if it is long.
     fn put(
         &self,
         client: &Client,
         payload: Bytes,
+        held: Option<Claim>,
     ) -> impl Future<Output = Result<Commitment, PutRefusal>> + Send;
 
     /// The payload that `commitment` names, and the claim on its memory.

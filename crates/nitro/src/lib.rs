@@ -8,7 +8,9 @@
 //! | `contract` | whether a certificate is valid, by the contract's receipts |
 //! | `streams` | batches that come in chunks |
 //! | `reader`, `writer` | the answers |
-//! | `routes` | HTTP and WebSocket |
+//! | `text` | an answer that quotes a batch |
+//! | `socket` | a WebSocket's messages |
+//! | `routes` | calls over HTTP and WebSocket |
 //!
 //! Invariant: a certificate is called invalid only if the contract will always say so. Nitro then
 //! counts its batch as empty for good, so all that a gateway lacks or cannot reach is "not now".
@@ -19,7 +21,9 @@ mod contract;
 mod failure;
 mod reader;
 mod routes;
+mod socket;
 mod streams;
+mod text;
 mod writer;
 
 pub use self::backend::Backend;

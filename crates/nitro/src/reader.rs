@@ -1,18 +1,19 @@
 //! The answers that need a batch's bytes.
 
-use base64::prelude::{BASE64_STANDARD, Engine};
+use bytes::Bytes;
 use jsonrpsee_types::Id;
 use larkspur_gateway::Client;
 use larkspur_http::ration::Claim;
 use larkspur_runtime::compute::compute;
 use larkspur_settlement::{keccak, open_payload};
 use larkspur_text::json::{Data, Hex};
-use serde_json::{Value, json};
+use serde_json::json;
 
 use crate::backend::Backend;
 use crate::calls::{Read, Wanted, respond};
 use crate::contract::Contract;
 use crate::failure::Failure;
+use crate::text::Text;
 
 /// Nitro's number for the preimages that an external provider supplies.
 const PREIMAGE_KIND: &str = "3";
@@ -24,7 +25,7 @@ pub(crate) async fn answer(
     client: &Client,
     id: Id<'static>,
     read: Read,
-) -> Result<(String, Claim), Failure> {
+) -> Result<(Text, Claim), Failure> {
     if let Wanted::Batch { block, .. } = read.wanted
         && !contract.judge(&read.certificate, block).await?
     {
@@ -32,23 +33,27 @@ pub(crate) async fn answer(
         return Err(Failure::Invalid);
     }
     let (batch, memory) = backend.get(client, &read.certificate.proof.commitment()).await?;
-    let text = compute(batch.len(), move || respond(id, Ok(result(&read, &batch)))).await;
-    Ok((text, memory))
+    Ok((response(id, &read, batch).await, memory))
 }
 
-fn result(read: &Read, batch: &[u8]) -> Value {
-    match read.wanted {
-        Wanted::Opening { offset } => json!({ "proof": Data(open_payload(batch, offset)) }),
-        Wanted::Batch { as_payload, as_preimage, .. } => {
-            let mut fields = json!({});
-            if as_payload {
-                fields["Payload"] = BASE64_STANDARD.encode(batch).into();
-            }
-            if as_preimage {
-                let hash = Hex(keccak(&[&read.certificate.to_bytes()])).to_string();
-                fields["Preimages"][PREIMAGE_KIND][hash] = BASE64_STANDARD.encode(batch).into();
-            }
-            fields
+async fn response(id: Id<'static>, read: &Read, batch: Bytes) -> Text {
+    let (as_payload, as_preimage) = match read.wanted {
+        Wanted::Batch { as_payload, as_preimage, .. } => (as_payload, as_preimage),
+        Wanted::Opening { offset } => {
+            let proof = compute(batch.len(), move || open_payload(&batch, offset)).await;
+            let pieces = vec![respond(id, Ok(json!({ "proof": Data(proof) })))];
+            return Text { pieces, batch: Bytes::new() };
         }
+    };
+    // It stands in for the batch. The caller's ID cannot contain it, since that is shorter.
+    let gap = "*".repeat(id.as_str().map_or(0, str::len) + 1);
+    let mut fields = json!({});
+    if as_payload {
+        fields["Payload"] = gap.as_str().into();
     }
+    if as_preimage {
+        let hash = Hex(keccak(&[&read.certificate.to_bytes()])).to_string();
+        fields["Preimages"][PREIMAGE_KIND][hash] = gap.as_str().into();
+    }
+    Text { pieces: respond(id, Ok(fields)).split(&gap).map(String::from).collect(), batch }
 }

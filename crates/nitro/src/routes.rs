@@ -3,35 +3,39 @@
 //! jsonrpsee's own server would buffer every body and every answer outside the gateway's rations of
 //! memory, so only its formats are used.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, Bytes};
-use axum::extract::State;
-use axum::extract::ws::rejection::WebSocketUpgradeRejection;
-use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
+use axum::extract::{Request, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Extension, Router};
+use futures_util::{TryStreamExt, stream};
 use jsonrpsee_types::Id;
 use larkspur_gateway::Client;
 use larkspur_http::answers;
-use larkspur_http::http::{Caller, Problem};
+use larkspur_http::http::{Caller, Problem, Upgraded};
 use larkspur_http::ration::{Claim, Ration};
 use larkspur_http::uploads::{Uploads, drain};
 use larkspur_runtime::compute::compute;
 use larkspur_settlement::NitroCertificate;
 use larkspur_text::json::Hex;
 use serde_json::json;
-use tokio::task::JoinSet;
+use tokio::io::AsyncWrite;
+use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, interval_at, timeout};
+use tungstenite::handshake::server::create_response_with_body;
+use tungstenite::protocol::frame::coding::Control;
 
 use crate::backend::Backend;
 use crate::calls::{self, Call, respond};
 use crate::contract::Contract;
 use crate::failure::Failure;
 use crate::reader;
+use crate::socket::{Input, Output, PING_EVERY};
 use crate::writer::Writer;
 
 const JSON: &str = "application/json";
@@ -40,18 +44,17 @@ const ENVELOPE_BYTES: usize = 4096;
 /// More than any transaction can post. A request with such a certificate must get its "invalid",
 /// however small blobs are, or the poster could stall every reader.
 const CERTIFICATE_BYTES_MAX: usize = 1 << 20;
-/// A socket's request is buffered before it can be rationed, so there are few. One client gets half.
+/// A socket's short requests are in no ration, so there are few sockets. One client gets half.
 const SOCKETS_MAX: usize = 16;
 /// The calls in progress on one socket. Further ones wait in its buffers.
 const SOCKET_CALLS_MAX: usize = 16;
-/// A socket is pinged this often, and is closed if it is silent for three such times, or takes one to read an answer.
-const PING_EVERY: Duration = Duration::from_secs(30);
+/// How long a batch's answer waits behind others on its socket. It is then made again in its turn.
+const QUEUED_MAX: Duration = Duration::from_secs(10);
 
 struct Provider<B> {
     backend: B,
     contract: Contract,
     writer: Writer,
-    request_bytes_max: usize,
     uploads: Uploads,
     parts: Arc<Ration>,
     sockets: Ration,
@@ -73,7 +76,6 @@ pub fn routes<S: Clone + Send + Sync + 'static>(
         backend,
         contract,
         writer,
-        request_bytes_max,
     };
     Router::new().route("/nitro", post(over_http).get(upgrade)).with_state(Arc::new(provider))
 }
@@ -93,14 +95,16 @@ impl<B: Backend> Provider<B> {
         (id, admitted)
     }
 
-    /// The response to `call`, with a claim on its memory if it is made from a batch.
+    /// The response to `call`. `held` is the claim on its request, which a store keeps until it is a put.
     async fn answer(
-        &self,
+        self: &Arc<Self>,
         client: &Client,
         id: Id<'static>,
         call: Call,
-    ) -> (String, Option<Claim>) {
-        let Self { backend, contract, writer, .. } = self;
+        held: Option<Claim>,
+    ) -> Response {
+        let Self { backend, contract, writer, .. } = &**self;
+        let held = held.filter(|_| matches!(call, Call::Write(_)));
         let validity = |is_valid| json!({ "proof": Hex([u8::from(is_valid)]) });
         let outcome = match call {
             Call::HeaderBytes => Ok(json!({ "headerBytes": Hex([NitroCertificate::PREFIX[0]]) })),
@@ -108,53 +112,84 @@ impl<B: Backend> Provider<B> {
             Call::Validity(Some(certificate)) => {
                 contract.judge_now(&certificate).await.map(validity)
             }
-            Call::Write(write) => writer.answer(backend, contract, client, write).await,
+            Call::Write(write) => writer.answer(backend, contract, client, write, held).await,
             Call::Read(read) => {
-                match reader::answer(backend, contract, client, id.clone(), read).await {
-                    Ok((text, memory)) => return (text, Some(memory)),
+                let asked = (self.clone(), client.clone(), id.clone(), read);
+                let make = move || {
+                    let (provider, client, id, read) = asked.clone();
+                    async move {
+                        let Self { backend, contract, .. } = &*provider;
+                        reader::answer(backend, contract, &client, id, read).await
+                    }
+                };
+                match answers::send_content(JSON, self.parts.clone(), make).await {
+                    Ok(response) => return response,
                     Err(failure) => Err(failure),
                 }
             }
         };
-        (respond(id, outcome), None)
+        short(respond(id, outcome))
     }
 
+    /// Answers one `request` of a socket. `None` means that the socket must be closed.
     async fn answer_message(
-        self: Arc<Self>,
-        client: Client,
-        text: Bytes,
-    ) -> (String, Option<Claim>) {
-        match self.admit(&client, text).await {
-            (id, Ok((call, _place))) => self.answer(&client, id, call).await,
-            (id, Err(failure)) => (respond(id, Err(failure)), None),
+        self: &Arc<Self>,
+        client: &Client,
+        (request, held): (Bytes, Option<Claim>),
+        output: &Mutex<Output<impl AsyncWrite + Unpin>>,
+    ) -> Option<()> {
+        let client = self.backend.renew(client)?;
+        let (id, (call, _place)) = match self.admit(&client, request).await {
+            (id, Ok(admitted)) => (id, admitted),
+            (id, Err(failure)) => {
+                drop(held);
+                return output.lock().await.answer(short(respond(id, Err(failure)))).await;
+            }
+        };
+        let again = if let Call::Read(read) = &call { Some(read.clone()) } else { None };
+        let response = self.answer(&client, id.clone(), call, held).await;
+        let mut turn = pin!(output.lock());
+        let Some(read) = again else { return turn.await.answer(response).await };
+        if let Ok(mut output) = timeout(QUEUED_MAX, &mut turn).await {
+            return output.answer(response).await;
         }
+        // An answer that nobody reads is cut short in the end, which would close the whole socket.
+        drop(response);
+        let mut output = turn.await;
+        output.answer(self.answer(&client, id, Call::Read(read), None).await).await
     }
 
-    /// Answers the calls on `socket`, each as soon as it can, until that fails or the key is revoked.
-    async fn converse(self: Arc<Self>, client: Client, mut socket: WebSocket) -> Option<()> {
-        let (mut calls, mut heard) = (JoinSet::new(), Instant::now());
-        let mut pings = interval_at(heard + PING_EVERY, PING_EVERY);
-        loop {
-            let (message, _memory) = tokio::select! {
-                message = socket.recv(), if calls.len() < SOCKET_CALLS_MAX => {
-                    heard = Instant::now();
-                    if let request @ (Message::Text(_) | Message::Binary(_)) = message?.ok()? {
-                        let client = self.backend.renew(&client)?;
-                        calls.spawn(self.clone().answer_message(client, request.into_data()));
-                    }
-                    continue;
+    /// Answers the calls on `socket`, each as soon as it can, until that fails or is closed.
+    async fn converse(self: Arc<Self>, client: Client, socket: Upgraded) {
+        let (input, output) = tokio::io::split(socket);
+        let (replies, mut owed) = watch::channel((Control::Pong, Vec::new()));
+        let input = Input::new(input, &self.uploads, client.party, &replies);
+        let (provider, client, output) = (&self, &client, &Mutex::new(Output::new(output)));
+        let requests = stream::unfold(input, |mut input| async move {
+            Some((input.message().await.ok_or(()), input))
+        });
+        let calls = requests.try_for_each_concurrent(SOCKET_CALLS_MAX, |request| async move {
+            provider.answer_message(client, request, output).await.ok_or(())
+        });
+        let controls = async {
+            let mut pings = interval_at(Instant::now() + PING_EVERY, PING_EVERY);
+            loop {
+                let (kind, content) = tokio::select! {
+                    _ = owed.changed() => owed.borrow_and_update().clone(),
+                    _ = pings.tick() => (Control::Ping, Vec::new()),
+                };
+                let sent = output.lock().await.control(kind, &content).await;
+                if sent.is_none() || kind == Control::Close {
+                    break;
                 }
-                Some(answer) = calls.join_next() => {
-                    answer.map(|(text, memory)| (Message::text(text), memory)).ok()?
-                }
-                _ = pings.tick() => {
-                    let is_alive = calls.len() == SOCKET_CALLS_MAX || heard.elapsed() < 3 * PING_EVERY;
-                    is_alive.then_some((Message::Ping(Bytes::new()), None))?
-                }
-            };
-            timeout(PING_EVERY, socket.send(message)).await.ok()?.ok()?;
-        }
+            }
+        };
+        tokio::select! { _ = calls => (), () = controls => () }
     }
+}
+
+fn short(text: String) -> Response {
+    ([(header::CONTENT_TYPE, JSON)], text).into_response()
 }
 
 async fn over_http<B: Backend>(
@@ -169,43 +204,28 @@ async fn over_http<B: Backend>(
             drain(body, Problem::new(StatusCode::PAYLOAD_TOO_LARGE, Failure::TooLarge)).await
         );
     }
-    let short = |text: String| ([(header::CONTENT_TYPE, JSON)], text).into_response();
-    let text = provider.uploads.receive(client.party, body).await?;
+    let (text, held) = provider.uploads.receive_held(client.party, body).await?;
     let (id, (call, _place)) = match provider.admit(&client, text).await {
         (id, Ok(admitted)) => (id, admitted),
         (id, Err(failure)) => return Ok(short(respond(id, Err(failure)))),
     };
-    let answer = async move {
-        let Call::Read(read) = call else {
-            return short(provider.answer(&client, id, call).await.0);
-        };
-        let parts = provider.parts.clone();
-        let make = move || {
-            let (provider, client) = (provider.clone(), client.clone());
-            let (id, call) = (id.clone(), Call::Read(read.clone()));
-            async move {
-                match provider.answer(&client, id, call).await {
-                    (text, Some(memory)) => Ok((text.into(), memory)),
-                    (refusal, None) => Err(refusal),
-                }
-            }
-        };
-        answers::send(JSON, parts, make).await.unwrap_or_else(short)
-    };
-    Ok(caller.connection.kept_open(Box::pin(answer)).await)
+    Ok(caller.connection.kept_open(Box::pin(provider.answer(&client, id, call, Some(held)))).await)
 }
 
 async fn upgrade<B: Backend>(
     State(provider): State<Arc<Provider<B>>>,
+    Extension(caller): Extension<Caller>,
     Extension(client): Extension<Client>,
-    request: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
+    request: Request,
 ) -> Result<Response, Problem> {
-    let (request, bytes_max) = (request.map_err(Problem::bad_request)?, provider.request_bytes_max);
+    let response =
+        create_response_with_body(&request, Body::empty).map_err(Problem::bad_request)?;
     let place = provider.sockets.try_claim(client.party, 1).ok_or_else(|| {
         Problem::new(StatusCode::SERVICE_UNAVAILABLE, "too many WebSockets are open; use HTTP")
     })?;
-    Ok(request.max_message_size(bytes_max).max_frame_size(bytes_max).on_upgrade(async |socket| {
+    caller.upgrade(request, |socket| async move {
         provider.converse(client, socket).await;
         drop(place);
-    }))
+    });
+    Ok(response)
 }

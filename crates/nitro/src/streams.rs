@@ -39,7 +39,7 @@ struct Stream {
     chunk_bytes: usize,
     has_chunk: Vec<bool>,
     touched: Instant,
-    _memory: Claim,
+    memory: Claim,
 }
 
 impl Streams {
@@ -68,7 +68,7 @@ impl Streams {
         let mut open = self.open();
         let memory = self.memory.try_claim(party, self.least_bytes.max(total_bytes as usize));
         let stream = Stream {
-            _memory: memory.ok_or(NotNow("too many streams are open"))?,
+            memory: memory.ok_or(NotNow("too many streams are open"))?,
             bytes: vec![0; total_bytes as usize],
             chunk_bytes: chunk_bytes as usize,
             has_chunk: vec![false; chunks as usize],
@@ -100,12 +100,12 @@ impl Streams {
         Ok(())
     }
 
-    /// Ends a stream, and gives its batch if that is whole.
-    pub fn finish(&self, party: Party, id: u64) -> Result<Bytes, Failure> {
+    /// Ends a stream, and gives its batch if that is whole, with the claim on its memory.
+    pub fn finish(&self, party: Party, id: u64) -> Result<(Bytes, Claim), Failure> {
         let stream = self.open().remove(&(party, id)).ok_or(UNKNOWN)?;
         let is_whole = !stream.has_chunk.contains(&false);
         is_whole
-            .then(|| stream.bytes.into())
+            .then(|| (stream.bytes.into(), stream.memory))
             .ok_or(WrongParameters("a chunk is missing; start again"))
     }
 
@@ -129,12 +129,12 @@ mod tests {
         let streams = Streams::new(100);
         let id = streams.start(OWNER, START, 0).unwrap();
         assert_eq!(streams.add(OTHER, id, 1, b"x"), Err(UNKNOWN));
-        assert_eq!(streams.finish(OTHER, id), Err(UNKNOWN));
+        assert_eq!(streams.finish(OTHER, id).err(), Some(UNKNOWN));
         for (index, chunk) in [(1, "c"), (0, "ab")] {
             tokio::time::advance(IDLE_MAX * 3 / 4).await;
             streams.add(OWNER, id, index, chunk.as_bytes()).unwrap();
         }
-        assert_eq!(streams.finish(OWNER, id).unwrap(), "abc");
+        assert_eq!(streams.finish(OWNER, id).unwrap().0, "abc");
     }
 
     #[tokio::test(start_paused = true)]

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur_gateway::{Client, PutRefusal};
+use larkspur_http::ration::Claim;
 use larkspur_settlement::NitroCertificate;
 use larkspur_text::json::Data;
 use parking_lot::Mutex;
@@ -53,6 +54,7 @@ impl Writer {
         contract: &Contract,
         client: &Client,
         write: Write,
+        mut held: Option<Claim>,
     ) -> Result<Value, Failure> {
         let batch = match write {
             Write::MaxSize => return Ok(json!({ "maxSize": self.bytes_max_now() })),
@@ -66,10 +68,14 @@ impl Writer {
             Write::Chunk { stream, index, bytes } => {
                 return self.streams.add(client.party, stream, index, &bytes).map(|()| Value::Null);
             }
-            Write::Commit { stream } => self.streams.finish(client.party, stream)?,
+            Write::Commit { stream } => {
+                let (batch, memory) = self.streams.finish(client.party, stream)?;
+                held = Some(memory);
+                batch
+            }
             Write::Store(batch) => batch,
         };
-        let certificate = self.store(backend, contract, client, batch).await?;
+        let certificate = self.store(backend, contract, client, batch, held).await?;
         Ok(json!({ "serialized-da-cert": Data(certificate.to_bytes()) }))
     }
 
@@ -79,6 +85,7 @@ impl Writer {
         contract: &Contract,
         client: &Client,
         batch: Bytes,
+        held: Option<Claim>,
     ) -> Result<NitroCertificate, Failure> {
         let length = match batch.len() {
             0 => return Err(Failure::WrongParameters("the batch is empty")),
@@ -86,8 +93,9 @@ impl Writer {
             length => length,
         };
         // The put begins at once, since it is what bounds the memory of batches that wait.
-        let put =
-            async { backend.put(client, batch).await.map_err(|why| self.refuse(why, length)) };
+        let put = async {
+            backend.put(client, batch, held).await.map_err(|why| self.refuse(why, length))
+        };
         let (commitment, term) = tokio::try_join!(put, contract.open_term())?;
 
         let certified = || async {

@@ -25,14 +25,14 @@ async fn costly_strangers_are_slowed_down_and_do_not_hold_up_another_address() {
     let (turns, polls) = (Arc::new(Turns::new()), Arc::new(AtomicUsize::new(0)));
     for _ in 0..500 {
         let (turns, polls) = (turns.clone(), polls.clone());
-        let costly = std::future::poll_fn(move |context| {
-            polls.fetch_add(1, Ordering::Relaxed);
-            std::hint::black_box(blake3::hash(&vec![0; 1 << 20]));
-            context.waker().wake_by_ref();
-            std::task::Poll::<()>::Pending
-        });
         larkspur_runtime::tasks::errand(async move {
-            turns.run_until(party(0), pin!(costly), || None::<()>).await
+            let costly = || {
+                polls.fetch_add(1, Ordering::Relaxed);
+                std::hint::black_box(blake3::hash(&vec![0; 1 << 20]));
+            };
+            loop {
+                turns.in_turn(party(0), costly).await;
+            }
         });
     }
     // Virtual time moves only while every task rests, so this ends only if they are made to.
@@ -41,7 +41,7 @@ async fn costly_strangers_are_slowed_down_and_do_not_hold_up_another_address() {
     let mut waits = Vec::new();
     for host in [1, 2] {
         let before = polls.load(Ordering::Relaxed);
-        turns.run_until(party(host), pin!(pending::<()>()), || Some(())).await;
+        turns.in_turn(party(host), || ()).await;
         waits.push(polls.load(Ordering::Relaxed) - before);
     }
     assert!(waits.iter().any(|&polls| polls <= 2), "they waited for {waits:?} polls");
@@ -49,9 +49,10 @@ async fn costly_strangers_are_slowed_down_and_do_not_hold_up_another_address() {
 
 /// A port that echoes bytes, and takes the first of them for a key.
 async fn echo(mut stream: TcpStream, connection: Connection) -> io::Result<()> {
+    let pass = Pass::default();
     loop {
         let byte = stream.read_u8().await?;
-        connection.identify(Party::Key([byte; 32]));
+        connection.identify(Party::Key([byte; 32]), &pass);
         stream.write_u8(byte).await?;
     }
 }
@@ -73,4 +74,24 @@ async fn idle_strangers_close_each_other_and_neither_an_old_client_nor_a_new_one
     assert!(answers(&mut TcpStream::connect(address).await.unwrap()).await);
     assert!(answers(&mut old).await);
     assert!(!answers(&mut idlers[0]).await, "it is still open after {:?}", began.elapsed());
+}
+
+#[tokio::test]
+async fn accepting_stays_within_a_quarter_of_a_core() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    larkspur_runtime::tasks::errand(serve(listener, pending::<()>(), |stream, _| {
+        let mut spent = Duration::ZERO;
+        while spent < Duration::from_millis(10) {
+            spent += crate::turns::timed(|| std::hint::black_box(blake3::hash(&[0; 1 << 16]))).1;
+        }
+        drop(stream);
+        async {}
+    }));
+    let began = Instant::now();
+    for _ in 0..60 {
+        _ = TcpStream::connect(address).await.unwrap().read_u8().await;
+    }
+    // Four times 600 ms, less the second that is saved up. A busy host only makes it longer.
+    assert!(began.elapsed() > Duration::from_millis(1400), "{:?}", began.elapsed());
 }

@@ -16,9 +16,9 @@ use axum::response::Response;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use larkspur_gateway::{Client, Quota};
-use larkspur_http::Party;
 use larkspur_http::http::{Caller, Problem};
 use larkspur_http::uploads::drain;
+use larkspur_http::{Party, Pass};
 use larkspur_runtime::system_time;
 use larkspur_text::json::Hex;
 use parking_lot::RwLock;
@@ -32,7 +32,9 @@ const CLIENT_HEADER: &str = "larkspur-client";
 /// A gateway's clients, by the hash of their API key, so that a look-up's time betrays no key.
 #[derive(Default)]
 pub(crate) struct ApiKeys {
-    clients: HashMap<Party, Client>,
+    clients: HashMap<Party, (Client, Pass)>,
+    /// The pass of those who come while there has never been a key.
+    keyless: Pass,
     /// The keys themselves. A token does not say which has signed it, so each is tried.
     secrets: Vec<[u8; 32]>,
     /// Whether there has ever been a key. To revoke the last one must not let everybody in.
@@ -52,33 +54,45 @@ impl ApiKeys {
         let client = Client { party: holder(key), name: name.into(), quota: quota.map(Arc::new) };
         self.is_closed = true;
         self.secrets.push(*key);
-        self.clients.insert(client.party, client).is_none()
+        self.clients.insert(client.party, (client, Pass::default())).is_none()
     }
 
-    /// Lets in only the holders of the `new` keys. A quota that keeps its size keeps what has been spent.
+    /// Lets in only the holders of the `new` keys, and closes the connections of all others.
+    /// A quota that keeps its size keeps what has been spent.
     pub fn replace(&mut self, mut new: Self) {
-        for client in new.clients.values_mut() {
-            if let Some(old) = self.clients.get(&client.party).and_then(|old| old.quota.clone())
-                && client.quota.as_ref().is_some_and(|quota| quota.bytes() == old.bytes())
-            {
-                client.quota = Some(old);
+        for (party, (client, pass)) in &mut new.clients {
+            let Some((old, old_pass)) = self.clients.remove(party) else { continue };
+            *pass = old_pass;
+            let size = |client: &Client| client.quota.as_ref().map(|quota| quota.bytes());
+            if size(&old) == size(client) {
+                client.quota = old.quota;
             }
         }
-        *self = Self { is_closed: self.is_closed || new.is_closed, is_open: self.is_open, ..new };
+        if self.is_closed || new.is_closed {
+            *self = Self { is_closed: true, ..new };
+        }
     }
 
     /// `client` with its present name and quota, unless its key has been revoked.
     pub fn renew(&self, client: &Client) -> Option<Client> {
-        if self.is_closed { self.clients.get(&client.party).cloned() } else { Some(client.clone()) }
+        if self.is_closed {
+            Some(self.clients.get(&client.party)?.0.clone())
+        } else {
+            Some(client.clone())
+        }
     }
 
-    fn client(&self, caller: &Caller, request: &Request) -> Result<Client, Problem> {
+    /// Lets in the client that has made `request`, and tells its connection whose it is.
+    fn admit(&self, caller: &Caller, request: &Request) -> Result<Client, Problem> {
         let text = |name| request.headers().get(name).and_then(|value| value.to_str().ok());
         if self.is_closed {
             let client =
                 text(header::AUTHORIZATION.as_str()).and_then(|shown| self.identify(shown));
             let message = "this call needs one of the gateway's API keys";
-            return client.ok_or_else(|| Problem::new(StatusCode::UNAUTHORIZED, message));
+            let (client, pass) =
+                client.ok_or_else(|| Problem::new(StatusCode::UNAUTHORIZED, message))?;
+            caller.connection.identify(client.party, pass);
+            return Ok(client.clone());
         }
         if !self.is_open && is_proxied(request) {
             let message = "this gateway has no API keys, so it serves only direct calls to a loopback \
@@ -87,16 +101,18 @@ impl ApiKeys {
             return Err(Problem::new(StatusCode::UNAUTHORIZED, message));
         }
         let name = text(CLIENT_HEADER).unwrap_or_default().into();
-        Ok(Client { party: Party::at(caller.connection.peer), name, quota: None })
+        let party = Party::at(caller.connection.peer);
+        caller.connection.identify(party, &self.keyless);
+        Ok(Client { party, name, quota: None })
     }
 
     /// The client whose key or token is in this value of an `Authorization` header.
-    fn identify(&self, authorization: &str) -> Option<Client> {
+    fn identify(&self, authorization: &str) -> Option<&(Client, Pass)> {
         let now_unix_s = system_time().0 as f64 / 1e6;
         let has_signed = |key: &[u8; 32]| jwt::check(key, authorization, now_unix_s).is_ok();
         let key =
             key_in(authorization).or_else(|| self.secrets.iter().copied().find(has_signed))?;
-        self.clients.get(&holder(&key)).cloned()
+        self.clients.get(&holder(&key))
     }
 }
 
@@ -107,12 +123,11 @@ pub(super) async fn authorise(
     mut request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
-    let client = keys.read().client(&caller, &request);
+    let client = keys.read().admit(&caller, &request);
     let client = match client {
         Ok(client) => client,
         Err(problem) => return Err(drain(request.into_body(), problem).await),
     };
-    caller.connection.identify(client.party);
     request.extensions_mut().insert(client);
     Ok(next.run(request).await)
 }

@@ -64,7 +64,7 @@ async fn authenticate(
     let header = request.headers().get(header::AUTHORIZATION).and_then(|it| it.to_str().ok());
     jwt::check(&session.api.jwt_secret, header.unwrap_or(""), system_time().0 as f64 / 1e6)
         .map_err(|error| Problem::new(StatusCode::UNAUTHORIZED, error))?;
-    caller.connection.identify(CONSENSUS_CLIENT);
+    caller.connection.trust(CONSENSUS_CLIENT);
     Ok(next.run(request).await)
 }
 

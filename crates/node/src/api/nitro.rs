@@ -39,8 +39,14 @@ impl Backend for NitroBackend {
         }
     }
 
-    async fn put(&self, client: &Client, payload: Bytes) -> Result<Commitment, PutRefusal> {
+    async fn put(
+        &self,
+        client: &Client,
+        payload: Bytes,
+        held: Option<Claim>,
+    ) -> Result<Commitment, PutRefusal> {
         let payload = hash_payload(payload).await;
+        drop(held);
         let place = Box::pin(self.gateway.put(client, &payload)).await?;
         self.limits.count_bytes(client, "put", payload.bytes.len());
         Ok(Commitment::Generic(place, payload.digest))

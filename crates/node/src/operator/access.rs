@@ -90,15 +90,25 @@ pub(super) fn gateways(builder: &Builder, address: SocketAddr) -> Result<Gateway
     if builder.gateways.is_empty() {
         return may_be_open("builder.gateways", address, builder.open).map(|()| Gateways::Any);
     }
-    Ok(Gateways::Only(builder.gateways.iter().map(|key| PublicKey(key.0)).collect()))
+    Ok(listed(builder))
 }
 
-/// Has SIGHUP give `offers` the gateways that the configuration then lists.
+fn listed(builder: &Builder) -> Gateways {
+    Gateways::Only(builder.gateways.iter().map(|key| PublicKey(key.0)).collect())
+}
+
+/// Has SIGHUP give `offers` the gateways that the configuration then lists. It never opens the port to
+/// anybody, so a list that is emptied admits nobody.
 pub(super) fn reload_gateways(config: &Config, offers: Arc<OfferServer>) {
     // The port stays where it is, and so does the rule on whether it may be open.
     let address = config.link.listen;
     reload::register(config, "builder.gateways", move |new| {
-        gateways(&new.builder, address).map(|listed| offers.set_gateways(listed))
+        let stays_open =
+            offers.is_open() && matches!(gateways(&new.builder, address), Ok(Gateways::Any));
+        if !stays_open {
+            offers.set_gateways(listed(&new.builder));
+        }
+        Ok(())
     });
 }
 
