@@ -1,15 +1,10 @@
 //! How a blob's file comes about: as a [`Draft`] of its columns, or by way of a [`PieceLog`].
-//!
-//! Invariant: a whole log is replaced only in one step, by a file of columns that is whole and synced.
 
-use std::sync::Arc;
-
-use larkspur_grid::{Context, rebuild_blob};
+use larkspur_grid::Axis;
 use larkspur_protocol::{Custody, DiskError, LanePiece};
-use larkspur_wire::HeaderId;
 
 use crate::Folder;
-use crate::blob_file::{self, Draft};
+use crate::blob_file::Draft;
 use crate::piece_log::{self, PieceLog};
 
 /// Any file that is being written anew.
@@ -21,6 +16,11 @@ pub(crate) const BLOB_DRAFT: &str = "draft";
 /// The name of a slot's file of this `kind`.
 pub(crate) fn file_name(slot: u64, kind: &str) -> String {
     format!("{slot:010}.{kind}")
+}
+
+/// The name of a slot's band file along `axis`.
+pub(crate) fn band_name(slot: u64, axis: Axis) -> String {
+    file_name(slot, if axis == Axis::Row { "rows" } else { "columns" })
 }
 
 /// A blob that is being written.
@@ -54,7 +54,9 @@ pub(crate) fn add(
                 return Ok((!log.count(columns)?).then_some(Unfinished::Pieces(log)));
             }
             cov_mark::hit!(unfinished_log_becomes_columns);
-            let rebuilt = piece_log::read(folder, *columns.manifest.context(), &name)?;
+            let context = *columns.manifest.context();
+            let bytes = folder.read(&name, piece_log::length_max(&context))?;
+            let rebuilt = piece_log::decode(context, &bytes).ok_or(DiskError::Damaged)?;
             let mut draft = Draft::create(folder, &name, columns)?;
             if rebuilt.header_id() == header && draft.append(&rebuilt)? {
                 return Ok(None);
@@ -69,44 +71,4 @@ pub(crate) fn add(
 pub(crate) fn name_as_blob(folder: &dyn Folder, slot: u64) -> Result<(), DiskError> {
     folder.rename(&file_name(slot, BLOB_DRAFT), &file_name(slot, BLOB))?;
     Ok(folder.sync()?)
-}
-
-/// If the slot's blob is a sound log, gives half of its columns, and writes it anew as those. Should the
-/// writing fail, the log stays, and is tried again when it is next read.
-pub(crate) fn tidy(folder: &dyn Folder, context: Context) -> Result<Option<Custody>, DiskError> {
-    let name = file_name(context.slot, BLOB);
-    if !piece_log::is_log(folder, &name) {
-        return Ok(None);
-    }
-    let blob = piece_log::read(folder, context, &name)?;
-    if blob.lines.len() < context.side.half() {
-        tracing::warn!("{name} is damaged, and will not be served");
-        return Err(DiskError::Damaged);
-    }
-    let replace = || -> Result<(), DiskError> {
-        assert!(
-            Draft::create(folder, DRAFT, &blob)?.append(&blob)?,
-            "half of the columns are whole"
-        );
-        folder.rename(DRAFT, &name)?;
-        Ok(folder.sync()?)
-    };
-    if let Err(error) = replace() {
-        tracing::warn!("{name} stays without parity for now: {error}");
-        folder.remove(DRAFT).ok();
-    }
-    Ok(Some(blob))
-}
-
-/// The header and the bytes of the slot's blob, in either form. It writes nothing, so it is safe beside the
-/// store that owns the file.
-pub(crate) fn read_blob(
-    folder: &dyn Folder,
-    context: Context,
-) -> Result<(HeaderId, Vec<u8>), DiskError> {
-    let name = file_name(context.slot, BLOB);
-    let read = if piece_log::is_log(folder, &name) { piece_log::read } else { blob_file::read };
-    let blob = read(folder, context, &name)?;
-    let bytes = rebuild_blob(&blob.manifest, blob.lines.iter().map(Arc::as_ref));
-    Ok((blob.header_id(), bytes.map_err(|_| DiskError::Damaged)?))
 }

@@ -3,9 +3,11 @@
 //! A member's lanes are all complete at nearly the same moment, and writing their columns only then
 //! would keep its verdict waiting for the whole blob. So it writes the pieces as they come. Once half
 //! of the lanes have been rebuilt from exactly those, the log is the blob, and gets the slot's name.
-//! It has no parity, so it is [written anew](crate::blob_file) as columns after the deadline.
+//! It is [written anew](crate::blob_file) as columns after the deadline, since those can be read singly.
 //!
-//! A batch is the number of its pieces, each one's lane and strand, and then the pieces.
+//! A batch is the number of its pieces, each one's lane and strand, and then the pieces. A whole log may be
+//! the blob's only copy, so it ends with [parity](crate::block_parity) for all of its bytes. One without
+//! that is read all the same.
 //!
 //! Invariant: a column counts only if the log has all the pieces from which it was rebuilt.
 
@@ -17,12 +19,17 @@ use larkspur_protocol::{Custody, DiskError, LanePiece};
 use larkspur_wire::{HeaderId, seeding};
 
 use crate::blob_file::{self, DraftFile, LABEL_BYTES, LOG_MAGIC};
+use crate::block_parity::BlockParity;
 use crate::{Folder, band_file};
+
+/// What follows the last batch: a number of pieces that no file has.
+const END: [u8; 4] = u32::MAX.to_le_bytes();
 
 /// A log that is being written. After an error it must be dropped, since its file may lack any part.
 pub(crate) struct PieceLog {
     pub header: HeaderId,
     file: DraftFile,
+    parity: BlockParity,
     layout: StrandLayout,
     /// How many pieces it has of each lane.
     counts: BTreeMap<usize, usize>,
@@ -34,9 +41,11 @@ impl PieceLog {
     /// Begins the file `name`, in place of any other, for the blob of which `known` is some custody.
     pub fn create(folder: &dyn Folder, name: &str, known: &Custody) -> Result<Self, DiskError> {
         let layout = layout_of(known).ok_or(DiskError::Damaged)?;
-        let file = DraftFile::create(folder, name, &blob_file::encode_start(known, LOG_MAGIC))?;
+        let start = blob_file::encode_start(known, LOG_MAGIC);
+        let (file, mut parity) = (DraftFile::create(folder, name, &start)?, BlockParity::default());
+        parity.add(&start);
         let (counts, columns) = Default::default();
-        Ok(Self { header: known.header_id(), file, layout, counts, columns })
+        Ok(Self { header: known.header_id(), file, parity, layout, counts, columns })
     }
 
     /// Appends `pieces` as one batch.
@@ -52,6 +61,7 @@ impl PieceLog {
             index.extend(strand.to_le_bytes());
         }
         let parts = [&index[..]].into_iter().chain(pieces.iter().map(|piece| &piece.bytes[..]));
+        parts.clone().for_each(|part| self.parity.add(part));
         self.file.append(&parts.collect::<Vec<_>>())
     }
 
@@ -69,7 +79,12 @@ impl PieceLog {
     pub fn count(&mut self, columns: &Custody) -> Result<bool, DiskError> {
         assert!(self.covers(columns), "a column counts only with all its pieces");
         self.columns.extend(columns.lines.iter().map(|line| line.id()));
-        self.file.sync_if_due(self.columns.len() >= self.layout.side().half())
+        let is_whole = self.columns.len() >= self.layout.side().half();
+        if is_whole {
+            self.parity.add(&END);
+            self.file.append(&[&END, &std::mem::take(&mut self.parity).finish()])?;
+        }
+        self.file.sync_if_due(is_whole)
     }
 }
 
@@ -82,22 +97,24 @@ pub(crate) fn is_log(folder: &dyn Folder, name: &str) -> bool {
     folder.read(name, LABEL_BYTES).is_ok_and(|label| blob_file::magic(&label) == Some(LOG_MAGIC))
 }
 
-/// The columns that the log `name` rebuilds and that pass, up to half of all.
-pub(crate) fn read(
-    folder: &dyn Folder,
-    context: Context,
-    name: &str,
-) -> Result<Custody, DiskError> {
-    // That is twice the pieces of all lanes, which leaves room for their indexes.
-    let bytes_max = LABEL_BYTES
-        + band_file::length_of_lines(context.side, 0)
-        + context.side.get().pow(2) * CELL_BYTES;
-    decode(context, &folder.read(name, bytes_max)?).ok_or(DiskError::Damaged)
+/// More than a blob's file has in either form: twice the pieces of all lanes, which leaves room for their
+/// indexes and parity.
+pub(crate) fn length_max(context: &Context) -> usize {
+    pieces_at(context) + context.side.get().pow(2) * CELL_BYTES
 }
 
-fn decode(context: Context, bytes: &[u8]) -> Option<Custody> {
-    let start_bytes = band_file::length_of_lines(context.side, 0);
-    let (start, mut rest) = bytes.get(LABEL_BYTES..)?.split_at_checked(start_bytes)?;
+fn pieces_at(context: &Context) -> usize {
+    LABEL_BYTES + band_file::length_of_lines(context.side, 0)
+}
+
+/// The columns that the log with these `bytes` rebuilds and that pass, up to half of all.
+pub(crate) fn decode(context: Context, bytes: &[u8]) -> Option<Custody> {
+    decode_under(context, bytes, bytes.get(LABEL_BYTES..pieces_at(&context))?)
+}
+
+/// The same, with the header and the manifest in `start` in place of its own.
+pub(crate) fn decode_under(context: Context, bytes: &[u8], start: &[u8]) -> Option<Custody> {
+    let mut rest = bytes.get(pieces_at(&context)..)?;
     let known = band_file::decode(context, Axis::Column, start)?;
     let (layout, mut lanes) = (layout_of(&known)?, BTreeMap::<u8, Vec<_>>::new());
     while let Some((index, pieces)) = take_batch(&mut rest, layout.piece_bytes()) {

@@ -2,6 +2,7 @@
 
 mod blobs;
 mod custody;
+mod damage;
 mod drafts;
 mod evidence;
 mod net;

@@ -10,10 +10,10 @@ use larkspur_wire::seeding;
 use crate::drafts::{columns, reads_back, write};
 use crate::open;
 
-const NAME: &str = "0000000001.blob";
+pub const NAME: &str = "0000000001.blob";
 
 /// Eight lanes, each of which 32 pieces rebuild.
-fn small() -> Custody {
+pub fn small() -> Custody {
     columns(Side::new(32).unwrap(), 1, 1)
 }
 
@@ -46,7 +46,7 @@ fn stream(
 }
 
 /// Streams a part of five lanes, and then the rest of four.
-fn stream_whole(store: &mut Store, all: &Custody) -> Result<bool, DiskError> {
+pub fn stream_whole(store: &mut Store, all: &Custody) -> Result<bool, DiskError> {
     assert_ne!(stream(store, all, (2..7, 0..20), 0..0), Ok(true));
     assert_ne!(stream(store, all, (3..7, 20..32), 3..6), Ok(true));
     stream(store, all, (0..0, 0..0), 6..7)
@@ -146,7 +146,7 @@ fn a_signer_reads_the_same_blob_from_a_log_and_from_columns() {
     assert!(larkspur_store::CustodyStore::read_blob(&folder, context) == expected);
 }
 
-fn load(store: &mut Store, all: &Custody) -> Result<Custody, DiskError> {
+pub fn load(store: &mut Store, all: &Custody) -> Result<Custody, DiskError> {
     match store.execute(DiskRequest::LoadBlob(*all.manifest.context())) {
         Some(DiskReply::BlobLoaded { result, .. }) => result,
         other => panic!("a read was answered with {other:?}"),
@@ -177,16 +177,22 @@ fn a_power_cut_while_a_download_finishes_a_log_loses_no_held_blob_and_leaves_no_
 }
 
 #[test]
-fn a_log_that_is_cut_short_or_altered_gives_the_true_blob_or_none() {
+fn a_log_that_is_cut_short_or_ruined_gives_the_true_blob_or_none() {
     let (all, whole) = (small(), FakeFolder::default());
     assert_eq!(stream_whole(&mut open(&whole), &all), Ok(true));
     let (truth, mut refused) = (crate::blob(1, all.manifest.layout().length()), 0);
+    // Its start, and two batches of 100 and 48 pieces of a kibibyte.
+    let pieces_end = 220 + all.manifest.as_bytes().len() + 2 * 4 + 148 * (3 + 1024);
     for at in (0..whole.read(NAME, 1 << 20).unwrap().len()).step_by(1999) {
         for is_cut in [true, false] {
             let folder = whole.snapshot(0);
-            folder.damage(NAME, |bytes| if is_cut { bytes.truncate(at) } else { bytes[at] ^= 1 });
+            folder.damage(NAME, |bytes| match is_cut {
+                true => bytes.truncate(at),
+                false => bytes[at..].iter_mut().take(20_000).for_each(|byte| *byte ^= 1),
+            });
             let read = CustodyStore::read_blob(&folder, *all.manifest.context());
-            assert!(read.iter().all(|(_, bytes)| !is_cut && *bytes == truth), "at {at}");
+            let lacks_pieces = is_cut && at < pieces_end;
+            assert!(read.iter().all(|(_, bytes)| !lacks_pieces && *bytes == truth), "at {at}");
             assert_eq!(load(&mut open(&folder), &all).is_ok(), read.is_ok(), "at {at}");
             refused += usize::from(!is_cut && read.is_err());
         }
