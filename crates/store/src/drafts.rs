@@ -18,6 +18,12 @@ pub(crate) fn file_name(slot: u64, kind: &str) -> String {
     format!("{slot:010}.{kind}")
 }
 
+/// The slot and the kind of the file `name`, if it is a slot's.
+pub(crate) fn parse_name(name: &str) -> Option<(u64, &str)> {
+    let (slot, kind) = name.split_once('.')?;
+    Some((slot.parse().ok()?, kind))
+}
+
 /// The name of a slot's band file along `axis`.
 pub(crate) fn band_name(slot: u64, axis: Axis) -> String {
     file_name(slot, if axis == Axis::Row { "rows" } else { "columns" })

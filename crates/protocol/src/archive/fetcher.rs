@@ -3,16 +3,18 @@
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
-use larkspur_grid::Axis;
-use larkspur_wire::{Message, SlotInfo, Validator};
+use larkspur_grid::{Axis, LineId};
+use larkspur_wire::{Band, Message, SlotInfo, Validator, ValidatorSet};
 use rand::RngExt;
+use rand::seq::SliceRandom;
 
 use super::inventory::Entry;
 use super::serve::is_assigned_server;
 use crate::endpoint::Env;
-use crate::fetch::{Fetcher, Holders};
+use crate::fetch::{Fetcher, HolderSearch, Holders};
 use crate::machine::Custody;
 use crate::peers::Custodians;
+use crate::tuning::archive::HOLDERS_ASKED_MAX;
 
 /// A [`Fetcher`] that finds its own sources.
 #[derive(Debug)]
@@ -21,6 +23,7 @@ pub(super) struct NodeFetcher {
     info: Arc<SlotInfo>,
     /// Worked out only once lines are asked for, since it takes a hash for every peer.
     custodians: Option<Custodians>,
+    holders: HolderSearch,
 }
 
 impl NodeFetcher {
@@ -33,11 +36,48 @@ impl NodeFetcher {
             Some(known) => fetcher.set_manifest(known.header, known.manifest.clone()),
             None => fetcher.want_manifest(env.now()),
         }
-        Self { fetcher, info: entry.info.clone(), custodians: None }
+        Self {
+            fetcher,
+            info: entry.info.clone(),
+            custodians: None,
+            holders: HolderSearch::default(),
+        }
     }
 
     pub fn slot(&self) -> u64 {
         self.info.slot
+    }
+
+    pub fn validators(&self) -> &ValidatorSet {
+        &self.info.validators
+    }
+
+    /// Every column, band after band in a secret order.
+    pub fn shuffled_columns(&self, env: &mut Env) -> Vec<LineId> {
+        let context = self.info.context(&env.network());
+        let mut bands: Vec<_> = Band::all(&context, Axis::Column).collect();
+        bands.shuffle(&mut env.rng);
+        bands.into_iter().flat_map(Band::lines).collect()
+    }
+
+    /// Asks the members, and then other validators of any set, whether they hold the blob. Each that sends
+    /// data becomes a source of everything.
+    pub fn seek_holders(&mut self, env: &mut Env) {
+        let known = env.view().contacts().map(|contact| contact.validator);
+        let mut peers: Vec<_> = known.filter(|&peer| env.registry().is_validator(peer)).collect();
+        peers.sort_unstable();
+        peers.shuffle(&mut env.rng);
+        // A holder in the slot's set also hands its blob on unasked.
+        peers
+            .sort_by_key(|&peer| (!self.info.in_committee(peer), self.validators().contains(peer)));
+        peers.truncate(HOLDERS_ASKED_MAX);
+        let question = self.fetcher.question_for_holders(&mut env.rng);
+        self.holders.begin_round(&peers, &question, &mut env.rng);
+    }
+
+    /// The next request to send.
+    pub fn next_request(&mut self) -> Option<(Validator, Message)> {
+        self.fetcher.next_request().or_else(|| self.holders.next_question())
     }
 
     /// Takes in a peer's answer, if it is about this slot.
@@ -45,6 +85,9 @@ impl NodeFetcher {
         if message.slot() == Some(self.slot()) {
             let (now, (keys, work)) = (env.now(), env.verifier());
             let outcome = self.fetcher.receive(now, Some(from), message, keys, work);
+            if outcome.is_ok() && message.is_data() && self.holders.answered(from) {
+                self.fetcher.add_holder(from);
+            }
             outcome.unwrap_or_else(|cause| env.counters.count(cause));
         }
     }

@@ -64,6 +64,11 @@ impl Holding {
         !self.lines.is_clear()
     }
 
+    /// How many lines are counted.
+    pub fn count(&self) -> usize {
+        self.lines.count_ones(..)
+    }
+
     /// The lines of the band that are not held.
     pub fn lacking(&self) -> impl Iterator<Item = LineId> {
         self.bands.lines().filter(|&line| !self.has(line))

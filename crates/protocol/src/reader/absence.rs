@@ -14,6 +14,7 @@ use larkspur_wire::{Declined, Share, Time, Validator, ValidatorSet};
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
 
+use crate::tuning::fetch::conclusive_share;
 use crate::tuning::reader::{ABSENCE_POLL_SIZE, PROBE_AGAIN};
 
 /// A poll of some validators on whether they hold anything of a slot.
@@ -69,10 +70,9 @@ impl AbsencePoll {
             .sum()
     }
 
-    /// Whether the share that says "absent" is at least halfway from the colluders' to all. That
-    /// leaves equal room for an unlucky sample and for honest nodes that are down.
+    /// Whether clearly more say "absent" than can be colluding.
     pub fn is_conclusive(&self) -> bool {
-        let share = (1.0 + self.colluders_max.get()) / 2.0;
+        let share = conclusive_share(self.colluders_max);
         self.count(Declined::Absent) as f64 >= share * self.asked() as f64
     }
 }

@@ -102,6 +102,11 @@ impl CookieJar {
         }
     }
 
+    /// Every node in its view, whether or not it is in the slot's set.
+    pub fn known_peers(&self) -> Vec<Validator> {
+        self.view.contacts().map(|contact| contact.validator).collect()
+    }
+
     /// Queues a probe for `peer`, if its address is known.
     pub fn probe(&mut self, now: Time, peer: Validator) {
         if let Some(address) = self.view.address(peer) {
@@ -154,7 +159,9 @@ impl CookieJar {
         self.servers.entry(address).or_insert_with(|| {
             if self.view.address(peer) != Some(address) {
                 let mut numbers = (0..=self.next_alias).rev().map(Validator);
-                let alias = numbers.find(|it| !self.slot.validators.contains(*it));
+                let alias = numbers.find(|&number| {
+                    !self.slot.validators.contains(number) && self.view.address(number).is_none()
+                });
                 peer = alias.expect("there are more numbers than validators and their addresses");
                 self.next_alias = peer.0 - 1;
                 self.aliases.insert(peer, address);

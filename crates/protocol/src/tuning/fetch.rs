@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use larkspur_wire::Share;
+
 use super::ms;
 
 /// How much a fetch asks of peers that have not yet shown that they serve.
@@ -68,6 +70,11 @@ pub const LAPSE_PER_UNIT: Duration = ms(1);
 /// How long a peer that has said "busy" is asked for full requests. Under the heaviest flood only one
 /// lost request in ten gets that answer, so it must outlast dozens of them.
 pub const BUSY_FOR: Duration = ms(6000);
+/// The share of those asked whose word shows that something is absent: halfway from the colluders' to all. That
+/// leaves equal room for an unlucky sample and for honest nodes that are down.
+pub fn conclusive_share(colluders_max: Share) -> f64 {
+    (1.0 + colluders_max.get()) / 2.0
+}
 /// The least time between rounds of planning, which then serve many datagrams each.
 pub const PLAN_GAP: Duration = ms(2);
 /// The most time between rounds of planning. Only so often does a band call for more peers.

@@ -8,7 +8,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use larkspur_grid::{Axis, Context, Side};
+use larkspur_grid::{Axis, Context, LineId, Side};
 use larkspur_protocol::EventKind::{Confirmed, Confirming, Unconfirmed};
 use larkspur_protocol::*;
 use larkspur_store::{CustodyStore, FakeFolder, Store};
@@ -45,6 +45,11 @@ pub struct Host {
     pub clock_lead: Duration,
     /// Loses power, with this seed, at the disk's first failure, and starts again at once.
     pub crashes: Option<u64>,
+    /// Whether it is switched off, until its next restart.
+    pub is_down: bool,
+    /// How long its disk takes to read a band or a blob. Other custody waits behind that.
+    pub read_time: Duration,
+    disk_queue: VecDeque<(Time, DiskRequest)>,
 }
 
 pub struct TestNet {
@@ -52,7 +57,11 @@ pub struct TestNet {
     pub tamper: Tamper,
     /// The length of each slot's blob. Later slots have none.
     pub lengths: Vec<usize>,
-    chain: DevChain,
+    /// Whether the chain decides each slot soon after its deadline. It accepts a blob that has any vote.
+    pub decides: bool,
+    /// Its decisions so far, which a node is told again when it restarts.
+    pub decisions: Vec<(u64, Option<HeaderId>)>,
+    pub chain: DevChain,
     book: Arc<AddressBook>,
     builder: Endpoint<Builder>,
     reader: Option<Reader>,
@@ -76,7 +85,7 @@ fn address(who: usize) -> SocketAddr {
     ([127, 0, 0, 1], who as u16).into()
 }
 
-fn identity(who: usize) -> Identity {
+pub fn identity(who: usize) -> Identity {
     Identity { validator: Validator(who as u32), key: KEYS[who].public() }
 }
 
@@ -123,6 +132,11 @@ fn node() -> Node {
 impl TestNet {
     /// A network in which everybody votes, just before the first of `slots` full blobs is announced.
     pub fn new(slots: usize) -> Self {
+        Self::on_chain(slots, |_| {})
+    }
+
+    /// The same, after a `change` to its chain.
+    pub fn on_chain(slots: usize, change: impl FnOnce(&mut DevChain)) -> Self {
         let Identity { validator, key } = identity(BUILDER);
         let sets = vec![Arc::new(ValidatorSet::new(0, (0..NODES).map(identity)).unwrap())];
         let (nodes, side) = (NODES as u32, Side::MIN);
@@ -139,9 +153,10 @@ impl TestNet {
         };
         let (genesis, builders) =
             (Time(0) + 10 * SLOT, vec![SlotBuilder { validator, key, address: address(BUILDER) }]);
-        let chain = DevChain { seed: [9; 32], network, genesis, builders, sets };
+        let mut chain = DevChain { seed: [9; 32], network, genesis, builders, sets };
+        change(&mut chain);
         let book = Arc::new(AddressBook::new((0..NODES).map(contact).collect()));
-        let now = genesis - NOTICE - STEP;
+        let now = chain.genesis - chain.network.timing.notice() - STEP;
         let host = |who| {
             let (machine, folder) = (
                 endpoint(&chain, &book, (now, Duration::ZERO), who, node()),
@@ -149,12 +164,27 @@ impl TestNet {
             );
             let (store, (votes, events, backlog, clock_lead, crashes)) =
                 (open(&folder), <_>::default());
-            Host { machine, store, folder, votes, events, backlog, clock_lead, crashes }
+            let (is_down, read_time, disk_queue) = Default::default();
+            Host {
+                machine,
+                store,
+                folder,
+                votes,
+                events,
+                backlog,
+                clock_lead,
+                crashes,
+                is_down,
+                read_time,
+                disk_queue,
+            }
         };
         Self {
             hosts: (0..NODES).map(host).collect(),
             tamper: Box::new(|_, _, bytes| Some(bytes)),
-            lengths: vec![side.capacity_bytes(); slots],
+            lengths: vec![chain.network.side.capacity_bytes(); slots],
+            decides: false,
+            decisions: Vec::new(),
             builder: endpoint(&chain, &book, (now, Duration::ZERO), BUILDER, Builder::new()),
             reader: None,
             in_flight: VecDeque::new(),
@@ -204,6 +234,23 @@ impl TestNet {
         host.folder.lose_power(seed);
         host.store = open(&host.folder);
         host.machine = endpoint(&self.chain, &self.book, (self.now, host.clock_lead), who, node());
+        (host.is_down, host.disk_queue) = Default::default();
+        for (slot, accepted) in self.decisions.clone() {
+            self.give(who, Input::Decided { slot, accepted });
+        }
+    }
+
+    /// Restarts a node on an empty disk.
+    pub fn wipe(&mut self, who: usize) {
+        self.hosts[who].folder = FakeFolder::default();
+        self.restart(who, 0);
+    }
+
+    /// The lines that a node keeps of `slot` along `axis`.
+    pub fn duty(&self, who: usize, slot: u64, axis: Axis) -> Vec<LineId> {
+        let validators = self.chain.validators(slot);
+        let bands = validators.bands_of(&self.chain.network, &self.context(slot), identity(who));
+        bands[axis as usize].lines().collect()
     }
 
     pub fn band(&self, who: usize, slot: u64, axis: Axis) -> Band {
@@ -216,7 +263,7 @@ impl TestNet {
         [Axis::Row, Axis::Column].into_iter().all(|axis| {
             CustodyStore::load(&folder, context, axis).is_ok_and(|custody| {
                 custody.header.is_valid(&*KEYS[who], &context, &KEYS[BUILDER].public())
-                    && custody.lines.iter().map(|it| it.id()).eq(self.band(who, slot, axis).lines())
+                    && custody.lines.iter().map(|it| it.id()).eq(self.duty(who, slot, axis))
             })
         })
     }
@@ -233,12 +280,30 @@ impl TestNet {
         while let Some((_, from, to, bytes)) = self.in_flight.pop_front_if(|it| it.0 <= self.now) {
             self.give(to, Input::datagram(address(from), bytes));
         }
+        for who in 0..NODES {
+            while let Some((_, request)) =
+                self.hosts[who].disk_queue.pop_front_if(|it| it.0 <= self.now)
+            {
+                self.use_disk(who, request);
+            }
+        }
         (0..=READER).for_each(|who| self.drain(who));
     }
 
     fn follow_chain(&mut self, slot: u64) {
         let start = self.chain.start_of(slot);
-        if self.now + NOTICE == start {
+        let timing = self.chain.network.timing;
+        for slot in slot.saturating_sub(1)..=slot {
+            if self.decides && self.now == self.chain.start_of(slot) + timing.deadline() + 50 * STEP
+            {
+                let votes = self.hosts.iter().filter_map(|host| host.votes.last());
+                let accepted =
+                    votes.filter(|vote| vote.slot == slot).find_map(|vote| vote.available);
+                self.decisions.push((slot, accepted));
+                (0..NODES).for_each(|who| self.give(who, Input::Decided { slot, accepted }));
+            }
+        }
+        if self.now + timing.notice() == start {
             let info = self.chain.slot(slot);
             (0..=BUILDER).for_each(|who| self.give(who, Input::Slot(info.clone())));
         }
@@ -251,6 +316,7 @@ impl TestNet {
         match who {
             BUILDER => Some(&mut self.builder),
             READER => self.reader.as_mut().map(|reader| reader as _),
+            _ if self.hosts[who].is_down => None,
             _ => Some(&mut self.hosts[who].machine),
         }
     }
@@ -269,7 +335,7 @@ impl TestNet {
         while let Some(output) = self.machine(who).and_then(|machine| machine.poll(now)) {
             match output {
                 Output::Send { to, bytes, .. } => self.send(who, to.port().into(), bytes),
-                Output::Disk(request) => self.use_disk(who, request),
+                Output::Disk(request) => self.ask_disk(who, request),
                 Output::Compute(job) => self.give(who, Input::Computed(job.run())),
                 Output::Vote(vote) => self.hosts[who].votes.push(*vote),
                 Output::Event(Event { kind: EventKind::Backlog(backlog), .. }) => {
@@ -289,6 +355,19 @@ impl TestNet {
     fn send(&mut self, from: usize, to: usize, bytes: Bytes) {
         let bytes = (self.tamper)(from, to, bytes).filter(|_| !self.rng.random_bool(LOSS));
         self.in_flight.extend(bytes.map(|bytes| (self.now + DELAY, from, to, bytes)));
+    }
+
+    fn ask_disk(&mut self, who: usize, request: DiskRequest) {
+        use DiskRequest::{LoadBlob, LoadCustody, LoadHeldBand, ScrubCustody};
+        let Host { read_time, disk_queue, .. } = &mut self.hosts[who];
+        let is_read =
+            matches!(request, LoadCustody(..) | ScrubCustody(..) | LoadBlob(_) | LoadHeldBand(..));
+        let done_at =
+            disk_queue.back().map_or(self.now, |last| last.0) + *read_time * is_read.into();
+        match request.is_for_verdicts() || done_at == self.now {
+            true => self.use_disk(who, request),
+            false => disk_queue.push_back((done_at, request)),
+        }
     }
 
     fn use_disk(&mut self, who: usize, request: DiskRequest) {

@@ -4,23 +4,18 @@ use std::time::Duration;
 
 use larkspur_grid::Axis;
 use larkspur_protocol::{Backlog, Input};
-use larkspur_store::{CustodyStore, FakeFolder};
+use larkspur_store::CustodyStore;
 use larkspur_wire::{Datagram, HeaderId};
 
 use crate::net::{NODES, TestNet};
 
 const RESTORED: Backlog = Backlog { pending: 0, lost: 0 };
 
-fn wipe(net: &mut TestNet, who: usize) {
-    net.hosts[who].folder = FakeFolder::default();
-    net.restart(who, 0);
-}
-
 #[test]
 fn the_backlog_of_an_empty_disk_is_gone_only_once_every_line_is_synced() {
     let mut net = TestNet::new(30);
     net.run_until(20 * 12 + 1);
-    wipe(&mut net, 0);
+    net.wipe(0);
     net.run_until(20 * 12 + 2);
     assert_eq!(net.hosts[0].backlog, Backlog { pending: 21, lost: 0 });
     for second in 20 * 12 + 3..23 * 12 {
@@ -35,7 +30,7 @@ fn the_backlog_of_an_empty_disk_is_gone_only_once_every_line_is_synced() {
 fn a_node_that_is_cut_off_gives_up_on_nothing() {
     let mut net = TestNet::new(60);
     net.run_until(30);
-    wipe(&mut net, 0);
+    net.wipe(0);
     net.tamper = Box::new(|from, to, bytes| (from != 0 && to != 0).then_some(bytes));
     net.run_until(300);
     assert_eq!(net.hosts[0].backlog, Backlog { pending: 3, lost: 0 });
@@ -50,7 +45,7 @@ fn a_node_whose_repair_is_starved_calls_no_slot_lost() {
     let mut net = TestNet::new(30);
     net.run_until(30);
     let accepted = net.hosts[1].votes[0].available;
-    wipe(&mut net, 0);
+    net.wipe(0);
     net.give(0, Input::Decided { slot: 0, accepted });
     net.tamper = Box::new(|_, to, bytes| match Datagram::decode(bytes.clone()) {
         Ok(Datagram::FromPeer(it)) if to == 0 && it.message.slot() == Some(0) => None,
@@ -73,7 +68,7 @@ fn blobs_that_everybody_has_lost_are_found_to_be_beyond_repair() {
         (slot, Some(held.header.id(&context)))
     });
     for who in 0..NODES {
-        wipe(&mut net, who);
+        net.wipe(who);
         for (slot, accepted) in accepted {
             net.give(who, Input::Decided { slot, accepted });
         }
@@ -86,7 +81,7 @@ fn blobs_that_everybody_has_lost_are_found_to_be_beyond_repair() {
 fn slots_in_which_the_chain_accepted_no_blob_are_not_waited_for() {
     let mut net = TestNet::new(0);
     net.run_until(30);
-    wipe(&mut net, 0);
+    net.wipe(0);
     (0..3).for_each(|slot| net.give(0, Input::Decided { slot, accepted: None }));
     net.run_until(31);
     assert_eq!(net.hosts[0].backlog, RESTORED);

@@ -8,8 +8,7 @@
 //! colluder in each band could spoil its columns (`journal/holding.md`).
 
 use larkspur_grid::{Axis, Manifest};
-use larkspur_wire::{Band, Time};
-use rand::seq::SliceRandom;
+use larkspur_wire::Time;
 
 use super::drafts::Drafts;
 use crate::archive::fetcher::NodeFetcher;
@@ -17,13 +16,14 @@ use crate::archive::inventory::Entry;
 use crate::endpoint::Env;
 use crate::fetch::Goal;
 use crate::machine::Custody;
+use crate::tuning::archive::{BUSY_TIMEOUT, STALL};
 use crate::tuning::blobs::{DOWNLINK_SHARE, FINISH_GRACE, OTHERS_HOLD_FROM, PIECE_OVERHEAD};
 use crate::tuning::fetch::STAKE_FOR_BLOB;
 
 /// Whether the blob of `manifest` takes this node's downlink longer than any slot leaves for it.
 pub(super) fn outlasts_a_slot(env: &Env, manifest: &Manifest) -> bool {
     let bits = 8.0 * PIECE_OVERHEAD * manifest.layout().length() as f64;
-    bits > (env.timing().slot() - OTHERS_HOLD_FROM).as_secs_f64()
+    bits > (env.timing().slot() - env.timing().hasten(OTHERS_HOLD_FROM)).as_secs_f64()
         * env.link().down_bits_per_s as f64
 }
 
@@ -39,6 +39,8 @@ pub(super) struct Download {
     pub has_sought_own: bool,
     /// When it must give way, once another slot is waiting for it.
     yields_at: Option<Time>,
+    /// The earliest time for its next search for a holder.
+    searches_at: Time,
 }
 
 impl Download {
@@ -48,10 +50,9 @@ impl Download {
         let taken = drafts.taken(entry.info.slot, entry.header);
         let mut fetcher = NodeFetcher::new(env, entry, known, DOWNLINK_SHARE);
         fetcher.set_stake(STAKE_FOR_BLOB);
-        let mut bands: Vec<_> = Band::all(&entry.context(env), Axis::Column).collect();
-        bands.shuffle(&mut env.rng);
-        bands.retain(|_| taken.len() < env.network().side.half());
-        for column in bands.into_iter().flat_map(Band::lines).filter(|id| !taken.contains(id)) {
+        let mut columns = fetcher.shuffled_columns(env);
+        columns.retain(|id| taken.len() < env.network().side.half() && !taken.contains(id));
+        for column in columns {
             match known.and_then(|known| known.lines.iter().find(|own| own.id() == column)) {
                 Some(own) => fetcher.supply(own.clone()),
                 None => fetcher.want(env.now(), column, Goal::Line, &mut env.work),
@@ -63,7 +64,18 @@ impl Download {
             is_copy: false,
             has_sought_own: false,
             yields_at: None,
+            searches_at: entry.info.end(),
         }
+    }
+
+    /// Makes new requests. If the custodians do not deliver an accepted blob, it seeks anybody who holds that.
+    pub fn tick(&mut self, env: &mut Env, entry: &Entry) {
+        let stalls_at = self.searches_at.max(self.fetcher.progressed_at() + STALL);
+        if entry.accepted().is_some() && !self.is_complete(env) && env.now() >= stalls_at {
+            self.searches_at = env.now() + BUSY_TIMEOUT;
+            self.fetcher.seek_holders(env);
+        }
+        self.fetcher.tick(env);
     }
 
     pub fn of_a_copy(self) -> Self {

@@ -160,7 +160,7 @@ impl Archive {
         (slot, band): (u64, Band),
         read: &Result<Custody, DiskError>,
     ) {
-        self.is_loading = false;
+        self.loading_since = None;
         self.scheduler.loaded(env.now(), slot, Shelf::Held(band));
         if let Some(columns) = self.sound_part(env, slot, read)
             && let Some(BlobFile::Sound { header, is_spread, .. }) =

@@ -1,7 +1,7 @@
 //! Finding a member who holds the whole blob, when the custodians do not have it.
 //!
 //! A builder can give its blob to one member and to nobody else, and that member may then rightly
-//! say "available". So a read that has run out of other ways asks every member for one datagram of
+//! say "available". So a fetch that has run out of other ways asks every member for one datagram of
 //! what it lacks. Whoever sends it is then asked for the rest. The builder may have spoilt half of
 //! the columns, so each round asks for another, drawn in secret.
 
@@ -12,8 +12,8 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 
 /// A search among the members of a slot's committee, or among all validators.
-#[derive(Default)]
-pub(super) struct HolderSearch {
+#[derive(Debug, Default)]
+pub(crate) struct HolderSearch {
     /// The members who have not answered this round.
     open: BTreeSet<Validator>,
     unsent: VecDeque<(Validator, Message)>,

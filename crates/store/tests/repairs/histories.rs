@@ -1,0 +1,122 @@
+//! Seeded histories with slow disks, stakes, changing sets, slots without blobs and every timing.
+//!
+//! `SEEDS=a..b` chooses the histories.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use larkspur_grid::Axis;
+use larkspur_protocol::Input;
+use larkspur_store::CustodyStore;
+use larkspur_wire::ValidatorSet;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+
+use crate::net::{TestNet, identity};
+use crate::timings::TIMINGS;
+use crate::{network, set, timing};
+
+/// The slots in which faults strike, and whose custody is judged.
+const SLOTS: u64 = 8;
+/// How many seconds the nodes have after that. Slow disks stay slow.
+const GRACE_S: u64 = 1500;
+
+fn draw_set(rng: &mut ChaCha8Rng, first_slot: u64) -> ValidatorSet {
+    let size = *[3, 6, 12, 32, 64].choose(rng).unwrap();
+    let first = rng.random_range(0..=(64 - size).min(8));
+    let rich_stake = *[0, 0, 10, 1000].choose(rng).unwrap();
+    let member = |who| (identity(who), if who == first { rich_stake } else { 1 });
+    match rich_stake {
+        0 => set(first_slot, first..first + size),
+        _ => ValidatorSet::staked(first_slot, (first..first + size).map(member)).unwrap(),
+    }
+}
+
+/// Whether the disks of `nodes` have enough to rebuild the blob of `slot`.
+fn can_be_read(net: &TestNet, nodes: &[usize], slot: u64) -> bool {
+    let (context, mut folders) =
+        (net.context(slot), nodes.iter().map(|&who| &net.hosts[who].folder));
+    let bands =
+        folders.clone().filter_map(|folder| CustodyStore::load(folder, context, Axis::Column).ok());
+    let columns: BTreeSet<_> = bands.flat_map(|band| band.lines).map(|line| line.id()).collect();
+    columns.len() >= context.side.half()
+        || folders.any(|folder| CustodyStore::read_blob(folder, context).is_ok())
+}
+
+fn strike(net: &mut TestNet, rng: &mut ChaCha8Rng, nodes: &[usize], slot: u64) {
+    let count = *[1, 1, 2, nodes.len() / 2, nodes.len() - 1].choose(rng).unwrap();
+    let (fault, earlier) = (rng.random_range(0..5), rng.random_range(0..=slot));
+    for &who in nodes.sample(rng, count) {
+        match fault {
+            0 => net.hosts[who].is_down = true,
+            1 => net.give(who, Input::Confirm { slot: earlier }),
+            2 => {
+                net.hosts[who].folder.damage(&format!("{earlier:010}.columns"), Vec::clear);
+                net.restart(who, slot);
+            }
+            _ => net.wipe(who),
+        }
+    }
+}
+
+fn play(seed: u64) -> Result<(), String> {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let (slot_s, deadline_s) = *TIMINGS.choose(&mut rng).unwrap();
+    let sets = [0, rng.random_range(1..SLOTS)].map(|first_slot| draw_set(&mut rng, first_slot));
+    let mut net = network(0, timing(slot_s, deadline_s), sets);
+    let nodes: Vec<_> = (0..net.hosts.len()).filter(|&who| !net.hosts[who].is_down).collect();
+    let slow_share = *[0.0, 0.3, 1.0].choose(&mut rng).unwrap();
+    for slot in 0..SLOTS {
+        let length = *[0, 1000, 32 << 10].choose(&mut rng).unwrap();
+        net.lengths = vec![length; if length == 0 { 0 } else { SLOTS as usize }];
+        net.run_until(slot * slot_s + rng.random_range(0..slot_s));
+        strike(&mut net, &mut rng, &nodes, slot);
+    }
+    for &who in &nodes {
+        if net.hosts[who].is_down {
+            net.restart(who, 0);
+        }
+        let read_ms = if rng.random_bool(slow_share) { rng.random_range(200..2500) } else { 0 };
+        net.hosts[who].read_time = Duration::from_millis(read_ms);
+    }
+    net.lengths = vec![1000; (SLOTS + GRACE_S) as usize];
+
+    let mut lacking = Vec::new();
+    for second in (SLOTS * slot_s..).step_by(5).take(GRACE_S as usize / 5) {
+        net.run_until(second);
+        let accepted =
+            net.decisions.iter().filter(|(slot, header)| *slot < SLOTS && header.is_some());
+        let (readable, gone): (Vec<_>, Vec<_>) =
+            accepted.map(|&(slot, _)| slot).partition(|&slot| can_be_read(&net, &nodes, slot));
+        let keeps = |who, slot| net.chain.validators(slot).contains(identity(who).validator);
+        let is_wrong = |&who: &usize| {
+            net.hosts[who].backlog.lost > gone.iter().filter(|&&slot| keeps(who, slot)).count()
+        };
+        if let Some(who) = nodes.iter().copied().find(is_wrong) {
+            return Err(format!("at {second} s, node {who} calls a readable slot lost"));
+        }
+        let duties = nodes.iter().flat_map(|&who| readable.iter().map(move |&slot| (who, slot)));
+        lacking = duties
+            .filter(|&(who, slot)| keeps(who, slot) && !net.holds(who, slot))
+            .take(3)
+            .collect();
+        if lacking.is_empty() {
+            return Ok(());
+        }
+    }
+    Err(format!(
+        "slots of {slot_s} s, deadline {deadline_s} s: these nodes lack these slots: {lacking:?}"
+    ))
+}
+
+#[test]
+fn whatever_can_be_read_is_repaired_and_never_called_lost() {
+    let seeds = std::env::var("SEEDS").unwrap_or("0..60".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    let seeds = first.parse::<u64>().unwrap()..end.parse().unwrap();
+    let complaint = |seed| play(seed).err().map(|complaint| format!("{seed}: {complaint}"));
+    let broken: Vec<_> = seeds.into_par_iter().filter_map(complaint).collect();
+    assert!(broken.is_empty(), "{} broke:\n{}", broken.len(), broken.join("\n"));
+}

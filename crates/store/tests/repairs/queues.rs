@@ -1,0 +1,120 @@
+//! What is owed and can be had goes first, and nothing hopeless crowds it out.
+
+use larkspur_protocol::{Backlog, Input};
+use larkspur_store::Folder;
+use larkspur_wire::Timing;
+
+use crate::net::TestNet;
+use crate::{READY, message, network, set, timing};
+
+#[test]
+fn slots_without_a_blob_do_not_hold_up_accepted_ones() {
+    let mut net = network(0, timing(6, 3), [set(0, 0..5)]);
+    net.run_until(6 * 500 - 1);
+    net.lengths = vec![1000; 510];
+    net.hosts[0].is_down = true;
+    net.run_until(6 * 502 - 1);
+    net.restart(0, 0);
+    net.run_until(6 * 504 - 1);
+    assert!(net.holds(0, 500) && net.holds(0, 501));
+    assert_eq!(net.hosts[0].backlog, READY);
+}
+
+/// A node with a new disk seeks a hundred accepted slots in vain, and must still get those among and after them.
+fn gets_past_hopeless_slots(is_unanswered: bool) {
+    let mut net = network(140, Timing::DEFAULT, [set(0, 0..5)]);
+    net.run_until(12 * 104 - 1);
+    let hopeless = [0..50, 52..102];
+    for (who, slot) in
+        (1..5).flat_map(|who| hopeless.clone().into_iter().flatten().map(move |slot| (who, slot)))
+    {
+        for kind in ["rows", "columns"].into_iter().filter(|_| !is_unanswered) {
+            net.hosts[who].folder.damage(&format!("{slot:010}.{kind}"), Vec::clear);
+        }
+    }
+    net.tamper = Box::new(move |_, _, bytes| {
+        let slot = message(&bytes).and_then(|message| message.slot());
+        let is_hopeless =
+            slot.is_some_and(|slot| hopeless.iter().any(|range| range.contains(&slot)));
+        (!is_unanswered || !is_hopeless).then_some(bytes)
+    });
+    net.wipe(0);
+    net.run_until(12 * 105);
+    assert!(net.holds(0, 102) && net.holds(0, 103), "the newest come first");
+    net.run_until(12 * 130);
+    assert!(net.holds(0, 50) && net.holds(0, 51), "one pass reaches all");
+}
+
+#[test]
+fn slots_that_nobody_has_do_not_hold_up_the_others() {
+    gets_past_hopeless_slots(false);
+}
+
+#[test]
+fn slots_on_which_nobody_answers_do_not_hold_up_the_others() {
+    gets_past_hopeless_slots(true);
+}
+
+/// A chain with slots of a minute has run for 100, and node 0 is restarted with two hours of custody.
+fn lengthened() -> TestNet {
+    let mut net = network(140, timing(60, 4), [set(0, 0..5)]);
+    net.run_until(6010);
+    net.chain.network.timing = Timing::new(60_000, 4000, None, 7200).unwrap();
+    net.restart(0, 0);
+    net
+}
+
+#[test]
+fn a_longer_period_owes_nothing_that_had_expired() {
+    let mut net = lengthened();
+    for second in (6020..7000).step_by(10) {
+        net.run_until(second);
+        assert_eq!(net.hosts[0].backlog, READY, "at {second} s");
+        if second == 6500 {
+            net.restart(0, 0);
+        }
+    }
+}
+
+#[test]
+fn a_longer_period_owes_what_had_not_expired_for_longer() {
+    let mut net = lengthened();
+    (1..5).for_each(|who| net.restart(who, 0));
+    net.run_until(7500);
+    for who in 0..5 {
+        let folder = &net.hosts[who].folder;
+        ["0000000060.rows", "0000000060.columns"]
+            .into_iter()
+            .for_each(|name| folder.remove(name).unwrap());
+        folder.sync().unwrap();
+        net.restart(who, 0);
+    }
+    net.run_until(8000);
+    assert_eq!(net.hosts[0].backlog, Backlog { pending: 0, lost: 1 });
+}
+
+/// Node 0 hears nothing of a rejected slot for a while, except perhaps for its manifest.
+fn repairs_a_rejected_slot(has_manifest: bool) {
+    let mut net = network(1, Timing::DEFAULT, [set(0, 0..64)]);
+    net.decides = false;
+    net.tamper = Box::new(move |_, to, bytes| {
+        let is_page = matches!(message(&bytes), Some(larkspur_wire::Message::Page(_)));
+        (to != 0 || has_manifest && is_page).then_some(bytes)
+    });
+    net.run_until(4);
+    net.give(0, Input::Decided { slot: 0, accepted: None });
+    net.run_until(40);
+    net.tamper = Box::new(|_, _, bytes| Some(bytes));
+    net.run_until(72);
+    assert!(net.holds(0, 0));
+}
+
+#[test]
+fn a_rejected_slot_is_repaired_soon_after_an_overload() {
+    repairs_a_rejected_slot(true);
+}
+
+#[test]
+fn a_rejected_slot_is_repaired_although_its_header_never_came() {
+    repairs_a_rejected_slot(false);
+}

@@ -1,0 +1,54 @@
+//! Silence and slowness are not absence.
+
+use std::time::Duration;
+
+use larkspur_protocol::Backlog;
+use larkspur_wire::Timing;
+
+use crate::{READY, message, network, set, timing};
+
+/// So many of six validators get new disks, while each read takes the others `read_s`.
+fn repairs_from_slow_disks(wiped: usize, read_s: u64) {
+    let mut net = network(200, timing(5, 2), [set(0, 0..6)]);
+    net.run_until(60);
+    (wiped..6).for_each(|who| net.hosts[who].read_time = Duration::from_secs(read_s));
+    (0..wiped).for_each(|who| net.wipe(who));
+    for second in 61..600 {
+        net.run_until(second);
+        assert!(net.hosts.iter().all(|host| host.backlog.lost == 0), "lost at {second} s");
+        if (0..wiped).all(|who| net.hosts[who].backlog == READY) {
+            println!("ready at {second} s");
+            break;
+        }
+    }
+    assert!((0..wiped).all(|who| (0..12).all(|slot| net.holds(who, slot))));
+}
+
+#[test]
+fn two_new_disks_fill_from_peers_whose_reads_take_two_seconds() {
+    cov_mark::check!(slow_disk_says_busy);
+    repairs_from_slow_disks(2, 2);
+}
+
+#[test]
+fn five_new_disks_fill_from_one_slow_peer() {
+    repairs_from_slow_disks(5, 2);
+}
+
+#[test]
+fn a_new_disk_fills_from_peers_whose_reads_outlast_a_slot() {
+    repairs_from_slow_disks(1, 8);
+}
+
+#[test]
+fn a_majority_that_says_absent_does_not_make_a_slot_lost_while_the_rest_are_silent() {
+    let mut net = network(40, Timing::DEFAULT, [set(0, 0..11)]);
+    net.run_until(30);
+    (0..7).for_each(|who| net.wipe(who));
+    net.tamper = Box::new(|from, _, bytes| {
+        let is_about_it = message(&bytes).is_some_and(|message| message.slot() == Some(0));
+        (from < 7 || !is_about_it).then_some(bytes)
+    });
+    net.run_until(400);
+    assert_eq!(net.hosts[0].backlog, Backlog { pending: 1, lost: 0 });
+}
