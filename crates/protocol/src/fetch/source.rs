@@ -79,11 +79,12 @@ impl Source {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct SourceId(u32);
 
-/// For each source that one goal has asked, whether it delivered or let that request lapse.
-pub(super) type SourceHistory = FxHashMap<SourceId, bool>;
+/// For each source that one goal has asked, how many of that goal's requests it has let lapse since it
+/// last delivered.
+pub(super) type SourceHistory = FxHashMap<SourceId, u32>;
 
 fn is_trusted(own: &SourceHistory, id: SourceId, source: &Source) -> bool {
-    own.get(&id).copied().unwrap_or(source.is_proven)
+    own.get(&id).map_or(source.is_proven, |&lapses| lapses == 0)
 }
 
 /// The sources that hold the same units.
@@ -186,6 +187,11 @@ impl Sources {
             self.run_out.push(holders);
         }
         next.map(|(id, _)| id)
+    }
+
+    /// The source that has failed one goal least often, whatever it owes to others or has done for them.
+    pub fn least_tried(&self, holders: Holders, own: &SourceHistory) -> Option<SourceId> {
+        self.members(holders).map(|(id, _)| id).min_by_key(|id| own.get(id))
     }
 
     fn members(&self, holders: Holders) -> impl Iterator<Item = (SourceId, &Source)> {

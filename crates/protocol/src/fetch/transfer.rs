@@ -12,8 +12,8 @@ use std::ops::Range;
 use larkspur_grid::{CELL_BYTES, Context, Manifest};
 use larkspur_wire::{REQUEST_DATAGRAMS_MAX, Time, Validator};
 
-use super::Goal;
 use super::source::{SourceHistory, SourceId, Sources};
+use super::{Goal, Holders};
 use crate::tuning::fetch::{
     ACROSS_ODDS_MIN, BACKOFF_GAP, BACKOFF_REQUESTS, SPARE_SHARE, TRIAL_UNITS, TRIALS_MAX,
 };
@@ -138,7 +138,7 @@ impl Transfer {
         let ask = &mut self.outstanding[place];
         let stake = sources.stake;
         sources.get(ask.source).delivered(now.since(ask.sent_at), stake);
-        self.history.insert(ask.source, true);
+        self.history.insert(ask.source, 0);
         self.trials_passed += u32::from(std::mem::take(&mut ask.is_trial));
         ask.owed -= 1;
         if ask.owed == 0 {
@@ -161,7 +161,7 @@ impl Transfer {
             if 2 * usize::from(ask.owed) > units.len() {
                 let stake = sources.stake;
                 sources.get(ask.source).lapsed(ask.owed, stake);
-                self.history.insert(ask.source, false);
+                *self.history.entry(ask.source).or_default() += 1;
             } else {
                 sources.get(ask.source).excused(ask.owed);
             }
@@ -208,7 +208,7 @@ impl Transfer {
         debug_assert!(units.clone().all(|unit| self.units[usize::from(unit)] == Unit::Wanted));
         // A busy peer that has let a request lapse will probably do so again, so others may be asked
         // for the same units meanwhile. The last few would otherwise take most of a read's time.
-        let has_lapsed = self.history.get(&source) == Some(&false);
+        let has_lapsed = self.history.get(&source).is_some_and(|&lapses| lapses > 0);
         if !(has_lapsed && sources.get(source).is_busy(now)) {
             self.units[units.start.into()..units.end.into()].fill(Unit::Owed);
         }
@@ -241,7 +241,8 @@ impl Transfer {
                 // tried first. Each failed trial therefore allows one more at a time.
                 let trials_max =
                     (sources.stake.trials + self.trials_failed as usize).min(TRIALS_MAX);
-                let source = sources.unproven(now, holders, &self.history, trials_max)?;
+                let in_turn = sources.unproven(now, holders, &self.history, trials_max);
+                let source = self.overlooked(sources, holders).or(in_turn)?;
                 let is_busy = sources.get(source).is_busy(now);
                 let units =
                     self.run(first, if is_busy { REQUEST_DATAGRAMS_MAX } else { TRIAL_UNITS });
@@ -267,6 +268,14 @@ impl Transfer {
             let is_trial = proven.is_none();
             Some(Choice { source, units: self.run(first, REQUEST_DATAGRAMS_MAX), is_trial })
         })
+    }
+
+    /// A source for a trial out of turn, once very many have failed. Goals that nobody can serve may keep
+    /// the only source of this one owing all the time, and ruin its record. There is one such trial at a time.
+    fn overlooked(&self, sources: &Sources, holders: Holders) -> Option<SourceId> {
+        (self.trials_failed >= BACKOFF_REQUESTS).then_some(())?;
+        let source = sources.least_tried(holders, &self.history)?;
+        self.outstanding.iter().all(|ask| ask.source != source).then_some(source)
     }
 
     /// The units that are asked for on top of those that are lacking.

@@ -102,7 +102,10 @@ fn columns_that_nobody_has_do_not_crowd_out_the_rest_of_their_band() {
         }
         _ => Some(bytes),
     });
-    assert_eq!(net.read(0, None, 0..LENGTH).map(|it| it.bytes == blob(0, LENGTH)), Ok(true));
+    for turn in 0..200 {
+        let read = net.read(0, None, 0..LENGTH);
+        assert_eq!(read.map(|read| read.bytes == blob(0, LENGTH)), Ok(true), "read {turn}");
+    }
 }
 
 fn decline(reason: Declined) -> Bytes {
