@@ -105,7 +105,7 @@ impl BlobFiles {
     /// blob, so it waits until the disk has shown what an earlier run left there.
     pub fn may_replace(&self, entry: &Entry) -> bool {
         let is_known = !self.may_hide(entry) && (entry.header.is_some() || entry.may_be_written());
-        (is_known || entry.is_decided()) && !self.is_unchecked(entry.info.slot)
+        (is_known || entry.accepted().is_some()) && !self.is_unchecked(entry.info.slot)
     }
 
     /// Whether the file of `slot` may yet turn out to have its blob.

@@ -80,7 +80,7 @@ impl Archive {
                 continue;
             };
             entry.is_forged |= !forged.is_empty();
-            entry.forged_lines = forged;
+            entry.forged_lines.extend(forged);
             let bands = AXES.map(|axis| {
                 let mut band = passing.clone();
                 band.lines.retain(|line| line.id().axis() == axis);

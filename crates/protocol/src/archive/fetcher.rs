@@ -115,7 +115,15 @@ impl NodeFetcher {
     fn peers(&mut self, env: &mut Env, holders: Holders) -> Vec<Validator> {
         let validators = &self.info.validators;
         let Holders::Of(band) = holders else {
-            return (0..self.stake().trials).filter_map(|_| env.draw_peer(validators)).collect();
+            let mut peers: Vec<_> =
+                (0..self.stake().trials).filter_map(|_| env.draw_peer(validators)).collect();
+            // Draws by stake soon repeat, and a poor member may be the only one who has the blob.
+            if validators.is_staked() {
+                let drawn = peers.len();
+                peers.extend(self.info.members().filter(|&member| env.view().is_validated(member)));
+                peers[drawn..].shuffle(&mut env.rng);
+            }
+            return peers;
         };
         let context = self.info.context(&env.network());
         let custodians =

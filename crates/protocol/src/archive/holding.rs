@@ -2,7 +2,7 @@
 
 use fixedbitset::FixedBitSet;
 use larkspur_grid::LineId;
-use larkspur_wire::KeptBands;
+use larkspur_wire::{HeaderId, KeptBands};
 
 use crate::machine::Custody;
 
@@ -12,6 +12,10 @@ pub(super) struct Holding {
     pub bands: KeptBands,
     /// Whether the disk has yet to be asked what an earlier run left there.
     pub is_unchecked: bool,
+    /// Whether an earlier run has turned out to have left it whole.
+    pub was_found_whole: bool,
+    /// The header under which its unchecked file has as many lines as it should, once that has been asked.
+    pub outline: Option<Option<HeaderId>>,
     /// Whether its file may have lines under another header than the slot's: it has shown some, or
     /// has failed to be read ever since it was unchecked.
     pub may_be_rival: bool,
@@ -27,7 +31,16 @@ impl Holding {
     /// Bands of which nothing is known to be on disk.
     pub fn new(bands: KeptBands, is_unchecked: bool) -> Self {
         let lines = FixedBitSet::with_capacity(bands.width().into());
-        Self { bands, is_unchecked, may_be_rival: false, is_unsure: false, lines, saves: 0 }
+        Self {
+            bands,
+            is_unchecked,
+            was_found_whole: false,
+            outline: None,
+            may_be_rival: false,
+            is_unsure: false,
+            lines,
+            saves: 0,
+        }
     }
 
     /// The place of `line` in the band, if it belongs here.
@@ -76,6 +89,11 @@ impl Holding {
 
     pub fn is_whole(&self) -> bool {
         self.lines.is_full()
+    }
+
+    /// Whether it is whole, or has yet to be read back and has a whole file under `header`.
+    pub fn seems_whole(&self, header: Option<HeaderId>) -> bool {
+        self.is_whole() || self.is_unchecked && header.is_some() && self.outline == Some(header)
     }
 
     /// Whether the disk has said that it has every line, and nothing has cast doubt on that.

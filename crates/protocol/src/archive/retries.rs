@@ -90,9 +90,13 @@ impl Entry {
     /// Whether its next attempt may turn to holders and to the whole blob. If the node never had the lines,
     /// all nodes may lack them, and would crowd out the holder's handover by asking at once.
     pub fn may_seek_blob(&self, now: Time) -> bool {
-        let is_owed = self.accepted().is_some() && !self.is_expired;
         let is_time = self.may_have_lost || now >= self.info.start + HANDOVER_TIME;
-        is_owed && is_time && self.lacks_a_sound_line()
+        // A node that holds a blob as its own band makes no offers, so its peers must find it.
+        let is_wanted = match self.is_band_a_blob {
+            true => self.header.is_some(),
+            false => self.accepted().is_some() && is_time,
+        };
+        is_wanted && !self.is_expired && self.lacks_a_sound_line()
     }
 
     /// Makes the next attempt soon, because something has changed.

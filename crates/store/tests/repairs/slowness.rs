@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use larkspur_protocol::Backlog;
+use larkspur_store::FakeFolder;
 use larkspur_wire::Timing;
 
+use crate::net::TestNet;
 use crate::{READY, message, network, set, timing};
 
 /// So many of six validators get new disks, while each read takes the others `read_s`.
@@ -51,4 +53,37 @@ fn a_majority_that_says_absent_does_not_make_a_slot_lost_while_the_rest_are_sile
     });
     net.run_until(400);
     assert_eq!(net.hosts[0].backlog, Backlog { pending: 1, lost: 0 });
+}
+
+/// Node 0 restarts with a hundred slots, each of whose files takes it 300 ms to read.
+fn restarted_with_long_reads(change: impl FnOnce(&FakeFolder)) -> TestNet {
+    let mut net = network(110, Timing::DEFAULT, [set(0, 0..3)]);
+    net.run_until(1199);
+    change(&net.hosts[0].folder);
+    net.hosts[0].read_time = Duration::from_millis(300);
+    net.restart(0, 0);
+    net.run_until(1199 + 24);
+    net
+}
+
+#[test]
+fn a_restart_takes_two_slots_although_reading_back_takes_longer() {
+    assert_eq!(restarted_with_long_reads(|_| {}).hosts[0].backlog, READY);
+}
+
+#[test]
+fn such_a_restart_is_not_ready_without_a_file_that_is_cut_short() {
+    let net = restarted_with_long_reads(|folder| {
+        folder.damage("0000000003.columns", |bytes| bytes.truncate(bytes.len() - 4098));
+    });
+    assert!(net.hosts[0].backlog.pending == 1 || net.holds(0, 3));
+}
+
+#[test]
+fn such_a_restart_still_reads_every_file_back_at_once() {
+    let mut net = restarted_with_long_reads(|folder| {
+        folder.damage("0000000003.columns", |bytes| bytes[9000] ^= 1);
+    });
+    net.run_until(1199 + 140);
+    assert!(net.holds(0, 3));
 }

@@ -99,3 +99,31 @@ fn a_repair_finds_a_holder_of_a_later_set() {
     net.run_until(48);
     assert!((0..3).all(|who| net.holds(who, 0)));
 }
+
+#[test]
+fn a_poor_validator_whose_own_band_is_the_only_copy_is_found() {
+    let member = |who| (identity(who), if who < 4 { 100_000 } else { 1 });
+    let mut net =
+        network(10, Timing::DEFAULT, [ValidatorSet::staked(0, (0..8).map(member)).unwrap()]);
+    net.run_until(18);
+    (0..7).for_each(|who| net.wipe(who));
+    net.run_until(48);
+    assert!((0..8).all(|who| net.holds(who, 0)));
+}
+
+#[test]
+fn a_band_that_is_the_whole_blob_takes_only_half_of_its_columns() {
+    let mut net = network(10, Timing::DEFAULT, [set(0, 0..3)]);
+    net.run_until(18);
+    net.tamper = Box::new(|_, _, bytes| match crate::message(&bytes) {
+        Some(larkspur_wire::Message::Cells(cells))
+            if cells.slot == 0 && cells.line.index() >= 8 =>
+        {
+            None
+        }
+        _ => Some(bytes),
+    });
+    net.wipe(0);
+    net.run_until(20);
+    assert!(net.holds(0, 0));
+}

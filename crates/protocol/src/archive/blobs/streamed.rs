@@ -14,7 +14,22 @@ impl Archive {
         if self.held(slot).is_none() {
             self.inventory.entries.entry(slot).and_modify(|entry| entry.is_streamed = true);
             self.blobs.confirmer.streams.insert(slot);
+            self.hold_own_columns(env, slot);
             self.tick_blobs(env);
+        }
+    }
+
+    /// Keeps the node's own columns of `slot` as its blob, if that is being gathered and they are half of all,
+    /// as a rich validator's are. It is then a holder like any other, with parity and a handover.
+    pub(in crate::archive) fn hold_own_columns(&mut self, env: &mut Env, slot: u64) {
+        if (self.is_streaming(slot) || self.wants_blob(slot))
+            && self.inventory.entries.get(&slot).is_some_and(|entry| !entry.is_band_a_blob)
+            && let Some(own) = self.cache.own_columns(slot)
+            && own.lines.len() >= env.network().side.half()
+        {
+            cov_mark::hit!(own_columns_are_held);
+            self.blobs.confirmer.drafts.add(own.clone());
+            self.blobs.confirmer.write(env, &self.inventory, &self.blobs.files);
         }
     }
 
