@@ -11,7 +11,7 @@ mod own_blobs;
 mod queue;
 
 pub use self::denial::Fallback;
-pub use self::offer::{Offer, Sender, Standing, hash_payload, offer_stands};
+pub use self::offer::{Offer, Refusal, Sender, Standing, hash_payload, offer_stands};
 pub use self::offer_server::{
     AFTER_HEADER, Gateways, LAST_LARGE_HEADER, OfferServer, SLOT_START_HEADER, TICKET_HEADER,
     offer_url,

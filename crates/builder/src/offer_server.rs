@@ -7,7 +7,8 @@
 //! `PUT /offers/{client}/{digest}` queues the body. With no body it renews an earlier offer, so a
 //! payload that has to wait is uploaded only once. The answer is 202, or 404 for a renewal of
 //! something that is not here, 400 for a wrong digest, 401 for an unknown gateway, 413 if it is too
-//! large for the next blobs, or 503 if too much comes before it. `?urgent` puts a modest client's payload ahead of
+//! large for the next blobs, 422 if the chain's own payloads leave no room for it, or 503 if too much
+//! comes before it. `?urgent` puts a modest client's payload ahead of
 //! that gateway's others. The header `Larkspur-Slot-Start` names the slot that the offer is for,
 //! by its start in microseconds. Only a blob of that slot, or of one that starts within 24 s, takes it.
 //! `Larkspur-Client-Large` names in the same way the last slot in which that client had a payload of over half a blob.
@@ -242,6 +243,7 @@ async fn offer(
         Refusal::Unknown => StatusCode::NOT_FOUND,
         Refusal::Full => StatusCode::SERVICE_UNAVAILABLE,
         Refusal::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+        Refusal::NeverFits => StatusCode::UNPROCESSABLE_ENTITY,
     };
     Err(Problem::new(status, refusal))
 }

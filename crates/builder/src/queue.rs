@@ -20,9 +20,9 @@
 mod lines;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use std::hash::Hash;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use larkspur_grid::Side;
 use larkspur_http::Party;
@@ -30,6 +30,7 @@ use larkspur_rollup::bundle::{ENTRIES_MAX, ENTRY_BYTES, HEAD_BYTES, Payload, cha
 use larkspur_rollup::namespace::PutId;
 use larkspur_wire::{Time, Timing};
 
+use self::lines::{Lines, Link};
 use super::offer::{Offer, Refusal, Sender, offer_stands};
 
 /// How many full blobs may wait.
@@ -39,6 +40,10 @@ const BLOBS_MAX: usize = 5;
 const BLOBS_AHEAD_MAX: usize = 2;
 /// The most slots that a sender waits between two large payloads, however small its share is.
 const LARGE_EVERY_MAX: u32 = 16;
+/// The fewest and the most of its last blobs by which a builder judges what the chain leaves of them.
+const OWN_PAYLOADS_SEEN: (usize, usize) = (3, 64);
+/// How long before its start a slot can be announced, and so be named by an offer.
+const NOTICE_MAX: Duration = Duration::from_secs(60);
 
 #[derive(Debug)]
 struct Waiting {
@@ -49,17 +54,14 @@ struct Waiting {
     /// Its latest offer, but for the sender, who is the first.
     offer: Offer,
     offered: Instant,
+    /// On what terms each gateway offers it. None can change another's.
+    links: BTreeMap<Party, Link>,
 }
 
 impl Waiting {
     /// What it takes of a blob.
     fn bytes(&self) -> usize {
         self.payload.packed_bytes()
-    }
-
-    /// The payload that it must follow.
-    fn after(&self) -> Option<PutId> {
-        Some(PutId { digest: self.offer.standing.after?, namespace: self.payload.namespace })
     }
 }
 
@@ -99,6 +101,10 @@ pub struct Queue {
     next_blobs: [usize; BLOBS_AHEAD_MAX],
     waiting: HashMap<PutId, Waiting>,
     serials: u64,
+    /// The start of the last slot that this builder has made a blob for.
+    last_start: Option<Time>,
+    /// What the chain's own payload has taken of each of its last blobs.
+    own_bytes: VecDeque<usize>,
     /// The start of the slot after the last that is known, and the longest payload of that last one.
     follows: Option<(Time, usize)>,
     /// The recent slots that this builder has begun with a long payload, with whose and how long it was.
@@ -112,7 +118,18 @@ impl Queue {
     pub fn new(side: Side, timing: Timing) -> Self {
         let (waiting, serials, follows, leads, taken) = Default::default();
         let next_blobs = [side.capacity_bytes(); BLOBS_AHEAD_MAX];
-        Self { side, timing, next_blobs, waiting, serials, follows, leads, taken }
+        Self {
+            side,
+            timing,
+            next_blobs,
+            waiting,
+            serials,
+            last_start: None,
+            own_bytes: VecDeque::new(),
+            follows,
+            leads,
+            taken,
+        }
     }
 
     /// Limits the next `blobs` blobs to `bytes` each, until this is called again.
@@ -149,21 +166,25 @@ impl Queue {
         if offer.start.zip(self.taken.get(&id)).is_some_and(|(start, taken)| start <= taken.0) {
             return Ok(());
         }
+        let known = self.waiting.get(&id).map(|waiting| &waiting.payload);
+        if known.or(upload.as_ref()).is_some_and(|payload| self.never_fits(payload)) {
+            self.waiting.remove(&id);
+            return Err(Refusal::NeverFits);
+        }
+        let link = Link::new(id, &offer);
         if let Some(waiting) = self.waiting.get_mut(&id) {
             (waiting.offered, waiting.offer.start) = (now, waiting.offer.start.max(offer.start));
-            // Whoever else knows a payload must not be able to hold it back.
-            let (standing, mut after) = (&mut waiting.offer.standing, None);
             if waiting.offer.sender.gateway == offer.sender.gateway {
-                (after, *standing) = (standing.after.and(offer.standing.after), offer.standing);
+                waiting.offer.standing = offer.standing;
             }
-            standing.after = after;
+            waiting.links.entry(offer.sender.gateway).or_insert(link).renew(link);
             return Ok(());
         }
         let payload = upload.ok_or(Refusal::Unknown)?;
         if self.next_blobs.iter().all(|room| HEAD_BYTES + payload.packed_bytes() > *room) {
             return Err(Refusal::TooLarge);
         }
-        self.waiting.retain(|_, waiting| now < waiting.offered + offer_stands(self.timing));
+        self.drop_lapsed(now);
         let (cost, room) =
             (charged_bytes(self.side, payload.bytes.len()), self.next_blobs.iter().sum());
         let mut total = self.waiting.values().map(|waiting| waiting.cost).sum::<usize>();
@@ -172,14 +193,22 @@ impl Queue {
             return Err(Refusal::Full);
         }
         self.serials += 1;
-        self.waiting
-            .insert(id, Waiting { payload, cost, serial: self.serials, offer, offered: now });
+        let (serial, links) = (self.serials, BTreeMap::from([(offer.sender.gateway, link)]));
+        self.waiting.insert(id, Waiting { payload, cost, serial, offer, offered: now, links });
         total += cost;
         while total > BLOBS_MAX * self.side.capacity_bytes() {
             cov_mark::hit!(offers_outgrow_the_queue);
             total -= self.evict().cost;
         }
         self.waiting.contains_key(&id).then_some(()).ok_or(Refusal::Full)
+    }
+
+    /// Drops the payloads whose offers have not been renewed. One for a slot that is yet to come stays longer.
+    fn drop_lapsed(&mut self, now: Instant) {
+        self.waiting.retain(|_, Waiting { offer, offered, .. }| {
+            let notice = if offer.start > self.last_start { NOTICE_MAX } else { Duration::ZERO };
+            now < *offered + notice + offer_stands(self.timing)
+        });
     }
 
     /// Takes out the busiest sender's payload that is farthest back in line, or else its newest.
@@ -194,11 +223,13 @@ impl Queue {
 
     /// Takes the payloads of the slot that begins at `start`, in order of arrival, but none before one that it follows.
     pub fn take(&mut self, start: Time, now: Instant) -> Vec<Payload> {
+        self.note_own_bytes(0);
         self.take_entries(start, now, ENTRIES_MAX)
     }
 
     /// The same for a blob that begins with the chain's `own` payload. The others share what it leaves.
     pub fn take_behind(&mut self, own: Payload, start: Time, now: Instant) -> Vec<Payload> {
+        self.note_own_bytes(own.packed_bytes());
         let whole = self.next_blobs[0];
         self.next_blobs[0] = whole.saturating_sub(own.packed_bytes()).max(HEAD_BYTES);
         let others = self.take_entries(start, now, ENTRIES_MAX - 1);
@@ -206,26 +237,37 @@ impl Queue {
         [own].into_iter().chain(others).collect()
     }
 
+    fn note_own_bytes(&mut self, bytes: usize) {
+        self.own_bytes.push_front(bytes);
+        self.own_bytes.truncate(OWN_PAYLOADS_SEEN.1);
+    }
+
+    /// Whether `payload` is large, and no recent blob had room for it beside the chain's own.
+    fn never_fits(&self, payload: &Payload) -> bool {
+        let (bytes, room) = (payload.packed_bytes(), self.side.capacity_bytes() - HEAD_BYTES);
+        bytes > room / 2
+            && self.own_bytes.len() >= OWN_PAYLOADS_SEEN.0
+            && self.own_bytes.iter().all(|own| own + bytes > room)
+    }
+
     fn take_entries(&mut self, start: Time, now: Instant, entries_max: usize) -> Vec<Payload> {
-        self.waiting.retain(|_, waiting| now < waiting.offered + offer_stands(self.timing));
+        self.drop_lapsed(now);
         self.taken.retain(|_, (taken, _)| start.since(*taken) < offer_stands(self.timing));
         self.leads.retain(|(led, ..)| start.since(*led) < self.timing.slot() * LARGE_EVERY_MAX);
         let room = self.blob_bytes_max() - HEAD_BYTES;
-        let stands = |waiting: &&Waiting| {
-            waiting.offer.start.is_none_or(|named| start.since(named) < offer_stands(self.timing))
-        };
-        let ranks = lines::ranks(self.fitting().filter(stands));
-        let rank = |waiting: &Waiting| ranks.get(&waiting.payload.id());
+        self.last_start = Some(start);
+        let lines = Lines::new(self.fitting(), start, self.timing);
+        let rank = |waiting: &Waiting| lines.rank(waiting.payload.id());
         let (mut large, mut small): (Vec<_>, Vec<_>) = self
             .fitting()
             .filter(|waiting| rank(waiting).is_some())
             .partition(|waiting| waiting.bytes() > room / 2);
         // Only the first of a line can lead a blob.
-        large.retain(|waiting| waiting.after().is_none());
+        large.retain(|waiting| lines.is_first(waiting));
         let long = small
             .iter()
             .copied()
-            .filter(|waiting| waiting.bytes() > room / 8 && waiting.after().is_none());
+            .filter(|waiting| waiting.bytes() > room / 8 && lines.is_first(waiting));
         let lead = self.large_lead(start, &large, &small).or_else(|| {
             long.min_by_key(|waiting| {
                 (
@@ -249,12 +291,12 @@ impl Queue {
         let modest = turns
             .iter()
             .filter(|waiting| is_modest(waiting) && take_from(&mut lane, waiting.bytes()));
-        let mut markers = HashSet::new();
+        let (mut markers, mut in_order) = (HashSet::new(), HashSet::new());
         for waiting in lead.iter().chain(modest).chain(&turns) {
             let marker = waiting.payload.namespace.filter(|namespace| !markers.contains(namespace));
             if chosen.len() + markers.len() + usize::from(marker.is_some()) < entries_max
                 && !chosen.contains_key(&rank(waiting))
-                && waiting.after().is_none_or(|earlier| chosen.contains_key(&ranks.get(&earlier)))
+                && lines.may_follow(waiting, |rank| chosen.contains_key(&rank), &mut in_order)
                 && take_from(&mut left, waiting.bytes())
             {
                 chosen.insert(rank(waiting), waiting.payload.id());

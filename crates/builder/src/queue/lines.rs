@@ -3,29 +3,127 @@
 //! An offer can say that its payload comes [after](crate::Standing::after) another. Only a blob that
 //! has that other before it may then take it. Once the other is published, the gateway renews the
 //! offer without the condition, so a builder need not know what earlier blobs held.
+//!
+//! A line is one gateway's. Another gateway's offer of the same bytes may bring that one payload
+//! forward, since nobody must be able to hold a payload back. It frees nothing that is behind it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
+use larkspur_http::Party;
 use larkspur_rollup::namespace::PutId;
+use larkspur_wire::{Time, Timing};
 
 use super::Waiting;
+use crate::offer::{Offer, offer_stands};
 
-/// Where a payload goes in a blob: the latest arrival among it and those that it follows, and how many those are.
-pub(super) type Rank = (u64, usize);
+/// Where a payload goes in a blob: the latest arrival among it and those that it follows, how many
+/// those are, and its own arrival.
+pub(super) type Rank = (u64, usize, u64);
 
-/// The rank of each of `payloads` whose whole line is among them. The others cannot be taken yet.
-pub(super) fn ranks<'a>(payloads: impl Iterator<Item = &'a Waiting>) -> HashMap<PutId, Rank> {
-    let mut followers = HashMap::<_, Vec<_>>::new();
-    payloads.for_each(|waiting| followers.entry(waiting.after()).or_default().push(waiting));
-    let (mut ranks, mut reached) = (HashMap::new(), vec![(None, (0, 0))]);
-    while let Some((earlier, (serial, depth))) = reached.pop() {
-        for waiting in followers.remove(&earlier).unwrap_or_default() {
-            let (id, rank) = (waiting.payload.id(), (waiting.serial.max(serial), depth + 1));
-            ranks.insert(id, rank);
-            reached.push((Some(id), rank));
+/// The terms on which one gateway offers a payload.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Link {
+    /// The start of the slot that it names.
+    start: Option<Time>,
+    after: Option<PutId>,
+}
+
+impl Link {
+    pub fn new(id: PutId, offer: &Offer) -> Self {
+        let after = offer.standing.after.map(|digest| PutId { digest, namespace: id.namespace });
+        Self { start: offer.start, after }
+    }
+
+    /// Takes in another offer of the same gateway. Offers arrive in any order.
+    pub fn renew(&mut self, other: Self) {
+        if other.start > self.start {
+            *self = other;
+        } else if other.start == self.start {
+            self.after = self.after.and(other.after);
         }
     }
-    ranks
+
+    /// Whether it holds for the slot at `start`. Its gateway does not look in one before the named slot.
+    fn stands(&self, start: Time, timing: Timing) -> bool {
+        self.start.is_none_or(|named| {
+            named.since(start) < timing.slot() / 2 && start.since(named) < offer_stands(timing)
+        })
+    }
+}
+
+/// The lines that one blob may take from, each as far as it has no hole.
+pub(super) struct Lines {
+    ranks: HashMap<PutId, Rank>,
+    /// The payload before each, in each gateway's line.
+    earlier: HashMap<(Party, PutId), Option<PutId>>,
+}
+
+impl Lines {
+    /// The lines among `payloads`, by the offers that hold for the slot at `start`.
+    pub fn new<'a>(
+        payloads: impl Iterator<Item = &'a Waiting>,
+        start: Time,
+        timing: Timing,
+    ) -> Self {
+        let (mut followers, mut reached) = (HashMap::<_, Vec<_>>::new(), Vec::new());
+        for waiting in payloads {
+            for (&gateway, link) in
+                waiting.links.iter().filter(|(_, link)| link.stands(start, timing))
+            {
+                followers.entry((gateway, link.after)).or_default().push(waiting);
+                reached.extend(link.after.is_none().then_some((gateway, None, (0, 0, 0))));
+            }
+        }
+        let mut lines = Self { ranks: HashMap::new(), earlier: HashMap::new() };
+        while let Some((gateway, earlier, (serial, depth, _))) = reached.pop() {
+            for waiting in followers.remove(&(gateway, earlier)).unwrap_or_default() {
+                let id = waiting.payload.id();
+                let rank = (waiting.serial.max(serial), depth + 1, waiting.serial);
+                let latest = lines.ranks.entry(id).or_default();
+                *latest = rank.max(*latest);
+                lines.earlier.insert((gateway, id), earlier);
+                reached.push((gateway, Some(id), rank));
+            }
+        }
+        lines
+    }
+
+    /// The rank of `id`, if some line reaches it.
+    pub fn rank(&self, id: PutId) -> Option<Rank> {
+        self.ranks.get(&id).copied()
+    }
+
+    /// Whether some gateway offers `waiting` with no condition.
+    pub fn is_first(&self, waiting: &Waiting) -> bool {
+        let id = waiting.payload.id();
+        waiting.links.keys().any(|gateway| self.earlier.get(&(*gateway, id)) == Some(&None))
+    }
+
+    /// Whether the blob has all that is before `waiting` in some gateway's line, in that order.
+    /// `in_order` remembers of which payloads that is known, so that no line is walked twice.
+    pub fn may_follow(
+        &self,
+        waiting: &Waiting,
+        is_chosen: impl Fn(Option<Rank>) -> bool,
+        in_order: &mut HashSet<(Party, PutId)>,
+    ) -> bool {
+        waiting.links.keys().any(|&gateway| {
+            let mut id = waiting.payload.id();
+            while !in_order.contains(&(gateway, id)) {
+                id = match self.earlier.get(&(gateway, id)) {
+                    Some(None) => break,
+                    Some(&Some(earlier))
+                        if is_chosen(self.rank(earlier)) && self.rank(earlier) < self.rank(id) =>
+                    {
+                        earlier
+                    }
+                    _ => return false,
+                };
+            }
+            in_order.insert((gateway, waiting.payload.id()));
+            true
+        })
+    }
 }
 
 #[cfg(test)]
@@ -76,6 +174,41 @@ mod tests {
             assert!(offer(&mut queue, gateway, &victim, after));
         }
         assert_eq!(take(&mut queue), [victim]);
+    }
+
+    #[test]
+    fn another_gateways_offer_frees_no_follower() {
+        let mut queue = Queue::new(Side::MIN, Timing::DEFAULT);
+        let line = [payload(1, 20_000), payload(2, 20_000), payload(3, 10), payload(4, 10)];
+        assert!((0..4).all(|at| offer(&mut queue, 0, &line[at], line[..at].last())));
+        assert!(offer(&mut queue, 1, &line[2], None));
+        assert_eq!(take(&mut queue), [line[0].clone(), line[2].clone()]);
+    }
+
+    #[test]
+    fn two_followers_of_one_payload_do_not_stand_in_for_each_other() {
+        let mut queue = Queue::new(Side::MIN, Timing::DEFAULT);
+        let [first, short, long, last] =
+            [payload(1, 20_000), payload(2, 10), payload(3, 15_000), payload(4, 10)];
+        for (own, after) in
+            [(&short, Some(&first)), (&long, Some(&first)), (&last, Some(&long)), (&first, None)]
+        {
+            assert!(offer(&mut queue, 0, own, after));
+        }
+        assert_eq!(take(&mut queue), [first, short]);
+    }
+
+    #[test]
+    fn an_offer_waits_for_the_slot_that_it_names() {
+        let (timing, now, own) = (Timing::DEFAULT, Instant::now(), payload(1, 10));
+        let (mut queue, start) =
+            (Queue::new(Side::MIN, timing), |slot| Time(0) + timing.slot() * slot);
+        let sender = Sender { gateway: Party::Key([0; 32]), client: 0 };
+        let offer = Offer { sender, start: Some(start(4)), standing: Standing::default() };
+        queue.offer(own.id(), Some(own), offer, now).unwrap();
+        let blobs =
+            [1, 2, 3, 4].map(|slot| queue.take(start(slot), now + timing.slot() * slot).len());
+        assert_eq!(blobs, [0, 0, 0, 1]);
     }
 
     #[test]
