@@ -14,7 +14,7 @@ use larkspur_rollup::bundle::charged_bytes;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use super::quota::{Quota, Spent};
+use super::quota::Quota;
 use super::refusal::PutRefusal;
 
 /// After so many slots without a confirmation, besides the time that the chain takes to decide, a queue
@@ -40,13 +40,10 @@ pub struct Client {
 pub(crate) struct ClientId(pub u128);
 
 impl Client {
-    /// Charges its quota, if it has one, for a put of `length`, or tells how long until that is possible.
-    pub(crate) fn pay_for(&self, length: usize) -> Result<Option<Spent<'_>>, Duration> {
-        self.quota.as_ref().map(|quota| quota.spend(quota.charge(length))).transpose()
-    }
-
+    /// The holder of a key stays the same client under another name.
     pub(crate) fn id(&self) -> ClientId {
-        let hash = blake3::hash(format!("{:?} {}", self.party, self.name).as_bytes());
+        let name = if matches!(self.party, Party::Key(_)) { "" } else { &self.name };
+        let hash = blake3::hash(format!("{:?} {name}", self.party).as_bytes());
         ClientId(u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer")))
     }
 }

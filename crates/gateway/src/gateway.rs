@@ -1,25 +1,25 @@
 //! A [`Gateway`], and the parts that it is made of.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use larkspur_chain_view::state::NodeState;
-use larkspur_rollup::bundle::Digest;
 use larkspur_runtime::watch;
 use larkspur_wire::{Network, Time};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::task::JoinSet;
 
 use super::Clock;
 use super::admission::Admission;
-use super::arrears::Arrears;
+use super::durable::{Arrival, Outcomes};
+use super::last_offer::LastOffer;
 use super::offer::Builders;
 use super::order::Lines;
-use super::outbox::Arrival;
 use super::outbox::Outbox;
+use super::quota::Account;
+use super::repeats::Obstacles;
 use super::retrieval::finder::Finder;
 use super::retrieval::keeper::Keeper;
 use super::retrieval::ledger::Ledger;
@@ -39,22 +39,24 @@ pub struct Gateway {
     pub finder: Finder,
     pub(crate) admission: Admission,
     pub(crate) lines: Lines,
-    /// The digests of the puts in progress. Each of those keeps its entry alive.
-    pub(crate) in_progress: Mutex<HashMap<Digest, Weak<()>>>,
+    /// The durable puts that wait for their 202, which they get in the order of their tickets.
+    pub(crate) acknowledgements: Lines,
+    pub(crate) last_offer: LastOffer,
+    pub(crate) obstacles: Mutex<Obstacles>,
     pub(crate) trails: Trails,
     /// The start of the last slot in which each client had a payload of over half a blob.
     pub(crate) last_large: Mutex<HashMap<u64, Time>>,
-    /// Saves the quotas of puts whose clients have hung up. A stop ends it, so the puts that it cuts short are free.
-    pub(crate) late_saves: Mutex<JoinSet<()>>,
-    pub(crate) arrears: Arrears,
+    /// The quotas of the keys that have made a put in this run.
+    pub(crate) accounts: Mutex<BTreeMap<[u8; 32], Account>>,
     pub(crate) builders: Arc<dyn Builders>,
     pub(crate) are_notes_failing: AtomicBool,
-    pub(crate) outbox: Outbox,
+    pub(crate) outbox: Mutex<Outbox>,
+    pub(crate) outcomes: Outcomes,
     /// The durable puts that [`Gateway::run_puts`] has yet to take over.
     pub(crate) arrivals: Mutex<Vec<Arrival>>,
     pub(crate) has_arrivals: Notify,
-    /// Whether the trails and the outbox have what earlier runs left.
-    pub(crate) is_recalled: watch::Sender<bool>,
+    /// The number of the last ticket of earlier runs, once the trails and the outbox have what those left.
+    pub(crate) recalled_serial: watch::Sender<Option<u64>>,
 }
 
 impl Gateway {
@@ -77,19 +79,21 @@ impl Gateway {
             state,
             clock,
             trails: Trails::new(ledger.notebook.clone()),
-            is_recalled: watch::Sender::new(!ledger.notebook.has_files()),
+            recalled_serial: watch::Sender::new((!ledger.notebook.has_files()).then_some(0)),
+            outcomes: Outcomes::new(ledger.clone(), keeper.clone()),
             ledger,
             keeper,
             finder,
             admission,
             lines: Lines::default(),
-            in_progress: Mutex::default(),
-            outbox: Outbox::default(),
+            acknowledgements: Lines::default(),
+            last_offer: LastOffer::default(),
+            obstacles: Mutex::default(),
+            outbox: Mutex::default(),
             arrivals: Mutex::default(),
             has_arrivals: Notify::new(),
             last_large: Mutex::default(),
-            late_saves: Mutex::default(),
-            arrears: Arrears::default(),
+            accounts: Mutex::default(),
             builders,
             are_notes_failing: false.into(),
         }

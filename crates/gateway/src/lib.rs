@@ -9,16 +9,18 @@
 //!   that the chain accepted. `offer` talks to the builders, `backlogs` holds a busy client's uploads
 //!   back, and `admission` and `quota` say which
 //!   puts are taken on. `trails` remembers those that are yet to be confirmed.
+//! - `outbox` gives each payload one put that publishes it, and keeps durable puts in order. `repeats`
+//!   finds a payload in recent blobs.
 //! - `order` confirms each client's puts in the order in which they came.
 //! - `retrieval` does that reading back, keeps the archive, and answers gets.
 //! - `notebook` has the little that a gateway keeps outside its archive.
 
 mod admission;
-mod arrears;
 mod backlogs;
 mod config;
 mod durable;
 mod gateway;
+mod last_offer;
 pub mod notebook;
 pub mod offer;
 mod order;
@@ -26,9 +28,12 @@ mod outbox;
 mod publish;
 mod put;
 mod quota;
+mod readiness;
 mod refusal;
+mod repeats;
 pub mod retrieval;
 mod shared_work;
+mod ticket;
 mod trails;
 
 pub use self::admission::Client;
@@ -37,6 +42,7 @@ pub use self::durable::PutStatus;
 pub use self::gateway::Gateway;
 pub use self::offer::root_cause;
 pub use self::quota::Quota;
+pub use self::readiness::Hindrance;
 pub use self::refusal::PutRefusal;
 pub use self::retrieval::custodians::read_from_custodians;
 

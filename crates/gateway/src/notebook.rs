@@ -5,9 +5,11 @@
 //! | `receipts/SLOT` | a receipt that the archive has had for that slot |
 //! | `disputes/SLOT` | a record that the consensus client's decision on that slot has contradicted |
 //! | `damaged/SLOT` | none: the archive has lost something of that slot, which could not be mended |
-//! | `quotas/KEY` | a time, and the bytes that the quota of the key with that hash then lacked |
+//! | `quotas/KEY` | a time, the bytes that the quota of the key with that hash then lacked, and a put that it may owe for |
 //! | `offers/TIME` | a put with an offer that lapses then, the first slot that may have it, and its builder |
-//! | `puts/PUT+CLIENT+SERIAL` | none: it has the payload of a durable put that has not ended |
+//! | `puts/TICKET` | none: it has the payload of a durable put that has not ended |
+//! | `shares/TICKET` | none: a further client has put that payload |
+//! | `outcomes/SLOT` | how a durable put has ended |
 //! | `probe` | nothing of use: it is written in each slot, to find out whether that works |
 //!
 //! Invariants:
@@ -137,6 +139,12 @@ impl Notebook {
     #[cfg(test)]
     pub(crate) fn reopened(&self) -> Self {
         self.files.clone().map(Self::new).unwrap_or_default()
+    }
+
+    /// Holds up every job beside the others, until the result is dropped.
+    #[cfg(test)]
+    pub(crate) async fn stall_long_jobs(&self) -> tokio::sync::OwnedSemaphorePermit {
+        self.aside.clone().unwrap().acquire_many_owned(ASIDE_MAX as u32).await.unwrap()
     }
 
     /// Whether it remembers anything.

@@ -17,7 +17,7 @@ use larkspur_http::ration::{Claim, Ration};
 use larkspur_http::tls::SelfSigned;
 use larkspur_rollup::bundle::{Digest, Payload};
 pub use larkspur_text::root_cause;
-use larkspur_wire::{Network, PublicKey, SlotInfo, Timing};
+use larkspur_wire::{Keys, Network, PublicKey, SecretKey, SlotInfo, Timing};
 use parking_lot::Mutex;
 use reqwest::StatusCode;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
@@ -52,6 +52,8 @@ pub enum Answer {
     Full,
     /// The builder says that the next blobs are kept too small for the payload.
     TooLarge,
+    /// The builder says that the chain's own payloads leave no room for it.
+    NeverFits,
     /// The builder cannot be reached, is not who the chain says, or does not know this gateway.
     None,
 }
@@ -63,6 +65,7 @@ impl Answer {
             StatusCode::ACCEPTED => Some(Self::Queued),
             StatusCode::SERVICE_UNAVAILABLE => Some(Self::Full),
             StatusCode::PAYLOAD_TOO_LARGE => Some(Self::TooLarge),
+            StatusCode::UNPROCESSABLE_ENTITY => Some(Self::NeverFits),
             _ => None,
         }
     }
@@ -80,6 +83,11 @@ pub trait Builders: Send + Sync {
         standing: Standing,
     ) -> Answer;
 
+    /// The key by which builders know this gateway.
+    fn key(&self) -> PublicKey {
+        PublicKey([0; 32])
+    }
+
     /// Finds out whether the builder of a slot would take an offer.
     async fn probe(&self, _: &SlotInfo) {}
 
@@ -90,6 +98,7 @@ pub trait Builders: Send + Sync {
 /// The gateway's connections to builders' offer ports.
 pub struct OfferPorts {
     identity: SelfSigned,
+    key: PublicKey,
     /// The [`Uplink::window`] of each link.
     window: usize,
     timing: Timing,
@@ -264,6 +273,10 @@ impl Builders for OfferPorts {
         Answer::None
     }
 
+    fn key(&self) -> PublicKey {
+        self.key
+    }
+
     /// Renews an offer that was never made. A builder that is merely away starts no outage, since
     /// it costs an idle gateway nothing.
     async fn probe(&self, info: &SlotInfo) {
@@ -298,6 +311,7 @@ impl OfferPorts {
         let identity = SelfSigned::new(seed);
         Self {
             identity,
+            key: SecretKey::from_seed(seed).public(),
             window: WINDOW_BYTES_MIN,
             timing: Timing::DEFAULT,
             narrow_until,

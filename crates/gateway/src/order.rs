@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use larkspur_http::Party;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -106,18 +107,32 @@ impl InLine<'_> {
         if is_frames && follows_failure {
             return Err(PutRefusal::OutOfOrder);
         }
-        let pause = PAUSE * FULL_PAUSES_MAX as u32 / length.max(FULL_PAUSES_MAX) as u32;
-        // A timer rounds up to a millisecond.
-        if pause >= Duration::from_millis(1) {
-            sleep(pause).await;
-        }
+        pause(length).await;
         Ok(confirmed)
+    }
+
+    /// Waits until the puts before it have been answered. It pauses only if there were any.
+    pub(crate) async fn turn(self) {
+        let is_first = self.entry(|entry, _| entry.is_first.clone());
+        if is_first.notified().now_or_never().is_none() {
+            is_first.notified().await;
+            pause(self.entry(|_, length| length)).await;
+        }
     }
 
     /// Reads this put's entry, and the length of its line.
     fn entry<T>(&self, read: impl FnOnce(&Entry, usize) -> T) -> T {
         let line = &self.lines.0.lock().lines[&self.client];
         read(&line[&self.serial], line.len())
+    }
+}
+
+/// The pause before a confirmation in a line of `length`.
+async fn pause(length: usize) {
+    let pause = PAUSE * FULL_PAUSES_MAX as u32 / length.max(FULL_PAUSES_MAX) as u32;
+    // A timer rounds up to a millisecond.
+    if pause >= Duration::from_millis(1) {
+        sleep(pause).await;
     }
 }
 
@@ -189,6 +204,19 @@ mod tests {
         );
         let answers = [answers.1, answers.3, answers.4, answers.5].map(|(answer, _)| answer);
         assert_eq!(answers, [Ok(()), Err(PutRefusal::OutOfOrder), Ok(()), Ok(())]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_durable_put_is_answered_after_a_slower_one_ahead_and_a_lone_one_at_once() {
+        let (lines, began) = (Lines::default(), Instant::now());
+        let answered = async |in_line: InLine<'_>, write| {
+            sleep(write).await;
+            in_line.turn().await;
+            began.elapsed()
+        };
+        let times =
+            tokio::join!(answered(lines.join(1), 3 * SECOND), answered(lines.join(1), SECOND));
+        assert_eq!(times, (3 * SECOND, 3 * SECOND + PAUSE));
     }
 
     #[tokio::test(start_paused = true)]

@@ -4,6 +4,7 @@
 //! taken it has left it out, even if the put has been repeated or the gateway restarted.
 //! Nothing that a builder says counts towards a confirmation.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,9 +17,14 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::gateway::Gateway;
 use crate::offer::Answer;
-use crate::outbox::{Ticket, Unended};
+use crate::quota::Bill;
 use crate::refusal::PutRefusal;
+use crate::repeats::REPEATS_WITHIN;
+use crate::ticket::Ticket;
 use crate::trails::Trail;
+
+/// For how many slots in a row builders must say that a payload never fits, before its put ends.
+const MISFITS_MAX: usize = 3;
 
 /// How long to leave a builder that does not answer alone.
 fn offer_again_after(timing: Timing) -> Duration {
@@ -38,9 +44,19 @@ pub(crate) struct Terms<'a> {
     pub party: Party,
     /// The pseudonym of its client.
     pub client: u64,
-    pub patience: Duration,
+    /// When its client stops waiting.
+    pub give_up: Instant,
     /// Its place in line, if it is a durable put.
     pub ticket: Option<&'a Ticket>,
+    pub bill: &'a Bill,
+}
+
+/// The listings of a payload that none of its offers need have led to.
+struct Listings {
+    /// One that the ledger's recent records may lack.
+    archived: Option<u64>,
+    /// The slots from which it could not be confirmed.
+    refuted: BTreeSet<u64>,
 }
 
 impl Gateway {
@@ -50,25 +66,44 @@ impl Gateway {
         terms: Terms<'_>,
         payload: &Payload,
     ) -> Result<Place, PutRefusal> {
-        let Terms { party, patience, ticket, .. } = terms;
-        let (give_up, id) = (Instant::now() + patience, payload.id());
-        // A little less, since the last repeat's patience began just before it was resumed.
-        let mut trail = self.trails.resume(
-            id,
-            self.ledger.latest_decided(),
-            patience - offer_again_after(self.network.timing),
-        );
-        let mut is_newcomer = ticket.is_none();
+        let (Terms { party, ticket, .. }, id) = (terms, payload.id());
+        let slot_wait = 2 * self.network.timing.slot();
+        let is_told = self.state.wait_for(|snapshot| {
+            (!snapshot.schedule.slots.is_empty() || snapshot.decisions.latest().is_some())
+                .then_some(())
+        });
+        timeout(slot_wait, is_told).await.map_err(|_| PutRefusal::NoSlot)?;
+        let (mut trail, mut listings) = Box::pin(self.look_back(terms, payload)).await;
+        let (mut is_newcomer, mut misfits) = (ticket.is_none(), 0);
         loop {
+            if let Some(place) = self.confirm_listed(terms, payload, &mut listings).await? {
+                return Ok(place);
+            }
+            if is_newcomer {
+                terms.bill.open().await?;
+            }
             // The ledger does not answer for slots before its origin, so nothing is put there.
             let origin = self.ledger.known_origin();
             let first = trail.map_or(0, |trail| trail.unseen).max(origin);
-            let next = timeout(2 * self.network.timing.slot(), self.next_slot(first, trail)).await;
+            let leads = ticket.is_some_and(|ticket| self.outbox.lock().leads_others(ticket));
+            let next = timeout(slot_wait, self.next_slot(first, trail, leads)).await;
             let (info, is_open) = next.map_err(|_| self.why_no_slot(origin))?;
+            if self.listing(terms, payload, &listings).is_some() {
+                continue;
+            }
             let builder = info.builder.key;
             let mut current =
                 trail.unwrap_or(Trail { unseen: info.slot, lapses: Time(0), builder });
             if is_open {
+                let turn = ticket.map(|ticket| self.outbox.lock().offer(ticket, info.slot));
+                let after = match turn.transpose() {
+                    Ok(after) => after.flatten(),
+                    Err(earlier) => {
+                        cov_mark::hit!(put_waits_for_its_line);
+                        earlier.moved().await;
+                        continue;
+                    }
+                };
                 // That is noted first, since the put or the process may end while the offer is on its way.
                 (current.lapses, current.builder) =
                     (info.start + offer_stands(info.timing), builder);
@@ -76,12 +111,14 @@ impl Gateway {
                     Some(trail) => self.trails.note(party, id, trail),
                     None => self.trails.forget(id),
                 };
+                if self.unknown_offers_lapse().is_some_and(|lapses| self.is_undecided(lapses)) {
+                    self.trails.note_incomplete(current.lapses);
+                }
                 self.trails.save(party, id, current).await.inspect_err(|_| take_back())?;
-                let earlier = ticket.and_then(|ticket| self.outbox.before(ticket));
-                let after = earlier.as_ref().map(|earlier| earlier.digest);
+                Box::pin(self.note_offers_for(&info)).await;
                 let answer = tokio::select! {
                     biased;
-                    answer = self.offer(&info, terms, payload, after, give_up) => answer?,
+                    answer = self.offer(&info, terms, payload, after) => answer?,
                     () = self.builder_changes(&info) => Answer::None,
                 };
                 let refusal = match answer {
@@ -90,7 +127,11 @@ impl Gateway {
                     Answer::TooLarge if payload.bytes.len() > self.payload_bytes_max() / 8 => {
                         Some(PutRefusal::TooLargeForNow)
                     }
-                    Answer::TooLarge | Answer::Queued | Answer::None => None,
+                    // Nor does one say this of a payload of under half a blob.
+                    Answer::NeverFits if payload.packed_bytes() > self.payload_bytes_max() / 2 => {
+                        Some(PutRefusal::TooLargeForNow)
+                    }
+                    Answer::TooLarge | Answer::NeverFits | Answer::Queued | Answer::None => None,
                 };
                 // Only a newcomer is turned away, so that one builder cannot end the puts that wait.
                 if let Some(refusal) = refusal.filter(|_| is_newcomer) {
@@ -101,19 +142,20 @@ impl Gateway {
                 current.lapses = current.lapses.max((self.clock)() + offer_stands(info.timing));
                 is_newcomer = false;
                 self.trails.note(party, id, current);
-                if let Some(earlier) = earlier
-                    && self.ends_before_decision(earlier, &info).await
-                {
-                    cov_mark::hit!(offer_is_renewed_in_its_turn);
-                    trail = Some(current);
-                    continue;
+                misfits =
+                    if answer == Answer::NeverFits && refusal.is_some() { misfits + 1 } else { 0 };
+                if misfits == MISFITS_MAX {
+                    return Err(PutRefusal::NeverFits);
                 }
             }
             // The blob is worth a look even after a refusal: an earlier offer may have stood.
             while current.unseen <= info.slot {
-                match self.keeper.confirm(current.unseen, payload).await {
+                match self.read_back(current.unseen, payload, ticket.is_some()).await {
                     Ok(place) => return Ok(place),
-                    Err(left_out_of) => current.unseen = left_out_of + 1,
+                    Err(left_out_of) => {
+                        listings.refuted.insert(left_out_of);
+                        current.unseen = left_out_of + 1;
+                    }
                 }
                 self.trails.note(party, id, current);
             }
@@ -121,34 +163,75 @@ impl Gateway {
         }
     }
 
-    /// Whether the `earlier` put of a line ends before the slot of `info` is decided. An offer that
-    /// names it then has to be renewed, or that slot could not take it.
-    async fn ends_before_decision(&self, earlier: Unended, info: &SlotInfo) -> bool {
-        let decided = self.state.wait_for(|snapshot| {
-            (snapshot.decisions.latest()?.info.slot >= info.slot).then_some(())
-        });
-        tokio::select! {
-            biased;
-            () = decided => false,
-            () = earlier.ended() => true,
+    /// Waits until the ledger shows what it can of earlier puts of `payload`. Gives the trail that they
+    /// have left, or may have.
+    async fn look_back(&self, terms: Terms<'_>, payload: &Payload) -> (Option<Trail>, Listings) {
+        let (id, last) = (payload.id(), self.last_offer_of_earlier_runs().await);
+        // A copy of `data_dir` may have a durable put's file, and be from just before its last offer.
+        let is_inherited = terms.ticket.is_some_and(|ticket| self.is_of_an_earlier_run(ticket));
+        let unknown = last.filter(|last| is_inherited || !self.trails.has_recalled(last.lapses));
+        let own = self.trails.resume(id);
+        let unknown = unknown.filter(|last| own.is_none_or(|own| own.lapses < last.lapses));
+        if let Some(last) = unknown.filter(|last| last.unseen > self.ledger.known_origin()) {
+            let reached = self.state.wait_for(|snapshot| {
+                let decided = &snapshot.decisions.latest()?.info;
+                (decided.slot >= last.unseen - 1 || decided.start >= last.lapses).then_some(())
+            });
+            reached.await;
         }
+        let unknown = unknown.filter(|last| self.is_undecided(last.lapses));
+        let archived = self.find_copy(id).await;
+        (unknown.or(own), Listings { archived, refuted: BTreeSet::new() })
     }
 
-    /// Makes no more offers of `payload`, and waits for the ledger to show what became of the last.
-    pub(crate) async fn outlast_offers(&self, payload: &Payload) -> Option<Place> {
-        let Trail { mut unseen, lapses, .. } = self.trails.get(payload.id())?;
-        loop {
-            let left_out_of = match self.keeper.confirm(unseen, payload).await {
-                Ok(place) => return Some(place),
-                Err(slot) => slot,
-            };
-            if self.state.read(|snapshot| Some(snapshot.decisions.get(left_out_of)?.info.start))
-                >= Some(lapses)
-            {
-                return None;
+    /// The next slot that lists `payload`. For a durable put, the half hour counts from when it came.
+    fn listing(&self, terms: Terms<'_>, payload: &Payload, listings: &Listings) -> Option<u64> {
+        let waited = terms.ticket.map(|ticket| (self.clock)().since(Time(ticket.serial)));
+        let age = REPEATS_WITHIN + waited.unwrap_or_default();
+        let archived = listings.archived.filter(|slot| !listings.refuted.contains(slot));
+        archived.or_else(|| self.keeper.recent_listing(payload.id(), age, &listings.refuted))
+    }
+
+    /// Confirms `payload` from a recent blob, if one has it. That goes by the ledger, and so works after
+    /// a restart and at another gateway too.
+    async fn confirm_listed(
+        &self,
+        terms: Terms<'_>,
+        payload: &Payload,
+        listings: &mut Listings,
+    ) -> Result<Option<Place>, PutRefusal> {
+        while let Some(slot) = self.listing(terms, payload, listings) {
+            Box::pin(self.open_unless_archived(terms.bill, payload.digest)).await?;
+            if let Ok(place) = self.read_back(slot, payload, terms.ticket.is_some()).await {
+                return Ok(Some(place));
             }
-            unseen = left_out_of + 1;
+            listings.refuted.insert(slot);
         }
+        Ok(None)
+    }
+
+    /// Makes no more offers of a durable put, and waits for the ledger to show what became of the last.
+    pub(crate) async fn outlast_offers(
+        &self,
+        terms: Terms<'_>,
+        payload: &Payload,
+    ) -> Option<Place> {
+        let (trail, mut listings) = self.look_back(terms, payload).await;
+        if let Some(Trail { mut unseen, lapses, .. }) = trail {
+            loop {
+                let left_out_of = match self.read_back(unseen, payload, true).await {
+                    Ok(place) => return Some(place),
+                    Err(slot) => slot,
+                };
+                if self.state.read(|snapshot| Some(snapshot.decisions.get(left_out_of)?.info.start))
+                    >= Some(lapses)
+                {
+                    break;
+                }
+                unseen = left_out_of + 1;
+            }
+        }
+        self.confirm_listed(terms, payload, &mut listings).await.expect("it has been paid for")
     }
 
     fn why_no_slot(&self, origin: u64) -> PutRefusal {
@@ -162,10 +245,9 @@ impl Gateway {
     async fn offer(
         &self,
         info: &SlotInfo,
-        Terms { client, ticket, .. }: Terms<'_>,
+        Terms { client, ticket, give_up, .. }: Terms<'_>,
         payload: &Payload,
         after: Option<Digest>,
-        give_up: Instant,
     ) -> Result<Answer, PutRefusal> {
         let give_up = (self.clock)() + (give_up - Instant::now());
         // This slot and the next are then the last that the client will wait for.
@@ -194,7 +276,15 @@ impl Gateway {
 
     /// The first announced slot from `first` on that could have a payload, and whether it is still
     /// open to offers. One that is not could have it only by the last offer of its `trail`.
-    async fn next_slot(&self, first: u64, trail: Option<Trail>) -> (Arc<SlotInfo>, bool) {
+    ///
+    /// A payload that `leads` a line needs time for the others' uploads too. Where decisions come late,
+    /// a line that got into its slot only in part would wait for them once more.
+    async fn next_slot(
+        &self,
+        first: u64,
+        trail: Option<Trail>,
+        leads: bool,
+    ) -> (Arc<SlotInfo>, bool) {
         let (lapses, builder) =
             trail.map_or((Time(0), None), |trail| (trail.lapses, Some(trail.builder)));
         let next = self.state.wait_for(|snapshot| {
@@ -216,8 +306,11 @@ impl Gateway {
                     return Some((info.clone(), false));
                 }
                 let is_covered = info.start < lapses && builder == Some(info.builder.key);
-                let arrives_by =
-                    if is_covered { now + renewal_margin(self.network.timing) } else { now };
+                let arrives_by = if is_covered || leads {
+                    now + renewal_margin(self.network.timing)
+                } else {
+                    now
+                };
                 let is_open = arrives_by < info.start && decided < Some(slot);
                 (is_open || is_covered).then(|| (info.clone(), is_open))
             })

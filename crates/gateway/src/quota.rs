@@ -1,17 +1,23 @@
 //! A limit on the bytes that one API key puts: a token bucket, which outlasts a restart.
+//!
+//! A put's price is *held* from when it comes until it is known whether it is published. All tries
+//! of one payload share a hold, and the hold is on disk before anything can publish the payload.
+//!
+//! Invariant: a payload is charged once, however often it is tried and whenever the process ends.
 
+mod bill;
+mod file;
+
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use larkspur_grid::Side;
-use larkspur_wire::Time;
+use larkspur_rollup::namespace::PutId;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
-use super::notebook::{Note, Notebook, NotesError};
+pub(crate) use self::bill::{Account, Bill, Fate};
 
-/// The most by which a debt can exceed its quota.
-const PAYLOAD_BYTES_MAX: u64 = Side::MAX.capacity_bytes() as u64;
 /// What the archive spends on a put besides its bytes: a disk block for its receipt, and one for its slot's number.
 const CHARGE_BYTES_MIN: u64 = 8 << 10;
 /// A quota that is only a few such charges still covers so many small puts, so that it stays usable.
@@ -28,24 +34,70 @@ pub struct Quota {
 
 #[derive(Debug)]
 struct Bucket {
-    /// When it will be full again.
+    /// When it will be full again, by what has been charged.
     full_at: Instant,
-    /// What the puts that are waiting have spent. It is not saved, since they may yet be free.
-    pending: Duration,
+    holds: BTreeMap<PutId, Hold>,
+    /// The sum of the prices that are held.
+    held: Duration,
+    /// How many lines its file has.
+    lines: usize,
 }
 
-/// What one put has spent. That is final when this is dropped.
 #[derive(Debug)]
-pub(super) struct Spent<'a> {
-    quota: &'a Quota,
+struct Hold {
+    length: usize,
     price: Duration,
+    stage: Stage,
+    /// How many puts of the payload are in progress.
+    puts: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    /// The price is held, in memory only.
+    Reserved,
+    /// The price is held, and is due if the payload is published.
+    Open,
+    /// It was charged at this time, with no put there to confirm. A repeat is free.
+    Paid(Instant),
+    /// Nothing is held or due.
+    Closed,
+}
+
+impl Hold {
+    fn held(&self) -> Duration {
+        if matches!(self.stage, Stage::Reserved | Stage::Open) {
+            self.price
+        } else {
+            Duration::ZERO
+        }
+    }
+}
+
+impl Bucket {
+    /// Moves the hold of `id` on to `stage`.
+    fn advance(&mut self, id: PutId, stage: Stage) {
+        let hold = self.holds.get_mut(&id).expect("the caller has found it");
+        self.held -= hold.held();
+        hold.stage = stage;
+        self.held += hold.held();
+        if (hold.stage, hold.puts) == (Stage::Closed, 0) {
+            self.holds.remove(&id);
+        }
+    }
+
+    /// Spends the price of `id` for good.
+    fn spend(&mut self, id: PutId) {
+        self.full_at = self.full_at.max(Instant::now()) + self.holds[&id].price;
+    }
 }
 
 impl Quota {
     /// A quota of `bytes` in each `period`.
     pub fn new(bytes: u64, period: Duration) -> Self {
         assert!(bytes > 0, "a quota is never empty for good");
-        let bucket = Bucket { full_at: Instant::now(), pending: Duration::ZERO };
+        let (holds, held, lines) = Default::default();
+        let bucket = Bucket { full_at: Instant::now(), holds, held, lines };
         Self { bytes, period, bucket: Mutex::new(bucket), recalled: OnceCell::new() }
     }
 
@@ -61,80 +113,23 @@ impl Quota {
 
     /// Tells whether `bytes` could be spent now, or else how long until they can.
     pub fn check(&self, bytes: usize) -> Result<(), Duration> {
-        self.after_spending(self.bucket.lock().full_at, bytes).map(drop)
+        self.covers(&self.bucket.lock(), self.time_to_earn(bytes))
     }
 
-    /// Spends `bytes`, or tells how long until that is possible.
-    pub(super) fn spend(&self, bytes: usize) -> Result<Spent<'_>, Duration> {
-        let (mut bucket, price) = (self.bucket.lock(), self.time_to_earn(bytes));
-        bucket.full_at = self.after_spending(bucket.full_at, bytes)?;
-        bucket.pending += price;
-        Ok(Spent { quota: self, price })
-    }
-
-    /// Spends `bytes` for good, though that may leave a debt.
-    pub(super) fn overdraw(&self, bytes: usize) {
-        let mut bucket = self.bucket.lock();
-        bucket.full_at = bucket.full_at.max(Instant::now()) + self.time_to_earn(bytes);
-    }
-
-    /// Takes in what earlier runs have noted of the `key` with this hash, unless that has been done.
-    /// Nothing may be spent before. It is `now` by the wall clock.
-    pub(super) async fn recall(
-        &self,
-        notebook: &Notebook,
-        key: [u8; 32],
-        now: Time,
-    ) -> Result<(), NotesError> {
-        let recall = || async move {
-            if let Some((noted, debt)) = notebook.read(file(key)).await?.trim().split_once(' ')
-                && let (Ok(noted), Ok(debt)) = (noted.parse(), debt.parse::<u64>())
-            {
-                let debt = self
-                    .time_to_earn(debt.min(self.bytes + PAYLOAD_BYTES_MAX) as usize)
-                    .saturating_sub(now.since(Time(noted)));
-                self.bucket.lock().full_at = Instant::now() + debt;
-            }
-            Ok(())
-        };
-        self.recalled.get_or_try_init(recall).await.copied()
-    }
-
-    /// Notes what the `key` with this hash has spent for good. It is `now` by the wall clock.
-    pub(super) fn note(&self, notebook: &Notebook, key: [u8; 32], now: Time) -> Note {
-        let bucket = self.bucket.lock();
-        let debt = (bucket.full_at - Instant::now()).saturating_sub(bucket.pending);
-        // In bytes, so that a debt ends sooner if the operator raises the quota.
-        let debt = (debt.div_duration_f64(self.period) * self.bytes as f64) as u64;
-        notebook.replace(file(key), format!("{} {debt}\n", now.0))
+    /// Whether a payload of `length` is held or paid for, so that a put of that length may be a repeat.
+    pub(super) fn has_hold_of_length(&self, length: usize) -> bool {
+        self.bucket.lock().holds.values().any(|hold| hold.length == length)
     }
 
     /// A payload that is larger than the whole quota needs a full bucket, and leaves a debt.
-    fn after_spending(&self, full_at: Instant, bytes: usize) -> Result<Instant, Duration> {
-        let (now, price) = (Instant::now(), self.time_to_earn(bytes));
-        let wait = (full_at - now + price.min(self.period)).saturating_sub(self.period);
-        if wait.is_zero() { Ok(full_at.max(now) + price) } else { Err(wait) }
+    fn covers(&self, bucket: &Bucket, price: Duration) -> Result<(), Duration> {
+        let debt = bucket.full_at - Instant::now() + bucket.held;
+        let wait = (debt + price.min(self.period)).saturating_sub(self.period);
+        if wait.is_zero() { Ok(()) } else { Err(wait) }
     }
 
     fn time_to_earn(&self, bytes: usize) -> Duration {
         self.period.mul_f64(bytes as f64 / self.bytes as f64)
-    }
-}
-
-fn file(key: [u8; 32]) -> String {
-    format!("quotas/{}", hex::encode(key))
-}
-
-impl Spent<'_> {
-    /// Gives back what was spent on a put that failed.
-    pub fn refund(self) {
-        self.quota.bucket.lock().full_at -= self.price;
-    }
-}
-
-impl Drop for Spent<'_> {
-    fn drop(&mut self) {
-        self.quota.bucket.lock().pending -= self.price;
     }
 }
 

@@ -6,6 +6,7 @@ use larkspur_http::http::Problem;
 use reqwest::StatusCode;
 
 use crate::notebook::NotesError;
+use crate::retrieval::archive::ArchiveError;
 use crate::retrieval::finder::GetRefusal;
 
 /// When a client is told to try again if the network has failed its put.
@@ -22,6 +23,8 @@ pub enum PutRefusal {
     Overloaded,
     #[error("full blobs are failing, so builders keep them small; try again, or split the payload")]
     TooLargeForNow,
+    #[error("the chain's own payloads leave no room for one so long; split it")]
+    NeverFits,
     #[error("no blob has taken a payload of this gateway lately")]
     Stuck,
     #[error("no builder is taking this gateway's offers; its log says why")]
@@ -38,11 +41,21 @@ pub enum PutRefusal {
     Late,
     #[error("an earlier put of this batcher has failed, so this one would be out of order")]
     OutOfOrder,
+    #[error("another put of these bytes is under way, and may pass this client's earlier puts")]
+    OutOfTurn,
+    #[error("this gateway cannot tell yet whether the payload has been published")]
+    Unsure,
 }
 
 impl From<NotesError> for PutRefusal {
     fn from(NotesError: NotesError) -> Self {
         Self::NoDisk
+    }
+}
+
+impl From<ArchiveError> for PutRefusal {
+    fn from(_: ArchiveError) -> Self {
+        Self::NoArchive
     }
 }
 

@@ -7,7 +7,6 @@
 //! made, and the next run recalls it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use larkspur_http::Party;
 use larkspur_http::ration::{Claim, Ration};
@@ -24,6 +23,8 @@ use crate::notebook::{Notebook, NotesError};
 const TRAILS_MAX: usize = 50_000;
 /// The notebook's folder. Each file is named for the time at which its offers lapse.
 const FOLDER: &str = "offers";
+/// The line which says that offers stood of which the notebook had no trail.
+const INCOMPLETE: &str = "?";
 /// Whose the trails of earlier runs are.
 const EARLIER_RUNS: Party = Party::Client(0);
 
@@ -50,6 +51,8 @@ struct State {
     entries: BTreeMap<PutId, Entry>,
     /// When the last offer lapses whose file could not be read. It may be of any payload.
     unread: Option<Time>,
+    /// When the last offer of earlier runs lapses, if all their files have been read.
+    recalled: Option<Time>,
     /// The files that have been written or recalled.
     files: BTreeSet<Time>,
 }
@@ -58,8 +61,6 @@ struct Entry {
     trail: Trail,
     /// From then on a repeat starts afresh.
     expires: Instant,
-    /// When a repeat first found that the chain had decided the trail's next slot.
-    resumed: Option<Instant>,
     /// The file of its last offer, and that of the last whose write has ended.
     files: [Time; 2],
     place: Option<Claim>,
@@ -71,16 +72,10 @@ impl Trails {
         Self { places, notebook, state: Mutex::default() }
     }
 
-    /// Where earlier puts of `id` have left off, on a chain that has `decided` so far.
-    ///
-    /// If repeats have got no further for all of `patience` though the chain has decided, that slot
-    /// is a gap or cannot be read. The next starts afresh, since a second copy is better than none.
-    pub fn resume(&self, id: PutId, decided: Option<u64>, patience: Duration) -> Option<Trail> {
-        let mut state = self.state.lock();
-        let entry = state.entries.get_mut(&id).filter(|entry| Instant::now() < entry.expires)?;
-        let is_stuck = decided >= Some(entry.trail.unseen)
-            && entry.resumed.get_or_insert_with(Instant::now).elapsed() >= patience;
-        (!is_stuck).then_some(entry.trail)
+    /// Where earlier puts of `id` have left off.
+    pub fn resume(&self, id: PutId) -> Option<Trail> {
+        let state = self.state.lock();
+        Some(state.entries.get(&id).filter(|entry| Instant::now() < entry.expires)?.trail)
     }
 
     /// Notes `trail` in memory.
@@ -89,7 +84,7 @@ impl Trails {
         let files = entries.get(&id).map_or([Time(0); 2], |entry| entry.files);
         let (expires, place) =
             (Instant::now() + FINALITY_MAX, self.places.seize(party, FINALITY_MAX));
-        entries.insert(id, Entry { trail, expires, resumed: None, files, place });
+        entries.insert(id, Entry { trail, expires, files, place });
         if entries.len() > 2 * TRAILS_MAX {
             entries
                 .retain(|_, entry| entry.place.as_ref().is_some_and(|place| !place.is_revoked()));
@@ -114,9 +109,14 @@ impl Trails {
         Ok(())
     }
 
+    /// Tells the next run that, beside the offers that end at `lapses`, others may stand that have no trail.
+    pub fn note_incomplete(&self, lapses: Time) {
+        self.notebook.append(file(lapses), format!("\n{INCOMPLETE}")).in_background();
+    }
+
     /// Removes the files that no trail needs.
     fn remove_spent_files(&self) {
-        let State { entries, files, unread } = &mut *self.state.lock();
+        let State { entries, files, unread, .. } = &mut *self.state.lock();
         let live = entries.values().filter(|entry| Instant::now() < entry.expires);
         let mut needed = BTreeSet::from_iter(live.flat_map(|entry| entry.files));
         needed.extend(unread.filter(|unread| files.last() < Some(&(*unread + FINALITY_MAX))));
@@ -134,7 +134,13 @@ impl Trails {
             let read = |lapses| (lapses, files.read(&file(lapses)));
             Ok(BTreeMap::from_iter(times.map(Time).map(read)))
         });
-        for (lapses, text) in texts.await.into_iter().rev() {
+        let texts = texts.await;
+        // A slow listing may show files that this run has begun.
+        let latest =
+            texts.keys().rfind(|lapses| !self.state.lock().files.contains(lapses)).copied();
+        let latest = latest
+            .filter(|latest| !texts[latest].as_ref().is_ok_and(|text| text.contains(INCOMPLETE)));
+        for (lapses, text) in texts.into_iter().rev() {
             let expires = Instant::now() + FINALITY_MAX.saturating_sub(now.since(lapses));
             let mut state = self.state.lock();
             state.files.insert(lapses);
@@ -146,10 +152,17 @@ impl Trails {
             for (id, trail) in text.lines().rev().filter_map(|line| parse(line, lapses)) {
                 state.entries.entry(id).or_insert_with(|| {
                     let place = self.places.seize(EARLIER_RUNS, FINALITY_MAX);
-                    Entry { trail, expires, resumed: None, files: [lapses; 2], place }
+                    Entry { trail, expires, files: [lapses; 2], place }
                 });
             }
         }
+        let mut state = self.state.lock();
+        state.recalled = latest.filter(|_| state.unread.is_none());
+    }
+
+    /// Whether the notebook has given the offers of earlier runs, up to those that end at `lapses`.
+    pub fn has_recalled(&self, lapses: Time) -> bool {
+        self.state.lock().recalled >= Some(lapses)
     }
 
     /// The trail of `id`, however old, if its outcome is not known.

@@ -17,6 +17,14 @@ pub(crate) struct Memory {
 }
 
 impl Memory {
+    pub fn copy(&self) -> BTreeMap<String, Vec<u8>> {
+        self.files.lock().clone()
+    }
+
+    pub fn restore(&self, copy: BTreeMap<String, Vec<u8>>) {
+        *self.files.lock() = copy;
+    }
+
     pub fn set_unlistable(&self, is_unlistable: bool) {
         *self.is_unlistable.lock() = is_unlistable;
     }

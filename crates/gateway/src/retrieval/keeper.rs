@@ -6,6 +6,7 @@
 //! older ones in another.
 
 mod custody;
+mod puts;
 mod rounds;
 
 use std::collections::{BTreeMap, HashMap};
@@ -14,8 +15,6 @@ use std::time::Duration;
 
 use larkspur_rollup::bundle::Payload;
 use larkspur_rollup::commitment::Place;
-use larkspur_rollup::namespace::PutId;
-use larkspur_wire::Time;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -109,18 +108,6 @@ impl Keeper {
         Ok(place)
     }
 
-    /// Waits until the ledger shows whether a blob lists `id`, from `slot` to the first that starts at `end` or later.
-    pub(crate) async fn comes_to_list(&self, id: PutId, mut slot: u64, end: Time) -> bool {
-        loop {
-            let record = self.settled(slot).await;
-            let is_listed = record.place_of_put(id).is_some();
-            if is_listed || record.start >= end {
-                return is_listed;
-            }
-            slot = record.slot() + 1;
-        }
-    }
-
     /// Waits for the recent record that settles `slot`.
     async fn settled(&self, slot: u64) -> Arc<Record> {
         let mut catalogue = self.ledger.catalogue.subscribe();
@@ -130,11 +117,6 @@ impl Keeper {
             }
             catalogue.changed().await.expect("the ledger is a sender");
         }
-    }
-
-    /// The first slot whose table lists `id`, among those that started within `age` of the latest.
-    pub fn recent_listing(&self, id: PutId, age: Duration) -> Option<u64> {
-        self.find_recent(age, |record| Some(record.place_of_put(id)?.slot))
     }
 
     /// Whether a blob that is younger than `age` lists a payload of `length`.

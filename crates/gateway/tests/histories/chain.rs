@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use larkspur_builder::{Offer, Queue, Sender, Standing};
+use larkspur_builder::{Offer, Queue, Refusal, Sender, Standing};
 use larkspur_chain_view::testing;
 use larkspur_grid::{Grid, Side};
 use larkspur_http::Party;
@@ -121,7 +121,11 @@ impl Chain {
             offer,
             offered.into_std(),
         );
-        queued.map_or(Answer::Full, |()| Answer::Queued)
+        match queued {
+            Ok(()) => Answer::Queued,
+            Err(Refusal::NeverFits) => Answer::NeverFits,
+            Err(_) => Answer::Full,
+        }
     }
 
     /// What the builder has waiting, which it then forgets.
@@ -129,6 +133,13 @@ impl Chain {
         let mut truth = self.truth();
         let start = truth.slots.last().map_or(Time(0), |info| info.start);
         truth.queue.take(start, Instant::now().into_std())
+    }
+
+    /// The same for a blob that begins with the chain's `own` payload.
+    pub fn take_offers_behind(&self, own: Payload) -> Vec<Payload> {
+        let mut truth = self.truth();
+        let start = truth.slots.last().map_or(Time(0), |info| info.start);
+        truth.queue.take_behind(own, start, Instant::now().into_std())
     }
 
     /// Kills the builder, which comes back with an empty queue.

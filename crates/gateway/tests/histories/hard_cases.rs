@@ -10,7 +10,11 @@ mod ledger;
 mod namespaces;
 mod not_found;
 mod notes;
+mod put_charges;
+mod put_lines;
+mod put_repeats;
 mod puts;
+mod readiness;
 mod sources;
 
 use std::collections::BTreeSet;

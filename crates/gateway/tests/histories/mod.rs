@@ -17,6 +17,7 @@ mod hard_cases;
 mod history;
 mod overload;
 mod process;
+mod put_model;
 mod reporters;
 mod spoilt_table;
 mod stories;

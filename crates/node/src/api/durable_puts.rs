@@ -36,9 +36,9 @@ async fn put(
         Ok(upload) => upload,
         Err(problem) => return Err(drain(body, problem).await),
     };
-    let (bytes, held) = limits.uploads.receive_held(client.party, body).await?;
+    // The payload stays on the upload's account, since the gateway may wait before it gives it room.
+    let (bytes, _held) = limits.uploads.receive_held(client.party, body).await?;
     let payload = upload.check(&client, bytes).await?;
-    drop(held);
     let (id, bytes) = (payload.id(), payload.bytes.len());
     let _call = limits.puts.try_claim(client.party, 1).ok_or(PutRefusal::Overloaded)?;
     let status =

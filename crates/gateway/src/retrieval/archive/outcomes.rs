@@ -1,12 +1,22 @@
-//! How durable puts have ended. It is kept in the archive, so that any gateway on it can tell, for good.
+//! What the archive keeps of puts, so that any gateway on it can tell, whatever became of its `data_dir`.
+//!
+//! | Object | Content |
+//! |---|---|
+//! | `puts/published/XX/PUT` | the start of the slot that has the durable put, and its commitment |
+//! | `puts/failed/XX/PUT` | why a durable put of that payload was last given up |
+//! | `puts/dropped/XX/PUT+SERIAL` | the same, for the one put whose ticket had that number |
+//! | `puts/offered/KEY` | the last slot for which the gateway with that key has made an offer |
 
+use bytes::Bytes;
 use larkspur_rollup::commitment::{Commitment, Place};
 use larkspur_rollup::namespace::PutId;
-use larkspur_wire::{Cursor, Malformed, Time};
+use larkspur_wire::{Cursor, Malformed, PublicKey, Time};
 
 use super::{Archive, ArchiveError, Result};
+use crate::trails::Trail;
 
 /// How a durable put has ended.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Outcome {
     /// It is at this place, in a slot that started at this time.
     Published(Place, Time),
@@ -14,34 +24,114 @@ pub(crate) enum Outcome {
     Failed(String),
 }
 
-impl Archive {
-    /// The outcome of `id`. Each kind has an object of its own, so no gateway's failure hides another's success.
-    pub(crate) async fn outcome(&self, id: PutId) -> Result<Outcome> {
-        let published =
-            |input: &mut Cursor| match (Time(input.u64()?), Commitment::from_bytes(input.rest())) {
-                (start, Ok(Commitment::Generic(place, _))) => Ok(Outcome::Published(place, start)),
-                _ => Err(Malformed),
-            };
-        match self.decode(&name("published", id), published).await {
-            Err(ArchiveError::Missing) => {
-                let cause = self.read(&name("failed", id)).await?;
-                Ok(Outcome::Failed(String::from_utf8_lossy(&cause).into()))
+impl Outcome {
+    /// The word for its kind, and the content of its object.
+    pub fn encode(&self, id: PutId) -> (&'static str, Vec<u8>) {
+        match self {
+            Self::Published(place, start) => {
+                let commitment = Commitment::Generic(place.clone(), id.digest).to_bytes();
+                ("published", [&start.0.to_le_bytes()[..], &commitment].concat())
             }
-            outcome => outcome,
+            Self::Failed(cause) => ("failed", cause.clone().into()),
         }
     }
 
-    pub(crate) async fn put_outcome(&self, id: PutId, outcome: &Outcome) -> Result<()> {
-        match outcome {
-            Outcome::Published(place, start) => {
-                let commitment = Commitment::Generic(place.clone(), id.digest).to_bytes();
-                self.write(
-                    &name("published", id),
-                    &[&start.0.to_le_bytes()[..], &commitment].concat(),
-                )
-                .await
+    pub fn decode(kind: &str, content: &[u8]) -> Option<Self> {
+        if kind == "failed" {
+            return Some(Self::Failed(String::from_utf8_lossy(content).into()));
+        }
+        let (start, commitment) = content.split_first_chunk()?;
+        match Commitment::from_bytes(commitment) {
+            Ok(Commitment::Generic(place, _)) => {
+                Some(Self::Published(place, Time(u64::from_le_bytes(*start))))
             }
-            Outcome::Failed(cause) => self.write(&name("failed", id), cause.as_bytes()).await,
+            _ => None,
+        }
+    }
+}
+
+impl Archive {
+    /// The outcome of `id`. Each kind has an object of its own, so no gateway's failure hides another's success.
+    pub(crate) async fn outcome(&self, id: PutId) -> Result<Outcome> {
+        for kind in ["published", "failed"] {
+            let name = name(kind, id);
+            match self.insist(|| self.read(&name)).await {
+                Err(ArchiveError::Missing) => {}
+                content => return Outcome::decode(kind, &content?).ok_or(ArchiveError::Damaged),
+            }
+        }
+        Err(ArchiveError::Missing)
+    }
+
+    /// Writes `outcome` durably, unless `id` is known to be published in `first_slot` or later. Gives
+    /// the outcome that stands.
+    pub(crate) async fn put_outcome(
+        &self,
+        id: PutId,
+        first_slot: u64,
+        outcome: &Outcome,
+    ) -> Result<Outcome> {
+        let (kind, content) = outcome.encode(id);
+        if matches!(outcome, Outcome::Published(..)) {
+            match self.write_once(&name(kind, id), &content).await {
+                Ok(true) => return Ok(outcome.clone()),
+                Ok(false) | Err(ArchiveError::Unreadable) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        match self.outcome(id).await {
+            Ok(Outcome::Published(place, start)) if place.slot >= first_slot => {
+                Ok(Outcome::Published(place, start))
+            }
+            Err(error @ ArchiveError::Unreachable) => Err(error),
+            _ => self.write(&name(kind, id), &content).await.map(|()| outcome.clone()),
+        }
+    }
+
+    /// Why the put of `id` with the ticket number `serial` was given up, if it was.
+    pub(crate) async fn dropped(&self, id: PutId, serial: u64) -> Result<Option<String>> {
+        let name = format!("{}+{serial}", name("dropped", id));
+        let cause = match self.insist(|| self.read(&name)).await {
+            Err(ArchiveError::Missing) => return Ok(None),
+            Err(ArchiveError::Damaged) => {
+                Bytes::from("the cause is lost; it may have been published")
+            }
+            cause => cause?,
+        };
+        Ok(Some(String::from_utf8_lossy(&cause).into()))
+    }
+
+    pub(crate) async fn put_dropped(&self, id: PutId, serial: u64, cause: &str) -> Result<()> {
+        self.write(&format!("{}+{serial}", name("dropped", id)), cause.as_bytes()).await
+    }
+
+    /// The trail of a payload that the gateway with `key` had first offered in the last slot of its offers.
+    pub(crate) async fn last_offer(&self, key: PublicKey) -> Result<Trail> {
+        let name = format!("puts/offered/{}", hex::encode(key.0));
+        let decode = |input: &mut Cursor| {
+            let (unseen, lapses) = (input.u64()?, Time(input.u64()?));
+            Ok::<_, Malformed>(Trail { unseen, lapses, builder: PublicKey(input.array()?) })
+        };
+        self.insist(|| self.decode(&name, decode)).await
+    }
+
+    pub(crate) async fn put_last_offer(&self, key: PublicKey, trail: Trail) -> Result<()> {
+        let content =
+            [&trail.unseen.to_le_bytes()[..], &trail.lapses.0.to_le_bytes(), &trail.builder.0];
+        self.write(&format!("puts/offered/{}", hex::encode(key.0)), &content.concat()).await
+    }
+
+    /// Does `read`, and gives `None` for an object that a working store has not kept.
+    pub(in crate::retrieval) async fn if_there<T, F>(
+        &self,
+        read: impl Fn() -> F,
+    ) -> Result<Option<T>>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        match self.insist(read).await {
+            Err(error @ ArchiveError::Unreachable) => Err(error),
+            object => Ok(object.ok()),
         }
     }
 }

@@ -20,24 +20,24 @@ fn namespace_of(rollup: u8) -> Namespace {
 }
 
 impl Running {
-    async fn queue(&self, payload: &Payload) {
+    pub(super) async fn queue(&self, payload: &Payload) {
         let status = self.gateway.put_durably(&client(0), payload.clone()).await;
         assert!(matches!(status, Ok(PutStatus::Queued { .. })), "{status:?}");
     }
 
-    async fn status(&self, payload: &Payload) -> Option<PutStatus> {
+    pub(super) async fn status(&self, payload: &Payload) -> Option<PutStatus> {
         self.gateway.status(payload.id()).await.unwrap()
     }
 }
 
 impl Shelf {
-    async fn files_in(&self, folder: &'static str) -> Vec<String> {
+    pub(super) async fn files_in(&self, folder: &'static str) -> Vec<String> {
         self.notebook.work(|files| files.list(folder)).await.unwrap()
     }
 }
 
 /// A chain that accepts so large a `share` of its blobs, and hands every other slot or so to a new builder.
-async fn unsteady_world(seed: u64, share: f64) -> World {
+pub(super) async fn unsteady_world(seed: u64, share: f64) -> World {
     let (chain, mut rng, mut _task) =
         (Chain::new(None), StdRng::seed_from_u64(seed), JoinSet::new());
     let world = chain.clone();
@@ -123,7 +123,7 @@ async fn durable_puts_are_published_once_and_in_order_under_kills_of_gateways_an
 
 #[tokio::test(start_paused = true)]
 async fn a_durable_put_behind_one_that_is_being_decided_loses_no_slot() {
-    cov_mark::check!(offer_is_renewed_in_its_turn);
+    cov_mark::check!(put_waits_for_its_line);
     let (world, second) = (World::new().await, Payload::new("second".into()));
     let running =
         world.start(&Shelf::with_data_dir(), Setup { decisions_late: 5 * SECOND, ..USUAL });

@@ -2,7 +2,7 @@
 
 use super::*;
 
-async fn world_and_files() -> (World, Arc<Shelf>, Arc<Memory>) {
+pub(super) async fn world_and_files() -> (World, Arc<Shelf>, Arc<Memory>) {
     let files = Arc::new(Memory::default());
     (World::new().await, Shelf::beside(Notebook::new(files.clone())), files)
 }
@@ -88,8 +88,12 @@ async fn a_failing_disk_refills_no_quota() {
         running.gateway.put(client, &Payload::new(vec![byte; 900].into())).await
     };
     let running = world.start(&shelf, USUAL);
-    files.set_unwritable(Some("quotas/"));
-    let recover = async { (sleep(2 * SLOT).await, files.set_unwritable(None)) };
+    let recover = async {
+        sleep(SECOND).await;
+        files.set_unwritable(Some("quotas/"));
+        sleep(2 * SLOT).await;
+        files.set_unwritable(None);
+    };
     let payer = Client { quota: quota(), ..client(0) };
     tokio::join!(put(&running, &payer, 1), recover).0.unwrap();
     sleep(SLOT).await;

@@ -133,7 +133,7 @@ async fn a_quota_counts_what_small_puts_cost_the_archive() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_restart_fills_no_quota_and_charges_for_no_put_that_it_cut_short() {
+async fn a_restart_fills_no_quota_and_frees_an_unpublished_put() {
     let (world, shelf) = (World::new().await, Shelf::with_data_dir());
     let put = async |bytes, patience| {
         let key = Client { quota: Some(Arc::new(Quota::new(1000, RETENTION))), ..client(0) };
@@ -141,6 +141,8 @@ async fn a_restart_fills_no_quota_and_charges_for_no_put_that_it_cut_short() {
         timeout(patience, running.gateway.put(&key, &payload)).await.ok().map(|it| it.map(drop))
     };
     assert_eq!(put(900, SECOND).await, None);
+    world.chain.restart_builder();
+    sleep(3 * SLOT).await;
     assert_eq!(put(800, RETENTION).await, Some(Ok(())));
     assert!(matches!(put(700, RETENTION).await, Some(Err(PutRefusal::QuotaSpent(_)))));
     sleep(RETENTION / 2).await;

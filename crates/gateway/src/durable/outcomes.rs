@@ -1,0 +1,182 @@
+//! The outcomes of durable puts: in the archive for good, and the last week's in the notebook too.
+//!
+//! An outcome that the archive has lost or damaged is written again from the notebook.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use larkspur_rollup::namespace::PutId;
+use larkspur_runtime::watch;
+use tokio::time::{sleep, timeout};
+
+use super::TIMEOUT;
+use crate::refusal::PutRefusal;
+use crate::retrieval::archive::ArchiveError;
+use crate::retrieval::archive::outcomes::Outcome;
+use crate::retrieval::keeper::Keeper;
+use crate::retrieval::ledger::Ledger;
+
+/// The notebook's folder. Each file is named for the slot that has its puts, or in which they failed.
+const FOLDER: &str = "outcomes";
+/// How long the notes stay, if each slot has some.
+const KEPT_FOR: Duration = Duration::from_hours(7 * 24);
+/// How many outcomes are checked at once.
+const AT_ONCE: usize = 8;
+/// The pause after each slot of a round, and before a check that has failed is tried again.
+const PAUSE: Duration = Duration::from_secs(1);
+
+/// One gateway's access to the outcomes.
+pub(crate) struct Outcomes {
+    ledger: Arc<Ledger>,
+    keeper: Arc<Keeper>,
+    /// Whether the archive has back what it may have lost while this gateway was down.
+    is_restored: watch::Sender<bool>,
+}
+
+impl Outcomes {
+    pub fn new(ledger: Arc<Ledger>, keeper: Arc<Keeper>) -> Self {
+        Self { ledger, keeper, is_restored: watch::Sender::new(false) }
+    }
+
+    /// Records `outcome`, unless `id` is published in `first_slot` or later. Gives the one that stands.
+    pub async fn record(
+        &self,
+        id: PutId,
+        first_slot: u64,
+        outcome: &Outcome,
+    ) -> Result<Outcome, PutRefusal> {
+        let outcome = self.ledger.archive.put_outcome(id, first_slot, outcome).await?;
+        let slot = match &outcome {
+            Outcome::Published(place, _) => place.slot,
+            Outcome::Failed(_) => self.ledger.latest_decided().unwrap_or(0),
+        };
+        let (kind, content) = outcome.encode(id);
+        let line = format!("\n{id} {} {kind}", hex::encode(content));
+        self.ledger.notebook.append(file(slot), line).saved().await?;
+        Ok(outcome)
+    }
+
+    /// The outcome of `id`, if the archive has it whole.
+    pub async fn stored(&self, id: PutId) -> Result<Option<Outcome>, PutRefusal> {
+        match self.ledger.archive.outcome(id).await {
+            Err(error @ ArchiveError::Unreachable) => Err(error.into()),
+            outcome => Ok(outcome.ok()),
+        }
+    }
+
+    /// The outcome of `id`, which is repaired if need be, or `None` if nothing shows that it has one.
+    pub async fn find(&self, id: PutId) -> Result<Option<Outcome>, PutRefusal> {
+        let mut is_restored = self.is_restored.subscribe();
+        let stored = loop {
+            let was_restored = *is_restored.borrow_and_update();
+            match self.ledger.archive.outcome(id).await {
+                Ok(outcome @ Outcome::Published(..)) => return Ok(Some(outcome)),
+                Err(error @ ArchiveError::Unreachable) => return Err(error.into()),
+                stored if was_restored => break stored,
+                _ => {
+                    _ = timeout(TIMEOUT, is_restored.changed())
+                        .await
+                        .map_err(|_| PutRefusal::Unsure)?
+                }
+            }
+        };
+        let listed = self.keeper.recent_listing(id, Duration::MAX, &BTreeSet::new());
+        for slot in self.keeper.archived_slot(id.digest).await?.into_iter().chain(listed) {
+            if let Some(noted) = self.noted(slot).await?.remove(&id) {
+                self.repair(id, &noted).await?;
+                return Ok(Some(noted));
+            }
+        }
+        match stored {
+            Err(ArchiveError::Missing) => Ok(None),
+            Err(error) => {
+                tracing::error!(put = %id, %error, "the outcome of a durable put cannot be repaired");
+                Err(error.into())
+            }
+            Ok(failed) => Ok(Some(failed)),
+        }
+    }
+
+    /// Holds the archive against the notes, until it is dropped.
+    pub async fn keep_checking(&self) {
+        // A restore takes away the latest outcomes, so the first slot that is whole ends the loss.
+        for slot in self.slots().await.into_iter().rev() {
+            let repairs = loop {
+                match self.check(slot).await {
+                    Err(PutRefusal::NoArchive) => sleep(PAUSE).await,
+                    repairs => break repairs,
+                }
+            };
+            if repairs == Ok(0) {
+                break;
+            }
+        }
+        self.is_restored.send_modify(|is_restored| *is_restored = true);
+        let timing = self.ledger.timing();
+        tokio::join!(biased; self.go_round(timing.slots_in(timing.custody())), self.go_round(usize::MAX));
+    }
+
+    /// Checks the outcomes of the latest so many `slots` again and again.
+    async fn go_round(&self, slots: usize) {
+        loop {
+            sleep(self.ledger.timing().slot()).await;
+            for slot in self.slots().await.into_iter().rev().take(slots) {
+                if let Err(error) = self.check(slot).await {
+                    tracing::debug!(slot, %error, "outcomes are left for the next round");
+                }
+                sleep(PAUSE).await;
+            }
+        }
+    }
+
+    /// The slots that have notes. It drops those that are too old.
+    async fn slots(&self) -> BTreeSet<u64> {
+        let names = self.ledger.notebook.insist(|files| files.list(FOLDER)).await;
+        let mut slots = BTreeSet::from_iter(names.iter().filter_map(|name| name.parse().ok()));
+        while slots.len() > self.ledger.timing().slots_in(KEPT_FOR) {
+            let oldest = slots.pop_first().expect("there are many");
+            self.ledger.notebook.remove(file(oldest)).in_background();
+        }
+        slots
+    }
+
+    /// Repairs the outcomes of `slot`, and tells how many needed it.
+    async fn check(&self, slot: u64) -> Result<usize, PutRefusal> {
+        let noted = stream::iter(self.noted(slot).await?);
+        let repairs = noted.map(async |(id, outcome)| self.repair(id, &outcome).await);
+        let repairs: Vec<_> = repairs.buffered(AT_ONCE).try_collect().await?;
+        Ok(repairs.into_iter().filter(|was_lost| *was_lost).count())
+    }
+
+    /// Writes the `noted` outcome unless the archive has it or a later one, and tells whether it did.
+    async fn repair(&self, id: PutId, noted: &Outcome) -> Result<bool, PutRefusal> {
+        let first_slot = if let Outcome::Published(place, _) = noted { place.slot } else { 0 };
+        match (self.stored(id).await?, noted) {
+            (Some(Outcome::Published(place, _)), _) if place.slot >= first_slot => Ok(false),
+            (Some(Outcome::Failed(_)), Outcome::Failed(_)) => Ok(false),
+            _ => {
+                self.ledger.archive.put_outcome(id, first_slot, noted).await?;
+                tracing::warn!(put = %id, "the archive had lost or damaged an outcome, which is repaired");
+                Ok(true)
+            }
+        }
+    }
+
+    async fn noted(&self, slot: u64) -> Result<BTreeMap<PutId, Outcome>, PutRefusal> {
+        Ok(self.ledger.notebook.read(file(slot)).await?.lines().filter_map(parse).collect())
+    }
+}
+
+fn file(slot: u64) -> String {
+    format!("{FOLDER}/{slot}")
+}
+
+/// The kind comes last, so a line that a crash has cut short has none.
+fn parse(line: &str) -> Option<(PutId, Outcome)> {
+    let mut words = line.split(' ');
+    let (id, content) = (PutId::parse(words.next()?)?, hex::decode(words.next()?).ok()?);
+    let kind = words.next().filter(|kind| ["published", "failed"].contains(kind))?;
+    Some((id, Outcome::decode(kind, &content)?))
+}

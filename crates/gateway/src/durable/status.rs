@@ -1,0 +1,67 @@
+//! Where a durable put stands.
+
+use larkspur_rollup::commitment::Place;
+use larkspur_rollup::namespace::PutId;
+use tokio::time::timeout;
+
+use super::TIMEOUT;
+use crate::gateway::Gateway;
+use crate::refusal::PutRefusal;
+use crate::retrieval::archive::outcomes::Outcome;
+
+/// Where a durable put stands.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum PutStatus {
+    /// It is on disk, and is being offered.
+    Queued {
+        /// The first slot that may have it, if the chain has announced any.
+        expected_slot: Option<u64>,
+    },
+    /// It is in a blob that the chain accepted, and in the archive.
+    Published(Place),
+    /// The gateway has given it up, for this cause.
+    Failed(String),
+}
+
+impl From<Outcome> for PutStatus {
+    fn from(outcome: Outcome) -> Self {
+        match outcome {
+            Outcome::Published(place, _) => Self::Published(place),
+            Outcome::Failed(cause) => Self::Failed(cause),
+        }
+    }
+}
+
+impl Gateway {
+    /// Where the durable put `id` stands, or `None` if neither this gateway nor its archive knows of it.
+    pub async fn status(&self, id: PutId) -> Result<Option<PutStatus>, PutRefusal> {
+        timeout(TIMEOUT, self.recalled()).await.map_err(|_| PutRefusal::NoDisk)?;
+        // A put leaves the outbox after its outcome is written and before its trail goes, so this order misses neither.
+        if self.is_queued(id).await? {
+            let queued = self.queued(id);
+            if self.outbox.lock().find(id).is_some() {
+                return Ok(Some(queued));
+            }
+        }
+        Ok(self.outcomes.find(id).await?.map(PutStatus::from))
+    }
+
+    /// Whether `id` is queued. It waits for a put that is being written, or that may have ended.
+    pub(super) async fn is_queued(&self, id: PutId) -> Result<bool, PutRefusal> {
+        let Some(put) = self.outbox.lock().find(id) else { return Ok(false) };
+        let is_failing = || self.ledger.archive.is_failing();
+        let cause = |_| if is_failing() { PutRefusal::NoArchive } else { PutRefusal::NoDisk };
+        timeout(TIMEOUT, put.gets_queued()).await.map_err(cause)
+    }
+
+    pub(super) fn queued(&self, id: PutId) -> PutStatus {
+        let next_slot = self.state.read(|snapshot| {
+            let open = snapshot.schedule.slots.values().find(|info| (self.clock)() < info.start);
+            open.map(|info| info.slot)
+                .or_else(|| snapshot.schedule.slots.keys().next_back()?.checked_add(1))
+        });
+        PutStatus::Queued {
+            expected_slot: self.trails.resume(id).map(|trail| trail.unseen).or(next_slot),
+        }
+    }
+}

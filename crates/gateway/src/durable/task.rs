@@ -1,0 +1,277 @@
+//! The task that sees one durable put to its end.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use larkspur_builder::hash_payload;
+use larkspur_http::Party;
+use larkspur_http::ration::Claim;
+use larkspur_rollup::bundle::Payload;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::FINALITY_MAX;
+use crate::gateway::Gateway;
+use crate::notebook::DRAFT;
+use crate::outbox::Stage;
+use crate::publish::Terms;
+use crate::quota::Bill;
+use crate::refusal::PutRefusal;
+use crate::retrieval::archive::outcomes::Outcome;
+use crate::ticket::{PAYLOADS, SHARES, Ticket};
+
+/// How many times a gateway's patience a durable put is offered for.
+const PATIENCES: u32 = 10;
+/// How many times the chain's delay in deciding is added to that. Each try takes one.
+const FINALITIES: u32 = 4;
+/// The pause before anything that has failed is tried again.
+const RETRY_AFTER: Duration = Duration::from_secs(2);
+/// How often a file that cannot be read is tried, before its put fails.
+const READS_MAX: usize = 30;
+
+/// A durable put that has just come.
+pub(crate) struct Arrival {
+    pub ticket: Ticket,
+    pub payload: Payload,
+    pub bill: Bill,
+    /// Its share of the bytes that may wait.
+    pub room: Claim,
+}
+
+impl Gateway {
+    /// Takes up what earlier runs left unfinished, and sees each durable put to its end, until it is dropped.
+    pub async fn run_puts(self: Arc<Self>) {
+        let tend = async {
+            loop {
+                self.watch_obstacles();
+                self.settle_accounts();
+                sleep(self.network.timing.slot() / 4).await;
+            }
+        };
+        tokio::join!(
+            biased;
+            self.run_tasks(),
+            self.last_offer_of_earlier_runs(),
+            self.ledger.notebook.clone().keep_saving(),
+            self.outcomes.keep_checking(),
+            tend,
+        );
+    }
+
+    async fn run_tasks(self: &Arc<Self>) {
+        let mut tasks = JoinSet::new();
+        self.trails.recall((self.clock)()).await;
+        // Every line is whole before any offer is made, or a put could pass an earlier one.
+        let tickets = self.recall_tickets().await;
+        let last = tickets.last().map_or(0, |ticket| ticket.serial);
+        self.recalled_serial.send_modify(|serial| *serial = Some(last));
+        for ticket in tickets {
+            tasks.spawn(self.clone().take_up(ticket));
+        }
+        loop {
+            tokio::select! {
+                biased;
+                Some(ended) = tasks.join_next() => ended.expect("a put does not panic"),
+                () = self.has_arrivals.notified() => {}
+            }
+            for arrival in std::mem::take(&mut *self.arrivals.lock()) {
+                tasks.spawn(self.clone().take_on(arrival));
+            }
+        }
+    }
+
+    /// Returns once the puts of earlier runs are known.
+    pub(crate) async fn recalled(&self) {
+        let mut serial = self.recalled_serial.subscribe();
+        while serial.borrow_and_update().is_none() {
+            serial.changed().await.expect("the gateway is a sender");
+        }
+    }
+
+    pub(crate) fn is_of_an_earlier_run(&self, ticket: &Ticket) -> bool {
+        Some(ticket.serial) <= *self.recalled_serial.borrow()
+    }
+
+    /// Puts the tickets of earlier runs back in their lines, and gives the owners' in order.
+    async fn recall_tickets(&self) -> Vec<Ticket> {
+        let notebook = &self.ledger.notebook;
+        let list = notebook.insist(|files| {
+            let payloads = files.list(PAYLOADS)?;
+            // A repeat is acknowledged on the strength of a name, which the last run may not have synced.
+            if !payloads.is_empty() {
+                files.sync(PAYLOADS)?;
+            }
+            Ok([payloads, files.list(SHARES)?])
+        });
+        let names = list.await;
+        for draft in names[0].iter().filter(|name| name.ends_with(DRAFT)) {
+            notebook.remove(format!("{PAYLOADS}/{draft}")).in_background();
+        }
+        let [mut owners, mut shares] =
+            names.map(|names| Vec::from_iter(names.iter().filter_map(|name| Ticket::parse(name))));
+        let mut outbox = self.outbox.lock();
+        // A put has two files if the first could not be removed when it ended. The later one counts.
+        owners.sort_by(|one, other| other.cmp(one));
+        for ended in owners.extract_if(.., |ticket| !outbox.restore(*ticket)) {
+            notebook.remove(ended.file(PAYLOADS)).in_background();
+        }
+        for ended in shares.extract_if(.., |ticket| !outbox.restore_share(*ticket)) {
+            notebook.remove(ended.file(SHARES)).in_background();
+        }
+        owners.reverse();
+        owners
+    }
+
+    /// The charge is made here, since the put goes on even if its client has stopped waiting.
+    async fn take_on(self: Arc<Self>, Arrival { ticket, payload, bill, room: _room }: Arrival) {
+        let write = async {
+            bill.open().await?;
+            let (file, bytes) = (ticket.file(PAYLOADS), payload.bytes.clone());
+            let stored = self.ledger.notebook.work_aside(move |files| files.store(&file, &bytes));
+            stored.await.map_err(PutRefusal::from)
+        };
+        if write.await.is_err() {
+            return self.end(ticket).await;
+        }
+        bill.charge().await;
+        self.outbox.lock().advance(ticket.id, Stage::Queued);
+        self.conclude(ticket, &self.pursue(&ticket, &payload).await).await;
+    }
+
+    async fn take_up(self: Arc<Self>, ticket: Ticket) {
+        if let Some(outcome) = insist(|| self.earlier_end(&ticket)).await {
+            cov_mark::hit!(recalled_put_has_ended);
+            return self.conclude(ticket, &outcome).await;
+        }
+        self.outbox.lock().advance(ticket.id, Stage::Queued);
+        let outcome = match self.load(ticket).await {
+            Some(payload) => {
+                // It has been taken on, so it goes ahead even if it gets no room. The last run's limit bounds these.
+                let _room = self.admission.admit_as(ticket.client, payload.bytes.len());
+                self.pursue(&ticket, &payload).await
+            }
+            None => Outcome::Failed(
+                "its file in the gateway's `data_dir` is damaged; an earlier offer may have published it".into(),
+            ),
+        };
+        self.conclude(ticket, &outcome).await;
+    }
+
+    /// How the put of `ticket` has ended, if it has. Its file proves nothing: the removal may have
+    /// failed, or the folder may be a copy.
+    async fn earlier_end(&self, ticket: &Ticket) -> Result<Option<Outcome>, PutRefusal> {
+        if let Some(Outcome::Published(place, start)) = self.outcomes.find(ticket.id).await?
+            && place.slot >= self.first_slot(ticket)
+        {
+            return Ok(Some(Outcome::Published(place, start)));
+        }
+        Ok(self.ledger.archive.dropped(ticket.id, ticket.serial).await?.map(Outcome::Failed))
+    }
+
+    /// The first slot in which an outcome is that of `ticket`. For an older version's, its trail tells.
+    fn first_slot(&self, ticket: &Ticket) -> u64 {
+        ticket.first_slot.or_else(|| Some(self.trails.get(ticket.id)?.unseen)).unwrap_or(0)
+    }
+
+    async fn load(&self, ticket: Ticket) -> Option<Payload> {
+        for _ in 0..READS_MAX {
+            let file = ticket.file(PAYLOADS);
+            if let Ok(bytes) = self.ledger.notebook.work_aside(move |files| files.load(&file)).await
+            {
+                let payload =
+                    Payload { namespace: ticket.id.namespace, ..hash_payload(bytes.into()).await };
+                return (payload.id() == ticket.id).then_some(payload);
+            }
+            sleep(RETRY_AFTER).await;
+        }
+        None
+    }
+
+    /// Offers `payload` until a blob has it or its time is up. Only a payload that never fits ends before that.
+    async fn pursue(&self, ticket: &Ticket, payload: &Payload) -> Outcome {
+        let publisher = self.outbox.lock().begin(ticket.id);
+        let _turn = publisher.lock().await;
+        let (client, lifetime) =
+            (self.admission.pseudonym_of(ticket.client), self.admission.patience * PATIENCES);
+        let (party, give_up) =
+            (Party::Client(client), Instant::now() + lifetime + FINALITY_MAX * FINALITIES);
+        let terms = Terms { party, client, give_up, ticket: Some(ticket), bill: &Bill::Free };
+        let mut cause = PutRefusal::Late;
+        let publish = Box::pin(async {
+            loop {
+                match self.publish(terms, payload).await {
+                    Ok(place) => return Ok(place),
+                    Err(refusal) => cause = refusal,
+                }
+                if cause == PutRefusal::NeverFits {
+                    return Err(cause);
+                }
+                sleep(RETRY_AFTER).await;
+            }
+        });
+        let time_is_up = async {
+            sleep(lifetime).await;
+            sleep(self.finality() * FINALITIES).await;
+        };
+        let published = tokio::select! {
+            biased;
+            published = self.admission.watch(publish, || self.finality()) => published.ok(),
+            () = time_is_up => None,
+        };
+        let published = match published {
+            Some(place) => Ok(Some(place)),
+            None => timeout(FINALITY_MAX, Box::pin(self.outlast_offers(terms, payload))).await,
+        };
+        match published {
+            Ok(Some(place)) => {
+                self.note_if_large(client, &place);
+                tracing::info!(
+                    slot = place.slot,
+                    bytes = payload.bytes.len(),
+                    "published a durable put"
+                );
+                self.published(place)
+            }
+            Ok(None) => Outcome::Failed(cause.to_string()),
+            Err(_) => Outcome::Failed(
+                "a slot that may have published it has not been decided, or cannot be read".into(),
+            ),
+        }
+    }
+
+    /// Records the `outcome` of a put, however long that takes, and ends the put.
+    async fn conclude(&self, ticket: Ticket, outcome: &Outcome) {
+        let (id, first_slot) = (ticket.id, self.first_slot(&ticket));
+        if let Outcome::Failed(cause) = outcome {
+            // This comes first, so that no run offers a put whose failure anybody has been told.
+            insist(|| self.ledger.archive.put_dropped(id, ticket.serial, cause)).await;
+            tracing::warn!(put = %id, cause, "a durable put has failed");
+        }
+        insist(|| self.outcomes.record(id, first_slot, outcome)).await;
+        // The trail goes last, since it gives the expected slot for as long as the put is queued.
+        self.end(ticket).await;
+        if matches!(outcome, Outcome::Published(..)) {
+            self.trails.forget(id);
+        }
+    }
+
+    /// Lets a put go. If its files stay behind, the next run finds that it has ended.
+    async fn end(&self, ticket: Ticket) {
+        let notebook = &self.ledger.notebook;
+        // A blob's worth of removals must not hold up the notes of the next offers.
+        if notebook.work_aside(move |files| files.remove(&ticket.file(PAYLOADS))).await.is_err() {
+            notebook.remove(ticket.file(PAYLOADS)).in_background();
+        }
+        let shares = self.outbox.lock().end(ticket.id);
+        shares.iter().for_each(|share| notebook.remove(share.file(SHARES)).in_background());
+    }
+}
+
+async fn insist<T, E, F: Future<Output = Result<T, E>>>(attempt: impl Fn() -> F) -> T {
+    loop {
+        if let Ok(done) = Box::pin(attempt()).await {
+            return done;
+        }
+        sleep(RETRY_AFTER).await;
+    }
+}

@@ -1,0 +1,89 @@
+//! Whether a gateway can confirm puts. It finds that out with no put, since a load balancer sends
+//! none to a gateway that is not ready.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use crate::gateway::Gateway;
+
+/// By how many slots the ledger may lag the decisions.
+const LEDGER_LAG_SLOTS: u32 = 2;
+/// By how many slots more than usual the decisions may lag the announcements.
+const DECISION_LAG_SLOTS: u32 = 3;
+
+/// Why a put could not be confirmed now, though its offer would be taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant has its message")]
+pub enum Hindrance {
+    #[error("the gateway's ledger begins at slot {0}, which has not been announced")]
+    BeforeOrigin(u64),
+    #[error("the consensus client announces slots and gives no decisions, so no put is confirmed")]
+    NoDecisions,
+    #[error(
+        "the gateway's ledger has stopped growing, so no put is confirmed: it cannot read from the validators, or its archive is slow"
+    )]
+    LedgerBehind,
+}
+
+impl Gateway {
+    /// What keeps puts from being confirmed, if anything does.
+    pub fn hindrance(&self) -> Option<Hindrance> {
+        let (slot, origin) = (self.network.timing.slot(), self.ledger.known_origin());
+        let (head, told_for) = (self.keeper.head(), self.obstacles.lock().joined?.elapsed());
+        self.state.read(|snapshot| {
+            let announced = snapshot.schedule.slots.values().next_back()?;
+            if announced.slot.saturating_add(1) < origin {
+                return Some(Hindrance::BeforeOrigin(origin));
+            }
+            let decided = snapshot.decisions.latest().map(|decision| decision.info.start);
+            let undecided_for =
+                decided.map_or(told_for, |start| announced.start.since(start).min(told_for));
+            let usual = snapshot.finality.delay() + DECISION_LAG_SLOTS * slot;
+            if undecided_for > usual.max(self.admission.patience) {
+                return Some(Hindrance::NoDecisions);
+            }
+            let first = head.map_or(origin, |(head, ..)| head + 1);
+            let unrecorded =
+                snapshot.decisions.iter().find(|decision| decision.info.slot >= first)?;
+            // Many decisions may come at once, so the ledger must also have had the time.
+            let has_had = self.obstacles.lock().behind_since?.elapsed();
+            let lag = decided?.since(unrecorded.info.start);
+            (lag >= slot && has_had >= slot).then_some(Hindrance::LedgerBehind)
+        })
+    }
+
+    /// Whether the ledger keeps up with the decisions, which takes both the custodians and the archive.
+    pub(crate) fn is_ledger_current(&self) -> bool {
+        let decided = self.state.read(|snapshot| Some(snapshot.decisions.latest()?.info.start));
+        decided.zip(self.keeper.head()).is_some_and(|(decided, (_, start, _))| {
+            decided.since(start) < LEDGER_LAG_SLOTS * self.network.timing.slot()
+        })
+    }
+
+    /// Whether builders have been refusing this gateway's offers, or could not be reached with them.
+    pub fn cannot_offer(&self) -> bool {
+        self.builders.are_out_of_reach()
+    }
+
+    /// Whether the last probe of `data_dir` has failed.
+    pub fn cannot_take_notes(&self) -> bool {
+        self.are_notes_failing.load(Ordering::Relaxed)
+    }
+
+    /// Tries each slot's builder and `data_dir`, so that a gateway that gets no puts still knows its health.
+    pub async fn probe(self: Arc<Self>) {
+        let mut next = 0;
+        loop {
+            let latest = self.state.wait_for(|snapshot| {
+                Some(snapshot.schedule.slots.range(next..).next_back()?.1.clone())
+            });
+            let info = latest.await;
+            let notebook = &self.ledger.notebook;
+            notebook.replace("probe".into(), "probe\n".into()).in_background();
+            let (flushed, ()) = tokio::join!(notebook.flush(), self.builders.probe(&info));
+            self.are_notes_failing.store(flushed.is_err(), Ordering::Relaxed);
+            let Some(after) = info.slot.checked_add(1) else { return };
+            next = after;
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! Finding out whether a recent blob has a payload already, and reading it back from there.
+//!
+//! Invariant: a slot that the gateway cannot see or read is not taken to lack the payload. A put
+//! waits for it, and passes it over only once the ledger has gone on growing without it. So an outage
+//! never leads to a second copy, and one lost blob does not stop all puts.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use larkspur_rollup::bundle::{Digest, Payload};
+use larkspur_rollup::commitment::Place;
+use larkspur_rollup::namespace::PutId;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::gateway::Gateway;
+use crate::outbox::Stage;
+use crate::quota::Bill;
+use crate::refusal::PutRefusal;
+
+/// How old a blob may be, for a put of a payload that it holds to be confirmed from it. Gateways on
+/// other archives then have the other half of its hour to get that payload.
+pub(crate) const REPEATS_WITHIN: Duration = Duration::from_mins(30);
+/// For how many slots after its first announcement a gateway waits for a first decision. On a chain
+/// that decides seldom, it then goes by its archive alone.
+const FIRST_DECISION_SLOTS: u32 = 2;
+/// For how long the ledger must have grown around a gap before that is passed over. The ledger tries
+/// each missing record again within this time.
+const GAP_OUTGROWN_AFTER: Duration = Duration::from_secs(10);
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// The slots that hold puts up.
+#[derive(Default)]
+pub(crate) struct Obstacles {
+    /// When an announcement was first seen.
+    pub joined: Option<Instant>,
+    /// Since when the ledger has lagged the decisions.
+    pub behind_since: Option<Instant>,
+    /// For each run of slots with no record, when it was first seen, and when the ledger next grew.
+    gaps: BTreeMap<(u64, u64), (Instant, Option<Instant>)>,
+    /// Since when each slot has been unreadable, while later ones were not.
+    unreadable: BTreeMap<u64, Instant>,
+}
+
+impl Gateway {
+    /// Whether the ledger shows the last half hour up to the slot `last`, but for what is passed over.
+    /// With no `last`, no decision has come.
+    pub(crate) fn sees_up_to(&self, last: Option<u64>) -> bool {
+        let announced =
+            self.state.read(|snapshot| snapshot.schedule.slots.keys().next_back().copied());
+        let Some(last) = last else {
+            let Some(announced) = announced else { return false };
+            let joined = *self.obstacles.lock().joined.get_or_insert_with(Instant::now);
+            return announced <= self.ledger.known_origin()
+                || joined.elapsed() >= FIRST_DECISION_SLOTS * self.network.timing.slot();
+        };
+        let (runs, head) = (self.keeper.unseen_runs(last, REPEATS_WITHIN), self.keeper.head());
+        let Some((_, _, grown)) = head else { return runs.is_empty() };
+        let (gaps, mut is_seen) = (&mut self.obstacles.lock().gaps, true);
+        for run in runs {
+            let (seen, first_grown) = gaps.entry(run).or_insert((Instant::now(), None));
+            is_seen &=
+                grown > *seen && grown >= *first_grown.get_or_insert(grown) + GAP_OUTGROWN_AFTER;
+        }
+        is_seen
+    }
+
+    /// Keeps track of the obstacles while no put does, so that a put need not wait for an old one.
+    pub(crate) fn watch_obstacles(&self) {
+        self.sees_up_to(self.ledger.latest_decided());
+        let is_sound = self.is_ledger_current();
+        let is_behind = !is_sound && self.ledger.latest_decided().is_some();
+        let Obstacles { gaps, unreadable, behind_since, .. } = &mut *self.obstacles.lock();
+        *behind_since = is_behind.then(|| behind_since.unwrap_or_else(Instant::now));
+        gaps.retain(|_, (seen, _)| seen.elapsed() < 2 * REPEATS_WITHIN);
+        unreadable.retain(|_, since| is_sound && since.elapsed() < 2 * REPEATS_WITHIN);
+    }
+
+    /// Waits until the ledger lists `id`, or shows all that has been decided so far. Gives the slot that lists it.
+    pub(crate) async fn find_copy(&self, id: PutId) -> Option<u64> {
+        let mut last = None;
+        loop {
+            let changes = self.keeper.ledger_changes();
+            last = last.or(self.ledger.latest_decided());
+            if self.sees_up_to(last)
+                && let Ok(slot) = self.known_copy(id, last).await
+            {
+                return slot;
+            }
+            _ = timeout(RETRY_AFTER, changes).await;
+        }
+    }
+
+    /// The recent slot that lists `id`, by the ledger as it is known now. If that does not reach the
+    /// slot `last` whole, the archive says whether a gateway on it has confirmed the put.
+    pub(crate) async fn known_copy(
+        &self,
+        id: PutId,
+        last: Option<u64>,
+    ) -> Result<Option<u64>, PutRefusal> {
+        let is_whole =
+            last.is_some_and(|last| self.keeper.unseen_runs(last, REPEATS_WITHIN).is_empty());
+        let listed = self.keeper.recent_listing(id, REPEATS_WITHIN, &BTreeSet::new());
+        if is_whole || listed.is_some() {
+            return Ok(listed);
+        }
+        let (archived, now) = (self.keeper.archived_listing(id).await?, (self.clock)());
+        let age = REPEATS_WITHIN.min(self.network.timing.custody());
+        Ok(archived.filter(|(_, start)| now.since(*start) < age).map(|(slot, _)| slot))
+    }
+
+    /// Opens `bill` for a payload that a blob lists already, unless the archive has it. It is then free.
+    pub(crate) async fn open_unless_archived(
+        &self,
+        bill: &Bill,
+        digest: Digest,
+    ) -> Result<(), PutRefusal> {
+        if matches!(bill, Bill::Free) || self.keeper.archived_slot(digest).await?.is_some() {
+            return Ok(());
+        }
+        bill.open().await
+    }
+
+    /// Waits for the ledger to settle `slot`, and confirms `payload` from it. The error is the last
+    /// slot that is thereby done with. `is_queued` says that the payload is a durable put's.
+    pub(crate) async fn read_back(
+        &self,
+        slot: u64,
+        payload: &Payload,
+        is_queued: bool,
+    ) -> Result<Place, u64> {
+        let (id, mut is_listed) = (payload.id(), false);
+        let confirm = async {
+            if is_queued && self.keeper.comes_to_list(id, slot).await {
+                is_listed = true;
+                self.outbox.lock().advance(id, Stage::Listed);
+            }
+            self.keeper.confirm(slot, payload).await
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = confirm => outcome,
+            () = self.is_given_up(slot, payload.digest, is_queued) => Err(slot),
+        };
+        if outcome.is_err() && is_listed {
+            self.outbox.lock().advance(id, Stage::Queued);
+        }
+        outcome
+    }
+
+    /// Returns if the custody of `slot` ends. For a put whose client waits, it also returns once that
+    /// slot alone has been unreadable for a whole timeout, since a second copy is then better than none.
+    async fn is_given_up(&self, slot: u64, digest: Digest, is_queued: bool) {
+        while !self.keeper.has_expired(slot) {
+            sleep(self.network.timing.slot()).await;
+            let is_passed = self.keeper.head().is_some_and(|(head, ..)| head > slot);
+            let is_own_fault = self.ledger.archive.has_failed_lately() || self.cannot_take_notes();
+            if !is_passed || is_own_fault || !self.is_ledger_current() {
+                self.obstacles.lock().unreadable.remove(&slot);
+                continue;
+            }
+            let since = *self.obstacles.lock().unreadable.entry(slot).or_insert_with(Instant::now);
+            if !is_queued
+                && since.elapsed() >= self.admission.patience
+                && self
+                    .keeper
+                    .archived_slot(digest)
+                    .await
+                    .is_ok_and(|archived| archived != Some(slot))
+            {
+                return;
+            }
+        }
+    }
+}

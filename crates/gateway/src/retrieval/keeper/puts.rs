@@ -1,0 +1,89 @@
+//! What puts ask of the ledger, in order to publish nothing twice.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use larkspur_rollup::bundle::Digest;
+use larkspur_rollup::namespace::PutId;
+use larkspur_wire::Time;
+use tokio::time::Instant;
+
+use super::Keeper;
+use crate::retrieval::archive::ArchiveError;
+
+impl Keeper {
+    /// Waits for the ledger to settle `slot`, and tells whether that record lists `id`.
+    pub(crate) async fn comes_to_list(&self, id: PutId, slot: u64) -> bool {
+        self.settled(slot).await.place_of_put(id).is_some()
+    }
+
+    /// The first slot whose table lists `id`, among those that started within `age` of the latest and
+    /// are not `refuted`.
+    pub(crate) fn recent_listing(
+        &self,
+        id: PutId,
+        age: Duration,
+        refuted: &BTreeSet<u64>,
+    ) -> Option<u64> {
+        self.find_recent(age, |record| {
+            Some(record.place_of_put(id)?.slot).filter(|slot| !refuted.contains(slot))
+        })
+    }
+
+    /// The first and last slot of each run up to `last` that [`Self::recent_listing`] cannot search.
+    pub(crate) fn unseen_runs(&self, last: u64, age: Duration) -> Vec<(u64, u64)> {
+        let first =
+            self.ledger.known_origin().max(self.ledger.expired().map_or(0, |slot| slot + 1));
+        let (catalogue, age) =
+            (self.ledger.catalogue.borrow(), age.min(self.ledger.timing().custody()));
+        let latest = catalogue.recent.values().next_back().map_or(Time(0), |record| record.start);
+        let (mut runs, mut next) = (Vec::new(), Some(last).filter(|last| *last >= first));
+        for record in catalogue.recent.values().rev() {
+            let Some(end) = next else { break };
+            if record.slot() < end {
+                runs.push((first.max(record.slot() + 1), end));
+            }
+            let before = record.settles.start().checked_sub(1).map(|before| before.min(end));
+            next = before.filter(|before| *before >= first && latest.since(record.start) < age);
+        }
+        runs.extend(next.map(|end| (first, end)));
+        runs
+    }
+
+    /// The slot of the ledger's latest record, its start, and when it was taken in.
+    pub(crate) fn head(&self) -> Option<(u64, Time, Instant)> {
+        let catalogue = self.ledger.catalogue.borrow();
+        let record = catalogue.recent.values().next_back()?;
+        Some((record.slot(), record.start, catalogue.grown))
+    }
+
+    /// Ends when the ledger has changed since this call.
+    pub(crate) fn ledger_changes(&self) -> impl Future<Output = ()> + use<> {
+        let mut catalogue = self.ledger.catalogue.subscribe();
+        async move { catalogue.changed().await.expect("the ledger is a sender") }
+    }
+
+    /// Whether the custody of `slot` is over, so that no put can be confirmed from it.
+    pub(crate) fn has_expired(&self, slot: u64) -> bool {
+        Some(slot) <= self.ledger.expired()
+    }
+
+    /// The slot from which the archive has the payload with `digest`.
+    pub(crate) async fn archived_slot(&self, digest: Digest) -> Result<Option<u64>, ArchiveError> {
+        let archive = &self.ledger.archive;
+        archive.if_there(|| archive.slot_of(digest)).await
+    }
+
+    /// That slot and its start, if it lists the payload in the namespace of `id`.
+    pub(crate) async fn archived_listing(
+        &self,
+        id: PutId,
+    ) -> Result<Option<(u64, Time)>, ArchiveError> {
+        let archive = &self.ledger.archive;
+        let Some(slot) = self.archived_slot(id.digest).await? else { return Ok(None) };
+        let record = archive.if_there(|| archive.record(slot)).await?;
+        Ok(record
+            .filter(|record| record.place_of_put(id).is_some())
+            .map(|record| (slot, record.start)))
+    }
+}

@@ -1,0 +1,43 @@
+//! What is known of a durable put besides its bytes. It is all in the name of their file.
+
+use larkspur_rollup::namespace::PutId;
+
+use crate::admission::ClientId;
+
+/// The notebook's folder with the payloads.
+pub(crate) const PAYLOADS: &str = "puts";
+/// The folder with an empty file for each further client that has put one of those.
+pub(crate) const SHARES: &str = "shares";
+
+/// A payload's place in one client's line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Ticket {
+    /// It rises from one ticket to the next. It is at least the time of the put in microseconds, so a
+    /// restored folder does not lead to the same number again.
+    pub serial: u64,
+    pub client: ClientId,
+    pub id: PutId,
+    /// An outcome in an earlier slot than this is of an earlier put of the same bytes. The files of
+    /// older versions have none, and name their clients in another way.
+    pub first_slot: Option<u64>,
+}
+
+impl Ticket {
+    pub fn file(&self, folder: &str) -> String {
+        let first_slot = self.first_slot.map(|slot| format!("+{slot}")).unwrap_or_default();
+        format!("{folder}/{}+{:032x}+{}{first_slot}", self.id, self.client.0, self.serial)
+    }
+
+    pub fn parse(name: &str) -> Option<Self> {
+        let mut parts = name.splitn(4, '+');
+        let id = PutId::parse(parts.next()?)?;
+        let client = ClientId(u128::from_str_radix(parts.next()?, 16).ok()?);
+        let serial = parts.next()?.parse().ok()?;
+        Some(Self {
+            serial,
+            client,
+            id,
+            first_slot: parts.next().map(str::parse).transpose().ok()?,
+        })
+    }
+}

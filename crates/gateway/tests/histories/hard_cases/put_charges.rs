@@ -1,0 +1,71 @@
+//! A published put is charged once, however its tries end.
+
+use super::notes::world_and_files;
+use super::*;
+
+/// The client of a new run, with a quota of 1,000 bytes that hardly refills.
+fn payer() -> Client {
+    Client { quota: Some(Arc::new(Quota::new(1000, 1000 * RETENTION))), ..client(0) }
+}
+
+fn payload(byte: u8) -> Payload {
+    Payload::new(vec![byte; 300].into())
+}
+
+#[track_caller]
+fn assert_one_charge(payer: &Client) {
+    let quota = payer.quota.as_ref().unwrap();
+    assert_eq!([700, 710].map(|bytes| quota.check(bytes).is_ok()), [true, false]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn tries_that_hang_up_share_one_charge() {
+    let (world, payer) = (World::new().await, payer());
+    let running = world.start(&Shelf::with_data_dir(), USUAL);
+    let answer = loop {
+        if let Ok(answer) = timeout(SECOND, running.gateway.put(&payer, &payload(0))).await {
+            break answer;
+        }
+    };
+    answer.unwrap();
+    assert_one_charge(&payer);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_put_that_a_restart_cut_short_is_charged_if_it_is_published() {
+    let (world, shelf, _) = world_and_files().await;
+    let running = world.start(&shelf, USUAL);
+    assert!(timeout(SECOND, running.gateway.put(&payer(), &payload(0))).await.is_err());
+    drop(running);
+    let (running, payer) = (world.start(&shelf, USUAL), payer());
+    sleep(3 * SLOT).await;
+    let put = running.gateway.put(&payer, &Payload::new(vec![1; 800].into())).await;
+    assert!(matches!(put, Err(PutRefusal::QuotaSpent(_))), "{put:?}");
+    running.gateway.put(&payer, &payload(0)).await.unwrap();
+    assert_one_charge(&payer);
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_decisions_do_not_overdraw_a_quota() {
+    let (world, payer, decisions_late) = (World::new().await, payer(), 50 * SLOT);
+    sleep(decisions_late + SLOT).await;
+    let running = world.start(&Shelf::new(), Setup { decisions_late, ..USUAL });
+    for byte in 0..6 {
+        assert!(running.gateway.put(&payer, &payload(byte)).await.is_err());
+    }
+    assert_eq!(world.chain.truth().published.len(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_durable_put_that_outlasts_its_503_is_charged() {
+    let (world, payer) = (World::new().await, payer());
+    let running = world.start(&Shelf::with_data_dir(), USUAL);
+    running.put(&batch()).await;
+    running.gateway.put(&payer, &batch()).await.expect("set-up: a free repeat has the quota read");
+    let stall = running.gateway.ledger.notebook.stall_long_jobs().await;
+    assert_eq!(running.gateway.put_durably(&payer, payload(0)).await, Err(PutRefusal::NoDisk));
+    drop(stall);
+    sleep(2 * SLOT).await;
+    assert_eq!(world.chain.truth().published[&payload(0).digest], 1, "set-up");
+    assert_one_charge(&payer);
+}

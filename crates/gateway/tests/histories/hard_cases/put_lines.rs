@@ -1,0 +1,123 @@
+//! The order and the pace of a client's durable puts.
+
+use super::notes::world_and_files;
+use super::*;
+use crate::PutStatus;
+use crate::notebook::Files;
+
+/// So many payloads, of which a blob holds four.
+fn batches(count: u8) -> Vec<Payload> {
+    let length = NETWORK.side.capacity_bytes() / 4 - 200;
+    (0..count).map(|number| Payload::new(vec![number; length].into())).collect()
+}
+
+async fn queue_all(running: &Running, client: &Client, payloads: &[Payload]) {
+    for payload in payloads {
+        let status = running.gateway.put_durably(client, payload.clone()).await;
+        assert!(matches!(status, Ok(PutStatus::Queued { .. })), "{status:?}");
+    }
+}
+
+async fn assert_in_order(running: &Running, payloads: &[Payload]) {
+    let mut places = Vec::new();
+    for payload in payloads {
+        match running.status(payload).await {
+            Some(PutStatus::Published(place)) => places.push((place.slot, place.range.start)),
+            other => panic!("put {} is {other:?}", places.len()),
+        }
+    }
+    assert!(places.is_sorted(), "{places:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_ordinary_put_of_the_same_bytes_cuts_no_line() {
+    let (world, shelf, _) = world_and_files().await;
+    let running = world.start(&shelf, USUAL);
+    let line = [batches(5), vec![batch(), Payload::new("last".into())]].concat();
+    queue_all(&running, &client(0), &line).await;
+    running.gateway.put(&client(1), &batch()).await.unwrap();
+    sleep(3 * SLOT).await;
+    assert_in_order(&running, &line).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_keeps_its_order_across_a_restart() {
+    let (world, shelf, _) = world_and_files().await;
+    let (untold, line) = (world.start_untold(&shelf, USUAL), [batches(6), vec![batch()]].concat());
+    queue_all(&untold, &client(0), &line[..6]).await;
+    queue_all(&untold, &client(1), &line).await;
+    drop(untold);
+    let running = world.start(&shelf, USUAL);
+    sleep(5 * SLOT).await;
+    assert_in_order(&running, &line).await;
+    assert_eq!(shelf.files_in("shares").await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_renamed_client_keeps_its_line() {
+    let (world, shelf, _) = world_and_files().await;
+    let (running, line) = (world.start(&shelf, USUAL), [batches(6), vec![batch()]].concat());
+    queue_all(&running, &client(0), &line[..6]).await;
+    queue_all(&running, &Client { name: "renamed".into(), ..client(0) }, &line[6..]).await;
+    sleep(4 * SLOT).await;
+    assert_in_order(&running, &line).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_payload_that_could_pass_a_line_is_not_acknowledged() {
+    let (world, shelf, _) = world_and_files().await;
+    let running = world.start(&shelf, USUAL);
+    running.queue(&batch()).await;
+    queue_all(&running, &client(1), &batches(6)).await;
+    assert!(running.gateway.put_durably(&client(1), batch()).await.is_err());
+    sleep(SLOT).await;
+    let repeat = running.gateway.put_durably(&client(1), batch()).await;
+    assert!(matches!(repeat, Ok(PutStatus::Published(_))), "{repeat:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_queue_of_the_last_release_goes_before_new_puts() {
+    let (world, shelf, files) = world_and_files().await;
+    let line = [batches(6), vec![batch()]].concat();
+    for (serial, payload) in (1..).zip(&line[..6]) {
+        let name = format!("puts/{}+{:032x}+{serial}", hex::encode(payload.digest.0), 77);
+        files.store(&name, &payload.bytes).unwrap();
+    }
+    let running = world.start(&shelf, USUAL);
+    running.queue(&batch()).await;
+    sleep(5 * SLOT).await;
+    assert_in_order(&running, &line).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_line_keeps_up_where_decisions_come_late() {
+    for quarters in [3, 5, 13] {
+        let (world, shelf, _) = world_and_files().await;
+        let decisions_late = SLOT * quarters / 4;
+        let running = world.start(&shelf, Setup { decisions_late, ..USUAL });
+        let line = Vec::from_iter((0..60).map(|number| Payload::new(vec![number; 100].into())));
+        for payload in &line {
+            running.queue(payload).await;
+            sleep(SLOT).await;
+        }
+        sleep(2 * (decisions_late + SLOT)).await;
+        assert_in_order(&running, &line).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_put_that_never_fits_does_not_hold_up_its_line() {
+    let world = World { chain: Chain::new(None), extras: Arc::default(), _task: JoinSet::new() };
+    let (running, chain) = (world.start(&Shelf::with_data_dir(), USUAL), &world.chain);
+    let longest = Payload::new(vec![1; running.gateway.payload_bytes_max()].into());
+    queue_all(&running, &client(0), &[longest.clone(), batch()]).await;
+    for slot in 0..10 {
+        chain.announce(0);
+        sleep(NOTICE).await;
+        chain.decide(Some(chain.take_offers_behind(Payload::new(vec![slot; 500].into()))));
+        sleep(SLOT - NOTICE).await;
+    }
+    let cause = PutRefusal::NeverFits.to_string();
+    assert_eq!(running.status(&longest).await, Some(PutStatus::Failed(cause)));
+    assert_in_order(&running, &[batch()]).await;
+}

@@ -1,0 +1,124 @@
+//! Nothing is published twice, and no outcome changes, whatever is restored or stalls.
+
+use super::durable_puts::unsteady_world;
+use super::notes::world_and_files;
+use super::*;
+use crate::PutStatus;
+
+fn other() -> Payload {
+    Payload::new("another".into())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_folder_does_not_publish_a_put_again() {
+    cov_mark::check!(recalled_put_has_ended);
+    let (world, shelf, files) = world_and_files().await;
+    world.start_untold(&shelf, USUAL).queue(&batch()).await;
+    let (copy, running) = (files.copy(), world.start(&shelf, USUAL));
+    sleep(Duration::from_mins(40)).await;
+    let published = running.status(&batch()).await;
+    drop(running);
+    files.restore(copy);
+    let running = world.start(&shelf, USUAL);
+    assert_eq!(running.status(&batch()).await, published);
+    sleep(4 * SLOT).await;
+    assert_eq!(world.chain.truth().published[&batch().digest], 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_put_stays_failed_though_its_file_stays() {
+    let (world, files) = (unsteady_world(0, 0.0).await, Arc::new(Memory::default()));
+    let shelf = Shelf::beside(Notebook::new(files.clone()));
+    let running = world.start(&shelf, USUAL);
+    running.queue(&batch()).await;
+    files.set_unwritable(Some("puts/"));
+    sleep(12 * USUAL.patience).await;
+    drop(running);
+    files.set_unwritable(None);
+    let running = world.start(&shelf, USUAL);
+    assert!(matches!(running.status(&batch()).await, Some(PutStatus::Failed(_))));
+    // The failure of the first put does not end a second one.
+    running.queue(&batch()).await;
+    drop(running);
+    let status = world.start(&shelf, USUAL).status(&batch()).await;
+    assert!(matches!(status, Some(PutStatus::Queued { .. })));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeat_waits_for_the_ledger_to_be_loaded() {
+    for is_same_archive in [true, false] {
+        let (world, shelf, _) = world_and_files().await;
+        let running = world.start(&shelf, USUAL);
+        let place = running.put(&batch()).await;
+        running.put(&other()).await;
+        drop(running);
+        let shelf = if is_same_archive { shelf } else { Shelf::with_data_dir() };
+        assert_eq!(world.start(&shelf, USUAL).put(&batch()).await, place);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeats_in_a_long_outage_publish_nothing() {
+    for is_archive in [true, false] {
+        let (world, shelf, _) = world_and_files().await;
+        let running = world.start(&shelf, USUAL);
+        let place = running.put(&batch()).await;
+        world.chain.truth().are_custodians_down = !is_archive;
+        shelf.disk.lock().condition = if is_archive { Condition::Hung } else { Condition::Sound };
+        for _ in 0..4 {
+            let repeat = running.gateway.put(&client(0), &batch()).await;
+            assert!(repeat.is_err() || repeat == Ok(place.clone()));
+        }
+        world.chain.truth().are_custodians_down = false;
+        shelf.disk.lock().condition = Condition::Sound;
+        sleep(5 * SLOT).await;
+        assert_eq!(world.chain.truth().published[&batch().digest], 1);
+        assert_eq!(running.put(&batch()).await, place);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wiped_gateway_neither_denies_nor_repeats_its_offer() {
+    let (world, shelf, files) = world_and_files().await;
+    let late = Setup { decisions_late: 2 * SLOT, ..USUAL };
+    assert!(timeout(SECOND, world.start(&shelf, late).put(&batch())).await.is_err());
+    files.restore(Default::default());
+    let running = world.start(&shelf, late);
+    sleep(SLOT).await;
+    assert!(running.gateway.may_yet_publish(batch().digest));
+    assert_eq!(running.put(&batch()).await.slot, 0);
+    sleep(3 * SLOT).await;
+    assert_eq!(world.chain.truth().published[&batch().digest], 1);
+    assert!(!running.gateway.may_yet_publish(NEVER_PUT));
+}
+
+#[tokio::test(start_paused = true)]
+async fn outcomes_outlast_a_restore_of_the_archive() {
+    for (share, wait) in [(1.0, 2 * SLOT), (1.0, OVER_AN_HOUR), (0.0, 12 * USUAL.patience)] {
+        let (world, shelf) = (unsteady_world(0, share).await, Shelf::with_data_dir());
+        let running = world.start(&shelf, USUAL);
+        running.queue(&batch()).await;
+        sleep(2 * SECOND).await;
+        let backup = shelf.disk.lock().objects.clone();
+        sleep(wait).await;
+        let told = running.status(&batch()).await;
+        drop(running);
+        shelf.disk.lock().objects = backup;
+        assert_eq!(world.start(&shelf, USUAL).status(&batch()).await, told);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_outcome_is_repaired_whether_or_not_anybody_asks() {
+    let (world, shelf, _) = world_and_files().await;
+    let running = world.start(&shelf, USUAL);
+    running.queue(&batch()).await;
+    sleep(2 * SLOT).await;
+    let (told, objects) = (running.status(&batch()).await, shelf.disk.lock().objects.clone());
+    let (name, sound) = objects.into_iter().find(|(name, _)| name.contains("/published/")).unwrap();
+    shelf.disk.lock().objects.insert(name.clone(), "rot".into());
+    assert_eq!(running.status(&batch()).await, told);
+    shelf.disk.lock().objects.remove(&name);
+    sleep(3 * SLOT).await;
+    assert_eq!(shelf.disk.lock().objects.get(&name), Some(&sound));
+}

@@ -1,0 +1,44 @@
+//! A gateway knows, with no put, whether it could confirm one.
+
+use super::*;
+use crate::Hindrance;
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_is_unready_while_it_cannot_read() {
+    let world = World::new().await;
+    let running = world.start(&Shelf::new(), USUAL);
+    for (is_cut_off, expected) in
+        [(false, None), (true, Some(Hindrance::LedgerBehind)), (false, None)]
+    {
+        world.chain.truth().are_custodians_down = is_cut_off;
+        sleep(4 * SLOT).await;
+        assert_eq!(running.gateway.hindrance(), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_is_unready_while_it_gets_no_decisions() {
+    let world = World::new().await;
+    let running = world.start(&Shelf::new(), Setup { decisions_late: RETENTION, ..USUAL });
+    for _ in 0..2 {
+        sleep(USUAL.patience + SLOT).await;
+        assert_eq!(running.gateway.hindrance(), Some(Hindrance::NoDecisions));
+        tell_as_asked(&world.chain, &running.gateway, world.next_decision().await).await;
+        sleep(SECOND).await;
+        assert_eq!(running.gateway.hindrance(), None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_chain_that_always_decides_late_leaves_a_gateway_ready() {
+    for setup in [Setup { decisions_late: 20 * SLOT, ..USUAL }, Setup { epoch_slots: 16, ..USUAL }]
+    {
+        let world = World::new().await;
+        let running = world.start(&Shelf::new(), setup);
+        sleep(50 * SLOT).await;
+        for _ in 0..5000 {
+            assert_eq!(running.gateway.hindrance(), None);
+            sleep(SECOND / 10).await;
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! A `data_dir` whose process can die in any write, and whose power can fail.
+
+use std::collections::BTreeSet;
+use std::io;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::notebook::{Files, Memory};
+
+#[derive(Default)]
+pub struct DataDir {
+    pub files: Memory,
+    pub has_crashed: Notify,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// How many more writes succeed, and what share of the next one takes effect.
+    crash: Option<(u32, f64)>,
+    is_dead: bool,
+    /// New files whose folder has not been synced.
+    unsynced: BTreeSet<String>,
+}
+
+impl DataDir {
+    pub fn crash_after(&self, writes: u32, share: f64) {
+        self.state.lock().crash = Some((writes, share));
+    }
+
+    pub fn revive(&self, is_power_cut: bool) {
+        let mut state = self.state.lock();
+        (state.crash, state.is_dead) = (None, false);
+        for name in state.unsynced.extract_if(.., |_| is_power_cut) {
+            self.files.remove(&name).unwrap();
+        }
+    }
+
+    /// Does `write`, to which it gives the share that takes effect if the process dies in it.
+    fn step(&self, write: impl FnOnce(Option<f64>) -> io::Result<()>) -> io::Result<()> {
+        let mut state = self.state.lock();
+        if state.is_dead {
+            return Err(io::Error::other("the process is dead"));
+        }
+        let fatal = state.crash.take_if(|(writes, _)| *writes == 0).map(|(_, share)| share);
+        state.crash.iter_mut().for_each(|(writes, _)| *writes -= 1);
+        state.is_dead = fatal.is_some();
+        drop(state);
+        write(fatal)?;
+        if fatal.is_some() {
+            self.has_crashed.notify_one();
+            return Err(io::Error::other("the process has died"));
+        }
+        Ok(())
+    }
+}
+
+impl Files for DataDir {
+    fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+        self.files.list(folder)
+    }
+
+    fn load(&self, name: &str) -> io::Result<Vec<u8>> {
+        self.files.load(name)
+    }
+
+    fn store(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        self.step(|fatal| match fatal {
+            Some(..0.3) => Ok(()),
+            Some(_) if name.starts_with("puts/") => {
+                self.state.lock().unsynced.insert(name.into());
+                self.files.store(name, bytes)
+            }
+            _ => self.files.store(name, bytes),
+        })
+    }
+
+    fn append(&self, name: &str, text: &str) -> io::Result<()> {
+        self.step(|fatal| {
+            let share = fatal.map_or(1.0, |share| (2.0 * share).min(1.0));
+            self.files.append(name, &text[..(share * text.len() as f64) as usize])
+        })
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.step(|fatal| match fatal {
+            Some(..0.5) => Ok(()),
+            _ => self.files.remove(name),
+        })
+    }
+
+    fn sync(&self, folder: &str) -> io::Result<()> {
+        self.state.lock().unsynced.retain(|name| !name.starts_with(folder));
+        Ok(())
+    }
+
+    fn may_block(&self) -> bool {
+        false
+    }
+}
