@@ -74,3 +74,5 @@ pub const STARVED_SHARE: f64 = 0.2;
 /// Chunks that a mate is served for one request, and in a slot for each lane of the band. The 14
 /// honest custodians of a weak band can then make up for all that colluding relays keep from it.
 pub const REPAIR_CHUNKS: usize = 32;
+/// The custodians of the band that [`REPAIR_CHUNKS`] is meant for.
+pub const REPAIR_CROWD: usize = 64;

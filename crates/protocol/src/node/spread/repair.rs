@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use larkspur_grid::Side;
+use larkspur_verdict::Premises;
 use larkspur_wire::{Band, Hop, Message, Time, Validator};
 use rand::seq::IteratorRandom;
 use rustc_hash::FxHashMap;
@@ -24,8 +25,8 @@ use crate::machine::Dropped;
 use crate::node::context::{Addressed, SlotContext};
 use crate::node::timers::Timer;
 use crate::tuning::spread::{
-    PROBE_GAP, PROBE_GAP_STARVED, PROBE_MATES, PROBE_SETTLED, REPAIR_CHUNKS, STARVED_SHARE,
-    STARVED_WINDOW,
+    PROBE_GAP, PROBE_GAP_STARVED, PROBE_MATES, PROBE_SETTLED, REPAIR_CHUNKS, REPAIR_CROWD,
+    STARVED_SHARE, STARVED_WINDOW,
 };
 
 /// Indexes past the highest that has come, which a request still shares out among the stripes.
@@ -144,8 +145,17 @@ impl RepairServer {
         };
         // A lane of the largest grid has four times as many pieces.
         let scale = slot.context.side.capacity_bytes().div_ceil(Side::FULL.capacity_bytes());
-        let quota =
-            scale * REPAIR_CHUNKS * slot.kept.lanes().filter(|&lane| is_shared(lane)).count();
+        // With no roll call there is no download either, so a band of few mates must lend as much as a full one.
+        let shares = |lane| match Premises::has_roll_call(slot.context.bands) {
+            true => 1,
+            false => {
+                let crowd =
+                    slot.custodians.crowd(Band::of_lane(&slot.context, lane), env.me().validator);
+                (REPAIR_CROWD / crowd.max(1)).max(1)
+            }
+        };
+        let shares: usize = slot.kept.lanes().filter(|&lane| is_shared(lane)).map(shares).sum();
+        let quota = scale * REPAIR_CHUNKS * shares;
         let budget = quota - *served;
         if budget == 0 {
             return Err(Dropped::OverBudget);
