@@ -66,11 +66,13 @@ impl Fetcher {
         if self.header != Some(header) {
             work.add(Op::Verify, 1);
             if !header.is_valid(keys, context, builder) {
+                work.wasted_checks += 1;
                 return Err(Dropped::Unverifiable);
             }
             let id = header.id(context);
             if *self.subject.header.get_or_insert(id) != id {
                 self.saw_other_header = true;
+                work.wasted_checks += 1;
                 return Err(Dropped::Misdirected);
             }
             self.header = Some(header);

@@ -266,16 +266,20 @@ impl Op {
 
 /// How much of each [`Op`] was done.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Work([u64; Op::ALL.len()]);
+pub struct Work {
+    amounts: [u64; Op::ALL.len()],
+    /// The checks of signatures that were in vain, because the data was then refused.
+    pub(crate) wasted_checks: u64,
+}
 
 impl Work {
     /// Counts `amount` more of `op`, in its own unit.
     pub fn add(&mut self, op: Op, amount: usize) {
-        self.0[op as usize] += amount as u64;
+        self.amounts[op as usize] += amount as u64;
     }
 
     /// The amount of `op`.
     pub fn get(&self, op: Op) -> u64 {
-        self.0[op as usize]
+        self.amounts[op as usize]
     }
 }

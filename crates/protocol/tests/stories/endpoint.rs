@@ -8,6 +8,7 @@ use larkspur_protocol::tuning::endpoint::REPLAY_TAGS_MAX;
 use larkspur_protocol::{
     Dropped, Endpoint, Env, Input, Machine, Node, NodeSettings, Op, Party, Role,
 };
+use larkspur_verdict::Question;
 use larkspur_wire::{
     Cells, Cookie, Datagram, HEADERS_BYTES, Header, Hello, Hop, Message, NOTICE, Page, Signature,
     Time, Validator,
@@ -371,4 +372,18 @@ fn a_search_for_a_peer_at_a_third_partys_address_does_not_cancel_the_echo_to_tha
     let genuine = hello(&net, net.population.address(FRIEND));
     knock_as(&mut net, FRIEND, elsewhere(), request(0));
     assert!(matches!(&net.mail(FRIEND)[..], [Message::Hello(it)] if it.echo == genuine.cookie));
+}
+
+/// The vouch is refused once the header comes, in the same call as the check of the builder's signature.
+#[test]
+fn one_peers_refused_message_does_not_get_another_distrusted() {
+    let mut net = TestNet::running(40);
+    net.announce(0);
+    let vouch = Message::Vouch { slot: 0, question: Question::Custodian, header: [7; 20] };
+    (0..40).filter(|&who| who != STRANGER).for_each(|who| net.say(STRANGER, who, vouch.clone()));
+    net.run_until(net.population.chain.start_of(0));
+    net.give(net.population.builder, Input::Blob { slot: 0, bytes: blob(0) });
+    net.finish();
+    assert_eq!((0..40).map(|who| net.dropped(who, Dropped::OverBudget)).sum::<u64>(), 0);
+    assert!((0..40).all(|who| net.verdict(who, 0).is_some_and(|verdict| verdict.is_available())));
 }

@@ -45,6 +45,7 @@ impl PageVerifier {
         }
         env.work.add(Op::Verify, 1);
         if !header.is_valid(env.keys(), &slot.context, &slot.info.builder.key) {
+            env.work.wasted_checks += 1;
             return Err(Dropped::Unverifiable);
         }
         self.accept_signed(env, slot, header)

@@ -49,7 +49,9 @@ impl PieceVerifier {
         }
         env.work.add(Op::Verify, 1);
         let digest = StrandProof::digest(&slot.context, piece.used_rows(), batch, &root);
-        env.keys().verify(&slot.info.builder.key, &digest, &proof.signature).then(|| {
+        let is_signed = env.keys().verify(&slot.info.builder.key, &digest, &proof.signature);
+        env.work.wasted_checks += u64::from(!is_signed);
+        is_signed.then(|| {
             self.batches.insert(batch, (root, proof.signature));
             *self.layout.insert(layout)
         })

@@ -90,7 +90,9 @@ impl Trees {
             env.work.add(Op::Verify, 1);
             let rows = self.layout.used_rows() as u16;
             let digest = StrandProof::digest(&terms.context, rows, batch, &root);
-            env.keys().verify(&terms.info.builder.key, &digest, &proof.signature).then_some(())?;
+            let is_signed = env.keys().verify(&terms.info.builder.key, &digest, &proof.signature);
+            env.work.wasted_checks += u64::from(!is_signed);
+            is_signed.then_some(())?;
         }
         (*self.batches.entry(batch).or_insert(root) == root).then_some(())
     }
