@@ -118,6 +118,11 @@ impl Registry {
         self.builders.keys().next_back().copied()
     }
 
+    /// The highest slot below `slot` that has been announced.
+    pub fn slot_before(&self, slot: u64) -> Option<u64> {
+        self.builders.range(..slot).next_back().map(|(&before, _)| before)
+    }
+
     /// Whether `number` is a validator in any set, and so has a node that speaks under that number.
     pub fn is_validator(&self, number: Validator) -> bool {
         self.sets.values().any(|set| set.contains(number))

@@ -387,3 +387,19 @@ fn one_peers_refused_message_does_not_get_another_distrusted() {
     assert_eq!((0..40).map(|who| net.dropped(who, Dropped::OverBudget)).sum::<u64>(), 0);
     assert!((0..40).all(|who| net.verdict(who, 0).is_some_and(|verdict| verdict.is_available())));
 }
+
+#[test]
+fn a_peer_that_is_one_announcement_apart_is_heard_although_the_chain_skips_numbers() {
+    let mut net = TestNet::new(Population::new(4));
+    net.start_node(NODE, |_| true);
+    [0, 10, 20].into_iter().for_each(|slot| net.announce(slot));
+    let mut is_heard = |(theirs, slot)| {
+        let refused = net.dropped(NODE, Dropped::Unauthenticated);
+        net.epoch = theirs;
+        net.say(FRIEND, NODE, Message::Greet { slot });
+        net.run_for(ms(1));
+        net.dropped(NODE, Dropped::Unauthenticated) == refused
+    };
+    assert_eq!([(10, 10), (30, 20)].map(&mut is_heard), [true; 2]);
+    assert_eq!([(0, 0), (0, 20), (30, 10)].map(is_heard), [false; 3]);
+}
