@@ -1,5 +1,7 @@
 # Two runs of a key: what can be noticed, and what cannot
 
+[Claims](claims.md) have since replaced this design, and the premise of its argument.
+
 **Problem.** Tenures keep runs that follow each other from deciding one slot twice. They did nothing about two processes that run at once, which is the likeliest mistake: a
 configuration is copied, or a failover leaves the old host up. Both then decide every slot for as long as they run, and take the key's address from each other ([runtime-21](bugs/runtime-21.md)).
 

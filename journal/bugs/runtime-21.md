@@ -36,3 +36,13 @@ It closed only one case of two processes on a key, which stays open anyway, and 
 new tenure up to five more slots. Each folder leaves a file of 56 bytes on the tmpfs until the next reboot. Renewals no longer write to the disk.
 
 **Found by.** The review, as what runtime-3 leaves.
+
+## With claims
+
+A review showed that the argument above rests on a wrong premise: a run that is in doubt does not owe a verdict. So a pause of 8 s ends the tenure after all, and every run [claims](../claims.md) its slots at its peers.
+That closes the pause beside a standby, the twin that reaches nobody, and the lost log with a lagging client and a slow clock.
+
+**Test.** `paused_beside_a_standby` and `one_key_twice` on real processes, and `a_lost_log_a_lagging_client_and_a_slow_clock_bring_no_second_verdict`.
+
+**Still open** if two processes follow the chain on the two sides of a partition, each with validators on its side, or if no registrar of theirs is honest. Promise 4 has a member vote when 65% of its peers are silent, and promise 2 has it
+record "unavailable" then. Each side of a partition looks just like that. Only the chain could name one run there. `two_processes_on_the_two_sides_of_a_partition_do_not_both_decide` is marked.

@@ -12,3 +12,6 @@ If the join listed the slot, it cast no vote (simulated). The blob was there, an
 **Test.** `a_new_tenure_does_not_vote_in_a_slot_of_which_its_folder_has_two_headers` and `a_log_says_of_which_slot_its_folder_has_two_headers`. `a_new_tenure_with_a_lagging_client_does_not_vote_after_two_headers` is marked.
 
 **Found by.** Reading the fix of runtime-42.
+
+**Fixed** by [claims](../claims.md). The first run claims the slot when it is announced, so its peers bar any run on another folder. The marked test had no peers that kept claims, and is now
+`a_new_tenure_with_a_lagging_client_does_not_decide_after_two_headers`. What is left is that of [runtime-21](runtime-21.md).

@@ -6,8 +6,9 @@ import time
 from unittest import mock
 
 from fleet import lone_node
-from harness import check, folder, passed, wait_for
+from harness import about, check, folder, passed, wait_for
 from upsets import (
+    Companion,
     allow_sync_faults,
     made_up_slot,
     set_clock,
@@ -22,16 +23,18 @@ allow_sync_faults()
 others = [{"validator": str(number), "key": "0x" + os.urandom(32).hex()} for number in range(2, 6)]
 builder = {**others[0], "address": "127.0.0.1:9"}
 peers = [{"validator": it["validator"], "address": "127.0.0.1:9"} for it in others]
-(folder / "peers.json").write_text(json.dumps(peers))
 
 
 def verdict_after(number, missed):
     """A slot's seconds to its verdict, and whether that is in time. The client is back 3 s before it starts."""
+    companion = Companion()
+    (folder / "peers.json").write_text(json.dumps([*peers, about(companion.member.port)["contact"]]))
     node = lone_node(number, 6, 'peers_file = "peers.json"')
     # The clock stands in for the wait: the node joins seven minutes ago.
     start_with_clock(node, -420)
+    companion.join(node, others)
     with mock.patch("time.time", return_value=time.time() - 420):
-        node.api.join(lambda: ([{"first_slot": "0", "validators": [node.api.identity(), *others]}], []))
+        node.api.join(lambda: (companion.sets, []))
     wait_for("the node has joined", lambda: any(it["message"] == "joined the chain" for it in node.log()), 5)
     # A step of the clock does not shorten a newcomer's first 8 s, so those must really pass.
     time.sleep(8)
@@ -40,11 +43,13 @@ def verdict_after(number, missed):
     start = time.time() + 3
     slots = [made_up_slot(100 - age, start - 12 * age, [number], builder) for age in range(missed, -1, -1)]
     for slot in slots:
-        node.api.call("/chain/v1/slots", slot)
+        companion.announce(node, slot)
         time.sleep(0.005)
     sleep_until(start)
     wait_for("it has a verdict", lambda: verdict_of(node, slots[-1]) != 404, 20)
     after_s = time.time() - start_of(slots[-1])
+    companion.member.kill(wipe=True)
+    (folder / f"{companion.member.name}.key").unlink()
     return after_s, node.metric('verdict_seconds_bucket{verdict="unavailable",le="4"}') > 0
 
 

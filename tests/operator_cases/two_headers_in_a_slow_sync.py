@@ -2,6 +2,7 @@
 
 With `control` its disk is quick.
 The builder is the real program: its clock is ahead, and it is restarted without its `slots-taken`.
+The second run is told of another spelling of its address, so that the first one's claim does not stop it.
 """
 
 import os
@@ -26,6 +27,7 @@ fleet = Fleet(size=6, meet_first=True)
 builder = fleet.builder
 fleet.wait_slots(2)
 next_announcement(fleet)
+fleet.chain.unreachable = {builder.api}
 
 
 def build_early(slot, ahead_s):
@@ -53,7 +55,8 @@ for _ in range(4):
     sleep_until(start - 5.2)
     for node in fleet.nodes[1:]:
         set_syncs(node)
-    build_early(slot, 2.9)
+    mapped = "[::ffff:{}]:{}".format(*slot["builder"]["address"].split(":"))
+    build_early(slot | {"builder": slot["builder"] | {"address": mapped}}, 2.9)
     sleep_until(start - 2)
     if has_both := has_logged_both(member, slot):
         break

@@ -22,8 +22,6 @@ pub mod record;
 pub mod referral;
 mod report;
 mod service;
-pub mod twin;
-mod twin_claims;
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, PoisonError};
@@ -159,9 +157,6 @@ impl Discovery {
             let answer = match request.protocol() {
                 exchange::PROTOCOL if !is_busy => Some(exchange::answer(body, &self.state)),
                 referral::PROTOCOL if !is_busy => Some(callers.answer()),
-                twin::PROTOCOL => {
-                    self.service.twins.answer(&self.service.key, *request.node_id(), body)
-                }
                 probe::PROTOCOL => helper.answer(body, is_busy),
                 report::PROTOCOL => {
                     let named = self.state.read(|snapshot| {

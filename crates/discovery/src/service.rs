@@ -19,7 +19,6 @@ use tokio::time::{sleep, timeout};
 
 use super::informants::Informants;
 use super::record;
-use super::twin_claims::Twins;
 
 /// How long an answer is waited for: a handshake and a retry.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -94,7 +93,6 @@ pub struct Service {
     sockets: Vec<Arc<UdpSocket>>,
     /// Whom to ask for addresses and for reports on the chain.
     pub informants: Informants,
-    pub(super) twins: Twins,
 }
 
 /// One start of discv5, which fixes its IP families. It stops once it is dropped.
@@ -176,10 +174,9 @@ impl Service {
         let register = |socket: Socket| UdpSocket::from_std(socket.into()).map(Arc::new);
         let sockets = ipv4.into_iter().chain(ipv6).map(register).collect::<Result<Vec<_>, _>>()?;
         let blank = Enr::empty(&record::key(&seed)).map_err(io::Error::other)?;
-        let twins = Twins::new(blank.node_id());
         let (running, events) = Running::start(&sockets, &seed, blank, own).await?;
         let (key, informants) = (SecretKey::from_seed(&seed), Informants::default());
-        Ok((Self { running: RwLock::new(running), seed, key, sockets, informants, twins }, events))
+        Ok((Self { running: RwLock::new(running), seed, key, sockets, informants }, events))
     }
 
     /// Starts it again for these `own` addresses, with the record and the peers that it had.
@@ -275,18 +272,6 @@ impl Service {
     pub async fn talk(&self, peer: &Enr, protocol: &[u8], request: Vec<u8>) -> Option<Vec<u8>> {
         let contact =
             NodeContact::new(peer.public_key(), self.address_of(peer)?, Some(peer.clone()));
-        self.exchange(contact, protocol, request).await
-    }
-
-    /// Like [`Service::talk`], with whoever holds this node's own key at `address`.
-    pub(super) async fn talk_to_own_key(
-        &self,
-        address: SocketAddr,
-        protocol: &[u8],
-        request: Vec<u8>,
-    ) -> Option<Vec<u8>> {
-        self.running().families.like(address)?;
-        let contact = NodeContact::new(self.discv5().local_enr().public_key(), address, None);
         self.exchange(contact, protocol, request).await
     }
 

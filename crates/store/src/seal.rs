@@ -22,6 +22,8 @@ const NEVER: u64 = u64::MAX;
 /// A run's word that its tenure was still going on.
 #[derive(Clone, Copy)]
 pub(crate) struct Renewal {
+    /// The log's [identity](crate::VerdictLog::identity). The notes of earlier versions have none.
+    pub identity: Option<u64>,
     /// The lowest slot that the tenure may decide.
     pub first_slot: u64,
     /// The [uptime](Folder::uptime) at that moment.
@@ -45,14 +47,22 @@ impl Sealed {
         let note = folder.note()?;
         let (numbers, _hash) = note.split_last_chunk::<32>()?;
         let [first_slot, uptime, at] = numbers.as_chunks().0.first_chunk()?.map(u64::from_le_bytes);
-        let renewal = Renewal { first_slot, uptime: Duration::from_micros(uptime), at: Time(at) };
+        let identity = numbers
+            .as_chunks()
+            .0
+            .get(3)
+            .copied()
+            .map(u64::from_le_bytes)
+            .filter(|&number| number != NEVER);
+        let renewal =
+            Renewal { identity, first_slot, uptime: Duration::from_micros(uptime), at: Time(at) };
         (uptime != NEVER && self.with_hash(numbers) == note).then_some(renewal)
     }
 
     /// The seal of this log and of the last `renewal` of its tenure.
     fn encode(self, renewal: Option<Renewal>) -> Vec<u8> {
-        let numbers = renewal.map_or([NEVER; 3], |Renewal { first_slot, uptime, at }| {
-            [first_slot, uptime.as_micros() as u64, at.0]
+        let numbers = renewal.map_or([NEVER; 4], |Renewal { identity, first_slot, uptime, at }| {
+            [first_slot, uptime.as_micros() as u64, at.0, identity.unwrap_or(NEVER)]
         });
         self.with_hash(numbers.map(u64::to_le_bytes).as_flattened())
     }

@@ -245,7 +245,7 @@ fn no_verdict_changes_while_a_boot_node_tells_the_time_to_hosts_that_lag_and_are
     assert_eq!((0..HISTORIES / 2).into_par_iter().find_first(tells_two), None);
 }
 
-/// This is runtime-21.
+/// Only its claims keep a node from this, and here it has no peer.
 #[test]
 fn control_the_histories_find_two_verdicts_with_lagging_clients_and_clocks_that_differ_by_more() {
     assert!(first_that_tells_two(14, 7).is_some());
@@ -296,20 +296,20 @@ fn paused_beside_a_standby(away: i64, back: i64, until: i64) -> (Key, FakeFolder
 }
 
 #[test]
-fn a_process_that_is_paused_between_any_two_moments_has_a_verdict_and_the_only_one_if_the_pause_is_short()
- {
+fn a_process_that_is_paused_between_any_two_moments_gives_no_second_verdict() {
     let moments: Vec<i64> = (-14_000..=3500).step_by(250).collect();
     moments.par_iter().for_each(|&away| {
         for back in moments.iter().copied().filter(|&back| back >= away) {
             let (key, first) = paused_beside_a_standby(away, back, 4001);
             let newest = VerdictLog::inspect(&first).unwrap().pop().map(|it| it.slot);
-            assert_eq!(newest, Some(2), "away at {away} ms, and back at {back} ms");
-            assert!(!key.has_told_two || back - away >= 8000, "{away} {back}");
+            let is_owed = back - away < 7500 || back < -8000;
+            assert!(newest == Some(2) || !is_owed, "away at {away} ms, and back at {back} ms");
+            assert!(!key.has_told_two, "{away} {back}");
         }
     });
 }
 
-/// It is killed in the pause, or woken only to be stopped. What it has then told itself is runtime-21.
+/// It is killed in the pause, or woken only to be stopped.
 #[test]
 fn a_restart_after_a_pause_beside_a_standby_between_any_two_moments_brings_no_second_verdict() {
     let moments: Vec<i64> = (-14_000..=5000).step_by(250).collect();
@@ -317,9 +317,8 @@ fn a_restart_after_a_pause_beside_a_standby_between_any_two_moments_brings_no_se
         for back in moments.iter().copied().filter(|&back| back >= away) {
             for awake in [0, 1] {
                 let (mut key, first) = paused_beside_a_standby(away, back, back + awake);
-                let had_told_two = key.has_told_two;
                 key.play(run(back + awake, 6000), &first);
-                assert_eq!(key.has_told_two, had_told_two, "{away} {back} {awake}");
+                assert!(!key.has_told_two, "{away} {back} {awake}");
                 let is_owed = back < 3500 && (back - away < 7500 || back < -8000);
                 assert!(key.told.contains_key(&2) || !is_owed, "{away} {back} {awake}");
             }

@@ -142,6 +142,8 @@ const anyMessage = union("kind", {
   Streamed: [28, struct({ slot, turn: u8, lane: u8, strand: u16, last: flag, origin, proven: rest })],
   Spent: [29, struct({ slot, turn: u8, lane: u8, busy: flag })],
   Has: [30, struct({ slot, lane: u8, strands: rest })],
+  Claim: [50, struct({ slot, nonce: u32, claim: rest })],
+  Rivals: [51, struct({ slot, nonce: u32, claims: rest })],
   Piece: [
     64,
     struct({ hop, slot, usedRows: u16, strand: u16, lane: u8, strandProof: fixed(148), proven: rest }),

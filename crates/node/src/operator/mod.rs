@@ -30,6 +30,7 @@ mod signals;
 mod signing;
 mod survey;
 mod taken;
+mod twin;
 mod versions;
 
 pub use self::archive::begin_ledger;

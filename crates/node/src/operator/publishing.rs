@@ -2,6 +2,7 @@
 //!
 //! Invariant: of all the runs and processes that have a builder's key, one at most signs in a slot.
 //! Runs are told apart by their disk and by the chain, and processes by the address in the announcement.
+//! Where those fail, as with a lost folder or a shared address, the claim of the slot at the validators decides.
 
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
@@ -9,9 +10,9 @@ use std::time::Duration;
 
 use larkspur_builder::{OfferServer, OwnBlobs};
 use larkspur_chain_view::state::NodeState;
-use larkspur_protocol::{DiskError, Input};
-use larkspur_runtime::{InputSender, slot_start, system_time};
-use larkspur_wire::{Addresses, Validator};
+use larkspur_protocol::{Builder, DiskError, Endpoint, Input, Right};
+use larkspur_runtime::{Handle, InputSender, slot_start, system_time};
+use larkspur_wire::{Addresses, SlotInfo, Validator};
 use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
@@ -21,8 +22,12 @@ use crate::disk_watch::HUNG_AFTER;
 /// How long a builder waits after its disk has failed.
 const SAVE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
+/// How often it looks whether its claim has been answered.
+const LOOK_EVERY: Duration = Duration::from_millis(10);
+
 /// What a builder publishes from.
 pub(super) struct Publishing {
+    pub machine: Handle<Endpoint<Builder>>,
     pub offers: Arc<OfferServer>,
     pub own_blobs: Arc<OwnBlobs>,
     pub taken: Taken,
@@ -50,7 +55,7 @@ fn is_own(named: SocketAddr, bound: SocketAddr, public: Addresses) -> bool {
 /// Any one rule is enough while the sources of the others, the disk, the client or the clock, are wrong.
 pub(super) async fn publish(
     me: Validator,
-    Publishing { offers, own_blobs, mut taken, bound }: Publishing,
+    Publishing { machine, offers, own_blobs, mut taken, bound }: Publishing,
     state: NodeState,
     send_input: InputSender,
 ) {
@@ -86,12 +91,16 @@ pub(super) async fn publish(
             continue;
         }
         let start = slot_start(info.start, info.timing.notice(), system_time);
+        _ = send_input(Input::Claim(info.clone()));
         save(&taken, &state).await;
+        if !has_right(&machine, &info, &state).await {
+            continue;
+        }
         own_blobs.open(slot);
         start.await;
         let given = own_blobs.close(first);
         // A slot that is announced after its deadline would only use up the payloads that wait.
-        if system_time() < info.deadline() {
+        if system_time() < info.deadline() && has_right(&machine, &info, &state).await {
             let bundle = || offers.next_blob(info.start, Vec::new()).into();
             let input = match given {
                 Some((bytes, grid)) => Input::CommittedBlob { bytes, grid },
@@ -101,6 +110,33 @@ pub(super) async fn publish(
                 return;
             }
         }
+    }
+}
+
+/// Waits until it is known whether this process may sign in the slot of `info`, which it has claimed.
+async fn has_right(
+    machine: &Handle<Endpoint<Builder>>,
+    info: &SlotInfo,
+    state: &NodeState,
+) -> bool {
+    let slot = info.slot;
+    loop {
+        match block_in_place(|| machine.ask(move |builder, _| builder.role().right_to(slot))) {
+            Ok(Right::Granted) => return true,
+            Ok(Right::Pending | Right::Unanswered) if system_time() < info.deadline() => {
+                sleep(LOOK_EVERY).await;
+                continue;
+            }
+            Ok(Right::Pending | Right::Unanswered) => {
+                tracing::warn!(slot, "no blob, since no validator answers this process");
+            }
+            Ok(Right::Refused) => {
+                tracing::warn!(slot, "no blob, since another run has claimed the slot");
+                state.update(|snapshot| snapshot.taken_earlier = Some(slot));
+            }
+            Err(_) => {}
+        }
+        return false;
     }
 }
 

@@ -4,7 +4,7 @@
 //! secretly chosen custodian, so whatever share of them is honest, that share of the builder's
 //! link is useful and none of it is a repeat.
 //!
-//! Invariant: the builder needs to hear nobody. The only message that it acts on is "done", and it
+//! Invariant: a builder that is seeding needs to hear nobody. The only message that it acts on is "done", and it
 //! stops when nearly all of every band have said so. Colluders are too few to stop it, and by
 //! drowning it they can only keep it going. It answers nobody until it has stopped.
 //!
@@ -24,6 +24,7 @@ use larkspur_grid::Grid;
 use larkspur_wire::{Message, SlotInfo, Time};
 
 use self::publisher::Publisher;
+use crate::claimant::{Claimant, Right};
 use crate::endpoint::{Env, Party, Role};
 use crate::machine::{Dropped, Input};
 use crate::peers::Custodians;
@@ -37,12 +38,18 @@ pub struct Builder {
     /// This builder's slots that have no blob yet.
     upcoming: VecDeque<(Arc<SlotInfo>, Custodians)>,
     publisher: Option<Publisher>,
+    claimant: Option<Claimant>,
 }
 
 impl Builder {
     /// A builder with nothing to do yet.
     pub fn new() -> Self {
         Self::default()
+    }
+
+    /// Whether this process may sign in `slot`, after an [`Input::Claim`] of it.
+    pub fn right_to(&self, slot: u64) -> Right {
+        self.claimant.as_ref().map_or(Right::Refused, |claimant| claimant.right_to(slot))
     }
 
     /// Starts to publish `blob`. The header commits to `grid` if one is given, and otherwise to
@@ -88,6 +95,11 @@ impl Role for Builder {
             (Some(publisher), Party::Peer(peer), Message::Done { .. }) => publisher.done(env, peer),
             // A greeting has done its work once the endpoint has seen where it came from.
             (_, Party::Peer(_), Message::Greet { .. }) => {}
+            (_, Party::Peer(peer), Message::Rivals { nonce, claims, .. }) => {
+                self.claimant
+                    .iter_mut()
+                    .for_each(|claimant| claimant.receive(env, peer, nonce, &claims));
+            }
             _ => env.counters.count(Dropped::Misdirected),
         }
     }
@@ -95,6 +107,11 @@ impl Role for Builder {
     fn handle(&mut self, env: &mut Env, input: Input) {
         match input {
             Input::Slot(info) => self.announced(env, info),
+            Input::Claim(info) => {
+                self.claimant
+                    .get_or_insert_with(|| Claimant::of_builder(env))
+                    .begin(env, info, true);
+            }
             Input::Blob { slot, bytes } => self.publish(env, slot, bytes, None),
             Input::CommittedBlob { bytes, grid } => {
                 self.publish(env, grid.manifest().context().slot, bytes, Some(grid));
@@ -120,14 +137,18 @@ impl Role for Builder {
 
     fn tick(&mut self, env: &mut Env) {
         self.publisher.take_if(|publisher| !publisher.tick(env));
+        let is_deaf = self.seeding().is_some();
+        self.claimant.iter_mut().for_each(|claimant| claimant.tick(env, is_deaf));
     }
 
     fn wake_at(&self) -> Option<Time> {
-        self.publisher.as_ref().map(Publisher::wake_at)
+        let claims = self.claimant.as_ref().and_then(Claimant::wake_at);
+        Time::earliest([self.publisher.as_ref().map(Publisher::wake_at), claims])
     }
 
     fn next_message(&mut self, env: &mut Env) -> Option<(Party, Message)> {
-        let (to, message) = self.publisher.as_mut()?.next_message(env)?;
+        let claim = self.claimant.as_mut().and_then(|claimant| claimant.next_message(env));
+        let (to, message) = claim.or_else(|| self.publisher.as_mut()?.next_message(env))?;
         Some((Party::Peer(to), message))
     }
 

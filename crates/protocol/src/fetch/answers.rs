@@ -64,15 +64,18 @@ impl Fetcher {
             return Err(Dropped::Unverifiable);
         }
         if self.header != Some(header) {
+            // An honest peer may have another header, so that is no fault. But it is checked only once.
+            let id = header.id(context);
+            if self.saw_other_header && self.subject.header != Some(id) {
+                return Err(Dropped::Misdirected);
+            }
             work.add(Op::Verify, 1);
             if !header.is_valid(keys, context, builder) {
                 work.wasted_checks += 1;
                 return Err(Dropped::Unverifiable);
             }
-            let id = header.id(context);
             if *self.subject.header.get_or_insert(id) != id {
                 self.saw_other_header = true;
-                work.wasted_checks += 1;
                 return Err(Dropped::Misdirected);
             }
             self.header = Some(header);

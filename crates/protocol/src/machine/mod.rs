@@ -124,6 +124,8 @@ pub enum Input {
     Disk(DiskReply),
     /// A [`Job`] has finished.
     Computed(Computed),
+    /// For a builder: claim this slot at its peers. It must sign nothing until it has the [right](crate::Builder::right_to).
+    Claim(Arc<SlotInfo>),
     /// For a builder: the blob to publish now.
     Blob {
         /// The slot that has just started.

@@ -8,6 +8,8 @@
 //! |---|---|
 //! | `UnknownVersion` | Nothing. It takes no part in the slot at all. |
 //! | `Restarted` | Nothing, since an earlier run may have recorded a verdict. |
+//! | `Rival` | Nothing, since another run of its validator has claimed the slot. |
+//! | `Unanswered` | Nothing until it hears from a peer, since another run may be deciding the slot. |
 //! | `LogAhead` | Nothing, since its log takes no verdict on a slot before its newest. |
 //! | `ThinView` | A verdict by the deadline, as always. If it has to give up, the reason is [`Reason::ThinView`]. |
 //!
@@ -38,6 +40,12 @@ pub enum Abstention {
     /// An earlier run of the node may have decided the slot.
     #[error("the slot came too soon after this run of the node joined, or after a later slot")]
     Restarted,
+    /// Peers have shown the claim of another run of this validator.
+    #[error("another run of this validator has claimed the slot")]
+    Rival,
+    /// The node has heard from no peer since it claimed the slot.
+    #[error("no peer answers, so another run of this validator cannot be ruled out")]
+    Unanswered,
     /// The log has a verdict on this later slot, and only moves forwards.
     #[error(
         "the log has a verdict on slot {0}; if that was a mistake, see docs/troubleshooting.md"
@@ -172,15 +180,16 @@ impl Readiness {
 
     /// The test: why the node cannot decide the slot, or `None` if it can.
     pub fn abstention(&self) -> Option<Abstention> {
+        let refusal = self.admission.err().filter(|_| self.is_validator);
         if self.version != VERSION {
             Some(Abstention::UnknownVersion(self.version))
-        } else if self.is_validator && self.admission.is_err() {
-            self.admission.err()
+        } else if refusal.is_some_and(|why| why != Abstention::Unanswered) {
+            refusal
         } else if self.grounds().iter().next().is_none() {
             let known = self.known + u32::from(self.is_validator);
             Some(Abstention::ThinView { known, validators: self.validators })
         } else {
-            None
+            refusal
         }
     }
 

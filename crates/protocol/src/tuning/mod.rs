@@ -7,6 +7,7 @@
 pub mod archive;
 pub mod blobs;
 pub mod builder;
+pub mod claims;
 pub mod endpoint;
 pub mod fetch;
 pub mod reader;

@@ -254,3 +254,21 @@ fn no_backup_or_crash_in_a_sync_tells_another_verdict() {
         assert!(restored.is_empty() || restored == told, "{steps} {deadline} {seed}");
     }
 }
+
+#[test]
+fn a_log_keeps_its_identity_over_a_restart_but_not_in_a_copy_or_over_a_reboot() {
+    let identity = |folder: &FakeFolder, fresh| {
+        folder.set_uptime(Duration::ZERO);
+        let mut log = open(folder).verdicts;
+        let identity = log.identity(fresh);
+        log.execute(DiskRequest::RenewTenure { first_slot: 1, at: Time::ZERO });
+        identity
+    };
+    let folder = FakeFolder::default();
+    assert_eq!(
+        [identity(&folder, 1), identity(&folder, 2), identity(&folder.snapshot(0), 3)],
+        [1, 1, 3]
+    );
+    folder.reboot();
+    assert_eq!(identity(&folder, 4), 4);
+}

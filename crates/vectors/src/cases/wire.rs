@@ -11,7 +11,7 @@ use crate::file::Plan;
 use crate::input::hex;
 
 /// One message of each kind, and the envelope other than 0 that may carry it.
-const MESSAGES: [(&str, &str, &str); 27] = [
+const MESSAGES: [(&str, &str, &str); 29] = [
     ("Hello", "00 0102030405060708 bb*8 01 00 0a000001 0201 00 00*4 0301 01 00*15 01 0401", ""),
     ("Greet", "02 09000000", ""),
     ("Seed", "05 09000000 0001 0300 0500 04 eeff", ""),
@@ -37,6 +37,8 @@ const MESSAGES: [(&str, &str, &str); 27] = [
     ("Spent", "1d 09000000 07 05 01", ""),
     ("Has", "1e 09000000 05 eeff", ""),
     ("Vouch", "28 09000000 01 dd*20", ""),
+    ("Claim", "32 09000000 06000000 eeff", ""),
+    ("Rivals", "33 09000000 06000000 eeff", ""),
     ("Piece", "40 02 09000000 0001 0300 05 02010000 cc*64 dd*80 ee", ""),
     ("Page", "41 03 09000000 0300 dd*148 eeff", ANSWER),
 ];

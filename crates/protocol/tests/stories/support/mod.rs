@@ -6,13 +6,15 @@ mod disk;
 mod fixtures;
 mod net;
 mod population;
+mod shared;
 
 use std::time::Duration;
 
 pub use disk::Disk;
 pub use fixtures::{DISTRIBUTOR, Fixtures, blob};
-pub use net::{LATENCY, Sent, TestNet, answer_to};
+pub use net::{Host, LATENCY, Sent, TestNet, answer_to};
 pub use population::{LINK, Population, Who};
+pub use shared::Shared;
 
 /// So many milliseconds.
 pub const fn ms(milliseconds: u64) -> Duration {

@@ -329,7 +329,9 @@ impl TestNet {
         let at = stayed.or_else(|| self.hosts.iter().position(|it| it.moved_to == Some(sent.to)));
         let at = at.or_else(|| Some(self.also_at.iter().find(|it| it.0 == sent.to)?.1));
         if let Some(to) = at.filter(|_| !(self.loses)(&sent)) {
-            let from = self.hosts[sent.from].moved_to.unwrap_or(self.population.address(sent.from));
+            let from = self.hosts[sent.from]
+                .moved_to
+                .unwrap_or_else(|| self.population.address(sent.from));
             let bytes = sent.bytes.clone();
             self.give_at(self.now + LATENCY, to, Input::datagram(from, bytes));
         }

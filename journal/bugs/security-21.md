@@ -1,4 +1,4 @@
-# verdict-44: one early vouch had every node drop the builder's data
+# security-21: one early vouch had every node drop the builder's data
 
 **Found by.** A tester, on real processes.
 

@@ -1,0 +1,357 @@
+//! Fencing: a run decides a slot, or signs its header, only once it has claimed the slot at its peers.
+//!
+//! Every run of a validator goes to the same few peers, its *registrars*. Each keeps the claim, and answers
+//! with those of the validator's other runs, its *rivals*. A run leaves alone any slot that a rival's claim
+//! covers, and any slot in which it hears from nobody. None of that rests on a disk, a clock or a client.
+//! `spec/claims.md` has the rules.
+//!
+//! A run that did not hold the last slot first only asks, with a claim that does not cover the new one. So a
+//! second process that is started by mistake finds the slot taken, and does not spoil it for the first.
+//!
+//! Invariants:
+//! - If one honest registrar answers two runs in time, one of them at most has the right to a slot.
+//! - Nothing that peers say keeps the only run of a validator from a slot, and neither does the silence of most.
+//! - Waiting is counted in tries and not in time, so a pause does not pass for the registrars' silence.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use larkspur_grid::Hash;
+use larkspur_wire::{Claim, Message, SlotInfo, Time, Validator, digest, put_address};
+use rand::RngExt;
+
+use crate::endpoint::Env;
+use crate::tuning::claims::{
+    HEAD_START_IN, REGISTRARS, RUNS_KEPT, TRIES_AWAITED, TRIES_MAX, TRY_GAPS,
+};
+use crate::tuning::slot::SLOTS_LIVE_MAX;
+
+/// The step between a validator's registrars in the list of a set. It is a prime above any set's size,
+/// so the steps reach everybody, and it keeps neighbours, who may share a host, apart.
+const STRIDE: u64 = 2_654_435_761;
+
+/// Whether a run may act in a slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Right {
+    /// It has yet to find out.
+    Pending,
+    /// It has heard from no peer since it asked, and goes on asking.
+    Unanswered,
+    /// It may, unless a late answer still shows a rival.
+    Granted,
+    /// It may not, because a rival has claimed the slot or this run has not.
+    Refused,
+}
+
+/// One run's claims.
+pub(crate) struct Claimant {
+    /// Its claim, but for the slot and the tag.
+    own: Claim,
+    /// Whether it held the last slot.
+    is_holder: bool,
+    /// When it last heard of a slot.
+    heard_at: Time,
+    /// The first slot that was announced after it began to follow the chain.
+    first_slot: u64,
+    /// The slot and the `since` of the junior's claim that its own names.
+    junior_rank: (u64, Time),
+    must_give_way: bool,
+    rounds: VecDeque<Round>,
+}
+
+/// The exchange with the registrars about one slot.
+struct Round {
+    info: Arc<SlotInfo>,
+    /// Whether the run would act in the slot. If not, it only shows its rivals that it is alive.
+    is_wanted: bool,
+    /// Whether what it is sending covers the slot.
+    is_claiming: bool,
+    right: Right,
+    /// When it asks a second time, before any claim. By then a rival that is alive has asked too.
+    asks_again_at: Option<Time>,
+    /// When it stops asking.
+    ends_at: Time,
+    asking: Asking,
+}
+
+/// One question, and who has answered it.
+#[derive(Default)]
+struct Asking {
+    nonce: u32,
+    tries: u32,
+    next_try: Option<Time>,
+    /// [`Env::hellos_answered`] at the first try.
+    heard_before: u64,
+    /// How often each registrar has been asked.
+    asked: BTreeMap<Validator, u32>,
+    answered: BTreeSet<Validator>,
+    unsent: Vec<Validator>,
+}
+
+impl Asking {
+    fn new(env: &mut Env, first_try: Time) -> Self {
+        Self { nonce: env.rng.random(), next_try: Some(first_try), ..Self::default() }
+    }
+
+    /// Whether a datagram has got to some peer, and its answer back, since the first try.
+    fn is_in_touch(&self, env: &Env) -> bool {
+        !self.answered.is_empty() || env.hellos_answered > self.heard_before
+    }
+}
+
+impl Claimant {
+    /// The claimant of a builder's process.
+    pub fn of_builder(env: &mut Env) -> Self {
+        let run = env.rng.random();
+        let mut claimant = Self::of_node(env, run, 0, false);
+        claimant.own.is_builder = true;
+        claimant
+    }
+
+    /// The claimant of a node whose log has the number `run`, and that has joined before `first_slot`.
+    pub fn of_node(env: &Env, run: u64, first_slot: u64, is_resumed: bool) -> Self {
+        Self {
+            own: Claim { run, since: env.wall_time(), ..Claim::default() },
+            is_holder: is_resumed,
+            heard_at: env.now(),
+            first_slot,
+            junior_rank: Default::default(),
+            must_give_way: false,
+            rounds: VecDeque::new(),
+        }
+    }
+
+    /// Begins to ask about a slot, and to claim it if it `is_wanted`. Slots must come in ascending order.
+    pub fn begin(&mut self, env: &mut Env, info: Arc<SlotInfo>, is_wanted: bool) {
+        let (now, timing) = (env.now(), env.timing());
+        // A node that its client had left is junior to the standby that has taken over meanwhile.
+        let gap = now.since(std::mem::replace(&mut self.heard_at, now));
+        if !self.own.is_builder && gap > timing.slot() * 7 / 4 {
+            (self.own.since, self.first_slot, self.is_holder) = (env.wall_time(), info.slot, false);
+        }
+        let head_start = (now + timing.notice() / HEAD_START_IN).min(env.steady_at(info.start));
+        self.is_holder &= is_wanted;
+        let is_claiming = self.is_holder;
+        let asks_again_at = (!is_claiming && !self.own.is_builder).then_some(head_start);
+        if is_claiming {
+            self.own.until = self.own.until.max(info.end());
+        }
+        let right = if is_wanted { Right::Pending } else { Right::Refused };
+        if self.rounds.len() == SLOTS_LIVE_MAX {
+            self.rounds.pop_front();
+        }
+        let ends_at = env.steady_at(info.deadline()).max(now + timing.slot());
+        let asking = Asking::new(env, now);
+        self.rounds.push_back(Round {
+            info,
+            is_wanted,
+            is_claiming,
+            right,
+            asks_again_at,
+            ends_at,
+            asking,
+        });
+    }
+
+    /// Whether this run may act in `slot`.
+    pub fn right_to(&self, slot: u64) -> Right {
+        let round = self.rounds.iter().find(|round| round.info.slot == slot);
+        round.map_or(Right::Refused, |round| round.right)
+    }
+
+    /// Whether a senior run has shown that it is following the chain at the same time as this one.
+    pub fn must_give_way(&self) -> bool {
+        self.must_give_way
+    }
+
+    /// Takes a registrar's answer.
+    pub fn receive(&mut self, env: &mut Env, from: Validator, nonce: u32, claims: &[u8]) {
+        // A late answer to an earlier question can still show a rival.
+        for bytes in claims.chunks(Claim::BYTES).take(RUNS_KEPT) {
+            Claim::from_bytes(bytes).into_iter().for_each(|rival| self.consider(env, rival));
+        }
+        for Round { asking, .. } in &mut self.rounds {
+            if asking.nonce == nonce && asking.asked.contains_key(&from) {
+                asking.answered.insert(from);
+            }
+        }
+        self.advance(env);
+    }
+
+    /// Acts on what may be another run's claim.
+    fn consider(&mut self, env: &Env, rival: Claim) {
+        let own = self.own;
+        if rival.run == own.run || rival.is_builder != own.is_builder {
+            return;
+        }
+        let is_authentic = |round: &Round| {
+            tag_key(env, &rival, &round.info).is_some_and(|key| rival.is_tagged_by(&key))
+        };
+        for round in self.rounds.iter_mut().filter(|round| round.right != Right::Refused) {
+            let goes_first = !round.is_claiming
+                && rival.slot == round.info.slot
+                && rival.is_senior_to(&own)
+                && !own.is_builder;
+            if (goes_first || rival.covers(&round.info)) && is_authentic(round) {
+                cov_mark::hit!(rival_has_claimed_the_slot);
+                (round.right, self.is_holder) = (Right::Refused, false);
+            }
+        }
+        // An older claim may be of a run that has ended, or under a key that has been replaced.
+        let recent = self.rounds.iter().rev().take(2).map(|round| round.info.slot).min();
+        let Some(latest) = self.rounds.back_mut() else { return };
+        if own.is_builder || Some(rival.slot) < recent || !is_authentic(latest) {
+            return;
+        }
+        if rival.is_senior_to(&own) {
+            // A senior that knows no slot from after this run's join may have been left by its client.
+            self.must_give_way |= rival.junior == own.run && rival.slot >= self.first_slot;
+        } else if (rival.slot, rival.since) > self.junior_rank {
+            self.junior_rank = (rival.slot, rival.since);
+            if std::mem::replace(&mut self.own.junior, rival.run) != rival.run {
+                latest.asking.unsent = latest.asking.asked.keys().copied().collect();
+            }
+        }
+    }
+
+    /// Takes each round whose question has had answers enough to its next step.
+    fn advance(&mut self, env: &mut Env) {
+        for round in &mut self.rounds {
+            let is_open = matches!(round.right, Right::Pending | Right::Unanswered);
+            if !round.is_answered(env) {
+                if is_open && round.asking.tries > TRIES_MAX {
+                    round.right = Right::Unanswered;
+                }
+            } else if let Some(at) = round.asks_again_at.take().filter(|&at| at > env.now()) {
+                round.asking = Asking::new(env, at);
+            } else if is_open && round.is_claiming {
+                (round.right, self.is_holder) = (Right::Granted, true);
+            } else if is_open {
+                self.own.until = self.own.until.max(round.info.end());
+                (round.is_claiming, round.right) = (true, Right::Pending);
+                round.asking = Asking::new(env, env.now());
+            }
+        }
+    }
+
+    /// Makes the tries that are due. None counts while the machine `is_deaf` to answers.
+    pub fn tick(&mut self, env: &mut Env, is_deaf: bool) {
+        // A try can end one question, and the next is then due at once.
+        while self.wake_at().is_some_and(|at| at <= env.now()) {
+            self.try_again(env, is_deaf);
+            self.advance(env);
+        }
+    }
+
+    fn try_again(&mut self, env: &mut Env, is_deaf: bool) {
+        let (now, newest) = (env.now(), self.rounds.len().saturating_sub(1));
+        for (place, round) in self.rounds.iter_mut().enumerate() {
+            if round.asking.next_try.is_none_or(|at| now < at) {
+                continue;
+            }
+            let is_needed = round.is_wanted || place == newest;
+            if is_needed && round.asking.unsent.is_empty() {
+                round.try_again(env);
+            }
+            if is_deaf {
+                round.asking.tries = 0;
+                round.asking.asked.values_mut().for_each(|tries| *tries = 0);
+            }
+            let gap = if round.asking.tries < TRIES_MAX { TRY_GAPS.0 } else { TRY_GAPS.1 };
+            let goes_on = is_needed && now < round.ends_at && !round.has_majority(env);
+            round.asking.next_try = goes_on.then_some(now + gap);
+        }
+    }
+
+    /// When the next try is due.
+    pub fn wake_at(&self) -> Option<Time> {
+        Time::earliest(self.rounds.iter().map(|round| round.asking.next_try))
+    }
+
+    /// The next claim to send.
+    pub fn next_message(&mut self, env: &Env) -> Option<(Validator, Message)> {
+        self.rounds.iter_mut().find_map(|Round { info, asking, .. }| {
+            let (to, slot) = (asking.unsent.pop()?, info.slot);
+            let claim = Claim { slot, ..self.own };
+            let claim = claim.tagged(&tag_key(env, &claim, info)?).to_bytes().into();
+            Some((to, Message::Claim { slot, nonce: asking.nonce, claim }))
+        })
+    }
+}
+
+impl Round {
+    /// Queues the question for each registrar that has yet to answer it.
+    fn try_again(&mut self, env: &mut Env) {
+        // Without the slot's network key, a run could be seen by no rival.
+        if self.has_majority(env) || env.shared_secret(self.info.slot, env.me().validator).is_none()
+        {
+            return;
+        }
+        let asking = &mut self.asking;
+        if asking.tries == 0 {
+            asking.heard_before = env.hellos_answered;
+        }
+        for peer in registrars(env, &self.info).take(REGISTRARS) {
+            let asked = asking.asked.entry(peer).or_default();
+            if asking.answered.is_empty()
+                || (*asked < TRIES_MAX && !asking.answered.contains(&peer))
+            {
+                *asked += 1;
+                asking.unsent.push(peer);
+            }
+        }
+        // All registrars may be hostile, or keep no claims. Any answer to a hello then shows that this
+        // run is not cut off, so each try greets other peers.
+        if asking.tries > 0 && !asking.is_in_touch(env) {
+            let peers = Vec::from_iter(
+                registrars(env, &self.info).take(REGISTRARS * asking.tries as usize),
+            );
+            env.to_greet.extend(
+                peers.chunks(REGISTRARS).cycle().nth(asking.tries as usize - 1).unwrap_or_default(),
+            );
+        }
+        asking.tries += 1;
+    }
+
+    /// Whether most registrars have answered, so that no rival can have had most answers from the others.
+    fn has_majority(&self, env: &Env) -> bool {
+        let all = candidates(env.me().validator, &self.info).take(REGISTRARS).count();
+        2 * self.asking.answered.len() > all
+    }
+
+    /// Whether the run may go on. It cannot insist on a majority, because most peers may be hostile.
+    fn is_answered(&self, env: &Env) -> bool {
+        let is_in_touch = self.asking.is_in_touch(env);
+        let has_waited = self.asking.asked.values().any(|&tries| tries > TRIES_AWAITED)
+            || (self.asking.tries > TRIES_AWAITED && !self.asking.answered.is_empty());
+        (has_waited && is_in_touch) || self.has_majority(env)
+    }
+}
+
+/// Everybody else who has a part in the slot, in the order in which they serve `me` as registrars.
+fn candidates(me: Validator, info: &SlotInfo) -> impl Iterator<Item = Validator> {
+    let (numbers, builder) = (info.validators.numbers(), info.builder.validator);
+    let count = numbers.len() as u64;
+    let validators =
+        (0..count).map(move |step| numbers[((u64::from(me.0) + step * STRIDE) % count) as usize]);
+    let builder = (!info.validators.contains(builder)).then_some(builder);
+    validators.chain(builder).filter(move |&peer| peer != me)
+}
+
+/// The candidates that are in the view. The first [`REGISTRARS`] of them are asked.
+fn registrars(env: &Env, info: &SlotInfo) -> impl Iterator<Item = Validator> {
+    candidates(env.me().validator, info).filter(|&peer| env.view().is_validated(peer))
+}
+
+/// The key of the tag of `claim`. Builders at different addresses are no rivals, since the chain names one.
+fn tag_key(env: &Env, claim: &Claim, info: &SlotInfo) -> Option<Hash> {
+    let me = env.me().validator;
+    let mut whose = me.0.to_le_bytes().to_vec();
+    if claim.is_builder {
+        put_address(&mut whose, info.builder.address);
+    }
+    Some(digest(
+        "larkspur claim v1",
+        &[&env.shared_secret(claim.slot, me)?, &env.network().chain, &whose],
+    ))
+}

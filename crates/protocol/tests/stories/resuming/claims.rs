@@ -1,0 +1,237 @@
+//! Several runs of one validator or builder, of which one at most may act in a slot.
+
+use std::ops::Range;
+
+use larkspur_protocol::{Builder, DiskReply, Endpoint, Input, LogEnd, Node, Right, Tenure};
+use larkspur_wire::{Claim, Message, NOTICE, Reason, SLOT, Time};
+
+use crate::support::{Fixtures, Host, Population, Sent, Shared, TestNet, Who, blob, ms};
+
+const NODES: usize = 40;
+/// The validator that has several runs.
+const ME: Who = 0;
+
+/// Starts a run of [`ME`] on the host `who`, whose join lists these slots.
+fn start(net: &mut TestNet, who: Who, listed: Range<u64>) -> Shared<Endpoint<Node>> {
+    start_on(net, who, (LogEnd::default(), net.now.0 + who as u64), listed)
+}
+
+/// The same on a log that need not be empty, and whose identity is `run`.
+fn start_on(
+    net: &mut TestNet,
+    who: Who,
+    (log, run): (LogEnd, u64),
+    listed: Range<u64>,
+) -> Shared<Endpoint<Node>> {
+    let mut setup = net.population.setup(ME, |_| true);
+    setup.addresses = net.hosts[who].moved_to.map_or(setup.addresses, Into::into);
+    setup.secret = *blake3::hash(&(net.now.0 + who as u64).to_le_bytes()).as_bytes();
+    let node = Shared::new(Endpoint::new(setup, Node::new(<_>::default()).fenced(run)));
+    net.stop(who);
+    net.hosts[who].machine = Some(Box::new(node.clone()));
+    net.give(who, Input::Validators(net.population.chain.sets[0].clone()));
+    net.give(who, Input::Disk(DiskReply::LogOpened(log)));
+    net.give(who, Input::Joined(listed.map(|slot| net.population.chain.slot(slot)).collect()));
+    node
+}
+
+/// Adds a host with an address of its own.
+fn add_host(net: &mut TestNet) -> Who {
+    let moved_to = Some(([10, 0, 0, 2], net.hosts.len() as u16).into());
+    net.hosts.push(Host { moved_to, ..Host::default() });
+    net.hosts.len() - 1
+}
+
+/// A network in which the first run of [`ME`] has decided slot 0.
+fn running() -> (TestNet, Shared<Endpoint<Node>>) {
+    let mut net = TestNet::running(NODES);
+    let first = start(&mut net, ME, 0..0);
+    net.publish(0, blob(0));
+    net.run_for(ms(3500));
+    assert!(net.verdict(ME, 0).is_some_and(|verdict| verdict.is_available()));
+    (net, first)
+}
+
+fn play(net: &mut TestNet, slot: u64) {
+    net.publish(slot, blob(0));
+    net.finish();
+}
+
+fn claim_in(sent: &Sent) -> Option<(u32, Claim)> {
+    let Message::Claim { nonce, claim, .. } = sent.message()? else { return None };
+    Some((nonce, Claim::from_bytes(&claim).unwrap()))
+}
+
+#[test]
+fn a_second_process_gives_way_before_its_first_slot_and_the_first_keeps_its_verdict() {
+    cov_mark::check!(rival_has_claimed_the_slot);
+    let (mut net, first) = running();
+    let twin = add_host(&mut net);
+    let second = start(&mut net, twin, 0..1);
+    net.begin(1);
+    assert!(second.lock().role().must_give_way());
+    net.finish();
+    play(&mut net, 2);
+    assert!(net.hosts[twin].disk.decided.is_empty() && !first.lock().role().must_give_way());
+    assert_eq!(net.hosts[ME].disk.decided, [0, 1, 2].into());
+}
+
+#[test]
+fn two_processes_never_both_decide_whenever_their_clients_announce_and_whatever_is_lost() {
+    for (lag_ms, lost_in) in (0..1600).step_by(130).flat_map(|lag| [(lag, 3), (lag, usize::MAX)]) {
+        let (mut net, _) = running();
+        let (twin, info) = (add_host(&mut net), net.population.chain.slot(1));
+        start(&mut net, twin, 0..1);
+        let mut count = 0;
+        net.loses = Box::new(move |_| {
+            count += 1;
+            count % lost_in == 0
+        });
+        net.run_until(info.start - NOTICE);
+        (1..=twin).for_each(|who| net.give(who, Input::Slot(info.clone())));
+        net.run_for(ms(lag_ms));
+        net.give(ME, Input::Slot(info.clone()));
+        net.run_until(info.end());
+        assert!(net.verdict(ME, 1).is_none() || net.verdict(twin, 1).is_none(), "{lag_ms}");
+    }
+}
+
+#[test]
+fn a_standby_takes_over_from_a_process_that_its_client_has_left() {
+    let (mut net, _) = running();
+    let standby = add_host(&mut net);
+    let second = start(&mut net, standby, 0..1);
+    for info in [1, 2].map(|slot| net.population.chain.slot(slot)) {
+        net.run_until(info.start - NOTICE);
+        (1..=standby).for_each(|who| net.give(who, Input::Slot(info.clone())));
+        net.run_until(info.deadline());
+        assert!(net.verdict(standby, info.slot).is_some() && !second.lock().role().must_give_way());
+    }
+}
+
+#[test]
+fn a_run_that_is_cut_off_in_either_direction_says_nothing() {
+    for is_mute in [false, true] {
+        let (mut net, _) = running();
+        let address = net.population.address(ME);
+        net.loses =
+            Box::new(move |sent| if is_mute { sent.from == ME } else { sent.to == address });
+        play(&mut net, 1);
+        net.loses = Box::new(|_| false);
+        assert_eq!(net.verdict(ME, 1), None);
+        play(&mut net, 2);
+        assert!(net.verdict(ME, 2).is_some());
+    }
+}
+
+#[test]
+fn a_lost_log_a_lagging_client_and_a_slow_clock_bring_no_second_verdict() {
+    for slots_behind in [1, 3] {
+        let (mut net, _) = running();
+        (1..=slots_behind).for_each(|slot| play(&mut net, slot));
+        net.hosts[ME] = Host { clock_lag: SLOT * slots_behind as u32, ..Host::default() };
+        let second = start(&mut net, ME, 0..1);
+        net.give(ME, Input::Slot(net.population.chain.slot(1)));
+        net.run_for(2 * SLOT);
+        assert_eq!(net.verdict(ME, 1), None);
+        assert!(!second.lock().role().must_give_way(), "the claim of a dead run ends no other");
+    }
+}
+
+#[test]
+fn a_new_tenure_with_a_lagging_client_does_not_decide_after_two_headers() {
+    let (mut net, _) = running();
+    let (builder, info) = (net.population.builder, net.population.chain.slot(1));
+    net.announce(1);
+    for flavour in 0..2 {
+        let fixtures = Fixtures::new(&net.population, 1, &blob(flavour));
+        fixtures.manifest().take(1).for_each(|page| net.say(builder, ME, page));
+    }
+    net.run_for(ms(500));
+    assert!(net.hosts[ME].disk.evidence.contains_key(&1), "set-up: it has the proof");
+    net.hosts[ME] = Host::default();
+    start(&mut net, ME, 0..1);
+    net.give(ME, Input::Slot(info.clone()));
+    net.run_until(info.start);
+    net.give(builder, Input::Blob { slot: 1, bytes: blob(0) });
+    net.finish();
+    assert_eq!(net.verdict(ME, 1), None);
+}
+
+#[test]
+fn a_quick_restart_is_no_rival_of_its_own_tenure() {
+    for is_own in [true, false] {
+        let (mut net, _) = running();
+        net.begin(1);
+        let run = net.sent.iter().find_map(claim_in).unwrap().1.run;
+        let tenure = Tenure { first_slot: 0, renewed_at: net.now };
+        let log = LogEnd { newest: Some(0), tenure: Some(tenure), refuted: None };
+        start_on(&mut net, ME, (log, run ^ u64::from(!is_own)), 0..2);
+        net.give(net.population.builder, Input::Blob { slot: 1, bytes: blob(0) });
+        net.finish();
+        assert_eq!(
+            net.verdict(ME, 1).map(|verdict| verdict.is_available()),
+            is_own.then_some(true)
+        );
+    }
+}
+
+#[test]
+fn registrars_that_are_all_silent_do_not_cost_a_verdict() {
+    let (mut net, _) = running();
+    let claims = net.sent.iter().filter(|sent| claim_in(sent).is_some());
+    let registrars = Vec::from_iter(claims.filter_map(|sent| net.population.at(sent.to)));
+    registrars.into_iter().for_each(|who| net.stop(who));
+    net.begin(1);
+    net.finish();
+    assert_eq!(net.verdict(ME, 1).map(|verdict| verdict.reason), Some(Reason::NoHeader));
+}
+
+#[test]
+fn a_registrar_cannot_feign_a_rival() {
+    let (mut net, node) = running();
+    net.announce(1);
+    net.run_for(ms(1));
+    let (nonce, own) = net.sent.iter().rev().find_map(claim_in).unwrap();
+    let senior = Claim { run: 1, since: Time(1), junior: own.run, ..own };
+    for claim in [own, senior, senior.tagged(&[0; 32])] {
+        let answer = Message::Rivals { slot: 1, nonce, claims: claim.to_bytes().into() };
+        (1..NODES).for_each(|who| net.say(who, ME, answer.clone()));
+    }
+    net.finish();
+    assert!(net.verdict(ME, 1).is_some() && !node.lock().role().must_give_way());
+}
+
+#[test]
+fn a_builder_that_has_lost_its_folder_has_no_right_to_a_slot_that_it_had_claimed() {
+    let mut net = TestNet::running_in(Population::new(NODES));
+    let who = net.population.builder;
+    let rights = [(1, 0), (2, 0), (3, 1)].map(|(run, slot)| {
+        net.announce(slot);
+        let mut setup = net.population.setup(who, |_| true);
+        setup.secret = [run; 32];
+        let builder = Shared::new(Endpoint::new(setup, Builder::new()));
+        net.start(who, builder.clone());
+        net.give(who, Input::Claim(net.population.chain.slot(slot)));
+        net.run_for(ms(200));
+        builder.lock().role().right_to(slot)
+    });
+    assert_eq!(rights, [Right::Granted, Right::Refused, Right::Granted]);
+}
+
+/// Each side looks to its run as the whole network does when the other side is hostile and silent.
+#[test]
+#[ignore = "known bug runtime-21: both runs decide the slot"]
+fn two_processes_on_the_two_sides_of_a_partition_do_not_both_decide() {
+    let (mut net, _) = running();
+    let (twin, population) = (add_host(&mut net), net.population.clone());
+    let is_far = move |who: Who| who == twin || (NODES / 2..NODES).contains(&who);
+    net.loses =
+        Box::new(move |sent| is_far(sent.from) != population.at(sent.to).is_none_or(is_far));
+    start(&mut net, twin, 0..1);
+    play(&mut net, 1);
+    assert!(
+        net.verdict(ME, 1).is_none() || net.verdict(twin, 1).is_none(),
+        "both runs decide the slot"
+    );
+}
