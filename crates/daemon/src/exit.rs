@@ -6,6 +6,8 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use clap::error::ErrorKind;
+use larkspur_text::escape_controls;
+use larkspur_text::secret::hide_passwords;
 
 /// What every subcommand returns.
 pub type Outcome<T = ()> = Result<T, Failure>;
@@ -47,6 +49,7 @@ impl Failure {
 /// Writes a line of a command's result. If standard output cannot take it, the error has the line,
 /// since the work may be done and cannot be asked for again.
 pub fn print(line: impl Display) -> Outcome {
+    let line = Vec::from_iter(line.to_string().split('\n').map(escape_controls)).join("\n");
     writeln!(io::stdout(), "{line}").map_err(|error| {
         Failure::failed(format!("cannot write to standard output ({error}); it was to say: {line}"))
     })
@@ -54,7 +57,7 @@ pub fn print(line: impl Display) -> Outcome {
 
 /// Writes a line to standard error, if that can take it.
 pub fn warn(line: impl Display) {
-    _ = writeln!(io::stderr(), "{line}");
+    _ = writeln!(io::stderr(), "{}", escape_controls(&hide_passwords(&line.to_string())));
 }
 
 /// Parses the command line and runs `command` on it. The status is 0 for success, 1 for a failure

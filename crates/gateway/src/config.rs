@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use larkspur_rollup::namespace::Namespace;
+use larkspur_text::secret::SecretUrl;
 use serde::{Deserialize, Serialize};
 
 /// The table `[archive]` of a gateway's configuration.
@@ -27,7 +28,7 @@ pub struct ArchiveConfig {
     /// listings. See `journal/namespaces.md`.
     pub audit: bool,
     /// The URLs of other gateways, which are asked for what this one lacks. They are not trusted.
-    pub sources: Vec<String>,
+    pub sources: Vec<SecretUrl>,
     /// The slot back to which the ledger answers, and is filled from `sources`.
     pub history_from: u64,
 }

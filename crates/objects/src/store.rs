@@ -13,6 +13,7 @@ use bytes::Bytes;
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
 use larkspur_runtime::tasks;
+use larkspur_text::secret::hide_passwords;
 use object_store::local::LocalFileSystem;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use tokio::sync::{Semaphore, mpsc};
@@ -25,7 +26,7 @@ const LISTINGS_MAX: usize = 32;
 /// Why a store did not answer, in its own words.
 pub type Failure = Box<dyn Error + Send + Sync>;
 
-/// What `failure` says, and each of its causes that it leaves out.
+/// What `failure` says, and each of its causes that it leaves out, but no secret.
 pub fn explain(failure: &Failure) -> String {
     let (mut text, mut source) = (failure.to_string(), failure.source());
     while let Some(cause) = source {
@@ -34,7 +35,19 @@ pub fn explain(failure: &Failure) -> String {
         }
         source = cause.source();
     }
-    text
+    hide_passwords(&without_echo(&text))
+}
+
+/// `text` with only the code and the message of an S3 error document in it. The rest can repeat
+/// the request, with its session token and its encryption key.
+fn without_echo(text: &str) -> String {
+    let Some(start) = ["<?xml", "<Error"].iter().filter_map(|tag| text.find(tag)).min() else {
+        return text.into();
+    };
+    let (before, document) = text.split_at(start);
+    let field = |tag| document.split_once(tag)?.1.split('<').next();
+    let fields = Vec::from_iter(["<Code>", "<Message>"].into_iter().filter_map(field));
+    format!("{before}{}", fields.join(": "))
 }
 
 /// Named objects. A write replaces all of an object or none of it, and is durable once it returns.
@@ -178,6 +191,13 @@ mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering};
 
     use super::*;
+
+    #[test]
+    fn an_explanation_has_no_secret() {
+        let failure = "PUT http://a:SECRET@store/b: 403: <?xml version=\"1.0\"?>\n<Error><Code>Wrong\
+            </Code><Message>No match.</Message><CanonicalRequest>SECRET</CanonicalRequest></Error>";
+        assert_eq!(explain(&failure.into()), "PUT http://store/b: 403: Wrong: No match.");
+    }
 
     #[tokio::test(start_paused = true)]
     async fn listings_that_hang_are_bounded_though_their_callers_give_up() {

@@ -78,7 +78,7 @@ fn configure(arguments: &Arguments) -> Outcome<Config> {
     let usual_port = HTTP_PORT + if arguments.gateway_only { 2 } else { 1 };
     config.http.listen.set_port(arguments.http_port.unwrap_or(usual_port));
     if arguments.gateway_only {
-        config.gateway.nodes = arguments.remote.node.clone();
+        config.gateway.nodes = arguments.remote.node.iter().cloned().map(Into::into).collect();
         return Ok(config);
     }
     let unreachable = |error| Failure::failed(format!("cannot enrol at {chain}: {error}"));

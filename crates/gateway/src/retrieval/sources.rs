@@ -15,6 +15,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use larkspur_grid::Manifest;
 use larkspur_runtime::compute::compute;
+use larkspur_text::secret::SecretUrl;
 use larkspur_wire::{Decision, HeaderId, Network, PublicKey};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -62,8 +63,9 @@ struct Watched {
 
 impl Sources {
     /// The gateways at `urls`. An API key is the password in a URL.
-    pub fn new(urls: &[String]) -> Result<Self, String> {
-        let open = |url: &String| Ok(Box::new(HttpSource::new(url)?) as Box<dyn Source>);
+    pub fn new(urls: &[SecretUrl]) -> Result<Self, String> {
+        let open =
+            |url: &SecretUrl| Ok(Box::new(HttpSource::new(url.expose())?) as Box<dyn Source>);
         urls.iter().map(open).collect::<Result<_, _>>().map(Self::of)
     }
 

@@ -10,6 +10,7 @@ use larkspur_chain_view::progress::{Progress, furthest};
 use larkspur_chain_view::state::NodeState;
 use larkspur_discovery::Service;
 use larkspur_runtime::{system_time, tasks};
+use larkspur_text::secret::SecretUrl;
 use larkspur_wire::{Identity, Network};
 use tokio::task::spawn_blocking;
 use tokio::time::Instant;
@@ -24,7 +25,7 @@ struct Hosts {
     network: Network,
     me: Identity,
     state: NodeState,
-    nodes: Vec<String>,
+    nodes: Vec<SecretUrl>,
     /// Discovery's service, if it runs, and the boot nodes other than this one.
     discovery: Option<(Arc<Service>, Vec<Enr>)>,
     warned: Mutex<Option<Instant>>,
@@ -56,7 +57,7 @@ impl Hosts {
     async fn ask(&self) -> Option<Progress> {
         let named = self.nodes.iter().enumerate().map(|(number, url)| {
             let (url, chain, own) = (url.clone(), self.network.chain, self.me.key);
-            let ask = move || Client::new(&url, None, None).ok()?.progress(&chain, &own);
+            let ask = move || Client::new(url.expose(), None, None).ok()?.progress(&chain, &own);
             let report = spawn_blocking(ask).map(|report| report.expect("asking does not panic"));
             report.map(move |report| self.compare("gateway.nodes", number, report?)).boxed()
         });

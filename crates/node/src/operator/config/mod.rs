@@ -1,6 +1,7 @@
 //! The one configuration file of a node, a builder or a gateway. `deploy/node.toml` documents every
 //! key.
 
+mod secrets;
 mod sections;
 
 use std::path::{Path, PathBuf};
@@ -37,6 +38,11 @@ pub enum ConfigError {
     /// A key is missing from the top level.
     #[error("{0}")]
     Incomplete(String),
+    /// A key that names a secret's file has the secret itself.
+    #[error(
+        "a key that ends in `_file` has 64 hex digits; put that secret in a file, and name the file"
+    )]
+    PastedSecret,
     /// A key is unknown, or has a wrong value.
     #[error(transparent)]
     Key(#[from] InvalidSetting),
@@ -168,9 +174,13 @@ impl Config {
             config.http.tls.iter_mut().flat_map(|it| [&mut it.certificate_file, &mut it.key_file]);
         let others =
             others.chain(tls).chain(config.gateway.clients.iter_mut().map(|it| &mut it.key_file));
-        for file in [&mut config.key_file, &mut config.data_dir].into_iter().chain(others) {
+        for file in others.chain([&mut config.key_file]) {
+            if secrets::is_pasted_secret(folder, file) {
+                return Err(ConfigError::PastedSecret);
+            }
             *file = folder.join(&file);
         }
+        config.data_dir = folder.join(&config.data_dir);
         config.archive.resolve(folder);
         Ok(config)
     }
@@ -231,11 +241,15 @@ impl Config {
             ConfigError::Syntax(before.split('\n').count(), problem)
         })?;
         let config: Self = serde_path_to_error::deserialize(document).map_err(|error| {
-            match (error.path().to_string().as_str(), error.inner().message()) {
-                (".", problem) => ConfigError::Incomplete(problem.into()),
+            match (
+                error.path().to_string().as_str(),
+                secrets::without_value(error.inner().message()),
+            ) {
+                (".", problem) => ConfigError::Incomplete(problem),
                 (key, problem) => InvalidSetting::new(key, problem).into(),
             }
         })?;
+        secrets::check_urls(&config)?;
         Ok(config.validate().map(|()| config)?)
     }
 

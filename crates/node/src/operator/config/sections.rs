@@ -9,6 +9,7 @@ use larkspur_protocol::LinkRates;
 use larkspur_relay::{Address, Ethereum};
 use larkspur_rollup::frames::OP_NODE_FRAME_BYTES_MAX;
 use larkspur_text::json::Hex;
+use larkspur_text::secret::SecretUrl;
 use serde::{Deserialize, Serialize};
 
 use crate::api::limits::OP_NODE_INPUT_BYTES_MAX;
@@ -156,7 +157,7 @@ pub struct Http {
     pub listen: SocketAddr,
     /// The port's certificate. With one, the port speaks only TLS.
     pub tls: Option<Tls>,
-    /// Whether to take API keys without TLS, though `listen` is not on loopback.
+    /// Whether API keys may cross the network without TLS: to `listen`, or in a URL that is called.
     ///
     /// The gateway then needs no certificate. It is off because anybody on the path can read a key and
     /// spend its quota. Turn it on behind a proxy that ends TLS, or on a network that you trust. See
@@ -191,7 +192,7 @@ pub struct Gateway {
     /// rollup is to use this node. See `journal/archive.md`.
     pub enabled: bool,
     /// The URLs of nodes that tell a gateway which is not a validator where the custodians are.
-    pub nodes: Vec<String>,
+    pub nodes: Vec<SecretUrl>,
     /// The bandwidth that the gateway's reads from custodians share, on top of the node's. See [`read_mbit`](super::Config::read_mbit).
     pub read_mbit: Option<f64>,
     /// How long clients will wait for a put. One that would take longer is refused at once.
@@ -238,7 +239,7 @@ impl Default for Gateway {
 #[serde(deny_unknown_fields)]
 pub struct Nitro {
     /// The URL of an Ethereum node's JSON-RPC.
-    pub ethereum: String,
+    pub ethereum: SecretUrl,
     /// The settlement contract that the chain's disputes call.
     pub contract: Address,
     /// The contracts that it used before. Without this, a batch that may be another contract's is not judged.
@@ -251,7 +252,7 @@ pub struct Nitro {
 impl Nitro {
     /// A client of its contract.
     pub(crate) fn connect(&self) -> Result<Contract, InvalidSetting> {
-        let ethereum = Ethereum::new(&self.ethereum)
+        let ethereum = Ethereum::new(self.ethereum.expose())
             .map_err(|error| InvalidSetting::new("gateway.nitro.ethereum", error))?;
         Ok(Contract {
             ethereum,
