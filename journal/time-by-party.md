@@ -13,6 +13,8 @@
 
 Only the last was built. A connection yields once while it holds its turn, so that the sockets are polled and the others can join the queue. There is one turn less than there are workers.
 
-With 1,000 connections that each keep 128 offers waiting, another gateway's call waited for 16,573 of them before, and waits for 16 now (real, medians of 21).
+The first version let a call in progress wait behind all its party's new requests. It could meanwhile hold a turn at the store, for which other parties waited (by reading). Now a party begins one request in each round of its connections.
 
-**Not covered.** Hashing on blocking threads is bounded by the rations of memory, and is not charged. A call that holds something shared, such as a claim on memory, keeps it while it waits behind its own party's other connections.
+With 1,000 connections that each keep 128 offers waiting, another gateway's call waited for 16,573 of them before, and for 16 with the first version (real, medians of 21).
+
+**Not covered.** Hashing on blocking threads is bounded by the rations of memory, and is not charged. A request waits as the party that last used its connection, so the consensus client should not share a proxy's connections with rollups.

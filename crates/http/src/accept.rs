@@ -77,6 +77,12 @@ impl Connection {
         *self.standing.lock() = standing;
     }
 
+    /// Waits until this connection may begin another request.
+    pub(crate) async fn begin_request(&self) {
+        let Standing::Client(share, _) = self.standing.lock().clone() else { return };
+        share.begin_request().await;
+    }
+
     /// Does `work` for this connection, which meanwhile cannot be closed to make room. All such
     /// calls on one port must together stay within [`calls_max`].
     pub async fn kept_open<T>(&self, work: impl Future<Output = T>) -> T {

@@ -147,7 +147,11 @@ async fn converse(
     let routes = TowerToHyperService::new(routes);
     let service = service_fn(move |mut request: Request<_>| {
         request.extensions_mut().insert(caller.clone());
-        routes.call(request)
+        let (connection, response) = (caller.connection.clone(), routes.call(request));
+        async move {
+            connection.begin_request().await;
+            response.await
+        }
     });
     let mut http = http1::Builder::new();
     let mut conversation = Box::pin(

@@ -30,6 +30,8 @@ pub(super) struct Share {
     queue: Arc<Mutex<Queue>>,
     /// Only the connection that holds this is in the port's queue.
     first: tokio::sync::Mutex<()>,
+    /// The connections that have a new request wait for this.
+    newcomers: tokio::sync::Mutex<()>,
     used: Mutex<Duration>,
 }
 
@@ -62,8 +64,8 @@ impl Shares {
             if by_party.len() == by_party.capacity() {
                 by_party.retain(|_, share| share.strong_count() > 0);
             }
-            let (first, used) = Default::default();
-            let share = Arc::new(Share { queue: self.queue.clone(), first, used });
+            let (first, newcomers, used) = Default::default();
+            let share = Arc::new(Share { queue: self.queue.clone(), first, newcomers, used });
             by_party.insert(party, Arc::downgrade(&share));
             share
         })
@@ -82,6 +84,15 @@ impl Share {
         let (result, time) = timed(work);
         *self.used.lock() += time;
         result
+    }
+
+    /// Lets one new request begin in each round of this party's connections. A call in progress may
+    /// hold what other parties wait for, so it must not queue behind thousands of new ones.
+    pub async fn begin_request(&self) {
+        match self.newcomers.try_lock() {
+            Ok(_held) => tokio::task::yield_now().await,
+            Err(_) => drop(self.newcomers.lock().await),
+        }
     }
 
     fn enqueue(&self) -> oneshot::Receiver<Turn> {

@@ -2,7 +2,9 @@ use std::future::pending;
 use std::net::IpAddr;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use futures_util::future::BoxFuture;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
 use super::*;
@@ -94,4 +96,35 @@ async fn accepting_stays_within_a_quarter_of_a_core() {
     }
     // Four times 600 ms, less the second that is saved up. A busy host only makes it longer.
     assert!(began.elapsed() > Duration::from_millis(1400), "{:?}", began.elapsed());
+}
+
+#[tokio::test]
+async fn a_call_in_progress_passes_its_partys_new_requests() {
+    let address = SocketAddr::from(([127, 0, 0, 1], 1));
+    let (port, pass) = (Arc::new(Port::new(address)), Pass::default());
+    let attend = |handler: BoxFuture<'static, ()>, connection: Connection| {
+        connection.identify(party(0), &pass);
+        let place = port.strangers.seize(party(0), STRANGER_GRACE).unwrap();
+        larkspur_runtime::tasks::errand(port.clone().attend(place, connection, Box::pin(handler)))
+    };
+    let begun = Arc::new(AtomicUsize::new(0));
+    for _ in 0..500 {
+        let (connection, begun) = (port.connection(address), begun.clone());
+        let own = connection.clone();
+        let requests = async move {
+            loop {
+                own.begin_request().await;
+                begun.fetch_add(1, Ordering::Relaxed);
+                yield_now().await;
+            }
+        };
+        attend(Box::pin(requests), connection);
+    }
+    let ten_steps = async {
+        for _ in 0..10 {
+            yield_now().await;
+        }
+    };
+    attend(Box::pin(ten_steps), port.connection(address)).await.unwrap();
+    assert!((1..=20).contains(&begun.load(Ordering::Relaxed)), "{begun:?}");
 }
