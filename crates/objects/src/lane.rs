@@ -4,12 +4,13 @@
 //! Requests share one link, so a large one's timeout grows with its length. Large ones have turns of
 //! their own, so that small ones, which show quickly whether the store works, never wait for them.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_runtime::tasks;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
 
 use crate::store::{Failure, REQUEST_TIMEOUT, explain};
@@ -30,9 +31,38 @@ pub struct Lane {
     name: &'static str,
     /// Whether a request can be ended. One to a hung folder cannot, and holds a thread.
     can_abort: bool,
-    small_turns: Arc<Semaphore>,
-    large_turns: Arc<Semaphore>,
+    small_turns: Turns,
+    large_turns: Turns,
     trouble: Mutex<Option<Trouble>>,
+}
+
+/// The requests of one size that may run at once.
+struct Turns {
+    free: Arc<Semaphore>,
+    /// When all that have had a turn should have ended.
+    all_due: Mutex<Instant>,
+}
+
+impl Turns {
+    fn new(count: usize) -> Self {
+        Self { free: Arc::new(Semaphore::new(count)), all_due: Instant::now().into() }
+    }
+
+    /// Waits for a turn of this much `time`, however long the queue is, unless all that run are overdue.
+    async fn take(&self, time: Duration) -> Option<OwnedSemaphorePermit> {
+        let mut turn = pin!(self.free.clone().acquire_owned());
+        loop {
+            let waited = timeout(REQUEST_TIMEOUT, &mut turn).await;
+            let mut all_due = self.all_due.lock();
+            if let Ok(turn) = waited {
+                *all_due = (Instant::now() + time).max(*all_due);
+                return turn.ok();
+            }
+            if all_due.elapsed() > REQUEST_TIMEOUT {
+                return None;
+            }
+        }
+    }
 }
 
 /// The latest failure.
@@ -51,8 +81,7 @@ pub fn allowance(bytes: usize) -> Duration {
 impl Lane {
     /// A lane that the log calls `name`. If it `can_abort` a request, it does so when that is overdue.
     pub fn new(name: &'static str, can_abort: bool) -> Self {
-        let [small_turns, large_turns] =
-            [REQUESTS_MAX, LARGE_REQUESTS_MAX].map(|turns| Arc::new(Semaphore::new(turns)));
+        let [small_turns, large_turns] = [REQUESTS_MAX, LARGE_REQUESTS_MAX].map(Turns::new);
         Self { name, can_abort, small_turns, large_turns, trouble: Mutex::default() }
     }
 
@@ -77,7 +106,11 @@ impl Lane {
         request: impl Future<Output = Result<T, Failure>> + Send + 'static,
     ) -> Option<T> {
         let turns = if bytes > SMALL_BYTES_MAX { &self.large_turns } else { &self.small_turns };
-        let (turn, time) = (turns.clone().acquire_owned().await, allowance(bytes));
+        let time = allowance(bytes);
+        let Some(turn) = turns.take(time).await else {
+            self.note(Some(&"all earlier requests hang".into()));
+            return None;
+        };
         let abort_after = if self.can_abort { time } else { Duration::MAX };
         let task = tasks::errand(async move { (timeout(abort_after, request).await, turn).0 });
         let outcome = match timeout(time, task).await {
@@ -106,5 +139,35 @@ impl Lane {
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::join_all;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    /// How many of a long queue of requests succeed, if each takes `time` and cannot be ended.
+    async fn served(time: Duration) -> usize {
+        let lane = Lane::new("reads", false);
+        let request = || async move {
+            sleep(time).await;
+            Ok(())
+        };
+        let all = join_all((0..10 * REQUESTS_MAX).map(|_| lane.request(0, request())));
+        timeout(Duration::from_mins(2), all)
+            .await
+            .expect("they wait for ever")
+            .iter()
+            .flatten()
+            .count()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_wait_behind_hung_requests_times_out() {
+        assert_eq!(served(Duration::from_secs(9)).await, 10 * REQUESTS_MAX);
+        assert_eq!(served(Duration::from_hours(1)).await, 0);
     }
 }
