@@ -2,12 +2,12 @@
 
 **Showed.** By reading: the source that last delivered was asked first, and the next only after a second. One that took 0.9 s for each true part would hold 100 fetches to 90 s, beside a source that takes 1 ms (derived).
 
-**Fix.** After a fetch of 50 ms or more, the next asks all sources at once, and the quickest is then preferred. Those 100 fetches take 1.0 s (simulated).
+**A first fix.** After a fetch of 50 ms or more, the next asked all sources at once, and the quickest was then preferred. A source that won each race and dripped in between still set the pace.
 
-**Not covered.** A source that answers within 50 ms stays preferred, and so does one that wins each race and drips in between.
+**Fix.** Sources are asked in the order of the longest time that each has cost lately. That halves in 20 s, and no quick answer lowers it. There are no races. Those 100 fetches take 1.0 s (simulated).
 
-**Test.** `a_source_that_drips_true_parts_does_not_set_the_pace` and `distant_sources_race_only_once_a_second`.
+**Test.** `a_source_that_drips_true_parts_does_not_set_the_pace`, `quick_answers_between_drips_earn_nothing` and `the_slower_of_two_distant_sources_is_seldom_asked`.
 
-**Cost.** Where all sources are far away, each of the others is asked for one part a second.
+**Cost.** A source that is silent or drips is tried again now and then, which delays the fetches of that moment by up to a second. Beside a source that takes 100 ms, that happens about once a minute (derived).
 
 **Found by.** Reading.

@@ -6,7 +6,6 @@
 mod http;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -26,11 +25,10 @@ use super::record::Listing;
 
 /// How long a source may take before the next is asked too.
 const HEDGE_AFTER: Duration = Duration::from_secs(1);
-/// After a fetch that has taken this long, the next asks all sources at once, and the quickest is preferred. Otherwise
-/// one that gives true bytes just before [`HEDGE_AFTER`] would set the pace for good.
-const SLOW: Duration = Duration::from_millis(50);
-/// How often that happens at most, since sources that are all far away are all slow.
-const RACE_EVERY: Duration = Duration::from_secs(1);
+/// How soon a source's slowness is half forgotten. So each is tried again, but a slow one seldom.
+const HALF_LIFE: Duration = Duration::from_secs(20);
+/// What it counts for at least that a source has not delivered a part which another had.
+const MISS_COST: Duration = Duration::from_millis(50);
 /// How long a source may take in all.
 const TIMEOUT: Duration = Duration::from_secs(30);
 /// How often the log says that a source is failing.
@@ -50,15 +48,13 @@ pub(super) trait Source: Send + Sync {
 #[derive(Default)]
 pub struct Sources {
     sources: Vec<Watched>,
-    /// The one that last stood in for another or won a race, which is asked first.
-    preferred: AtomicUsize,
-    was_slow: AtomicBool,
-    raced_at: Mutex<Option<Instant>>,
 }
 
 struct Watched {
     source: Box<dyn Source>,
     warned: Mutex<Option<Instant>>,
+    /// The longest time that it has cost a fetch lately, as of this instant.
+    peak: Mutex<Option<(Duration, Instant)>>,
 }
 
 impl Sources {
@@ -70,8 +66,8 @@ impl Sources {
     }
 
     pub(super) fn of(sources: Vec<Box<dyn Source>>) -> Self {
-        let watch = |source| Watched { source, warned: Mutex::default() };
-        Self { sources: sources.into_iter().map(watch).collect(), ..Self::default() }
+        let watch = |source| Watched { source, warned: Mutex::default(), peak: Mutex::default() };
+        Self { sources: sources.into_iter().map(watch).collect() }
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -114,58 +110,60 @@ impl Sources {
         self.fetch(slot, Part::Segment(number), check).await
     }
 
-    /// Asks one source after another, until an answer passes `check`. One that is slow holds up no other.
+    /// Asks one source after another, the cheapest first, until an answer passes `check`. One that is slow holds up no other.
     async fn fetch<T: Send + 'static>(
         &self,
         slot: u64,
         part: Part,
         check: impl Fn(Bytes) -> Option<T> + Clone + Send + Sync + 'static,
     ) -> Option<T> {
-        let (count, first) = (self.sources.len(), self.preferred.load(Ordering::Relaxed));
-        let ask = |number: usize| {
+        let ask = |rank: usize, number: usize| {
             let (watched, check) = (&self.sources[number], check.clone());
             async move {
+                let asked_at = Instant::now();
                 let answer = timeout(TIMEOUT, watched.source.part(slot, part)).await;
                 let answer = answer.unwrap_or_else(|_| Err("it is too slow".into()));
                 let bytes = answer.inspect_err(|cause| watched.warn(slot, part, cause)).ok()??;
+                watched.charge(asked_at.elapsed());
                 let checked = compute(bytes.len(), move || check(bytes)).await;
-                match checked {
-                    // A late answer of the first that was asked must not undo what a race has found meanwhile.
-                    Some(_) if number == first => {}
-                    Some(_) => self.preferred.store(number, Ordering::Relaxed),
-                    None => watched.warn(slot, part, "its bytes do not match the accepted header"),
+                if checked.is_none() {
+                    watched.warn(slot, part, "its bytes do not match the accepted header");
                 }
-                checked
+                Some((rank, checked?))
             }
         };
-        let (mut asked, mut running) = (0, FuturesUnordered::new());
-        let (began, mut at_once) = (Instant::now(), if self.is_race_due() { count } else { 1 });
+        let mut order = Vec::from_iter(0..self.sources.len());
+        order.sort_by_cached_key(|&number| self.sources[number].cost());
+        let (began, mut running) = (Instant::now(), FuturesUnordered::new());
+        let mut unasked = order.clone().into_iter().enumerate();
         loop {
-            for _ in 0..std::mem::replace(&mut at_once, 1).min(count - asked) {
-                running.push(ask((first + asked) % count));
-                asked += 1;
-            }
+            running.extend(unasked.next().map(|(rank, number)| ask(rank, number)));
             if let Ok(ended) = timeout(HEDGE_AFTER, running.next()).await
-                && let Some(checked) = ended?
+                && let Some((rank, checked)) = ended?
             {
-                self.was_slow.store(began.elapsed() >= SLOW, Ordering::Relaxed);
+                // Those that were asked before it have not delivered, and so go behind it.
+                let cost = began.elapsed() + self.sources[order[rank]].cost() + MISS_COST;
+                order[..rank].iter().for_each(|&number| self.sources[number].charge(cost));
                 return Some(checked);
             }
         }
     }
-
-    fn is_race_due(&self) -> bool {
-        let mut raced_at = self.raced_at.lock();
-        let is_due = self.was_slow.load(Ordering::Relaxed)
-            && raced_at.is_none_or(|raced_at| raced_at.elapsed() >= RACE_EVERY);
-        if is_due {
-            *raced_at = Some(Instant::now());
-        }
-        is_due
-    }
 }
 
 impl Watched {
+    /// What asking it may cost. Quick answers do not lower that, so a source cannot earn its place
+    /// with a few and then drip.
+    fn cost(&self) -> Duration {
+        self.peak.lock().map_or(Duration::ZERO, |(peak, at)| {
+            peak.mul_f64(0.5_f64.powf(at.elapsed().div_duration_f64(HALF_LIFE)))
+        })
+    }
+
+    fn charge(&self, time: Duration) {
+        let peak = self.cost().max(time);
+        *self.peak.lock() = Some((peak, Instant::now()));
+    }
+
     fn warn(&self, slot: u64, part: Part, cause: &str) {
         let mut warned = self.warned.lock();
         if warned.is_none_or(|warned| warned.elapsed() > WARN_EVERY) {
@@ -178,18 +176,20 @@ impl Watched {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
     use tokio::time::sleep;
 
     use super::*;
 
-    /// A source that answers truly after a delay, and counts the requests.
-    struct Delayed(Duration, Arc<AtomicUsize>);
+    /// A source that answers truly after each of its delays in turn, and counts the requests.
+    struct Delayed(&'static [u64], Arc<AtomicUsize>);
 
     #[async_trait]
     impl Source for Delayed {
         async fn part(&self, _: u64, _: Part) -> Result<Option<Bytes>, String> {
-            self.1.fetch_add(1, Ordering::Relaxed);
-            sleep(self.0).await;
+            let earlier = self.1.fetch_add(1, Ordering::Relaxed);
+            sleep(Duration::from_millis(self.0[earlier % self.0.len()])).await;
             Ok(Some(Bytes::new()))
         }
 
@@ -199,9 +199,9 @@ mod tests {
     }
 
     /// The milliseconds and the requests that 100 fetches take, from sources with these delays.
-    async fn cost(delays_ms: [u64; 2]) -> (u128, usize) {
+    async fn cost(delays_ms: [&'static [u64]; 2]) -> (u128, usize) {
         let (requests, began) = (Arc::new(AtomicUsize::new(0)), Instant::now());
-        let source = |ms| Box::new(Delayed(Duration::from_millis(ms), requests.clone())) as _;
+        let source = |ms| Box::new(Delayed(ms, requests.clone())) as _;
         let sources = Sources::of(delays_ms.map(source).into());
         for _ in 0..100 {
             sources.fetch(0, Part::Table, Some).await.unwrap();
@@ -211,11 +211,17 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_source_that_drips_true_parts_does_not_set_the_pace() {
-        assert_eq!(cost([900, 1]).await, (900 + 99, 101));
+        assert_eq!(cost([&[900], &[1]]).await, (900 + 99, 100));
     }
 
     #[tokio::test(start_paused = true)]
-    async fn distant_sources_race_only_once_a_second() {
-        assert_eq!(cost([100, 120]).await, (10_000, 110));
+    async fn quick_answers_between_drips_earn_nothing() {
+        assert_eq!(cost([&[900, 1], &[5]]).await, (900 + 99 * 5, 100));
+        assert_eq!(cost([&[1, 900], &[100]]).await, (1 + 1 + 900 + 97 * 100, 100));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_slower_of_two_distant_sources_is_seldom_asked() {
+        assert_eq!(cost([&[100], &[120]]).await, (98 * 100 + 2 * 120, 100));
     }
 }
