@@ -14,7 +14,7 @@ use std::pin::pin;
 use std::{io, process, thread};
 
 use tokio::runtime::{Builder, Runtime};
-use tokio::task::JoinHandle;
+use tokio::task::{JoinHandle, JoinSet};
 
 /// The status with which a panic of the main thread ends a process.
 const PANICKED: i32 = 101;
@@ -31,10 +31,18 @@ pub fn runtime(workers: Option<usize>) -> io::Result<&'static Runtime> {
 
 /// Starts a task that the process needs. If it panics, the process ends.
 pub fn spawn<T: Send + 'static>(task: impl Future<Output = T> + Send + 'static) -> JoinHandle<T> {
-    tokio::spawn(async move {
-        let mut task = pin!(task);
-        poll_fn(|context| or_exit(|| task.as_mut().poll(context))).await
-    })
+    tokio::spawn(needed(task))
+}
+
+/// The same for a task that ends with `set`, which forgets those that have ended.
+pub fn spawn_in(set: &mut JoinSet<()>, task: impl Future<Output = ()> + Send + 'static) {
+    while set.try_join_next().is_some() {}
+    set.spawn(needed(task));
+}
+
+async fn needed<T>(task: impl Future<Output = T>) -> T {
+    let mut task = pin!(task);
+    poll_fn(|context| or_exit(|| task.as_mut().poll(context))).await
 }
 
 /// Starts a thread that the process needs. If it panics, the process ends.
@@ -50,4 +58,25 @@ pub fn errand<T: Send + 'static>(task: impl Future<Output = T> + Send + 'static)
 fn or_exit<T>(work: impl FnOnce() -> T) -> T {
     // The panic's message has been printed by now.
     catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| process::exit(PANICKED))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::env;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_panic_in_a_set_ends_the_process() {
+        const IS_CHILD: &str = "LARKSPUR_TEST_PANICS";
+        if env::var_os(IS_CHILD).is_some() {
+            let mut set = JoinSet::new();
+            spawn_in(&mut set, async { panic!("on purpose") });
+            set.join_next().await;
+            return;
+        }
+        let mut child = process::Command::new(env::current_exe().unwrap());
+        let ended = child.arg("a_panic_in_a_set_ends_the_process").env(IS_CHILD, "1").output();
+        assert_eq!(ended.unwrap().status.code(), Some(PANICKED));
+    }
 }

@@ -216,7 +216,7 @@ impl Keeper {
                 let (keeper, slot) = (self.clone(), decision.info.slot);
                 // A decision that was taken back may have been given anew.
                 if !started.get(&slot).is_some_and(|it| Arc::ptr_eq(it, &decision)) {
-                    tasks.spawn(async move {
+                    larkspur_runtime::tasks::spawn_in(&mut tasks, async move {
                         if keeper.ledger.enter(&decision).await && keeper.is_uncopied(slot).await {
                             keeper.notes().troubles.entry(slot).or_insert(Trouble::Uncopied);
                         }
@@ -225,7 +225,6 @@ impl Keeper {
             }
             started = decisions.into_iter().map(|it| (it.info.slot, it)).collect();
             self.ledger.expired().into_iter().for_each(|last| self.receipts.expire(last));
-            while tasks.try_join_next().is_some() {}
             changes.changed().await.expect("the node state is a sender");
         }
     }
