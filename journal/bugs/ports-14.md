@@ -4,9 +4,9 @@
 
 **Cause.** `JoinSet::spawn` went round `tasks::spawn`, and the results were dropped.
 
-**Fix.** Those tasks start with `tasks::spawn_in`, so a panic ends the process, and its supervisor starts it again.
+**Fix.** The ledger's tasks start with `tasks::spawn_in`, so a panic ends the process, and its supervisor starts it again. The other two sets went with the new design of puts.
 
-**Test.** `a_panic_in_a_set_ends_the_process` in `crates/runtime`. It tests that function, and not its three callers.
+**Test.** `a_panic_in_a_set_ends_the_process` in `crates/runtime`. It tests that function, and not its caller.
 
 **Cost.** A blob that did cause such a panic would end a gateway at each start, for an hour.
 

@@ -307,3 +307,16 @@ async fn below_the_capacity_every_put_is_in_the_next_blob() {
         assert!(crowd.p99() <= SLOT + DEADLINE);
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug open-26: modest puts were refused"]
+async fn modest_clients_are_served_beside_a_crowd() {
+    // Each wants under half of an equal share.
+    let loads = [Load { share: 0.02, ..MODEST }, Load { share: 10.0, ..CROWD }];
+    let ([modest, _], _) = run(1, loads).await;
+    let (failed, served) = (modest.refused_at_once + modest.lapsed, modest.waits.len());
+    assert!(
+        failed == 0 && served > 0,
+        "modest puts were refused: {failed}, beside {served} served"
+    );
+}
