@@ -86,6 +86,7 @@ since changed, which [Plain names](names.md) translates.
 - [The chain's decisions, and when a payload is absent](decisions.md)
 - [The archive keeps columns](archive.md)
 - [The archive is a ledger](ledger.md)
+- [An archive describes itself](an-archive-describes-itself.md)
 - [A 404 asks how far the chain has got, and not what time it is](how-far-the-chain-has-got.md)
 - [Puts that outlive a connection and a process](durable-puts.md)
 - [Namespaces are empty entries in the table](namespaces.md)

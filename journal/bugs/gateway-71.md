@@ -10,6 +10,10 @@ Any failed write now shows for two slots, which is longer than the pause before 
 
 **Test.** `unfit_store`, `a_store_that_cannot_write_once_gets_no_origin_and_stays_failing` and `writes_that_fail_for_some_names_show_without_a_break_until_they_have_stopped`.
 
+**A second fix.** A tester had a store stop honouring the condition under running gateways. A record with confirmed puts was overwritten, and they got 404 with no alarm (real).
+The store is now tested in every slot, at the cost of a write. A record that does not list a put with a receipt is put right while a gateway has the true one, and otherwise counts as damage and stops all 404s.
+The tests are `a_store_is_refused_while_it_replaces_objects` and `a_record_that_is_overwritten_denies_no_confirmed_put`.
+
 **Cost.** A plain gateway whose store is down starts up to 5 s later. `/health` says 206 for 24 s after a single failed write.
 
 **Found by.** An independent check.

@@ -7,10 +7,13 @@
 **Fix.** A gateway that writes a record into a sealed volume first names the slot in `index/VOLUME/late`, and every search of that volume tries those slots. A run also keeps the keys of the records that it has seen beside the sealed volumes.
 To seal the volume again lost by argument: its pages would shift under other gateways, which search them by the keys that they hold.
 
-**Not covered.** A gateway that loaded the volume earlier, and whose own client never gives the true decision, learns of the slot only at its next start. Two gateways that name different slots of one volume at the same moment can lose one name.
+**A second fix.** A tester showed on real processes that a gateway which had loaded the volume earlier still gave 404. Now `index/revision` changes with any sealed volume, and each search reads it.
+Each late name is an object that is written once, so two gateways lose none. The rounds also check that the index leads to each record.
 
-**Test.** `a_true_record_in_place_of_a_lost_false_one_stays_in_the_index`.
+**Not covered.** A gateway that has read the false record into a volume which is not yet sealed learns of its replacement only at that slot's next check.
 
-**Cost.** One more read for each volume at a start, and for each record that is written late or ends a volume.
+**Test.** `a_true_record_in_place_of_a_lost_false_one_stays_in_the_index`, `a_running_gateway_learns_of_a_slot_that_another_has_mended` and `late_slots_that_are_named_at_once_are_all_kept`.
+
+**Cost.** One more read for each search of sealed volumes, for each volume at a start, and for each record that is written late or ends a volume.
 
 **Found by.** Reading.

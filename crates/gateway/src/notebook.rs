@@ -2,6 +2,8 @@
 //!
 //! | File, under `gateway/` and a name for the chain and the gateway's key | Each line |
 //! |---|---|
+//! | `archive` | the identity of the gateway's archive, and then its origin |
+//! | `pace` | the machine's boot, when the most punctual announcement was due, and the uptime when it came |
 //! | `receipts/SLOT` | a receipt that the archive has had for that slot |
 //! | `disputes/SLOT` | a record that the consensus client's decision on that slot has contradicted |
 //! | `damaged/SLOT` | none: the archive has lost something of that slot, which could not be mended |

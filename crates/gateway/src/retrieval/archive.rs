@@ -1,43 +1,51 @@
 //! The archive: what a gateway keeps for good, and the names under which it keeps it.
 //!
-//! | Object, under the chain's identity | Content |
-//! |---|---|
-//! | `origin` | the slot at which the ledger begins, if that is not the chain's first |
-//! | `slots/SLOT` | the `Record`, which is the ledger's entry for that slot |
-//! | `skips/FIRST-LAST` | the number of a slot whose record may say that the chain skipped that block of numbers |
-//! | `index/VOLUME/head`, `index/VOLUME/N`, `index/VOLUME/late` | which old records list which digests |
-//! | `decisions/SLOT`, `validators/HASH` | the chain's decision on a slot that has a blob, and the set that it names |
-//! | `tables/SLOT` | the proof of that blob's table, for other gateways |
-//! | `blobs/SLOT/evidence` | the `Evidence` |
-//! | `blobs/SLOT/N` | the bytes of segment N |
-//! | `audits/SLOT` | the blob's header, and the digests that its table lists over other bytes |
-//! | `kept/SLOT/KECCAK`, `kept/SLOT/all`, `kept/SLOT/in-NAMESPACE`, `kept/SLOT/table` | nothing: the name is a `Receipt` |
-//! | `payloads/XX/KECCAK` | the number of a slot whose archived segments have that payload |
-//! | `puts/published/XX/PUT`, `puts/failed/XX/PUT` | how a durable put has ended |
-//! | `settlement/…` | what proves payloads to Ethereum, as `larkspur-signers` describes |
-//! | `everything` | the first slot of which it has yet to be seen whether it was copied whole in time |
-//! | `probes/N`, `probes/long` | nothing of use; they are written to find out whether the store works |
-//! | `once` | nothing; it is written again and again to find out whether the store refuses that |
+//! | Object, under the chain's identity | Content | Checked and mended by |
+//! |---|---|---|
+//! | `identity` | a random number, which each gateway notes in its `data_dir` | `ledger/identity` |
+//! | `origin` | the slot at which the ledger begins, if that is not the chain's first | `keeper/watches` |
+//! | `reach` | the earlier slot back to which it has been filled since | `ledger/reach` |
+//! | `slots/SLOT` | the `Record`, which is the ledger's entry for that slot | `keeper/checks` |
+//! | `skips/FIRST-LAST` | the number of a slot whose record may say that the chain skipped that block of numbers | `keeper/checks` |
+//! | `kept/SLOT/RECEIPT` | nothing: the name is a `Receipt` | `keeper/checks` |
+//! | `reported/SLOT` | whether a loss is being reported, which removing `kept/SLOT/` then gives up | `keeper/checks` |
+//! | `index/VOLUME/head`, `index/VOLUME/N`, `index/VOLUME/late…` | which old records list which digests | `keeper/rounds` |
+//! | `index/revision` | a number that changes whenever a sealed volume does | `keeper/rounds` |
+//! | `decisions/SLOT`, `validators/HASH` | the chain's decision on a slot that has a blob, and the set that it names | `keeper/facts` |
+//! | `tables/SLOT` | the proof of that blob's table, for other gateways | `keeper/facts` |
+//! | `audits/SLOT` | the blob's header, and the digests that its table lists over other bytes | `keeper/facts` |
+//! | `inventory/facts/SLOT` | which of those three have been there | `keeper/facts` |
+//! | `blobs/SLOT/evidence`, `blobs/SLOT/N` | the `Evidence`, and the bytes of segment N | `blob` |
+//! | `blobs/SLOT/column-N` | one column, whose segment no source can give whole | `blob` |
+//! | `payloads/XX/KECCAK` | the number of a slot from which that payload was archived | `blob` |
+//! | `puts/…` | how durable puts have ended, as `outcomes` describes | `archive/sweep` |
+//! | `settlement/…` | what proves payloads to Ethereum, as `larkspur-signers` describes | `archive/sweep` |
+//! | `inventory/puts/…`, `inventory/settlement/…` | nothing: that object has been there | `archive/sweep` |
+//! | `everything` | the slots of which it has yet to be seen whether they were copied | `keeper/custody` |
+//! | `probes/N`, `probes/long` | nothing of use; they are written to find out whether the store works | nothing |
+//! | `once` | nothing; it is written again and again to find out whether the store refuses that | nothing |
 //!
 //! Invariants:
 //! - A write that has returned is durable. In a folder, an object that has only been read may not be.
 //! - Each object ends with a hash of its name and content, so damage is noticed.
-//! - The origin and the records are written once, and replaced only if they are damaged. All else
+//! - The origin and the records are written once, and replaced only if they are damaged or overwritten. All else
 //!   follows from them, so any two writes of it are equally good and gateways need no locks. Only
 //!   the votes in a blob's evidence may differ, and each gateway keeps adding those that it has.
 //! - Neither is written to a store that has yet to show that it can refuse a second write.
 //! - An object that is missing proves nothing.
 
 mod annex;
+mod description;
 mod facts;
 mod health;
 pub(crate) mod outcomes;
 mod receipt;
+mod sweep;
 
 use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 use bytes::Bytes;
 use futures_util::future::{OptionFuture, join_all, try_join_all};
@@ -47,7 +55,7 @@ use larkspur_http::ration::Ration;
 use larkspur_rollup::bundle::Digest;
 use larkspur_wire::{Cursor, Malformed, Network};
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
+use rangemap::RangeInclusiveSet;
 use tokio::time::timeout;
 
 pub(super) use self::receipt::Receipt;
@@ -90,8 +98,12 @@ pub struct Archive {
     writes: Lane,
     /// Why the last listing failed, if it did.
     listing_failure: Arc<Mutex<Option<String>>>,
-    /// Set once the store has refused to replace an object.
-    writes_once: OnceCell<()>,
+    /// Whether the store has refused to replace an object, when that was last tried.
+    writes_once: tokio::sync::Mutex<bool>,
+    is_foreign: AtomicBool,
+    /// The objects that `sweep` has found lost or damaged.
+    damaged: Mutex<BTreeSet<String>>,
+    next_draw: AtomicU64,
     /// Why the store has last failed that test.
     refusal: Mutex<Option<String>>,
     probes: AtomicUsize,
@@ -117,6 +129,9 @@ impl Archive {
             writes,
             listing_failure,
             writes_once,
+            is_foreign: false.into(),
+            damaged: Mutex::default(),
+            next_draw: rand::random::<u64>().into(),
             refusal,
             probes,
             is_probe_unreadable: false.into(),
@@ -140,34 +155,6 @@ impl Archive {
             }
         }
         Err(ArchiveError::Unreadable)
-    }
-
-    pub(super) async fn origin(&self) -> Result<u64> {
-        self.decode("origin", |input| input.u64()).await
-    }
-
-    /// Declares, once and for all, that the ledger answers for no slot before `first_slot`.
-    pub async fn begin(&self, first_slot: u64) -> Result<(), Failure> {
-        let failed = |error| match error {
-            ArchiveError::Unreachable => self.refusal().unwrap_or_else(|| self.cause()),
-            error => error.to_string(),
-        };
-        self.test_store().await.map_err(failed)?;
-        let earlier =
-            self.slots_in("blobs").try_filter(|slot| std::future::ready(*slot < first_slot));
-        if let Some(slot) = Box::pin(earlier).try_next().await.map_err(failed)? {
-            return Err(format!("the archive has payloads of slot {slot}, which is earlier").into());
-        }
-        if self.write_once("origin", &first_slot.to_le_bytes()).await.map_err(failed)? {
-            return Ok(());
-        }
-        let origin = self.origin().await.map_err(failed)?;
-        Err(format!("the ledger began at slot {origin}, for good").into())
-    }
-
-    /// Writes the origin again, which has been read from this archive.
-    pub(super) async fn keep_origin(&self, first_slot: u64) -> Result<()> {
-        self.keep("origin", &first_slot.to_le_bytes()).await
     }
 
     pub(super) async fn record(&self, slot: u64) -> Result<Record> {
@@ -203,6 +190,11 @@ impl Archive {
     /// must come from the ledger, unless that one has been given up for lost.
     pub(super) async fn keep_record(&self, record: &Record) -> Result<()> {
         self.keep(&format!("slots/{}", record.slot()), &record.encode()).await
+    }
+
+    /// Writes `record` even in place of a sound one.
+    pub(super) async fn replace_record(&self, record: &Record) -> Result<()> {
+        self.write(&format!("slots/{}", record.slot()), &record.encode()).await
     }
 
     /// Every slot that has a record, sound or damaged, in any order.
@@ -271,6 +263,21 @@ impl Archive {
         self.write(&format!("blobs/{slot}/{number}"), bytes).await
     }
 
+    pub(super) async fn column(
+        &self,
+        slot: u64,
+        listing: &Listing,
+        number: usize,
+    ) -> Result<Bytes> {
+        let length = listing.column(number).len();
+        let bytes = self.read_sized(&format!("blobs/{slot}/column-{number}"), length).await?;
+        (bytes.len() == length).then_some(bytes).ok_or(ArchiveError::Damaged)
+    }
+
+    pub(super) async fn put_column(&self, slot: u64, number: usize, bytes: &[u8]) -> Result<()> {
+        self.write(&format!("blobs/{slot}/column-{number}"), bytes).await
+    }
+
     /// The digests that the blob of `slot` has been found to list falsely.
     pub(super) async fn audit(&self, slot: u64, listing: &Listing) -> Result<Vec<Digest>> {
         let bytes = self.read(&format!("audits/{slot}")).await?;
@@ -288,20 +295,22 @@ impl Archive {
         self.write(&format!("audits/{slot}"), &Vec::from_iter(bytes)).await
     }
 
-    pub(super) async fn receipts(&self, slot: u64) -> Result<BTreeSet<Receipt>> {
-        self.list(&format!("kept/{slot}"), Receipt::parse).try_collect().await
+    /// The slots of which it has yet to be seen whether they were copied. The last run has no end.
+    pub(super) async fn uncounted(&self) -> Result<RangeInclusiveSet<u64>> {
+        let decode = |input: &mut Cursor| {
+            let mut slots = RangeInclusiveSet::from_iter([input.u64()?..=u64::MAX]);
+            while let Ok(first) = input.u64() {
+                slots.insert(first..=input.u64()?.max(first));
+            }
+            Ok(slots)
+        };
+        self.decode("everything", decode).await
     }
 
-    pub(super) async fn put_receipt(&self, slot: u64, receipt: Receipt) -> Result<()> {
-        self.write(&format!("kept/{slot}/{}", receipt.name()), &[]).await
-    }
-
-    pub(super) async fn first_uncounted(&self) -> Result<u64> {
-        self.decode("everything", |input| input.u64()).await
-    }
-
-    pub(super) async fn put_first_uncounted(&self, slot: u64) -> Result<()> {
-        self.write("everything", &slot.to_le_bytes()).await
+    pub(super) async fn put_uncounted(&self, slots: &RangeInclusiveSet<u64>) -> Result<()> {
+        let bounds = slots.iter().rev().flat_map(|run| [*run.start(), *run.end()]);
+        let bytes = bounds.filter(|bound| *bound != u64::MAX).flat_map(u64::to_le_bytes);
+        self.write("everything", &Vec::from_iter(bytes)).await
     }
 
     pub(super) async fn slot_of(&self, digest: Digest) -> Result<u64> {
@@ -323,6 +332,26 @@ impl Archive {
     pub(super) async fn put_index(&self, volume: u64, part: &str, words: &[u64]) -> Result<()> {
         let bytes: Vec<_> = words.iter().flat_map(|word| word.to_le_bytes()).collect();
         self.write(&format!("index/{volume}/{part}"), &bytes).await
+    }
+
+    /// Writes a part of one `word`, unless there is a sound one. Tells whether it now is this.
+    pub(super) async fn put_index_once(&self, volume: u64, part: &str, word: u64) -> Result<bool> {
+        self.write_once(&format!("index/{volume}/{part}"), &word.to_le_bytes()).await
+    }
+
+    /// The index's revision. One that is damaged is replaced, which only has all volumes read again.
+    pub(super) async fn revision(&self) -> Result<u64> {
+        match self.insist(|| self.decode("index/revision", |input| input.u64())).await {
+            Err(ArchiveError::Missing) => Ok(0),
+            Err(ArchiveError::Damaged | ArchiveError::Unreadable) => self.revise().await,
+            revision => revision,
+        }
+    }
+
+    /// Tells all gateways that a sealed volume has changed. Returns the new revision.
+    pub(super) async fn revise(&self) -> Result<u64> {
+        let revision = self.draw();
+        self.write("index/revision", &revision.to_le_bytes()).await.map(|()| revision)
     }
 
     async fn decode<T>(

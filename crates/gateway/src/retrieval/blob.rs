@@ -36,6 +36,8 @@ pub(super) enum CopyError {
     Custodians(#[from] Unread),
     #[error(transparent)]
     Archive(#[from] ArchiveError),
+    #[error("its object in `{0}/`: {1}")]
+    Object(&'static str, ArchiveError),
 }
 
 type Result<T, E = CopyError> = std::result::Result<T, E>;
@@ -115,16 +117,17 @@ impl Blob {
             return Ok(false);
         }
         drop(check);
-        if let Some(columns) = table {
-            if !*self.has_table.get_or_try_init(|| self.keep_table(columns)).await? {
-                return Ok(false);
-            }
-            if numbers.start > 0 {
-                self.note_table().await?;
-            }
+        if let Some(columns) = table
+            && !*self.has_table.get_or_try_init(|| self.keep_table(columns)).await?
+        {
+            return Ok(false);
         }
+        let is_table_apart = numbers.start > 0;
         let writes = stream::iter(numbers).map(|number| self.write_segment(number));
         tokio::try_join!(writes.buffered(AT_ONCE).try_collect::<()>(), self.write_evidence())?;
+        if is_table_apart {
+            self.note_table().await?;
+        }
         let (archive, slot) = (&self.ledger.archive, self.record.slot());
         // From here on no later origin can be declared, so this is the time to look for one.
         let record = || async {
@@ -163,6 +166,7 @@ impl Blob {
     /// number of bytes that it has gone through.
     pub async fn restore(&self, receipts: &BTreeSet<Receipt>) -> Result<usize> {
         let (mut digests, mut owes_listings) = (BTreeSet::new(), false);
+        let mut needed = Vec::new();
         for receipt in receipts {
             match *receipt {
                 Receipt::Payload(digest) => digests.extend([digest]),
@@ -170,7 +174,15 @@ impl Blob {
                     digests.extend(self.listing().digests_in(namespace));
                     owes_listings = true;
                 }
-                Receipt::All | Receipt::Table => {}
+                // Earlier versions kept nothing of a blob that lists nothing.
+                Receipt::All => {
+                    owes_listings |= self.ledger.decision(self.record.slot()).is_some();
+                }
+                Receipt::Table => owes_listings = true,
+                Receipt::Segment(number) => needed
+                    .extend((number < self.segments.len()).then(|| self.listing().segment(number))),
+                Receipt::Column(number) => needed
+                    .extend(Some(self.listing().column(number)).filter(|bytes| !bytes.is_empty())),
             }
         }
         let is_owed = |digest| receipts.contains(&Receipt::All) || digests.contains(&digest);
@@ -179,19 +191,21 @@ impl Blob {
             owed.iter().flat_map(|(_, bytes)| self.listing().segments_of(bytes)).collect();
         // Earlier versions did not keep the table. That can be made up for only within the hour.
         let is_noted = receipts.contains(&Receipt::Table);
-        let needs_table = numbers.first().is_some_and(|&first| first > 0)
-            && (is_noted || self.ledger.decision(self.record.slot()).is_some());
-        numbers.extend(needs_table.then_some(0));
+        let is_apart = numbers.first().map_or(receipts.contains(&Receipt::All), |&first| first > 0);
+        let needs_table = is_apart && self.ledger.decision(self.record.slot()).is_some();
         // That a namespace has nothing in a blob takes a proof too.
-        numbers.extend((owes_listings && !self.segments.is_empty()).then_some(0));
-        let bytes = numbers.iter().map(|&number| self.listing().segment(number).len()).sum();
-        if owed.is_empty() && !owes_listings {
-            return Ok(bytes);
+        if (owes_listings || needs_table) && !self.segments.is_empty() {
+            needed.push(self.listing().start_columns());
         }
+        numbers.extend(needed.iter().flat_map(|bytes| self.listing().segments_of(bytes)));
+        needed.extend(owed.iter().map(|(_, bytes)| bytes.clone()));
+        let bytes = numbers.iter().map(|&number| self.listing().segment(number).len()).sum();
         // One part that cannot be had must not keep the others from being mended.
-        let segments = stream::iter(numbers).map(|number| self.restore_segment(number));
+        let segments = stream::iter(numbers).map(|number| self.restore_segment(number, &needed));
         let mut outcomes: Vec<_> = segments.buffer_unordered(AT_ONCE).collect().await;
-        outcomes.push(self.restore_evidence().await);
+        if owes_listings || !owed.is_empty() {
+            outcomes.push(self.restore_evidence().await);
+        }
         outcomes.into_iter().collect::<Result<()>>()?;
         if needs_table && !is_noted {
             self.note_table().await?;
@@ -200,6 +214,15 @@ impl Blob {
             stream::iter(owed).map(|(digest, bytes)| self.restore_pointer(digest, bytes));
         pointers.buffer_unordered(4 * AT_ONCE).try_collect::<()>().await?;
         Ok(bytes)
+    }
+
+    /// Archives all that `receipts` cover, and then the receipts.
+    pub async fn keep(&self, receipts: &BTreeSet<Receipt>) -> Result<()> {
+        self.restore(receipts).await?;
+        for receipt in receipts {
+            self.ledger.archive.put_receipt(self.record.slot(), *receipt).await?;
+        }
+        Ok(())
     }
 
     /// Archives the chain's decision and the proof of the table, unless they are there. Another
@@ -266,13 +289,33 @@ impl Blob {
         self.has_written.load(Ordering::Relaxed)
     }
 
-    async fn restore_segment(&self, number: usize) -> Result<()> {
+    /// Makes sure of segment `number`, or else of those of its columns that hold `needed` bytes.
+    async fn restore_segment(&self, number: usize, needed: &[Range<usize>]) -> Result<()> {
         let archived = || self.ledger.archive.segment(self.record.slot(), self.listing(), number);
         match self.if_sound(archived).await? {
             // It is not kept, or each round of checks would hold a whole blob.
             Some(_) => Ok(()),
-            None => self.write_segment(number).await,
+            None => match self.write_segment(number).await {
+                Err(CopyError::Custodians(Unread::NoDecision))
+                    if self.restore_columns(number, needed).await =>
+                {
+                    Ok(())
+                }
+                written => written,
+            },
         }
+    }
+
+    async fn restore_columns(&self, number: usize, needed: &[Range<usize>]) -> bool {
+        let columns = BTreeSet::from_iter(
+            needed.iter().flat_map(|bytes| self.listing().columns_of(number, bytes)),
+        );
+        for column in columns {
+            if self.ledger.kept_column(&self.record, column).await.is_none() {
+                return false;
+            }
+        }
+        true
     }
 
     async fn restore_evidence(&self) -> Result<()> {

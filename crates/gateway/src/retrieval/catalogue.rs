@@ -6,7 +6,7 @@
 //!
 //! Invariant: every digest that a settled slot lists is in the index.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -23,8 +23,12 @@ pub(super) struct Catalogue {
     timing: Timing,
     /// The slot at which the ledger says that it begins. Without one, that is the chain's first.
     pub origin: Option<u64>,
-    /// The slot back to which the ledger is filled from sources, if there are any.
+    /// The slot back to which the settings have the ledger answer.
     pub history_from: Option<u64>,
+    /// The slot back to which the archive shows that the ledger has been filled.
+    pub reach: Option<u64>,
+    /// A slot just before which the archive has been seen to have no record.
+    pub bottom: Option<u64>,
     settled: RangeInclusiveSet<u64>,
     pub index: Index,
     /// The first slot whose decision the gateway has. After a halt that can be of many hours ago.
@@ -38,6 +42,8 @@ pub(super) struct Catalogue {
     /// The slots on which this gateway's consensus client contradicts the ledger, each with the
     /// record that it contradicts. Either may be right, so nothing is denied while there is one.
     pub disputed: BTreeMap<u64, u64>,
+    /// The slots whose record in the archive is at odds with a receipt, or with the one that was read before.
+    pub doubted: BTreeSet<u64>,
     /// Whether `disputed` has those of earlier runs.
     pub has_earlier_disputes: bool,
 }
@@ -49,6 +55,9 @@ impl Catalogue {
             timing,
             origin: None,
             history_from: None,
+            reach: None,
+            bottom: None,
+            doubted: BTreeSet::new(),
             first_told: u64::MAX,
             settled,
             index: Index::new(volume_slots),
@@ -64,9 +73,30 @@ impl Catalogue {
         self.settled.contains(&slot)
     }
 
+    /// Those of `slots` that are settled.
+    pub fn settled_among(&self, slots: &RangeInclusiveSet<u64>) -> RangeInclusiveSet<u64> {
+        &self.settled & slots
+    }
+
     /// The first slot that the ledger answers for.
     pub fn first_slot(&self) -> u64 {
-        self.origin.unwrap_or(0).min(self.history_from.unwrap_or(u64::MAX))
+        [self.origin, self.reach, self.history_from].into_iter().flatten().min().unwrap_or(0)
+    }
+
+    /// Whether the archive has been seen to go no further back than that.
+    pub fn knows_first_slot(&self) -> bool {
+        self.first_slot() == 0 || self.bottom == Some(self.first_slot())
+    }
+
+    /// The slot back to which the ledger has been filled, if the origin does not say as much.
+    pub fn filled_from(&self) -> Option<u64> {
+        let filled = self.history_from.and_then(|from| {
+            let first = from.max(*self.settled.overlapping(from..=u64::MAX).next()?.start());
+            // A ledger with no origin answers for all slots until it is whole.
+            (self.origin.is_some() || first == from).then_some(first)
+        });
+        let first = filled.into_iter().chain(self.reach).min()?;
+        self.origin.is_none_or(|origin| first < origin).then_some(first)
     }
 
     /// The runs of slots that are not settled, oldest first. They end at `last`, and begin at the first slot,
@@ -119,6 +149,13 @@ impl Catalogue {
     pub fn add_sealed(&mut self, volume: Volume) {
         self.settled.insert(volume.settles.clone());
         self.index.add_sealed(volume);
+    }
+
+    /// Takes in a later reading of a sealed volume, unless that has been found damaged meanwhile.
+    pub fn renew(&mut self, volume: Volume) {
+        if self.index.sealed.contains_key(&volume.number) {
+            self.add_sealed(volume);
+        }
     }
 
     /// Forgets a sealed volume that is damaged. Its slots are a gap until their records are read.

@@ -10,18 +10,21 @@
 //! A generic commitment names its slot, so it is denied as soon as that is settled. For all else the
 //! ledger has to reach the get's `Horizon`.
 
+mod candidates;
+mod denial;
 mod history;
 mod listings;
 mod reads;
 mod refusal;
 
 use std::collections::{BTreeSet, HashSet};
+use std::future::ready;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use larkspur_builder::hash_payload;
 use larkspur_grid::{Inclusion, Side};
 use larkspur_http::Party;
@@ -30,6 +33,7 @@ use larkspur_rollup::bundle::{Digest, Payload};
 use larkspur_rollup::commitment::{Commitment, Place};
 use larkspur_rollup::proof::{Proof, TableColumns};
 use larkspur_runtime::compute::compute;
+use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout, timeout_at};
 
 pub use self::listings::SlotListing;
@@ -155,19 +159,24 @@ impl Finder {
         let place = if let Commitment::Generic(place, _) = commitment { Some(place) } else { None };
         let query =
             Query { party, digest: commitment.digest(), place, needs_proof, asked: Instant::now() };
-        let time_min = self.ledger.pace.lock().time_min();
-        let mut horizon = Horizon::new(&self.ledger.state, &self.clock, time_min);
+        let is_recalled = || self.ledger.catalogue.borrow().has_earlier_disputes;
+        let begin = || {
+            let (is_paced, time_min) = (is_recalled(), self.ledger.pace.lock().time_min());
+            (is_paced, Horizon::new(&self.ledger.state, &self.clock, time_min))
+        };
+        let (mut is_paced, mut horizon) = begin();
         let outcome = loop {
             let outcome = timeout(PATIENCE, self.look(&query, &mut horizon)).await;
             match outcome.unwrap_or(Err(GetRefusal::Unread)) {
                 Err(GetRefusal::Behind) if self.waits_for_finality(&query, &mut horizon).await => {}
+                // The last run's pace is read just before its disputes, and may put the horizon off.
+                Err(GetRefusal::Unknown) if !is_recalled() => break Err(GetRefusal::Unrecalled),
+                Err(GetRefusal::Unknown) if !is_paced => (is_paced, horizon) = begin(),
                 outcome => break outcome,
             }
         };
         match outcome {
-            Err(GetRefusal::Unknown) if !self.ledger.catalogue.borrow().has_earlier_disputes => {
-                Err(GetRefusal::Unrecalled)
-            }
+            Err(GetRefusal::Unknown) => Err(Box::pin(self.deny(&query)).await),
             Err(GetRefusal::Archive(ArchiveError::Missing)) if !self.ledger.sources.is_empty() => {
                 Err(GetRefusal::Sources)
             }
@@ -175,9 +184,6 @@ impl Finder {
                 Err(GetRefusal::Unfilled(slot))
             }
             Err(GetRefusal::Behind) if horizon.is_unreported() => Err(GetRefusal::Unreported),
-            Err(GetRefusal::Unknown) if let Some(slot) = self.ledger.disputed() => {
-                Err(GetRefusal::Disputed(slot))
-            }
             outcome => outcome,
         }
     }
@@ -256,6 +262,7 @@ impl Finder {
         let mut catalogue = self.ledger.catalogue.subscribe();
         let give_up = Instant::now() + LEDGER_WAIT_SLOTS * self.ledger.timing().slot();
         let (mut tried, mut searched) = (BTreeSet::new(), BTreeSet::new());
+        let revision = OnceCell::new();
         let may_hold = |slot: &u64| query.place.is_none_or(|place| place.slot == *slot);
         loop {
             let first_served = self.ledger.first_served();
@@ -283,45 +290,22 @@ impl Finder {
                 };
                 (Vec::from_iter(slots), volumes, completeness)
             };
-            let sealed = stream::iter(volumes).map(|volume| self.search_volume(volume, query));
-            let mut batches =
-                stream::iter([Ok(slots)]).chain(sealed.buffered(VOLUMES_AT_ONCE as usize)).boxed();
-            while let Some(batch) = batches.next().await {
-                let slots =
-                    batch.inspect_err(|doubt| refusal = (*doubt).into()).unwrap_or_default();
-                for slot in slots {
-                    if may_hold(&slot) && tried.insert(slot) {
-                        match self.try_slot(slot, query).await {
-                            Ok(found) => return Ok(found),
-                            // Another digest starts alike, or the listing is false.
-                            Err(GetRefusal::Unknown) => {}
-                            Err(doubt) => refusal = doubt,
-                        }
-                    }
-                }
+            let sealed =
+                stream::iter(volumes).map(|volume| self.search_volume(volume, &revision, query));
+            let batches =
+                stream::iter([Ok(slots)]).chain(sealed.buffered(VOLUMES_AT_ONCE as usize));
+            let slots = batches
+                .map_ok(|slots| stream::iter(slots).map(Ok))
+                .try_flatten()
+                .try_filter(|slot| ready(may_hold(slot) && tried.insert(*slot)));
+            if let Some(found) = self.try_slots(slots.boxed(), query, &mut refusal).await {
+                return Ok(found);
             }
             let (Err(incomplete), GetRefusal::Unknown) = (completeness, refusal) else {
                 return Err(refusal);
             };
             timeout_at(give_up, horizon.news(&mut catalogue)).await.map_err(|_| incomplete)?;
         }
-    }
-
-    async fn search_volume(
-        &self,
-        volume: Arc<Volume>,
-        query: &Query<'_>,
-    ) -> Result<Vec<u64>, ArchiveError> {
-        let _turn = self.volumes.claim(query.party, 1).await;
-        let archive = &self.ledger.archive;
-        let slots = archive.insist(|| volume.search(archive, query.digest)).await;
-        if let Err(error) = slots
-            && error != ArchiveError::Unreachable
-        {
-            tracing::warn!(volume = volume.number, %error, "a page of the index is being rebuilt");
-            self.ledger.catalogue.send_modify(|catalogue| catalogue.unseal(volume.number));
-        }
-        slots
     }
 
     /// Reads the payload from the blob of `slot`. "Unknown" means that the ledger's record of that

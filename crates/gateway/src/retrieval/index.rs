@@ -8,14 +8,17 @@
 //! A record that is lost may be written again with another table, if the first was false. A sealed volume
 //! never changes, since other gateways search it by the keys that they hold. So such a *late* record is named
 //! beside its volume, and every search of that volume gives it as one that may list the digest.
+//! The index's *revision* changes then, and a search reads again each volume that it has of another revision.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use larkspur_rollup::bundle::Digest;
 use larkspur_runtime::compute::compute;
+use tokio::time::sleep;
 
 use super::archive::{Archive, ArchiveError};
 use super::record::Record;
@@ -45,6 +48,8 @@ pub(super) struct Volume {
     first_keys: Vec<u64>,
     /// The slots whose records were written after it was sealed.
     late: Vec<u64>,
+    /// The index's revision just before it was read, if it has been read.
+    pub revision: Option<u64>,
 }
 
 /// The part of the index that is in memory.
@@ -113,6 +118,7 @@ impl Volume {
         archive: &Archive,
         number: u64,
         records: BTreeMap<u64, Keys>,
+        is_rebuilt: bool,
     ) -> Result<Self, ArchiveError> {
         let (first, last) =
             records.values().next().zip(records.keys().last()).expect("it has some");
@@ -134,16 +140,23 @@ impl Volume {
         stream::iter(0..pages.len()).map(write).buffered(8).try_collect::<()>().await?;
         let first_keys: Vec<_> = pages.iter().map(|page| page[0][0]).collect();
         let head = [&[*settles.start(), *settles.end()], &first_keys[..]].concat();
+        // Its pages have the late records now, so a name that is damaged can be dropped.
+        let late = read_late(archive, number, true).await?.concat();
+        let earlier = archive.index(number, "head").await;
         archive.put_index(number, "head", &head).await?;
-        Ok(Self { number, settles, first_keys, late: Vec::new() })
+        if earlier.as_ref() != Ok(&head) && (is_rebuilt || earlier != Err(ArchiveError::Missing)) {
+            archive.revise().await?;
+        }
+        Ok(Self { number, settles, first_keys, late, revision: None })
     }
 
-    /// Reads the head of a volume that some gateway has sealed.
-    pub async fn load(archive: &Archive, number: u64) -> Result<Self, ArchiveError> {
+    /// Reads the head of a volume that some gateway has sealed. The index has had this `revision`.
+    pub async fn load(archive: &Archive, number: u64, revision: u64) -> Result<Self, ArchiveError> {
         match &archive.index(number, "head").await?[..] {
             [first, last, keys @ ..] if first <= last => {
-                let late = late_slots(archive, number).await?;
-                Ok(Self { number, settles: *first..=*last, first_keys: keys.to_vec(), late })
+                let late = read_late(archive, number, false).await?.concat();
+                let (settles, revision) = (*first..=*last, Some(revision));
+                Ok(Self { number, settles, first_keys: keys.to_vec(), late, revision })
             }
             _ => Err(ArchiveError::Damaged),
         }
@@ -151,17 +164,23 @@ impl Volume {
 
     /// Names `slot` as late if the volume `number` is sealed. It must come before the slot's record is written.
     pub async fn note_late(archive: &Archive, number: u64, slot: u64) -> Result<(), ArchiveError> {
-        let late = async {
+        let note = async {
             archive.insist(|| archive.index(number, "head")).await?;
-            archive.insist(|| late_slots(archive, number)).await
-        };
-        match late.await {
-            Ok(late) if !late.contains(&slot) => {
-                archive.put_index(number, "late", &[&late[..], &[slot]].concat()).await
+            // Each part is written once, so no gateway overwrites a name that another has just added.
+            loop {
+                let parts = read_late(archive, number, false).await?;
+                if parts.concat().contains(&slot)
+                    || archive.put_index_once(number, &late_part(parts.len()), slot).await?
+                {
+                    return Ok(());
+                }
             }
+        };
+        match note.await {
+            Err(ArchiveError::Missing) => Ok(()),
             Err(error @ ArchiveError::Unreachable) => Err(error),
             // A volume that cannot be loaded is made from the records.
-            _ => Ok(()),
+            _ => archive.revise().await.map(drop),
         }
     }
 
@@ -171,21 +190,85 @@ impl Volume {
         archive: &Archive,
         digest: Digest,
     ) -> Result<Vec<u64>, ArchiveError> {
-        let (key, mut slots) = (key(digest), self.late.clone());
+        Ok([self.late.clone(), self.search_pages(archive, digest).await?].concat())
+    }
+
+    /// Whether its pages have all that `record` lists.
+    pub async fn has_keys_of(
+        &self,
+        archive: &Archive,
+        record: &Record,
+    ) -> Result<bool, ArchiveError> {
+        for (digest, _) in Vec::from_iter(record.blob.iter().flat_map(|blob| blob.table.entries()))
+        {
+            if !self.search_pages(archive, digest).await?.contains(&record.slot()) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Reads all of it back, with a `pause` after each page, and names again the late slots that were lost.
+    /// Gives the volume as it was read.
+    pub async fn check(&self, archive: &Archive, pause: Duration) -> Result<Self, ArchiveError> {
+        let revision = archive.revision().await?;
+        let mut stored = archive.insist(|| Self::load(archive, self.number, revision)).await?;
+        for &slot in &self.late {
+            if !stored.late.contains(&slot) {
+                Self::note_late(archive, self.number, slot).await?;
+                stored.late.push(slot);
+            }
+        }
+        for page in 0..stored.first_keys.len() {
+            archive.insist(|| stored.page(archive, page)).await?;
+            sleep(pause).await;
+        }
+        Ok(stored)
+    }
+
+    async fn search_pages(
+        &self,
+        archive: &Archive,
+        digest: Digest,
+    ) -> Result<Vec<u64>, ArchiveError> {
+        let (key, mut slots) = (key(digest), Vec::new());
         // A key that many slots list may run on over several pages.
         let first = self.first_keys.partition_point(|it| *it < key).saturating_sub(1);
         for page in first..self.first_keys.partition_point(|it| *it <= key) {
-            let words = archive.index(self.number, &page.to_string()).await?;
+            let words = self.page(archive, page).await?;
             let entries = words.as_chunks().0.iter();
             slots.extend(entries.filter(|[listed, _]| *listed == key).map(|[_, slot]| slot));
         }
         Ok(slots)
     }
+
+    /// Reads a page, which counts as damaged if the volume has since been sealed with other keys.
+    async fn page(&self, archive: &Archive, page: usize) -> Result<Vec<u64>, ArchiveError> {
+        let words = archive.index(self.number, &page.to_string()).await?;
+        (words.first() == self.first_keys.get(page)).then_some(words).ok_or(ArchiveError::Damaged)
+    }
 }
 
-async fn late_slots(archive: &Archive, volume: u64) -> Result<Vec<u64>, ArchiveError> {
-    match archive.index(volume, "late").await {
-        Err(ArchiveError::Missing) => Ok(Vec::new()),
-        late => late,
+/// The parts that name a volume's late slots. If it `empties` those that are damaged, they are no error.
+async fn read_late(
+    archive: &Archive,
+    volume: u64,
+    empties: bool,
+) -> Result<Vec<Vec<u64>>, ArchiveError> {
+    let mut parts = Vec::new();
+    loop {
+        let name = late_part(parts.len());
+        match archive.insist(|| archive.index(volume, &name)).await {
+            Err(ArchiveError::Missing) => return Ok(parts),
+            Err(ArchiveError::Damaged | ArchiveError::Unreadable) if empties => {
+                archive.put_index(volume, &name, &[]).await?;
+                parts.push(Vec::new());
+            }
+            slots => parts.push(slots?),
+        }
     }
+}
+
+fn late_part(number: usize) -> String {
+    if number == 0 { "late".into() } else { format!("late-{number}") }
 }

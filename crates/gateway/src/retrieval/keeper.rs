@@ -5,9 +5,13 @@
 //! done. Those of the last hour are checked in one round, because they can still be mended, and all
 //! older ones in another.
 
+mod backlog;
+mod checks;
 mod custody;
+mod facts;
 mod puts;
 mod rounds;
+mod watches;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
@@ -16,20 +20,19 @@ use std::time::Duration;
 use larkspur_rollup::bundle::Payload;
 use larkspur_rollup::commitment::Place;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
-use super::archive::{ArchiveError, Receipt};
-use super::blob::{Blob, CopyError};
+use self::backlog::Backlog;
+use super::archive::Receipt;
+use super::blob::Blob;
 use super::custodians::ReadClass;
-use super::ledger::Ledger;
+use super::ledger::{IdentityError, Ledger};
 use super::receipts::Receipts;
 use super::record::Record;
 use super::wanted::Wanted;
 
 /// The pause after each slot of a round, and before anything that has failed is tried again.
 const PAUSE: Duration = Duration::from_secs(1);
-/// How fast a round reads. An hour of full blobs then takes about 15 minutes.
-const CHECKED_BYTES_PER_S: f64 = (16 << 20) as f64;
 
 /// Why a slot is waiting to be checked out of turn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,6 +50,12 @@ enum Trouble {
 pub struct ArchiveStatus {
     /// Whether the last read or listing failed, or a recent write, or the store has been refused.
     pub is_failing: bool,
+    /// Whether it is another archive than the one that `data_dir` knows. It then counts as failing too.
+    pub is_foreign: bool,
+    /// Whether the slots that are still to be copied are getting more.
+    pub is_falling_behind: bool,
+    /// Objects of no slot that are lost or damaged.
+    pub damaged_objects: usize,
     /// Whether the notes of earlier runs have yet to be read. Until then nothing gets a 404.
     pub has_unread_notes: bool,
     /// Slots that are not accounted for, or are disputed. While there is one, no Keccak commitment gets a 404.
@@ -65,7 +74,7 @@ pub struct ArchiveStatus {
 pub struct Keeper {
     ledger: Arc<Ledger>,
     wanted: Wanted,
-    receipts: Receipts,
+    pub(super) receipts: Receipts,
     notes: Mutex<Notes>,
 }
 
@@ -78,6 +87,7 @@ struct Notes {
     troubles: BTreeMap<u64, Trouble>,
     mended: u64,
     missed: u64,
+    backlog: Backlog,
     /// Whether listings fail, and a probe has shown whether all else does too.
     is_unlistable: bool,
 }
@@ -96,16 +106,31 @@ impl Keeper {
     pub async fn confirm(&self, slot: u64, payload: &Payload) -> Result<Place, u64> {
         let record = self.settled(slot).await;
         let place = record.place_of_put(payload.id()).ok_or(record.slot())?;
-        let blob = self.open(&record, ReadClass::Put);
+        let mut blob = self.open(&record, ReadClass::Put);
         loop {
             match blob.confirm(payload, place.bytes()).await {
-                Ok(true) => break,
+                Ok(true) if self.was_own_archive().await => break,
+                Ok(true) => {
+                    // What that blob has written may lie in another archive.
+                    self.notes().open.retain(|_, open| open.as_ptr() != Arc::as_ptr(&blob));
+                    blob = self.open(&record, ReadClass::Put);
+                }
                 Ok(false) => return Err(record.slot()),
                 Err(_) => sleep(PAUSE).await,
             }
         }
         self.receipts.add(place.slot, [Receipt::Payload(payload.digest)]).insist().await;
         Ok(place)
+    }
+
+    /// Waits until the archive is seen to be this gateway's own, and tells whether it was so at first sight.
+    async fn was_own_archive(&self) -> bool {
+        let mut was_own = true;
+        while let Err(error) = self.ledger.check_identity().await {
+            was_own &= error != IdentityError::Foreign;
+            sleep(PAUSE).await;
+        }
+        was_own
     }
 
     /// Waits for the recent record that settles `slot`.
@@ -168,6 +193,9 @@ impl Keeper {
         let count = |trouble| notes.troubles.values().filter(|it| **it == trouble).count();
         ArchiveStatus {
             is_failing: self.ledger.archive.has_failed_lately() || notes.is_unlistable,
+            is_foreign: self.ledger.archive.is_foreign(),
+            is_falling_behind: notes.backlog.is_growing(),
+            damaged_objects: self.ledger.archive.damaged_objects().len(),
             has_unread_notes,
             unsure_slots,
             unarchived_slots: pending + count(Trouble::Uncopied),
@@ -185,13 +213,22 @@ impl Keeper {
     /// The same, where the first round of the older slots leaves out the newest `skipped_share`.
     pub(super) async fn run_from(self: Arc<Self>, skipped_share: f64) {
         tokio::join!(
-            self.ledger.recall_disputes(),
+            async {
+                self.ledger.recall_pace().await;
+                self.ledger.recall_disputes().await;
+                self.ledger.note_pace().await;
+            },
             self.follow(),
             self.ledger.load(),
             self.ledger.backfill(),
             self.watch_store(),
             self.ledger.archive.watch_room(),
+            self.ledger.archive.watch_conditions(),
+            self.ledger.archive.sweep(),
+            self.watch_identity(),
             self.watch_origin(),
+            self.watch_reach(),
+            self.check_index(),
             self.review_receipts(),
             self.recall_damage(),
             self.check_recent_troubles(),
@@ -200,6 +237,7 @@ impl Keeper {
             self.check_history(skipped_share),
             self.audit_last_hour(),
             self.count_missed(),
+            self.watch_backlog(),
         );
     }
 
@@ -234,189 +272,6 @@ impl Keeper {
         let is_owed = |receipts| self.wanted.is_covered_by(&receipts);
         !self.wanted.receipts.is_empty()
             && !self.ledger.archive.receipts(slot).await.is_ok_and(is_owed)
-    }
-
-    /// Tests the store, and finds out when a failing one works again. No put is taken on until then.
-    async fn watch_store(&self) {
-        let archive = &self.ledger.archive;
-        loop {
-            let is_refused = archive.test_store().await.is_err() && archive.refusal().is_some();
-            if archive.is_failing() || archive.is_unlistable() {
-                _ = archive.probe().await;
-            }
-            if archive.is_unlistable() {
-                _ = archive.receipts(0).await;
-            }
-            self.notes().is_unlistable = archive.is_unlistable();
-            sleep(if is_refused { self.ledger.timing().slot() } else { PAUSE }).await;
-        }
-    }
-
-    /// Learns where the ledger begins, and writes that again if the archive loses it.
-    async fn watch_origin(&self) {
-        let archive = &self.ledger.archive;
-        loop {
-            _ = self.ledger.origin().await;
-            sleep(self.ledger.timing().slot()).await;
-            let origin = self.ledger.catalogue.borrow().origin;
-            if let Some(origin) = origin
-                && archive
-                    .insist(|| archive.origin())
-                    .await
-                    .is_err_and(|it| it != ArchiveError::Unreachable)
-                && archive.keep_origin(origin).await.is_ok()
-            {
-                self.note_mended(origin);
-            }
-        }
-    }
-
-    /// Has each slot checked soon for which the archive lacks a receipt that it once had. That is
-    /// done at the start, since an archive is restored while its gateways are down, and each day.
-    async fn review_receipts(&self) {
-        let mut next_round = Instant::now();
-        loop {
-            let mut slots = self.receipts.unread();
-            if next_round <= Instant::now() {
-                slots.extend(self.receipts.slots().await);
-                next_round = Instant::now() + Duration::from_hours(24);
-            }
-            for slot in slots.into_iter().rev() {
-                let Ok(own) = self.receipts.noted(slot).await else { continue };
-                loop {
-                    match self.ledger.archive.receipts(slot).await {
-                        Ok(stored) if own.is_subset(&stored) => break,
-                        Ok(_) => break self.suspect(slot),
-                        Err(_) => sleep(self.ledger.timing().slot()).await,
-                    }
-                }
-            }
-            sleep(PAUSE).await;
-        }
-    }
-
-    /// Takes in the damage that earlier runs have found. A round may take days to find it again.
-    async fn recall_damage(&self) {
-        let names = self.ledger.notebook.insist(|files| files.list("damaged")).await;
-        let slots = names.iter().filter_map(|it| it.parse().ok());
-        self.notes().troubles.extend(slots.map(|slot| (slot, Trouble::Damaged)));
-    }
-
-    /// Checks `slot`, notes what came of it, and gives its record if all is well.
-    async fn check(&self, slot: u64) -> Option<Arc<Record>> {
-        let is_mendable = self.ledger.decision(slot).is_some();
-        let mut trouble = Trouble::Damaged;
-        let outcome =
-            self.restore(slot, !self.wanted.receipts.is_empty() && is_mendable, &mut trouble).await;
-        let mark = format!("damaged/{slot}");
-        match &outcome {
-            Err(CopyError::Archive(ArchiveError::Unreachable)) if trouble != Trouble::Uncopied => {}
-            Err(error) => {
-                let before = self.notes().troubles.insert(slot, trouble);
-                if before != Some(trouble) && trouble == Trouble::Damaged {
-                    tracing::error!(slot, %error, "the archive is damaged, and cannot be mended");
-                    self.ledger.notebook.append(mark, String::new()).in_background();
-                }
-                // The archive's receipts now show the loss, and an operator may give it up there.
-                if Some(slot) <= self.ledger.expired() && !self.ledger.archive.is_unlistable() {
-                    self.receipts.forget(slot);
-                }
-            }
-            Ok(_) => {
-                let before = self.notes().troubles.remove(&slot);
-                if before.is_some_and(|it| it != Trouble::Suspect) {
-                    self.ledger.notebook.remove(mark).in_background();
-                }
-            }
-        }
-        outcome.ok().flatten()
-    }
-
-    /// Makes the archive hold all that it owes for `slot`, and all that is wanted if it `wants_all`.
-    /// It sets `trouble` to what a failure would mean.
-    async fn restore(
-        &self,
-        slot: u64,
-        wants_all: bool,
-        trouble: &mut Trouble,
-    ) -> Result<Option<Arc<Record>>, CopyError> {
-        let archive = &self.ledger.archive;
-        // Ours are copied first, so that a put which is confirmed meanwhile does not look lost.
-        let mut owed = self.receipts.of(slot).await;
-        let stored = match archive.receipts(slot).await {
-            // What this gateway knows to be owed is mended even if the store lists nothing.
-            Err(_) if !archive.is_failing() && (wants_all || !owed.is_empty()) => owed.clone(),
-            stored => stored?,
-        };
-        // The archive gets these back even if their payloads are gone, so that all can see the loss.
-        for receipt in owed.difference(&stored) {
-            archive.put_receipt(slot, *receipt).await?;
-        }
-        let had_lost_receipts = !owed.is_subset(&stored);
-        if self.ledger.decision(slot).is_some() {
-            self.receipts.add(slot, &stored - &owed).in_background();
-        }
-        owed.extend(&stored);
-        let Some(record) = self.restore_record(slot, !owed.is_empty()).await? else {
-            return Ok(None);
-        };
-        // Earlier versions left that out. Nothing depends on it that a full store should hold up.
-        _ = archive.note_skips(&record).await;
-        if record.blob.is_none() {
-            return Ok(Some(record));
-        }
-        let blob = Blob::new(self.ledger.clone(), record.clone(), ReadClass::Background);
-        let bytes = blob.restore(&owed).await;
-        if wants_all && !self.wanted.is_covered_by(&owed) {
-            // A confirmed put that is lost is damage, even in a slot that has yet to be copied whole.
-            if matches!(bytes, Ok(_) | Err(CopyError::Archive(ArchiveError::Unreachable))) {
-                *trouble = Trouble::Uncopied;
-            }
-            // Reading a blob that cannot be written would only load the custodians.
-            archive.probe().await?;
-            blob.restore(&self.wanted.receipts).await?;
-            for receipt in &self.wanted.receipts {
-                archive.put_receipt(slot, *receipt).await?;
-            }
-            self.receipts.add(slot, self.wanted.receipts.clone()).in_background();
-        } else {
-            let bytes = bytes?;
-            if blob.has_written() || had_lost_receipts {
-                self.note_mended(slot);
-            }
-            drop(blob);
-            sleep(Duration::from_secs_f64(bytes as f64 / CHECKED_BYTES_PER_S)).await;
-        }
-        Ok(Some(record))
-    }
-
-    /// The record of `slot`, which is written again if need be, or `None` if it never had one.
-    async fn restore_record(
-        &self,
-        slot: u64,
-        has_receipts: bool,
-    ) -> Result<Option<Arc<Record>>, ArchiveError> {
-        let archive = &self.ledger.archive;
-        let (known, is_settled) = {
-            let catalogue = self.ledger.catalogue.borrow();
-            (catalogue.recent.get(&slot).cloned(), catalogue.is_settled(slot))
-        };
-        match (archive.insist(|| archive.record(slot)).await, known) {
-            (Ok(record), Some(known)) if record != *known => Err(ArchiveError::Damaged),
-            (Ok(record), _) => Ok(Some(Arc::new(record))),
-            (Err(error), Some(known)) if error != ArchiveError::Unreachable => {
-                archive.keep_record(&known).await?;
-                self.note_mended(slot);
-                Ok(Some(known))
-            }
-            (Err(ArchiveError::Missing), None) if !is_settled && !has_receipts => Ok(None),
-            (Err(ArchiveError::Missing), None)
-                if !has_receipts && self.ledger.is_skipped(slot).await? =>
-            {
-                Ok(None)
-            }
-            (Err(error), _) => Err(error),
-        }
     }
 
     fn note_mended(&self, slot: u64) {

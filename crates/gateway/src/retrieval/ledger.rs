@@ -8,8 +8,14 @@
 //! another gateway was misled. So the slot is then *disputed*, until the client bears the ledger out.
 
 mod backfill;
+mod columns;
 mod copies;
+mod disputes;
+mod identity;
 mod loading;
+mod pacing;
+mod reach;
+mod remaking;
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
@@ -21,13 +27,15 @@ use larkspur_chain_view::decisions::Contradiction;
 use larkspur_chain_view::state::NodeState;
 use larkspur_runtime::compute::compute;
 use larkspur_runtime::watch;
-use larkspur_wire::{Certificate, Decision, Time, Timing};
+use larkspur_wire::{Certificate, Decision, Timing};
 use tokio::time::{sleep, timeout};
 
 pub use self::backfill::OLD_DECISIONS_MAX;
+pub use self::identity::IdentityError;
 use super::archive::{Archive, ArchiveError, blocks_around};
 use super::catalogue::Catalogue;
 use super::custodians::{Custodians, ReadClass, Unread};
+pub use super::pace::Boot;
 use super::pace::Pace;
 use super::record::{Evidence, Listing, Record, is_valid_vote};
 use super::sources::Sources;
@@ -65,8 +73,10 @@ pub struct Ledger {
     pub notebook: Notebook,
     pub(super) sources: Sources,
     copies: copies::Copies,
+    identity: identity::Identity,
     round: watch::Sender<backfill::Round>,
     pub(super) pace: parking_lot::Mutex<Pace>,
+    boot: Option<Boot>,
     custodians: Arc<dyn Custodians>,
 }
 
@@ -90,8 +100,10 @@ impl Ledger {
             state,
             notebook: Notebook::default(),
             pace: Default::default(),
+            boot: None,
             sources: Sources::default(),
             copies: Default::default(),
+            identity: Default::default(),
             round: watch::Sender::new(Default::default()),
             custodians,
         }
@@ -104,7 +116,8 @@ impl Ledger {
 
     /// Has the gateway fetch what it lacks from `sources`, and fill its ledger back to `history_from`.
     pub fn with_sources(self, sources: Sources, history_from: u64) -> Self {
-        let history_from = (!sources.is_empty()).then_some(history_from);
+        // One that is set counts without sources too: a rollup's batches may lie that far back.
+        let history_from = (history_from > 0 || !sources.is_empty()).then_some(history_from);
         self.catalogue.send_modify(|catalogue| catalogue.history_from = history_from);
         Self { sources, ..self }
     }
@@ -145,83 +158,6 @@ impl Ledger {
             }
             _ => Ok(()),
         }
-    }
-
-    /// Notes that the client contradicts the ledger on `slot`, unless it has also agreed with it.
-    async fn dispute(&self, slot: u64, contradiction: &Contradiction) {
-        let (Contradiction::Ledger(record) | Contradiction::Decision(record)) = *contradiction;
-        let told = self.state.read(|snapshot| snapshot.decisions.settling(slot).cloned());
-        let is_new = self.catalogue.send_if_modified(|catalogue| {
-            let known = catalogue.settling(slot..=slot);
-            !told.is_some_and(|told| known.is_some_and(|it| it.is_of(&told)))
-                && catalogue.disputed.insert(slot, record).is_none()
-        });
-        if is_new {
-            let note = self.notebook.append(format!("disputes/{slot}"), format!("\n{record}"));
-            // The refusal is right whatever the disk does, and a node must go on. The note stays dirty.
-            if note.saved_soon().await.is_err() {
-                tracing::error!(slot, "a dispute is not yet on disk, so a restart would forget it");
-            }
-        }
-    }
-
-    /// Ends the disputes on the slots that `decision` settles, which is in the ledger.
-    async fn end_disputes(&self, decision: &Decision) {
-        let slots: Vec<_> =
-            self.catalogue.borrow().disputed.range(decision.settles()).map(|it| *it.0).collect();
-        for slot in slots {
-            self.catalogue.send_modify(|catalogue| _ = catalogue.disputed.remove(&slot));
-            if self.notebook.remove(format!("disputes/{slot}")).saved_soon().await.is_err() {
-                tracing::warn!(slot, "a dispute has ended, but a restart would bring it back");
-            }
-        }
-    }
-
-    /// Takes in the disputes that earlier runs left open.
-    pub(super) async fn recall_disputes(&self) {
-        let disputes = self.notebook.insist(|files| {
-            let slots = files.list("disputes")?.into_iter().filter_map(|it| it.parse::<u64>().ok());
-            let record =
-                |slot| files.read(&format!("disputes/{slot}")).ok()?.lines().last()?.parse().ok();
-            Ok(Vec::from_iter(slots.map(|slot| (slot, record(slot).unwrap_or(slot)))))
-        });
-        let disputes = disputes.await;
-        self.catalogue.send_modify(|catalogue| {
-            catalogue.disputed.extend(disputes);
-            catalogue.has_earlier_disputes = true;
-        });
-        // The client may have borne some out while the disk was slow.
-        let told: Vec<_> = self.state.read(|snapshot| snapshot.decisions.iter().cloned().collect());
-        for told in told {
-            if self.catalogue.borrow().settling(told.settles()).is_some_and(|it| it.is_of(&told)) {
-                self.end_disputes(&told).await;
-            }
-        }
-    }
-
-    /// A record that the client contradicts, whether or not that has been noticed yet.
-    pub(super) fn disputed(&self) -> Option<u64> {
-        let told: Vec<_> = self.state.read(|snapshot| snapshot.decisions.iter().cloned().collect());
-        let catalogue = self.catalogue.borrow();
-        let contradicted = |told: &Arc<Decision>| {
-            Some(catalogue.settling(told.settles()).filter(|it| !it.is_of(told))?.slot())
-        };
-        catalogue.disputed.values().next().copied().or_else(|| told.iter().find_map(contradicted))
-    }
-
-    /// Whether the index speaks for a recent slot whose record has yet to be held against the
-    /// client's decision. Another gateway may have sealed it with a false one.
-    pub(super) fn has_unvetted(&self, catalogue: &Catalogue) -> bool {
-        let told: Vec<_> = self.state.read(|snapshot| snapshot.decisions.iter().cloned().collect());
-        let latest = catalogue.recent.values().next_back().map_or(Time(0), |record| record.start);
-        // After a halt the client still speaks of slots that are hours old.
-        let is_recent = |told: &&Arc<Decision>| {
-            latest.since(told.info.start) < self.timing().custody()
-                || !catalogue.is_crowded_out(told.info.slot)
-        };
-        told.iter().filter(is_recent).any(|told| {
-            catalogue.is_settled(told.info.slot) && catalogue.settling(told.settles()).is_none()
-        })
     }
 
     /// Gives the ledger's record of `decision`, or `None` if the ledger has room for one. What is
@@ -296,7 +232,7 @@ impl Ledger {
     }
 
     /// Does `read`, and turns an object that is missing, damaged or given up into `None`.
-    async fn if_sound<T, F>(
+    pub(super) async fn if_sound<T, F>(
         &self,
         is_given_up: bool,
         read: impl Fn() -> F,
@@ -366,8 +302,9 @@ impl Ledger {
     }
 
     async fn write_record(&self, record: &Record, is_given_up: bool) -> Result<(), Unentered> {
+        self.name_if_new().await?;
         if record.blob.is_some() {
-            self.note_if_late(record.slot()).await?;
+            self.note_if_late(record).await?;
         }
         match self.archive.put_record(record).await {
             Ok(true) => Ok(()),

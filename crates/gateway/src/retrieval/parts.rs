@@ -11,8 +11,8 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use bytes::{BufMut, Bytes};
-use larkspur_grid::{Inclusion, Layout, Line, LineId, Manifest};
-use larkspur_rollup::bundle::{HEAD_BYTES, Table};
+use larkspur_grid::{Grid, Inclusion, Layout, Line, LineId, Manifest};
+use larkspur_rollup::bundle::{HEAD_BYTES, Table, pack};
 use larkspur_rollup::proof::{AcceptedHeader, Proof};
 use larkspur_wire::{Cursor, Decision, Header, HeaderId, Network, PublicKey};
 
@@ -27,6 +27,8 @@ pub enum Part {
     Manifest,
     /// The run of whole columns with this number.
     Segment(usize),
+    /// The column with this number, for when another column of its segment is spoilt.
+    Column(usize),
 }
 
 impl fmt::Display for Part {
@@ -35,6 +37,7 @@ impl fmt::Display for Part {
             Self::Table => out.write_str("table"),
             Self::Manifest => out.write_str("manifest"),
             Self::Segment(number) => number.fmt(out),
+            Self::Column(number) => write!(out, "column-{number}"),
         }
     }
 }
@@ -43,14 +46,15 @@ impl FromStr for Part {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        match (text, text.parse::<u16>()) {
-            ("table", _) => Ok(Self::Table),
-            ("manifest", _) => Ok(Self::Manifest),
-            (_, Ok(number)) if text.len() <= 3 && !text.starts_with('+') => {
-                Ok(Self::Segment(number.into()))
-            }
-            _ => Err("a part is `table`, `manifest` or the number of a segment"),
-        }
+        let number =
+            |text: &str| text.parse().ok().filter(|_| text.len() <= 3 && !text.starts_with('+'));
+        let part = match (text, text.strip_prefix("column-")) {
+            ("table", _) => Some(Self::Table),
+            ("manifest", _) => Some(Self::Manifest),
+            (_, Some(column)) => number(column).map(Self::Column),
+            (_, None) => number(text).map(Self::Segment),
+        };
+        part.ok_or("a part is `table`, `manifest`, `column-N` or the number of a segment")
     }
 }
 
@@ -84,14 +88,30 @@ pub(super) fn check_header(
 pub(super) fn check_table(network: &Network, decision: &Decision, part: &[u8]) -> Option<Listing> {
     let (mut input, context) = (Cursor::new(part), decision.info.context(network));
     let (header, id) = (check_header(network, decision, &mut input)?, decision.header()?);
-    let siblings = (0..input.u32().ok()?).map(|_| input.array().ok()).collect::<Option<_>>()?;
+    let siblings =
+        (0..input.u32().ok()?).map(|_| input.array().ok()).collect::<Option<Vec<_>>>()?;
     let (start, length) = (input.rest(), header.commitment.length as usize);
-    if length > 0 || !start.is_empty() {
+    if length > 0 || !start.is_empty() || !siblings.is_empty() {
         let inclusion = Inclusion { before: Vec::new(), after: Vec::new(), siblings };
         inclusion.verify(&context, &header.commitment, 0, start).ok()?;
     }
-    (start.len() >= Table::bytes_needed(start).max(HEAD_BYTES).min(length))
-        .then(|| Listing::new(id, Layout::new(network.side, length), start))
+    let listing = Listing::new(id, Layout::new(network.side, length), start);
+    // The part is archived as it comes, so it may have no more than the table's columns.
+    let needed = Table::bytes_needed(start).max(HEAD_BYTES).min(length);
+    (needed..=listing.start_columns().end).contains(&start.len()).then_some(listing)
+}
+
+/// The listing of the blob of `decision`, if that is one of those which a builder makes of no payloads.
+/// It takes no proof, since anybody can commit to those.
+pub(super) fn listing_if_empty(network: &Network, decision: &Decision) -> Option<Listing> {
+    let (context, id, mut bundle) =
+        (decision.info.context(network), decision.header()?, Vec::new());
+    pack(&[], &mut bundle);
+    [bundle, Vec::new()].into_iter().find_map(|blob| {
+        let commitment = *Grid::commit(context, &blob).ok()?.manifest().commitment();
+        (Header::sign(&*KEYS, &context, commitment).id(&context) == id)
+            .then(|| Listing::new(id, Layout::new(network.side, blob.len()), &blob))
+    })
 }
 
 /// Whether `part` is the whole columns at `bytes` of the blob that has this `manifest`.

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use larkspur_rollup::bundle::Digest;
 use parking_lot::Mutex;
 
 use super::archive::Receipt;
@@ -17,6 +18,7 @@ const SLOTS_KEPT: usize = 7 * 7200;
 pub(super) struct Receipts {
     notebook: Notebook,
     memory: Mutex<Memory>,
+    early: tokio::sync::Mutex<Early>,
 }
 
 #[derive(Default)]
@@ -27,9 +29,17 @@ struct Memory {
     unread: BTreeSet<u64>,
 }
 
+/// The payloads that the notebook shows as confirmed before the ledger's first slot. As a rule there are none.
+#[derive(Default)]
+struct Early {
+    /// The first slot that has yet to be read.
+    unread_from: u64,
+    slots: BTreeMap<Digest, u64>,
+}
+
 impl Receipts {
     pub fn new(notebook: Notebook) -> Self {
-        Self { notebook, memory: Mutex::default() }
+        Self { notebook, memory: Mutex::default(), early: Default::default() }
     }
 
     /// The slots that have receipts in the notebook. It drops those that are too old.
@@ -51,6 +61,24 @@ impl Receipts {
             Err(NotesError) => self.memory.lock().unread.insert(slot),
         };
         Ok(parse(&text?))
+    }
+
+    /// A slot before `end` in which the notebook shows the payload with `digest` as confirmed.
+    pub async fn confirmed_before(
+        &self,
+        end: u64,
+        digest: Digest,
+    ) -> Result<Option<u64>, NotesError> {
+        let mut early = self.early.lock().await;
+        if early.unread_from < end {
+            for &slot in self.slots().await.range(early.unread_from..end) {
+                let digests = self.noted(slot).await?.into_iter().filter_map(Receipt::digest);
+                early.slots.extend(digests.map(|digest| (digest, slot)));
+                early.unread_from = slot + 1;
+            }
+            early.unread_from = end;
+        }
+        Ok(early.slots.get(&digest).copied())
     }
 
     /// The slots whose receipts could not be read, and have not been [`Self::noted`] since.
@@ -82,11 +110,9 @@ impl Receipts {
         self.notebook.changes_to(file(slot))
     }
 
-    /// Removes the receipts of an old `slot` from the notebook, unless they are unread.
-    pub fn forget(&self, slot: u64) {
-        if !self.memory.lock().unread.contains(&slot) {
-            self.notebook.remove(file(slot)).in_background();
-        }
+    /// Removes the receipts of an old `slot` from the notebook.
+    pub async fn forget(&self, slot: u64) -> Result<(), NotesError> {
+        self.notebook.remove(file(slot)).saved_soon().await
     }
 
     /// Leaves the slots up to `last` to the notebook alone.

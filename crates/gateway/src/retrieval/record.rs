@@ -143,6 +143,21 @@ impl Listing {
         number * size..((number + 1) * size).min(self.layout.length())
     }
 
+    /// The numbers of the columns of segment `number` that hold any of `bytes`.
+    pub fn columns_of(&self, number: usize, bytes: &Range<usize>) -> Range<usize> {
+        let (held, size) = (self.segment(number), self.layout.column_bytes());
+        let (start, end) = (bytes.start.max(held.start), bytes.end.min(held.end));
+        if start < end { start / size..end.div_ceil(size) } else { 0..0 }
+    }
+
+    /// The bytes of the blob that the column with this `number` holds.
+    pub fn column(&self, number: usize) -> Range<usize> {
+        let at = |number: usize| {
+            number.saturating_mul(self.layout.column_bytes()).min(self.layout.length())
+        };
+        at(number)..at(number.saturating_add(1))
+    }
+
     /// Puts `bytes` together from the segments that hold them, which `read` gives by number.
     ///
     /// Each is copied and let go as it comes, so a long payload is never in memory twice.

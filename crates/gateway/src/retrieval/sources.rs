@@ -5,6 +5,7 @@
 
 mod http;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -85,6 +86,16 @@ impl Sources {
         self.fetch(slot, Part::Table, check).await
     }
 
+    /// Whether a source says that it lacks the table of `slot`.
+    pub(super) async fn one_lacks_table(&self, slot: u64) -> bool {
+        let answers = self
+            .sources
+            .iter()
+            .map(|watched| timeout(TIMEOUT, watched.source.part(slot, Part::Table)));
+        let answers = FuturesUnordered::from_iter(answers);
+        answers.any(async |answer| answer == Ok(Ok(None))).await
+    }
+
     /// The manifest of the header that was `accepted` in `slot`, signed by its `builder` if that is known.
     pub(super) async fn manifest(
         &self,
@@ -105,9 +116,19 @@ impl Sources {
         listing: &Listing,
         number: usize,
     ) -> Option<Bytes> {
-        let (slot, bytes) = (manifest.context().slot, listing.segment(number));
+        self.columns(manifest, Part::Segment(number), listing.segment(number)).await
+    }
+
+    /// The `part` of that blob which is the whole columns at `bytes`.
+    pub(super) async fn columns(
+        &self,
+        manifest: Arc<Manifest>,
+        part: Part,
+        bytes: Range<usize>,
+    ) -> Option<Bytes> {
+        let slot = manifest.context().slot;
         let check = move |part: Bytes| is_segment(&manifest, &bytes, &part).then_some(part);
-        self.fetch(slot, Part::Segment(number), check).await
+        self.fetch(slot, part, check).await
     }
 
     /// Asks one source after another, the cheapest first, until an answer passes `check`. One that is slow holds up no other.

@@ -46,7 +46,7 @@ use crate::notebook::{Memory, Notebook};
 use crate::retrieval::archive::Archive;
 use crate::retrieval::finder::GetRefusal;
 use crate::retrieval::index::VOLUME_SLOTS;
-use crate::retrieval::ledger::Ledger;
+use crate::retrieval::ledger::{Boot, Ledger};
 use crate::retrieval::sources::{Source, Sources};
 use crate::retrieval::wanted::Wanted;
 use crate::{Client, Gateway, PutRefusal, Quota};
@@ -155,7 +155,11 @@ impl World {
         let archive = Archive::new(shelf.clone(), NETWORK);
         let ledger = Ledger::new(archive, NodeState::default(), chain.clone(), setup.volume_slots);
         let sources = std::mem::take(&mut *shelf.sources.lock().unwrap());
-        let ledger = ledger.with_notebook(shelf.notebook.reopened()).with_sources(sources, 0);
+        let ledger = ledger
+            .with_notebook(shelf.notebook.reopened())
+            .with_sources(sources, setup.history_from);
+        let uptime = Duration::from_micros(chain.now().0);
+        let ledger = ledger.with_boot(Some(Boot::new("the only boot", uptime)));
         let namespaces = Vec::from_iter(setup.namespaces.iter().map(|name| name.parse().unwrap()));
         let wanted = Wanted::new(setup.everything, &namespaces).auditing(setup.audits);
         let gateway = Gateway::new(NETWORK, ledger, chain, clock, wanted, setup.patience);
@@ -183,6 +187,7 @@ struct Setup {
     namespaces: &'static [&'static str],
     audits: bool,
     volume_slots: u64,
+    history_from: u64,
     patience: Duration,
     decisions_late: Duration,
     /// How many slots are decided at once.
@@ -203,6 +208,7 @@ const USUAL: Setup = Setup {
     namespaces: &[],
     audits: true,
     volume_slots: VOLUME_SLOTS,
+    history_from: 0,
     patience: Duration::from_secs(64),
     decisions_late: Duration::ZERO,
     epoch_slots: 1,

@@ -163,6 +163,7 @@ impl History {
                 self.strike_further();
                 self.ask_early().await;
             }
+            self.adopt_archives().await;
             self.chase();
             sleep(SLOT / 24).await;
         }

@@ -72,7 +72,7 @@ impl Process {
             let ahead_s = if has_bad_clock { own.lock().unwrap().clock_ahead_s } else { 0 };
             Time(world.now().0.saturating_add_signed(ahead_s * 1_000_000))
         });
-        let archive = Archive::new(disk, NETWORK);
+        let archive = Archive::new(disk, NETWORK).with_seed(chain.now().0 << 8);
         let ledger = Ledger::new(archive, NodeState::default(), chain.clone(), VOLUME_SLOTS);
         let ledger = ledger.with_notebook(host.notebook.reopened());
         let patience = Duration::from_secs(64);

@@ -130,8 +130,8 @@ async fn after_days_of_full_tables_the_index_has_every_digest_and_no_other() {
         catalogue.add(Arc::new(Record { settles: slot..=slot, start, blob }));
         samples.extend((slot % (10 * days) == 0).then_some((digests[0], slot)));
         if let Some((number, records)) = catalogue.sealable() {
-            Volume::seal(&archive, number, records).await.unwrap();
-            catalogue.add_sealed(Volume::load(&archive, number).await.unwrap());
+            Volume::seal(&archive, number, records, false).await.unwrap();
+            catalogue.add_sealed(Volume::load(&archive, number, 0).await.unwrap());
         }
     }
     assert_eq!(catalogue.index.unsealed().count(), 1, "only the latest volume is in memory");

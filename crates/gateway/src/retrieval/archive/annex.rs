@@ -11,12 +11,25 @@ use super::{Archive, ArchiveError, Receipt, Result};
 impl Archive {
     /// Reads `settlement/NAME`.
     pub async fn annexed(&self, name: &str) -> Result<Bytes> {
-        self.read(&format!("settlement/{name}")).await
+        let name = format!("settlement/{name}");
+        let object = self.read(&name).await;
+        if object == Err(ArchiveError::Damaged) {
+            self.note_damaged(&name, ArchiveError::Damaged);
+        }
+        object
     }
 
     /// Writes `settlement/NAME` durably, in place of any other object.
     pub async fn annex(&self, name: &str, content: &[u8]) -> Result<()> {
-        self.write(&format!("settlement/{name}"), content).await
+        let name = format!("settlement/{name}");
+        self.write(&name, content).await?;
+        self.take_stock(&name).await
+    }
+
+    /// The names in `settlement/` of the objects that have been found lost or damaged, and not written since.
+    pub fn damaged_annexes(&self) -> Vec<String> {
+        let names = self.damaged_objects();
+        names.iter().filter_map(|name| name.strip_prefix("settlement/")).map(Into::into).collect()
     }
 
     /// The numbers that name the objects in `settlement/FOLDER`.

@@ -5,7 +5,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use larkspur_wire::{Cursor, Decision, SlotCodec, ValidatorSet};
+use futures_util::TryStreamExt;
+use larkspur_wire::{Cursor, Decision, HeaderId, SlotCodec, ValidatorSet};
 
 use super::{Archive, ArchiveError, Result};
 
@@ -43,6 +44,30 @@ impl Archive {
 
     pub(in crate::retrieval) async fn put_table(&self, slot: u64, part: &[u8]) -> Result<()> {
         self.write(&format!("tables/{slot}"), part).await
+    }
+
+    /// One bit for each of those that the archive has been seen to have, of the blob with this `header`.
+    pub(in crate::retrieval) async fn inventory(&self, slot: u64, header: HeaderId) -> Result<u8> {
+        let object = self.read(&format!("inventory/facts/{slot}")).await?;
+        object
+            .strip_prefix(&header.0[..])
+            .and_then(<[u8]>::first)
+            .copied()
+            .ok_or(ArchiveError::Damaged)
+    }
+
+    pub(in crate::retrieval) async fn put_inventory(
+        &self,
+        slot: u64,
+        header: HeaderId,
+        bits: u8,
+    ) -> Result<()> {
+        self.write(&format!("inventory/facts/{slot}"), &[&header.0[..], &[bits]].concat()).await
+    }
+
+    /// The numbers of the segments of `slot` that are there, sound or damaged.
+    pub(in crate::retrieval) async fn segments(&self, slot: u64) -> Result<Vec<usize>> {
+        self.list(&format!("blobs/{slot}"), |name| name.parse::<usize>().ok()).try_collect().await
     }
 
     async fn validators(&self, hash: [u8; 32]) -> Result<Arc<ValidatorSet>> {

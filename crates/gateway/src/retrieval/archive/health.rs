@@ -29,10 +29,12 @@ impl Archive {
     }
 
     /// The same, but reads count only if a probe's failed too. One object may be refused by itself.
+    /// An archive that is [foreign](Self::is_foreign) counts too.
     pub fn is_down(&self) -> bool {
         (self.is_unreadable() && self.is_probe_unreadable.load(Ordering::Relaxed))
             || self.writes.has_just_failed()
             || self.refusal.lock().is_some()
+            || self.is_foreign()
     }
 
     /// Whether the last listing failed. Puts and gets need none, but the checks are then incomplete.
@@ -85,32 +87,43 @@ impl Archive {
     /// Succeeds once the store has refused to replace an object. A store that replaces it, or that
     /// fails such writes while it takes others, is [refused](Self::refusal) until it passes.
     pub async fn test_store(&self) -> Result<()> {
-        let test = || async {
-            let (mut replaced, mut failed) = (0, 0);
-            let fault = loop {
-                match self.put("once", &[], false).await {
-                    Ok(false) => break None,
-                    Ok(true) => replaced += 1,
-                    Err(_) => {
-                        self.probe().await?;
-                        failed += 1;
-                    }
+        let mut has_passed = self.writes_once.lock().await;
+        if *has_passed {
+            return Ok(());
+        }
+        let (mut replaced, mut failed) = (0, 0);
+        let fault = loop {
+            match self.put("once", &[], false).await {
+                Ok(false) => break None,
+                Ok(true) => replaced += 1,
+                Err(_) => {
+                    self.probe().await?;
+                    failed += 1;
                 }
-                if replaced == TEST_WRITES {
-                    break Some("this one replaces an object all the same".into());
-                } else if failed == TEST_WRITES {
-                    break Some(format!("this one says: {}", self.cause()));
-                }
-            };
-            let refusal = fault.map(|fault: String| format!("{NEEDS_CONDITIONS}, but {fault}"));
-            match (std::mem::replace(&mut *self.refusal.lock(), refusal.clone()), refusal) {
-                (_, None) => return Ok(()),
-                (None, Some(error)) => tracing::error!(error, "the archive's store is refused"),
-                (Some(_), Some(_)) => {}
             }
-            Err(ArchiveError::Unreachable)
+            if replaced == TEST_WRITES {
+                break Some("this one replaces an object all the same".into());
+            } else if failed == TEST_WRITES {
+                break Some(format!("this one says: {}", self.cause()));
+            }
         };
-        self.writes_once.get_or_try_init(test).await.copied()
+        let refusal = fault.map(|fault: String| format!("{NEEDS_CONDITIONS}, but {fault}"));
+        match (std::mem::replace(&mut *self.refusal.lock(), refusal.clone()), refusal) {
+            (_, None) => *has_passed = true,
+            (None, Some(error)) => tracing::error!(error, "the archive's store is refused"),
+            (Some(_), Some(_)) => {}
+        }
+        has_passed.then_some(()).ok_or(ArchiveError::Unreachable)
+    }
+
+    /// Has the store tested anew whenever it replaces an object. A proxy or a provider can change.
+    pub(in crate::retrieval) async fn watch_conditions(&self) {
+        loop {
+            sleep(self.network.timing.slot()).await;
+            if !self.is_failing() && self.put("once", &[], false).await == Ok(true) {
+                *self.writes_once.lock().await = false;
+            }
+        }
     }
 
     /// What the store said of the latest failure.

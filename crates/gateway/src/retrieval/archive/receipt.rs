@@ -1,7 +1,12 @@
 //! What an archive owes for a slot.
 
+use std::collections::BTreeSet;
+
+use futures_util::TryStreamExt;
 use larkspur_rollup::bundle::Digest;
 use larkspur_rollup::namespace::Namespace;
+
+use super::{Archive, ArchiveError, Result};
 
 /// A note that some payloads of a slot were archived, by which their loss can be noticed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -12,17 +17,28 @@ pub(crate) enum Receipt {
     All,
     /// For all that it lists in a namespace, and for the table, which proves that list.
     Namespace(Namespace),
-    /// For segment 0, if that is kept only for the table, which proofs of later payloads need.
+    /// For the evidence and segment 0, if those are kept only to prove what the table lists.
     Table,
+    /// For the segment with this number, which a get has fetched from a source.
+    Segment(usize),
+    /// For the column with this number, which is kept without its segment.
+    Column(usize),
 }
 
 impl Receipt {
+    /// The payload that was confirmed, if it is for one.
+    pub fn digest(self) -> Option<Digest> {
+        if let Self::Payload(digest) = self { Some(digest) } else { None }
+    }
+
     pub fn name(self) -> String {
         match self {
             Self::Payload(digest) => hex::encode(digest.0),
             Self::All => "all".into(),
             Self::Namespace(namespace) => format!("in-{namespace}"),
             Self::Table => "table".into(),
+            Self::Segment(number) => format!("segment-{number}"),
+            Self::Column(number) => format!("column-{number}"),
         }
     }
 
@@ -33,7 +49,60 @@ impl Receipt {
             _ if let Some(name) = name.strip_prefix("in-") => {
                 name.parse().ok().map(Self::Namespace)
             }
+            _ if let Some(number) = name.strip_prefix("segment-") => {
+                number.parse().ok().map(Self::Segment)
+            }
+            _ if let Some(number) = name.strip_prefix("column-") => {
+                number.parse().ok().map(Self::Column)
+            }
             _ => Some(Self::Payload(Digest(hex::decode(name).ok()?.try_into().ok()?))),
         }
+    }
+}
+
+impl Archive {
+    pub(in crate::retrieval) async fn receipts(&self, slot: u64) -> Result<BTreeSet<Receipt>> {
+        self.list(&format!("kept/{slot}"), Receipt::parse).try_collect().await
+    }
+
+    /// Whether there is this `receipt`. It takes no listing.
+    pub(in crate::retrieval) async fn has_receipt(
+        &self,
+        slot: u64,
+        receipt: Receipt,
+    ) -> Result<bool> {
+        let name = format!("kept/{slot}/{}", receipt.name());
+        match self.insist(|| self.read(&name)).await {
+            Err(error @ ArchiveError::Unreachable) => Err(error),
+            read => Ok(read != Err(ArchiveError::Missing)),
+        }
+    }
+
+    pub(in crate::retrieval) async fn put_receipt(
+        &self,
+        slot: u64,
+        receipt: Receipt,
+    ) -> Result<()> {
+        self.write(&format!("kept/{slot}/{}", receipt.name()), &[]).await
+    }
+
+    /// Whether this archive has had all the receipts of `slot`, and lacked something that they cover.
+    pub(in crate::retrieval) async fn is_reported(&self, slot: u64) -> Result<bool> {
+        let name = format!("reported/{slot}");
+        match self.insist(|| self.decode(&name, |input| input.bool())).await {
+            Err(error @ ArchiveError::Unreachable) => Err(error),
+            mark => Ok(mark == Ok(true)),
+        }
+    }
+
+    pub(in crate::retrieval) async fn set_reported(
+        &self,
+        slot: u64,
+        is_reported: bool,
+    ) -> Result<()> {
+        if self.is_reported(slot).await? == is_reported {
+            return Ok(());
+        }
+        self.write(&format!("reported/{slot}"), &[is_reported.into()]).await
     }
 }

@@ -7,13 +7,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use larkspur_http::Party;
 use larkspur_http::ration::Claim;
-use larkspur_runtime::compute::compute;
 use larkspur_wire::{Cursor, HeaderId, SlotInfo};
 
 use super::{Finder, GetRefusal, Result};
 use crate::retrieval::archive::ArchiveError;
-use crate::retrieval::parts::{PART_BYTES_MAX, Part, SignedManifest, check_header, encode_table};
-use crate::retrieval::record::{Listing, Record};
+use crate::retrieval::parts::{PART_BYTES_MAX, Part, SignedManifest, check_header};
+use crate::retrieval::record::Record;
 
 impl Finder {
     /// A `part` of the blob of `slot`, for a gateway that has this one as a source.
@@ -21,7 +20,8 @@ impl Finder {
         let (archive, room) = (&self.ledger.archive, self.room(party, PART_BYTES_MAX).await?);
         let bytes = match part {
             Part::Manifest => SignedManifest::from(archive.evidence(slot).await?).encode().into(),
-            Part::Segment(number) => self.archived_segment(party, slot, number).await?.1,
+            Part::Segment(number) => self.archived_segment(party, slot, number).await?,
+            Part::Column(number) => self.archived_column(party, slot, number).await?,
             Part::Table => match archive.table(slot).await {
                 Ok(table) if !self.has_false_header(slot, &table).await => table,
                 _ => self.table_from_segment(party, slot).await?,
@@ -63,14 +63,31 @@ impl Finder {
         party: Party,
         slot: u64,
         number: usize,
-    ) -> Result<(Listing, Bytes), ArchiveError> {
+    ) -> Result<Bytes, ArchiveError> {
         let archive = &self.ledger.archive;
         let listing = archive.record(slot).await?.blob.ok_or(ArchiveError::Missing)?;
         let segment = archive.segment_for(Some(party), slot, &listing, number).await;
         if segment == Err(ArchiveError::Damaged) {
             self.keeper.suspect(slot);
         }
-        Ok((listing, segment?))
+        segment
+    }
+
+    async fn archived_column(
+        &self,
+        party: Party,
+        slot: u64,
+        number: usize,
+    ) -> Result<Bytes, ArchiveError> {
+        let archive = &self.ledger.archive;
+        let listing =
+            archive.record(slot).await?.blob.filter(|listing| !listing.column(number).is_empty());
+        let listing = listing.ok_or(ArchiveError::Missing)?;
+        let segment = |number| archive.segment_for(Some(party), slot, &listing, number);
+        match listing.gather(&listing.column(number), segment).await {
+            Err(error) => archive.column(slot, &listing, number).await.or(Err(error)),
+            column => column,
+        }
     }
 
     /// Whether the archived decision on `slot` refutes the header in its `table`.
@@ -83,10 +100,10 @@ impl Finder {
 
     /// Makes the table's part of a slot whose own object is false or not there.
     async fn table_from_segment(&self, party: Party, slot: u64) -> Result<Bytes, ArchiveError> {
-        let evidence = self.ledger.archive.evidence(slot).await?;
-        let (listing, segment) = self.archived_segment(party, slot, 0).await?;
-        let columns = segment.slice(listing.start_columns());
-        let table = compute(columns.len(), move || encode_table(evidence, columns)).await;
-        table.map(Bytes::from).ok_or(ArchiveError::Missing)
+        let table = self.ledger.table_from_segment(Some(party), slot).await;
+        if table == Err(ArchiveError::Damaged) {
+            self.keeper.suspect(slot);
+        }
+        table
     }
 }

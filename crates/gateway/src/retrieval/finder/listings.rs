@@ -16,6 +16,7 @@ use larkspur_runtime::compute::compute;
 use larkspur_wire::HeaderId;
 use tokio::time::{Instant, timeout};
 
+use super::denial::Undisputed;
 use super::{Finder, GetRefusal, PATIENCE, Query, READ_BYTES_MIN, Result};
 use crate::retrieval::archive::ArchiveError;
 use crate::retrieval::record::Record;
@@ -75,7 +76,7 @@ impl Finder {
     }
 
     /// The undisputed record of `slot`. If that is decided, it waits for the ledger to take it in.
-    async fn await_record(&self, slot: u64) -> Result<Arc<Record>> {
+    async fn await_record(&self, slot: u64) -> Result<Undisputed> {
         let (mut catalogue, mut told) =
             (self.ledger.catalogue.subscribe(), self.ledger.state.changes());
         let give_up = Instant::now() + RECORD_TIMEOUT;
@@ -93,14 +94,13 @@ impl Finder {
         }
     }
 
+    async fn undisputed_record(&self, slot: u64) -> Result<Undisputed> {
+        let authority = self.authority().await?;
+        Ok(authority.vouch_for(self.settled_record(slot).await?))
+    }
+
     /// The record that settles `slot`, if the client has borne it out or can no longer speak of it.
-    pub(super) async fn undisputed_record(&self, slot: u64) -> Result<Arc<Record>> {
-        if !self.ledger.catalogue.borrow().has_earlier_disputes {
-            return Err(GetRefusal::Unrecalled);
-        }
-        if let Some(disputed) = self.ledger.disputed() {
-            return Err(GetRefusal::Disputed(disputed));
-        }
+    async fn settled_record(&self, slot: u64) -> Result<Arc<Record>> {
         let (told, is_announced) = self.ledger.state.read(|snapshot| {
             (
                 snapshot.decisions.settling(slot).cloned(),
@@ -118,11 +118,14 @@ impl Finder {
         if may_be_told {
             return Err(GetRefusal::Behind);
         }
-        let first = self.ledger.catalogue.borrow().first_slot();
-        match (self.ledger.archived(slot, false).await?, first) {
-            (Some(record), _) => Ok(Arc::new(record)),
-            (None, origin) if slot < origin => Err(GetRefusal::BeforeOrigin(origin)),
-            (None, _) => Err(GetRefusal::Gap(slot)),
+        let record = self.ledger.archived(slot, false).await?;
+        let catalogue = self.ledger.catalogue.borrow();
+        let (first, declared) =
+            (catalogue.first_slot(), catalogue.origin.into_iter().chain(catalogue.history_from));
+        match record {
+            Some(record) => Ok(Arc::new(record)),
+            None if slot < first => Err(GetRefusal::BeforeOrigin(declared.min().unwrap_or(first))),
+            None => Err(GetRefusal::Gap(slot)),
         }
     }
 }

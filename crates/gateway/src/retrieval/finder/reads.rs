@@ -52,7 +52,17 @@ impl Finder {
         let (archive, slot, failed) = (&self.ledger.archive, record.slot(), Notify::new());
         let mut archive_error = ArchiveError::Unreachable;
         let archived = async {
-            let segment = |number| archive.segment_for(Some(query.party), slot, listing, number);
+            let segment = async |number| {
+                let segment = archive.segment_for(Some(query.party), slot, listing, number).await;
+                if matches!(segment, Err(ArchiveError::Missing | ArchiveError::Damaged))
+                    && self.ledger.decision(slot).is_none()
+                    && let Some(columns) =
+                        self.ledger.archived_columns(slot, listing, number, bytes).await
+                {
+                    return Ok(columns);
+                }
+                segment
+            };
             let gathered = listing.gather(bytes, segment).await?;
             let evidence = if needs_evidence { Some(archive.evidence(slot).await?) } else { None };
             Ok(Some((gathered, evidence)))

@@ -5,6 +5,7 @@ use larkspur_rollup::commitment::Place;
 use super::Result;
 use crate::retrieval::archive::ArchiveError;
 use crate::retrieval::catalogue::Catalogue;
+use crate::retrieval::ledger::IdentityError;
 
 /// Why a get did not succeed. All but the first may succeed later, or at another gateway.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -24,8 +25,14 @@ pub enum GetRefusal {
     BeforeOrigin(u64),
     #[error("the chain has not decided this slot yet, as far as this gateway has heard")]
     Undecided,
-    #[error("the consensus client contradicts the record of slot {0} in this gateway's ledger")]
+    #[error(
+        "a receipt or the consensus client contradicts the record of slot {0} in this gateway's ledger"
+    )]
     Disputed(u64),
+    #[error("it was confirmed in slot {0}, whose record this gateway's ledger has lost")]
+    Lost(u64),
+    #[error("{}", IdentityError::Foreign)]
+    ForeignArchive,
     #[error("this gateway has yet to read its notes in `data_dir`; its log says why")]
     Unrecalled,
     #[error("the custodians did not deliver the payload in time")]
@@ -52,10 +59,12 @@ pub(super) fn completeness(
     (first_served, horizon): (Option<u64>, Option<u64>),
 ) -> Result<()> {
     // A ledger that has not begun has no gaps, and yet shows nothing.
-    let horizon = horizon.filter(|slot| Some(*slot) >= catalogue.origin).ok_or(GetRefusal::Behind);
+    let begins = catalogue.origin.unwrap_or(catalogue.first_slot());
+    let horizon = horizon.filter(|slot| *slot >= begins).ok_or(GetRefusal::Behind);
     let gap = match place {
         Some(place) if catalogue.is_settled(place.slot) => None,
         Some(place) => (place.slot <= horizon?).then_some(place.slot),
+        None if !catalogue.knows_first_slot() => return Err(GetRefusal::Behind),
         None => catalogue.gaps(first_served, horizon?).last().map(|gap| *gap.end()),
     };
     gap.map_or(Ok(()), |slot| Err(GetRefusal::Gap(slot)))

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures_util::future::OptionFuture;
 use larkspur_rollup::bundle::Digest;
 use larkspur_wire::HeaderId;
+use rangemap::RangeInclusiveSet;
 use tokio::time::{Instant, sleep};
 
 use super::{Keeper, PAUSE, Trouble};
@@ -18,6 +19,8 @@ use crate::retrieval::record::Record;
 
 /// How often a recent blob's audit is looked for again, and the longest wait after a failed one.
 const AUDIT_AGAIN_AFTER: Duration = Duration::from_mins(10);
+/// How many slots whose hour has ended are seen to before that is written down.
+const COUNTED_AT_ONCE: usize = 64;
 
 impl Keeper {
     /// The order in which slots of the last hour are read from the custodians, or `None` for another.
@@ -36,67 +39,94 @@ impl Keeper {
         })
     }
 
-    /// Counts each slot whose hour has ended and that was not copied whole, since the archive began
-    /// to keep everything. The archive says how far that has come, so no absence hides a slot.
+    /// Sees to each slot whose hour has ended, since the archive began to keep others' payloads. One
+    /// that was not copied is copied from the sources, or else counted. The archive says which slots are
+    /// left, and those of a gap stay so until they have their records. So no absence hides a slot.
     pub(super) async fn count_missed(&self) {
-        let archive = &self.ledger.archive;
-        if self.wanted.receipts.is_empty() {
-            return;
-        }
-        loop {
-            let count = async {
-                let first = match archive.insist(|| archive.first_uncounted()).await {
-                    Ok(first) => first,
-                    Err(error @ ArchiveError::Unreachable) => return Err(error),
-                    Err(_) => {
-                        let Some(latest) = self.ledger.latest_decided() else { return Ok(()) };
-                        return archive.put_first_uncounted(latest).await;
-                    }
-                };
-                let Some(last) = self.ledger.expired().filter(|last| first <= *last) else {
-                    return Ok(());
-                };
-                let missed = self.uncopied(first, last).await?;
-                archive.put_first_uncounted(last + 1).await?;
-                for slot in &missed {
-                    tracing::error!(
-                        slot,
-                        "a slot's hour has ended, and its payloads are not archived"
-                    );
-                }
-                self.notes().missed += missed.len() as u64;
-                Ok(())
-            };
-            _ = count.await;
-            sleep(self.ledger.timing().slot()).await;
+        let mut remembered = None;
+        while !self.wanted.receipts.is_empty() {
+            if self.count_some(&mut remembered).await != Ok(true) {
+                sleep(self.ledger.timing().slot()).await;
+            }
         }
     }
 
-    /// The slots from `first` to `last` whose record has a blob, and that were not copied whole.
-    /// Those that have no sound record are reported as gaps or as damaged.
-    async fn uncopied(&self, first: u64, last: u64) -> Result<Vec<u64>, ArchiveError> {
-        let (archive, mut uncopied, mut next) = (&self.ledger.archive, Vec::new(), Some(last));
-        while let Some(slot) = next.filter(|slot| *slot >= first) {
-            let start = match archive.insist(|| archive.record(slot)).await {
-                Ok(record) => {
-                    if record.blob.is_some()
-                        && !self.wanted.is_covered_by(&archive.receipts(slot).await?)
-                    {
-                        uncopied.push(slot);
-                    }
-                    *record.settles.start()
-                }
-                Err(error @ ArchiveError::Unreachable) => return Err(error),
-                Err(_) => self
-                    .ledger
-                    .gaps()
-                    .iter()
-                    .find(|gap| gap.contains(&slot))
-                    .map_or(slot, |gap| *gap.start()),
-            };
-            next = start.checked_sub(1);
+    /// Sees to some of those slots, and tells whether more are due. Those that are left are also `remembered`.
+    async fn count_some(
+        &self,
+        remembered: &mut Option<RangeInclusiveSet<u64>>,
+    ) -> Result<bool, ArchiveError> {
+        let archive = &self.ledger.archive;
+        let stored = self.ledger.if_sound(true, || archive.uncounted()).await?;
+        let from_now = || Some([self.ledger.latest_decided()?..=u64::MAX].into());
+        let Some(mut left) = stored.clone().or(remembered.clone()).or_else(from_now) else {
+            return Ok(false);
+        };
+        let due = self.ledger.expired().map_or(Vec::new(), |last| {
+            let settled = self.ledger.catalogue.borrow().settled_among(&left);
+            settled
+                .into_iter()
+                .flatten()
+                .take_while(|slot| *slot <= last)
+                .take(COUNTED_AT_ONCE)
+                .collect()
+        });
+        let mut missed = Vec::new();
+        for &slot in &due {
+            missed.extend(self.is_missed(slot).await?.then_some(slot));
+            left.remove(slot..=slot);
         }
-        Ok(uncopied)
+        // The chain may skip billions of numbers.
+        if let Some(&last) = due.get(COUNTED_AT_ONCE - 1)
+            && let Some(next) =
+                self.ledger.archived(last, true).await?.filter(|it| it.slot() > last)
+        {
+            left.remove(last..=next.slot() - 1);
+        }
+        if stored.as_ref() != Some(&left) {
+            archive.put_uncounted(&left).await?;
+        }
+        *remembered = Some(left);
+        for slot in &missed {
+            tracing::error!(slot, "a slot's hour has ended, and its payloads are not archived");
+        }
+        self.notes().missed += missed.len() as u64;
+        Ok(due.len() == COUNTED_AT_ONCE)
+    }
+
+    /// Whether an old `slot` has a blob that was not copied, and that the sources do not give now.
+    /// One that has no sound record is reported as damaged.
+    async fn is_missed(&self, slot: u64) -> Result<bool, ArchiveError> {
+        let archive = &self.ledger.archive;
+        let record = self.ledger.if_sound(true, || archive.record(slot)).await?;
+        let Some(record) = record.filter(|record| record.blob.is_some()) else { return Ok(false) };
+        if self.wanted.is_covered_by(&archive.receipts(slot).await?) {
+            return Ok(false);
+        }
+        if self.ledger.sources.is_empty() {
+            return Ok(true);
+        }
+        let blob = self.open(&Arc::new(record), ReadClass::Background);
+        let receipts = &self.wanted.receipts | &[Receipt::Table].into();
+        match blob.keep(&receipts).await {
+            Err(CopyError::Archive(error @ ArchiveError::Unreachable)) => Err(error),
+            copied => Ok(copied.is_err()),
+        }
+    }
+
+    /// Counts in each slot how many are still to be copied.
+    pub(super) async fn watch_backlog(&self) {
+        let mut waiting = Vec::new();
+        loop {
+            sleep(self.ledger.timing().slot()).await;
+            let (expired, notes) = (self.ledger.expired(), &mut *self.notes());
+            let ended = waiting.iter().filter(|slot| Some(**slot) <= expired).count();
+            let uncopied =
+                notes.troubles.iter().filter(|(_, trouble)| **trouble == Trouble::Uncopied);
+            waiting =
+                uncopied.map(|(slot, _)| *slot).filter(|slot| Some(*slot) > expired).collect();
+            notes.backlog.count(waiting.len() as u64, ended as u64);
+        }
     }
 
     /// The blob with this `header` in a recent `slot`, up to the end of its last listed payload, if that can be had now.

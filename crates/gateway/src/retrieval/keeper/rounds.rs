@@ -60,6 +60,29 @@ impl Keeper {
         }
     }
 
+    /// Goes round the sealed volumes of the index.
+    pub(super) async fn check_index(&self) {
+        let archive = &self.ledger.archive;
+        loop {
+            sleep(self.ledger.timing().slot()).await;
+            let volumes =
+                Vec::from_iter(self.ledger.catalogue.borrow().index.sealed.values().cloned());
+            // A revision that is lost must not pass for the first.
+            if !volumes.is_empty() && archive.revision().await == Ok(0) {
+                _ = archive.revise().await;
+            }
+            for volume in volumes {
+                match volume.check(archive, PAUSE).await {
+                    Ok(stored) => {
+                        self.ledger.catalogue.send_modify(|catalogue| catalogue.renew(stored))
+                    }
+                    Err(error) => self.ledger.rebuild(volume.number, error),
+                }
+                sleep(PAUSE).await;
+            }
+        }
+    }
+
     /// Checks every slot that has a record, and every settled one that a record names as the one
     /// before it. The first round starts anywhere, so that frequent restarts leave no part out.
     pub(super) async fn check_history(&self, mut skipped_share: f64) {

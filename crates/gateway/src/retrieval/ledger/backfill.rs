@@ -37,22 +37,39 @@ pub(super) struct Round {
     /// The slots whose decision the client has given.
     given: RangeInclusiveSet<u64>,
     waiting: VecDeque<Arc<Decision>>,
+    /// The slots whose record or decision a check has missed since the client last gave it.
+    lost: RangeInclusiveSet<u64>,
 }
 
 impl Ledger {
     /// The newest slot before the last hour whose decision this gateway wants from its client.
     pub fn wanted_history(&self) -> Option<u64> {
-        if self.sources.is_empty() {
-            return None;
-        }
         let last_old = self.state.read(|snapshot| {
             let has_the_hour = snapshot.missing_decisions().next().is_none();
             let oldest = snapshot.decisions.iter().next().filter(|_| has_the_hour)?;
             oldest.previous
         })?;
-        let gaps = self.catalogue.borrow().gaps(None, last_old);
+        let gaps = self.wanted_up_to(last_old);
         let round = self.round.borrow();
         gaps.iter().rev().find_map(|gap| Some(*round.given.gaps(gap).last()?.end()))
+    }
+
+    fn wanted_up_to(&self, last: u64) -> RangeInclusiveSet<u64> {
+        let mut wanted = self.round.borrow().lost.clone();
+        wanted.remove(last + 1..=u64::MAX);
+        if !self.sources.is_empty() {
+            wanted.extend(self.catalogue.borrow().gaps(None, last));
+        }
+        wanted
+    }
+
+    /// Has the client asked for the decision on an old `slot`, whose record or decision is lost.
+    pub(in crate::retrieval) fn want_again(&self, slot: u64) {
+        // It is no news, or the pause between two rounds would never end.
+        self.round.send_if_modified(|round| {
+            round.lost.insert(slot..=slot);
+            false
+        });
     }
 
     /// Takes old `decisions` from the client. Those for which there is no room stay wanted.
@@ -67,7 +84,7 @@ impl Ledger {
             return;
         }
         let Some(wanted) = self.wanted_history() else { return };
-        let gaps = RangeInclusiveSet::from_iter(self.catalogue.borrow().gaps(None, wanted));
+        let gaps = self.wanted_up_to(wanted);
         decisions.retain(|decision| gaps.overlaps(&decision.settles()));
         decisions.sort_by_key(|decision| decision.info.slot);
         self.round.send_modify(|round| {
@@ -80,9 +97,6 @@ impl Ledger {
 
     /// Enters the old decisions as they are given, round after round.
     pub(in crate::retrieval) async fn backfill(&self) {
-        if self.sources.is_empty() {
-            return;
-        }
         let (mut news, mut running) = (self.round.subscribe(), FuturesUnordered::new());
         let mut fruitless_rounds = 0;
         loop {
@@ -107,7 +121,9 @@ impl Ledger {
     /// Tries once to enter `decision`, and tells whether it could.
     async fn enter_old(&self, decision: Arc<Decision>) -> bool {
         let slot = decision.info.slot;
-        match self.old_record(&decision).await {
+        let was_recorded = self.round.borrow().lost.contains(&slot);
+        self.round.send_modify(|round| round.lost.remove(decision.settles()));
+        match self.old_record(&decision, was_recorded).await {
             Ok(record) => {
                 self.catalogue.send_modify(|catalogue| catalogue.add(record));
                 return true;
@@ -121,16 +137,26 @@ impl Ledger {
         false
     }
 
-    async fn old_record(&self, decision: &Arc<Decision>) -> Result<Arc<Record>, Unentered> {
-        if let Some(record) = self.compare(decision, false).await? {
+    /// The record of an old `decision`, which is written if need be. If the slot `was_recorded`, the
+    /// decision takes the place of whatever cannot be read.
+    pub(super) async fn old_record(
+        &self,
+        decision: &Arc<Decision>,
+        was_recorded: bool,
+    ) -> Result<Arc<Record>, Unentered> {
+        let standing = self.compare(decision, was_recorded).await?;
+        if was_recorded && decision.accepted.is_some() {
+            self.archive.put_decision(decision).await?;
+        }
+        if let Some(record) = standing {
             return Ok(record);
         }
         let mut listing = None;
         if decision.accepted.is_some() {
-            listing = Some(self.listing_from_sources(decision).await?);
+            listing = Some(self.old_listing(decision, was_recorded).await?);
         }
         let record = Record::new(decision, listing);
-        self.write_record(&record, false).await.map(|()| Arc::new(record))
+        self.write_record(&record, was_recorded).await.map(|()| Arc::new(record))
     }
 
     /// Has a source prove what the blob of `decision` lists, and archives both.

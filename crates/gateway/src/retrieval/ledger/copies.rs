@@ -19,6 +19,7 @@ use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::timeout;
 
 use super::Ledger;
+use crate::retrieval::archive::Receipt;
 use crate::retrieval::parts::SignedManifest;
 use crate::retrieval::record::{Evidence, Listing, Record};
 
@@ -99,7 +100,10 @@ impl Ledger {
             self.read_ahead(manifest, listing, bytes);
         }
         let segment = async |number| match keeps {
-            true => self.kept_segment(manifest, listing, number).await.ok_or(()),
+            true => match self.kept_segment(manifest, listing, number).await {
+                None => Box::pin(self.fetch_columns(record, number, bytes)).await.ok_or(()),
+                Some(segment) => Ok(segment),
+            },
             false => Ok(self.segment(manifest, listing, number).await.ok_or(())?.0),
         };
         listing.gather(bytes, segment).await.ok()
@@ -132,10 +136,17 @@ impl Ledger {
         number: usize,
     ) -> Option<Bytes> {
         let (segment, is_kept) = self.segment(manifest, listing, number).await?;
-        if !is_kept.swap(true, Ordering::Relaxed) {
+        if !self.archive.is_failing() && !is_kept.swap(true, Ordering::Relaxed) {
             let (ledger, slot, copy) = (self.clone(), manifest.context().slot, segment.clone());
-            self.keep(async move { _ = ledger.archive.put_segment(slot, number, &copy).await })
-                .await;
+            let write = async move {
+                // With either of the two, the next check of the slot makes up for the other.
+                let (written, noted) = (
+                    ledger.archive.put_segment(slot, number, &copy).await,
+                    ledger.archive.put_receipt(slot, Receipt::Segment(number)).await,
+                );
+                is_kept.store(written.and(noted).is_ok(), Ordering::Relaxed);
+            };
+            self.keep(write).await;
         }
         Some(segment)
     }
@@ -198,7 +209,11 @@ impl Ledger {
         }
     }
 
-    async fn manifest(self: &Arc<Self>, record: &Record, keeps: bool) -> Option<SignedManifest> {
+    pub(super) async fn manifest(
+        self: &Arc<Self>,
+        record: &Record,
+        keeps: bool,
+    ) -> Option<SignedManifest> {
         let (slot, header) = (record.slot(), record.blob.as_ref()?.header);
         let fetch = async {
             let (archived, decision) =
@@ -226,11 +241,13 @@ impl Ledger {
             let first = self.sources.segment(manifest, listing, 0).await?;
             self.archive.put_segment(record.slot(), 0, &first).await.ok()?;
         }
-        Some(())
+        self.archive.put_receipt(record.slot(), Receipt::Table).await.ok()
     }
 
     async fn keep_evidence(&self, record: &Record, signed: SignedManifest) -> Option<Evidence> {
-        let decision = self.sift(self.decision_of(record).await.ok()?).await;
+        let decision =
+            self.decision_of(record).await.inspect_err(|_| self.want_again(record.slot()));
+        let decision = self.sift(decision.ok()?).await;
         let evidence = Evidence::new(&decision, signed.header, signed.manifest);
         if !evidence.is_signed() {
             // It came while the builder's key could not be read. The next fetch passes over its source.

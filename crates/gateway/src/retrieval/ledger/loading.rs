@@ -10,6 +10,7 @@ use tokio::time::sleep;
 use super::{Ledger, pause};
 use crate::retrieval::archive::ArchiveError;
 use crate::retrieval::index::Volume;
+use crate::retrieval::record::Record;
 use larkspur_objects::lane::REQUESTS_MAX;
 
 impl Ledger {
@@ -30,7 +31,9 @@ impl Ledger {
             tried_ends = gaps.iter().map(|gap| *gap.end()).collect();
             let sealable = self.catalogue.borrow().sealable();
             if let Some((number, records)) = sealable
-                && let Ok(volume) = Volume::seal(&self.archive, number, records).await
+                && let Ok(volume) =
+                    Volume::seal(&self.archive, number, records, tried_volumes.contains(&number))
+                        .await
             {
                 tried_volumes.insert(number);
                 self.catalogue.send_modify(|catalogue| catalogue.add_sealed(volume));
@@ -43,15 +46,51 @@ impl Ledger {
         }
     }
 
-    /// Tells the index that the record of `slot` is about to be written, in case its volume has been sealed.
-    pub(super) async fn note_if_late(&self, slot: u64) -> Result<(), ArchiveError> {
+    /// Tells the index that `record` is about to be written, in case its volume has been sealed.
+    pub(super) async fn note_if_late(&self, record: &Record) -> Result<(), ArchiveError> {
+        let slot = record.slot();
         let [number, next] =
             [slot, slot + 1].map(|slot| self.catalogue.borrow().index.volume_of(slot));
         // Puts wait for the latest slot, whose volume has slots to come.
         if number == next && self.latest_decided() == Some(slot) {
             return Ok(());
         }
+        // Each late slot costs every search a read, and as a rule a lost record comes back as it was.
+        if let Ok(volume) = Volume::load(&self.archive, number, 0).await
+            && volume.has_keys_of(&self.archive, record).await == Ok(true)
+        {
+            return Ok(());
+        }
         Volume::note_late(&self.archive, number, slot).await
+    }
+
+    /// Makes sure that the index leads to `record`, which has just been read from the archive.
+    pub(in crate::retrieval) async fn keep_indexed(
+        &self,
+        record: &Arc<Record>,
+    ) -> Result<(), ArchiveError> {
+        let number = self.catalogue.borrow().index.volume_of(record.slot());
+        let sealed = self.catalogue.borrow().index.sealed.get(&number).cloned();
+        let listed = record.blob.as_ref().and_then(|blob| blob.table.entries().next());
+        match (sealed, listed) {
+            (_, None) => {}
+            (None, Some(_)) => self.catalogue.send_modify(|catalogue| catalogue.index.add(record)),
+            (Some(volume), Some((digest, _))) => {
+                let slots = volume.search(&self.archive, digest).await;
+                if slots.is_ok_and(|slots| !slots.contains(&record.slot())) {
+                    Volume::note_late(&self.archive, number, record.slot()).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Has a sealed volume made anew from the records, if `error` shows that it is damaged.
+    pub(in crate::retrieval) fn rebuild(&self, volume: u64, error: ArchiveError) {
+        if error != ArchiveError::Unreachable {
+            tracing::warn!(volume, %error, "a page of the index is being rebuilt");
+            self.catalogue.send_modify(|catalogue| catalogue.unseal(volume));
+        }
     }
 
     /// Reads the end of `gap`, which is a slot that the record after it names. A gap that cannot be
@@ -61,7 +100,8 @@ impl Ledger {
     async fn fill(&self, gap: &RangeInclusive<u64>, is_new: bool, used: &mut BTreeSet<u64>) {
         let number = self.catalogue.borrow().index.volume_of(*gap.end());
         if !used.contains(&number)
-            && let Ok(volume) = Volume::load(&self.archive, number).await
+            && let Ok(revision) = self.archive.revision().await
+            && let Ok(volume) = Volume::load(&self.archive, number, revision).await
         {
             used.insert(number);
             return self.catalogue.send_modify(|catalogue| catalogue.add_sealed(volume));

@@ -1,5 +1,8 @@
 //! Stores that are odd or slow, and archives that lose something.
 
+mod denials;
+mod identity;
+
 use super::*;
 
 #[tokio::test(start_paused = true)]

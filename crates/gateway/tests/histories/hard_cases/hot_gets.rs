@@ -62,6 +62,12 @@ async fn gets_share_what_has_been_read_of_the_same_blob_within_bounds() {
 /// How many gets are served in the last 20 s of 90, if one key makes `rate` a second of so many
 /// `payloads` that only the custodians have. They can serve it about 160 reads a second.
 async fn gets_served_late(rate: u32, payloads: u32) -> usize {
+    let served = gets_served(rate, payloads).await;
+    served.iter().filter(|(_, ended)| (70..90).contains(&ended.as_secs())).count()
+}
+
+/// When each of the gets that are served began and ended.
+async fn gets_served(rate: u32, payloads: u32) -> Vec<(Duration, Duration)> {
     let world = World::new().await;
     let running = world.start(&Shelf::new(), USUAL);
     let payload = |number: u32| Payload::new((number % payloads).to_le_bytes().to_vec().into());
@@ -75,16 +81,17 @@ async fn gets_served_late(rate: u32, payloads: u32) -> usize {
         let (gateway, payload) = (running.gateway.clone(), payload(number));
         if !gateway.finder.is_backlogged(client(0).party) {
             gets.spawn(async move {
+                let asked = began.elapsed();
                 let answer = gateway.finder.get(&Commitment::Keccak(payload.digest)).await;
                 assert!(
                     answer == Ok(payload.bytes) || answer == Err(GetRefusal::Busy),
                     "{answer:?}"
                 );
-                answer.is_ok() && (70..90).contains(&began.elapsed().as_secs())
+                answer.is_ok().then(|| (asked, began.elapsed()))
             });
         }
     }
-    gets.join_all().await.into_iter().filter(|counts| *counts).count()
+    gets.join_all().await.into_iter().flatten().collect()
 }
 
 #[tokio::test(start_paused = true)]
@@ -95,5 +102,8 @@ async fn gets_past_the_capacity_cost_no_goodput() {
     }
     let peak = *served.iter().max().unwrap();
     assert!(served.iter().all(|count| 10 * count >= 9 * peak) && peak > 3000, "{served:?}");
-    assert!(gets_served_late(260, 1).await >= 259 * 20, "gets of one payload share a read");
+    // They end in bunches of dozens, so a count within a window would depend on where its edges fall.
+    let prompt =
+        gets_served(260, 1).await.into_iter().filter(|(asked, ended)| *ended < *asked + SECOND);
+    assert_eq!(prompt.count(), 260 * 90, "gets of one payload share a read");
 }

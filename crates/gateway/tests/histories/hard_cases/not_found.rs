@@ -263,3 +263,17 @@ async fn a_withheld_batch_gets_its_404_where_finality_takes_three_slots_or_more(
         demand(is_control, answer == Err(GetRefusal::Unknown), format!("{answer:?}"));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_punctual_announcement_counts_after_a_restart() {
+    let (world, shelf) = (World::new().await, Shelf::with_data_dir());
+    let (elsewhere, setup) =
+        (world.start(&Shelf::new(), USUAL), Setup { reporters: Some(&[BEHIND]), ..PAUSED });
+    let punctual = world.start(&shelf, USUAL);
+    sleep(5 * SLOT).await;
+    drop(punctual);
+    let running = world.start(&shelf, setup);
+    sleep(20 * SLOT).await;
+    elsewhere.put(&batch()).await;
+    assert_eq!(running.get(batch().digest).await, Ok(batch().bytes));
+}

@@ -25,6 +25,7 @@ async fn a_put_is_confirmed_only_once_its_receipt_is_on_disk() {
 #[tokio::test(start_paused = true)]
 async fn receipts_that_cannot_be_read_are_reported_and_read_again() {
     let (world, shelf, files) = world_and_files().await;
+    Archive::new(shelf.clone(), NETWORK).begin(0).await.unwrap();
     let backup = shelf.disk.lock().objects.clone();
     world.start(&shelf, USUAL).put(&batch()).await;
     sleep(OVER_AN_HOUR).await;

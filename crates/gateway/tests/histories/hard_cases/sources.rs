@@ -1,5 +1,8 @@
 //! Followers that begin after the hour, and fill their ledgers from sources that may lie.
 
+mod sabotage;
+mod upkeep;
+
 use larkspur_grid::Grid;
 use larkspur_rollup::bundle::pack;
 use larkspur_wire::{Certificate, Header};
@@ -79,7 +82,7 @@ impl Source for Peer {
                 bytes = match part {
                     Part::Table => encode_table(evidence, blob).unwrap(),
                     Part::Manifest => SignedManifest::from(evidence).encode(),
-                    Part::Segment(_) => blob.into(),
+                    Part::Segment(_) | Part::Column(_) => blob.into(),
                 };
             }
         }
@@ -92,6 +95,13 @@ impl Source for Peer {
 }
 
 impl World {
+    /// A world in which every blob lists something. The record of an empty one needs no source.
+    async fn busy() -> Self {
+        let world = Self::new().await;
+        world.extras.lock().unwrap().push(Payload::new("another's batch".into()));
+        world
+    }
+
     /// Starts a gateway whose sources give what `first` has, each with its conduct. Its client gives no old decisions.
     fn follow(&self, shelf: &Arc<Shelf>, first: &Running, conducts: &[Conduct]) -> Running {
         let peer =
@@ -118,7 +128,7 @@ impl World {
 
 /// A chain on which a gateway confirmed a batch over an hour ago.
 async fn with_an_old_batch() -> (World, Running, [Commitment; 2]) {
-    let world = World::new().await;
+    let world = World::busy().await;
     let first = world.start(&Shelf::new(), USUAL);
     sleep(3 * SLOT).await;
     let place = first.put(&batch()).await;
@@ -216,7 +226,7 @@ async fn history_waits_for_the_followers_own_client() {
 
 #[tokio::test(start_paused = true)]
 async fn a_table_that_no_source_has_holds_up_no_other_and_is_asked_for_again() {
-    let (world, shelf) = (World::new().await, Shelf::new());
+    let (world, shelf) = (World::busy().await, Shelf::new());
     let first = world.start(&shelf, USUAL);
     let later = path(&format!("tables/{}", first.put(&batch()).await.slot + 4));
     sleep(OVER_AN_HOUR + 5 * SLOT).await;

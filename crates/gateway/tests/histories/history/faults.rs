@@ -100,6 +100,15 @@ impl History {
         }
     }
 
+    /// Takes the operator's step at each gateway which says that its archive is another one.
+    pub(super) async fn adopt_archives(&self) {
+        for (process, notebook) in self.processes.iter().zip(&self.notebooks) {
+            if process.as_ref().is_some_and(|process| process.gateway.ledger.archive.is_foreign()) {
+                _ = notebook.work(|files| files.remove("archive")).await;
+            }
+        }
+    }
+
     /// All gateways are away for over an hour, and may miss a slot for good.
     pub(super) async fn outage(&mut self) {
         (0..3).for_each(|who| self.kill(who));

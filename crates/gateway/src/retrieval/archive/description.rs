@@ -1,0 +1,90 @@
+//! What an archive says of itself: which one it is, and for which slots its ledger answers.
+
+use std::future::ready;
+use std::sync::atomic::Ordering;
+
+use futures_util::{StreamExt, TryStreamExt};
+use larkspur_objects::store::Failure;
+
+use super::{Archive, ArchiveError, Receipt, Result};
+
+impl Archive {
+    /// The number that tells this archive from all others. A backup or a copy has it too.
+    pub(in crate::retrieval) async fn identity(&self) -> Result<u64> {
+        self.insist(|| self.decode("identity", |input| input.u64())).await
+    }
+
+    /// Gives the archive this `identity`, unless it has a sound one. Returns the one that it now has.
+    pub(in crate::retrieval) async fn name(&self, identity: u64) -> Result<u64> {
+        match self.keep("identity", &identity.to_le_bytes()).await {
+            Err(ArchiveError::Damaged) => self.identity().await,
+            kept => kept.map(|()| identity),
+        }
+    }
+
+    /// A number that no gateway has drawn before.
+    pub(in crate::retrieval) fn draw(&self) -> u64 {
+        self.next_draw.fetch_add(1, Ordering::Relaxed)
+    }
+
+    /// Has it draw from `seed`, so that a history replays.
+    #[cfg(test)]
+    pub(crate) fn with_seed(self, seed: u64) -> Self {
+        Self { next_draw: seed.into(), ..self }
+    }
+
+    /// Whether it has been found to be another archive than the one that `data_dir` knows.
+    pub fn is_foreign(&self) -> bool {
+        self.is_foreign.load(Ordering::Relaxed)
+    }
+
+    /// Notes whether it is, and tells whether that is a change.
+    pub(in crate::retrieval) fn set_foreign(&self, is_foreign: bool) -> bool {
+        self.is_foreign.swap(is_foreign, Ordering::Relaxed) != is_foreign
+    }
+
+    pub(in crate::retrieval) async fn origin(&self) -> Result<u64> {
+        self.decode("origin", |input| input.u64()).await
+    }
+
+    /// Declares, once and for all, that the ledger need answer for no slot before `first_slot`.
+    pub async fn begin(&self, first_slot: u64) -> Result<(), Failure> {
+        let failed = |error| match error {
+            ArchiveError::Unreachable => self.refusal().unwrap_or_else(|| self.cause()),
+            error => error.to_string(),
+        };
+        self.test_store().await.map_err(failed)?;
+        let confirmed = self.list("kept", |name| {
+            let (slot, receipt) = name.split_once('/')?;
+            Receipt::parse(receipt)?.digest().and(slot.parse().ok())
+        });
+        let earlier =
+            self.slots_in("blobs").chain(confirmed).try_filter(|slot| ready(*slot < first_slot));
+        if let Some(slot) = Box::pin(earlier).try_next().await.map_err(failed)? {
+            return Err(format!("the archive has payloads of slot {slot}, which is earlier").into());
+        }
+        // With an origin and no identity, a new archive could pass for an old backup of another.
+        if self.origin().await == Err(ArchiveError::Missing) {
+            self.name(self.draw()).await.map_err(failed)?;
+        }
+        if self.write_once("origin", &first_slot.to_le_bytes()).await.map_err(failed)? {
+            return Ok(());
+        }
+        let origin = self.origin().await.map_err(failed)?;
+        Err(format!("the ledger began at slot {origin}, for good").into())
+    }
+
+    /// Writes the origin again, which has been read from this archive.
+    pub(in crate::retrieval) async fn keep_origin(&self, first_slot: u64) -> Result<()> {
+        self.keep("origin", &first_slot.to_le_bytes()).await
+    }
+
+    /// The slot back to which the ledger has been filled, before its origin.
+    pub(in crate::retrieval) async fn reach(&self) -> Result<u64> {
+        self.decode("reach", |input| input.u64()).await
+    }
+
+    pub(in crate::retrieval) async fn put_reach(&self, slot: u64) -> Result<()> {
+        self.write("reach", &slot.to_le_bytes()).await
+    }
+}

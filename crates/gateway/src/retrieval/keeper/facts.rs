@@ -1,0 +1,109 @@
+//! Looking after what is kept of a blob besides its bytes: its decision, its table's proof and its audit.
+//!
+//! A blob may never have had one of these. So the slot's *inventory* says which have been seen, and only
+//! those are missed.
+
+use std::sync::Arc;
+
+use super::Keeper;
+use crate::retrieval::archive::{ArchiveError, Receipt};
+use crate::retrieval::blob::CopyError;
+use crate::retrieval::custodians::ReadClass;
+use crate::retrieval::record::{Listing, Record};
+
+/// Each with its bit in an inventory.
+#[derive(Clone, Copy, Debug)]
+enum Fact {
+    Decision = 1,
+    Table = 2,
+    Audit = 4,
+}
+
+impl Keeper {
+    /// Reads back the facts of the blob of `record`, which has this `listing`, and mends them.
+    pub(super) async fn restore_facts(
+        &self,
+        record: &Arc<Record>,
+        listing: &Listing,
+    ) -> Result<(), CopyError> {
+        let (archive, slot) = (&self.ledger.archive, record.slot());
+        let noted = self.ledger.if_sound(true, || archive.inventory(slot, listing.header)).await?;
+        let (mut seen, mut outcome) = (noted.unwrap_or(0), Ok(()));
+        for fact in [Fact::Decision, Fact::Table, Fact::Audit] {
+            let read = || archive.insist(move || self.read_fact(fact, record, listing));
+            match read().await {
+                Ok(()) => {}
+                Err(error @ ArchiveError::Unreachable) => return Err(error.into()),
+                Err(ArchiveError::Missing) if seen & fact as u8 == 0 => continue,
+                Err(error) => match (self.write_fact(fact, record).await, read().await) {
+                    (_, Ok(())) => self.note_mended(slot),
+                    (Err(error @ CopyError::Archive(ArchiveError::Unreachable)), _) => {
+                        return Err(error);
+                    }
+                    _ => outcome = Err(CopyError::Object(fact.folder(), error)),
+                },
+            }
+            seen |= fact as u8;
+        }
+        if seen != noted.unwrap_or(0) {
+            archive.put_inventory(slot, listing.header, seen).await?;
+        }
+        outcome
+    }
+
+    async fn read_fact(
+        &self,
+        fact: Fact,
+        record: &Record,
+        listing: &Listing,
+    ) -> Result<(), ArchiveError> {
+        let (archive, slot) = (&self.ledger.archive, record.slot());
+        match fact {
+            Fact::Decision => record
+                .is_of(&archive.decision(slot).await?)
+                .then_some(())
+                .ok_or(ArchiveError::Damaged),
+            Fact::Table => archive.table(slot).await.map(drop),
+            Fact::Audit if listing.table.entries().all(|(_, bytes)| bytes.is_empty()) => Ok(()),
+            Fact::Audit => archive.audit(slot, listing).await.map(drop),
+        }
+    }
+
+    async fn write_fact(&self, fact: Fact, record: &Arc<Record>) -> Result<(), CopyError> {
+        let is_recent = self.ledger.decision(record.slot()).is_some();
+        match fact {
+            Fact::Decision if is_recent => self.ledger.keep_decision(record).await?,
+            Fact::Decision => self.ledger.want_again(record.slot()),
+            Fact::Table if is_recent => {
+                self.open(record, ReadClass::Background).keep_facts().await?
+            }
+            Fact::Table => self.ledger.remake_table(record).await?,
+            Fact::Audit => self.open(record, ReadClass::Background).audit().await?,
+        }
+        Ok(())
+    }
+
+    /// Gives receipts to the sound segments of an old `slot` that has none, as earlier versions left
+    /// those that they fetched. A damaged one may have been given up, and is mended only if it can be.
+    pub(super) async fn adopt_segments(&self, record: &Arc<Record>) -> Result<(), ArchiveError> {
+        let (archive, slot) = (&self.ledger.archive, record.slot());
+        let numbers = archive.segments(slot).await?;
+        let table = numbers.contains(&0).then_some(Receipt::Table);
+        for receipt in Vec::from_iter(numbers.into_iter().map(Receipt::Segment).chain(table)) {
+            if self.open(record, ReadClass::Background).restore(&[receipt].into()).await.is_ok() {
+                archive.put_receipt(slot, receipt).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Fact {
+    fn folder(self) -> &'static str {
+        match self {
+            Self::Decision => "decisions",
+            Self::Table => "tables",
+            Self::Audit => "audits",
+        }
+    }
+}

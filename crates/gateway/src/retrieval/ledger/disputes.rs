@@ -1,0 +1,89 @@
+//! The slots on which the consensus client contradicts the ledger. Nothing is denied while there is one.
+
+use std::sync::Arc;
+
+use larkspur_chain_view::decisions::Contradiction;
+use larkspur_wire::{Decision, Time};
+
+use super::Ledger;
+use crate::retrieval::catalogue::Catalogue;
+
+impl Ledger {
+    /// Notes that the client contradicts the ledger on `slot`, unless it has also agreed with it.
+    pub(super) async fn dispute(&self, slot: u64, contradiction: &Contradiction) {
+        let (Contradiction::Ledger(record) | Contradiction::Decision(record)) = *contradiction;
+        let told = self.state.read(|snapshot| snapshot.decisions.settling(slot).cloned());
+        let is_new = self.catalogue.send_if_modified(|catalogue| {
+            let known = catalogue.settling(slot..=slot);
+            !told.is_some_and(|told| known.is_some_and(|it| it.is_of(&told)))
+                && catalogue.disputed.insert(slot, record).is_none()
+        });
+        if is_new {
+            let note = self.notebook.append(format!("disputes/{slot}"), format!("\n{record}"));
+            // The refusal is right whatever the disk does, and a node must go on. The note stays dirty.
+            if note.saved_soon().await.is_err() {
+                tracing::error!(slot, "a dispute is not yet on disk, so a restart would forget it");
+            }
+        }
+    }
+
+    /// Ends the disputes on the slots that `decision` settles, which is in the ledger.
+    pub(super) async fn end_disputes(&self, decision: &Decision) {
+        let slots: Vec<_> =
+            self.catalogue.borrow().disputed.range(decision.settles()).map(|it| *it.0).collect();
+        for slot in slots {
+            self.catalogue.send_modify(|catalogue| _ = catalogue.disputed.remove(&slot));
+            if self.notebook.remove(format!("disputes/{slot}")).saved_soon().await.is_err() {
+                tracing::warn!(slot, "a dispute has ended, but a restart would bring it back");
+            }
+        }
+    }
+
+    /// Takes in the disputes that earlier runs left open.
+    pub(in crate::retrieval) async fn recall_disputes(&self) {
+        let disputes = self.notebook.insist(|files| {
+            let slots = files.list("disputes")?.into_iter().filter_map(|it| it.parse::<u64>().ok());
+            let record =
+                |slot| files.read(&format!("disputes/{slot}")).ok()?.lines().last()?.parse().ok();
+            Ok(Vec::from_iter(slots.map(|slot| (slot, record(slot).unwrap_or(slot)))))
+        });
+        let disputes = disputes.await;
+        self.catalogue.send_modify(|catalogue| {
+            catalogue.disputed.extend(disputes);
+            catalogue.has_earlier_disputes = true;
+        });
+        // The client may have borne some out while the disk was slow.
+        let told: Vec<_> = self.state.read(|snapshot| snapshot.decisions.iter().cloned().collect());
+        for told in told {
+            if self.catalogue.borrow().settling(told.settles()).is_some_and(|it| it.is_of(&told)) {
+                self.end_disputes(&told).await;
+            }
+        }
+    }
+
+    /// A record that is in doubt, or that the client contradicts, whether or not that has been noticed yet.
+    pub(in crate::retrieval) fn disputed(&self) -> Option<u64> {
+        let told: Vec<_> = self.state.read(|snapshot| snapshot.decisions.iter().cloned().collect());
+        let catalogue = self.catalogue.borrow();
+        let contradicted = |told: &Arc<Decision>| {
+            Some(catalogue.settling(told.settles()).filter(|it| !it.is_of(told))?.slot())
+        };
+        let noticed = catalogue.disputed.values().chain(&catalogue.doubted).next().copied();
+        noticed.or_else(|| told.iter().find_map(contradicted))
+    }
+
+    /// Whether the index speaks for a recent slot whose record has yet to be held against the
+    /// client's decision. Another gateway may have sealed it with a false one.
+    pub(in crate::retrieval) fn has_unvetted(&self, catalogue: &Catalogue) -> bool {
+        let told: Vec<_> = self.state.read(|snapshot| snapshot.decisions.iter().cloned().collect());
+        let latest = catalogue.recent.values().next_back().map_or(Time(0), |record| record.start);
+        // After a halt the client still speaks of slots that are hours old.
+        let is_recent = |told: &&Arc<Decision>| {
+            latest.since(told.info.start) < self.timing().custody()
+                || !catalogue.is_crowded_out(told.info.slot)
+        };
+        told.iter().filter(is_recent).any(|told| {
+            catalogue.is_settled(told.info.slot) && catalogue.settling(told.settles()).is_none()
+        })
+    }
+}

@@ -1,0 +1,198 @@
+//! Whether the archive is the one that this gateway's `data_dir` has known.
+//!
+//! A volume that is not mounted, or a mistyped location, looks like a new archive. Such a *foreign*
+//! archive is still filled and repaired, since the true one may be lost. But no put is confirmed into
+//! it, and no payload is denied by it, until the operator removes the note `archive` from `data_dir`.
+//!
+//! Invariant: a new archive gets an identity of its own before it gets an origin or a record. So one
+//! that has those and no identity has lost just that, or is a backup from before there were any.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use futures_util::TryStreamExt;
+use tokio::sync::Mutex;
+
+use super::Ledger;
+use crate::retrieval::archive::ArchiveError;
+
+const NOTE: &str = "archive";
+/// Stands for an archive that was known, but whose identity was not noted.
+const UNNAMED: Known = Known { identity: 0, origin: None };
+
+/// Why nothing may be confirmed into an archive, or denied by it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant has its message")]
+pub enum IdentityError {
+    #[error(
+        "`archive.location` is not the archive that this gateway has used. Mount or restore that \
+         one, or remove `gateway/*/archive` from `data_dir` to go on with this one"
+    )]
+    Foreign,
+    #[error("this gateway has yet to read its notes in `data_dir`; its log says why")]
+    NoteUnread,
+    #[error(transparent)]
+    Archive(#[from] ArchiveError),
+}
+
+/// The state of the checks.
+#[derive(Default)]
+pub(super) struct Identity {
+    /// How many checks have begun.
+    begun: AtomicU64,
+    /// Whether one has ended, other than for want of the store.
+    has_looked: AtomicBool,
+    has_passed: AtomicBool,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    known: Option<Known>,
+    /// What the note in `data_dir` says.
+    noted: Option<Known>,
+    /// The number and the outcome of the latest check.
+    latest: Option<(u64, Result<(), IdentityError>)>,
+}
+
+/// An archive as a gateway remembers it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Known {
+    identity: u64,
+    origin: Option<u64>,
+}
+
+impl Known {
+    fn parse(text: &str) -> Option<Self> {
+        let (identity, origin) = text.split_once('\n')?;
+        Some(Self { identity: identity.parse().ok()?, origin: origin.parse().ok() })
+    }
+
+    fn text(self) -> String {
+        format!("{}\n{}", self.identity, self.origin.map_or(String::new(), |slot| slot.to_string()))
+    }
+}
+
+impl Ledger {
+    /// Succeeds if the archive is this gateway's own, by a read that begins after this call. Callers
+    /// that wait together share one.
+    pub async fn check_identity(&self) -> Result<(), IdentityError> {
+        let Identity { begun, has_looked, has_passed, state } = &self.identity;
+        let earlier = begun.load(Ordering::SeqCst);
+        let mut state = state.lock().await;
+        if let Some((_, outcome)) = state.latest.filter(|(number, _)| *number >= earlier) {
+            return outcome;
+        }
+        let number = begun.fetch_add(1, Ordering::SeqCst);
+        let outcome = Box::pin(self.identify(&mut state)).await;
+        state.latest = Some((number, outcome));
+        has_looked.fetch_or(!matches!(outcome, Err(IdentityError::Archive(_))), Ordering::SeqCst);
+        has_passed.fetch_or(outcome.is_ok(), Ordering::SeqCst);
+        match outcome {
+            Ok(()) if self.archive.set_foreign(false) => {
+                tracing::info!("the archive is in use again")
+            }
+            Err(error @ IdentityError::Foreign) if self.archive.set_foreign(true) => {
+                tracing::error!(%error, "no put is confirmed, and no payload is denied");
+            }
+            _ => {}
+        }
+        outcome
+    }
+
+    /// The same, but the last check that the store answered will do. What is in memory rests on that one.
+    pub(in crate::retrieval) async fn recall_identity(&self) -> Result<(), IdentityError> {
+        match self.identity.has_passed.load(Ordering::SeqCst) && !self.archive.is_foreign() {
+            true => Ok(()),
+            false => self.check_identity().await,
+        }
+    }
+
+    /// Makes sure that a new archive has its identity, before a record is written to it.
+    pub(super) async fn name_if_new(&self) -> Result<(), ArchiveError> {
+        if !self.identity.has_looked.load(Ordering::SeqCst)
+            && let Err(IdentityError::Archive(error)) = self.check_identity().await
+        {
+            return Err(error);
+        }
+        Ok(())
+    }
+
+    /// The origin that this gateway has last seen its archive to have, in any run.
+    pub(in crate::retrieval) async fn noted_origin(&self) -> Option<u64> {
+        self.identity.state.lock().await.known?.origin
+    }
+
+    async fn identify(&self, state: &mut State) -> Result<(), IdentityError> {
+        // The operator may have removed the note.
+        if self.notebook.has_files() && (state.known.is_none() || self.archive.is_foreign()) {
+            let read = async {
+                self.notebook.changes_to(NOTE.into()).saved_soon().await?;
+                self.notebook.read(NOTE.into()).await
+            };
+            let text = read.await.map_err(|_| IdentityError::NoteUnread)?;
+            state.noted = (!text.is_empty()).then(|| Known::parse(&text).unwrap_or(UNNAMED));
+            state.known = state.noted;
+        }
+        let identity = match self.archive.identity().await {
+            Ok(identity) => identity,
+            Err(error @ ArchiveError::Unreachable) => return Err(error.into()),
+            Err(error) => self.name_archive(state, error == ArchiveError::Missing).await?,
+        };
+        let known = state.known.unwrap_or(Known { identity, origin: None });
+        if known.identity != identity {
+            return Err(IdentityError::Foreign);
+        }
+        let origin = self.catalogue.borrow().origin.or(known.origin);
+        self.remember(state, Known { identity, origin });
+        Ok(())
+    }
+
+    fn remember(&self, state: &mut State, known: Known) {
+        state.known = Some(known);
+        if state.noted.replace(known) != Some(known) {
+            self.notebook.replace(NOTE.into(), known.text()).in_background();
+        }
+    }
+
+    /// Names an archive whose identity `is_missing`, or is damaged. It gets the known one if it looks
+    /// like the known archive.
+    async fn name_archive(&self, state: &mut State, is_missing: bool) -> Result<u64, ArchiveError> {
+        let archive = &self.archive;
+        let origin = self.if_sound(true, || archive.origin()).await?;
+        // After the first look, the records may be this gateway's own, in an archive that was emptied.
+        let has_records = async || {
+            Ok::<_, ArchiveError>(
+                !self.identity.has_looked.load(Ordering::SeqCst)
+                    && Box::pin(archive.recorded_slots()).try_next().await?.is_some(),
+            )
+        };
+        let mut identity = archive.draw();
+        match (state.known, origin) {
+            (Some(UNNAMED), _) => {}
+            (Some(known), Some(_)) if origin == known.origin => identity = known.identity,
+            (Some(known), None) if !is_missing && !archive.is_foreign() => {
+                identity = known.identity
+            }
+            (Some(known), None) if known.origin.is_none() && has_records().await? => {
+                identity = known.identity;
+            }
+            (None, None) if self.has_noted_receipts().await && !has_records().await? => {
+                self.remember(state, UNNAMED);
+            }
+            _ => {}
+        }
+        let named = archive.name(identity).await?;
+        if state.known.is_some_and(|known| known.identity == named) {
+            tracing::warn!("the archive had lost its identity, and has been mended");
+        }
+        Ok(named)
+    }
+
+    /// Whether `data_dir` shows that a version which noted no identity has archived something.
+    async fn has_noted_receipts(&self) -> bool {
+        self.notebook
+            .work(|files| files.list("receipts"))
+            .await
+            .is_ok_and(|names| !names.is_empty())
+    }
+}

@@ -1,0 +1,121 @@
+//! Archives that are swapped for others, and archives that only seem to be.
+
+use super::*;
+
+const UNKNOWN: Commitment = Commitment::Keccak(NEVER_PUT);
+
+/// A gateway that has confirmed a batch, in a ledger that `has_origin` or has not.
+async fn in_use(has_origin: bool) -> (World, Arc<Shelf>, Running) {
+    let (world, shelf) = (World::new().await, Shelf::with_data_dir());
+    if has_origin {
+        Archive::new(shelf.clone(), NETWORK).begin(0).await.unwrap();
+    }
+    let running = world.start(&shelf, USUAL);
+    running.put(&batch()).await;
+    sleep(2 * SLOT).await;
+    (world, shelf, running)
+}
+
+impl Running {
+    /// Whether it confirms a new put, and whether it denies what was never put.
+    async fn confirms_and_denies(&self) -> [bool; 2] {
+        let payload = Payload::new(format!("{:?}", tokio::time::Instant::now()).into());
+        let is_confirmed = self.gateway.put(&client(0), &payload).await.is_ok();
+        [is_confirmed, self.insist(&UNKNOWN).await == Err(GetRefusal::Unknown)]
+    }
+}
+
+impl Shelf {
+    /// The operator's step for a deliberate change of archive.
+    pub(super) async fn forget_archive(&self) {
+        self.notebook.work(|files| files.remove("archive")).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unmounted_archive_takes_no_put_until_it_is_back() {
+    for (has_origin, restarts) in [(true, true), (true, false), (false, true), (false, false)] {
+        let (world, shelf, mut running) = in_use(has_origin).await;
+        let volume = std::mem::take(&mut shelf.disk.lock().objects);
+        for is_restarted in [restarts, true] {
+            if is_restarted {
+                drop(running);
+                running = world.start(&shelf, USUAL);
+            }
+            assert_eq!(running.confirms_and_denies().await, [false; 2], "{has_origin} {restarts}");
+            assert!(running.gateway.keeper.status().is_failing);
+        }
+        assert_eq!(running.get(batch().digest).await, Ok(batch().bytes));
+        shelf.disk.lock().objects = volume;
+        sleep(20 * SLOT).await;
+        assert_eq!(running.confirms_and_denies().await, [true; 2], "{has_origin} {restarts}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_archive_takes_one_step_though_it_begins_alike() {
+    let (world, shelf, running) = in_use(true).await;
+    drop(running);
+    shelf.disk.lock().objects.clear();
+    Archive::new(shelf.clone(), NETWORK).begin(0).await.unwrap();
+    let running = world.start(&shelf, USUAL);
+    assert_eq!(running.confirms_and_denies().await, [false; 2]);
+    shelf.forget_archive().await;
+    sleep(2 * SLOT).await;
+    assert_eq!(running.confirms_and_denies().await, [true; 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_from_before_identities_is_taken() {
+    for has_origin in [true, false] {
+        let (world, shelf, running) = in_use(has_origin).await;
+        drop(running);
+        shelf.disk.lock().objects.remove(&path("identity"));
+        assert_eq!(world.start(&shelf, USUAL).confirms_and_denies().await, [true; 2]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_first_start_after_an_upgrade_notices_an_empty_archive() {
+    for is_mounted in [true, false] {
+        let (world, shelf, running) = in_use(false).await;
+        drop(running);
+        shelf.forget_archive().await;
+        shelf.disk.lock().objects.retain(|name, _| is_mounted && *name != path("identity"));
+        assert_eq!(world.start(&shelf, USUAL).confirms_and_denies().await, [is_mounted; 2]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_origin_that_cannot_be_read_is_mended_or_reported() {
+    for has_notes in [true, false] {
+        let (world, shelf, running) = in_use(true).await;
+        drop(running);
+        if !has_notes {
+            shelf.forget_archive().await;
+        }
+        shelf.spoil_sector("origin");
+        let running = world.start(&shelf, USUAL);
+        sleep(3 * SLOT).await;
+        let status = running.gateway.keeper.status();
+        assert_eq!((status.mended > 0, status.damaged_objects > 0), (has_notes, !has_notes));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_put_is_reported_after_an_early_start_and_after_each_restore() {
+    let (world, shelf, running) = in_use(true).await;
+    let backup = shelf.disk.lock().objects.clone();
+    running.put(&Payload::new("a later batch".into())).await;
+    drop(running);
+    sleep(OVER_AN_HOUR).await;
+    for objects in [Default::default(), backup.clone(), backup] {
+        shelf.disk.lock().objects = objects;
+        let running = world.start(&shelf, USUAL);
+        sleep(5 * SLOT).await;
+        let status = running.gateway.keeper.status();
+        assert_eq!(usize::from(status.is_foreign) + status.damaged_slots, 1, "{status:?}");
+        drop(running);
+        sleep(SLOT).await;
+    }
+}
