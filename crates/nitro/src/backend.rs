@@ -5,7 +5,7 @@ use larkspur_gateway::retrieval::finder::GetRefusal;
 use larkspur_gateway::{Client, PutRefusal};
 use larkspur_http::ration::Claim;
 use larkspur_rollup::commitment::Commitment;
-use larkspur_settlement::PayloadProof;
+use larkspur_settlement::{PayloadProof, Term};
 
 /// A gateway, with the keys, limits and quotas of its other routes.
 pub trait Backend: Send + Sync + 'static {
@@ -34,9 +34,12 @@ pub trait Backend: Send + Sync + 'static {
         commitment: &Commitment,
     ) -> impl Future<Output = Result<(Bytes, Claim), GetRefusal>> + Send;
 
-    /// The proof of a payload, once the signers have certified its slot.
-    fn prove(&self, commitment: &Commitment) -> impl Future<Output = Option<PayloadProof>> + Send;
+    /// The proof of a payload and the term that has certified its slot, once one has.
+    fn prove(
+        &self,
+        commitment: &Commitment,
+    ) -> impl Future<Output = Option<(PayloadProof, Term)>> + Send;
 
-    /// Whether the signers have certified each handover from `term` to the term of `slot`.
-    fn has_handovers(&self, term: u64, slot: u64) -> impl Future<Output = bool> + Send;
+    /// Whether the signers have certified each handover between the terms with these numbers.
+    fn has_handovers(&self, from: u64, to: u64) -> impl Future<Output = bool> + Send;
 }

@@ -6,22 +6,29 @@
 //! A chain whose contract has expired goes on with another. Each batch is judged by the contract that
 //! was in use at its block, so what a node was told of it never changes.
 
-use larkspur_relay::{Address, Ethereum, Quantity};
+use std::time::Duration;
+
+use larkspur_relay::{Address, Ethereum, Quantity, View};
 use larkspur_runtime::system_time;
 use larkspur_settlement::abi::{self, NewestTerm};
-use larkspur_settlement::{Hash, NitroCertificate, Receipt};
+use larkspur_settlement::{Hash, NitroCertificate, Receipt, Term};
 use larkspur_text::json::Hex;
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use tokio::time::{sleep, timeout};
 
 use crate::failure::Failure;
 
 /// A node whose latest block is older than this may have missed a relay.
 const HEAD_AGE_MAX_S: u64 = 300;
+/// How long a node may take to show a new block. That allows for two missed ones.
+const NEXT_BLOCK_WITHIN: Duration = Duration::from_secs(40);
 
 const NO_CONTRACT: Failure =
     Failure::NotNow("the Ethereum node shows no settlement contract there");
 
+const BEHIND: Failure = Failure::NotNow("the Ethereum node is behind");
 const NOT_FINAL: Failure =
     Failure::NotNow("the Ethereum node cannot show the batch's block as final");
 
@@ -50,6 +57,8 @@ struct Block {
     number: Quantity,
     timestamp: Quantity,
     logs_bloom: Hex<256>,
+    /// Only an Arbitrum chain's blocks have this.
+    l1_block_number: Option<IgnoredAny>,
 }
 
 /// A contract that the chain used before its present one.
@@ -94,6 +103,24 @@ impl Contract {
         let newest = abi::parse_newest_term(&answer).map_err(|_| NO_CONTRACT)?;
         let expired = Failure::Fallback("the contract's last term has expired");
         (head.timestamp.0 < newest.expiry).then_some(newest).ok_or(expired)
+    }
+
+    /// Whether it is known to take no more roots of `term`.
+    pub(crate) async fn has_passed(&self, term: &Term) -> bool {
+        let view = View::latest(&self.ethereum, self.address).await;
+        view.is_ok_and(|view| view.refusal_of(term).is_some())
+    }
+
+    /// Waits until the node has a block that was made after this call, and so lacks none from before it.
+    pub(crate) async fn wait_until_current(&self) -> Result<(), Failure> {
+        let called_at = unix_s();
+        let wait = async {
+            while self.block(json!(Depth::Latest)).await?.timestamp.0 <= called_at {
+                sleep(Duration::from_secs(1)).await;
+            }
+            Ok(())
+        };
+        timeout(NEXT_BLOCK_WITHIN, wait).await.unwrap_or(Err(BEHIND))
     }
 
     /// Its receipt of `slot` at this `depth`.
@@ -141,9 +168,7 @@ impl Contract {
         }
         let receipt = self.receipt(self.address, slot, at_hash(head.hash.0)).await?;
         match self.verdict(certificate, receipt).await? {
-            false if unix_s().saturating_sub(head.timestamp.0) > HEAD_AGE_MAX_S => {
-                Err(Failure::NotNow("the Ethereum node is behind"))
-            }
+            false if unix_s().saturating_sub(head.timestamp.0) > HEAD_AGE_MAX_S => Err(BEHIND),
             is_valid => Ok(is_valid),
         }
     }
@@ -223,7 +248,13 @@ impl Contract {
     async fn block(&self, name: Value) -> Result<Block, Failure> {
         let found =
             self.ethereum.request::<Option<Block>>("eth_getBlockByNumber", json!([name, false]));
-        found.await?.ok_or(Failure::NotNow("the Ethereum node does not have that block"))
+        match found.await? {
+            // The hashes that a contract sees there can be foreseen, and with them a certificate's anchor.
+            Some(Block { l1_block_number: Some(_), .. }) => Err(Failure::NotNow(
+                "`gateway.nitro.ethereum` is a node of an Arbitrum chain, where a posted batch could turn valid later",
+            )),
+            block => block.ok_or(Failure::NotNow("the Ethereum node does not have that block")),
+        }
     }
 
     async fn receipt(

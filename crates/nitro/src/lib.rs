@@ -23,6 +23,8 @@ mod reader;
 mod routes;
 mod socket;
 mod streams;
+#[cfg(test)]
+mod tests;
 mod text;
 mod writer;
 

@@ -1,22 +1,39 @@
-//! The answers that need a batch's bytes.
+//! The answers to a node that reads a batch, or proves it.
 
 use bytes::Bytes;
 use jsonrpsee_types::Id;
 use larkspur_gateway::Client;
 use larkspur_http::ration::Claim;
 use larkspur_runtime::compute::compute;
-use larkspur_settlement::{keccak, open_payload};
+use larkspur_settlement::{NitroCertificate, keccak, open_payload};
 use larkspur_text::json::{Data, Hex};
 use serde_json::json;
 
 use crate::backend::Backend;
 use crate::calls::{Read, Wanted, respond};
-use crate::contract::Contract;
+use crate::contract::{Contract, Depth};
 use crate::failure::Failure;
 use crate::text::Text;
 
 /// Nitro's number for the preimages that an external provider supplies.
 const PREIMAGE_KIND: &str = "3";
+
+/// What the contract would say of `certificate` in a dispute now.
+pub(crate) async fn is_valid_now(
+    backend: &impl Backend,
+    contract: &Contract,
+    certificate: &NitroCertificate,
+) -> Result<bool, Failure> {
+    let NitroCertificate { proof, .. } = certificate;
+    // A root that has a certificate may be in a block that the Ethereum node lacks, however recent its head.
+    if backend.prove(&proof.commitment()).await.is_some_and(|(true_proof, _)| true_proof == *proof)
+        && contract.receipt_at(proof.slot(), Depth::Latest).await?.is_none()
+        && !contract.judge_now(certificate).await?
+    {
+        contract.wait_until_current().await?;
+    }
+    contract.judge_now(certificate).await
+}
 
 /// The response to `read`, and the claim on its batch's memory.
 pub(crate) async fn answer(

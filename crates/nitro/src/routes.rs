@@ -110,7 +110,7 @@ impl<B: Backend> Provider<B> {
             Call::HeaderBytes => Ok(json!({ "headerBytes": Hex([NitroCertificate::PREFIX[0]]) })),
             Call::Validity(None) => Ok(validity(false)),
             Call::Validity(Some(certificate)) => {
-                contract.judge_now(&certificate).await.map(validity)
+                reader::is_valid_now(backend, contract, &certificate).await.map(validity)
             }
             Call::Write(write) => writer.answer(backend, contract, client, write, held).await,
             Call::Read(read) => {

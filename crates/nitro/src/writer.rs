@@ -1,10 +1,13 @@
 //! The answers to a batch poster. A store is a put, and then a wait for the signers and for the relay.
 
+use std::io::{self, Read};
 use std::time::Duration;
 
+use brotli_decompressor::Decompressor;
 use bytes::Bytes;
 use larkspur_gateway::{Client, PutRefusal};
 use larkspur_http::ration::Claim;
+use larkspur_runtime::compute::compute;
 use larkspur_settlement::NitroCertificate;
 use larkspur_text::json::Data;
 use parking_lot::Mutex;
@@ -92,25 +95,32 @@ impl Writer {
             length if length > self.bytes_max => return Err(self.refuse_length(length as u64)),
             length => length,
         };
+        let is_provable = check_provable(batch.clone());
         // The put begins at once, since it is what bounds the memory of batches that wait.
         let put = async {
             backend.put(client, batch, held).await.map_err(|why| self.refuse(why, length))
         };
-        let (commitment, term) = tokio::try_join!(put, contract.open_term())?;
+        let (commitment, newest, ()) = tokio::try_join!(put, contract.open_term(), is_provable)?;
 
         let certified = || async {
-            let proof = backend.prove(&commitment).await?;
+            let (proof, term) = backend.prove(&commitment).await?;
             // A relay may have brought the contract a handover that this gateway lacks.
-            let can_be_taken = backend.has_handovers(term.number, proof.slot()).await
+            let can_be_reached = backend.has_handovers(newest.number, term.number).await
                 || backend
-                    .has_handovers(contract.open_term().await.ok()?.number, proof.slot())
+                    .has_handovers(contract.open_term().await.ok()?.number, term.number)
                     .await;
-            can_be_taken.then_some(proof)
+            can_be_reached.then_some((proof, term))
         };
         let proof = poll(CERTIFIED_WITHIN_SLOTS * self.slot, certified).await;
-        let proof = proof.ok_or(Failure::Fallback(
+        let (proof, term) = proof.ok_or(Failure::Fallback(
             "the signers have not certified the batch, or a handover before it",
         ))?;
+        // A batch that is stored again is confirmed from its earlier slot.
+        if contract.has_passed(&term).await
+            && contract.receipt_at(proof.slot(), Depth::Latest).await == Ok(None)
+        {
+            return Err(Failure::Fallback("the contract no longer takes the batch's slot"));
+        }
         let receipt_at =
             async |depth| contract.receipt_at(proof.slot(), depth).await.ok().flatten();
         let relayed = poll(RELAYED_WITHIN, || receipt_at(Depth::Latest)).await;
@@ -156,6 +166,27 @@ impl Writer {
             }
             _ => Failure::Put(refusal),
         }
+    }
+}
+
+/// Fails for a batch that could not be defended in a dispute. Nitro's replay reads 32 bytes at a time
+/// until it gets fewer, and its prover refuses a read that gives none.
+///
+/// A batch is a zero byte and a Brotli stream. No poster makes other bytes, so those are only stored.
+async fn check_provable(batch: Bytes) -> Result<(), Failure> {
+    let length = batch.len();
+    if batch.first() != Some(&0) || !length.is_multiple_of(32) {
+        return Ok(());
+    }
+    let is_batch = compute(length, move || {
+        let mut content = Decompressor::new(&batch[1..], 4096).take(BATCH_BYTES_MAX as u64);
+        io::copy(&mut content, &mut io::sink()).is_ok_and(|bytes| bytes > 0)
+    });
+    match is_batch.await {
+        true => {
+            Err(Failure::Fallback("Nitro cannot prove a batch whose length is a multiple of 32"))
+        }
+        false => Ok(()),
     }
 }
 

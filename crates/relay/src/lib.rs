@@ -26,4 +26,5 @@ pub use self::ethereum::{Address, Block, Ethereum, EthereumError, Quantity, Tran
 pub use self::relay::Relay;
 pub use self::report::{Event, Item, RelayError, Unserved};
 pub use self::served::{ServedProof, ServedRoot, ServedTerm, Source};
+pub use self::view::View;
 pub use self::wallet::Wallet;

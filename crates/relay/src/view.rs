@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use larkspur_settlement::TermId;
 use larkspur_settlement::abi::{self, NewestTerm};
+use larkspur_settlement::{Refusal, Term, TermId};
 use larkspur_text::json::{Data, Hex};
 use serde_json::{Value, json};
 
@@ -24,10 +24,28 @@ pub(crate) struct Contract<'a> {
 }
 
 /// The terms whose certificates the contract takes after one block.
-pub(crate) struct View {
-    pub block: Block,
-    pub newest: NewestTerm,
-    pub previous: Option<TermId>,
+pub struct View {
+    pub(crate) block: Block,
+    pub(crate) newest: NewestTerm,
+    pub(crate) previous: Option<TermId>,
+}
+
+impl View {
+    /// The contract at `address` as of the latest block.
+    pub async fn latest(ethereum: &Ethereum, address: Address) -> Result<Self> {
+        Contract { ethereum, address }.view(ethereum.block("latest").await?).await
+    }
+
+    /// Why the contract will take no more roots of `term`, if it has passed that term.
+    pub fn refusal_of(&self, term: &Term) -> Option<Refusal> {
+        if term.number >= self.newest.number {
+            None
+        } else if self.previous != Some(term.id()) {
+            Some(Refusal::UnknownTerm)
+        } else {
+            (term.expiry <= self.block.timestamp.0).then_some(Refusal::Expired)
+        }
+    }
 }
 
 impl Contract<'_> {

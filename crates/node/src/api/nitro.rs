@@ -9,7 +9,7 @@ use larkspur_gateway::{Client, Gateway, PutRefusal};
 use larkspur_http::ration::Claim;
 use larkspur_nitro::Backend;
 use larkspur_rollup::commitment::Commitment;
-use larkspur_settlement::{Certificate, PayloadProof, Subject};
+use larkspur_settlement::{Certificate, PayloadProof, Subject, Term};
 use larkspur_signers::Collector;
 use parking_lot::RwLock;
 
@@ -61,14 +61,16 @@ impl Backend for NitroBackend {
         found.inspect(|(payload, _)| self.limits.count_bytes(client, "get", payload.len()))
     }
 
-    async fn prove(&self, commitment: &Commitment) -> Option<PayloadProof> {
+    async fn prove(&self, commitment: &Commitment) -> Option<(PayloadProof, Term)> {
         let slots = self.collector.slots_of(commitment).await.ok()?;
-        self.collector.prove(commitment, &slots).await.ok()
+        let proof = self.collector.prove(commitment, &slots).await.ok()?;
+        let term = self.collector.certificate(proof.slot()).await.ok()?.term;
+        Some((proof, term))
     }
 
-    async fn has_handovers(&self, mut term: u64, slot: u64) -> bool {
-        let Ok(root) = self.collector.certificate(slot).await else { return false };
-        while term < root.term.number {
+    async fn has_handovers(&self, from: u64, to: u64) -> bool {
+        let mut term = from;
+        while term < to {
             match self.collector.handover(term).await {
                 Ok(Some(Certificate { subject: Subject::Handover(next), .. })) => {
                     term = next.number

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use larkspur_rollup::commitment::Commitment;
-use larkspur_settlement::{PayloadProof, Refusal, Term, abi};
+use larkspur_settlement::{PayloadProof, Term, abi};
 use larkspur_text::json::{Data, Decimal};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
@@ -128,13 +128,10 @@ impl Relay<'_> {
                     self.wallet.ethereum.request_with_retries("eth_estimateGas", call).await?;
                 return Ok(Standing::Verified(copy, gas));
             }
-            let is_older = term.number < view.newest.number;
             if self.contract.has_root(proof.slot(), &view.block).await? {
                 why_not = RelayError::WrongAnswer;
-            } else if is_older && view.previous != Some(term.id()) {
-                why_not = RelayError::Refused(item, Refusal::UnknownTerm);
-            } else if is_older && term.expiry <= view.block.timestamp.0 {
-                why_not = RelayError::Refused(item, Refusal::Expired);
+            } else if let Some(refusal) = view.refusal_of(term) {
+                why_not = RelayError::Refused(item, refusal);
             } else {
                 open = open.or(Some(copy));
             }

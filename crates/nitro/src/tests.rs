@@ -1,0 +1,233 @@
+//! The provider's waits, against models of a gateway and of an Ethereum node, in virtual time.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use jsonrpsee_types::Id;
+use larkspur_gateway::retrieval::finder::GetRefusal;
+use larkspur_gateway::{Client, PutRefusal};
+use larkspur_http::Party;
+use larkspur_http::ration::Claim;
+use larkspur_relay::{Ethereum, EthereumError, Transport};
+use larkspur_rollup::bundle::{Payload, pack};
+use larkspur_rollup::commitment::Commitment;
+use larkspur_settlement::{Listings, NitroCertificate, PayloadProof, Term, abi};
+use larkspur_text::json::{Data, Hex};
+use larkspur_wire::HeaderId;
+use serde_json::{Value, json};
+use tokio::time::Instant;
+
+use crate::calls::{Read, Wanted, Write};
+use crate::contract::unix_s;
+use crate::failure::Failure;
+use crate::reader::{self, is_valid_now};
+use crate::writer::Writer;
+use crate::{Backend, Contract, Depth};
+
+const BATCH: Bytes = Bytes::from_static(b"batch");
+const SLOT: Duration = Duration::from_secs(12);
+/// The contract's first and newest term.
+const NEWEST: u64 = 5;
+
+/// How far the settlement of the batch ever gets.
+#[derive(Clone, Copy)]
+struct Model {
+    term: u64,
+    is_relayed: bool,
+    is_final: bool,
+    is_arbitrum: bool,
+    /// The Unix second of the node's latest block.
+    head_time: u64,
+}
+
+fn settled() -> Model {
+    Model {
+        term: NEWEST,
+        is_relayed: true,
+        is_final: true,
+        is_arbitrum: false,
+        head_time: unix_s(),
+    }
+}
+
+fn proof() -> PayloadProof {
+    let (payload, mut blob) = (Payload::new(BATCH), Vec::new());
+    pack(std::slice::from_ref(&payload), &mut blob);
+    Listings::of_blob(7, HeaderId([1; 32]), &blob).prove(payload.digest).unwrap()
+}
+
+fn client() -> Client {
+    Client { party: Party::Client(0), name: String::new(), quota: None }
+}
+
+impl Model {
+    fn contract(self) -> Contract {
+        Contract {
+            ethereum: Ethereum(Arc::new(self)),
+            address: Hex([1; 20]),
+            earlier: None,
+            depth: Depth::Finalized,
+        }
+    }
+
+    async fn answer(self, writer: &Writer, write: Write) -> Result<Value, Failure> {
+        writer.answer(&self, &self.contract(), &client(), write, None).await
+    }
+}
+
+impl Transport for Model {
+    fn request(
+        &self,
+        method: &'static str,
+        parameters: Value,
+    ) -> Pin<Box<dyn Future<Output = Result<Value, EthereumError>> + Send>> {
+        let word = |number: u64| [&[0; 24][..], &number.to_be_bytes()].concat();
+        let has_root = if parameters[1] == "finalized" { self.is_final } else { self.is_relayed };
+        let answer = match method {
+            "eth_getBlockByNumber" | "eth_getBlockByHash" => json!({
+                "number": "0x9",
+                "hash": Hex([9; 32]),
+                "parentHash": Hex([8; 32]),
+                "timestamp": format!("{:#x}", self.head_time),
+                "baseFeePerGas": "0x1",
+                "l1BlockNumber": self.is_arbitrum.then_some("0x1"),
+                "logsBloom": Hex([0; 256]),
+            }),
+            "eth_getStorageAt" => json!(Hex([0; 32])),
+            "eth_call" if parameters[0]["data"] == json!(Data(abi::newest_term())) => {
+                json!(Data([1, NEWEST, 0, self.head_time + 1].map(word).concat()))
+            }
+            "eth_call" if has_root => json!(Data([proof().root(), [2; 32]].concat())),
+            "eth_call" => json!(Data(vec![0; 64])),
+            _ => Value::Null,
+        };
+        Box::pin(async { Ok(answer) })
+    }
+}
+
+impl Backend for Model {
+    fn payload_bytes_max(&self) -> usize {
+        unreachable!()
+    }
+
+    fn renew(&self, _: &Client) -> Option<Client> {
+        unreachable!()
+    }
+
+    fn admit(&self, _: &Client, _: bool) -> Option<Claim> {
+        unreachable!()
+    }
+
+    async fn put(&self, _: &Client, _: Bytes, _: Option<Claim>) -> Result<Commitment, PutRefusal> {
+        Ok(proof().commitment())
+    }
+
+    async fn get(&self, _: &Client, _: &Commitment) -> Result<(Bytes, Claim), GetRefusal> {
+        Err(GetRefusal::Unknown)
+    }
+
+    async fn prove(&self, _: &Commitment) -> Option<(PayloadProof, Term)> {
+        Some((proof(), Term { number: self.term, ..Term::from_bytes(&[0; 202]).unwrap() }))
+    }
+
+    async fn has_handovers(&self, from: u64, to: u64) -> bool {
+        from >= to
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_overdue_step_sends_the_poster_to_ethereum() {
+    let unrelayed = Model { is_relayed: false, is_final: false, ..settled() };
+    for (model, minutes) in [
+        (Model { term: NEWEST - 1, ..unrelayed }, 0),
+        (Model { term: NEWEST + 1, ..unrelayed }, 2),
+        (unrelayed, 5),
+        (Model { is_relayed: true, ..unrelayed }, 25),
+    ] {
+        let began = Instant::now();
+        let answer = model.answer(&Writer::new(1000, SLOT), Write::Store(BATCH)).await;
+        assert!(matches!(answer, Err(Failure::Fallback(_))), "{answer:?}");
+        assert_eq!(began.elapsed(), Duration::from_mins(minutes));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_an_old_head_nor_a_past_term_fails_a_batch_that_has_settled() {
+    for model in [Model { head_time: 1000, ..settled() }, Model { term: NEWEST - 1, ..settled() }] {
+        model.answer(&Writer::new(1000, SLOT), Write::Store(BATCH)).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_is_just_too_long_lowers_the_limit() {
+    let writer = Writer::new(1000, SLOT);
+    for (length, limit) in [(2000, 1000), (1003, 744)] {
+        let answer = settled().answer(&writer, Write::Store(vec![0; length].into())).await;
+        assert_eq!(answer, Err(Failure::TooLarge));
+        assert_eq!(
+            settled().answer(&writer, Write::MaxSize).await,
+            Ok(json!({ "maxSize": limit }))
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_block_from_after_the_call_shows_that_a_true_root_is_lacking() {
+    let certificate = NitroCertificate { anchor: [2; 32], proof: proof() };
+    let judge = async |head_time| {
+        let model = Model { head_time, is_relayed: false, ..settled() };
+        is_valid_now(&model, &model.contract(), &certificate).await
+    };
+    assert!(matches!(judge(unix_s() - 20).await, Err(Failure::NotNow(_))));
+    assert_eq!(judge(unix_s() + 3600).await, Ok(false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_stored_or_judged_on_an_arbitrum_chain() {
+    let model = Model { is_arbitrum: true, ..settled() };
+    let stored = model.answer(&Writer::new(1000, SLOT), Write::Store(BATCH)).await;
+    let early = NitroCertificate { anchor: [2; 32], proof: proof() };
+    let judged = Model { is_relayed: false, ..model }.contract().judge(&early, [9; 32]).await;
+    assert!(matches!((stored, judged), (Err(Failure::NotNow(_)), Err(Failure::NotNow(_)))));
+}
+
+#[tokio::test]
+async fn a_batch_whose_last_read_would_be_empty_goes_to_ethereum() {
+    for (length, is_provable) in [(63, true), (64, false), (65, true)] {
+        // Nitro's byte for Brotli, the header of a block that is not compressed, that block, and an empty last one.
+        let header = ((length as u32 - 6) << 4 | 1 << 20).to_le_bytes();
+        let batch = [&[0], &header[..3], &vec![7; length - 5], &[3]].concat();
+        let answer = settled().answer(&Writer::new(1000, SLOT), Write::Store(batch.into())).await;
+        assert!(
+            matches!((&answer, is_provable), (Ok(_), true) | (Err(Failure::Fallback(_)), false)),
+            "{answer:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug open-2: BROKEN: a certificate quotes a block that may be replaced"]
+async fn no_depth_gives_a_certificate_before_its_root_is_final() {
+    let model = Model { is_final: false, ..settled() };
+    let (writer, contract) =
+        (Writer::new(1000, SLOT), Contract { depth: Depth::Latest, ..model.contract() });
+    let answer = writer.answer(&model, &contract, &client(), Write::Store(BATCH), None).await;
+    assert!(answer.is_err(), "BROKEN: a certificate quotes a block that may be replaced");
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug open-20: BROKEN: the node can neither read the batch nor skip it"]
+async fn a_node_gets_past_a_valid_batch_that_its_archive_lacks() {
+    let certificate = NitroCertificate { anchor: [2; 32], proof: proof() };
+    let read = Read {
+        certificate,
+        wanted: Wanted::Batch { block: [9; 32], as_payload: true, as_preimage: false },
+    };
+    let answer = reader::answer(&settled(), &settled().contract(), &client(), Id::Null, read).await;
+    assert!(
+        !matches!(answer, Err(Failure::Get(_))),
+        "BROKEN: the node can neither read the batch nor skip it"
+    );
+}
