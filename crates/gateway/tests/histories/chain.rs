@@ -49,6 +49,8 @@ pub struct Truth {
     pub spoils_blobs: bool,
     /// How long a gateway's link takes for a full blob.
     pub full_read: Duration,
+    /// Whether the builder calls every payload too large.
+    pub refuses_all: bool,
     /// How long an offer takes on its way to the builder.
     pub offer_delay: Duration,
     /// Whether consensus clients say how far the chain had decided.
@@ -85,6 +87,7 @@ impl Chain {
             are_custodians_down,
             spoils_blobs,
             full_read: Duration::ZERO,
+            refuses_all: false,
             offer_delay: Duration::from_millis(20),
             tells_finality: false,
             published,
@@ -115,6 +118,9 @@ impl Chain {
 
     /// Hands the builder an offer that is made at the time `offered`.
     pub fn queue(&self, payload: &Payload, offer: Offer, offered: Instant) -> Answer {
+        if self.truth().refuses_all {
+            return Answer::TooLarge;
+        }
         let queued = self.truth().queue.offer(
             payload.id(),
             Some(payload.clone()),

@@ -51,6 +51,21 @@ async fn a_put_is_confirmed_in_the_end_where_finality_takes_three_minutes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_builder_cannot_call_a_modest_payload_too_large() {
+    let (world, key, modest) = (World::new().await, client(0), batch());
+    let running = world.start(&Shelf::new(), USUAL);
+    world.next_decision().await;
+    world.chain.truth().refuses_all = true;
+    let long = Payload::new(vec![1; running.gateway.payload_bytes_max() / 4].into());
+    assert_eq!(running.gateway.put(&key, &long).await, Err(PutRefusal::TooLargeForNow));
+    let turn_honest = async {
+        world.next_decision().await;
+        world.chain.truth().refuses_all = false;
+    };
+    tokio::join!(running.gateway.put(&key, &modest), turn_honest).0.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_put_whose_blob_cannot_be_read_is_not_held_to_that_slot_for_good() {
     let (world, payload) = (World::new().await, batch());
     let running = world.start(&Shelf::new(), USUAL);
