@@ -100,6 +100,8 @@ pub struct Snapshot {
     pub backlog: Option<Backlog>,
     /// Whether it lacks the network key that the chain has named for it in the latest slot.
     pub lacks_network_key: bool,
+    /// A term that has not expired, and that names a signer's key for it which it lacks.
+    pub term_without_key: Option<u64>,
     /// Whether a node asks its peers for lines, and hears none of them.
     pub is_cut_off: bool,
     /// The last slot that this builder has found an earlier run to have taken on.

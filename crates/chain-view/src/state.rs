@@ -22,6 +22,7 @@ use crate::decisions::Contradiction;
 use crate::log_copy::keep;
 use crate::progress::Survey;
 use crate::snapshot::{Outlook, Snapshot};
+use crate::unverified::Unverified;
 
 /// How many notices a subscriber may fall behind by: four minutes' worth.
 const NOTICES_MAX: usize = 64;
@@ -52,13 +53,20 @@ pub struct NodeState {
     notices: broadcast::Sender<Notice>,
     /// What other hosts report on the chain, when a gateway asks.
     pub survey: Survey,
+    /// The addresses that its machine has been given.
+    pub unverified: Unverified,
 }
 
 impl Default for NodeState {
     /// A state that knows nothing yet.
     fn default() -> Self {
         let snapshot = watch::Sender::new(Snapshot::default());
-        Self { snapshot, notices: broadcast::Sender::new(NOTICES_MAX), survey: Survey::default() }
+        Self {
+            snapshot,
+            notices: broadcast::Sender::new(NOTICES_MAX),
+            survey: Survey::default(),
+            unverified: Unverified::default(),
+        }
     }
 }
 
@@ -256,6 +264,12 @@ impl Observer for NodeState {
             Input::Validators(set) => self.snapshot.send_modify(|snapshot| {
                 snapshot.schedule.sets.entry(set.first_slot()).or_insert_with(|| set.clone());
             }),
+            Input::Peer(contact) => {
+                let set =
+                    self.read(|snapshot| snapshot.schedule.sets.values().next_back().cloned());
+                self.unverified
+                    .add(*contact, set.is_some_and(|set| set.contains(contact.validator)));
+            }
             Input::Slot(info) => {
                 self.snapshot.send_modify(|snapshot| snapshot.schedule.announce(now, info))
             }

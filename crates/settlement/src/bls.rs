@@ -44,6 +44,16 @@ impl SecretKey {
         Self(min_pk::SecretKey::key_gen(seed, b"larkspur signer v1").expect("32 bytes are enough"))
     }
 
+    /// The secret, which does not betray the seed either.
+    pub fn to_bytes(&self) -> [u8; 32] {
+        self.0.to_bytes()
+    }
+
+    /// Reads that secret.
+    pub fn from_bytes(bytes: &[u8; 32]) -> Result<Self, Malformed> {
+        min_pk::SecretKey::from_bytes(bytes).map(Self).map_err(|_| Malformed)
+    }
+
     /// Its public key.
     pub fn public(&self) -> PublicKey {
         PublicKey(self.0.sk_to_pk())

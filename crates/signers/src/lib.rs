@@ -10,11 +10,13 @@
 //! | `pacing` | keeps all work away from a slot's deadline, and spaces out retries |
 //! | `desk` | what a process has heard from the chain, and has to say to it |
 //! | `pledges` | a signer's record of what it has signed |
+//! | `leaver` | how a signer that is no validator any more gets blobs |
 //! | `signer` | a validator's part |
 //! | `collector` | a gateway's part |
 
 mod collector;
 mod desk;
+mod leaver;
 mod pacing;
 mod pledges;
 mod roster;

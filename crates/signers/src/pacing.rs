@@ -14,8 +14,11 @@ pub(crate) const TICK: Duration = Duration::from_millis(100);
 const LEAD: Duration = Duration::from_secs(1);
 /// The niceness of the thread that works. A job that overruns gets a tenth of a core that the slot wants.
 const NICENESS: i32 = 10;
-/// The longest pause between two tries.
-const PAUSE_MAX: Duration = Duration::from_mins(10);
+/// The longest pause between two tries of something that has failed, in slots. A fault may end just
+/// before a blob leaves custody.
+const PAUSE_SLOTS_MAX: u32 = 3;
+/// The longest pause between two looks at something that is in order.
+const LOOK_EVERY_MAX: Duration = Duration::from_mins(10);
 
 /// Waits until no slot is being decided, or is about to be.
 pub(crate) async fn wait_for_lull(state: &NodeState) {
@@ -42,29 +45,31 @@ pub(crate) async fn in_lull<T: Send + 'static>(
     done.ok().flatten().expect("the work of settlement does not panic")
 }
 
-/// When something that has not succeeded is next tried.
+/// When something is next tried. Each pause is twice the last, up to a limit.
 #[derive(Clone, Copy)]
 pub(crate) struct Retry {
-    at: Instant,
+    pub at: Instant,
     pause: Duration,
+    pause_max: Duration,
 }
 
 impl Retry {
-    /// The first try is due now, and the second a `pause` later. Each later pause is twice the last.
-    pub fn new(pause: Duration) -> Self {
-        Self { at: Instant::now(), pause }
+    /// For something that must succeed, on a chain with this `slot`. The first try is due now, and the second a `pause` later.
+    pub fn new(pause: Duration, slot: Duration) -> Self {
+        Self { at: Instant::now(), pause, pause_max: PAUSE_SLOTS_MAX * slot }
     }
 
-    /// The same, but with the first try made.
-    pub fn after(pause: Duration) -> Self {
-        Self { at: Instant::now() + pause, pause: PAUSE_MAX.min(2 * pause) }
+    /// For something that is in order, but may change. The first look is due after a `pause`.
+    pub fn seldom(pause: Duration) -> Self {
+        Self { at: Instant::now() + pause, pause: 2 * pause, pause_max: LOOK_EVERY_MAX }
     }
 
     /// Whether a try is due. If so, it counts as made.
     pub fn take(&mut self) -> bool {
         let is_due = self.at <= Instant::now();
         if is_due {
-            *self = Self::after(self.pause);
+            (self.at, self.pause) =
+                (Instant::now() + self.pause, self.pause_max.min(2 * self.pause));
         }
         is_due
     }

@@ -2,7 +2,8 @@
 //!
 //! Invariants:
 //! - A root is signed only after the chain has accepted the header, and only as it follows from the
-//!   bytes of that header's blob on this node's own disk, from where the node serves it.
+//!   bytes of that header's blob on this node's own disk, from where the node serves it. A signer that
+//!   has left the validator set is asked for nothing, so it only reads the whole blob.
 //! - Nothing is signed before its pledge is durable, so no slot gets two roots and no term two successors.
 //! - No work begins while a slot is being decided. The download is the node's ordinary confirmation,
 //!   which gives way to a live slot by itself.
@@ -23,6 +24,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::desk::Desk;
+use crate::leaver::Reads;
 use crate::pacing::{Retry, TICK, in_lull, wait_for_lull};
 use crate::pledges::{Pledges, Refusal};
 use crate::roster::Roster;
@@ -30,6 +32,8 @@ use crate::share::{Share, Topic};
 
 /// How many blobs a signer has its node fetch at once. It catches up with older slots as these end.
 const DOWNLOADS_MAX: usize = 3;
+/// How many of the latest slots go first. The others go from the oldest, which leaves custody first.
+const LATEST: usize = 2;
 
 /// The whole blobs that a node holds.
 pub trait Holdings: Send + Sync {
@@ -55,6 +59,8 @@ pub struct Signer {
     pub send_input: InputSender,
     /// The blobs that it has fetched.
     pub holdings: Arc<dyn Holdings>,
+    /// How fast it may read blobs itself, once its node has left the validator set.
+    pub down_bits_per_s: u64,
     /// The folder for the record of what is signed. It is made once the node is drawn.
     pub pledges: PathBuf,
 }
@@ -71,6 +77,7 @@ pub(crate) struct Signing {
     downloads: BTreeMap<Topic, Retry>,
     /// When a signature that has failed is next tried.
     attempts: BTreeMap<Topic, Retry>,
+    reads: Reads,
 }
 
 impl Signer {
@@ -109,15 +116,19 @@ impl Signing {
         let [roots, successors] = pledges.map(|pledges| Arc::new(Mutex::new(pledges)));
         let public_keys = signer.keys.iter().map(SecretKey::public).collect();
         let (settled, downloads, attempts) = Default::default();
-        Self { signer, public_keys, roots, successors, settled, downloads, attempts }
+        let reads = Reads::new(signer.desk.clone(), signer.down_bits_per_s);
+        Self { signer, public_keys, roots, successors, settled, downloads, attempts, reads }
     }
 
     /// Tries to sign the most urgent thing that is ready, and tells whether there was one.
     pub async fn step(&mut self) -> bool {
         let desk = self.signer.desk.clone();
         wait_for_lull(&desk.state).await;
-        let (rosters, accepted) = (desk.rosters(), desk.accepted());
-        self.forget_before(&rosters, accepted.last().map(|(oldest, _)| oldest.info.slot));
+        let (rosters, mut accepted) = (desk.rosters(), desk.accepted());
+        let first_slot = accepted.last().map(|(oldest, _)| oldest.info.slot);
+        self.forget_before(&rosters, first_slot);
+        self.report_lacking_key(&rosters);
+        self.reads.collect(first_slot.unwrap_or(0)).await;
         // A handover needs no blob, or builders could hold it up by leaving slots empty.
         for [roster, next] in &desk.handovers() {
             let subject = Subject::Handover(next.term);
@@ -127,7 +138,8 @@ impl Signing {
                 return true;
             }
         }
-        let mut downloads = 0;
+        accepted.get_mut(LATEST..).unwrap_or_default().reverse();
+        let (mut coming, mut lacking) = (0, Vec::new());
         for (decision, roster) in accepted {
             let (slot, header) = (decision.info.slot, decision.header().expect("it is accepted"));
             let topic = Topic { term: roster.term.number, slot: Some(slot) };
@@ -139,17 +151,25 @@ impl Signing {
                 self.roots.lock().get(slot).and_then(|pledge| pledge.last_chunk().copied());
             let confirmation =
                 desk.state.read(|snapshot| snapshot.confirmations.get(&slot).copied());
-            if pledged.is_none() && confirmation != Some(Confirmation::Confirmed(header)) {
-                let is_coming = confirmation == Some(Confirmation::Pending)
-                    || (downloads < DOWNLOADS_MAX && self.ask_for_blob(topic, slot));
-                downloads += usize::from(is_coming);
-            } else if self.may_attempt(topic) {
-                let root = if pledged.is_some() { pledged } else { self.root_of(&decision).await };
-                if let Some(root) = root {
-                    self.sign(&roster, Subject::Root { slot, header, root }).await;
+            let known = pledged.or(self.reads.root(slot));
+            if known.is_some() || confirmation == Some(Confirmation::Confirmed(header)) {
+                if self.may_attempt(topic) {
+                    let root = if known.is_some() { known } else { self.root_of(&decision).await };
+                    if let Some(root) = root {
+                        self.sign(&roster, Subject::Root { slot, header, root }).await;
+                    }
+                    return true;
                 }
-                return true;
+            } else if confirmation == Some(Confirmation::Pending) || self.reads.is_running(slot) {
+                coming += 1;
+            } else {
+                lacking.push((topic, decision));
             }
+        }
+        // Blobs that have failed to come take turns after the others, so that they keep none out.
+        lacking.sort_by_key(|(topic, _)| self.downloads.get(topic).map(|retry| retry.at));
+        for (topic, decision) in lacking {
+            coming += usize::from(coming < DOWNLOADS_MAX && self.ask_for_blob(topic, decision));
         }
         false
     }
@@ -164,21 +184,40 @@ impl Signing {
         self.attempts.retain(|topic, _| is_live(topic));
     }
 
+    /// Has the node's check of its keys fail while a term names one that it lacks.
+    fn report_lacking_key(&self, rosters: &[Arc<Roster>]) {
+        let Signer { desk, me, .. } = &self.signer;
+        let lacks_key = |roster: &&Arc<Roster>| {
+            roster.signers.get(*me).is_some_and(|own| !self.public_keys.contains(&own.key))
+        };
+        let term = rosters.iter().find(lacks_key).map(|roster| roster.term.number);
+        if desk.state.read(|snapshot| snapshot.term_without_key != term) {
+            desk.state.update(|snapshot| snapshot.term_without_key = term);
+        }
+    }
+
     fn owes(&self, roster: &Roster, topic: Topic) -> bool {
         roster.signers.get(self.signer.me).is_some() && !self.settled.contains(&topic)
     }
 
     fn may_attempt(&mut self, topic: Topic) -> bool {
-        self.attempts.entry(topic).or_insert(Retry::new(5 * TICK)).take()
+        let slot = self.signer.desk.network.timing.slot();
+        self.attempts.entry(topic).or_insert(Retry::new(5 * TICK, slot)).take()
     }
 
-    /// Has the node fetch the blob of `slot` if it is time to try that, and tells whether it is.
-    fn ask_for_blob(&mut self, topic: Topic, slot: u64) -> bool {
-        let Signer { desk, send_input, .. } = &self.signer;
-        self.downloads.entry(topic).or_insert(Retry::new(desk.network.timing.slot())).take() && {
-            desk.state.expect_confirmation(slot);
-            send_input(Input::Confirm { slot }).is_ok()
+    /// Begins to fetch an accepted blob if it is time to try that, and tells whether it is.
+    fn ask_for_blob(&mut self, topic: Topic, decision: Arc<Decision>) -> bool {
+        let Signer { desk, me, send_input, .. } = &self.signer;
+        let (slot, length) = (decision.info.slot, desk.network.timing.slot());
+        if !self.downloads.entry(topic).or_insert(Retry::new(length, length)).take() {
+            return false;
         }
+        if !decision.info.validators.contains(*me) {
+            self.reads.start(decision);
+            return true;
+        }
+        desk.state.expect_confirmation(slot);
+        send_input(Input::Confirm { slot }).is_ok()
     }
 
     /// The root of the true listings of the accepted blob, if that is the one on the disk.

@@ -11,7 +11,9 @@ use larkspur_runtime::{Observer, system_time};
 use larkspur_settlement::{Listings, SecretKey, Statement, Subject};
 use larkspur_store::{FakeFolder, Fault};
 use larkspur_text::json::{Decimal, Hex, NetworkJson, from_json};
-use larkspur_wire::{HeaderId, Network, PublicKey, SlotInfo, Time, Timing, Validator};
+use larkspur_wire::{
+    HeaderId, Identity, Network, PublicKey, SlotInfo, Time, Timing, Validator, ValidatorSet,
+};
 use parking_lot::Mutex;
 
 use super::*;
@@ -87,15 +89,26 @@ impl Node {
             Ok(())
         });
         let (me, keys, holdings) = (Validator(0), vec![key(99), key(0)], on_disk.clone());
-        let signer =
-            Signer { desk: desk.clone(), me, keys, send_input, holdings, pledges: "".into() };
+        let signer = Signer {
+            desk: desk.clone(),
+            me,
+            keys,
+            send_input,
+            holdings,
+            down_bits_per_s: 1,
+            pledges: "".into(),
+        };
         let pledges = ["root", "successor"]
             .map(|kind| Pledges::open(Arc::new(folder.clone()), kind).unwrap());
         Self { desk, signing: Signing::new(signer, pledges), on_disk, asked_for, heard: 0 }
     }
 
     fn decide(&self, slot: u64, header: Option<u8>) {
-        self.desk.state.decide(&testing::decision(slot, slot.checked_sub(1), header)).unwrap();
+        let mut decision =
+            Arc::unwrap_or_clone(testing::decision(slot, slot.checked_sub(1), header));
+        let me = Identity { validator: Validator(0), key: PublicKey([0; 32]) };
+        Arc::make_mut(&mut decision.info).validators = ValidatorSet::new(0, [me]).unwrap().into();
+        self.desk.state.decide(&decision.into()).unwrap();
     }
 
     fn hold(&self, slot: u64, header: u8) {
@@ -130,14 +143,29 @@ async fn a_root_takes_the_decision_and_the_accepted_blob() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_backlog_is_fetched_from_the_newest_a_few_at_a_time() {
+async fn a_backlog_is_fetched_from_both_ends_a_few_at_a_time() {
     let mut node = Node::start(&FakeFolder::default()).await;
     (0..10).for_each(|slot| node.decide(slot, Some(1)));
     assert_eq!([node.signs().await, node.signs().await], [[], []]);
-    assert_eq!(*node.asked_for.lock(), [9, 8, 7]);
+    assert_eq!(*node.asked_for.lock(), [9, 8, 0]);
     node.hold(8, 1);
     assert_eq!(node.signs().await, [root(8, 1)]);
-    assert_eq!(*node.asked_for.lock(), [9, 8, 7, 6]);
+    assert_eq!(*node.asked_for.lock(), [9, 8, 0, 1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn blobs_that_keep_failing_are_all_asked_for_until_custody_ends() {
+    let mut node = Node::start(&FakeFolder::default()).await;
+    (0..9).for_each(|slot| node.decide(slot, Some(1)));
+    for slots_left in (0..300).rev() {
+        if slots_left == 3 {
+            node.asked_for.lock().clear();
+        }
+        assert_eq!(node.signs().await, []);
+        tokio::time::advance(Timing::DEFAULT.slot()).await;
+        node.desk.state.update(|snapshot| snapshot.confirmations.clear());
+    }
+    assert!((0..9).all(|slot| node.asked_for.lock().contains(&slot)));
 }
 
 #[tokio::test(start_paused = true)]

@@ -87,7 +87,12 @@ pub fn generate() -> [u8; 32] {
     rand::random()
 }
 
-fn encrypt(secret_key: [u8; 32], password: &str) -> pkcs8::Result<Zeroizing<String>> {
+/// The secret in a `text` that [`encrypt`] has made.
+pub(super) fn decrypt(text: &str, password: &str) -> Option<[u8; 32]> {
+    Some(KeypairBytes::from_pkcs8_encrypted_pem(text, password).ok()?.secret_key)
+}
+
+pub(super) fn encrypt(secret_key: [u8; 32], password: &str) -> pkcs8::Result<Zeroizing<String>> {
     let (log_n, r, p) = SCRYPT_COST;
     let cost = scrypt::Params::new(log_n, r, p).expect("the cost is within scrypt's limits");
     let (salt, iv): ([u8; 16], _) = rand::random();

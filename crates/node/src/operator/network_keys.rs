@@ -66,6 +66,9 @@ fn judge(me: Validator, ring: &KeyRing, snapshot: &Snapshot) -> Option<Finding> 
     let sets = snapshot.schedule.sets.range(snapshot.schedule.latest_set()?.first_slot()..);
     let mut named = sets.filter_map(|(first_slot, set)| Some((first_slot, set.network_key(me)?)));
     Some(match named.find(|(_, key)| ring.get(key).is_none()) {
+        None if let Some(term) = snapshot.term_without_key => Check::Keys.failed(format!(
+            "it cannot sign for settlement in term {term}: add the key file that it registered with to `signer_key_files`, and restart"
+        )),
         None => Check::Keys.passed("it has every network key that the chain has named for it"),
         Some((first_slot, key)) => Check::Keys.failed(format!(
             "from slot {first_slot} peers hear it only under the key {}: add that to `{SETTING}`, and send SIGHUP",

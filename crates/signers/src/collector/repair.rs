@@ -5,23 +5,34 @@
 
 use std::collections::BTreeSet;
 
-use larkspur_gateway::retrieval::archive::ArchiveError;
 use larkspur_settlement::{Certificate, Listings, Term};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::gathering::worth;
 use super::{Collector, Object};
 use crate::pacing::{Retry, TICK, in_lull};
 
-/// When an object is next looked at, and whether it was in the archive after the last look.
+/// When an object is next looked at, and what the last look found.
 pub(super) struct Check {
     retry: Retry,
-    is_archived: bool,
+    found: Option<Found>,
 }
 
-impl Default for Check {
-    fn default() -> Self {
-        Self { retry: Retry::new(TICK), is_archived: false }
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Found {
+    /// The archive has the object.
+    Archived,
+    /// It has just been written.
+    Written,
+    /// There is no such certificate or put, so far.
+    Nothing,
+    /// The archive or the custodians have failed.
+    Failure,
+}
+
+impl Found {
+    fn is_archived(self) -> bool {
+        matches!(self, Self::Archived | Self::Written)
     }
 }
 
@@ -46,8 +57,11 @@ impl Collector {
 
     /// Has `object` looked at now, if it should be in the archive.
     pub(super) fn suspect(&self, object: Object) {
-        if let Some(check) = self.checks.lock().get_mut(&object).filter(|check| check.is_archived) {
-            check.retry = Retry::new(TICK);
+        if let Some(check) = self.checks.lock().get_mut(&object)
+            && check.found.is_some_and(Found::is_archived)
+        {
+            check.retry = Retry::seldom(self.desk.network.timing.slot());
+            check.retry.at = Instant::now();
         }
     }
 
@@ -55,7 +69,8 @@ impl Collector {
     /// can be confirmed long after its slot.
     pub(super) fn look_for_puts(&self, wanted: impl Fn(u64) -> bool) {
         self.checks.lock().retain(|object, check| {
-            check.is_archived || !matches!(object, Object::Put { slot, .. } if wanted(*slot))
+            check.found != Some(Found::Nothing)
+                || !matches!(object, Object::Put { slot, .. } if wanted(*slot))
         });
     }
 
@@ -66,23 +81,41 @@ impl Collector {
             let objects = live();
             let before = std::mem::replace(&mut known, objects.iter().copied().collect());
             before.difference(&known).for_each(|old| self.forget(*old));
-            let due = {
-                let mut checks = self.checks.lock();
-                objects.into_iter().find_map(|object| {
-                    let check = checks.entry(object).or_default();
-                    check.retry.take().then_some((object, check.is_archived))
-                })
-            };
-            let Some((object, was_archived)) = due else {
+            let Some((object, before)) = self.take_due(objects) else {
                 sleep(TICK).await;
                 continue;
             };
-            let check = match self.restore(object, was_archived).await {
-                Ok(is_archived) if is_archived == was_archived => continue,
-                outcome => Check { retry: Retry::after(slot), is_archived: outcome == Ok(true) },
-            };
-            self.checks.lock().entry(object).and_modify(|old| *old = check);
+            let found = self
+                .restore(object, before.is_some_and(Found::is_archived))
+                .await
+                .unwrap_or(Found::Failure);
+            if Some(found) != before || found == Found::Written {
+                let retry = match found {
+                    Found::Archived | Found::Written => Retry::seldom(slot),
+                    Found::Nothing => Retry::seldom(5 * TICK),
+                    Found::Failure => Retry::new(TICK, slot),
+                };
+                self.checks
+                    .lock()
+                    .entry(object)
+                    .and_modify(|check| *check = Check { retry, found: Some(found) });
+            }
         }
+    }
+
+    /// The first of `objects` that is due, and what was last found of it. Those that keep failing take
+    /// turns after the others, since each failure may last long.
+    fn take_due(&self, objects: Vec<Object>) -> Option<(Object, Option<Found>)> {
+        let (mut checks, retry) =
+            (self.checks.lock(), Retry::new(TICK, self.desk.network.timing.slot()));
+        let due = objects.into_iter().filter_map(|object| {
+            let Check { retry: Retry { at, .. }, found } =
+                *checks.entry(object).or_insert(Check { retry, found: None });
+            (at <= retry.at).then_some(((found == Some(Found::Failure)).then_some(at), object))
+        });
+        let (_, object) = due.min_by_key(|(failing, _)| *failing)?;
+        let check = checks.get_mut(&object)?;
+        check.retry.take().then_some((object, check.found))
     }
 
     fn forget(&self, object: Object) {
@@ -91,8 +124,8 @@ impl Collector {
         self.puts.lock().noted.remove(&object);
     }
 
-    /// Writes `object` if that is needed and possible, and tells whether the archive now has it.
-    async fn restore(&self, object: Object, was_archived: bool) -> Result<bool, ArchiveError> {
+    /// Writes `object` if that is needed and possible, unless something fails.
+    async fn restore(&self, object: Object, was_archived: bool) -> Option<Found> {
         let (is_sound, content) = match object {
             Object::Term(number) => match self.read(object, Term::from_bytes).await {
                 Ok(Some(_)) => (true, None),
@@ -101,28 +134,30 @@ impl Collector {
             Object::Handover(_) | Object::Root(_) => self.reconcile(object).await,
             Object::Listings(slot) => match self.listings(slot).await {
                 Ok(_) => (true, None),
-                Err(_) => (false, self.find_listings(slot).await.map(|found| found.to_bytes())),
+                Err(_) => (false, Some(self.find_listings(slot).await?.to_bytes())),
             },
             Object::Put { slot, .. } => {
                 if !self.puts.lock().noted.contains(&object)
-                    && !self.archive().has_put_in(slot).await?
+                    && !self.archive().has_put_in(slot).await.ok()?
                 {
-                    return Ok(false);
+                    return Some(Found::Nothing);
                 }
                 self.puts.lock().noted.insert(object);
                 let is_sound = self.archive().annexed(&object.name()).await.is_ok();
                 (is_sound, (!is_sound).then(Vec::new))
             }
         };
-        let Some(content) = content else { return Ok(is_sound) };
-        self.archive().annex(&object.name(), &content).await?;
+        let Some(content) = content else {
+            return Some(if is_sound { Found::Archived } else { Found::Nothing });
+        };
+        self.archive().annex(&object.name(), &content).await.ok()?;
         if was_archived && !is_sound {
             tracing::warn!(
                 object = object.name(),
                 "repaired a settlement object that was lost or damaged"
             );
         }
-        Ok(true)
+        Some(Found::Written)
     }
 
     /// Whether the archive has a sound certificate in `object`, and the one in memory if that is better.

@@ -15,6 +15,9 @@ use super::MemberConfig;
 use crate::devnet::{Result, at, doing};
 use crate::participants::{Participants, real_keys};
 
+/// How fast a signer that has left the validator set reads blobs.
+const LEAVERS_BITS_PER_S: u64 = 100_000_000;
+
 /// Starts the part of `node`, and gives the state that its machine has to keep up to date.
 pub(super) fn start(
     config: &MemberConfig,
@@ -36,7 +39,9 @@ pub(super) fn start(
         let folder: Arc<dyn Folder> = Arc::new(RealFolder::open(&disk).map_err(at(&disk))?);
         let (holdings, pledges) = (Arc::new(folder), disk.with_extension("signed"));
         let send_input = Arc::new(move |input| machine.input(input));
-        threads.spawn(Signer { desk, me, keys: vec![key], send_input, holdings, pledges }.run());
+        let (keys, down_bits_per_s) = (vec![key], LEAVERS_BITS_PER_S);
+        threads
+            .spawn(Signer { desk, me, keys, send_input, holdings, down_bits_per_s, pledges }.run());
     }
     Ok(state)
 }
