@@ -77,3 +77,28 @@ tests:
             exp_annotations:
               summary: The node said "available" and then could not fetch the blob. It was fooled, or its link is flooded or too slow. The log has the slot.
       - { eval_time: 45m, alertname: LarkspurAvailableButUnconfirmed, exp_alerts: [] }
+
+  - name: halted signers page, and so does a dead relay, even if the gateway has restarted since
+    interval: 1m
+    input_series:
+      - { series: 'larkspur_settlement_overdue_roots{instance="halted"}', values: 0x20 }
+      - { series: 'larkspur_settlement_overdue_handovers{instance="halted"}', values: 1x20 }
+      - { series: 'larkspur_settlement_term_expiry_timestamp_seconds{instance="dead"}', values: 100x4 200x20 }
+      - { series: 'larkspur_settlement_contract_expiry_timestamp_seconds{instance="dead"}', values: 100 0x24 }
+      - { series: 'larkspur_settlement_term_expiry_timestamp_seconds{instance="relayed"}', values: 100x4 200x20 }
+      - { series: 'larkspur_settlement_contract_expiry_timestamp_seconds{instance="relayed"}', values: 100x6 200x18 }
+      - { series: 'larkspur_settlement_term_expiry_timestamp_seconds{instance="no-contract"}', values: 100x4 200x20 }
+      - { series: 'larkspur_settlement_contract_expiry_timestamp_seconds{instance="no-contract"}', values: 0x25 }
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: LarkspurSignersHalted
+        exp_alerts:
+          - exp_labels: { instance: halted, severity: page }
+            exp_annotations:
+              summary: Signers are not certifying. If their term expires without a handover, the settlement contract is dead for good.
+      - eval_time: 16m
+        alertname: LarkspurContractBehind
+        exp_alerts:
+          - exp_labels: { instance: dead, severity: page }
+            exp_annotations:
+              summary: The settlement contract has not followed the chain to its present term, and is dead for good if its own expires. See the relays' logs.

@@ -119,6 +119,20 @@ groups:
         annotations:
           summary: A gateway that keeps everything did not copy a blob within its hour. The log names the slot.
 
+      - alert: LarkspurSignersHalted
+        expr: larkspur_settlement_overdue_roots + larkspur_settlement_overdue_handovers > 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: Signers are not certifying. If their term expires without a handover, the settlement contract is dead for good.
+
+      - alert: LarkspurContractBehind
+        expr: larkspur_settlement_term_expiry_timestamp_seconds > (max_over_time(larkspur_settlement_contract_expiry_timestamp_seconds[7d]) > 0)
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: The settlement contract has not followed the chain to its present term, and is dead for good if its own expires. See the relays' logs.
+
       - alert: LarkspurDecisionsMissing
         expr: larkspur_decision_gaps > 0 or larkspur_gateway_unsure_slots > 0
         for: 5m

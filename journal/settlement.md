@@ -62,4 +62,3 @@ The committee's p99 was not measured with signers at full size, since the simula
 
 - The example BFT chain names no terms, and a devnet on several hosts has none.
 - A gateway that was away for a slot's whole hour cannot get its certificate from another, but for a copy of `settlement/` in the archive. The archive's rounds do not check those objects.
-- A halt shows in the gateway's log and in the relay's exit, and in no metric.

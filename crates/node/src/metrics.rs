@@ -2,7 +2,7 @@
 //!
 //! Counters are fed by a [`Meter`] on the machine's thread. Gauges are read when they are scraped.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use larkspur_chain_view::confirmation::Confirmation;
@@ -53,6 +53,8 @@ pub(crate) struct Gauges {
 
 /// The counters and histograms of a process.
 pub(crate) struct Metrics {
+    /// A gateway's part in settlement, whose gauges are read at each scrape.
+    pub collector: OnceLock<Arc<larkspur_signers::Collector>>,
     registry: Registry,
     verdict_seconds: HistogramVec,
     verdicts: IntCounterVec,
@@ -155,6 +157,7 @@ impl Metrics {
             overruns: new.counter("socket_overruns_total", "Times that the socket overflowed."),
             dropped: Dropped::ALL.map(|it| dropped.with_label_values(&[it.name()])),
             unsent: dropped.with_label_values(&["send_refused"]),
+            collector: OnceLock::new(),
             registry: new.0,
         }
     }
@@ -229,6 +232,24 @@ impl Metrics {
         now.counter("gateway_mended_total", "Times that a slot was mended.").inc_by(archive.mended);
         now.counter("gateway_missed_slots_total", "Slots not copied in time.")
             .inc_by(archive.missed);
+        let settlement =
+            self.collector.get().map(|collector| collector.status()).unwrap_or_default();
+        let help = "Slots after the last certified one that are overdue for a certificate.";
+        now.gauge("settlement_overdue_roots", settlement.overdue_roots, help);
+        let help = "Terms that are overdue for the certificate of their handover.";
+        now.gauge("settlement_overdue_handovers", settlement.overdue_handovers, help);
+        let help = "When the chain's present term expires.";
+        now.gauge(
+            "settlement_term_expiry_timestamp_seconds",
+            settlement.term_expiry as usize,
+            help,
+        );
+        let help = "When the contract's newest term expires, or 0 until a relay has named that.";
+        now.gauge(
+            "settlement_contract_expiry_timestamp_seconds",
+            settlement.contract_expiry as usize,
+            help,
+        );
         let help = "The share of the validators whose address is checked.";
         now.add(Gauge::new("view_ratio", help)).set(gauges.view_share);
         now.gauge("custody_backlog_slots", gauges.backlog.pending, "Slots still to be restored.");
