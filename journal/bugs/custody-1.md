@@ -58,7 +58,27 @@ It is no stand-in for a quorum either, since a chain cannot tell it from a collu
 The example's quorum stands only for votes that are `held` or confirmed. From 256 validators it also took `counted` ones, whose voters keep only their own bands, so [admitted-1](admitted-1.md) could lose a final blob.
 It now holds those back too, and asks its node to confirm.
 
-**Test.** `a_blob_outlives_a_member_that_votes_for_it_and_dies_at_the_deadline` now passes. `a_blob_of_four_mebibytes_outlives_a_member_that_votes_for_it_and_dies` and
+*Holders now share the work.* All used to send the bands in one order, so that many were hardly quicker than one. Each now has a secret order of its own, which needs no seats and gives colluders nothing to aim at.
+With 40 holders and 60% who accept and keep nothing, honest custodians have a full blob 6.3 s into its slot, where they had it at 20.7 s (simulated, scaled down to a grid of 128, one run each).
+A builder that serves fewer members still lengthens that: to a minute with one, or to [ten under further attack](custody-3.md).
+
+*Tried: members that have streamed begin at once.* In `crowded-liar` all 30 members were still on time (simulated, scaled down to a grid of 64). It was not kept. The builder picks the moment, so it gains under two seconds and closes nothing,
+and at full size it would load the whole blob while the verdict waits for the same disk.
+
+*Tried: demand a count beside `held`, where the honest alone make one.* That would close the loss at `colluders_max` = 0.34. But a member that lacks some addresses cannot count, so it breaks promise 4 once views differ. With 34% silent and 5% down
+(simulated, a grid of 64, one seed), these shares of the honest members were on time. Without the rule, all were in every row.
+
+| Validators | Each knows | Loss | With the rule |
+|---|---|---|---|
+| 256, 300, 1,000, or 500 with stakes | all | default | 100% |
+| 300 | 90% | 3% | 100% |
+| 1,000 | 75% | 3% | 99.7% |
+| 256 | 75% | default | **86.5%** |
+| 1,000 | 60% | default | **0.7%** |
+
+To demand it only of a member whose view is full closes nothing, since colluders can leave a view.
+
+**Test.** `forty_holders_hand_a_blob_on_within_its_slot`. `a_blob_outlives_a_member_that_votes_for_it_and_dies_at_the_deadline` now passes. `a_blob_of_four_mebibytes_outlives_a_member_that_votes_for_it_and_dies` and
 `a_blob_outlives_a_member_that_dies_as_it_votes_for_it` are expected to fail.
 `a_final_blob_has_a_holder_left_after_any_twentieth_of_the_validators_have_crashed` and `tests/real-chain-holders` show the quorum.
 `a_blob_that_was_counted_is_in_a_block_only_once_it_is_confirmed` and `tests/real-chain-silence` show that a count is held back. The latter has four real nodes, whose grounds a proxy rewrites.

@@ -11,7 +11,12 @@ one that has had least of the uplink goes first.
 
 **Test.** `crates/protocol/tests/custody/denial.rs`, and `a_holder_that_is_denied_in_every_slot_hands_on_at_all`.
 
-**Cost.** Colluders can shun the one blob that matters. It then gets only a fair share of the uplink, and a full one takes about ten minutes
-(simulated).
+**Open.** Colluders can shun the one blob that matters. It then gets only a fair share of a sole holder's uplink, and a full one takes about ten minutes (simulated), or longer if the denial lasts.
+
+No order of blobs ends that against 60%. Let 35 of their 60 points accept each honest blob, and say "yes" to the one that matters, while the honest 35% do the reverse. Every slot then looks the same to the holder.
+Each full blob needs about 45 s of its uplink, and one comes every 12 s, so most must wait, and the builder picks which one matters (derived). What helps is more uplinks: holders now [share the work](custody-1.md), so the
+window shrinks with the number of honest members that the builder has served. `a_full_blob_that_colluders_do_not_accept_is_handed_on_within_two_minutes` is expected to fail.
+
+**Cost.** A sole holder must live that long.
 
 **Found by.** The review of 2bef8d9.

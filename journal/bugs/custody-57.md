@@ -11,6 +11,6 @@ Two ways that need no file lost. To owe nothing below the oldest file hides the 
 
 **Test.** `a_longer_period_owes_nothing_that_had_expired` and `a_longer_period_owes_what_had_not_expired_for_longer`.
 
-**Cost.** One empty file. A node that gets an empty disk before the longer period has passed once cannot tell expired slots from lost ones. It fetches all that exist first, and then counts the others as lost until they drop out.
+**Cost.** One empty file. A node with an empty disk has no such note, which is [custody-70](custody-70.md).
 
 **Found by.** A tester, on real processes.

@@ -96,8 +96,23 @@ fn a_rich_custodian_is_sent_every_band_for_which_it_is_drawn() {
 
 #[test]
 fn a_member_whose_own_columns_are_the_blob_holds_it_and_hands_it_on() {
+    holds_its_own_columns(with_one_rich(NODE));
+}
+
+#[test]
+fn a_rich_validator_outside_the_committee_holds_its_own_columns() {
+    let mut population = with_one_rich(NODE);
+    (population.network.committee, population.chain.network.committee) = (1, 1);
+    while population.committee(0).contains(&NODE) {
+        population.chain.seed[0] += 1;
+    }
+    holds_its_own_columns(population);
+}
+
+/// The builder is honest, and all other validators keep silent.
+fn holds_its_own_columns(population: Population) {
     cov_mark::check!(own_columns_are_held);
-    let mut net = TestNet::new(with_one_rich(NODE));
+    let mut net = TestNet::new(population);
     let mut setup = net.population.setup(NODE, |_| true);
     setup.link = LinkRates::new(2_000_000_000, 2_000_000_000);
     net.start(NODE, Endpoint::new(setup, Node::new(Default::default())));

@@ -93,6 +93,17 @@ fn a_longer_period_owes_what_had_not_expired_for_longer() {
     assert_eq!(net.hosts[0].backlog, Backlog { pending: 0, lost: 1 });
 }
 
+#[test]
+#[ignore = "known bug custody-70: expired slots count as lost"]
+fn a_new_disk_owes_nothing_that_had_expired_before_the_period_grew() {
+    let mut net = lengthened();
+    (1..5).for_each(|who| net.restart(who, 0));
+    net.wipe(0);
+    net.run_until(6500);
+    assert!((50..100).all(|slot| net.holds(0, slot)));
+    assert_eq!(net.hosts[0].backlog.lost, 0, "expired slots count as lost");
+}
+
 /// Node 0 hears nothing of a rejected slot for a while, except perhaps for its manifest.
 fn repairs_a_rejected_slot(has_manifest: bool) {
     let mut net = network(1, Timing::DEFAULT, [set(0, 0..64)]);

@@ -125,3 +125,13 @@ fn a_band_with_another_number_on_an_empty_column_keeps_its_other_columns() {
     let read = CustodyStore::load(&folder, *all.manifest.context(), Axis::Column).unwrap();
     assert!(read.lines.iter().map(|line| line.id().index()).eq((0..10).chain(11..16)));
 }
+
+#[test]
+#[ignore = "known bug custody-23: the blob is lost"]
+fn a_blob_survives_an_altered_byte_in_each_of_three_columns() {
+    let all = small();
+    let [_, folder] = both_forms(&all);
+    let places = [0, 1, 2].map(|column| start_bytes(&all) + column * (2 + 16 * 512) + 100);
+    folder.damage(NAME, |bytes| places.into_iter().for_each(|at| bytes[at] ^= 1));
+    assert!(survives(&folder, &all), "the blob is lost");
+}
