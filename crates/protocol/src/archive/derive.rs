@@ -25,12 +25,12 @@ impl Archive {
     /// Has the workers find the lines that the slot of `source` lacks, if that has half of the columns.
     pub(super) fn derive(&mut self, env: &mut Env, source: &Custody) {
         let (slot, side) = (source.slot(), env.network().side);
-        let Some(entry) = self.inventory.entries.get(&slot) else { return };
+        let Some(entry) = self.inventory.entries.get_mut(&slot) else { return };
         let is_of_use = source.lines.len() >= side.half()
             && entry.is_custodian
             && entry.needs_repair()
             && entry.lacks_a_sound_line()
-            && entry.header == Some(source.header_id());
+            && entry.claim(source.header_id());
         if !is_of_use || self.deriving.len() >= REPAIRS_MAX || !self.deriving.insert(slot) {
             return;
         }

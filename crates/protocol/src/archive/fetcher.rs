@@ -85,7 +85,7 @@ impl NodeFetcher {
         if message.slot() == Some(self.slot()) {
             let (now, (keys, work)) = (env.now(), env.verifier());
             let outcome = self.fetcher.receive(now, Some(from), message, keys, work);
-            if outcome.is_ok() && message.is_data() && self.holders.answered(from) {
+            if outcome.is_ok() && message.is_data() && self.holders.answered(from, message) {
                 self.fetcher.add_holder(from);
             }
             outcome.unwrap_or_else(|cause| env.counters.count(cause));

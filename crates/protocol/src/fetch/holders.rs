@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use larkspur_grid::LineId;
 use larkspur_wire::{Declined, Message, Validator};
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -16,6 +17,8 @@ use rand::seq::SliceRandom;
 pub(crate) struct HolderSearch {
     /// The members who have not answered this round.
     open: BTreeSet<Validator>,
+    /// The column that this round asks for, unless it asks for a page.
+    column: Option<LineId>,
     unsent: VecDeque<(Validator, Message)>,
     /// Whether a member has said that it is busy, as a holder does while it loads its blob.
     pub has_met_busy: bool,
@@ -28,6 +31,7 @@ impl HolderSearch {
     /// slow uplink may not get through them all before the next round.
     pub fn begin_round(&mut self, members: &[Validator], question: &Message, rng: &mut impl Rng) {
         self.rounds += 1;
+        self.column = if let Message::Fetch(fetch) = question { Some(fetch.line) } else { None };
         self.open = members.iter().copied().collect();
         self.unsent = members.iter().map(|&member| (member, question.clone())).collect();
         self.unsent.make_contiguous().shuffle(rng);
@@ -37,9 +41,11 @@ impl HolderSearch {
         self.unsent.pop_front()
     }
 
-    /// Notes that `peer` has sent data, and says whether that answers this round's question.
-    pub fn answered(&mut self, peer: Validator) -> bool {
-        self.open.remove(&peer)
+    /// Notes that `peer` has sent `data`, and says whether that answers this round's question. Other cells may
+    /// be of its own band.
+    pub fn answered(&mut self, peer: Validator, data: &Message) -> bool {
+        let column = if let Message::Cells(cells) = data { Some(cells.line) } else { None };
+        column == self.column && self.open.remove(&peer)
     }
 
     /// Notes that `peer` has declined a request.

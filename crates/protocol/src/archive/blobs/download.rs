@@ -41,6 +41,7 @@ pub(super) struct Download {
     yields_at: Option<Time>,
     /// The earliest time for its next search for a holder.
     searches_at: Time,
+    ticked_at: Time,
 }
 
 impl Download {
@@ -65,11 +66,16 @@ impl Download {
             has_sought_own: false,
             yields_at: None,
             searches_at: entry.info.end(),
+            ticked_at: env.now(),
         }
     }
 
     /// Makes new requests. If the custodians do not deliver an accepted blob, it seeks anybody who holds that.
     pub fn tick(&mut self, env: &mut Env, entry: &Entry) {
+        // A pause for a live slot is no stall.
+        if env.now() >= std::mem::replace(&mut self.ticked_at, env.now()) + STALL {
+            self.searches_at = self.searches_at.max(env.now() + STALL);
+        }
         let stalls_at = self.searches_at.max(self.fetcher.progressed_at() + STALL);
         if entry.accepted().is_some() && !self.is_complete(env) && env.now() >= stalls_at {
             self.searches_at = env.now() + BUSY_TIMEOUT;
