@@ -33,7 +33,8 @@ def idle_sockets() -> None:
     sockets = [RawSocket(gateway, client) for client in "aaaaaaaabbbbccde"]
     for socket in sockets:
         socket.send(request)
-        result = socket.receive()["result"]
+        answer = socket.receive()
+        assert (result := answer.get("result")), answer
         assert [result["Payload"], *result["Preimages"]["3"].values()] == [encoded] * 2
     close(sockets)
 

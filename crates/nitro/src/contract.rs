@@ -56,7 +56,8 @@ struct Block {
     hash: Hex<32>,
     number: Quantity,
     timestamp: Quantity,
-    logs_bloom: Hex<256>,
+    /// Without it, any log may be in the block.
+    logs_bloom: Option<Hex<256>>,
     /// Only an Arbitrum chain's blocks have this.
     l1_block_number: Option<IgnoredAny>,
 }
@@ -227,7 +228,9 @@ impl Contract {
             && receipt.is_none_or(|receipt| receipt.anchor != certificate.anchor)
             && let Some(before) = self.number_in_chain(certificate.anchor).await?
             && let taken_in = self.block(json!(format!("{:#x}", before + 1))).await?
-            && abi::may_have_taken_root(&taken_in.logs_bloom.0, certificate.proof.slot())
+            && taken_in
+                .logs_bloom
+                .is_none_or(|Hex(bloom)| abi::may_have_taken_root(&bloom, certificate.proof.slot()))
         {
             const WHY: &str = "another settlement contract may hold the batch valid; list the chain's \
                 earlier contracts in `gateway.nitro.earlier`, or set that to [] if it has had none";
