@@ -6,9 +6,9 @@ use larkspur_wire::{
 
 use super::Population;
 use crate::rng::SeededRng;
-use crate::scenario::{Scenario, Stake};
+use crate::scenario::{Holding, Network, Scenario, Stake};
 
-/// The stake of the richest node. The poorest has at least 1.
+/// The most stake that a node has. The poorest has at least 1.
 const RICHEST: f64 = 1e12;
 
 /// Each node's place among the scenario's nodes by stake, from 0 for the richest.
@@ -19,11 +19,26 @@ pub(super) fn ranks(scenario: &Scenario) -> Vec<usize> {
 
 /// The stake of each of the scenario's nodes.
 pub(super) fn deal(scenario: &Scenario) -> Vec<u64> {
-    let Stake::Zipf(exponent) = scenario.network.stake else {
-        return vec![1; scenario.network.nodes];
+    let Network { nodes, stake, .. } = scenario.network;
+    let by_rank: Vec<f64> = match stake {
+        Stake::Equal => return vec![1; nodes],
+        Stake::Zipf(exponent) => {
+            (1..=nodes).map(|place| RICHEST / (place as f64).powf(exponent)).collect()
+        }
+        Stake::Shares(holdings) => {
+            // These are rounded down and the rest up, so a holding fits in a group of the same share.
+            let parts = |&Holding { share, nodes }: &Holding| {
+                let part = (RICHEST * share / f64::from(nodes.get())).floor().max(1.0);
+                std::iter::repeat_n(part, nodes.get() as usize)
+            };
+            let mut stakes: Vec<_> = holdings.iter().flatten().flat_map(parts).collect();
+            let rest = (RICHEST - stakes.iter().sum::<f64>()).max(1.0);
+            stakes.resize(nodes, rest / (nodes - stakes.len()) as f64);
+            stakes.sort_by(|one, other| other.total_cmp(one));
+            stakes
+        }
     };
-    let stake = |rank: usize| (RICHEST / ((rank + 1) as f64).powf(exponent)).ceil() as u64;
-    ranks(scenario).into_iter().map(stake).collect()
+    ranks(scenario).into_iter().map(|rank| by_rank[rank].ceil() as u64).collect()
 }
 
 impl Population {

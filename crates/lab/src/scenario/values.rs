@@ -17,7 +17,7 @@ pub struct ValueError {
     wanted: &'static str,
 }
 
-fn not(text: &str, wanted: &'static str) -> ValueError {
+pub(super) fn not(text: &str, wanted: &'static str) -> ValueError {
     ValueError { text: text.into(), wanted }
 }
 
@@ -222,38 +222,6 @@ impl fmt::Display for Placement {
             Self::Victims => f.write_str("victims"),
             Self::Richest => f.write_str("richest"),
             Self::Poorest => f.write_str("poorest"),
-        }
-    }
-}
-
-/// How the stake is shared among the nodes.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub enum Stake {
-    /// All have the same.
-    #[default]
-    Equal,
-    /// The nth richest has 1 / n to this power.
-    Zipf(f64),
-}
-
-impl FromStr for Stake {
-    type Err = ValueError;
-
-    fn from_str(text: &str) -> Result<Self, ValueError> {
-        let exponent = text.strip_prefix("zipf:").and_then(|exponent| exponent.parse().ok());
-        match exponent {
-            Some(exponent @ 0.0..=10.0) => Ok(Self::Zipf(exponent)),
-            _ if text == "equal" => Ok(Self::Equal),
-            _ => Err(not(text, "a stake (equal, or zipf:S with S from 0 to 10)")),
-        }
-    }
-}
-
-impl fmt::Display for Stake {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Equal => f.write_str("equal"),
-            Self::Zipf(exponent) => write!(f, "zipf:{exponent}"),
         }
     }
 }
