@@ -3,7 +3,10 @@
 //! Without stakes the custodians of a band are equals. With stakes each has a
 //! [weight](larkspur_wire::Duties::weight_at), and whoever picks among them goes by that.
 //!
-//! Invariant: splitting a stake over more keys does not raise its weight.
+//! Invariants:
+//! - Splitting a stake over more keys does not raise its weight.
+//! - A custodian's part of the work goes by its own weight and its band's. Nothing goes by how evenly the
+//!   band's weight is spread, which colluders can choose.
 
 use std::sync::{Arc, OnceLock};
 
@@ -19,8 +22,6 @@ struct Group {
     /// In ascending order.
     members: Vec<Validator>,
     weight: u64,
-    /// The sum of the squares of their weights.
-    squares: u128,
     /// The [seat](lottery::seats) of each member, once one has been asked for.
     seats: OnceLock<Vec<u16>>,
 }
@@ -29,11 +30,6 @@ impl Group {
     fn add(&mut self, member: Validator, weight: u64) {
         self.members.push(member);
         self.weight += weight;
-        self.squares += u128::from(weight).pow(2);
-    }
-
-    fn size(&self) -> usize {
-        (u128::from(self.weight).pow(2) / self.squares) as usize
     }
 }
 
@@ -44,8 +40,8 @@ struct Roster {
     /// Those whose home each column band is, and everybody's weight. Both are empty without stakes.
     homes: FxHashMap<Band, Group>,
     weights: FxHashMap<Validator, u64>,
-    /// The sizes of all column bands together.
-    sizes: usize,
+    /// The weights of all column bands together.
+    total_weight: u64,
 }
 
 /// Who keeps which band in one slot.
@@ -71,7 +67,7 @@ impl Custodians {
             }
         }
         let columns = roster.bands.iter().filter(|(band, _)| band.axis == Axis::Column);
-        roster.sizes = columns.map(|(_, group)| group.size()).sum();
+        roster.total_weight = columns.map(|(_, group)| group.weight).sum();
         Self { roster: Arc::new(roster), is_at_home: false }
     }
 
@@ -96,15 +92,9 @@ impl Custodians {
         self.group(band).map_or(&[], |group| &group.members)
     }
 
-    /// The *size* of `band`: the number of equals among whom its weight would be spread as evenly, which
-    /// is Kish's effective sample size. Cheap keys raise it by their weight, and not by their number.
-    pub fn size(&self, band: Band) -> usize {
-        self.group(band).map_or(0, Group::size)
-    }
-
-    /// The sizes of all column bands together. Without stakes that is the number of validators.
-    pub fn sizes(&self) -> usize {
-        self.roster.sizes
+    /// The weights of all column bands together. Without stakes that is the number of validators.
+    pub fn total_weight(&self) -> u64 {
+        self.roster.total_weight
     }
 
     /// The weight of `custodian` in each of its bands. It is never 0.

@@ -187,7 +187,3 @@ pub const SAMPLES_LEAVE_BEFORE: Duration = ms(75);
 pub const SAMPLES_RUSH_SHARE: f64 = 0.85;
 /// The share in which streams go before the archive's answers, once the live slot is over.
 pub const LATE_SHARE: f64 = 0.5;
-
-/// In a set with stakes, a member draws so many times a band's [size](crate::Custodians::size) of its
-/// custodians by weight, and tries no others. They have nearly all of the weight that is not in cheap keys.
-pub const SOURCES_PER_SIZE: usize = 2;

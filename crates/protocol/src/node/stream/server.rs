@@ -19,7 +19,7 @@ use larkspur_wire::{
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Terms;
-use super::terms::{PING_TURNS, REQUEST_TURNS, lanes_owed, pieces_owed};
+use super::terms::{PING_TURNS, REQUEST_TURNS, lanes_owed, pieces_owed, serving_crowd};
 use crate::endpoint::Env;
 use crate::machine::{Dropped, Op};
 use crate::node::context::Addressed;
@@ -150,7 +150,8 @@ impl Server {
             return Ok(());
         }
         self.close(id);
-        let custodians = terms.custodians.size(Band::of_lane(&terms.context, lane));
+        let band = Band::of_lane(&terms.context, lane);
+        let custodians = serving_crowd(&terms.custodians, band, env.me().validator);
         let owed = self.needed.map_or(0, |needed| pieces_owed(needed, custodians));
         let account = self.accounts.get_mut(&id).expect("it has just been found");
         let portion = self.needed.map(|needed| portion_bytes(needed, custodians));

@@ -48,13 +48,9 @@ pub(super) struct Lane {
 }
 
 impl Lane {
-    pub fn new(index: u8, mut custodians: Vec<Validator>) -> Self {
-        custodians.sort_unstable();
-        Self {
-            index,
-            sources: custodians.into_iter().map(Source::new).collect(),
-            ..Self::default()
-        }
+    pub fn new(index: u8, sources: Vec<Source>) -> Self {
+        debug_assert!(sources.is_sorted_by_key(|source| source.peer));
+        Self { index, sources, ..Self::default() }
     }
 
     /// Where `peer` is among its sources.

@@ -5,6 +5,7 @@
 //! | `strands` | counts each strand's pieces across the lanes |
 //! | `trees` | checks pieces, and says how much proof each still needs |
 //! | `source` | keeps one custodian's request, and what it has earned |
+//! | `draw` | chooses a lane's sources |
 //! | `lane` | keeps a lane's pieces and leases |
 //! | `mending` | rebuilds lanes, and computes missing pieces from the others |
 //! | `picker` | chooses the strands of one request |
@@ -14,6 +15,7 @@
 //! Invariant: a piece counts only once it has verified, and a lane only once its columns have passed
 //! against the manifest. All else here can cost only time.
 
+mod draw;
 mod lane;
 mod mending;
 mod picker;
@@ -48,8 +50,8 @@ use crate::node::settings::ColumnCheck;
 use crate::tuning::spread::THIN_VIEW;
 use crate::tuning::stream::{
     BUDGET_SAVED, CROWDED_FOR_TIMES, DEAF_AFTER, DELAYS, FLOODED_RATE, LANES_WORTH_KEPT,
-    PIECE_LINK_BYTES, PIECES_IN_WRITE, REFUND_SHARE, ROUND_TRIP_MAX, SOURCES_PER_SIZE,
-    STRANDS_IN_JOB, SURVEY_GAP, TICK, WRITES_FROM_SHARE,
+    PIECE_LINK_BYTES, PIECES_IN_WRITE, REFUND_SHARE, ROUND_TRIP_MAX, STRANDS_IN_JOB, SURVEY_GAP,
+    TICK, WRITES_FROM_SHARE,
 };
 
 /// One member's stream of one slot's blob.
@@ -122,16 +124,12 @@ impl Member {
         let (mut all, mut known) = (0, Vec::new());
         for lane in lanes_owed(info, context, custodians, env.me().validator) {
             let band = Band::of_lane(context, lane);
-            let mut peers = custodians.of(env.view(), band);
+            let peers = custodians.of(env.view(), band);
             all += custodians.all(band).len();
             known.extend(&peers);
-            if custodians.is_weighted() {
-                custodians.shuffle(&mut env.rng, &mut peers, |&peer| peer);
-                peers.truncate(SOURCES_PER_SIZE * custodians.size(band));
-            }
-            self.lanes.push(Lane::new(lane, peers));
+            self.lanes.push(Lane::new(lane, draw::sources(env, custodians, band, peers)));
         }
-        self.pings = Pings::new(env, &self.lanes);
+        self.pings = Pings::new(env, &self.lanes, custodians.is_weighted());
         if (known.len() as f64) < THIN_VIEW * all as f64 && env.now() < info.start {
             known.sort_unstable();
             known.dedup();

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use larkspur_wire::{Message, Time, Validator, Want};
-use rand::seq::{IteratorRandom, SliceRandom};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 
 use super::lane::Lane;
 use crate::endpoint::Env;
@@ -45,11 +45,19 @@ pub(super) struct Pings {
 }
 
 impl Pings {
-    /// Draws the landmarks from the sources of `lanes`.
-    pub fn new(env: &mut Env, lanes: &[Lane]) -> Self {
-        let sources =
-            lanes.iter().flat_map(|lane| lane.sources.iter().map(|of| (of.peer, lane.index)));
-        let landmark = |(peer, lane)| Landmark {
+    /// Draws the landmarks from the sources of `lanes`, by weight if the set `is_weighted`.
+    pub fn new(env: &mut Env, lanes: &[Lane], is_weighted: bool) -> Self {
+        let sources = lanes
+            .iter()
+            .flat_map(|lane| lane.sources.iter().map(|of| (of.peer, lane.index, of.weight)));
+        let drawn = if is_weighted {
+            let all: Vec<_> = sources.collect();
+            let drawn = all.sample_weighted(&mut env.rng, LANDMARKS, |&(.., weight)| weight);
+            drawn.expect("the weights are positive").copied().collect()
+        } else {
+            sources.sample(&mut env.rng, LANDMARKS)
+        };
+        let landmark = |(peer, lane, _)| Landmark {
             peer,
             lane,
             turn: None,
@@ -58,8 +66,7 @@ impl Pings {
             round_trip: None,
             is_poor: false,
         };
-        let mut landmarks: Vec<_> =
-            sources.sample(&mut env.rng, LANDMARKS).into_iter().map(landmark).collect();
+        let mut landmarks: Vec<_> = drawn.into_iter().map(landmark).collect();
         landmarks.shuffle(&mut env.rng);
         Self { landmarks, ..Self::default() }
     }

@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 use std::collections::VecDeque;
 
 use larkspur_wire::seeding::HONEST_SHARE_MIN;
-use larkspur_wire::{Band, Message, Want};
+use larkspur_wire::{Message, Want};
 
 use super::lane::{Lane, Stage};
 use super::picker::{Order, Part, Picked, Risk, pick};
@@ -84,9 +84,9 @@ impl Planner<'_> {
                 let room = lacking + extra - lane.expected;
                 // Only a lane that lags, and is far from its end, stakes much on one custodian.
                 let lag = if pass == Pass::Spare { 0.0 } else { (mean - lane.level()).max(0.0) };
-                let scale = self.scale(lane);
-                let most = room.min(lag + scale * STAKE).min(1.0 + scale * lacking / STAKE).ceil()
-                    as usize;
+                let most = |scale: f32| {
+                    room.min(lag + scale * STAKE).min(1.0 + scale * lacking / STAKE).ceil() as usize
+                };
                 let rank = ranked.iter().position(|&other| other == place);
                 let part = match rank.expect("it is ranked") {
                     rank if rank >= half => Part::Spare,
@@ -95,7 +95,7 @@ impl Planner<'_> {
                 };
                 let sources =
                     candidates[place].get_or_insert_with(|| free_sources(env, lane, pass));
-                let mut sources = std::iter::from_fn(|| sources.pop()).take_while(|_| most > 0);
+                let mut sources = std::iter::from_fn(|| sources.pop()).take_while(|_| room > 0.0);
                 match sources.find_map(|at| self.ask(env, (place, at), most, (pass, part))) {
                     Some(pieces) => *self.budget -= pieces + REQUEST_PRICE,
                     None => _ = places.remove(next),
@@ -105,20 +105,22 @@ impl Planner<'_> {
         false
     }
 
-    /// How many times larger than usual the requests of `lane` are. They grow once each of its custodians would
+    /// How many times larger than usual the requests are to one of a lane's `sharers`. They grow once each would
     /// have more than a [`STAKE`] to send, so that a narrow band takes no more round trips than a wide one.
-    fn scale(&self, lane: &Lane) -> f32 {
-        (self.needed as f32 / lane.sources.len().max(1) as f32 / STAKE).max(1.0)
+    fn scale(&self, sharers: usize) -> f32 {
+        (self.needed as f32 / sharers as f32 / STAKE).max(1.0)
     }
 
-    /// What works for `lane`, where 1 is the usual number of honest custodians.
+    /// What works for `lane`, where 1 is the usual weight of honest custodians.
     fn strength(&self, lane: &Lane) -> f32 {
         if self.terms.band.lanes().contains(&lane.index) {
             return 1.0;
         }
-        let custodians = self.terms.custodians.sizes() as f32 / f32::from(self.terms.context.bands);
+        let usual =
+            self.terms.custodians.total_weight() as f32 / f32::from(self.terms.context.bands);
         let honest = HONEST_SHARE_MIN as f32;
-        lane.sources.iter().map(|source| source.worth(honest)).sum::<f32>() / (honest * custodians)
+        lane.sources.iter().map(|source| source.weight * source.worth(honest)).sum::<f32>()
+            / (honest * usual)
     }
 
     /// The places of the lanes that can still pass, best first.
@@ -152,24 +154,25 @@ impl Planner<'_> {
         })
     }
 
-    /// Asks the source `at` of the lane at `place` for `most` pieces at most, or only for its bitmap, unless
-    /// neither is of use. Gives the pieces that are expected of it.
+    /// Asks the source `at` of the lane at `place` for pieces, or only for its bitmap, unless neither is of use.
+    /// `most` limits the pieces, given the source's [scale](Self::scale). Gives the pieces that are expected of it.
     fn ask(
         &mut self,
         env: &mut Env,
         (place, at): (usize, usize),
-        most: usize,
+        most: impl Fn(f32) -> usize,
         (pass, part): (Pass, Part),
     ) -> Option<f32> {
-        let scale = self.scale(&self.lanes[place]);
+        let sources = &self.lanes[place].sources;
+        let sharers = sources[at].crowd.min(sources.len());
+        let scale = self.scale(sharers);
+        let most = most(scale);
         let (now, needed, lane) = (env.now(), self.needed, &mut self.lanes[place]);
-        let band = Band::of_lane(&self.terms.context, lane.index);
         let source = &lane.sources[at];
-        let room = source.room(pieces_owed(needed, self.terms.custodians.size(band)), scale);
+        let room = source.room(pieces_owed(needed, source.crowd), scale);
         let (is_ending, is_probe) = (lane.count() + LAST_PIECES > needed, !source.is_trusted());
         let unclaimed = || self.strands.own.count().saturating_sub(lane.count());
-        let most =
-            if is_probe { most.min(1 + unclaimed() / (2 * lane.sources.len())) } else { most };
+        let most = if is_probe { most.min(1 + unclaimed() / (2 * sharers)) } else { most };
         let count = Some(most.min(room)).filter(|&count| count > 0)?;
         let risk = match pass {
             Pass::Haste if is_ending => Risk::Leased,
@@ -205,8 +208,7 @@ impl Planner<'_> {
 
 /// The places of the sources of `lane` that may be asked in this `pass`, the best last.
 ///
-/// Only a lane that has run out of trusted custodians tries a new one, so a narrow link tries few. It
-/// begins at a place of its own, so that members do not all try the same ones.
+/// Only a lane that has run out of trusted custodians tries a new one, so a narrow link tries few.
 fn free_sources(env: &Env, lane: &Lane, pass: Pass) -> Vec<usize> {
     let is_in_pass = |source: &Source| match pass {
         Pass::Need | Pass::Spare => source.is_trusted() || source.is_untried(),
@@ -215,10 +217,9 @@ fn free_sources(env: &Env, lane: &Lane, pass: Pass) -> Vec<usize> {
     };
     let is_fit = |&at: &usize| lane.sources[at].is_free(env.now()) && is_in_pass(&lane.sources[at]);
     let mut places: Vec<_> = (0..lane.sources.len()).filter(is_fit).collect();
-    let own_place = env.me().validator.0 as usize;
     places.sort_by_cached_key(|&at| {
         Reverse(match lane.sources[at].is_untried() {
-            true => (pass != Pass::Retry, ((at + own_place) % lane.sources.len()) as u32),
+            true => (pass != Pass::Retry, lane.sources[at].order),
             false => (pass == Pass::Retry, lane.sources[at].cost()),
         })
     });

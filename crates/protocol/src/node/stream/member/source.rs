@@ -98,6 +98,12 @@ pub(super) enum Arrival {
 
 pub(super) struct Source {
     pub peer: Validator,
+    /// Its [serving crowd](crate::node::stream::terms::serving_crowd).
+    pub crowd: usize,
+    /// How much of its band's weight it stands for.
+    pub weight: f32,
+    /// Among a lane's untried sources, the one with the least of this is tried first.
+    pub order: u32,
     pub request: Option<Request>,
     /// The strands that it has said that it has.
     pub has: Option<Box<StrandSet>>,
@@ -132,9 +138,12 @@ pub(super) struct Source {
 }
 
 impl Source {
-    pub fn new(peer: Validator) -> Self {
+    pub fn new(peer: Validator, crowd: usize, weight: f32, order: u32) -> Self {
         Self {
             peer,
+            crowd,
+            weight,
+            order,
             request: None,
             has: None,
             is_complete: false,
@@ -187,7 +196,7 @@ impl Source {
         is_idle && !self.is_banned && self.turn < *REQUEST_TURNS.end()
     }
 
-    /// How many pieces it may be asked for at once, if it owes a member so many in all, and its lane's requests have this `scale`.
+    /// How many pieces it may be asked for at once, if it owes a member so many in all, and its requests have this `scale`.
     pub fn room(&self, owed: usize, scale: f32) -> usize {
         let window = match (self.is_untried(), self.is_trusted()) {
             (true, _) => scale * WINDOW_FIRST,
