@@ -15,7 +15,7 @@ use std::time::Duration;
 use larkspur_grid::Side;
 use larkspur_verdict::Premises;
 use larkspur_wire::{Band, Hop, Message, Time, Validator};
-use rand::seq::IteratorRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use rustc_hash::FxHashMap;
 
 use super::chunks::{Chunk, ChunkStore, LaneChunks};
@@ -69,9 +69,15 @@ impl RepairClient {
             let is_starved = is_starved(held);
             if is_starved || is_probe_due {
                 let settled = if is_starved { Duration::ZERO } else { PROBE_SETTLED };
+                let mut asked = mates.pick_for_repair(env, lane, PROBE_MATES);
+                // The draw's order follows the weights, so a light mate would always get the same stripe.
+                // Where repair is the only way to the blob, that mate may have to bring them all.
+                if !Premises::has_roll_call(slot.context.bands) && slot.custodians.is_weighted() {
+                    asked.shuffle(&mut env.rng);
+                }
                 self.ask_mates(
                     slot,
-                    &mates.pick_for_repair(env, lane, PROBE_MATES),
+                    &asked,
                     lane,
                     held,
                     settled,
@@ -151,7 +157,7 @@ impl RepairServer {
             false => {
                 let crowd =
                     slot.custodians.crowd(Band::of_lane(&slot.context, lane), env.me().validator);
-                (REPAIR_CROWD / crowd.max(1)).max(1)
+                REPAIR_CROWD.div_ceil(crowd.max(1))
             }
         };
         let shares: usize = slot.kept.lanes().filter(|&lane| is_shared(lane)).map(shares).sum();
