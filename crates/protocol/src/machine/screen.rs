@@ -40,7 +40,9 @@ impl Screen {
             let own = self.validators.network_key(recipient).copied();
             let own = own.unwrap_or_else(|| self.keys.public());
             let secret = self.keys.shared_as(&own, self.validators.network_key(sender)?)?;
-            Channel { secret, chain: self.chain, sender, recipient }.verify(&datagram, self.slot)
+            Channel { secret, chain: self.chain, sender, recipient }
+                .directed(false)
+                .verify(&datagram, self.slot)
         };
         datagram.message == Message::Done { slot: self.slot }
             && is_authentic().is_some()

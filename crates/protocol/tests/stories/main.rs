@@ -30,6 +30,7 @@ mod serving;
 mod short_deadline;
 mod slot;
 mod slow_disk;
+mod stake_splits;
 mod stakes;
 mod streaming;
 mod support;
