@@ -39,6 +39,10 @@ pub const PAGE_SLACK: Duration = ms(900);
 /// In a set with stakes, the most mates that get a chunk before the relay turns to the next. It is more
 /// than a band has among 10,000 equals.
 pub const FRONT_MATES_MAX: usize = 96;
+/// How long a datagram must have waited in the socket to show a backlog.
+pub const SOCKET_BACKLOG: Duration = ms(5);
+/// In a set with stakes, the longest that a relay waits after such a datagram. A fresh one ends the wait.
+pub const BACKLOG_PAUSE: Duration = ms(20);
 /// How long after it has enough chunks a node still relays new ones, for mates that lost some.
 pub const RELAY_LINGER: Duration = ms(40);
 /// How many chunks beyond enough end that sooner. It is what comes in that time if only a third are honest.

@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use larkspur_grid::Side;
-use larkspur_protocol::{Builder, Dropped, Endpoint, LinkRates, Node, NodeSettings, Setup};
-use larkspur_wire::{Ground, Message, Network, Reason, ValidatorSet};
+use larkspur_protocol::tuning::spread::{BACKLOG_PAUSE, SOCKET_BACKLOG};
+use larkspur_protocol::{Builder, Dropped, Endpoint, Input, LinkRates, Node, NodeSettings, Setup};
+use larkspur_wire::{Ground, Hop, Message, Network, Reason, ValidatorSet};
 
-use crate::support::{Population, TestNet, Who, ms};
+use crate::support::{Fixtures, Population, TestNet, Who, ms};
 
 const WIDE: LinkRates = LinkRates::new(200_000_000, 200_000_000);
 
@@ -55,6 +56,28 @@ fn a_passed_over_member_repairs_from_one_mate() {
         net.loses = Box::new(move |sent| sent.from == 0 && sent.to == victim);
         publish_full_blob(&mut net);
         assert_holds(&net, 2);
+    }
+}
+
+#[test]
+fn a_relay_with_a_backlog_reads_before_it_relays() {
+    for waited in [ms(0), SOCKET_BACKLOG] {
+        let mut net = TestNet::new(population(32, &[[100].as_slice(), &[1; 159]].concat()));
+        let fixtures = Fixtures::new(&net.population, 0, &crate::support::blob(0));
+        start(&mut net, 0);
+        net.begin(0);
+        net.run_for(ms(100));
+        let (population, builder) = (net.population.clone(), net.population.builder);
+        let piece = fixtures.piece(population.column_band(0, 0), 0, Hop::ToRelay);
+        let bytes = population.datagram(builder, 0, 0, &piece);
+        net.give(0, Input::Datagram { from: population.address(builder), bytes, waited });
+        let has_relayed = |net: &TestNet| {
+            net.sent.iter().any(|sent| matches!(sent.message(), Some(Message::Piece(_))))
+        };
+        net.run_for(BACKLOG_PAUSE / 2);
+        assert_eq!(has_relayed(&net), waited.is_zero());
+        net.run_for(BACKLOG_PAUSE);
+        assert!(has_relayed(&net));
     }
 }
 

@@ -213,16 +213,19 @@ impl Spread {
             Priority::Control => (self.done.take())
                 .or_else(|| mates.next_message())
                 .or_else(|| self.repair_client.next_request()),
-            Priority::Forward => (self
-                .relay_share
-                .as_mut()
-                .filter(|_| relay.is_contended(env.now())))
-            .and_then(|share| share.take(env.now(), || relay.next_for_front(env, mates, store)))
-            .or_else(|| distributor.next_message(env.now(), &slot.timers, ROUNDS_URGENT))
-            .or_else(|| relay.next_for_front(env, mates, store)),
+            Priority::Forward => {
+                (self.relay_share.as_mut().filter(|_| relay.is_contended(env.now())))
+                    .and_then(|share| {
+                        share.take(env.now(), || relay.next_for_front(env, slot, mates, store))
+                    })
+                    .or_else(|| distributor.next_message(env.now(), &slot.timers, ROUNDS_URGENT))
+                    .or_else(|| relay.next_for_front(env, slot, mates, store))
+            }
             Priority::Redundant => distributor.next_message(env.now(), &slot.timers, usize::MAX),
-            Priority::Back => relay.next_for_back(),
-            Priority::Spare => relay.next_for_back().or_else(|| self.repair_server.next_answer()),
+            Priority::Back => relay.next_for_back(env, slot),
+            Priority::Spare => {
+                relay.next_for_back(env, slot).or_else(|| self.repair_server.next_answer())
+            }
             Priority::EarnedRepair => self.repair_server.next_up_to(Claim::Earned),
             Priority::VoteRepair => self.repair_server.next_up_to(Claim::Vote),
             Priority::Repair => self.repair_server.next_answer(),

@@ -30,8 +30,11 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::chunks::{Chunk, ChunkId, ChunkStore, LaneChunks};
 use super::mates::{Mates, RelayOrder};
 use crate::endpoint::Env;
-use crate::node::context::Addressed;
-use crate::tuning::spread::{RACES_BORNE, RELAY_LINGER, RELAY_SURPLUS, WAIT_FACTORS};
+use crate::node::context::{Addressed, SlotContext};
+use crate::node::timers::Timer;
+use crate::tuning::spread::{
+    BACKLOG_PAUSE, RACES_BORNE, RELAY_LINGER, RELAY_SURPLUS, SOCKET_BACKLOG, WAIT_FACTORS,
+};
 use crate::tuning::stream::{CONTENDED_FOR, FIRST_RELAYS, RELAYS_EARNED, ROUND_WAIT};
 
 /// A message, and the mates that are still to get it, next last.
@@ -121,6 +124,7 @@ impl Relay {
     pub fn next_for_front(
         &mut self,
         env: &mut Env,
+        slot: &SlotContext,
         mates: &Mates,
         store: &ChunkStore,
     ) -> Option<Addressed> {
@@ -129,6 +133,9 @@ impl Relay {
                 self.front.as_mut().and_then(next_of).or_else(|| self.promoted.pop())
             {
                 return Some(addressed);
+            }
+            if self.queue.is_empty() || self.has_streams && must_read_first(env, slot) {
+                return None;
             }
             let (turn, id @ (lane, index)) = self.pop_due(env.now())?;
             // Shortly after this node has enough chunks of a lane, its mates have too, because they
@@ -145,7 +152,10 @@ impl Relay {
     }
 
     /// The next datagram for any other mate.
-    pub fn next_for_back(&mut self) -> Option<Addressed> {
+    pub fn next_for_back(&mut self, env: &Env, slot: &SlotContext) -> Option<Addressed> {
+        if self.backs.is_empty() || self.has_streams && must_read_first(env, slot) {
+            return None;
+        }
         loop {
             if let Some(addressed) = next_of(self.backs.values_mut().next()?) {
                 return Some(addressed);
@@ -193,6 +203,23 @@ impl Relay {
         self.backs.insert(turn, (message.clone(), back));
         self.front = Some((message, front));
     }
+}
+
+/// Whether relaying must wait because this node's socket has a backlog. If so, a timer ends the wait.
+///
+/// A rich validator has enough copies for silent mates to keep its thread sending. It would lose its own pieces
+/// meanwhile, and the mates' copies that cancel its relaying.
+fn must_read_first(env: &Env, slot: &SlotContext) -> bool {
+    let read_at = env.downlink().read_at();
+    let until = read_at + BACKLOG_PAUSE;
+    let must_read = slot.custodians.is_weighted()
+        && read_at.since(env.downlink().arrived_at()) >= SOCKET_BACKLOG
+        && env.now() < until;
+    if must_read {
+        let timer = slot.timers.get(Timer::Advance);
+        slot.timers.set(Timer::Advance, Time::earliest([timer, Some(until)]));
+    }
+    must_read
 }
 
 fn next_of((message, mates): &mut Fanout) -> Option<Addressed> {

@@ -75,13 +75,7 @@ impl RepairClient {
                 if !Premises::has_roll_call(slot.context.bands) && slot.custodians.is_weighted() {
                     asked.shuffle(&mut env.rng);
                 }
-                self.ask_mates(
-                    slot,
-                    &asked,
-                    lane,
-                    held,
-                    settled,
-                );
+                self.ask_mates(slot, &asked, lane, held, settled);
             }
         }
     }
