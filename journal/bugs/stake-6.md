@@ -10,6 +10,7 @@ A mate lent 32 pieces for each lane, which suits a band with 14 honest custodian
 **Fix.** In such a slot, with or without stakes, a mate's quota is multiplied by 64 times its share of the band, rounded up. Any quarter of the band then lends a whole lane.
 With stakes the asker also deals the stripes at random. They followed the order of a draw by weight, so a light mate was nearly always asked for the same one.
 
-**Test.** `a_passed_over_member_repairs_from_one_mate`, in `crates/protocol/tests/stories/stake_splits.rs`. Both of the tester's cases now pass on real processes, at grid 256.
+**Test.** `a_passed_over_member_repairs_from_one_mate`, in `crates/protocol/tests/stories/stake_splits.rs`. The tester's first case now passes on real processes, at grid 256.
+In the second, all four honest members held the blob in three slots. In the fourth none had a verdict when asked, on a host that was badly overloaded.
 
 **Cost.** In sets of one or two bands, colluders can draw more repair from an honest uplink. Repair goes after relaying, and the mate that has had least goes first.
