@@ -14,6 +14,6 @@ Now each round reads the contract at one block, lists what the gateway has confi
 | A library | `backon` for retries. | `alloy` would replace the 40 lines that encode a transaction. The rules for gaps, replacements and the limit on fees would still be ours. |
 
 **What remains.** An account's own transactions keep their order through a reorganisation. Another account's root must have been in for 24 s before a handover shuts its term out.
-A deeper reorganisation could still mine the two in the other order. That takes a root which is a whole term late.
+A deeper reorganisation could still mine the two in the other order, and so could one that loses transactions just as the relay restarts. Either takes a root which is a whole term late.
 
 The stories in `crates/relay/tests/stories` run the relay against a model of Ethereum, whose contract is the Rust `Checker`. `FIRST_SEED` chooses other seeds for the run of ten terms.

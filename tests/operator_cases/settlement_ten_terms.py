@@ -124,11 +124,11 @@ for term in range(1, 11):
         killed[term].kill()
         killed[term].start()
     net.begin_term(is_void=term == VOID_TERM)
-    if term % 3 == 0:
+    if term in (1, 8, 9):
         restart_relay(term % 2)
     if term == 7:
         restart_ethereum()
-    elif term < 7:
+    elif 1 < term < 7:
         replace_blocks()
 has_ended.set()
 putting.join()

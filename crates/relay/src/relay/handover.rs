@@ -26,6 +26,7 @@ const BURIED_AFTER: Duration = Duration::from_secs(24);
 
 /// A handover that the gateway has served.
 pub(super) struct Hold {
+    certificate: Certificate,
     /// The roots that it shuts out are before this slot.
     first_slot: u64,
     /// The Unix second at which it waits no longer.
@@ -39,7 +40,8 @@ impl Relay<'_> {
         self.goal.is_none_or(|(_, term)| view.newest.number < term)
     }
 
-    /// The handover of the contract's newest term, if the gateway has it and it is wanted.
+    /// The handover of the contract's newest term, if it is wanted and the gateway serves it. At its
+    /// deadline it is enough that the gateway once did.
     pub(super) fn due_handover(
         &mut self,
         view: &View,
@@ -57,7 +59,7 @@ impl Relay<'_> {
             if self.goal.is_some() {
                 self.troubles.insert(Concern::Item(item), format!("{item} has no certificate yet"));
             }
-            return None;
+            return self.is_last_call(view).then(|| self.holds[&term].certificate.clone());
         };
         let Ok(certificate @ Certificate { subject: Subject::Handover(next), .. }) =
             certificate_of(item, &bytes)
@@ -68,8 +70,12 @@ impl Relay<'_> {
         let spare = (self.time_until(expiry) / 2).clamp(SPARE.0, SPARE.1);
         let (first_slot, deadline) =
             (view.newest.first_slot, expiry.saturating_sub(spare.as_secs()));
-        let hold =
-            self.holds.entry(term).or_insert(Hold { first_slot, deadline, served_since: None });
+        let hold = self.holds.entry(term).or_insert(Hold {
+            certificate: certificate.clone(),
+            first_slot,
+            deadline,
+            served_since: None,
+        });
         hold.served_since.get_or_insert_with(Instant::now);
         Some(certificate)
     }
@@ -97,7 +103,7 @@ impl Relay<'_> {
             return;
         }
         let served_since = self.holds[&view.newest.number].served_since;
-        let hopeless_at = served_since.expect("it was served in this round") + REPAIRED_WITHIN;
+        let hopeless_at = served_since.unwrap_or_else(Instant::now) + REPAIRED_WITHIN;
         let lacks_list = !knows_older_roots && Instant::now() < hopeless_at;
         let older = self.roots.older(view);
         let awaited =

@@ -24,7 +24,10 @@ const WAITING_MAX: usize = 48;
 const LOOK_FOR: Duration = Duration::from_secs(6);
 /// How many of the latest roots go before a backlog, since somebody may be waiting for them.
 const LATEST: usize = 4;
-/// How many older roots are looked at for each of the newest term, which have more time.
+/// How many older roots go before any other. If a reorganisation has undone them, an earlier run's
+/// handover may be waiting just behind their nonces.
+const OLDER_FIRST: usize = WAITING_MAX / 2;
+/// How many older roots are then looked at for each of the newest term, which have more time.
 const OLDER_FOR_EACH_NEWER: usize = 4;
 
 /// When a root was first seen in the contract.
@@ -153,12 +156,12 @@ impl Relay<'_> {
             newer.retain(|&slot| due_at(slot) <= Some(now));
             return [older, newer].concat();
         }
-        let ranked = |slots: Vec<u64>, step| {
+        let ranked = |slots: Vec<u64>, first: usize, step| {
             let due = slots.into_iter().filter(move |&slot| due_at(slot) <= Some(now));
-            (0..).step_by(step).zip(due)
+            (first..).step_by(step).zip(due)
         };
         let mut all: Vec<(usize, u64)> =
-            ranked(older, 1).chain(ranked(newer, OLDER_FOR_EACH_NEWER)).collect();
+            ranked(older, 0, 1).chain(ranked(newer, OLDER_FIRST, OLDER_FOR_EACH_NEWER)).collect();
         all.sort_unstable();
         all.into_iter().map(|(_, slot)| slot).collect()
     }

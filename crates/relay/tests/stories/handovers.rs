@@ -134,3 +134,38 @@ fn an_undone_handover_does_not_overtake_another_accounts_undone_root() {
         world.expect_settled_within(6 * BLOCK_S).await;
     });
 }
+
+#[test]
+fn a_handover_that_was_held_goes_though_the_gateway_has_died() {
+    play(DAY_S, async |world| {
+        let slot = world.put();
+        world.state().gateway.uncertified.insert(slot);
+        world.begin_term(1, 1000);
+        world.begin_term(2, DAY_S);
+        world.start_relay(0);
+        pass(100).await;
+        world.state().gateway.is_down = true;
+        world.expect_within(500, "the handover is in", || world.term() == 2).await;
+    });
+}
+
+#[test]
+fn older_roots_fill_the_gap_before_a_handover_that_an_earlier_run_left_waiting() {
+    play(DAY_S, async |world| {
+        let late = world.put_many(3);
+        world.state().gateway.uncertified.extend(late);
+        world.begin_term(1, DAY_S);
+        world.begin_term(2, DAY_S);
+        let relay = world.start_relay(0);
+        pass(2 * BLOCK_S).await;
+        world.state().gateway.uncertified.clear();
+        let is_waiting = || world.unsettled().is_empty() && !world.state().chain.pool.is_empty();
+        world.expect_within(3 * BLOCK_S, "the second handover is sent", is_waiting).await;
+        relay.abort();
+        world.state().chain.undo(1, true);
+        let newer = world.state().gateway.terms[1].first_slot;
+        world.state().gateway.puts.insert(newer);
+        world.start_relay(0);
+        world.expect_settled_within(5 * BLOCK_S).await;
+    });
+}
