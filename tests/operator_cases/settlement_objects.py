@@ -59,6 +59,16 @@ for path in sound:
     path.unlink()
 wait_for("and so is every lost one, though nobody asks for it", is_repaired)
 
+# Without term 0 and its shares, the gateway is as it would be once they have expired.
+gateway.kill()
+net.client.terms = net.client.terms[2:]
+for path in map(stored, ["terms/0", f"roots/{slot}"]):
+    path.write_bytes(b"damaged")
+gateway.start()
+check(net.served(f"proofs/{keccak}")["proof"] == first["proof"], "a proof outlasts its certificate")
+net.served("terms/0")
+wait_for("a term is repaired from its handover", lambda: (path := stored("terms/0")).read_bytes() == sound[path])
+
 standby = fleet.add_gateway("standby", gateway.archive)
 threading.Thread(target=net.client.keep_told, args=[standby.api, True], daemon=True).start()
 fleet.wait_until_ready([standby])

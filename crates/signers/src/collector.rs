@@ -36,6 +36,9 @@ pub use self::status::Status;
 use crate::desk::Desk;
 use crate::share::Topic;
 
+/// How many of the oldest earlier slots of a payload are named, and how many of the latest.
+const COPIES_MAX: usize = 4;
+
 /// Why a gateway gives no term, certificate or proof.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant has its message")]
@@ -138,16 +141,23 @@ impl Collector {
         self.certificate_in(Object::Root(slot)).await?.ok_or_else(|| self.why_lacking(slot))
     }
 
-    /// The slots that may have a payload. Those from which it was archived come first, from the
-    /// oldest, so that publishing the same bytes again does not change their proof.
+    /// The slots that may have a payload. The oldest with a put comes first, since a relay has sent its
+    /// root, and publishing the same bytes again must not change their proof.
     pub async fn slots_of(&self, commitment: &Commitment) -> Result<Vec<u64>, ArchiveError> {
         if let Commitment::Generic(place, _) = commitment {
             return Ok(vec![place.slot]);
         }
-        let mut slots = Vec::from_iter(self.archive().earlier_slots_of(commitment.digest()).await?);
-        for slot in self.gateway.keeper.slots_listing(commitment.digest()).await? {
-            if !slots.contains(&slot) {
-                slots.push(slot);
+        let (mut slots, digest) = (Vec::new(), commitment.digest());
+        let earlier = Vec::from_iter(self.archive().earlier_slots_of(digest).await?);
+        // Only the first can be a slot that was archived with no put, as every blob of a full archive is.
+        let (others, own) = match earlier.first() {
+            Some(&first) => earlier.split_at((!self.archive().has_put_in(first).await?).into()),
+            None => Default::default(),
+        };
+        let ends = own.iter().take(COPIES_MAX).chain(&own[own.len().saturating_sub(COPIES_MAX)..]);
+        for slot in ends.chain(&self.gateway.keeper.slots_listing(digest).await?).chain(others) {
+            if !slots.contains(slot) {
+                slots.push(*slot);
             }
         }
         Ok(slots)
@@ -185,9 +195,14 @@ impl Collector {
         slot: u64,
         commitment: &Commitment,
     ) -> Result<PayloadProof, Lacking> {
-        let (certificate, listings) =
-            tokio::try_join!(self.certificate(slot), self.listings(slot))?;
-        if certificate.subject != listings.subject() {
+        let (certificate, listings) = tokio::join!(self.certificate(slot), self.listings(slot));
+        let certified = match certificate {
+            // The slot had a certificate, and a contract that has taken it needs it no more.
+            Err(_) if self.archive().damaged_annexes().contains(&Object::Root(slot).name()) => None,
+            certificate => Some(certificate?.subject),
+        };
+        let listings = listings?;
+        if certified.is_some_and(|subject| subject != listings.subject()) {
             return Err(Lacking::Disputed);
         }
         self.look_for_puts(|other| other == slot);

@@ -12,6 +12,8 @@ use super::gathering::worth;
 use super::{Collector, Object};
 use crate::pacing::{Retry, TICK, in_lull};
 
+const REPAIRED: &str = "repaired a settlement object that was lost or damaged";
+
 /// When an object is next looked at, and what the last look found.
 pub(super) struct Check {
     retry: Retry,
@@ -52,7 +54,32 @@ impl Collector {
         };
         let listings = || slots().map(|(slot, _)| Object::Listings(slot)).collect();
         let puts = || slots().map(|(slot, term)| Object::Put { term, slot }).collect();
-        tokio::join!(self.keep(certificates), self.keep(listings), self.keep(puts));
+        tokio::join!(
+            self.keep(certificates),
+            self.keep(listings),
+            self.keep(puts),
+            self.repair_reported()
+        );
+    }
+
+    /// Repairs what the archive's own rounds have found lost or damaged, if it can be made at any age.
+    async fn repair_reported(&self) {
+        loop {
+            for name in self.archive().damaged_annexes() {
+                let content = match name.split_once('/') {
+                    Some(("puts" | "copies", _)) => Vec::new(),
+                    Some(("terms", number)) if let Ok(number) = number.parse() => {
+                        let Ok(term) = self.term(Some(number)).await else { continue };
+                        term.to_bytes()
+                    }
+                    _ => continue,
+                };
+                if self.archive().annex(&name, &content).await.is_ok() {
+                    tracing::warn!(object = name, "{REPAIRED}");
+                }
+            }
+            sleep(self.desk.network.timing.slot()).await;
+        }
     }
 
     /// Has `object` looked at now, if it should be in the archive.
@@ -152,10 +179,7 @@ impl Collector {
         };
         self.archive().annex(&object.name(), &content).await.ok()?;
         if was_archived && !is_sound {
-            tracing::warn!(
-                object = object.name(),
-                "repaired a settlement object that was lost or damaged"
-            );
+            tracing::warn!(object = object.name(), "{REPAIRED}");
         }
         Some(Found::Written)
     }
