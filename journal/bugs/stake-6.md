@@ -12,5 +12,6 @@ With stakes the asker also deals the stripes at random. They followed the order 
 
 **Test.** `a_passed_over_member_repairs_from_one_mate`, in `crates/protocol/tests/stories/stake_splits.rs`. The tester's first case now passes on real processes, at grid 256.
 In the second, all four honest members held the blob in three slots. In the fourth none had a verdict when asked, on a host that was badly overloaded.
+The nodes that were not passed over stalled too, and all logged their verdicts at one instant. One more run passed all four slots.
 
 **Cost.** In sets of one or two bands, colluders can draw more repair from an honest uplink. Repair goes after relaying, and the mate that has had least goes first.

@@ -26,9 +26,11 @@ So any tenth of a band's weight owes a member a whole lane on average, in howeve
 
 **Test.** The scenario `staked-merged`: 34 of 53 honest members were on time before, and all are now (scaled down).
 At full scale, with `stake = "shares:0.41"` on seed 5201, all 108 honest voters that stayed up were on time, with a p99 of 2,615 ms (simulated, one slot cut at 4.1 s).
+On the fresh seed 17391, all 152 were, with a p99 of 2,694 ms.
 `staked-silent` without its stakes has the same `trace_hash` as before.
 
 **Cost.** A change of the protocol for sets with stakes. Old and new programs disagree on some of the lanes and pieces owed, which can cost time but no safety.
+Among 800 equal stakes under the same attack the p99 went from 3,172 to 3,265 ms (scaled down, one slot each).
 Cheap keys can take their stake's share of up to 256 sources in a lane.
 
 **Not changed.** A key that is too rich for the bands that it may keep weighs more in those. That raises its mates' crowds there, and lowers them elsewhere.
