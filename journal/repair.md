@@ -18,3 +18,16 @@ Among six validators, with twelve slots to fetch and slots of 5 s (*simulated*, 
 | 2 | 2 s | 28 s | failed the test |
 | 5 | 2 s | 54 s | failed the test |
 | 1 | 8 s | 119 s | failed the test |
+
+## Persistence needs a brake
+
+**A wrong guess** was that to keep trying costs little. A fetch asks more peers the worse the answers are, so behind full interfaces the patient repairs kept the queues full, and did worse than those that gave up.
+A repair now pays for each unit that it asks for. It has four for each unit that a first attempt needs, fewer in later attempts, four for each that comes, and 32 a second. Requests to a busy peer are free.
+
+These are the custodians, of 161, that failed an audit at 12, 36 and 60 s in `crowded-repair` (*simulated*, one seed):
+
+| Packets a second for each interface | bb811bb2 | Patient | Patient, with credit |
+|---|---|---|---|
+| 3,000 | 161, 136, 55 | 159, 159, 146 | 159, 0, 0 |
+| 3,600 | 145, 14, 7 | 157, 155, 155 | 120, 0, 0 |
+| 4,200 | 11, 2, 0 | 0, 0, 0 | 0, 0, 0 |

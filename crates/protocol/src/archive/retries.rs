@@ -13,6 +13,7 @@ use crate::tuning::archive::{
     AGE_TO_RETRY_MAX, BUSY_TIMEOUT, HANDOVER_TIME, HEADERLESS_SLOTS, MISSES_TO_GIVE_UP, RETRY,
     RETRY_GROWTH, RETRY_MAX, STALL, TIMEOUT_MAX,
 };
+use crate::tuning::fetch::CREDIT_PER_UNIT;
 
 /// What an attempt has shown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -85,6 +86,11 @@ impl Entry {
     pub fn timeout(&self, now: Time) -> Duration {
         let most = if self.is_pending(now) { TIMEOUT_MAX } else { BUSY_TIMEOUT };
         (STALL * 2u32.saturating_pow(self.retries.unanswered.into())).min(most)
+    }
+
+    /// The credit of its next attempt for each unit that it needs. Each failure may be a sign of full queues.
+    pub fn credit_per_needed(&self) -> f64 {
+        CREDIT_PER_UNIT.powi(1 - i32::from(self.retries.attempts.min(2)))
     }
 
     /// Whether its next attempt may turn to holders and to the whole blob. If the node never had the lines,

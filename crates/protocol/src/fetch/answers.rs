@@ -8,6 +8,7 @@ use std::sync::Arc;
 use larkspur_grid::{Manifest, verify_page};
 use larkspur_wire::{Cells, Declined, Keys, Message, Page, Time, Validator};
 
+use super::credit::Credit;
 use super::{Fetcher, Goal, Subject};
 use crate::machine::{Dropped, Op, Work};
 
@@ -124,6 +125,7 @@ impl Fetcher {
         };
         transfer.add(now, &mut self.sources, unit, bytes);
         self.progressed_at = now;
+        self.credit.iter_mut().for_each(Credit::unit_came);
         self.stride.1 -= 1;
         if self.stride.1 == 0 {
             self.begin_stride(now);

@@ -148,6 +148,11 @@ impl Sources {
         }
     }
 
+    /// Whether `peer`, which must be a source, has lately said that it is busy.
+    pub fn is_busy(&self, now: Time, peer: Validator) -> bool {
+        self.all[self.ids[&peer].0 as usize].is_busy(now)
+    }
+
     /// Counts on `peer`, which must be a source, as if it had delivered.
     pub fn prove(&mut self, peer: Validator) -> SourceId {
         let id = self.ids[&peer];

@@ -65,6 +65,13 @@ pub const BACKOFF_REQUESTS: u32 = 64;
 /// The least time between the requests of a goal that has backed off, and between rounds of planning
 /// once a whole round trip has brought nothing.
 pub const BACKOFF_GAP: Duration = ms(60);
+/// The units that a repair may ask for before it has any goal: three rounds of trials.
+pub const CREDIT_AT_FIRST: f64 = 72.0;
+/// The units that it may ask for on the strength of each that comes, and of each that a goal of its first attempt
+/// needs. Where a third of the peers serve, that never holds it up.
+pub const CREDIT_PER_UNIT: f64 = 4.0;
+/// The units a second that it may ask for although nothing comes.
+pub const CREDIT_PER_S: f64 = 32.0;
 /// The time that a request is given for each unit that its peer owes: a datagram at 10 Mbit/s.
 pub const LAPSE_PER_UNIT: Duration = ms(1);
 /// How long a peer that has said "busy" is asked for full requests. Under the heaviest flood only one
