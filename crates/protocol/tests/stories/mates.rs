@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
+use larkspur_grid::Side;
 use larkspur_protocol::tuning::spread::{
     PROBE_GAP, PROBE_GAP_STARVED, PROBE_MATES, PROBE_SETTLED, RACES_BORNE, REPAIR_CHUNKS, ROUNDS,
 };
-use larkspur_protocol::{Endpoint, LinkRates, Node, NodeSettings, Setup};
-use larkspur_wire::{Band, Hop, MANIFEST_LANE, Message};
+use larkspur_protocol::{Builder, Endpoint, LinkRates, Node, NodeSettings, Setup};
+use larkspur_wire::{Band, Hop, MANIFEST_LANE, Message, Network};
 
 use crate::support::{DISTRIBUTOR, Fixtures, LINK, Population, Sent, TestNet, Who, blob, ms};
 
@@ -304,4 +305,27 @@ fn a_relay_whose_mates_race_it_waits_for_the_copy_of_an_earlier_round() {
         (0..6).filter(|&strand| !stage.relayed_to(strand).is_empty()).count()
     };
     assert!(relayed_after(RACES_BORNE) < relayed_after(RACES_BORNE - 1));
+}
+
+#[test]
+fn a_member_that_most_of_a_small_network_passes_over_still_gets_a_full_blob() {
+    let (mut population, side) = (Population::new(10), Side::new(256).unwrap());
+    let Network { band_custodians, colluders_max, .. } = Network::full_size([0; 32]);
+    population.network =
+        Network { side, committee: 10, band_custodians, colluders_max, ..population.network };
+    population.chain.network = population.network;
+    let mut net = TestNet::new(population);
+    let (builder, passed_over) = (net.population.builder, net.population.address(0));
+    for who in 0..=builder {
+        let link = LinkRates::new(2_000_000_000, 2_000_000_000);
+        let setup = Setup { link, ..net.population.setup(who, |_| true) };
+        match who == builder {
+            true => net.start(who, Endpoint::new(setup, Builder::new())),
+            false => net.start(who, Endpoint::new(setup, Node::new(NodeSettings::default()))),
+        }
+    }
+    net.loses = Box::new(move |sent| (1..=6).contains(&sent.from) && sent.to == passed_over);
+    net.publish(0, vec![7; side.capacity_bytes()].into());
+    net.finish();
+    assert!(net.verdict(0, 0).is_some_and(|verdict| verdict.is_available()));
 }
