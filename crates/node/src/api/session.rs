@@ -22,6 +22,8 @@ use larkspur_wire::{
 const SLOTS_SPARE: usize = 20;
 /// How far ahead a slot may start. One wrong start time would otherwise block all later slots.
 pub(super) const NOTICE_MAX: Duration = Duration::from_secs(60);
+/// How much earlier than its chain's notice a slot may come, since the clocks of node and client differ.
+const EARLY_MAX: Duration = Duration::from_secs(10);
 
 /// What the routes of the chain interface need of their node.
 pub(crate) struct ChainApi {
@@ -190,7 +192,7 @@ pub(super) fn complete_slot(
     let info = text.with(set.clone(), network.timing);
     let fault = if info.slot > SLOT_NUMBER_MAX {
         "its number does not fit the 32 bits that datagrams have for it"
-    } else if info.start > system_time() + NOTICE_MAX {
+    } else if info.start > system_time() + NOTICE_MAX.max(network.timing.notice() + EARLY_MAX) {
         "it starts more than a minute from now"
     } else if info.committee.len() > network.committee as usize {
         "its committee is larger than the network's"
@@ -305,6 +307,17 @@ mod tests {
         };
         assert!(has_wrong_seats(&seated(set.numbers().to_vec()), 4));
         assert!(!has_wrong_seats(&seated(set.draw_committee([0; 32], 4)), 4));
+    }
+
+    #[test]
+    fn the_longest_notice_leaves_room_for_a_clock_that_is_behind() {
+        let timing = Timing::new(60_000, 4000, Some(60_000), 3600).unwrap();
+        let network = Network { timing, ..Network::full_size([0; 32]) };
+        let is_taken = |ahead_s| {
+            let info = testing::slot(1, system_time() + Duration::from_secs(ahead_s));
+            complete_slot(&network, SlotJson::from(&info), &info.validators).is_ok()
+        };
+        assert_eq!([62, 600].map(is_taken), [true, false]);
     }
 
     #[test]
