@@ -13,3 +13,6 @@ processes).
 **Cost.** None.
 
 **Found by.** The review.
+
+**Open.** The node still decides nothing until its log is removed. Since [claims](../claims.md), that takes a wrong number which a peer was told too, because a node that is alone with one hears no answer, and records nothing.
+`a_node_that_once_decided_a_wrongly_high_number_decides_the_true_slots_again` is marked.

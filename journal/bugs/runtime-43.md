@@ -15,3 +15,5 @@ lets them through. Three damaged ones, or having no row of a later slot, refuse 
 **Cost.** Another chain's folder is refused up to two slots later. An owner is still refused if the first three rows to be named, or all, are damaged, which is just how another chain's look. The error says what to do.
 
 **Found by.** A tester.
+
+**Open** for those three rows. `unmarked_folder_with_three_damaged_rows` is marked.

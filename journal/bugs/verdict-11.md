@@ -13,3 +13,5 @@
 **Test.** `a_member_that_hears_no_honest_peer_is_not_fooled` and `a_victim_is_not_fooled_if_no_honest_node_can_reach_it`. The control of each trusts silence, and is fooled.
 
 **Found by.** The review, and the promise check.
+
+**Open** where silence is trusted, as a wrong answer of that mode. The scenario `eclipse` is marked there.

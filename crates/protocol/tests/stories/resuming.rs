@@ -457,3 +457,10 @@ fn a_newcomer_that_may_record_nothing_until_after_a_short_deadline_says_so() {
         assert_eq!(outcome(node, now), expected);
     }
 }
+
+#[test]
+#[ignore = "known bug runtime-15: it has no verdict"]
+fn a_node_that_once_decided_a_wrongly_high_number_decides_the_true_slots_again() {
+    assert!(decides(original(1), ms(1000), 2), "the control failed");
+    assert!(decides(original(1_000_000), ms(1000), 2), "it has no verdict");
+}

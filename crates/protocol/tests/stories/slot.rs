@@ -380,3 +380,22 @@ fn proof_of_two_headers_overrides_an_available_that_is_not_yet_with_the_disk() {
     assert_eq!(reason(&net, voter, 0), Some(Reason::Equivocation));
     assert!(net.verdict(unaware, 0).unwrap().is_available());
 }
+
+#[test]
+#[ignore = "known bug open-27: no node has evidence"]
+fn a_builder_that_shows_each_node_one_of_two_headers_leaves_evidence() {
+    let (mut net, _) = with_voter();
+    let blobs = [0, 1].map(|flavour| Fixtures::new(&net.population, 0, &blob(flavour)));
+    net.begin(0);
+    // A node passes on no page that comes as an answer.
+    for who in 0..NODES {
+        let fixtures = &blobs[who % 2];
+        for index in 0..fixtures.manifest().count() {
+            net.say(NODES, who, fixtures.page(index, Hop::ToAsker));
+        }
+    }
+    net.finish();
+    let [first, second] = [0, 1].map(|who| net.verdict(who, 0).unwrap().header.unwrap());
+    assert_ne!(first, second, "the set-up failed");
+    assert!((0..NODES).any(|who| net.proven_offence(who).is_some()), "no node has evidence");
+}

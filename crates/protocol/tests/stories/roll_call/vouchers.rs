@@ -137,3 +137,25 @@ fn a_builder_that_knows_the_vouchers_passes_no_count_on_holders_that_may_crash()
     assert!((0..20).all(|seed| !passes_on_known_vouchers(seed, 500)));
     assert!(passes_on_known_vouchers(0, 1000));
 }
+
+/// 240 of 400 members collude. Once it knows the arcs, the attacker corrupts 30 more in the best one.
+#[test]
+#[ignore = "known bug open-13: a count passes on corrupted members alone"]
+fn thirty_members_corrupted_after_the_randomness_pass_no_count() {
+    let (info, members) = (Population::new(8).chain.slot(0), Vec::from_iter(0..FULL.committee));
+    let ring = Ring::new(&info, &Vec::from_iter(members.iter().copied().map(Validator)), 85);
+    let passes = |listener| {
+        let arc = Vec::from_iter(ring.vouchers(Validator(listener)).map(|voucher| voucher.0));
+        let mut count =
+            Count::of_members(&mut ChaCha8Rng::from_seed([0; 32]), &FULL, members.clone())
+                .beginning_with(|peer| arc.contains(&peer));
+        let corrupted = Vec::from_iter(arc.iter().copied().filter(|&peer| peer >= 240).take(30));
+        while let Some(peer) = count.next_to_poll() {
+            if peer < 240 || corrupted.contains(&peer) {
+                count.said_yes(peer);
+            }
+        }
+        count.passes()
+    };
+    assert!(!(0..FULL.committee).any(passes), "a count passes on corrupted members alone");
+}
