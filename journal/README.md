@@ -48,6 +48,7 @@ since changed, which [Plain names](names.md) translates.
 - [Three guards against a second verdict](deciding-once.md)
 - [A record says what was found, and the vote says when](records-and-votes.md)
 - [Two runs of a key: what can be noticed, and what cannot](two-runs-of-a-key.md)
+- [Fencing: peers name the one run that may act](claims.md)
 - [Defaults that refuse](safe-defaults.md)
 - [A node that cannot know abstains](abstaining.md)
 

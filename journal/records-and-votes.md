@@ -1,5 +1,7 @@
 # A record says what was found, and the vote says when
 
+A second record has [since](bugs/runtime-29.md#the-rest-a-client-that-polls) removed the cost that is named below.
+
 **Problem.** We had made one record say two things: what the node found, and that its sync ended by the deadline. The second is known only after
 the record is written, so the log had to go back and strike a late "available" out. Every way to die between the two steps was a bug
 ([runtime-6](bugs/runtime-6.md), [29](bugs/runtime-29.md), [44](bugs/runtime-44.md)), and each got a rule: a thread that marked overdue records, a
