@@ -1,6 +1,6 @@
 //! What a gateway notes in `data_dir`, because its archive cannot vouch for it.
 //!
-//! | File, under `gateway/` and a name for the chain and the gateway's key | Each line |
+//! | File, under `gateway/` and a name for the chain and the gateway's first key | Each line |
 //! |---|---|
 //! | `archive` | the identity of the gateway's archive, and then its origin |
 //! | `pace` | the machine's boot, when the most punctual announcement was due, and the uptime when it came |
@@ -133,6 +133,9 @@ impl Notebook {
 
     /// The notebook in `folder`, two levels below the `data_dir` that this process has locked. It is
     /// made when it is first written to.
+    ///
+    /// The folder's name is `CHAIN-KEY`. If there is none, but one of that chain and another key,
+    /// that one serves instead, so that a change of key loses nothing.
     pub fn in_folder(folder: PathBuf) -> io::Result<Self> {
         Ok(Self::new(Arc::new(Folder::open(folder)?)))
     }

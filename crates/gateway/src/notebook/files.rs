@@ -40,10 +40,27 @@ fn data_dir_of(folder: &Path) -> &Path {
     folder.ancestors().nth(2).unwrap_or(folder)
 }
 
+/// Of the folders beside `folder` that are of its chain, the one that was last changed. The probe
+/// changes the one in use in every slot.
+fn last_used(folder: &Path) -> io::Result<Option<PathBuf>> {
+    let chain = |path: &Path| Some(path.file_name()?.to_str()?.split_once('-')?.0.to_owned());
+    let list = fs::read_dir(folder.parent().unwrap_or(folder));
+    let entries: Vec<_> = or_nothing(list.and_then(Iterator::collect))?;
+    let mut last = None;
+    for path in entries.iter().map(fs::DirEntry::path) {
+        // An operator's copy, such as `CHAIN-KEY.old`, is not among them.
+        if chain(&path) == chain(folder) && path.as_os_str().len() == folder.as_os_str().len() {
+            last = last.max(Some((fs::metadata(&path)?.modified()?, path)));
+        }
+    }
+    Ok(last.map(|(_, path)| path))
+}
+
 impl Folder {
     pub fn open(folder: PathBuf) -> io::Result<Self> {
         let locked = File::open(data_dir_of(&folder))?;
-        Ok(Self(folder, locked))
+        let inherited = if folder.try_exists()? { None } else { last_used(&folder)? };
+        Ok(Self(inherited.unwrap_or(folder), locked))
     }
 
     /// Where to write `name`, unless `data_dir` has been removed or replaced, and so has no lock.
@@ -106,4 +123,20 @@ impl Files for Folder {
 
 fn or_nothing<T: Default>(outcome: io::Result<T>) -> io::Result<T> {
     outcome.or_else(|it| if it.kind() == ErrorKind::NotFound { Ok(T::default()) } else { Err(it) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_key_finds_the_files_of_the_old_one_and_another_chain_does_not() {
+        let data_dir = tempfile::tempdir().unwrap();
+        let open = |name| Folder::open(data_dir.path().join("gateway").join(name)).unwrap();
+        open("aa-01").store("puts/first", b"payload").unwrap();
+        open("aa-02").store("puts/second", b"payload").unwrap();
+        let counts =
+            ["aa-01", "aa-02", "aa-03", "bb-01"].map(|name| open(name).list("puts").unwrap().len());
+        assert_eq!(counts, [2, 2, 2, 0]);
+    }
 }
