@@ -11,10 +11,10 @@ mod own_blobs;
 mod queue;
 
 pub use self::denial::Fallback;
-pub use self::offer::{Offer, Refusal, Sender, Standing, hash_payload, offer_stands};
+pub use self::offer::{Offer, Sender, Standing, hash_payload, offer_stands};
 pub use self::offer_server::{
-    AFTER_HEADER, Gateways, LAST_LARGE_HEADER, OfferServer, SLOT_START_HEADER, TICKET_HEADER,
-    offer_url,
+    AFTER_HEADER, Gateways, LAST_LARGE_HEADER, NO_ROOM_HEADER, OfferServer, SLOT_START_HEADER,
+    TICKET_HEADER, offer_url,
 };
 pub use self::own_blobs::{BlobRefusal, OwnBlobs, sealing_time};
 pub use self::queue::Queue;

@@ -48,7 +48,6 @@ pub struct Standing {
 
 /// Why a payload was not queued.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs, reason = "each variant has its message")]
 pub enum Refusal {
     #[error("no such payload is waiting")]
     Unknown,
@@ -56,8 +55,6 @@ pub enum Refusal {
     Full,
     #[error("blobs are kept small for now")]
     TooLarge,
-    #[error("the chain's own payloads leave no room for it")]
-    NeverFits,
 }
 
 /// Makes a payload, hashing it off the event loop, because a full blob takes a tenth of a second.

@@ -7,14 +7,14 @@
 //! `PUT /offers/{client}/{digest}` queues the body. With no body it renews an earlier offer, so a
 //! payload that has to wait is uploaded only once. The answer is 202, or 404 for a renewal of
 //! something that is not here, 400 for a wrong digest, 401 for an unknown gateway, 413 if it is too
-//! large for the next blobs, 422 if the chain's own payloads leave no room for it, or 503 if too much
-//! comes before it. `?urgent` puts a modest client's payload ahead of
+//! large for the next blobs, or 503 if too much comes before it. `?urgent` puts a modest client's payload ahead of
 //! that gateway's others. The header `Larkspur-Slot-Start` names the slot that the offer is for,
 //! by its start in microseconds. Only a blob of that slot, or of one that starts within 24 s, takes it.
 //! `Larkspur-Client-Large` names in the same way the last slot in which that client had a payload of over half a blob.
 //! A dot and a namespace may follow the digest. `Larkspur-After` gives the digest of a payload that this one must follow,
 //! and `Larkspur-Ticket` a number that is greater than that payload's. A full queue keeps a client's lowest tickets.
 //!
+//! A 202 has `Larkspur-No-Room` if the chain's own payloads have lately left no room for the payload.
 //! A 202 promises nothing. The queue is in memory, and gateways go by what they find in blobs.
 
 use std::collections::{HashMap, HashSet};
@@ -27,6 +27,7 @@ use std::sync::Arc;
 use axum::body::{Body, HttpBody};
 use axum::extract::{Path, RawQuery, State};
 use axum::http::{HeaderMap, StatusCode};
+use axum::response::IntoResponse;
 use axum::routing::put;
 use axum::{Extension, Router};
 use larkspur_grid::Side;
@@ -54,6 +55,8 @@ pub const LAST_LARGE_HEADER: &str = "larkspur-client-large";
 pub const AFTER_HEADER: &str = "larkspur-after";
 /// The header that gives an offer's [`Standing::ticket`].
 pub const TICKET_HEADER: &str = "larkspur-ticket";
+/// The header of an answer for which [`Queue::never_fits`] holds.
+pub const NO_ROOM_HEADER: &str = "larkspur-no-room";
 
 /// The gateways from which a builder takes offers.
 #[derive(Clone, Debug)]
@@ -209,7 +212,7 @@ async fn offer(
     RawQuery(query): RawQuery,
     headers: HeaderMap,
     body: Body,
-) -> Result<StatusCode, Problem> {
+) -> Result<impl IntoResponse, Problem> {
     let Some(gateway) = server.admit(&caller) else {
         let unknown = Problem::new(StatusCode::UNAUTHORIZED, "this gateway's key is not listed");
         return Err(drain(body, unknown).await);
@@ -236,14 +239,15 @@ async fn offer(
     };
     let start = header(&headers, SLOT_START_HEADER).map(Time);
     let offer = Offer { sender: Sender { gateway, client }, start, standing };
-    let Err(refusal) = server.queue().offer(id, upload, offer, steady_now()) else {
-        return Ok(StatusCode::ACCEPTED);
+    let mut queue = server.queue();
+    let Err(refusal) = queue.offer(id, upload, offer, steady_now()) else {
+        let no_room = queue.never_fits(id).then_some([(NO_ROOM_HEADER, "1")]);
+        return Ok((StatusCode::ACCEPTED, no_room, ()));
     };
     let status = match refusal {
         Refusal::Unknown => StatusCode::NOT_FOUND,
         Refusal::Full => StatusCode::SERVICE_UNAVAILABLE,
         Refusal::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
-        Refusal::NeverFits => StatusCode::UNPROCESSABLE_ENTITY,
     };
     Err(Problem::new(status, refusal))
 }

@@ -166,11 +166,6 @@ impl Queue {
         if offer.start.zip(self.taken.get(&id)).is_some_and(|(start, taken)| start <= taken.0) {
             return Ok(());
         }
-        let known = self.waiting.get(&id).map(|waiting| &waiting.payload);
-        if known.or(upload.as_ref()).is_some_and(|payload| self.never_fits(payload)) {
-            self.waiting.remove(&id);
-            return Err(Refusal::NeverFits);
-        }
         let link = Link::new(id, &offer);
         if let Some(waiting) = self.waiting.get_mut(&id) {
             (waiting.offered, waiting.offer.start) = (now, waiting.offer.start.max(offer.start));
@@ -242,8 +237,9 @@ impl Queue {
         self.own_bytes.truncate(OWN_PAYLOADS_SEEN.1);
     }
 
-    /// Whether `payload` is large, and no recent blob had room for it beside the chain's own.
-    fn never_fits(&self, payload: &Payload) -> bool {
+    /// Whether the waiting payload `id` is large, and no recent blob had room for it beside the chain's own.
+    pub fn never_fits(&self, id: PutId) -> bool {
+        let Some(Waiting { payload, .. }) = self.waiting.get(&id) else { return false };
         let (bytes, room) = (payload.packed_bytes(), self.side.capacity_bytes() - HEAD_BYTES);
         bytes > room / 2
             && self.own_bytes.len() >= OWN_PAYLOADS_SEEN.0

@@ -108,6 +108,11 @@ impl Admission {
             .ok_or(PutRefusal::Overloaded)
     }
 
+    /// Notes that the network works: a put was confirmed, or waits only because of its own length.
+    pub fn note_progress(&self) {
+        *self.progress.lock() = (Instant::now(), false);
+    }
+
     /// Runs `put`, and notes whether it is confirmed or waits in vain, on a chain that takes
     /// `finality` to decide. A client that hangs up early has shown nothing about the network.
     pub async fn watch<T>(
@@ -120,7 +125,7 @@ impl Admission {
         loop {
             tokio::select! {
                 biased;
-                outcome = &mut put => return outcome.inspect(|_| *self.progress.lock() = (Instant::now(), false)),
+                outcome = &mut put => return outcome.inspect(|_| self.note_progress()),
                 () = sleep(pause) => pause = self.slot / 12,
             }
             let (served_at, is_stuck) = &mut *self.progress.lock();

@@ -140,6 +140,7 @@ impl Gateway {
             Some(Outcome::Published(place, _)) => place.slot + 1,
             _ => 0,
         };
+        self.ledger.check_identity().await?;
         if let Some(slot) = self.copy_of(id).await? {
             self.open_unless_archived(bill, id.digest).await?;
             if let Ok(place) = self.read_back(slot, payload, false).await {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use larkspur_chain_view::state::NodeState;
@@ -50,6 +50,8 @@ pub struct Gateway {
     pub(crate) accounts: Mutex<BTreeMap<[u8; 32], Account>>,
     pub(crate) builders: Arc<dyn Builders>,
     pub(crate) are_notes_failing: AtomicBool,
+    /// How many of the latest blobs in a row a probe could not read.
+    pub(crate) unread_blobs: AtomicUsize,
     pub(crate) outbox: Mutex<Outbox>,
     pub(crate) outcomes: Outcomes,
     /// The durable puts that [`Gateway::run_puts`] has yet to take over.
@@ -96,6 +98,7 @@ impl Gateway {
             accounts: Mutex::default(),
             builders,
             are_notes_failing: false.into(),
+            unread_blobs: 0.into(),
         }
     }
 }

@@ -38,7 +38,10 @@ impl Gateway {
     pub(crate) async fn last_offer_of_earlier_runs(&self) -> Option<Trail> {
         let read = || async {
             loop {
-                match self.ledger.archive.last_offer(self.builders.key()).await {
+                let last = self.ledger.archive.last_offer(self.builders.key()).await;
+                // Another archive knows nothing of this gateway's offers.
+                let is_own = self.ledger.check_identity().await;
+                match is_own.map_err(|_| ArchiveError::Unreachable).and(last) {
                     Ok(trail) => return Some(trail),
                     Err(ArchiveError::Missing) => return None,
                     Err(ArchiveError::Unreachable) => sleep(RETRY_AFTER).await,

@@ -10,7 +10,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use larkspur_builder::{
-    AFTER_HEADER, LAST_LARGE_HEADER, SLOT_START_HEADER, Standing, TICKET_HEADER, offer_url,
+    AFTER_HEADER, LAST_LARGE_HEADER, NO_ROOM_HEADER, SLOT_START_HEADER, Standing, TICKET_HEADER,
+    offer_url,
 };
 use larkspur_http::Party;
 use larkspur_http::ration::{Claim, Ration};
@@ -52,7 +53,7 @@ pub enum Answer {
     Full,
     /// The builder says that the next blobs are kept too small for the payload.
     TooLarge,
-    /// The builder says that the chain's own payloads leave no room for it.
+    /// The builder has queued it, but says that the chain's own payloads have lately left no room for it.
     NeverFits,
     /// The builder cannot be reached, is not who the chain says, or does not know this gateway.
     None,
@@ -60,12 +61,12 @@ pub enum Answer {
 
 impl Answer {
     /// What a builder means by `status`, if it is one that takes this gateway's offers.
-    fn from_status(status: StatusCode) -> Option<Self> {
+    fn from_status(status: StatusCode, lacks_room: bool) -> Option<Self> {
         match status {
+            StatusCode::ACCEPTED if lacks_room => Some(Self::NeverFits),
             StatusCode::ACCEPTED => Some(Self::Queued),
             StatusCode::SERVICE_UNAVAILABLE => Some(Self::Full),
             StatusCode::PAYLOAD_TOO_LARGE => Some(Self::TooLarge),
-            StatusCode::UNPROCESSABLE_ENTITY => Some(Self::NeverFits),
             _ => None,
         }
     }
@@ -241,7 +242,7 @@ impl Builders for OfferPorts {
             }
             let answer = request.timeout(timeout).body(body).send().await?;
             // A connection is used again only if its answer has been read. A long one is not.
-            let status = answer.status();
+            let status = (answer.status(), answer.headers().contains_key(NO_ROOM_HEADER));
             if answer.content_length().is_some_and(|bytes| bytes < 1024) {
                 answer.bytes().await?;
             }
@@ -249,7 +250,7 @@ impl Builders for OfferPorts {
         };
         let exchange = async {
             match send(Bytes::new(), RENEWAL_TIMEOUT).await? {
-                StatusCode::NOT_FOUND => {
+                (StatusCode::NOT_FOUND, _) => {
                     let mut turn = uplink.turn(client, payload.bytes.len()).await;
                     let status =
                         send(payload.bytes.clone(), UPLOAD_SLOTS_MAX * info.timing.slot()).await;
@@ -260,12 +261,14 @@ impl Builders for OfferPorts {
             }
         };
         let why = match timeout(UPLOAD_SLOTS_MAX * info.timing.slot(), exchange).await {
-            Ok(Ok(status)) if let Some(answer) = Answer::from_status(status) => {
+            Ok(Ok((status, lacks_room)))
+                if let Some(answer) = Answer::from_status(status, lacks_room) =>
+            {
                 *self.outage.lock() = None;
                 return answer;
             }
-            Ok(Ok(StatusCode::UNAUTHORIZED)) => UNLISTED.into(),
-            Ok(Ok(status)) => format!("it answered {status}"),
+            Ok(Ok((StatusCode::UNAUTHORIZED, _))) => UNLISTED.into(),
+            Ok(Ok((status, _))) => format!("it answered {status}"),
             Ok(Err(error)) => root_cause(&error),
             Err(_) => "it is too slow".into(),
         };

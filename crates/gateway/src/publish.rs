@@ -23,8 +23,9 @@ use crate::repeats::REPEATS_WITHIN;
 use crate::ticket::Ticket;
 use crate::trails::Trail;
 
-/// For how many slots in a row builders must say that a payload never fits, before its put ends.
-const MISFITS_MAX: usize = 3;
+/// For how many slots in a row builders must say that a payload never fits, before it makes way for
+/// its line. The chain may only be busy for a while, so a put that holds up nobody goes on.
+const MISFITS_MAX: usize = 10;
 
 /// How long to leave a builder that does not answer alone.
 fn offer_again_after(timing: Timing) -> Duration {
@@ -127,10 +128,6 @@ impl Gateway {
                     Answer::TooLarge if payload.bytes.len() > self.payload_bytes_max() / 8 => {
                         Some(PutRefusal::TooLargeForNow)
                     }
-                    // Nor does one say this of a payload of under half a blob.
-                    Answer::NeverFits if payload.packed_bytes() > self.payload_bytes_max() / 2 => {
-                        Some(PutRefusal::TooLargeForNow)
-                    }
                     Answer::TooLarge | Answer::NeverFits | Answer::Queued | Answer::None => None,
                 };
                 // Only a newcomer is turned away, so that one builder cannot end the puts that wait.
@@ -142,9 +139,16 @@ impl Gateway {
                 current.lapses = current.lapses.max((self.clock)() + offer_stands(info.timing));
                 is_newcomer = false;
                 self.trails.note(party, id, current);
-                misfits =
-                    if answer == Answer::NeverFits && refusal.is_some() { misfits + 1 } else { 0 };
-                if misfits == MISFITS_MAX {
+                // No honest builder says that of a payload of under half a blob.
+                if answer == Answer::NeverFits
+                    && payload.packed_bytes() > self.payload_bytes_max() / 2
+                {
+                    misfits += 1;
+                    self.admission.note_progress();
+                } else {
+                    misfits = 0;
+                }
+                if misfits >= MISFITS_MAX && leads {
                     return Err(PutRefusal::NeverFits);
                 }
             }
@@ -170,7 +174,7 @@ impl Gateway {
         // A copy of `data_dir` may have a durable put's file, and be from just before its last offer.
         let is_inherited = terms.ticket.is_some_and(|ticket| self.is_of_an_earlier_run(ticket));
         let unknown = last.filter(|last| is_inherited || !self.trails.has_recalled(last.lapses));
-        let own = self.trails.resume(id);
+        let own = if terms.ticket.is_some() { self.trails.get(id) } else { self.trails.resume(id) };
         let unknown = unknown.filter(|last| own.is_none_or(|own| own.lapses < last.lapses));
         if let Some(last) = unknown.filter(|last| last.unseen > self.ledger.known_origin()) {
             let reached = self.state.wait_for(|snapshot| {

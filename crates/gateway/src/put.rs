@@ -123,6 +123,8 @@ impl Gateway {
         let bill = || account.bill(payload.id(), payload.bytes.len());
         // An earlier run may have left holds of puts that have since turned out to be free.
         if !self.accounts.lock().contains_key(&key) && bill().check().is_err() {
+            self.recalled().await;
+            self.last_offer_of_earlier_runs().await;
             for id in account.holds() {
                 self.find_copy(id).await;
                 account.settle(id, || self.fate(id));

@@ -10,6 +10,8 @@ use crate::gateway::Gateway;
 const LEDGER_LAG_SLOTS: u32 = 2;
 /// By how many slots more than usual the decisions may lag the announcements.
 const DECISION_LAG_SLOTS: u32 = 3;
+/// How many blobs in a row may be unreadable. One may be lost through no fault of the gateway's.
+const UNREAD_BLOBS_MAX: usize = 2;
 
 /// Why a put could not be confirmed now, though its offer would be taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -23,21 +25,40 @@ pub enum Hindrance {
         "the gateway's ledger has stopped growing, so no put is confirmed: it cannot read from the validators, or its archive is slow"
     )]
     LedgerBehind,
+    #[error("the gateway cannot read from the validators, so no put is confirmed")]
+    NoReads,
+    #[error("the gateway is catching up with the last half hour's slots, and puts wait for that")]
+    CatchingUp,
 }
 
 impl Gateway {
     /// What keeps puts from being confirmed, if anything does.
     pub fn hindrance(&self) -> Option<Hindrance> {
+        if self.unread_blobs.load(Ordering::Relaxed) > UNREAD_BLOBS_MAX {
+            return Some(Hindrance::NoReads);
+        }
         let (slot, origin) = (self.network.timing.slot(), self.ledger.known_origin());
-        let (head, told_for) = (self.keeper.head(), self.obstacles.lock().joined?.elapsed());
+        let (head, told_for) = (
+            self.keeper.head(),
+            self.obstacles.lock().joined.map(|joined| joined.elapsed()).unwrap_or_default(),
+        );
+        let caught_up = self.obstacles.lock().caught_up;
+        if caught_up.is_none_or(|time| time.elapsed() >= slot) && self.lacks_many_records() {
+            return Some(Hindrance::CatchingUp);
+        }
         self.state.read(|snapshot| {
             let announced = snapshot.schedule.slots.values().next_back()?;
             if announced.slot.saturating_add(1) < origin {
                 return Some(Hindrance::BeforeOrigin(origin));
             }
-            let decided = snapshot.decisions.latest().map(|decision| decision.info.start);
-            let undecided_for =
-                decided.map_or(told_for, |start| announced.start.since(start).min(told_for));
+            let decided = snapshot.decisions.latest().map(|decision| &decision.info);
+            // It counts from the first undecided slot, since the chain may have halted before that.
+            let (_, undecided) = snapshot
+                .schedule
+                .slots
+                .range(decided.map_or(0, |info| info.slot.saturating_add(1))..)
+                .next()?;
+            let undecided_for = (announced.start.since(undecided.start) + slot).min(told_for);
             let usual = snapshot.finality.delay() + DECISION_LAG_SLOTS * slot;
             if undecided_for > usual.max(self.admission.patience) {
                 return Some(Hindrance::NoDecisions);
@@ -47,12 +68,28 @@ impl Gateway {
                 snapshot.decisions.iter().find(|decision| decision.info.slot >= first)?;
             // Many decisions may come at once, so the ledger must also have had the time.
             let has_had = self.obstacles.lock().behind_since?.elapsed();
-            let lag = decided?.since(unrecorded.info.start);
+            let lag = decided?.start.since(unrecorded.info.start);
             (lag >= slot && has_had >= slot).then_some(Hindrance::LedgerBehind)
         })
     }
 
-    /// Whether the ledger keeps up with the decisions, which takes both the custodians and the archive.
+    /// Reads a little of each new blob, until it is dropped. That the ledger grows does not show that
+    /// reads work, since another gateway on the archive may write the records.
+    pub(crate) async fn probe_reads(&self) {
+        let mut last = None;
+        loop {
+            let changes = self.keeper.ledger_changes();
+            if let Some((slot, is_read)) = self.keeper.probe_read(last).await {
+                let unread =
+                    if is_read { 0 } else { self.unread_blobs.load(Ordering::Relaxed) + 1 };
+                self.unread_blobs.store(unread, Ordering::Relaxed);
+                last = Some(slot);
+            }
+            changes.await;
+        }
+    }
+
+    /// Whether the ledger keeps up with the decisions.
     pub(crate) fn is_ledger_current(&self) -> bool {
         let decided = self.state.read(|snapshot| Some(snapshot.decisions.latest()?.info.start));
         decided.zip(self.keeper.head()).is_some_and(|(decided, (_, start, _))| {

@@ -8,6 +8,7 @@ use reqwest::StatusCode;
 use crate::notebook::NotesError;
 use crate::retrieval::archive::ArchiveError;
 use crate::retrieval::finder::GetRefusal;
+use crate::retrieval::ledger::IdentityError;
 
 /// When a client is told to try again if the network has failed its put.
 const RETRY_AFTER: Duration = Duration::from_secs(12);
@@ -56,6 +57,12 @@ impl From<NotesError> for PutRefusal {
 impl From<ArchiveError> for PutRefusal {
     fn from(_: ArchiveError) -> Self {
         Self::NoArchive
+    }
+}
+
+impl From<IdentityError> for PutRefusal {
+    fn from(error: IdentityError) -> Self {
+        if error == IdentityError::NoteUnread { Self::NoDisk } else { Self::NoArchive }
     }
 }
 

@@ -5,6 +5,7 @@
 //! never leads to a second copy, and one lost blob does not stop all puts.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use larkspur_rollup::bundle::{Digest, Payload};
@@ -26,6 +27,8 @@ const FIRST_DECISION_SLOTS: u32 = 2;
 /// For how long the ledger must have grown around a gap before that is passed over. The ledger tries
 /// each missing record again within this time.
 const GAP_OUTGROWN_AFTER: Duration = Duration::from_secs(10);
+/// How many records are read or made side by side, in about the time of one.
+const FEW_RECORDS: u64 = 16;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// The slots that hold puts up.
@@ -35,6 +38,8 @@ pub(crate) struct Obstacles {
     pub joined: Option<Instant>,
     /// Since when the ledger has lagged the decisions.
     pub behind_since: Option<Instant>,
+    /// When the ledger last lacked few of the records that puts wait for.
+    pub caught_up: Option<Instant>,
     /// For each run of slots with no record, when it was first seen, and when the ledger next grew.
     gaps: BTreeMap<(u64, u64), (Instant, Option<Instant>)>,
     /// Since when each slot has been unreadable, while later ones were not.
@@ -47,12 +52,16 @@ impl Gateway {
     pub(crate) fn sees_up_to(&self, last: Option<u64>) -> bool {
         let announced =
             self.state.read(|snapshot| snapshot.schedule.slots.keys().next_back().copied());
+        if announced.is_some() {
+            self.obstacles.lock().joined.get_or_insert_with(Instant::now);
+        }
         let Some(last) = last else {
-            let Some(announced) = announced else { return false };
-            let joined = *self.obstacles.lock().joined.get_or_insert_with(Instant::now);
-            return announced <= self.ledger.known_origin()
-                || joined.elapsed() >= FIRST_DECISION_SLOTS * self.network.timing.slot();
+            return announced
+                .is_some_and(|slot| slot <= self.ledger.known_origin() || !self.has_just_joined());
         };
+        if self.is_being_told_the_past() {
+            return false;
+        }
         let (runs, head) = (self.keeper.unseen_runs(last, REPEATS_WITHIN), self.keeper.head());
         let Some((_, _, grown)) = head else { return runs.is_empty() };
         let (gaps, mut is_seen) = (&mut self.obstacles.lock().gaps, true);
@@ -64,9 +73,44 @@ impl Gateway {
         is_seen
     }
 
+    fn has_just_joined(&self) -> bool {
+        let wait = FIRST_DECISION_SLOTS * self.network.timing.slot();
+        self.obstacles.lock().joined.is_none_or(|joined| joined.elapsed() < wait)
+    }
+
+    /// Whether a client that gives a new gateway the old decisions, oldest first, seems to have more.
+    fn is_being_told_the_past(&self) -> bool {
+        let undecided = self.state.read(|snapshot| {
+            let decided = snapshot.decisions.latest()?.info.slot;
+            Some(snapshot.schedule.slots.range(decided.checked_add(1)?..).take(2).count())
+        });
+        undecided == Some(2)
+            && self.has_just_joined()
+            && self.keeper.head().is_none_or(|(_, _, grown)| grown.elapsed() < RETRY_AFTER)
+    }
+
+    /// Whether puts wait for more records than can be had in a moment.
+    pub(crate) fn lacks_many_records(&self) -> bool {
+        let decided = self.ledger.latest_decided();
+        let unseen = match decided {
+            Some(last) => {
+                let runs = self.keeper.unseen_runs(last, REPEATS_WITHIN);
+                runs.iter().map(|(first, last)| (last - first).saturating_add(1)).sum()
+            }
+            None => {
+                let announced =
+                    self.state.read(|snapshot| snapshot.schedule.slots.keys().next_back().copied());
+                announced.unwrap_or(u64::MAX).saturating_sub(self.ledger.known_origin())
+            }
+        };
+        !self.sees_up_to(decided) && (unseen > FEW_RECORDS || self.is_being_told_the_past())
+    }
+
     /// Keeps track of the obstacles while no put does, so that a put need not wait for an old one.
     pub(crate) fn watch_obstacles(&self) {
-        self.sees_up_to(self.ledger.latest_decided());
+        if !self.lacks_many_records() {
+            self.obstacles.lock().caught_up = Some(Instant::now());
+        }
         let is_sound = self.is_ledger_current();
         let is_behind = !is_sound && self.ledger.latest_decided().is_some();
         let Obstacles { gaps, unreadable, behind_since, .. } = &mut *self.obstacles.lock();
@@ -80,7 +124,10 @@ impl Gateway {
         let mut last = None;
         loop {
             let changes = self.keeper.ledger_changes();
-            last = last.or(self.ledger.latest_decided());
+            // Later on it stays put, or a slow archive would never catch up with it.
+            if last.is_none() || self.has_just_joined() {
+                last = self.ledger.latest_decided();
+            }
             if self.sees_up_to(last)
                 && let Ok(slot) = self.known_copy(id, last).await
             {
@@ -153,7 +200,9 @@ impl Gateway {
         while !self.keeper.has_expired(slot) {
             sleep(self.network.timing.slot()).await;
             let is_passed = self.keeper.head().is_some_and(|(head, ..)| head > slot);
-            let is_own_fault = self.ledger.archive.has_failed_lately() || self.cannot_take_notes();
+            let is_own_fault = self.ledger.archive.has_failed_lately()
+                || self.cannot_take_notes()
+                || self.unread_blobs.load(Ordering::Relaxed) > 0;
             if !is_passed || is_own_fault || !self.is_ledger_current() {
                 self.obstacles.lock().unreadable.remove(&slot);
                 continue;

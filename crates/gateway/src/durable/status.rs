@@ -43,7 +43,16 @@ impl Gateway {
                 return Ok(Some(queued));
             }
         }
-        Ok(self.outcomes.find(id).await?.map(PutStatus::from))
+        Ok(self.outcome(id).await?.map(PutStatus::from))
+    }
+
+    /// The outcome of `id`. Only the gateway's own archive can show that it is not published.
+    pub(super) async fn outcome(&self, id: PutId) -> Result<Option<Outcome>, PutRefusal> {
+        let outcome = self.outcomes.find(id).await?;
+        if !matches!(outcome, Some(Outcome::Published(..))) {
+            self.ledger.check_identity().await?;
+        }
+        Ok(outcome)
     }
 
     /// Whether `id` is queued. It waits for a put that is being written, or that may have ended.

@@ -54,6 +54,7 @@ impl Gateway {
             self.last_offer_of_earlier_runs(),
             self.ledger.notebook.clone().keep_saving(),
             self.outcomes.keep_checking(),
+            self.probe_reads(),
             tend,
         );
     }
@@ -160,7 +161,7 @@ impl Gateway {
     /// How the put of `ticket` has ended, if it has. Its file proves nothing: the removal may have
     /// failed, or the folder may be a copy.
     async fn earlier_end(&self, ticket: &Ticket) -> Result<Option<Outcome>, PutRefusal> {
-        if let Some(Outcome::Published(place, start)) = self.outcomes.find(ticket.id).await?
+        if let Some(Outcome::Published(place, start)) = self.outcome(ticket.id).await?
             && place.slot >= self.first_slot(ticket)
         {
             return Ok(Some(Outcome::Published(place, start)));
@@ -196,7 +197,7 @@ impl Gateway {
         let (party, give_up) =
             (Party::Client(client), Instant::now() + lifetime + FINALITY_MAX * FINALITIES);
         let terms = Terms { party, client, give_up, ticket: Some(ticket), bill: &Bill::Free };
-        let mut cause = PutRefusal::Late;
+        let (mut cause, earlier) = (PutRefusal::Late, self.trails.get(ticket.id));
         let publish = Box::pin(async {
             loop {
                 match self.publish(terms, payload).await {
@@ -232,8 +233,10 @@ impl Gateway {
                 );
                 self.published(place)
             }
-            Ok(None) => Outcome::Failed(cause.to_string()),
-            Err(_) => Outcome::Failed(
+            Ok(None) if earlier.is_none_or(|trail| !self.keeper.has_expired(trail.unseen)) => {
+                Outcome::Failed(cause.to_string())
+            }
+            Ok(None) | Err(_) => Outcome::Failed(
                 "a slot that may have published it has not been decided, or cannot be read".into(),
             ),
         }
@@ -242,12 +245,18 @@ impl Gateway {
     /// Records the `outcome` of a put, however long that takes, and ends the put.
     async fn conclude(&self, ticket: Ticket, outcome: &Outcome) {
         let (id, first_slot) = (ticket.id, self.first_slot(&ticket));
-        if let Outcome::Failed(cause) = outcome {
+        let record = || async {
             // This comes first, so that no run offers a put whose failure anybody has been told.
-            insist(|| self.ledger.archive.put_dropped(id, ticket.serial, cause)).await;
+            if let Outcome::Failed(cause) = outcome {
+                self.ledger.archive.put_dropped(id, ticket.serial, cause).await?;
+            }
+            let outcome = self.outcomes.record(id, first_slot, outcome).await?;
+            self.ledger.check_identity().await?;
+            Ok::<_, PutRefusal>(outcome)
+        };
+        if let Outcome::Failed(cause) = insist(record).await {
             tracing::warn!(put = %id, cause, "a durable put has failed");
         }
-        insist(|| self.outcomes.record(id, first_slot, outcome)).await;
         // The trail goes last, since it gives the expected slot for as long as the put is queued.
         self.end(ticket).await;
         if matches!(outcome, Outcome::Published(..)) {

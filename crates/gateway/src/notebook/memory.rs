@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
+use std::sync::{Arc, Barrier};
 
 use parking_lot::Mutex;
 
@@ -14,6 +15,7 @@ pub(crate) struct Memory {
     is_unlistable: Mutex<bool>,
     unreadable: Mutex<Option<&'static str>>,
     unwritable: Mutex<Option<&'static str>>,
+    gate: Mutex<Option<(usize, Arc<Barrier>)>>,
 }
 
 impl Memory {
@@ -23,6 +25,11 @@ impl Memory {
 
     pub fn restore(&self, copy: BTreeMap<String, Vec<u8>>) {
         *self.files.lock() = copy;
+    }
+
+    /// Has a store of so many `bytes` wait twice at the barrier, on a thread of its own.
+    pub fn hold_up_store_of(&self, bytes: usize) -> Arc<Barrier> {
+        self.gate.lock().insert((bytes, Arc::new(Barrier::new(2)))).1.clone()
     }
 
     pub fn set_unlistable(&self, is_unlistable: bool) {
@@ -69,6 +76,11 @@ impl Files for Memory {
 
     fn store(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         check(&self.unwritable, name)?;
+        let gate = self.gate.lock().clone();
+        if let Some((_, gate)) = gate.filter(|(length, _)| *length == bytes.len()) {
+            gate.wait();
+            gate.wait();
+        }
         self.files.lock().insert(name.into(), bytes.into());
         Ok(())
     }
@@ -84,6 +96,6 @@ impl Files for Memory {
     }
 
     fn may_block(&self) -> bool {
-        false
+        self.gate.lock().is_some()
     }
 }

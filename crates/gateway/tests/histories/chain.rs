@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use larkspur_builder::{Offer, Queue, Refusal, Sender, Standing};
+use larkspur_builder::{Offer, Queue, Sender, Standing};
 use larkspur_chain_view::testing;
 use larkspur_grid::{Grid, Side};
 use larkspur_http::Party;
@@ -128,8 +128,8 @@ impl Chain {
             offered.into_std(),
         );
         match queued {
+            Ok(()) if self.truth().queue.never_fits(payload.id()) => Answer::NeverFits,
             Ok(()) => Answer::Queued,
-            Err(Refusal::NeverFits) => Answer::NeverFits,
             Err(_) => Answer::Full,
         }
     }

@@ -290,6 +290,13 @@ async fn whole_blobs_cost_modest_clients_no_put_among_many_builders_where_decisi
 }
 
 #[tokio::test(start_paused = true)]
+#[ignore = "known bug admitted-13: modest puts have lapsed"]
+async fn whole_blobs_cost_modest_clients_no_put_where_decisions_are_two_slots_late() {
+    let ([modest, _], _) = run_late(2, true, 1, [MODEST, Load { share: 2.0, ..WHALE }]).await;
+    assert_eq!(modest.lapsed, 0, "modest puts have lapsed");
+}
+
+#[tokio::test(start_paused = true)]
 async fn what_the_blobs_cannot_hold_is_refused_at_once() {
     cov_mark::check!(offer_is_hopeless);
     for gateways in [1, 3] {

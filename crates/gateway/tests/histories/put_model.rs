@@ -304,7 +304,7 @@ async fn run(seed: u64) -> usize {
 
 #[test]
 fn puts_are_published_once_in_order_and_charged_once() {
-    let ordered = super::seeds().take(200).map(|seed| {
+    let ordered = super::seeds().take(300).map(|seed| {
         println!("seed {seed}");
         let mut builder = tokio::runtime::Builder::new_current_thread();
         builder.enable_time().start_paused(true).build().unwrap().block_on(run(seed))
@@ -312,4 +312,19 @@ fn puts_are_published_once_in_order_and_charged_once() {
     let ordered: usize = ordered.sum();
     println!("the order of {ordered} puts was checked");
     assert!(ordered > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeat_is_acknowledged_only_for_a_synced_file() {
+    let mut rng = StdRng::seed_from_u64(0);
+    let (world, store) = (World::draw(&mut rng), Disk::new(rng, None));
+    let (data_dir, payload) = (Arc::new(DataDir::default()), Payload::new("a batch".into()));
+    let client = Client { party: Party::Key([0; 32]), name: String::new(), quota: None };
+    let start = || world.start(0, store.clone(), Notebook::new(data_dir.clone()));
+    data_dir.crash_after(0, 0.5);
+    assert!(start().0.put_durably(&client, payload.clone()).await.is_err());
+    data_dir.revive(false);
+    start().0.put_durably(&client, payload.clone()).await.unwrap();
+    data_dir.revive(true);
+    assert!(start().0.status(payload.id()).await.unwrap().is_some());
 }

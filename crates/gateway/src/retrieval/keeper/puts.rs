@@ -6,10 +6,11 @@ use std::time::Duration;
 use larkspur_rollup::bundle::Digest;
 use larkspur_rollup::namespace::PutId;
 use larkspur_wire::Time;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::Keeper;
 use crate::retrieval::archive::ArchiveError;
+use crate::retrieval::custodians::ReadClass;
 
 impl Keeper {
     /// Waits for the ledger to settle `slot`, and tells whether that record lists `id`.
@@ -55,6 +56,23 @@ impl Keeper {
         let catalogue = self.ledger.catalogue.borrow();
         let record = catalogue.recent.values().next_back()?;
         Some((record.slot(), record.start, catalogue.grown))
+    }
+
+    /// Reads the start of the latest blob from its custodians, if that is later than the slot `after`.
+    /// Gives its slot, and whether the read took less than a slot.
+    pub(crate) async fn probe_read(&self, after: Option<u64>) -> Option<(u64, bool)> {
+        let record = self
+            .ledger
+            .catalogue
+            .borrow()
+            .recent
+            .values()
+            .rfind(|record| record.blob.is_some())
+            .cloned();
+        let record = record.filter(|record| Some(record.slot()) > after)?;
+        self.ledger.decision(record.slot())?;
+        let read = self.ledger.read_blob(ReadClass::Put, &record, 0..1);
+        Some((record.slot(), matches!(timeout(self.ledger.timing().slot(), read).await, Ok(Ok(_)))))
     }
 
     /// Ends when the ledger has changed since this call.

@@ -107,17 +107,70 @@ async fn a_line_keeps_up_where_decisions_come_late() {
 
 #[tokio::test(start_paused = true)]
 async fn a_put_that_never_fits_does_not_hold_up_its_line() {
-    let world = World { chain: Chain::new(None), extras: Arc::default(), _task: JoinSet::new() };
-    let (running, chain) = (world.start(&Shelf::with_data_dir(), USUAL), &world.chain);
-    let longest = Payload::new(vec![1; running.gateway.payload_bytes_max()].into());
-    queue_all(&running, &client(0), &[longest.clone(), batch()]).await;
-    for slot in 0..10 {
-        chain.announce(0);
-        sleep(NOTICE).await;
-        chain.decide(Some(chain.take_offers_behind(Payload::new(vec![slot; 500].into()))));
-        sleep(SLOT - NOTICE).await;
+    // A busy spell fails nothing, and nor does a long one if no put is behind.
+    for (busy_slots, has_follower, fails) in
+        [(20, true, true), (8, true, false), (18, false, false)]
+    {
+        let world =
+            World { chain: Chain::new(None), extras: Arc::default(), _task: JoinSet::new() };
+        let (running, chain) = (world.start(&Shelf::with_data_dir(), USUAL), &world.chain);
+        let longest = Payload::new(vec![1; running.gateway.payload_bytes_max()].into());
+        running.queue(&longest).await;
+        for slot in 0..20 {
+            if has_follower && slot == 6 {
+                running.queue(&batch()).await;
+            }
+            chain.announce(0);
+            sleep(NOTICE).await;
+            chain.decide(Some(match slot < busy_slots {
+                true => chain.take_offers_behind(Payload::new(vec![slot; 500].into())),
+                false => chain.take_offers(),
+            }));
+            sleep(SLOT - NOTICE).await;
+        }
+        if fails {
+            let cause = PutRefusal::NeverFits.to_string();
+            assert_eq!(running.status(&longest).await, Some(PutStatus::Failed(cause)));
+        }
+        let published = (!fails).then_some(longest).into_iter().chain(has_follower.then(batch));
+        assert_in_order(&running, &Vec::from_iter(published)).await;
     }
-    let cause = PutRefusal::NeverFits.to_string();
-    assert_eq!(running.status(&longest).await, Some(PutStatus::Failed(cause)));
-    assert_in_order(&running, &[batch()]).await;
+}
+
+/// It runs in real time, since the write blocks a thread. A slow machine cannot make it fail.
+#[tokio::test]
+async fn no_put_is_acknowledged_before_a_slower_one_ahead() {
+    let (world, shelf, files) = world_and_files().await;
+    let (running, client) = (world.start_untold(&shelf, USUAL), client(0));
+    let (long, answers) = (batches(1).remove(0), Mutex::new(Vec::new()));
+    let gate = files.hold_up_store_of(long.bytes.len());
+    let put = async |payload: Payload| {
+        running.gateway.put_durably(&client, payload.clone()).await.unwrap();
+        answers.lock().unwrap().push(payload.digest);
+    };
+    let pass_gate = || {
+        let gate = gate.clone();
+        tokio::task::spawn_blocking(move || gate.wait())
+    };
+    let short = async {
+        pass_gate().await.unwrap();
+        tokio::join!(put(batch()), async { (sleep(SECOND).await, pass_gate().await.unwrap()) });
+    };
+    tokio::join!(put(long.clone()), short);
+    assert!(*answers.lock().unwrap() == [long.digest, batch().digest]);
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug puts-4: BROKEN: it has passed"]
+async fn a_put_of_the_same_bytes_at_another_gateway_passes_nothing() {
+    let (world, shelf, _) = world_and_files().await;
+    let (running, other) = (world.start(&shelf, USUAL), world.start(&Shelf::new(), USUAL));
+    let line = [batches(5), vec![batch()]].concat();
+    queue_all(&running, &client(0), &line).await;
+    let slot = other.put(&batch()).await.slot;
+    sleep(3 * SLOT).await;
+    let Some(PutStatus::Published(earlier)) = running.status(&line[4]).await else {
+        panic!("set-up: the line is published");
+    };
+    demand(false, earlier.slot <= slot, "it has passed an earlier put of its line");
 }

@@ -122,3 +122,20 @@ async fn a_damaged_outcome_is_repaired_whether_or_not_anybody_asks() {
     sleep(3 * SLOT).await;
     assert_eq!(shelf.disk.lock().objects.get(&name), Some(&sound));
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_unmounted_archive_denies_no_durable_put() {
+    let (world, shelf, files) = world_and_files().await;
+    let running = world.start(&shelf, USUAL);
+    running.queue(&batch()).await;
+    sleep(2 * SLOT).await;
+    drop(running);
+    // Another gateway on that archive would have no note of the outcome.
+    files.restore(
+        files.copy().into_iter().filter(|(name, _)| !name.starts_with("outcomes/")).collect(),
+    );
+    shelf.disk.lock().objects.clear();
+    let running = world.start(&shelf, USUAL);
+    assert_eq!(running.gateway.status(batch().id()).await, Err(PutRefusal::NoArchive));
+    assert_eq!(running.gateway.put_durably(&client(0), other()).await, Err(PutRefusal::NoArchive));
+}
