@@ -1,5 +1,7 @@
 # Puts that outlive a connection and a process
 
+[One owner for a put](one-owner-for-a-put.md) has since changed how lines are offered, and what a wiped gateway does.
+
 ## The problem
 
 A put lived in its request. A client that hung up lost it, and nothing said when it would land. An offer, though, outlived the gateway that made it, so a restarted gateway denied a payload that was then published ([gateway-76](bugs/gateway-76.md)).

@@ -27,6 +27,7 @@ that down to 72 of 1,037, and with two slots to 452 of 1,026 (simulated). Four m
 
 The last was taken up with [the simpler queue](../rationing.md#the-builders-queue), for a builder that does not know the blob before its own. No modest put then lapses one slot late. Two slots late, though, a put has one try within the default patience, so every whole blob makes some lapse, whoever goes first. Such a chain needs a longer `patience_s`.
 `whole_blobs_cost_modest_clients_no_put_among_many_builders_where_decisions_are_late` tests the fix.
+`whole_blobs_cost_modest_clients_no_put_where_decisions_are_two_slots_late` is expected to fail.
 
 **Test.** The tests in `histories/overload.rs` that have "many builders" in their names, on the real queue and gateways, and
 `a_builder_takes_the_large_payload_whose_sender_has_been_longest_without` on the real port. No test of real processes asserts that the table is read.

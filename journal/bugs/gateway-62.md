@@ -8,6 +8,8 @@
 
 **Test.** The case `op_batcher`, and the tests in `gateway/order.rs`.
 
+**Open.** Frames that reach the gateway out of order are confirmed in that order, as the marked case `frames_out_of_order` shows. The gateway cannot wait for the earlier frame, which another gateway may have confirmed. Nor could that stop a concurrent batcher from posting its answers in another order.
+
 **Cost.** A put waits for its client's earlier ones, and 20 ms more.
 
 **Found by.** An independent check.

@@ -4,13 +4,14 @@
 
 **Cause.** The refund went by the put's answer, and the offer outlives that.
 
-**Fix.** The refund stays, so a put that is not published is still free. The gateway then watches the ledger until the offer has lapsed, and charges for a listing, into debt if need be. A repeat of that payload is not charged again.
-To hold the charge until then would give 429 to the repeat of a put that has only been unlucky.
+**First fix.** The refund stayed, and the gateway charged afterwards if the ledger listed the payload. A restart forgot those puts, and a key could overdraw by what it put during one delay of finality.
 
-**Not covered.** A restart forgets the puts that are being watched, as it does those that it cuts short. A key can overdraw by what it puts during one delay of finality, and then waits that much longer.
+**Fix.** The price is held, on disk too, until the ledger shows what became of the offer. A repeat shares the hold, so it gets no 429. See [puts-9](puts-9.md).
 
-**Test.** `a_put_that_fails_and_is_published_is_charged_once` and `a_put_that_fails_and_is_not_published_is_free`.
+**Not covered.** A payload that is larger than a whole quota still passes on a full one, and leaves a debt.
 
-**Cost.** A task for each put that runs out of time under a quota.
+**Test.** `a_put_that_fails_and_is_published_is_charged_once`, `a_put_that_fails_and_is_not_published_is_free`, `late_decisions_do_not_overdraw_a_quota` and `a_put_that_a_restart_cut_short_is_charged_if_it_is_published`.
+
+**Cost.** As in puts-9.
 
 **Found by.** Reading.

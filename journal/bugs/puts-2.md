@@ -1,0 +1,15 @@
+# puts-2: durable puts that had ended are published again
+
+**Showed.** After a start on a copy of `data_dir`, or after a removal had failed, four puts were listed as 1, 2, 3, 4, 1, 2, 3. A put that had `failed` was published (real).
+
+**Cause.** A recalled put looked for its outcome only if it also had a trail, and never for a failure. A new outcome replaced the old one.
+
+**Fix.** A ticket names the first slot in which an outcome is its own, and a failure is stored under the ticket's number before anybody is told. A recalled put has no status and makes no offer until the archive has answered. The first `published` outcome of a put stays. See [the decision](../one-owner-for-a-put.md).
+
+**Not covered.** A file that bb811bb2 left behind for a failed put looks like a repeat of that put, and is published. A client that puts the same bytes again after half an hour makes a new put, whose outcome replaces the old one.
+
+**Test.** `a_restored_folder_does_not_publish_a_put_again`, `a_failed_put_stays_failed_though_its_file_stays`, and `put_model`.
+
+**Cost.** A queue waits for the archive after a start. Each failure takes one more object.
+
+**Found by.** A tester, on real processes.

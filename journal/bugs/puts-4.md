@@ -1,0 +1,15 @@
+# puts-4: another client's put of the same bytes reorders a client's durable puts
+
+**Showed.** A client queued A1 A2 A3 X B1 B2, and another key put X. The chain listed X, B1 and B2 before A3 (real).
+
+**Cause.** The builder kept one condition for a payload, and any offer without one cleared it.
+
+**Fix.** At one gateway, an ordinary put of a queued payload waits for the durable put. The builder keeps each gateway's condition apart, and takes a follower only with all of its own gateway's line. So nobody can bring B1 or B2 forward.
+
+**Open.** If X is put at another gateway, X itself can still come before A3. No design prevents that: the other gateway may reach a builder that the first cannot, and must then confirm its put. A builder could hold X back when it has both offers. That was not built, because any gateway that had learnt a payload could then keep it out of blobs behind a backlog of its own.
+
+**Test.** `an_ordinary_put_of_the_same_bytes_cuts_no_line`, `another_gateways_offer_frees_no_follower` and `two_followers_of_one_payload_do_not_stand_in_for_each_other`. `a_put_of_the_same_bytes_at_another_gateway_passes_nothing` is expected to fail.
+
+**Cost.** That ordinary put takes as long as the line before it.
+
+**Found by.** A tester, on real processes.
