@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use larkspur_gateway::retrieval::archive::Archive;
 use larkspur_gateway::retrieval::custodians::read_mbit_min;
+use larkspur_gateway::retrieval::ledger::Boot;
 use larkspur_objects::location;
+use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
 use tokio::task::block_in_place;
 use tokio::time::timeout;
@@ -33,6 +35,12 @@ pub(super) fn read_mbit(config: &Config) -> Result<f64, InvalidSetting> {
         return Err(InvalidSetting::new("gateway.read_mbit", problem));
     }
     Ok(config.read_mbit())
+}
+
+/// The machine's current boot, if the system shows its ID.
+pub(super) fn boot() -> Option<Boot> {
+    let id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    Some(Boot::new(&id, clock_gettime(ClockId::Boottime).try_into().ok()?))
 }
 
 /// Fails if the store of `archive` cannot hold a ledger. One that is down passes, since a gateway must
