@@ -10,7 +10,9 @@ To seal the volume again lost by argument: its pages would shift under other gat
 **A second fix.** A tester showed on real processes that a gateway which had loaded the volume earlier still gave 404. Now `index/revision` changes with any sealed volume, and each search reads it.
 Each late name is an object that is written once, so two gateways lose none. The rounds also check that the index leads to each record.
 
-**Not covered.** A gateway that has read the false record into a volume which is not yet sealed learns of its replacement only at that slot's next check.
+The same held for a volume that was still in memory (simulated). A slot's inventory now shows that it has had another record, and the new one's digests then get pointers, which every get reads first.
+
+**Not covered.** A false record of such a volume that is replaced before any gateway has checked it, which takes seconds as a rule.
 
 **Test.** `a_true_record_in_place_of_a_lost_false_one_stays_in_the_index`, `a_running_gateway_learns_of_a_slot_that_another_has_mended` and `late_slots_that_are_named_at_once_are_all_kept`.
 

@@ -152,6 +152,13 @@ impl Notebook {
         self.aside.clone().unwrap().acquire_many_owned(ASIDE_MAX as u32).await.unwrap()
     }
 
+    /// Holds up all jobs for this `time`, as a slow sync does.
+    #[cfg(test)]
+    pub(crate) async fn stall(&self, time: Duration) {
+        let _turn = self.turn.lock().await;
+        sleep(time).await;
+    }
+
     /// Whether it remembers anything.
     pub(crate) fn has_files(&self) -> bool {
         self.files.is_some()

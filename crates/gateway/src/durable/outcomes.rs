@@ -47,6 +47,7 @@ impl Outcomes {
         first_slot: u64,
         outcome: &Outcome,
     ) -> Result<Outcome, PutRefusal> {
+        self.ledger.check_identity().await.map_err(|_| PutRefusal::NoArchive)?;
         let outcome = self.ledger.archive.put_outcome(id, first_slot, outcome).await?;
         let slot = match &outcome {
             Outcome::Published(place, _) => place.slot,
@@ -90,7 +91,9 @@ impl Outcomes {
             }
         }
         match stored {
-            Err(ArchiveError::Missing) => Ok(None),
+            Err(ArchiveError::Missing) => {
+                self.ledger.check_identity().await.map(|()| None).map_err(|_| PutRefusal::NoArchive)
+            }
             Err(error) => {
                 tracing::error!(put = %id, %error, "the outcome of a durable put cannot be repaired");
                 Err(error.into())

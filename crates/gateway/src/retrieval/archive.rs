@@ -14,7 +14,7 @@
 //! | `decisions/SLOT`, `validators/HASH` | the chain's decision on a slot that has a blob, and the set that it names | `keeper/facts` |
 //! | `tables/SLOT` | the proof of that blob's table, for other gateways | `keeper/facts` |
 //! | `audits/SLOT` | the blob's header, and the digests that its table lists over other bytes | `keeper/facts` |
-//! | `inventory/facts/SLOT` | which of those three have been there | `keeper/facts` |
+//! | `inventory/facts/SLOT` | the record's header, if any, and which of those three have been there | `keeper/facts` |
 //! | `blobs/SLOT/evidence`, `blobs/SLOT/N` | the `Evidence`, and the bytes of segment N | `blob` |
 //! | `blobs/SLOT/column-N` | one column, whose segment no source can give whole | `blob` |
 //! | `payloads/XX/KECCAK` | the number of a slot from which that payload was archived | `blob` |

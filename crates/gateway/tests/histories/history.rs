@@ -2,6 +2,7 @@
 
 mod early_gets;
 mod faults;
+mod operations;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
@@ -21,7 +22,7 @@ use super::chain::{Chain, NETWORK};
 use super::disk::{Condition, Disk};
 use super::process::{Faults, Host, Process, tell};
 use super::{Broken, Bug, Outcome};
-use crate::notebook::{Memory, Notebook};
+use crate::notebook::{Files, Memory, Notebook};
 use crate::retrieval::archive::Archive;
 use crate::retrieval::finder::GetRefusal;
 use crate::{Client, Gateway, PutRefusal};
@@ -61,11 +62,13 @@ pub struct History {
     further: Option<StdRng>,
     /// Draws the faults of [`Self::ask_early`], in the histories that have them.
     early: Option<StdRng>,
+    /// Draws the faults of [`Self::operate`], in the histories that have them.
+    operator: Option<operations::Operator>,
     /// A gateway that has just begun an archive of its own.
     newcomer: Option<Process>,
     /// The puts that have begun, each with its gateway. One is in progress while its `Weak` is alive.
     begun: Vec<(usize, Digest, Weak<()>)>,
-    notebooks: [Notebook; 3],
+    notebooks: [Arc<Memory>; 3],
     /// An earlier state of each archive.
     backups: [BTreeMap<String, Bytes>; 2],
     chain: Arc<Chain>,
@@ -85,11 +88,12 @@ impl History {
         let (processes, witnesses, log) = Default::default();
         let (keeps_everything, chain) = (rng.random(), Chain::new(bug));
         let further = has_further_faults(seed).then(|| StdRng::seed_from_u64(!seed));
-        let (notebooks, backups) = ([(); 3].map(|()| new_notebook()), Default::default());
+        let (notebooks, backups) = Default::default();
         Self {
             rng,
             further,
             early: None,
+            operator: None,
             newcomer: None,
             begun: Vec::new(),
             notebooks,
@@ -162,8 +166,9 @@ impl History {
                 self.strike().await;
                 self.strike_further();
                 self.ask_early().await;
+                self.operate();
             }
-            self.adopt_archives().await;
+            self.adopt_archives();
             self.chase();
             sleep(SLOT / 24).await;
         }
@@ -186,7 +191,8 @@ impl History {
             (self.disks[DISK_OF[who]].clone(), who == 2 && self.keeps_everything);
         let reporters_seed = self.further.as_mut().is_some_and(|rng| rng.random());
         let host = Host {
-            notebook: self.notebooks[who].clone(),
+            notebook: Notebook::new(self.notebooks[who].clone()),
+            source: self.draw_source(who),
             reporters_seed: Some(reporters_seed.into()),
         };
         let process =
@@ -202,11 +208,14 @@ impl History {
         self.processes[who] = None;
         let keeps_data_dir = self.further.as_mut().is_some_and(|it| it.random_bool(0.7));
         if !keeps_data_dir || self.chain.bug == Some(Bug::NotesAreLost) {
-            self.notebooks[who] = new_notebook();
+            self.notebooks[who] = Arc::default();
         }
-        if keeps_data_dir {
-            return;
+        if !keeps_data_dir {
+            self.forget_puts_of(who);
         }
+    }
+
+    fn forget_puts_of(&self, who: usize) {
         for put in self.log().confirmed.iter_mut().filter(|put| put.gateway == who) {
             (put.is_forgotten, put.is_excused) = (true, put.is_excused || put.is_wiped);
         }
@@ -394,10 +403,6 @@ pub fn has_further_faults(seed: u64) -> bool {
 
 fn path(name: &str) -> String {
     format!("{}/{name}", hex::encode(NETWORK.chain))
-}
-
-fn new_notebook() -> Notebook {
-    Notebook::new(Arc::new(Memory::default()))
 }
 
 fn draw_faults(rng: &mut StdRng) -> Faults {

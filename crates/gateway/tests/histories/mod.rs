@@ -167,6 +167,17 @@ fn no_history_denies_a_put_in_progress_or_one_from_before_a_new_ledger() {
 }
 
 #[test]
+fn no_history_with_failing_notes_and_changing_sources_breaks_a_promise() {
+    let Outcome { counts, broken, .. } =
+        run_each(seeds().step_by(11), |seed| History::new(seed, None).with_operations(seed));
+    println!("{counts:#?}");
+    assert!(broken.is_empty(), "{broken:#?}");
+    for what in ["puts confirmed", "right 404s", "notes that went back", "lives with a source"] {
+        assert!(counts.contains_key(what), "no {what}");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let [first, second] = [(); 2].map(|()| run_all(0..100, None));
     assert_eq!((first.counts, first.fingerprint), (second.counts, second.fingerprint));

@@ -1,10 +1,13 @@
 //! One life of a gateway, with its clock and its consensus client.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
+use async_trait::async_trait;
+use bytes::Bytes;
 use larkspur_chain_view::state::NodeState;
+use larkspur_http::Party;
 use larkspur_protocol::Input;
 use larkspur_runtime::Observer;
 use larkspur_wire::{Decision, NOTICE, RETENTION, Time};
@@ -21,6 +24,8 @@ use crate::Gateway;
 use crate::notebook::Notebook;
 use crate::retrieval::archive::Archive;
 use crate::retrieval::ledger::Ledger;
+use crate::retrieval::parts::Part;
+use crate::retrieval::sources::{Source, Sources};
 
 /// So few that most histories seal several volumes of the index.
 const VOLUME_SLOTS: u64 = 4;
@@ -50,8 +55,21 @@ pub struct Process {
 #[derive(Default)]
 pub struct Host {
     pub notebook: Notebook,
+    pub source: Option<Weak<Gateway>>,
     /// Seeds the faults of the hosts that report on the chain. Without it there is one, which is right.
     pub reporters_seed: Option<u64>,
+}
+
+#[async_trait]
+impl Source for Weak<Gateway> {
+    async fn part(&self, slot: u64, part: Part) -> Result<Option<Bytes>, String> {
+        let gateway = self.upgrade().ok_or("it is down")?;
+        Ok(gateway.finder.part(Party::Key([9; 32]), slot, part).await.ok().map(|(bytes, _)| bytes))
+    }
+
+    fn name(&self) -> String {
+        "a gateway".into()
+    }
 }
 
 impl Process {
@@ -75,6 +93,8 @@ impl Process {
         let archive = Archive::new(disk, NETWORK).with_seed(chain.now().0 << 8);
         let ledger = Ledger::new(archive, NodeState::default(), chain.clone(), VOLUME_SLOTS);
         let ledger = ledger.with_notebook(host.notebook.reopened());
+        let sources = host.source.into_iter().map(|source| Box::new(source) as _).collect();
+        let ledger = ledger.with_sources(Sources::of(sources), 0);
         let patience = Duration::from_secs(64);
         let gateway = Gateway::new(NETWORK, ledger, chain.clone(), clock, everything, patience);
         let (gateway, mut tasks) = (Arc::new(gateway), JoinSet::new());
@@ -157,6 +177,10 @@ async fn client(
         }
         for decision in decisions {
             tell(&gateway, &decision).await;
+        }
+        if let Some(slot) = gateway.ledger.wanted_history() {
+            let old = chain.truth().decisions.iter().find(|it| it.0.info.slot >= slot).cloned();
+            gateway.ledger.take_history(Vec::from_iter(old.map(|it| Decision::clone(&it.0)))).await;
         }
         while let Some(slot) = state.read(|it| it.decisions.missing().next())
             && !faults.is_careless

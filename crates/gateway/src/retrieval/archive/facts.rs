@@ -46,14 +46,11 @@ impl Archive {
         self.write(&format!("tables/{slot}"), part).await
     }
 
-    /// One bit for each of those that the archive has been seen to have, of the blob with this `header`.
-    pub(in crate::retrieval) async fn inventory(&self, slot: u64, header: HeaderId) -> Result<u8> {
-        let object = self.read(&format!("inventory/facts/{slot}")).await?;
-        object
-            .strip_prefix(&header.0[..])
-            .and_then(<[u8]>::first)
-            .copied()
-            .ok_or(ArchiveError::Damaged)
+    /// The header that the record of `slot` was seen to have, and a bit for each of that blob's facts
+    /// that has been in the archive.
+    pub(in crate::retrieval) async fn inventory(&self, slot: u64) -> Result<(HeaderId, u8)> {
+        let decode = |input: &mut Cursor| Ok((HeaderId(input.array()?), input.u8()?));
+        self.decode(&format!("inventory/facts/{slot}"), decode).await
     }
 
     pub(in crate::retrieval) async fn put_inventory(

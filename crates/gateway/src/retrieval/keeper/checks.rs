@@ -87,12 +87,17 @@ impl Keeper {
         owed.extend(&stored);
         let record = self.restore_record(slot, &owed).await;
         if record.as_ref().is_err_and(|error| *error != ArchiveError::Unreachable) {
-            self.keep_pointers(slot, &owed).await?;
+            self.ledger
+                .point_to(slot, owed.iter().filter_map(|receipt| receipt.digest()).collect())
+                .await?;
         }
         let Some(record) = record? else { return Ok(None) };
         // Earlier versions left that out. Nothing depends on it that a full store should hold up.
         _ = archive.note_skips(&record).await;
-        let Some(listing) = &record.blob else { return Ok(Some(record)) };
+        let Some(listing) = &record.blob else {
+            _ = self.ledger.note_vacant(slot).await;
+            return Ok(Some(record));
+        };
         // Evidence from a source needs the decision, and a table may need the bytes. The next check has both.
         let facts = self.restore_facts(&record, listing).await;
         let blob = Blob::new(self.ledger.clone(), record.clone(), ReadClass::Background);
@@ -120,19 +125,6 @@ impl Keeper {
             self.adopt_segments(&record).await?;
         }
         facts.map(|()| Some(record))
-    }
-
-    /// Has the digest of each confirmed payload lead to `slot`, whose record is lost. No gateway denies it then.
-    async fn keep_pointers(&self, slot: u64, owed: &BTreeSet<Receipt>) -> Result<(), ArchiveError> {
-        let archive = &self.ledger.archive;
-        for receipt in owed {
-            if let Some(digest) = receipt.digest()
-                && self.ledger.if_sound(true, || archive.slot_of(digest)).await?.is_none()
-            {
-                archive.put_slot_of(digest, slot).await?;
-            }
-        }
-        Ok(())
     }
 
     /// The record of `slot`, which is written again if need be, or `None` if it never had one.

@@ -27,7 +27,12 @@ impl Keeper {
         listing: &Listing,
     ) -> Result<(), CopyError> {
         let (archive, slot) = (&self.ledger.archive, record.slot());
-        let noted = self.ledger.if_sound(true, || archive.inventory(slot, listing.header)).await?;
+        let noted = self.ledger.if_sound(true, || archive.inventory(slot)).await?;
+        // The record of the latest slot is written with no look at the inventory, since puts wait for it.
+        if noted.is_some_and(|(header, _)| header != listing.header) {
+            self.ledger.point_to_if_replacing(record).await?;
+        }
+        let noted = noted.filter(|(header, _)| *header == listing.header).map(|(_, bits)| bits);
         let (mut seen, mut outcome) = (noted.unwrap_or(0), Ok(()));
         for fact in [Fact::Decision, Fact::Table, Fact::Audit] {
             let read = || archive.insist(move || self.read_fact(fact, record, listing));
@@ -45,7 +50,7 @@ impl Keeper {
             }
             seen |= fact as u8;
         }
-        if seen != noted.unwrap_or(0) {
+        if Some(seen) != noted {
             archive.put_inventory(slot, listing.header, seen).await?;
         }
         outcome

@@ -5,6 +5,9 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use futures_util::future::join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use larkspur_rollup::bundle::Digest;
+use larkspur_wire::HeaderId;
 use tokio::time::sleep;
 
 use super::{Ledger, pause};
@@ -55,6 +58,7 @@ impl Ledger {
         if number == next && self.latest_decided() == Some(slot) {
             return Ok(());
         }
+        self.point_to_if_replacing(record).await?;
         // Each late slot costs every search a read, and as a rule a lost record comes back as it was.
         if let Ok(volume) = Volume::load(&self.archive, number, 0).await
             && volume.has_keys_of(&self.archive, record).await == Ok(true)
@@ -62,6 +66,46 @@ impl Ledger {
             return Ok(());
         }
         Volume::note_late(&self.archive, number, slot).await
+    }
+
+    /// Has all that `record` lists lead to its slot, if the inventory shows that the slot has had another
+    /// record. Running gateways may have that one in the part of their index that is in memory.
+    pub(in crate::retrieval) async fn point_to_if_replacing(
+        &self,
+        record: &Record,
+    ) -> Result<(), ArchiveError> {
+        let (Some(listing), slot) = (&record.blob, record.slot()) else { return Ok(()) };
+        match self.archive.insist(|| self.archive.inventory(slot)).await {
+            Ok((header, _)) if header != listing.header => {
+                let digests = listing.table.entries().filter(|(_, bytes)| !bytes.is_empty());
+                self.point_to(slot, digests.map(|(digest, _)| digest).collect()).await
+            }
+            Err(error @ ArchiveError::Unreachable) => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    /// Has each of `digests` lead to `slot`, unless it leads somewhere. No gateway denies it then.
+    pub(in crate::retrieval) async fn point_to(
+        &self,
+        slot: u64,
+        digests: Vec<Digest>,
+    ) -> Result<(), ArchiveError> {
+        let point =
+            async |digest| match self.if_sound(true, || self.archive.slot_of(digest)).await? {
+                Some(_) => Ok(()),
+                None => self.archive.put_slot_of(digest, slot).await,
+            };
+        stream::iter(digests).map(point).buffered(8).try_collect().await
+    }
+
+    /// Notes in the inventory that the record of `slot` has no blob, unless that is done.
+    pub(in crate::retrieval) async fn note_vacant(&self, slot: u64) -> Result<(), ArchiveError> {
+        const NO_BLOB: HeaderId = HeaderId([0; 32]);
+        match self.archive.inventory(slot).await {
+            Ok((NO_BLOB, _)) => Ok(()),
+            _ => self.archive.put_inventory(slot, NO_BLOB, 0).await,
+        }
     }
 
     /// Makes sure that the index leads to `record`, which has just been read from the archive.

@@ -43,7 +43,11 @@ impl History {
         let disk = Disk::new(StdRng::from_rng(rng), self.chain.bug);
         let origin = self.chain.truth().slots.last().expect("a slot is being played").slot;
         Archive::new(disk.clone(), NETWORK).begin(origin).await.unwrap();
-        let host = Host { notebook: new_notebook(), reporters_seed: Some(rng.random()) };
+        let host = Host {
+            notebook: Notebook::new(Arc::new(Memory::default())),
+            source: None,
+            reporters_seed: Some(rng.random()),
+        };
         let process = Process::start_on(host, &self.chain, disk, false, StdRng::from_rng(rng));
         *process.faults() = draw_faults(rng);
         self.newcomer = Some(process);

@@ -88,6 +88,10 @@ impl History {
     }
 
     pub(super) fn restore_order(&mut self) {
+        for files in &self.notebooks {
+            files.set_unreadable(None);
+            files.set_unwritable(None);
+        }
         self.chain.truth().offer_delay = Duration::from_millis(20);
         self.disks.iter().for_each(|disk| disk.lock().volatile.clear());
         self.chain.truth().are_custodians_down = false;
@@ -101,10 +105,10 @@ impl History {
     }
 
     /// Takes the operator's step at each gateway which says that its archive is another one.
-    pub(super) async fn adopt_archives(&self) {
+    pub(super) fn adopt_archives(&self) {
         for (process, notebook) in self.processes.iter().zip(&self.notebooks) {
             if process.as_ref().is_some_and(|process| process.gateway.ledger.archive.is_foreign()) {
-                _ = notebook.work(|files| files.remove("archive")).await;
+                _ = notebook.remove("archive");
             }
         }
     }

@@ -85,8 +85,8 @@ async fn a_store_is_refused_while_it_replaces_objects() {
     }
 }
 
-/// Seals four volumes, one of which has a record that denies the blob with a batch. Gives its slot.
-async fn sealed_falsely(world: &World, shelf: &Arc<Shelf>, setup: Setup) -> u64 {
+/// Has a ledger of 17 slots, one of whose records denies the blob with a batch. Gives its slot.
+async fn recorded_falsely(world: &World, shelf: &Arc<Shelf>, setup: Setup) -> u64 {
     let slot = world.list(&batch(), 1).await;
     sleep(16 * SLOT).await;
     let (misled, decisions) =
@@ -97,15 +97,24 @@ async fn sealed_falsely(world: &World, shelf: &Arc<Shelf>, setup: Setup) -> u64 
         assert!(tell(&misled.gateway, &told).await);
     }
     sleep(SLOT).await;
-    assert!(shelf.has("index/0/head"), "set-up");
+    assert_eq!(shelf.has("index/0/head"), setup.volume_slots == 4, "set-up");
     slot
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_running_gateway_learns_of_a_slot_that_another_has_mended() {
-    let (world, shelf, setup) =
-        (World::new().await, Shelf::new(), Setup { volume_slots: 4, ..USUAL });
-    let slot = sealed_falsely(&world, &shelf, setup).await;
+    for volume_slots in [4, VOLUME_SLOTS] {
+        assert_ne!(
+            get_after_anothers_repair(volume_slots).await,
+            Err(GetRefusal::Unknown),
+            "{volume_slots}"
+        );
+    }
+}
+
+async fn get_after_anothers_repair(volume_slots: u64) -> Result<Bytes, GetRefusal> {
+    let (world, shelf, setup) = (World::new().await, Shelf::new(), Setup { volume_slots, ..USUAL });
+    let slot = recorded_falsely(&world, &shelf, setup).await;
     let (truth, blob) = {
         let truth = world.chain.truth();
         (truth.decisions[slot as usize].0.clone(), truth.custody[&slot].clone())
@@ -122,13 +131,13 @@ async fn a_running_gateway_learns_of_a_slot_that_another_has_mended() {
     assert!(tell(&sound.gateway, &truth).await);
     sleep(3 * SECOND).await;
     assert!(shelf.has(&format!("slots/{slot}")), "set-up");
-    assert_ne!(reader.ask(&name).await, Err(GetRefusal::Unknown));
+    reader.ask(&name).await
 }
 
 #[tokio::test(start_paused = true)]
 async fn late_slots_that_are_named_at_once_are_all_kept() {
     let (world, shelf) = (World::new().await, Shelf::new());
-    sealed_falsely(&world, &shelf, Setup { volume_slots: 4, ..USUAL }).await;
+    recorded_falsely(&world, &shelf, Setup { volume_slots: 4, ..USUAL }).await;
     let archive = Archive::new(shelf.clone(), NETWORK);
     let notes = (0..4).map(|slot| Volume::note_late(&archive, 0, slot));
     futures_util::future::try_join_all(notes).await.unwrap();

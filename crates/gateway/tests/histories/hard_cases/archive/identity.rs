@@ -119,3 +119,23 @@ async fn a_lost_put_is_reported_after_an_early_start_and_after_each_restore() {
         sleep(SLOT).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_durable_put_waits_for_its_archive_and_none_is_denied_meanwhile() {
+    let (world, shelf, running) = in_use(true).await;
+    let payload = Payload::new("a durable batch".into());
+    running.gateway.put_durably(&client(0), payload.clone()).await.unwrap();
+    drop(running);
+    sleep(SECOND).await;
+    let volume = std::mem::take(&mut shelf.disk.lock().objects);
+    let running = world.start(&shelf, USUAL);
+    sleep(RETENTION / 3).await;
+    assert!(running.gateway.status(batch().id()).await.is_err());
+    drop(running);
+    sleep(SECOND).await;
+    shelf.disk.lock().objects = volume;
+    let running = world.start(&shelf, USUAL);
+    sleep(10 * SLOT).await;
+    assert!(running.gateway.finder.is_archived(payload.digest).await);
+    assert_eq!(world.chain.truth().published[&payload.digest], 1);
+}
