@@ -35,6 +35,7 @@ since changed, which [Plain names](names.md) translates.
 - [Streams near the limit of the uplinks](streams-at-their-limit.md), [their last half second](the-end-of-a-stream.md), and [the strands that members ask for](common-strands.md). [Votes first, and one ring for all askers](votes-first.md)
 - [A member's narrow downlink, and guessing in place of bitmaps](narrow-downlinks.md)
 - [A holder hands its blob on](handing-on.md)
+- [Repair that gets there](repair.md)
 - [One writer for a blob, and what follows a stream](one-writer-for-a-blob.md)
 - [A sample in a dead band is rebuilt from its row](sampling-by-rows.md)
 - [The assignment says what a custodian owes](quotas.md)

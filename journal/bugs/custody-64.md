@@ -4,7 +4,7 @@
 
 **Cause.** A repair fetched all 512 columns, where 256 give the rest. Each live slot ended it, and had the file written anew. Four repairs at once also asked for more bands than a peer keeps in memory.
 
-**Fix.** A repair stops at half of the columns and works out the rest, and pauses for a live slot. In so small a network three run at once. The twelve blobs now take 29 s, so an hour takes 12 minutes (real, one run on four busy cores, and derived).
+**Fix.** A repair stops at half of the columns and works out the rest, and pauses for a live slot. In so small a network three run at once. The twelve blobs now take 29 to 38 s, so an hour takes 12 to 16 minutes (real, two runs on four busy cores, and derived).
 
 **Test.** `a_band_that_is_the_whole_blob_takes_only_half_of_its_columns`.
 
