@@ -8,7 +8,7 @@
 //! | `slots/SLOT` | the `Record`, which is the ledger's entry for that slot | `keeper/checks` |
 //! | `skips/FIRST-LAST` | the number of a slot whose record may say that the chain skipped that block of numbers | `keeper/checks` |
 //! | `kept/SLOT/RECEIPT` | nothing: the name is a `Receipt` | `keeper/checks` |
-//! | `reported/SLOT` | whether a loss is being reported, which removing `kept/SLOT/` then gives up | `keeper/checks` |
+//! | `reported/SLOT` | the receipts whose loss has been reported, which removing `kept/SLOT/` then gives up | `keeper/checks` |
 //! | `index/VOLUME/head`, `index/VOLUME/N`, `index/VOLUME/late…` | which old records list which digests | `keeper/rounds` |
 //! | `index/revision` | a number that changes whenever a sealed volume does | `keeper/rounds` |
 //! | `decisions/SLOT`, `validators/HASH` | the chain's decision on a slot that has a blob, and the set that it names | `keeper/facts` |

@@ -86,23 +86,25 @@ impl Archive {
         self.write(&format!("kept/{slot}/{}", receipt.name()), &[]).await
     }
 
-    /// Whether this archive has had all the receipts of `slot`, and lacked something that they cover.
-    pub(in crate::retrieval) async fn is_reported(&self, slot: u64) -> Result<bool> {
+    /// The receipts of `slot` that this archive has had while it lacked something that they cover.
+    pub(in crate::retrieval) async fn reported(&self, slot: u64) -> Result<BTreeSet<Receipt>> {
         let name = format!("reported/{slot}");
-        match self.insist(|| self.decode(&name, |input| input.bool())).await {
-            Err(error @ ArchiveError::Unreachable) => Err(error),
-            mark => Ok(mark == Ok(true)),
-        }
+        let names = self.if_there(|| self.read(&name)).await?.unwrap_or_default();
+        Ok(String::from_utf8_lossy(&names).lines().filter_map(Receipt::parse).collect())
     }
 
+    /// Adds the slot's present receipts to those if it `is_damaged`, and otherwise takes them out.
     pub(in crate::retrieval) async fn set_reported(
         &self,
         slot: u64,
-        is_reported: bool,
+        is_damaged: bool,
     ) -> Result<()> {
-        if self.is_reported(slot).await? == is_reported {
+        let (before, present) = (self.reported(slot).await?, self.receipts(slot).await?);
+        let reported = if is_damaged { &before | &present } else { &before - &present };
+        if reported == before {
             return Ok(());
         }
-        self.write(&format!("reported/{slot}"), &[is_reported.into()]).await
+        let names = Vec::from_iter(reported.into_iter().map(Receipt::name));
+        self.write(&format!("reported/{slot}"), names.join("\n").as_bytes()).await
     }
 }

@@ -71,7 +71,7 @@ impl Keeper {
         };
         // A restore takes the mark away with the receipts. An operator who gives the slot up leaves it.
         if !owed.is_subset(&stored)
-            && archive.is_reported(slot).await?
+            && (&owed - &stored).is_subset(&archive.reported(slot).await?)
             && self.receipts.forget(slot).await.is_ok()
         {
             owed.clear();
@@ -99,7 +99,7 @@ impl Keeper {
             return Ok(Some(record));
         };
         // Evidence from a source needs the decision, and a table may need the bytes. The next check has both.
-        let facts = self.restore_facts(&record, listing).await;
+        let facts = self.restore_facts(&record, listing, !owed.is_empty()).await;
         let blob = Blob::new(self.ledger.clone(), record.clone(), ReadClass::Background);
         let bytes = blob.restore(&owed).await;
         if wants_all && !self.wanted.is_covered_by(&owed) {

@@ -21,10 +21,14 @@ enum Fact {
 
 impl Keeper {
     /// Reads back the facts of the blob of `record`, which has this `listing`, and mends them.
+    ///
+    /// A backup of a live archive may lack some that its inventory has. So a missing one counts as damage
+    /// only if the slot `has_receipts`, for whose proofs it is kept. No payload rests on an audit.
     pub(super) async fn restore_facts(
         &self,
         record: &Arc<Record>,
         listing: &Listing,
+        has_receipts: bool,
     ) -> Result<(), CopyError> {
         let (archive, slot) = (&self.ledger.archive, record.slot());
         let noted = self.ledger.if_sound(true, || archive.inventory(slot)).await?;
@@ -44,6 +48,15 @@ impl Keeper {
                     (_, Ok(())) => self.note_mended(slot),
                     (Err(error @ CopyError::Archive(ArchiveError::Unreachable)), _) => {
                         return Err(error);
+                    }
+                    _ if error == ArchiveError::Missing
+                        && (!has_receipts || matches!(fact, Fact::Audit)) =>
+                    {
+                        tracing::warn!(
+                            slot,
+                            folder = fact.folder(),
+                            "the archive has lost an object that no payload needs"
+                        );
                     }
                     _ => outcome = Err(CopyError::Object(fact.folder(), error)),
                 },

@@ -16,8 +16,8 @@ use super::Ledger;
 use crate::retrieval::archive::ArchiveError;
 
 const NOTE: &str = "archive";
-/// Stands for an archive that was known, but whose identity was not noted.
-const UNNAMED: Known = Known { identity: 0, origin: None };
+/// Stands for the archive of a note that is damaged.
+const UNNAMED: Known = Known { identity: 0, origin: None, is_stray: false };
 
 /// Why nothing may be confirmed into an archive, or denied by it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -59,16 +59,25 @@ struct State {
 struct Known {
     identity: u64,
     origin: Option<u64>,
+    /// Whether this is an empty one that stood in for the gateway's own, whose identity was never noted.
+    is_stray: bool,
 }
 
 impl Known {
     fn parse(text: &str) -> Option<Self> {
         let (identity, origin) = text.split_once('\n')?;
-        Some(Self { identity: identity.parse().ok()?, origin: origin.parse().ok() })
+        let (is_stray, identity) =
+            (identity.starts_with("not "), identity.trim_start_matches("not "));
+        Some(Self { identity: identity.parse().ok()?, origin: origin.parse().ok(), is_stray })
     }
 
     fn text(self) -> String {
-        format!("{}\n{}", self.identity, self.origin.map_or(String::new(), |slot| slot.to_string()))
+        let not = if self.is_stray { "not " } else { "" };
+        format!(
+            "{not}{}\n{}",
+            self.identity,
+            self.origin.map_or(String::new(), |slot| slot.to_string())
+        )
     }
 }
 
@@ -138,12 +147,12 @@ impl Ledger {
             Err(error @ ArchiveError::Unreachable) => return Err(error.into()),
             Err(error) => self.name_archive(state, error == ArchiveError::Missing).await?,
         };
-        let known = state.known.unwrap_or(Known { identity, origin: None });
-        if known.identity != identity {
+        let known = state.known.unwrap_or(Known { identity, ..UNNAMED });
+        if (known.identity == identity) == known.is_stray {
             return Err(IdentityError::Foreign);
         }
         let origin = self.catalogue.borrow().origin.or(known.origin);
-        self.remember(state, Known { identity, origin });
+        self.remember(state, Known { identity, origin, is_stray: false });
         Ok(())
     }
 
@@ -159,25 +168,27 @@ impl Ledger {
     async fn name_archive(&self, state: &mut State, is_missing: bool) -> Result<u64, ArchiveError> {
         let archive = &self.archive;
         let origin = self.if_sound(true, || archive.origin()).await?;
-        // After the first look, the records may be this gateway's own, in an archive that was emptied.
         let has_records = async || {
-            Ok::<_, ArchiveError>(
-                !self.identity.has_looked.load(Ordering::SeqCst)
-                    && Box::pin(archive.recorded_slots()).try_next().await?.is_some(),
-            )
+            Ok::<_, ArchiveError>(Box::pin(archive.recorded_slots()).try_next().await?.is_some())
         };
+        // After the first look, the records may be this gateway's own, in an archive that was emptied.
+        let is_first_look = !self.identity.has_looked.load(Ordering::SeqCst);
         let mut identity = archive.draw();
-        match (state.known, origin) {
+        match (state.known.filter(|known| !known.is_stray), origin) {
             (Some(UNNAMED), _) => {}
             (Some(known), Some(_)) if origin == known.origin => identity = known.identity,
             (Some(known), None) if !is_missing && !archive.is_foreign() => {
                 identity = known.identity
             }
-            (Some(known), None) if known.origin.is_none() && has_records().await? => {
+            (Some(known), None)
+                if known.origin.is_none() && is_first_look && has_records().await? =>
+            {
                 identity = known.identity;
             }
             (None, None) if self.has_noted_receipts().await && !has_records().await? => {
-                self.remember(state, UNNAMED);
+                let identity = archive.name(identity).await?;
+                self.remember(state, Known { identity, origin, is_stray: true });
+                return Ok(identity);
             }
             _ => {}
         }

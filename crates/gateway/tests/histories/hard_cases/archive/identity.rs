@@ -77,12 +77,20 @@ async fn a_backup_from_before_identities_is_taken() {
 
 #[tokio::test(start_paused = true)]
 async fn the_first_start_after_an_upgrade_notices_an_empty_archive() {
-    for is_mounted in [true, false] {
-        let (world, shelf, running) = in_use(false).await;
-        drop(running);
+    let (world, shelf, running) = in_use(false).await;
+    drop(running);
+    shelf.remove("identity");
+    let volume = shelf.disk.lock().objects.clone();
+    for starts in [&[true][..], &[false, false, true]] {
         shelf.forget_archive().await;
-        shelf.disk.lock().objects.retain(|name, _| is_mounted && *name != path("identity"));
-        assert_eq!(world.start(&shelf, USUAL).confirms_and_denies().await, [is_mounted; 2]);
+        for &is_mounted in starts {
+            sleep(SECOND).await;
+            shelf.disk.lock().objects =
+                if is_mounted { volume.clone() } else { Default::default() };
+            let running = world.start(&shelf, USUAL);
+            sleep(5 * SLOT).await;
+            assert_eq!(running.confirms_and_denies().await, [is_mounted; 2], "{starts:?}");
+        }
     }
 }
 
@@ -138,4 +146,40 @@ async fn a_durable_put_waits_for_its_archive_and_none_is_denied_meanwhile() {
     sleep(10 * SLOT).await;
     assert!(running.gateway.finder.is_archived(payload.digest).await);
     assert_eq!(world.chain.truth().published[&payload.digest], 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_gateways_report_of_a_loss_gives_up_no_others_receipt() {
+    let (world, shelves) = (World::new().await, [Shelf::with_data_dir(), Shelf::with_data_dir()]);
+    Archive::new(shelves[0].clone(), NETWORK).begin(0).await.unwrap();
+    let mut objects = shelves[0].disk.lock().objects.clone();
+    shelves[1].disk.lock().objects = objects.clone();
+    let ([first, second], payloads) = (
+        shelves.each_ref().map(|shelf| world.start(shelf, USUAL)),
+        [batch(), Payload::new("another".into())],
+    );
+    let (place, other) = tokio::join!(first.put(&payloads[0]), second.put(&payloads[1]));
+    assert_eq!(place.slot, other.slot, "set-up");
+    drop((first, second));
+    sleep(OVER_AN_HOUR).await;
+    for (shelf, payload) in shelves.iter().zip(payloads) {
+        shelf.disk.lock().objects = objects;
+        let _running = world.start(shelf, USUAL);
+        sleep(5 * SLOT).await;
+        assert!(shelf.has(&format!("kept/{}/{}", place.slot, hex::encode(payload.digest.0))));
+        objects = shelf.disk.lock().objects.clone();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_backup_that_lacks_no_put_is_not_damaged() {
+    let (world, shelf, running) = in_use(true).await;
+    let early = shelf.disk.lock().objects.clone();
+    world.list(&Payload::new("another's batch".into()), 3).await;
+    sleep(OVER_AN_HOUR).await;
+    drop(running);
+    shelf.disk.lock().objects.retain(|name, _| early.contains_key(name) || *name > path("index"));
+    let running = world.start(&shelf, USUAL);
+    sleep(RETENTION / 4).await;
+    assert_eq!(running.gateway.keeper.status().damaged_slots, 0);
 }
