@@ -12,8 +12,7 @@
 //!   It is the same rule with one group, and takes a tenth of the polls.
 //!
 //! Those who have said "yes" may crash, and a builder can serve just the ones that will. So a count of
-//! custodians [takes all of those off](Count::surviving) the yeses of the poorer bands. A network that
-//! trusts silence has no polls to spare for that, and its members take off [a share](Count::outlasting).
+//! custodians [takes all of those off](Count::surviving) the yeses of the poorer bands.
 //!
 //! Invariant: the order is drawn once, and never depends on what has been heard. So each prefix of it
 //! is a fair sample.
@@ -22,9 +21,7 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 use rustc_hash::FxHashMap;
 
-use crate::ground::Silence;
 use crate::premises::{Premises, ln_budget};
-use crate::timetable::Class;
 use crate::{Peer, odds};
 
 /// The yeses that one listener has had from the custodians of every band, or from the committee.
@@ -38,8 +35,6 @@ pub struct Count {
     sorted_sizes: Vec<u32>,
     /// How many groups have no honest "yes" if the blob cannot be rebuilt.
     unheld: u32,
-    /// How many honest peers may crash after they have said "yes".
-    crashes: u32,
     /// How many yeses come off for crashes, however few peers have been polled.
     crashed: u32,
     ln_budget: f64,
@@ -69,39 +64,17 @@ impl Count {
         Self::new(rng, premises, vec![members], 1, ln_budget(1.0))
     }
 
-    /// The same count, which passes only if the blob would survive so many `crashes` of honest peers
-    /// that have said "yes". The adversary may choose those once it knows the groups.
-    ///
-    /// They are reckoned at their share of the turns so far. So until nearly everybody has been polled,
-    /// this is a margin against an adversary who does not see the order, and not a bound.
-    #[must_use]
-    pub fn outlasting(self, crashes: u32) -> Self {
-        Self { crashes, ..self }
-    }
-
-    /// The same count, which passes only if the blob would survive any so many `crashes`. That is a
-    /// bound, also against an adversary who sees the order, and takes nearly twice the polls.
+    /// The same count, which passes only if the blob would survive any so many `crashes` of honest
+    /// peers that have said "yes". That is a bound, also against an adversary who sees the order.
     #[must_use]
     pub fn surviving(self, crashes: u32) -> Self {
         Self { crashed: crashes, ..self }
     }
 
-    /// The same count of custodians, with the allowance for crashes that a listener of this `class`
-    /// makes in a network with that setting for `silence`.
-    #[must_use]
-    pub fn allowing_for_crashes(self, premises: &Premises, class: Class, silence: Silence) -> Self {
-        let crashes = premises.crashes_outlasted(class, silence);
-        match silence {
-            Silence::Ignore => self.surviving(crashes),
-            Silence::Trust => self.outlasting(crashes),
-        }
-    }
-
     /// The same count, in which the peers that are `first` have their groups' first turns. It must have
     /// polled nobody.
     ///
-    /// They must be a uniform draw from each group, or a prefix would be no fair sample. If the adversary
-    /// knows them, only [`Count::surviving`] allows for crashes.
+    /// They must be a uniform draw from each group, or a prefix would be no fair sample.
     #[must_use]
     pub fn beginning_with(mut self, first: impl Fn(Peer) -> bool) -> Self {
         assert_eq!(self.polled, 0);
@@ -140,7 +113,6 @@ impl Count {
             sizes,
             sorted_sizes,
             unheld,
-            crashes: 0,
             crashed: 0,
             // Every round is a further try.
             ln_budget: ln_budget - (rounds.max(1) as f64).ln(),
@@ -220,12 +192,9 @@ impl Count {
         let ascending = self.sorted_sizes.iter().map(|&size| i64::from(size.min(rounds)));
         let fewest: i64 = ascending.clone().take(self.unheld as usize).sum();
         let most = ascending.rev().take(self.unheld as usize).sum();
-        let reached = u64::from(rounds) * self.sizes.len() as u64;
-        let crashes = (u64::from(self.crashes) * reached).div_ceil(self.order.len() as u64);
-        let crashes = crashed.max(self.crashes.min(crashes as u32));
         (fewest..=most).rev().all(|turns| {
             let yeses = ((lead + turns * colluders).max(0) as u64).div_ceil(all as u64) as u32;
-            let lasting = yeses.min(turns as u32).saturating_sub(crashes);
+            let lasting = yeses.min(turns as u32).saturating_sub(crashed);
             let ln_chance =
                 odds::ln_at_least(lasting, turns as u32, self.colluders, self.validators);
             ln_chance <= self.ln_budget

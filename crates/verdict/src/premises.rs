@@ -4,19 +4,13 @@
 //! 2. Who colludes, who is down and whom the listener knows do not depend on the slot's randomness.
 //!    So the bands and the committee are uniform draws among them.
 
-use crate::ground::Silence;
 use crate::odds;
-use crate::timetable::Class;
 
 /// The chance, for one node and slot, that it passes a blob that cannot be rebuilt.
 pub const ERROR_MAX: f64 = 1e-9;
 /// The largest share of the validators that is honest and down. Silence assumes it, and a
-/// count [allows for](Premises::crashes_outlasted) so many to crash after they have said "yes".
+/// count [allows for](Premises::crashes) so many to crash after they have said "yes".
 pub const DOWN_MAX: f64 = 0.05;
-/// A count must be able to pass if those who say "yes" outnumber the colluders by this share of the
-/// validators. It is all that passes a full blob which many falsely deny. If a third may collude and
-/// all of those deny, and [`DOWN_MAX`] are down, the rest have little more of a lead.
-const LEAD_ENOUGH: f64 = 0.25;
 
 /// The logarithm of one quarter of [`ERROR_MAX`], shared among so many `tries`.
 ///
@@ -74,34 +68,9 @@ impl Premises {
         ln_budget(f64::from(self.committee + 1)) - self.ln_choices()
     }
 
-    /// How many crashes the count of custodians of a listener of this `class` must [allow for](crate::Count::allowing_for_crashes).
-    ///
-    /// That is all who may be down, unless the network trusts `silence`. Its members cannot stream a blob
-    /// whose count fails, so they allow for only as many as a lead of a quarter leaves room for, which
-    /// in a small network is few. Its other nodes have no polls to spare for any.
-    pub fn crashes_outlasted(&self, class: Class, silence: Silence) -> u32 {
-        let down = (DOWN_MAX * f64::from(self.validators)) as u32;
-        if silence == Silence::Ignore {
-            return down;
-        }
-        if class == Class::Other {
-            return 0;
-        }
-        let (all, bands) = (f64::from(self.validators), f64::from(self.bands));
-        let colluding = f64::from(self.colluders) / all;
-        let yes = (colluding + LEAD_ENOUGH).min(1.0 - DOWN_MAX);
-        // A band's lead varies with its size and with who is in it. The poorer half of the bands falls
-        // short by 0.8 of that spread each, and a bad slot by three deviations of their sum besides.
-        let spread = (all / bands * ((yes - colluding).powi(2) + yes * (1.0 - yes))).sqrt();
-        let shortfall = spread * (0.4 * bands + 3.0 * f64::from(self.unheld()).sqrt());
-        let turns = self.unheld_share() * all;
-        let yeses = (yes * turns - shortfall) as u32;
-        let ln_budget = self.ln_budget_of_custodians() - (all / bands).ln();
-        let passes = |&crashes: &u32| {
-            let lasting = yeses.saturating_sub(crashes);
-            odds::ln_at_least(lasting, turns as u32, self.colluders, self.validators) <= ln_budget
-        };
-        Vec::from_iter(1..=down).partition_point(passes) as u32
+    /// How many crashes a count of custodians must [survive](crate::Count::surviving): all who may be down.
+    pub fn crashes(&self) -> u32 {
+        (DOWN_MAX * f64::from(self.validators)) as u32
     }
 
     /// The fewest of the known validators that are honest and stay up. Those that are down are taken

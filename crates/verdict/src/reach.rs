@@ -33,12 +33,12 @@ pub fn reach(premises: &Premises, class: Class, silence: Silence) -> Reach {
     let is_trusted = silence == Silence::Trust;
     Reach {
         held: !is_trusted && class == Class::Member,
-        counted: can_count(premises, class, silence),
+        counted: can_count(premises, class),
         silence: is_trusted && can_listen(premises, class),
     }
 }
 
-fn can_count(premises: &Premises, class: Class, silence: Silence) -> bool {
+fn can_count(premises: &Premises, class: Class) -> bool {
     let Premises { validators, colluders, committee, known, .. } = *premises;
     let (turns, yes_share, ln_budget) = match class.counts(committee) {
         Question::Member => (committee, 1.0, ln_budget(committee.into())),
@@ -52,7 +52,7 @@ fn can_count(premises: &Premises, class: Class, silence: Silence) -> bool {
         f64::from(turns) * yes_share * (1.0 - DOWN_MAX) * f64::from(known) / f64::from(validators);
     // A count of members inherits their margin.
     let counts_custodians = class.counts(committee) == Question::Custodian;
-    let crashes = if counts_custodians { premises.crashes_outlasted(class, silence) } else { 0 };
+    let crashes = if counts_custodians { premises.crashes() } else { 0 };
     let lasting = (yeses as u32).saturating_sub(crashes);
     odds::ln_at_least(lasting, turns, colluders, validators) <= ln_budget
 }

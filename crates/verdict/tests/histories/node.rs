@@ -35,7 +35,7 @@ pub fn play(rng: &mut ChaCha8Rng, world: &World, bug: Option<Bug>) -> Option<(Gr
         Count::of_members(rng, &peers.premises, members.iter().map(|it| it as u32).collect())
     } else {
         let count = Count::of_custodians(rng, &peers.premises, peers.bands());
-        count.allowing_for_crashes(&peers.premises, world.class, world.silence)
+        count.surviving(peers.premises.crashes())
     };
     let listener = Listener::new(count, world.silence);
     let last_noes = vec![f64::NEG_INFINITY; validators as usize];

@@ -35,17 +35,17 @@ fn without_silence_a_member_can_hold_in_any_view_and_other_nodes_can_only_count(
 fn the_views_that_a_count_needs_are_pinned() {
     let small = Premises { validators: 300, colluders: 180, committee: 0, known: 0, bands: 4 };
     let views = [(PREMISES, Class::Member), (PREMISES, Class::Other), (small, Class::Member)];
-    assert_eq!(views.map(|(it, class)| narrowest(it, class, |it| it.counted)), [8373, 8079, 239]);
+    assert_eq!(views.map(|(it, class)| narrowest(it, class, |it| it.counted)), [8373, 8079, 257]);
 }
 
 #[test]
-fn the_margin_for_crashes_widens_the_view_that_a_count_of_custodians_needs_and_no_other() {
-    let is_reached = |premises, silence| reach(&premises, Class::Other, silence).counted;
-    for (committee, is_the_same) in [(400, true), (99, false)] {
+fn a_count_needs_the_same_view_whether_or_not_silence_is_trusted() {
+    let is_reached = |premises| reach(&premises, Class::Other, Silence::Ignore).counted;
+    for committee in [400, 99] {
         let premises = Premises { committee, ..PREMISES };
         let known = narrowest(premises, Class::Other, |reached| reached.counted);
-        assert_eq!(is_reached(Premises { known, ..premises }, Silence::Ignore), is_the_same);
-        assert!(is_reached(premises, Silence::Ignore));
+        assert!(is_reached(Premises { known, ..premises }));
+        assert!(!is_reached(Premises { known: known - 1, ..premises }));
     }
 }
 
@@ -55,8 +55,8 @@ fn a_real_count_passes_in_about_the_view_that_is_said_to_reach_it() {
     let passes = |known: f64| {
         let (mut rng, mut bands) = (rng(1), vec![Vec::new(); 128]);
         (0..10_000).for_each(|peer| bands[rng.random_range(0..128)].push(peer));
-        let crashes = PREMISES.crashes_outlasted(Class::Member, Silence::Trust);
-        let mut count = Count::of_custodians(&mut rng, &PREMISES, bands).outlasting(crashes);
+        let crashes = PREMISES.crashes();
+        let mut count = Count::of_custodians(&mut rng, &PREMISES, bands).surviving(crashes);
         for peer in poll_all(&mut count) {
             if rng.random_bool(0.95 * known / 10_000.0) {
                 count.said_yes(peer);

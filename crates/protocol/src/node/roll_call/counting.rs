@@ -90,7 +90,7 @@ impl Counting {
             (Question::Custodian, None) => Box::new(
                 Count::of_custodians(&mut env.rng, &premises, bands())
                     .beginning_with(is_voucher)
-                    .allowing_for_crashes(&premises, class, env.network().silence),
+                    .surviving(premises.crashes()),
             ),
             (Question::Custodian, Some(limits)) => {
                 Box::new(StakeCount::new(&mut env.rng, limits, bands()))

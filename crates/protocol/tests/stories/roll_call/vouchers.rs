@@ -122,7 +122,7 @@ fn passes_on_known_vouchers(seed: u8, served: usize) -> bool {
     withheld.sort_by_cached_key(|&band| arcs[band].iter().filter(|&&it| is_honest(it)).count());
     let mut count = Count::of_custodians(&mut ChaCha8Rng::from_seed([seed; 32]), &FULL, bands)
         .beginning_with(|peer| arcs[band_of(peer)].contains(&peer))
-        .allowing_for_crashes(&FULL, Class::Member, Silence::default());
+        .surviving(FULL.crashes());
     let mut served = 0..served;
     while let Some(peer) = count.next_to_poll() {
         if !is_honest(peer) || !withheld[..65].contains(&band_of(peer)) || served.next().is_some() {
