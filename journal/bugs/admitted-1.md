@@ -69,3 +69,11 @@ Marked: `a_count_that_the_builder_sees_survives_crashes_where_silence_is_trusted
 At 10,000 validators a count needs about 81% to say "yes", so it no longer bears 15% false deniers together with 5% who are down, and needs about 85% of the validators in the view, for three quarters (derived).
 
 **Found by.** The project's own records.
+
+## Fixed where silence is trusted too
+
+The smaller margin was a trade of a wrong answer for speed, and a review said so. Every count of custodians now takes all 5% off, in both modes, and `Count::outlasting` is gone. The paces of the polls are unchanged.
+
+**Test.** `a_count_whose_polls_the_builder_sees_does_not_pass_on_holders_that_then_crash`, which is the marked test now that a count has no mode.
+
+**Cost, where silence is trusted.** A count takes about 4,000 polls for 2,400 among 10,000 validators, so more nodes pass by silence instead. Among 300 validators it needs 257 in the view, for 239. With 15% denying among 625, one draw in 100 fails (a test of the rules).

@@ -1,6 +1,6 @@
 //! Yeses that come without a poll.
 
-use larkspur_verdict::{Class, Count, Premises, Question, Silence};
+use larkspur_verdict::{Class, Count, Premises, Question};
 use larkspur_wire::vouching::{Ring, arc};
 use larkspur_wire::{Ground, HeaderTag, Message, Reason, Validator, Verdict};
 use rand::SeedableRng;
