@@ -72,7 +72,8 @@ At 10,000 validators a count needs about 81% to say "yes", so it no longer bears
 
 ## Fixed where silence is trusted too
 
-The smaller margin was a trade of a wrong answer for speed, and a review said so. Every count of custodians now takes all 5% off, in both modes, and `Count::outlasting` is gone. The paces of the polls are unchanged.
+The smaller margin was a trade of a wrong answer for speed, and a review said so. Every count of custodians now takes all 5% off, in both modes, and `Count::outlasting` is gone. That alone made 6 of 128 members miss in `deny-some`, because lost polls were never repeated in that mode. They now are, unless the count is failing, and the scenario passes (simulated, scaled down).
+In `crowded-liar`, scaled down to a committee of 50, every member is still on time, but no other node is, as on default settings ([checks-2](checks-2.md)). Giving those the default's pace of polls did not help, and was undone.
 
 **Test.** `a_count_whose_polls_the_builder_sees_does_not_pass_on_holders_that_then_crash`, which is the marked test now that a count has no mode.
 

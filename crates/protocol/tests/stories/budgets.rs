@@ -80,7 +80,7 @@ fn a_peer_is_answered_for_only_as_many_questions_of_the_roll_call_as_an_honest_o
     };
     let header = lone_node().1.id.tag();
     let poll = Poll { slot: 0, question: Question::Custodian, header, nonce: 1 };
-    assert_eq!(answers(Message::Poll(poll), |it| matches!(it, Message::Yes { .. })), 1);
+    assert_eq!(answers(Message::Poll(poll), |it| matches!(it, Message::Yes { .. })), 3);
     let subscription = Message::Subscribe { slot: 0, header: [0; 20], delay_ms: 0 };
     let words = answers(subscription, |it| matches!(it, Message::Holds { .. }));
     assert_eq!(words as u128, ms(3500).as_millis().div_ceil(WINDOW.as_millis()), "one in a window");
@@ -92,7 +92,7 @@ fn a_peer_is_answered_for_only_as_many_questions_of_the_roll_call_as_an_honest_o
 }
 
 #[test]
-fn a_poll_is_kept_only_once_and_only_if_it_asks_what_the_pollers_class_counts() {
+fn a_poll_is_kept_only_three_times_and_only_if_it_asks_what_the_pollers_class_counts() {
     // Other nodes count members only where the committee is large enough.
     let mut net = TestNet::new(Population::new(320).trusting_silence());
     net.start_node(NODE, |_| true);
@@ -111,7 +111,10 @@ fn a_poll_is_kept_only_once_and_only_if_it_asks_what_the_pollers_class_counts() 
             net.run_for(ms(1));
             net.dropped(NODE, Dropped::OverBudget) == before
         };
-        assert_eq!([other, counted, counted].map(is_kept), [false, true, false]);
+        assert_eq!(
+            [other, counted, counted, counted, counted].map(is_kept),
+            [false, true, true, true, false]
+        );
     }
 }
 

@@ -26,8 +26,8 @@ use crate::endpoint::Env;
 use crate::node::context::{Addressed, Estimate, SlotContext};
 use crate::node::timers::{Timer, Timers};
 use crate::tuning::roll_call::{
-    ANSWERED_SHARE, LUCKY_SHARE, MEMBERS_POLLED_FIRST, QUIET_SHARE, QUIET_YESES_MIN, STEP,
-    Schedule, poll_repeats,
+    ANSWERED_SHARE, LUCKY_SHARE, MEMBERS_POLLED_FIRST, POLL_REPEATS, QUIET_SHARE, QUIET_YESES_MIN,
+    STEP, Schedule,
 };
 
 /// A count by heads, by stake or by seats.
@@ -51,6 +51,8 @@ pub(super) struct Counting {
     awaits_samples: bool,
     /// How many more times it may ask those who have not answered, and who is left this time.
     repeats: usize,
+    /// Whether silence can stand in for a count that is failing, and needs the link that repeats would take.
+    has_window: bool,
     repeating: VecDeque<Peer>,
     polled_at: Time,
     /// Whether every peer has had its turn.
@@ -109,7 +111,8 @@ impl Counting {
             gap: schedule.poll_gap,
             hasty_gap: schedule.hasty_poll_gap.unwrap_or(schedule.poll_gap),
             ahead: schedule.polls_ahead.then(|| Ahead::new(&premises, class, &count)),
-            repeats: poll_repeats(slot.network.silence),
+            repeats: POLL_REPEATS,
+            has_window: slot.network.trusts_silence(),
             samples_first: schedule.samples_first,
             awaits_samples: false,
             repeating: VecDeque::new(),
@@ -147,6 +150,9 @@ impl Counting {
             return None;
         }
         if self.is_through && self.repeating.is_empty() {
+            if self.has_window && self.is_failing(count) {
+                return None;
+            }
             self.begin_repeat(env.now(), timers)?;
         }
         self.pace.set_gap(if !is_ahead && self.is_failing(count) {
