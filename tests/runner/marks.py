@@ -11,7 +11,7 @@ A scenario that breaks an assumption of one mode is no bug there. It must fail i
 A TEXT between two slashes is a regular expression, which must match whole lines. Use one for a figure that any change
 of the protocol may move.
 
-A marked test may fail in no other way. Each line that begins with FAILED, with its indented lines, needs a mark.
+A marked test may fail in no other way. Each FAILED check, with its indented lines, needs a mark.
 """
 
 import re
@@ -22,7 +22,7 @@ from pathlib import Path
 BUG = r"[a-z]+-\d+"
 IN_RUST = re.compile(rf'#\[ignore = "known bug ({BUG}): (.+)"\]\n(?:.*\n)*?.*\bfn (\w+)')
 IN_COMMENT = re.compile(rf"^# (?:known bug ({BUG})|must fail)(?: in (\w+))?: (.+)$", re.MULTILINE)
-FAILURE = re.compile(r"^FAILED[: ].*(?:\n  .*)*", re.MULTILINE)
+FAILURE = re.compile(r"^FAILED(?::| \w+ in ).*(?:\n  .*)*", re.MULTILINE)
 
 
 @dataclass(frozen=True)
