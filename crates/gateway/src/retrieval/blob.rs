@@ -50,6 +50,7 @@ pub(super) struct Blob {
     /// Whether the ledger answers for this slot. It is set once the record is known to be durable,
     /// which one that has only been read may not be.
     recorded: OnceCell<bool>,
+    is_record_kept: OnceCell<()>,
     evidence: Part<Evidence>,
     segments: Vec<Part<Bytes>>,
     /// Whether the columns with the table can be proven, and are archived if so.
@@ -86,6 +87,7 @@ impl Blob {
             recorded,
             evidence,
             segments,
+            is_record_kept: OnceCell::new(),
             has_table: OnceCell::new(),
             is_table_noted: OnceCell::new(),
             has_written: false.into(),
@@ -124,17 +126,22 @@ impl Blob {
         }
         let is_table_apart = numbers.start > 0;
         let writes = stream::iter(numbers).map(|number| self.write_segment(number));
-        tokio::try_join!(writes.buffered(AT_ONCE).try_collect::<()>(), self.write_evidence())?;
+        let (archive, slot) = (&self.ledger.archive, self.record.slot());
+        let record = self
+            .is_record_kept
+            .get_or_try_init(|| async { Ok(archive.keep_record(&self.record).await?) });
+        tokio::try_join!(
+            writes.buffered(AT_ONCE).try_collect::<()>(),
+            self.write_evidence(),
+            record
+        )?;
         if is_table_apart {
             self.note_table().await?;
         }
-        let (archive, slot) = (&self.ledger.archive, self.record.slot());
         // From here on no later origin can be declared, so this is the time to look for one.
-        let record = || async {
-            archive.keep_record(&self.record).await?;
-            Ok::<_, ArchiveError>(self.ledger.origin().await? <= slot)
-        };
-        if !*self.recorded.get_or_try_init(record).await? {
+        let is_answered_for =
+            || async { Ok::<_, ArchiveError>(self.ledger.origin().await? <= slot) };
+        if !*self.recorded.get_or_try_init(is_answered_for).await? {
             return Ok(false);
         }
         archive.keep_earlier_slot(payload.digest, slot).await?;
